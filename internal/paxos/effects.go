@@ -1,0 +1,124 @@
+package paxos
+
+import (
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+// Effects is the work that the core leaves to its caller.
+type Effects struct {
+	Write     []Write    // to make durable, in order
+	Send      []Envelope // safe to send at once
+	AfterSync []Envelope // true only once Write, and every write before it, is durable
+	Serve     []Serve    // replies that need committed blocks from the disk
+	Commits   []Commit   // newly committed blocks, in order
+}
+
+// A Write is one step of the node's durable state. Exactly one field is set.
+// A crash must keep a prefix of the writes.
+type Write struct {
+	// Memory replaces the last one. It is the node's lives, promise and bookings.
+	Memory []byte
+	// Charter joins the lineage, which is kept for ever.
+	Charter *ledger.Charter
+	// Block is not yet known to be committed, and may never be. Its parent was
+	// written before it, unless it begins a skip.
+	Block *ledger.Block
+	// Commit is blocks written before, perhaps in an earlier life. They follow
+	// the last commit, unless they begin a skip.
+	Commit *ledger.Span
+	// Snapshot is where the next start may begin. It comes after the commit that
+	// holds its checkpoint. If that commit skipped heights, the snapshot is all
+	// that makes it usable, and must be as durable as any other write; if not,
+	// it only shortens the next start and may be written at leisure.
+	Snapshot *state.Snapshot
+}
+
+// Disk is what a node finds of its writes when it starts.
+type Disk struct {
+	// Memory is nil on an empty disk. It is also nil if the disk is known to have
+	// lost a synced memory or a synced block above its last certificate, for
+	// then the node must not speak for its old seats.
+	Memory   []byte
+	Charters []*ledger.Charter // in the order written
+	Snapshot *state.Snapshot   // nil means genesis
+	// Committed runs from the snapshot's checkpoint, or height 1, as far as it
+	// can be read without a gap. Its first span may start at the checkpoint.
+	Committed []ledger.Span
+	// Pending is every readable block above Committed, in the order written.
+	Pending []*ledger.Block
+}
+
+// A Commit tells the node's gateway and readers of newly committed blocks.
+type Commit struct {
+	// Sessions is set when the blocks do not follow the last commit, after a
+	// start or a skip. It is the table just before them, and the caller's to keep.
+	Sessions    *state.Sessions
+	Blocks      []*state.Block
+	Certificate ledger.Certificate
+}
+
+// Span returns the blocks and their certificate.
+func (c *Commit) Span() *ledger.Span {
+	span := &ledger.Span{Certificate: c.Certificate}
+	for _, b := range c.Blocks {
+		span.Blocks = append(span.Blocks, b.Block)
+	}
+	return span
+}
+
+// Holding is a node's word on what its disk holds, for deciding custody.
+type Holding struct {
+	// Every committed block from From to Through is synced, with its entries.
+	// From is above Through if there is none.
+	From, Through ledger.Height
+	// Evidence says that every header from height 1 to Through is synced here,
+	// or verified in the archive.
+	Evidence bool
+	// Entries below Dispensable need no copy on a node: this one has verified
+	// them in the archive, or its operator lets them be discarded.
+	Dispensable ledger.Height
+}
+
+// Covers reports whether the holder has all that the roster says to keep, up to height.
+func (h Holding) Covers(roster *state.Roster, height ledger.Height) bool {
+	return h.Evidence && h.From <= roster.KeepFrom && h.Through >= height
+}
+
+// Status is a node's view of the cluster. Nothing in it is changed afterwards.
+type Status struct {
+	Seat      ledger.Seat
+	Following bool            // false while it idles as a spare or a released node
+	Leader    ledger.Seat     // zero if none has been heard lately
+	Committed ledger.Header   // the last committed block
+	Charter   *ledger.Charter // that block's: the certified acceptors and matchmakers
+	Roster    *state.Roster   // as of that block
+
+	// HealthyThrough is 0 unless the leader found every seat current, the groups
+	// as the roster wants them, and every copy whole. It is then the height that
+	// all of those seats had synced, so that a stale verdict can be told from a fresh one.
+	HealthyThrough ledger.Height
+	// Problems says, in sentences, what stands in the way. Only a leader or a candidate knows.
+	Problems []string
+	// Peers is what members last said of themselves. Only a leader hears from all.
+	Peers map[ledger.Key]PeerStatus
+
+	// A candidate that is short of a quorum names its round and the seats that
+	// answered only from their disks, for an operator to vouch for.
+	Bid      ledger.Round
+	Recalled []ledger.Seat
+}
+
+// PeerStatus is a member's last pulse.
+type PeerStatus struct {
+	Alive     bool
+	Seat      ledger.Seat
+	Committed ledger.Height
+	Holding   Holding
+}
+
+// An Envelope addresses a message. It may be addressed to its own sender.
+type Envelope struct {
+	To      []ledger.Key
+	Message Message
+}

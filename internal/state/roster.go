@@ -1,0 +1,285 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// A Roster says who the members are and which parts they should play. The
+// leader works to make the certified groups match it, so a change that is
+// committed gets finished whoever leads.
+type Roster struct {
+	Members []Member // in order of admission
+
+	Generation  ledger.Generation // the newest that the log has decided on
+	Matchmakers ledger.Group      // that generation's
+
+	// KeepFrom is the lowest height whose entries acceptors must hold. Those
+	// below are in the archive, or discarded by the operators' choice.
+	KeepFrom ledger.Height
+}
+
+// A Card is what a node says of itself.
+type Card struct {
+	Enrolment     ledger.Enrolment
+	PeerAddress   string
+	ClientAddress string
+	Replica       bool // it follows the log even when it has no part
+}
+
+// A Member is a node that the log has admitted.
+type Member struct {
+	Card
+	Acceptor, Matchmaker bool // the parts that it should have
+	Standing             Standing
+	Successor            ledger.Key // who took over its parts
+}
+
+// A Standing is where a member is in its service.
+type Standing uint8
+
+// A serving member without parts is a spare or a replica.
+const (
+	Serving     Standing = iota
+	Leaving              // replaced, but the log may still need its vote or its copy
+	Withdrawing          // as Leaving, but its replacing another was cancelled: it serves again afterwards
+	Released             // may be switched off
+)
+
+// Key returns the member's identity.
+func (m *Member) Key() ledger.Key { return m.Enrolment.Key }
+
+// Name returns what operators call the member.
+func (m *Member) Name() string { return m.Enrolment.Name }
+
+// HasPart reports whether the member should be an acceptor or a matchmaker.
+func (m *Member) HasPart() bool { return m.Acceptor || m.Matchmaker }
+
+// Spare reports whether the member stands by to replace another.
+func (m *Member) Spare() bool { return m.Standing == Serving && !m.HasPart() && !m.Replica }
+
+// Departing reports whether the member has lost its parts and awaits release.
+func (m *Member) Departing() bool { return m.Standing == Leaving || m.Standing == Withdrawing }
+
+func newRoster(genesis *ledger.Genesis) *Roster {
+	r := &Roster{KeepFrom: 1}
+	_, r.Matchmakers = genesis.Groups()
+	for _, f := range genesis.Founders {
+		card := Card{Enrolment: f.Enrolment, PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress}
+		r.Members = append(r.Members, Member{Card: card, Acceptor: f.Acceptor, Matchmaker: f.Matchmaker})
+	}
+	return r
+}
+
+// Member returns the member with the given key, or nil.
+func (r *Roster) Member(key ledger.Key) *Member {
+	return r.find(func(m *Member) bool { return m.Key() == key })
+}
+
+// Named returns the member with the given name, or nil.
+func (r *Roster) Named(name string) *Member {
+	return r.find(func(m *Member) bool { return m.Name() == name })
+}
+
+// NameOf returns the member's name, or its key if it is no member.
+func (r *Roster) NameOf(key ledger.Key) string {
+	if m := r.Member(key); m != nil {
+		return m.Name()
+	}
+	return key.String()
+}
+
+func (r *Roster) find(want func(*Member) bool) *Member {
+	for i := range r.Members {
+		if want(&r.Members[i]) {
+			return &r.Members[i]
+		}
+	}
+	return nil
+}
+
+// Keys lists, in key order, the members that want accepts.
+func (r *Roster) Keys(want func(*Member) bool) []ledger.Key {
+	var keys []ledger.Key
+	for i := range r.Members {
+		if want(&r.Members[i]) {
+			keys = append(keys, r.Members[i].Key())
+		}
+	}
+	slices.SortFunc(keys, ledger.Key.Compare)
+	return keys
+}
+
+// A Change is a control record that alters the roster.
+type Change struct {
+	Kind ChangeKind
+
+	Card        Card          // Admit
+	Swaps       []Swap        // Replace
+	Node        ledger.Key    // Cancel, Release
+	Operator    string        // Replace, Cancel: who asked, or empty for the cluster itself
+	Matchmakers ledger.Group  // Succeed
+	KeepFrom    ledger.Height // Trim
+}
+
+// A ChangeKind says which of a change's fields count.
+type ChangeKind uint8
+
+// The numbers are part of the format.
+const (
+	Admit   ChangeKind = 1 // add a member, or update its card
+	Replace ChangeKind = 2 // hand members' parts to others
+	Cancel  ChangeKind = 3 // give a leaving member its parts back
+	Release ChangeKind = 4 // the log no longer needs a departing member
+	Succeed ChangeKind = 5 // decide the next generation of matchmakers
+	Trim    ChangeKind = 6 // raise KeepFrom
+)
+
+// A Swap gives every part of one member to another.
+type Swap struct{ Old, New ledger.Key }
+
+// With returns the roster after a change made in the given round, or says why
+// the change cannot be made.
+func (r *Roster) With(change *Change, round ledger.Round) (*Roster, error) {
+	next := *r
+	next.Members = slices.Clone(r.Members)
+	var err error
+	switch change.Kind {
+	case Admit:
+		err = next.admit(change.Card)
+	case Replace:
+		err = next.replace(change.Swaps)
+	case Cancel:
+		err = next.cancel(change.Node)
+	case Release:
+		err = next.release(change.Node)
+	case Succeed:
+		if round.Generation != r.Generation {
+			return nil, fmt.Errorf("generation %d already has a successor", round.Generation)
+		}
+		next.Generation, next.Matchmakers = r.Generation+1, change.Matchmakers
+		err = change.Matchmakers.Check(uint8(len(r.Matchmakers)))
+	case Trim:
+		next.KeepFrom = max(r.KeepFrom, change.KeepFrom)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+func (r *Roster) admit(card Card) error {
+	m := r.Member(card.Enrolment.Key)
+	switch named := r.Named(card.Enrolment.Name); {
+	case named != m:
+		return fmt.Errorf("the name %s and its key do not go together in this log", card.Enrolment.Name)
+	case m == nil:
+		r.Members = append(r.Members, Member{Card: card})
+	default:
+		m.Card = card
+	}
+	return nil
+}
+
+// Made reports whether the swap has been made already, so that a request can be repeated.
+func (r *Roster) Made(s Swap) bool {
+	old := r.Member(s.Old)
+	return old != nil && !old.HasPart() && old.Successor == s.New
+}
+
+func (r *Roster) replace(swaps []Swap) error {
+	named := map[ledger.Key]bool{}
+	for _, s := range swaps {
+		old, heir := r.Member(s.Old), r.Member(s.New)
+		switch {
+		case old == nil || heir == nil:
+			return errors.New("only members can replace or be replaced")
+		case old == heir || named[s.Old] || named[s.New]:
+			return errors.New("a node may appear only once in a replacement")
+		case r.Made(s):
+		case !old.HasPart():
+			return fmt.Errorf("%s is neither an acceptor nor a matchmaker", old.Name())
+		case heir.HasPart():
+			return fmt.Errorf("%s is already an acceptor or a matchmaker", heir.Name())
+		default:
+			handOver(old, heir, Leaving)
+		}
+		named[s.Old], named[s.New] = true, true
+	}
+	return nil
+}
+
+func (r *Roster) cancel(node ledger.Key) error {
+	old := r.Member(node)
+	if old == nil || old.Standing != Leaving {
+		return fmt.Errorf("%s is not being replaced", r.NameOf(node))
+	}
+	heir := r.Member(old.Successor)
+	if !heir.HasPart() {
+		return fmt.Errorf("%s has been replaced in its turn: cancel that first", heir.Name())
+	}
+	handOver(heir, old, Withdrawing)
+	return nil
+}
+
+func handOver(from, to *Member, standing Standing) {
+	*to = Member{Card: to.Card, Acceptor: from.Acceptor, Matchmaker: from.Matchmaker}
+	*from = Member{Card: from.Card, Standing: standing, Successor: to.Key()}
+}
+
+func (r *Roster) release(node ledger.Key) error {
+	switch m := r.Member(node); {
+	case m == nil || !m.Departing():
+		return fmt.Errorf("%s is not departing", r.NameOf(node))
+	case m.Standing == Withdrawing:
+		*m = Member{Card: m.Card}
+	default:
+		m.Standing = Released
+	}
+	return nil
+}
+
+func (r *Roster) Code(c *ledger.Codec) {
+	ledger.Each(c, &r.Members, func(m *Member) {
+		m.Card.Code(c)
+		c.Bool(&m.Acceptor)
+		c.Bool(&m.Matchmaker)
+		ledger.Byte(c, &m.Standing)
+		m.Successor.Code(c)
+	})
+	ledger.Uint64(c, &r.Generation)
+	r.Matchmakers.Code(c)
+	ledger.Uint64(c, &r.KeepFrom)
+}
+
+func (card *Card) Code(c *ledger.Codec) {
+	card.Enrolment.Code(c)
+	c.String(&card.PeerAddress)
+	c.String(&card.ClientAddress)
+	c.Bool(&card.Replica)
+}
+
+func (change *Change) Code(c *ledger.Codec) {
+	ledger.Byte(c, &change.Kind)
+	c.String(&change.Operator)
+	switch change.Kind {
+	case Admit:
+		change.Card.Code(c)
+	case Replace:
+		ledger.Each(c, &change.Swaps, func(s *Swap) {
+			s.Old.Code(c)
+			s.New.Code(c)
+		})
+	case Cancel, Release:
+		change.Node.Code(c)
+	case Succeed:
+		change.Matchmakers.Code(c)
+	case Trim:
+		ledger.Uint64(c, &change.KeepFrom)
+	default:
+		c.Reject("unknown kind of change")
+	}
+}

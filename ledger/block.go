@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+)
+
+// A Height counts blocks. Genesis stands at 0.
+type Height uint64
+
+// A Position counts entries, from 0 and with no gaps.
+type Position uint64
+
+// A Header describes one block. It says nothing of how the entries travelled.
+type Header struct {
+	Round   Round
+	Charter Hash
+	Height  Height
+	Parent  Hash
+	First   Position
+	Count   uint64
+	Time    uint64 // the leader's clock in Unix milliseconds; no rule depends on it
+	Root    Hash   // the RFC 6962 root of the entries
+	Control Hash   // of the control records, which take no position
+}
+
+// End is the position after the block's last entry.
+func (h *Header) End() Position { return h.First + Position(h.Count) }
+
+// Hash names the block and, through Parent, every block before it.
+func (h *Header) Hash() Hash { return digest(kindHeader, h) }
+
+// Tip returns the block's name and rank.
+func (h *Header) Tip() Tip { return Tip{h.Round, h.Height, h.Hash()} }
+
+func (h *Header) Code(c *Codec) {
+	h.Round.Code(c)
+	h.Charter.Code(c)
+	Uint64(c, &h.Height)
+	h.Parent.Code(c)
+	Uint64(c, &h.First)
+	Uint64(c, &h.Count)
+	Uint64(c, &h.Time)
+	h.Root.Code(c)
+	h.Control.Code(c)
+}
+
+// A Tip names a block and ranks it against others.
+type Tip struct {
+	Round  Round
+	Height Height
+	Hash   Hash
+}
+
+// Above orders tips by round, then height.
+func (t Tip) Above(o Tip) bool {
+	return cmp.Or(t.Round.Compare(o.Round), cmp.Compare(t.Height, o.Height)) > 0
+}
+
+func (t Tip) String() string { return fmt.Sprintf("block %d of round %v", t.Height, t.Round) }
+
+func (t *Tip) Code(c *Codec) {
+	t.Round.Code(c)
+	Uint64(c, &t.Height)
+	t.Hash.Code(c)
+}
+
+// A Proposal is a header with its leader's signature.
+type Proposal struct {
+	Header
+	Signature Signature
+}
+
+// Statement returns the proposal in the form that all statements share.
+func (p *Proposal) Statement() Statement {
+	return Statement{Kind: KindProposal, By: p.Round.Leader, Header: &p.Header, Signature: p.Signature}
+}
+
+func (p *Proposal) Code(c *Codec) {
+	p.Header.Code(c)
+	p.Signature.Code(c)
+}
+
+// A Block is a proposal with what it orders. It is not changed once shared.
+type Block struct {
+	Proposal
+	Records []byte   // the control records, which only nodes interpret
+	Entries [][]byte // each an encoded Entry
+
+	// Leaves holds the entries' leaf hashes once CheckBody has passed. It is not encoded.
+	Leaves []Hash
+}
+
+// CheckBody requires the records and entries that the header names, and fills Leaves.
+func (b *Block) CheckBody() error {
+	if uint64(len(b.Entries)) != b.Count || sha256.Sum256(b.Records) != b.Control {
+		return fmt.Errorf("block %d: its count or control records differ from its header", b.Height)
+	}
+	leaves := LeafHashes(b.Entries)
+	if Root(leaves) != b.Root {
+		return fmt.Errorf("block %d: its entries differ from its header", b.Height)
+	}
+	b.Leaves = leaves
+	return nil
+}
+
+func (b *Block) Code(c *Codec) {
+	b.Proposal.Code(c)
+	c.Bytes(&b.Records)
+	Each(c, &b.Entries, c.Bytes)
+}
+
+// A Vote is one acceptor's signature in a certificate.
+type Vote struct {
+	By        Seat
+	Signature Signature
+}
+
+func (v *Vote) Code(c *Codec) {
+	v.By.Code(c)
+	v.Signature.Code(c)
+}
+
+// A Certificate is votes for one block from a majority of its round's
+// acceptors. It commits that block and its ancestors.
+type Certificate struct {
+	Tip   Tip
+	Votes []Vote
+}
+
+// Statements returns the votes in the form that all statements share.
+func (c *Certificate) Statements() []Statement {
+	statements := make([]Statement, len(c.Votes))
+	for i, v := range c.Votes {
+		statements[i] = Statement{Kind: KindVote, By: v.By, Tip: c.Tip, Signature: v.Signature}
+	}
+	return statements
+}
+
+func (c *Certificate) Code(codec *Codec) {
+	c.Tip.Code(codec)
+	List(codec, &c.Votes)
+}
+
+// A Span is consecutive committed blocks, the last of them certified.
+type Span struct {
+	Blocks      []*Block
+	Certificate Certificate
+}
+
+// Commit returns the proof that Blocks[i] and those after it are committed.
+func (s *Span) Commit(i int) Commit {
+	commit := Commit{Certificate: s.Certificate}
+	for _, b := range s.Blocks[i:] {
+		commit.Proposals = append(commit.Proposals, b.Proposal)
+	}
+	return commit
+}
+
+func (s *Span) Code(c *Codec) {
+	Pointers(c, &s.Blocks)
+	s.Certificate.Code(c)
+}
+
+// A Commit is a span without its bodies: the proof that its blocks are in the
+// log for good. It holds no patient data.
+type Commit struct {
+	Proposals   []Proposal
+	Certificate Certificate
+}
+
+func (c *Commit) Code(codec *Codec) {
+	List(codec, &c.Proposals)
+	c.Certificate.Code(codec)
+}

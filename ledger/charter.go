@@ -1,0 +1,233 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A Charter is the proof that a round may extend its base: every round that
+// could hold a commit above the base is settled. It is not changed once shared.
+type Charter struct {
+	Round     Round
+	Acceptors Group
+	Base      Proposal
+
+	Stops    []Quorum // one for each generation from the base's up to, but not, the round's
+	Matches  Quorum
+	Promises []Quorum
+	Yields   []Statement
+	Vouches  []Vouch
+
+	Enrolments []Enrolment // of Nodes(), in that order
+}
+
+// Hash names the charter in headers.
+func (c *Charter) Hash() Hash { return digest(kindCharter, c) }
+
+// Booking returns the round and its acceptors.
+func (c *Charter) Booking() Booking { return Booking{c.Round, c.Acceptors.Hash()} }
+
+// Matchmakers returns the group of the round's generation.
+func (c *Charter) Matchmakers() Group { return c.Matches.Of }
+
+// Quorums returns the stops, the matches and the promises.
+func (c *Charter) Quorums() []Quorum {
+	return slices.Concat(c.Stops, []Quorum{c.Matches}, c.Promises)
+}
+
+// Nodes lists, in order, every node that the charter names.
+func (c *Charter) Nodes() []Key {
+	nodes := append(c.Acceptors.Nodes(), c.Round.Leader.Node)
+	for _, q := range c.Quorums() {
+		nodes = append(nodes, q.Of.Nodes()...)
+	}
+	for _, y := range c.Yields {
+		nodes = append(nodes, y.By.Node)
+	}
+	slices.SortFunc(nodes, Key.Compare)
+	return slices.Compact(nodes)
+}
+
+// Owed lists the bookings that must be settled, given the base's own charter.
+func (c *Charter) Owed(base *Charter) []Booking {
+	var owed []Booking
+	if c.Base.Height > 0 {
+		owed = append(owed, base.Booking())
+	}
+	for _, q := range append(slices.Clip(c.Stops), c.Matches) {
+		for _, s := range q.Statements {
+			for _, b := range s.Listed {
+				if !b.Round.Less(c.Base.Round) && !slices.Contains(owed, b) {
+					owed = append(owed, b)
+				}
+			}
+		}
+	}
+	return owed
+}
+
+func (c *Charter) Code(codec *Codec) {
+	c.Round.Code(codec)
+	c.Acceptors.Code(codec)
+	c.Base.Code(codec)
+	List(codec, &c.Stops)
+	c.Matches.Code(codec)
+	List(codec, &c.Promises)
+	List(codec, &c.Yields)
+	List(codec, &c.Vouches)
+	List(codec, &c.Enrolments)
+}
+
+// checkCharter applies the four rules of docs/protocol.md, "Opening a round".
+func (l *Lineage) checkCharter(c *Charter) error {
+	if !c.Base.Round.Less(c.Round) {
+		return errors.New("its base is not of an earlier round")
+	}
+	if c.Base != l.Start() {
+		if err := l.CheckProposal(&c.Base); err != nil {
+			return fmt.Errorf("base: %w", err)
+		}
+	}
+	base := l.Charter(c.Base.Charter)
+	if err := l.CheckBooked(c.Booking(), &c.Matches, c.Vouches); err != nil {
+		return err
+	}
+	if err := l.checkLists(c, base); err != nil {
+		return err
+	}
+	if err := l.checkSettled(c, base); err != nil {
+		return err
+	}
+	return l.checkEnrolled(c)
+}
+
+// checkLists requires that the matchmakers' lists miss no round from the base's up.
+func (l *Lineage) checkLists(c, base *Charter) error {
+	if uint64(len(c.Stops)) != uint64(c.Round.Generation-base.Round.Generation) {
+		return errors.New("it lacks the stops of one generation each, from its base's to its own")
+	}
+	quorums := append(slices.Clip(c.Stops), c.Matches)
+	if !slices.Equal(quorums[0].Of, base.Matchmakers()) {
+		return errors.New("its first matchmakers are not its base's")
+	}
+	for i := range c.Stops {
+		generation, next := base.Round.Generation+Generation(i), quorums[i+1].Of.Hash()
+		err := l.checkQuorum(&c.Stops[i], c.Vouches, func(s *Statement) bool {
+			return s.Kind == KindStop && s.Round.Generation == generation && s.Group == next
+		})
+		if err != nil {
+			return fmt.Errorf("stops of generation %d: %w", generation, err)
+		}
+	}
+	for _, q := range quorums {
+		if err := q.Of.Check(l.genesis.Policy.LeastMatchmakers); err != nil {
+			return fmt.Errorf("matchmakers: %w", err)
+		}
+		for _, s := range q.Statements {
+			if c.Base.Round.Less(s.Floor) {
+				return fmt.Errorf("the floor of %v is above its base", s.By)
+			}
+		}
+	}
+	return nil
+}
+
+// checkSettled requires that no owed round can commit anything above the base.
+func (l *Lineage) checkSettled(c, base *Charter) error {
+	baseTip := c.Base.Tip()
+	settles := func(s *Statement, kind Kind) bool {
+		return s.Kind == kind && s.Round == c.Round && !s.Tip.Above(baseTip)
+	}
+	promised, yielded := map[Hash]bool{}, map[Seat]bool{}
+	for i := range c.Promises {
+		q := &c.Promises[i]
+		err := errors.Join(q.Of.Check(l.genesis.Policy.LeastAcceptors),
+			l.checkQuorum(q, c.Vouches, func(s *Statement) bool { return settles(s, KindPromise) }))
+		if err != nil {
+			return fmt.Errorf("promises: %w", err)
+		}
+		promised[q.Of.Hash()] = true
+	}
+	for i := range c.Yields {
+		y := &c.Yields[i]
+		if !settles(y, KindYield) || y.Recalled {
+			return fmt.Errorf("the yield of %v is recalled, for another round, or above the base", y.By)
+		}
+		if err := y.Verify(l.id); err != nil {
+			return err
+		}
+		yielded[y.By] = true
+	}
+	for _, b := range c.Owed(base) {
+		if !promised[b.Acceptors] && !yielded[b.Round.Leader] {
+			return fmt.Errorf("round %v is not settled", b.Round)
+		}
+	}
+	return nil
+}
+
+func (l *Lineage) checkEnrolled(c *Charter) error {
+	if !slices.EqualFunc(c.Enrolments, c.Nodes(), func(e Enrolment, node Key) bool { return e.Key == node }) {
+		return errors.New("its enrolments are not those of the nodes that it names")
+	}
+	for i := range c.Enrolments {
+		if err := c.Enrolments[i].Verify(l.genesis.Root, RoleNode); err != nil {
+			return err
+		}
+	}
+	return c.Acceptors.Check(l.genesis.Policy.LeastAcceptors)
+}
+
+// CheckBooked requires a quorum of matches for the booking. Whether the
+// quorum's group is the generation's is for the caller to know.
+func (l *Lineage) CheckBooked(booking Booking, matches *Quorum, vouches []Vouch) error {
+	for i := range vouches {
+		if err := l.CheckVouch(&vouches[i], booking.Round); err != nil {
+			return err
+		}
+	}
+	err := l.checkQuorum(matches, vouches, func(s *Statement) bool {
+		return s.Kind == KindMatch && s.Round == booking.Round && s.Group == booking.Acceptors
+	})
+	if err != nil {
+		return fmt.Errorf("matches: %w", err)
+	}
+	return nil
+}
+
+// CheckVouch requires an enrolled operator's vouch for the given round.
+func (l *Lineage) CheckVouch(v *Vouch, round Round) error {
+	if v.Round != round {
+		return fmt.Errorf("the vouch is for round %v, not %v", v.Round, round)
+	}
+	if err := v.Operator.Verify(l.genesis.Root, RoleOperator); err != nil {
+		return err
+	}
+	return verify(v.Operator.Key, v.message(l.id), v.Signature)
+}
+
+// checkQuorum rejects the whole quorum for one outsider, repeat or bad signature.
+func (l *Lineage) checkQuorum(q *Quorum, vouches []Vouch, fits func(*Statement) bool) error {
+	if len(q.Of) > MaxGroupSeats {
+		return errors.New("the group is too large")
+	}
+	for i := range q.Statements {
+		s := &q.Statements[i]
+		switch {
+		case !q.Of.Has(s.By):
+			return fmt.Errorf("%v is not in the group", s.By)
+		case slices.ContainsFunc(q.Statements[:i], func(o Statement) bool { return o.By == s.By }):
+			return fmt.Errorf("%v is counted twice", s.By)
+		case !fits(s):
+			return fmt.Errorf("the %v of %v says something else", s.Kind, s.By)
+		}
+		if err := s.Verify(l.id); err != nil {
+			return err
+		}
+	}
+	if !q.Holds(l.genesis.Policy.Margin, vouches) {
+		return fmt.Errorf("%d statements of %d seats are no quorum", len(q.Statements), len(q.Of))
+	}
+	return nil
+}

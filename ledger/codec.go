@@ -1,0 +1,214 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrMalformed reports bytes that are not the encoding of the wanted type.
+var ErrMalformed = errors.New("malformed encoding")
+
+// MaxStringBytes bounds every name, because a string's length is one byte.
+const MaxStringBytes = 255
+
+// A Coder lists its fields to a Codec. The one list serves to encode and to
+// decode, so the two cannot drift apart.
+type Coder interface{ Code(*Codec) }
+
+// A Codec moves fields to or from Kestrel's one binary encoding: integers are
+// big-endian and of fixed width, a string has a one-byte length, and byte
+// slices and lists have a four-byte length. Each value has exactly one encoding.
+type Codec struct {
+	mode codecMode
+	size int
+	buf  []byte // written so far, or left to read
+	err  error
+}
+
+type codecMode int
+
+const (
+	measuring codecMode = iota
+	encoding
+	decoding
+)
+
+// Size returns the length of v's encoding.
+func Size(v Coder) int {
+	c := Codec{mode: measuring}
+	v.Code(&c)
+	return c.size
+}
+
+// Marshal returns v's encoding.
+func Marshal(v Coder) []byte { return Append(nil, v) }
+
+// Append adds v's encoding to buf.
+func Append(buf []byte, v Coder) []byte {
+	c := Codec{mode: measuring}
+	v.Code(&c)
+	c.mode, c.buf = encoding, slices.Grow(buf, c.size)
+	v.Code(&c)
+	return c.buf
+}
+
+// Unmarshal fills v, which must be zero, from all of data. Byte slices in v
+// point into data.
+func Unmarshal(data []byte, v Coder) error {
+	c := Codec{mode: decoding, buf: data}
+	v.Code(&c)
+	if len(c.buf) > 0 {
+		c.Reject("bytes left over")
+	}
+	return c.err
+}
+
+// Decoding reports whether fields are being filled rather than read.
+func (c *Codec) Decoding() bool { return c.mode == decoding }
+
+// Reject ends decoding with an error. Encoding such a value is the caller's bug.
+func (c *Codec) Reject(why string) {
+	if c.mode != decoding {
+		panic("ledger: cannot encode: " + why)
+	}
+	if c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrMalformed, why)
+	}
+	c.buf = nil
+}
+
+func (c *Codec) take(n int) []byte {
+	if n < 0 || n > len(c.buf) {
+		c.Reject("cut short")
+		return nil
+	}
+	b := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return b
+}
+
+// Fixed codes bytes whose length the format fixes.
+func (c *Codec) Fixed(b []byte) {
+	switch c.mode {
+	case measuring:
+		c.size += len(b)
+	case encoding:
+		c.buf = append(c.buf, b...)
+	case decoding:
+		copy(b, c.take(len(b)))
+	}
+}
+
+// Uint64 codes eight bytes.
+func Uint64[T ~uint64](c *Codec, v *T) {
+	var b [8]byte
+	binary.BigEndian.PutUint64(b[:], uint64(*v))
+	if c.Fixed(b[:]); c.Decoding() {
+		*v = T(binary.BigEndian.Uint64(b[:]))
+	}
+}
+
+// Byte codes one byte.
+func Byte[T ~uint8](c *Codec, v *T) {
+	b := [1]byte{uint8(*v)}
+	if c.Fixed(b[:]); c.Decoding() {
+		*v = T(b[0])
+	}
+}
+
+// Bool codes one byte, 0 or 1.
+func (c *Codec) Bool(v *bool) {
+	var b uint8
+	if *v {
+		b = 1
+	}
+	if Byte(c, &b); b > 1 {
+		c.Reject("flag is neither 0 nor 1")
+	} else if c.Decoding() {
+		*v = b == 1
+	}
+}
+
+// String codes at most MaxStringBytes.
+func (c *Codec) String(s *string) {
+	if len(*s) > MaxStringBytes {
+		c.Reject("string too long")
+	}
+	n := uint8(len(*s))
+	Byte(c, &n)
+	switch c.mode {
+	case measuring:
+		c.size += len(*s)
+	case encoding:
+		c.buf = append(c.buf, *s...)
+	case decoding:
+		*s = string(c.take(int(n)))
+	}
+}
+
+func (c *Codec) length(n int) int {
+	var b [4]byte
+	binary.BigEndian.PutUint32(b[:], uint32(n))
+	c.Fixed(b[:])
+	return int(binary.BigEndian.Uint32(b[:]))
+}
+
+// Bytes codes a byte slice. An empty one decodes as nil.
+func (c *Codec) Bytes(b *[]byte) {
+	if n := c.length(len(*b)); !c.Decoding() {
+		c.Fixed(*b)
+	} else if n != 0 {
+		*b = c.take(n)
+	}
+}
+
+// Each codes a list, calling code for each element.
+func Each[T any](c *Codec, list *[]T, code func(*T)) {
+	n := c.length(len(*list))
+	if !c.Decoding() {
+		for i := range *list {
+			code(&(*list)[i])
+		}
+		return
+	}
+	// The list grows as elements are read, so a false length allocates nothing.
+	for i := 0; i != n && c.err == nil; i++ {
+		var zero T
+		*list = append(*list, zero)
+		code(&(*list)[i])
+	}
+}
+
+// A CoderOf is a pointer to T that is a Coder.
+type CoderOf[T any] interface {
+	*T
+	Coder
+}
+
+// List codes a list of values.
+func List[T any, P CoderOf[T]](c *Codec, list *[]T) {
+	Each(c, list, func(v *T) { P(v).Code(c) })
+}
+
+// Pointer codes a value held by a pointer that is never nil.
+func Pointer[T any, P CoderOf[T]](c *Codec, v **T) {
+	if c.Decoding() {
+		*v = new(T)
+	}
+	P(*v).Code(c)
+}
+
+// Pointers codes a list of values held by pointers.
+func Pointers[T any, P CoderOf[T]](c *Codec, list *[]*T) {
+	Each(c, list, func(v **T) { Pointer[T, P](c, v) })
+}
+
+// Optional codes a flag, and then the value if there is one.
+func Optional[T any, P CoderOf[T]](c *Codec, v **T) {
+	present := *v != nil
+	if c.Bool(&present); present {
+		Pointer[T, P](c, v)
+	}
+}

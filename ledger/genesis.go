@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// Genesis is all that a verifier has to trust. Its hash is the log's id.
+type Genesis struct {
+	Root     Key       `json:"root"` // the consortium's key, which signs enrolments
+	Policy   Policy    `json:"policy"`
+	Founders []Founder `json:"founders"`
+}
+
+// Policy is what every round must meet.
+type Policy struct {
+	LeastAcceptors   uint8 `json:"least_acceptors"`
+	LeastMatchmakers uint8 `json:"least_matchmakers"`
+	Margin           uint8 `json:"margin"` // how many old disks a quorum allows for
+}
+
+// A Founder is one of the first members.
+type Founder struct {
+	Enrolment     Enrolment `json:"enrolment"`
+	Life          Life      `json:"life,string"` // drawn when the node was set up
+	Acceptor      bool      `json:"acceptor"`
+	Matchmaker    bool      `json:"matchmaker"`
+	PeerAddress   string    `json:"peer_address"`
+	ClientAddress string    `json:"client_address"`
+}
+
+// ParseGenesis reads and checks the JSON form of a genesis.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	g := new(Genesis)
+	err := json.Unmarshal(data, g)
+	if err == nil {
+		err = g.Check()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	return g, nil
+}
+
+// ID returns the log's id.
+func (g *Genesis) ID() Hash { return digest(kindGenesis, g) }
+
+// Groups returns the first acceptors and matchmakers.
+func (g *Genesis) Groups() (acceptors, matchmakers Group) {
+	for _, f := range g.Founders {
+		seat := Seat{f.Enrolment.Key, f.Life}
+		if f.Acceptor {
+			acceptors = append(acceptors, seat)
+		}
+		if f.Matchmaker {
+			matchmakers = append(matchmakers, seat)
+		}
+	}
+	return NewGroup(acceptors...), NewGroup(matchmakers...)
+}
+
+// Check requires distinct, enrolled founders whose groups meet the policy.
+func (g *Genesis) Check() error {
+	names, keys := map[string]bool{}, map[Key]bool{}
+	for _, f := range g.Founders {
+		e := f.Enrolment
+		if err := e.Verify(g.Root, RoleNode); err != nil {
+			return err
+		}
+		if names[e.Name] || keys[e.Key] {
+			return fmt.Errorf("founder %s repeats another's name or key", e.Name)
+		}
+		if max(len(f.PeerAddress), len(f.ClientAddress)) > MaxStringBytes {
+			return fmt.Errorf("founder %s has an address over %d bytes", e.Name, MaxStringBytes)
+		}
+		names[e.Name], keys[e.Key] = true, true
+	}
+	acceptors, matchmakers := g.Groups()
+	return errors.Join(acceptors.Check(g.Policy.LeastAcceptors), matchmakers.Check(g.Policy.LeastMatchmakers))
+}
+
+func (g *Genesis) Code(c *Codec) {
+	g.Root.Code(c)
+	Byte(c, &g.Policy.LeastAcceptors)
+	Byte(c, &g.Policy.LeastMatchmakers)
+	Byte(c, &g.Policy.Margin)
+	Each(c, &g.Founders, func(f *Founder) {
+		f.Enrolment.Code(c)
+		Uint64(c, &f.Life)
+		c.Bool(&f.Acceptor)
+		c.Bool(&f.Matchmaker)
+		c.String(&f.PeerAddress)
+		c.String(&f.ClientAddress)
+	})
+}
+
+// A Role is what an enrolled key may sign.
+type Role string
+
+// Nodes sign statements, and operators vouches.
+const (
+	RoleNode     Role = "node"
+	RoleOperator Role = "operator"
+)
+
+// An Enrolment is the root key's word on whose a key is. It has no dates, so
+// that old evidence stays valid, and no log id, because genesis holds some.
+type Enrolment struct {
+	Role      Role      `json:"role"`
+	Name      string    `json:"name"`
+	Hospital  string    `json:"hospital"`
+	Key       Key       `json:"key"`
+	Signature Signature `json:"signature"`
+}
+
+// Sign returns the enrolment, signed with the root key.
+func (e Enrolment) Sign(root ed25519.PrivateKey) Enrolment {
+	e.Signature = sign(root, message(kindEnrolment, e.codeClaim))
+	return e
+}
+
+// Verify checks that root enrolled the key in the given role.
+func (e *Enrolment) Verify(root Key, role Role) error {
+	if e.Role != role || max(len(e.Name), len(e.Hospital)) > MaxStringBytes {
+		return fmt.Errorf("key %v is not enrolled as a %s", e.Key, role)
+	}
+	if err := verify(root, message(kindEnrolment, e.codeClaim), e.Signature); err != nil {
+		return fmt.Errorf("enrolment of %q: %w", e.Name, err)
+	}
+	return nil
+}
+
+func (e *Enrolment) codeClaim(c *Codec) {
+	c.String((*string)(&e.Role))
+	c.String(&e.Name)
+	c.String(&e.Hospital)
+	e.Key.Code(c)
+}
+
+func (e *Enrolment) Code(c *Codec) {
+	e.codeClaim(c)
+	e.Signature.Code(c)
+}

@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// ErrUnknownCharter reports something that cannot be checked until more of
+// the lineage has been added.
+var ErrUnknownCharter = errors.New("unknown charter")
+
+// A Lineage is genesis and the charters verified against it. Rounds that were
+// opened but never built on make it a tree. It is safe for concurrent use.
+type Lineage struct {
+	genesis *Genesis
+	id      Hash
+
+	mu       sync.RWMutex
+	charters map[Hash]*Charter
+}
+
+// NewLineage starts from a genesis that has passed its Check.
+func NewLineage(genesis *Genesis) *Lineage {
+	id := genesis.ID()
+	acceptors, matchmakers := genesis.Groups()
+	first := &Charter{Acceptors: acceptors, Matches: Quorum{Of: matchmakers}}
+	return &Lineage{genesis: genesis, id: id, charters: map[Hash]*Charter{id: first}}
+}
+
+// Genesis returns the root of trust.
+func (l *Lineage) Genesis() *Genesis { return l.genesis }
+
+// ID returns the log's id.
+func (l *Lineage) ID() Hash { return l.id }
+
+// Start returns the block at height 0. It is unsigned, and its charter is the
+// log's id, under which the lineage keeps the founders' groups.
+func (l *Lineage) Start() Proposal { return Proposal{Header: Header{Charter: l.id}} }
+
+// Charter returns a verified charter, or nil.
+func (l *Lineage) Charter(hash Hash) *Charter {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.charters[hash]
+}
+
+// Add verifies and keeps charters. Each must come after its base's.
+func (l *Lineage) Add(charters ...*Charter) error {
+	for _, c := range charters {
+		hash := c.Hash()
+		if l.Charter(hash) != nil {
+			continue
+		}
+		if err := l.checkCharter(c); err != nil {
+			return fmt.Errorf("charter of round %v: %w", c.Round, err)
+		}
+		l.mu.Lock()
+		l.charters[hash] = c
+		l.mu.Unlock()
+	}
+	return nil
+}
+
+// Path returns the charters that lead to the given one, itself included,
+// whose rounds come after the given round, oldest first.
+func (l *Lineage) Path(to Hash, after Round) []*Charter {
+	var path []*Charter
+	for c := l.Charter(to); c != nil && after.Less(c.Round); c = l.Charter(c.Base.Charter) {
+		path = append(path, c)
+	}
+	slices.Reverse(path)
+	return path
+}
+
+// CheckProposal requires a header that lies after its charter's base and is
+// signed by the charter's leader.
+func (l *Lineage) CheckProposal(p *Proposal) error {
+	c := l.Charter(p.Charter)
+	switch {
+	case c == nil:
+		return fmt.Errorf("block %d: %w %v", p.Height, ErrUnknownCharter, p.Charter)
+	case p.Charter == l.id || p.Round != c.Round:
+		return fmt.Errorf("block %d is not of its charter's round", p.Height)
+	case p.Height <= c.Base.Height || p.First < c.Base.End() || p.End() < p.First:
+		return fmt.Errorf("block %d does not lie after its charter's base", p.Height)
+	}
+	s := p.Statement()
+	return s.Verify(l.id)
+}
+
+// CheckLink requires that child follows parent with no gap, and that rounds
+// join only at a base.
+func (l *Lineage) CheckLink(parent, child *Header) error {
+	c := l.Charter(child.Charter)
+	switch {
+	case c == nil:
+		return fmt.Errorf("block %d: %w %v", child.Height, ErrUnknownCharter, child.Charter)
+	case child.Parent != parent.Hash() || child.Height != parent.Height+1 || child.First != parent.End():
+		return fmt.Errorf("block %d does not follow block %d", child.Height, parent.Height)
+	case child.Charter != parent.Charter && *parent != c.Base.Header:
+		return fmt.Errorf("block %d changes round away from its charter's base", child.Height)
+	}
+	return nil
+}
+
+// CheckCertificate requires a majority of votes for the given header.
+func (l *Lineage) CheckCertificate(certificate *Certificate, h *Header) error {
+	c := l.Charter(h.Charter)
+	switch {
+	case c == nil:
+		return fmt.Errorf("block %d: %w %v", h.Height, ErrUnknownCharter, h.Charter)
+	case certificate.Tip != h.Tip():
+		return fmt.Errorf("block %d: the certificate is for another block", h.Height)
+	}
+	votes := Quorum{Of: c.Acceptors, Statements: certificate.Statements()}
+	if err := l.checkQuorum(&votes, nil, func(*Statement) bool { return true }); err != nil {
+		return fmt.Errorf("certificate of block %d: %w", h.Height, err)
+	}
+	return nil
+}
+
+// CheckCommit requires a linked chain of proposals whose last is certified.
+func (l *Lineage) CheckCommit(c *Commit) error {
+	if len(c.Proposals) == 0 {
+		return fmt.Errorf("%w: a commit with no block", ErrMalformed)
+	}
+	for i := range c.Proposals {
+		if err := l.CheckProposal(&c.Proposals[i]); err != nil {
+			return err
+		}
+		if i == 0 {
+			continue
+		}
+		if err := l.CheckLink(&c.Proposals[i-1].Header, &c.Proposals[i].Header); err != nil {
+			return err
+		}
+	}
+	return l.CheckCertificate(&c.Certificate, &c.Proposals[len(c.Proposals)-1].Header)
+}
+
+// CheckSpan is CheckCommit and CheckBody of each block.
+func (l *Lineage) CheckSpan(s *Span) error {
+	commit := s.Commit(0)
+	if err := l.CheckCommit(&commit); err != nil {
+		return err
+	}
+	for _, b := range s.Blocks {
+		if err := b.CheckBody(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

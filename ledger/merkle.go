@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// The tree is that of RFC 6962. It is written out here, in few lines, so that
+// a verifier depends on nothing but the standard library.
+
+// LeafHash hashes one encoded entry.
+func LeafHash(entry []byte) Hash {
+	var leaf Hash
+	h := sha256.New()
+	h.Write([]byte{0})
+	h.Write(entry)
+	h.Sum(leaf[:0])
+	return leaf
+}
+
+// LeafHashes hashes each encoded entry.
+func LeafHashes(entries [][]byte) []Hash {
+	leaves := make([]Hash, len(entries))
+	for i, entry := range entries {
+		leaves[i] = LeafHash(entry)
+	}
+	return leaves
+}
+
+func join(left, right Hash) Hash {
+	b := [1 + 2*sha256.Size]byte{1}
+	copy(b[1:], left[:])
+	copy(b[1+sha256.Size:], right[:])
+	return sha256.Sum256(b[:])
+}
+
+// pair appends the level above to into. An odd last hash moves up unchanged.
+func pair(into, level []Hash) []Hash {
+	for ; len(level) > 1; level = level[2:] {
+		into = append(into, join(level[0], level[1]))
+	}
+	return append(into, level...)
+}
+
+// Root returns the root of the tree over leaves.
+func Root(leaves []Hash) Hash {
+	if len(leaves) == 0 {
+		return sha256.Sum256(nil)
+	}
+	level := slices.Clone(leaves)
+	for len(level) > 1 {
+		level = pair(level[:0], level)
+	}
+	return level[0]
+}
+
+// A Tree keeps every level, leaves first, so that many paths can be read off it.
+type Tree [][]Hash
+
+// NewTree builds the tree over leaves.
+func NewTree(leaves []Hash) Tree {
+	tree := Tree{leaves}
+	for level := leaves; len(level) > 1; tree = append(tree, level) {
+		level = pair(make([]Hash, 0, (len(level)+1)/2), level)
+	}
+	return tree
+}
+
+// Path returns the siblings of leaf index, from the bottom up.
+func (t Tree) Path(index int) []Hash {
+	path := make([]Hash, 0, len(t)-1)
+	for _, level := range t {
+		if sibling := index ^ 1; sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+		index /= 2
+	}
+	return path
+}
+
+// Holds reports whether path shows that the block has leaf at position.
+func (h *Header) Holds(position Position, leaf Hash, path []Hash) bool {
+	if position < h.First || position >= h.End() {
+		return false
+	}
+	hash := leaf
+	for index, last := uint64(position-h.First), h.Count-1; last > 0; index, last = index/2, last/2 {
+		switch {
+		case index == last && index%2 == 0: // no sibling at this level
+		case len(path) == 0:
+			return false
+		case index%2 == 0:
+			hash, path = join(hash, path[0]), path[1:]
+		default:
+			hash, path = join(path[0], hash), path[1:]
+		}
+	}
+	return len(path) == 0 && hash == h.Root
+}

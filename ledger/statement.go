@@ -1,0 +1,168 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"fmt"
+)
+
+// A Statement is something that a seat signs. Its kind says which fields count:
+//
+//	Proposal  Header                        this header is next in my round
+//	Vote      Tip                           this block is my tip, and is on my disk
+//	Promise   Round, Tip                    I will vote in no round below Round, and never voted above Tip
+//	Yield     Round, Tip                    I will propose in no round below Round, and never proposed above Tip
+//	Match     Round, Group, Floor, Listed   I booked Round for Group; Listed is every earlier booking from Floor up
+//	Stop      Round.Generation, Group,      I book nothing more in this generation, whose successor is Group;
+//	          Floor, Listed                 Listed as above
+//	Ready     Round                         I am up, and may be seated for this round or generation
+type Statement struct {
+	Kind     Kind
+	By       Seat
+	Recalled bool // signed by a later run of the node, from a disk that may be old
+
+	Header *Header
+	Tip    Tip
+	Round  Round
+	Group  Hash
+	Floor  Round
+	Listed []Booking
+
+	Signature Signature
+}
+
+var kindNames = map[Kind]string{
+	KindProposal: "proposal", KindVote: "vote", KindPromise: "promise", KindYield: "yield",
+	KindMatch: "match", KindStop: "stop", KindReady: "ready",
+}
+
+func (k Kind) String() string {
+	if name, ok := kindNames[k]; ok {
+		return name
+	}
+	return fmt.Sprintf("kind %d", uint8(k))
+}
+
+// Sign returns the statement, signed for the given log.
+func (s Statement) Sign(log Hash, private ed25519.PrivateKey) Statement {
+	s.Signature = sign(private, s.Message(log))
+	return s
+}
+
+// Verify checks that the statement's seat signed it for the given log.
+func (s *Statement) Verify(log Hash) error {
+	if err := verify(s.By.Node, s.Message(log), s.Signature); err != nil {
+		return fmt.Errorf("%v: %w", s.Kind, err)
+	}
+	return nil
+}
+
+// Message returns the bytes that the signature covers.
+func (s *Statement) Message(log Hash) []byte {
+	return message(s.Kind, func(c *Codec) {
+		log.Code(c)
+		s.codeClaim(c)
+	})
+}
+
+func (s *Statement) Code(c *Codec) {
+	Byte(c, &s.Kind)
+	s.codeClaim(c)
+	s.Signature.Code(c)
+}
+
+func (s *Statement) codeClaim(c *Codec) {
+	s.By.Code(c)
+	c.Bool(&s.Recalled)
+	switch s.Kind {
+	case KindProposal:
+		Pointer(c, &s.Header)
+	case KindVote:
+		s.Tip.Code(c)
+	case KindPromise, KindYield:
+		s.Round.Code(c)
+		s.Tip.Code(c)
+	case KindMatch:
+		s.Round.Code(c)
+		s.codeList(c)
+	case KindStop:
+		Uint64(c, &s.Round.Generation)
+		s.codeList(c)
+	case KindReady:
+		s.Round.Code(c)
+	default:
+		c.Reject("unknown kind of statement")
+	}
+}
+
+func (s *Statement) codeList(c *Codec) {
+	s.Group.Code(c)
+	s.Floor.Code(c)
+	List(c, &s.Listed)
+}
+
+// A Quorum is statements from enough seats of one group.
+type Quorum struct {
+	Of         Group
+	Statements []Statement
+}
+
+// Holds reports whether the statements, taken to be of distinct seats of the
+// group, are a majority even if margin of the recalled ones came from old
+// disks. A statement of a seat that is vouched for counts as firm.
+func (q *Quorum) Holds(margin uint8, vouches []Vouch) bool {
+	if len(q.Of) <= 2 {
+		margin = 0 // such a group could never recover from a restart otherwise
+	}
+	recalled := 0
+	for i := range q.Statements {
+		if s := &q.Statements[i]; s.Recalled && !vouched(vouches, s.By) {
+			recalled++
+		}
+	}
+	return len(q.Statements)-min(recalled, int(margin)) >= q.Of.Majority()
+}
+
+func (q *Quorum) Code(c *Codec) {
+	q.Of.Code(c)
+	List(c, &q.Statements)
+}
+
+// A Vouch is an operator's word that the disk behind a seat is not an old one.
+// It makes the seat's recalled statements count as firm in opening one round.
+// If it was wrong the operator, not the node, answers for it.
+type Vouch struct {
+	Operator  Enrolment
+	Seat      Seat
+	Round     Round
+	Signature Signature
+}
+
+func vouched(vouches []Vouch, seat Seat) bool {
+	for i := range vouches {
+		if vouches[i].Seat == seat {
+			return true
+		}
+	}
+	return false
+}
+
+// Sign returns the vouch, signed with the operator's key.
+func (v Vouch) Sign(log Hash, operator ed25519.PrivateKey) Vouch {
+	v.Signature = sign(operator, v.message(log))
+	return v
+}
+
+func (v *Vouch) message(log Hash) []byte {
+	return message(kindVouch, func(c *Codec) {
+		log.Code(c)
+		v.Seat.Code(c)
+		v.Round.Code(c)
+	})
+}
+
+func (v *Vouch) Code(c *Codec) {
+	v.Operator.Code(c)
+	v.Seat.Code(c)
+	v.Round.Code(c)
+	v.Signature.Code(c)
+}
