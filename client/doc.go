@@ -1,0 +1,24 @@
+// Package client appends to a Kestrel log, reads it, and runs its cluster.
+//
+// A [Client] trusts nothing but the genesis in its [Profile]. Every receipt and
+// every entry that it hands over has been verified against that, whichever node
+// sent it. It finds the cluster by itself, follows it as its members are
+// replaced, and moves to another node when one fails, falls silent or lies.
+//
+// # Appending
+//
+// A [Writer] is one ordered sequence of entries, each applied exactly once
+// however often it has to be resent. [Writer.Append] waits for one receipt;
+// [Writer.Send] pipelines. Writers are cheap: all those of a client share one
+// stream, on which their entries are batched.
+//
+// An append ends in one of three ways: with a receipt; with [ErrOutcomeUnknown],
+// when it may or may not be in the log; or with any other error, when this
+// attempt added nothing to the log. To settle an unknown outcome, send the same
+// bytes under the same writer id and sequence number: see [Client.ResumeWriter].
+//
+// # Reading
+//
+// [Client.Read] yields entries in order and with no gaps, even when the node
+// that serves them changes half way.
+package client
