@@ -1,0 +1,32 @@
+// Package api is the code generated from proto/kestrel/v1, and the limits that
+// clients and servers must agree on. docs/api.md shows it in use.
+package api
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+)
+
+//go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate --template ../../proto/buf.gen.yaml ../../proto
+
+const (
+	// MaxRequestBytes bounds one message to a node.
+	MaxRequestBytes = 4 << 20
+	// MaxResponseBytes is how large a message from a node a client should accept.
+	// A span runs to a certified block, so it can be many blocks long.
+	MaxResponseBytes = 256 << 20
+)
+
+// FailureOf returns the failure that a call's error carries, or nil.
+func FailureOf(err error) *Failure {
+	if failed, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range failed.Details() {
+			value, _ := detail.Value() // a detail of an unknown type is no Failure
+			if failure, ok := value.(*Failure); ok {
+				return failure
+			}
+		}
+	}
+	return nil
+}
