@@ -1,0 +1,20 @@
+// Kestrel runs, sets up and uses a replicated, accountable order log.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/cli/noderun"
+)
+
+func main() { os.Exit(cli.Main(rootCommand())) }
+
+func rootCommand() *cobra.Command {
+	return cli.Root("kestrel", "A replicated order log that keeps going while its members are replaced",
+		cli.Group("node", "Set up and run a node", noderun.Command()),
+		versionCommand(),
+	)
+}

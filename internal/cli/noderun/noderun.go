@@ -1,0 +1,61 @@
+// Package noderun is the `node run` command. It stands apart so that any
+// program can start nodes as copies of itself.
+package noderun
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/config"
+)
+
+// Divert runs a node and exits, if the program's arguments begin with `node run`.
+// A program or a test that calls it first can be a dev cluster's binary.
+func Divert() {
+	if len(os.Args) > 2 && slices.Equal(os.Args[1:3], []string{"node", "run"}) {
+		os.Exit(cli.Main(cli.Root("kestrel", "", cli.Group("node", "", Command()))))
+	}
+}
+
+// Command returns `run`.
+func Command() *cobra.Command {
+	var path, level string
+	cmd := &cobra.Command{
+		Use:   "run --config FILE",
+		Short: "Run one node, in the foreground",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			logger, err := newLogger(cmd, level)
+			if err != nil {
+				return err
+			}
+			c, err := config.Load(path)
+			if err != nil {
+				return cli.Exit(cli.ExitUsage, err)
+			}
+			_, _ = c, logger
+			return errors.New("nodes cannot run yet")
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")
+	cmd.Flags().StringVar(&level, "log-level", "info", "the least that is logged: debug, info, warn or error")
+	cli.Require(cmd, "config")
+	return cmd
+}
+
+func newLogger(cmd *cobra.Command, levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, cli.Usagef("--log-level is %q, and must be debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	if cli.JSON(cmd) {
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
+	}
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
+}

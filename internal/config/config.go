@@ -1,0 +1,110 @@
+// Package config reads and writes a node's configuration file. The settings
+// are explained in node.toml.tmpl, from which every such file is made.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
+)
+
+// Node is all that a node needs in order to run.
+type Node struct {
+	Name        string
+	Genesis     *ledger.Genesis
+	Credentials *enrol.Credentials // of a node, with its Enrolment
+	DataDir     string
+
+	PeerListen, PeerAdvertise     string
+	ClientListen, ClientAdvertise string
+	MetricsListen                 string   // empty if metrics are off
+	Seeds                         []string // peer addresses to try besides the founders'
+
+	Replica      bool          // follow the log even without a part
+	ReplaceAfter time.Duration // how long a member may be dead before a spare takes over; 0 is never
+
+	RetainBytes int64         // 0 is no limit
+	RetainAge   time.Duration // 0 is no limit
+	Discard     bool          // entries beyond retention may be lost for good
+	Archive     string        // a URL, or empty
+}
+
+// Load reads a configuration file and the files that it names, and checks them all.
+func Load(path string) (*Node, error) {
+	f, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	n, err := f.load(filepath.Dir(path))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: copy here the files that the consortium issued for this node, or correct the path", err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return n, nil
+}
+
+func (f *File) load(dir string) (*Node, error) {
+	resolve := func(path string) string {
+		if filepath.IsAbs(path) {
+			return filepath.Clean(path)
+		}
+		return filepath.Join(dir, path)
+	}
+	dataDir := resolve(f.DataDir)
+	files := enrol.Files{Root: resolve(f.Root), Certificate: resolve(f.Certificate), Key: resolve(f.Key), Enrolment: resolve(f.Enrolment)}
+	if Inside(dataDir, files.Key) {
+		return nil, errors.New("the key is inside data_dir, and would be lost with it: give data_dir a folder of its own")
+	}
+	credentials, err := enrol.Load(files)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := ReadGenesis(resolve(f.Genesis))
+	switch {
+	case err != nil:
+		return nil, err
+	case !credentials.Node:
+		return nil, fmt.Errorf("%s is not enrolled as a node: have its request enrolled with --rights node", credentials.Name)
+	case credentials.RootKey != genesis.Root:
+		return nil, errors.New("genesis and root are of different consortiums: use the files that were issued together")
+	}
+	return &Node{
+		Name: credentials.Name, Genesis: genesis, Credentials: credentials, DataDir: dataDir,
+		PeerListen: f.Peer.Listen, PeerAdvertise: f.Peer.Advertise,
+		ClientListen: f.Client.Listen, ClientAdvertise: f.Client.Advertise,
+		MetricsListen: f.Metrics.Listen, Seeds: f.Peer.Seeds,
+		Replica: f.Replica, ReplaceAfter: f.ReplaceAfter,
+		RetainBytes: int64(f.History.RetainBytes), RetainAge: f.History.RetainAge,
+		Discard: f.History.Discard, Archive: f.History.Archive,
+	}, nil
+}
+
+// ReadGenesis reads and checks a genesis file.
+func ReadGenesis(path string) (*ledger.Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := ledger.ParseGenesis(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// Inside reports whether path is dir or lies below it.
+func Inside(dir, path string) bool {
+	const separator = string(filepath.Separator)
+	dir, dirErr := filepath.Abs(dir)
+	path, pathErr := filepath.Abs(path)
+	return dirErr == nil && pathErr == nil && strings.HasPrefix(path+separator, strings.TrimSuffix(dir, separator)+separator)
+}

@@ -1,0 +1,175 @@
+package config
+
+import (
+	"bytes"
+	_ "embed"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"strconv"
+	"text/template"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"example.com/kestrel/internal/enrol"
+)
+
+// leastDuration catches a number without a unit, which would be nanoseconds.
+const leastDuration = 100 * time.Millisecond
+
+// File is a configuration file as written. Relative paths start from its folder.
+type File struct {
+	Genesis     string `toml:"genesis"`
+	Root        string `toml:"root"`
+	Certificate string `toml:"certificate"`
+	Key         string `toml:"key"`
+	Enrolment   string `toml:"enrolment"`
+	DataDir     string `toml:"data_dir"`
+
+	Replica      bool          `toml:"replica"`
+	ReplaceAfter time.Duration `toml:"replace_after"`
+
+	Peer struct {
+		Listen    string   `toml:"listen"`
+		Advertise string   `toml:"advertise"`
+		Seeds     []string `toml:"seeds"`
+	} `toml:"peer"`
+	Client struct {
+		Listen    string `toml:"listen"`
+		Advertise string `toml:"advertise"`
+	} `toml:"client"`
+	Metrics struct {
+		Listen string `toml:"listen"`
+	} `toml:"metrics"`
+	History struct {
+		RetainBytes Size          `toml:"retain_bytes"`
+		RetainAge   time.Duration `toml:"retain_age"`
+		Archive     string        `toml:"archive"`
+		Discard     bool          `toml:"discard"`
+	} `toml:"history"`
+}
+
+// Defaults returns the settings that a file may leave out.
+func Defaults() *File {
+	return &File{
+		Genesis: "genesis.json", Root: "root.pem", Certificate: "certificate.pem", Key: "key.pem", Enrolment: "enrolment.json",
+		DataDir: "data", ReplaceAfter: 5 * time.Minute,
+	}
+}
+
+// Read parses and checks a configuration file, without opening the files that it names.
+func Read(path string) (*File, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: `kestrel node init` writes a configuration file", err)
+	}
+	f, err := parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return f, nil
+}
+
+func parse(data []byte) (*File, error) {
+	f := Defaults()
+	meta, err := toml.Decode(string(data), f)
+	if err != nil {
+		return nil, err
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return nil, fmt.Errorf("there is no setting %s: check its spelling and its [section], or remove it", unknown[0])
+	}
+	return f, f.Check()
+}
+
+// Check reports every setting that cannot work.
+func (f *File) Check() error {
+	var problems []error
+	report := func(setting string, err error) {
+		if err != nil {
+			problems = append(problems, fmt.Errorf("%s: %w", setting, err))
+		}
+	}
+	report("peer.listen", checkListen(f.Peer.Listen))
+	report("peer.advertise", enrol.CheckAddress(f.Peer.Advertise))
+	for _, seed := range f.Peer.Seeds {
+		report("peer.seeds", enrol.CheckAddress(seed))
+	}
+	report("client.listen", checkListen(f.Client.Listen))
+	report("client.advertise", enrol.CheckAddress(f.Client.Advertise))
+	if f.Client.Listen != "" && f.Client.Listen == f.Peer.Listen {
+		report("client.listen", errors.New("it is the same as peer.listen: give each a port of its own"))
+	}
+	report("metrics.listen", checkMetrics(f.Metrics.Listen))
+	report("replace_after", checkDuration(f.ReplaceAfter))
+	report("history.retain_age", checkDuration(f.History.RetainAge))
+	report("history.archive", checkArchive(f.History.Archive))
+	if f.History.Discard && f.History.RetainBytes == 0 && f.History.RetainAge == 0 {
+		report("history.discard", errors.New("nothing says when to discard: set retain_bytes or retain_age, or turn it off"))
+	}
+	return errors.Join(problems...)
+}
+
+func checkListen(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || number == 0 {
+		return fmt.Errorf("%q is not HOST:PORT, or :PORT for every interface", address)
+	}
+	return nil
+}
+
+func checkMetrics(address string) error {
+	if address == "" {
+		return nil
+	}
+	if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return fmt.Errorf("%q is not on loopback, and metrics are served without authentication: use 127.0.0.1:PORT", address)
+	}
+	return checkListen(address)
+}
+
+func checkDuration(d time.Duration) error {
+	if d != 0 && d < leastDuration {
+		return fmt.Errorf(`%v is under %v: give a unit, as in "5m", or "0s" to turn it off`, d, leastDuration)
+	}
+	return nil
+}
+
+func checkArchive(archive string) error {
+	u, err := url.Parse(archive)
+	switch {
+	case archive == "":
+	case err == nil && u.Scheme == "file" && u.Host == "" && u.Path != "":
+	case err == nil && u.Scheme == "s3" && u.Host != "":
+	default:
+		// The URL is not repeated, because a mistaken one may hold a secret.
+		return errors.New("it must be file:///PATH or s3://BUCKET/PREFIX")
+	}
+	return nil
+}
+
+//go:embed node.toml.tmpl
+var fileText string
+
+var fileTemplate = template.Must(template.New("").Funcs(template.FuncMap{"toml": Value}).Parse(fileText))
+
+// Encode returns the file's text, with a comment on every setting.
+func (f *File) Encode() []byte {
+	var text bytes.Buffer
+	if err := fileTemplate.Execute(&text, f); err != nil {
+		panic(err) // the template and its data are both ours
+	}
+	return text.Bytes()
+}
+
+// Value writes a string, a duration or a list of strings as TOML.
+func Value(v any) (string, error) {
+	if list, ok := v.([]string); ok && len(list) == 0 {
+		return "[]", nil
+	}
+	line, err := toml.Marshal(map[string]any{"v": v})
+	return string(bytes.TrimSpace(bytes.TrimPrefix(line, []byte("v = ")))), err
+}

@@ -1,0 +1,108 @@
+package enrol
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"net"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	year = 365 * 24 * time.Hour
+
+	rootLifetime        = 30 * year
+	certificateLifetime = 2 * year
+	// backdating lets a machine whose clock is behind use a new certificate.
+	backdating = 24 * time.Hour
+)
+
+// An Authority is the consortium's root key and its certificate.
+type Authority struct {
+	PrivateKey ed25519.PrivateKey
+	Root       *x509.Certificate
+}
+
+// A Grant is the authority's answer to a request. Nothing in it is secret.
+type Grant struct {
+	Root        *x509.Certificate
+	Certificate *x509.Certificate
+	Enrolment   *ledger.Enrolment // nodes and operators only
+}
+
+// NewKey draws a private key.
+func NewKey() ed25519.PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+// NewAuthority draws the root key of a new consortium.
+func NewAuthority(name string) (*Authority, error) {
+	key := NewKey()
+	template := newTemplate(pkix.Name{CommonName: name}, rootLifetime)
+	template.IsCA, template.MaxPathLenZero = true, true
+	template.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
+	root, err := certify(template, ledger.KeyOf(key), template, key)
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{PrivateKey: key, Root: root}, nil
+}
+
+// Key returns the root key as genesis names it.
+func (a *Authority) Key() ledger.Key { return ledger.KeyOf(a.PrivateKey) }
+
+// Issue certifies an identity. Hosts are the names and IP addresses of a node.
+// Kestrel knows nodes by their keys; the hosts are for clients such as curl.
+func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) {
+	if err := id.check(); err != nil {
+		return nil, err
+	}
+	subject := pkix.Name{CommonName: id.Name, Organization: []string{id.Hospital}, OrganizationalUnit: id.Rights()}
+	template := newTemplate(subject, certificateLifetime)
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if id.Node {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	certificate, err := certify(template, id.Key, a.Root, a.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	grant := &Grant{Root: a.Root, Certificate: certificate}
+	if role := id.role(); role != "" {
+		enrolment := ledger.Enrolment{Role: role, Name: id.Name, Hospital: id.Hospital, Key: id.Key}.Sign(a.PrivateKey)
+		grant.Enrolment = &enrolment
+	}
+	return grant, nil
+}
+
+func newTemplate(subject pkix.Name, lifetime time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject:               subject,
+		NotBefore:             now.Add(-backdating),
+		NotAfter:              now.Add(lifetime),
+		BasicConstraintsValid: true,
+	}
+}
+
+func certify(template *x509.Certificate, key ledger.Key, parent *x509.Certificate, signer ed25519.PrivateKey) (*x509.Certificate, error) {
+	der, err := x509.CreateCertificate(rand.Reader, template, parent, ed25519.PublicKey(key[:]), signer)
+	if err != nil {
+		return nil, fmt.Errorf("certifying %q: %w", template.Subject.CommonName, err)
+	}
+	return x509.ParseCertificate(der)
+}

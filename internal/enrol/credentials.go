@@ -1,0 +1,87 @@
+package enrol
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"example.com/kestrel/ledger"
+)
+
+// Credentials are a private key and the grant that says whose it is.
+type Credentials struct {
+	Identity
+	Grant
+	PrivateKey ed25519.PrivateKey
+	RootKey    ledger.Key // the caller must check that its genesis names this key
+
+	roots *x509.CertPool
+}
+
+// NewCredentials checks that a grant is sound, in date, and for this key.
+func NewCredentials(key ed25519.PrivateKey, grant Grant) (*Credentials, error) {
+	rootKey, ok := grant.Root.PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return nil, errors.New("the root certificate has no Ed25519 key, so it is not a consortium's")
+	}
+	c := &Credentials{Grant: grant, PrivateKey: key, RootKey: ledger.Key(rootKey), roots: x509.NewCertPool()}
+	c.roots.AddCert(grant.Root)
+	var err error
+	if c.Identity, err = c.verify(grant.Certificate); err != nil {
+		return nil, fmt.Errorf("%w: have the request enrolled again", err)
+	}
+	if c.Key != ledger.KeyOf(key) {
+		return nil, fmt.Errorf("the certificate of %s is for another key: use the files issued for this key's request", c.Name)
+	}
+	if e := c.Enrolment; e != nil {
+		if e.Key != c.Key || e.Name != c.Name || e.Hospital != c.Hospital {
+			return nil, fmt.Errorf("the enrolment of %s does not go with the certificate of %s: use files issued together", e.Name, c.Name)
+		}
+		if err := e.Verify(c.RootKey, c.role()); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// ServerTLS admits any holder of a certificate under the root. Its rights are
+// for the caller to check, with [IdentityOf].
+func (c *Credentials) ServerTLS() *tls.Config {
+	config := c.baseTLS()
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, c.roots
+	return config
+}
+
+// ClientTLS accepts any node under the root. A node is its key, not its host
+// name, so it may be reached through a proxy or at a new address.
+func (c *Credentials) ClientTLS() *tls.Config {
+	config := c.baseTLS()
+	config.InsecureSkipVerify = true //nolint:gosec // VerifyConnection checks all but the host name
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		id, err := c.verify(state.PeerCertificates[0])
+		if err == nil && !id.Node {
+			return fmt.Errorf("%s answered, and is not enrolled as a node", id.Name)
+		}
+		return err
+	}
+	return config
+}
+
+func (c *Credentials) baseTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{c.Certificate.Raw}, PrivateKey: c.PrivateKey, Leaf: c.Certificate}},
+		SessionTicketsDisabled: true,
+	}
+}
+
+func (c *Credentials) verify(certificate *x509.Certificate) (Identity, error) {
+	options := x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := certificate.Verify(options); err != nil {
+		return Identity{}, fmt.Errorf("the certificate of %q is not valid in consortium %q: %w",
+			certificate.Subject.CommonName, c.Root.Subject.CommonName, err)
+	}
+	return IdentityOf(certificate)
+}
