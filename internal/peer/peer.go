@@ -1,38 +1,179 @@
+// Package peer carries frames between nodes, which it knows by their keys.
+//
+// It promises little, because the protocol needs little. A frame may be lost,
+// but is never altered or repeated, and those that one node sends to another on
+// one lane arrive in order.
+//
+// Each direction of each lane is a TLS 1.3 connection of its own, dialled by the
+// sender. Both ends must be enrolled as nodes. A frame is a four-byte big-endian
+// length and that many bytes. The first frame each way is a hello:
+//
+//	version (1) | log id (32) | lane (1) | length (1) | advertised address
+//
+// After the hellos only the dialler writes.
 package peer
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
+	"fmt"
 	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
 
-const WireVersion = 1
-
+// A Lane is a kind of traffic that never queues behind another kind.
 type Lane uint8
 
+// The numbers are part of the format.
 const (
-	Control Lane = iota
-	Blocks
-	Batches
-	History
+	Control Lane = 0 // small messages of the protocol
+	Blocks  Lane = 1 // blocks with their entries
+	Batches Lane = 2 // entries on their way into a block
+	History Lane = 3 // backfill and reads of old blocks
+
+	laneCount = 4
 )
 
+func (l Lane) String() string { return [laneCount]string{"control", "blocks", "batches", "history"}[l] }
+
+// MaxFrameBytes bounds one frame on the lane.
+func (l Lane) MaxFrameBytes() int {
+	if l == Control {
+		return 4 << 20
+	}
+	return 128 << 20
+}
+
+// maxQueueBytes bounds what waits for one peer, except that an empty queue takes any frame.
+func (l Lane) maxQueueBytes() int {
+	if l == Control {
+		return 8 << 20
+	}
+	return 64 << 20
+}
+
+// live reports whether appends wait on the lane. Live lanes are dialled together,
+// so that no handshake falls in the middle of a change of leader.
+func (l Lane) live() bool { return l != History }
+
+// warnEvery spaces out log lines about one peer, or about strangers.
+const warnEvery = 30 * time.Second
+
+// Config is what a network needs.
 type Config struct {
-	Listen, Advertise string
-	Credentials       *enrol.Credentials
-	Log               ledger.Hash
-	Logger            *slog.Logger
-	Receive           func(from ledger.Key, lane Lane, frame []byte) error
+	Listen      string
+	Advertise   string // what peers should dial; empty means the address bound
+	Credentials *enrol.Credentials
+	Log         ledger.Hash
+	Logger      *slog.Logger
+
+	// Receive is given each frame, to keep. Calls for one peer and lane never
+	// overlap. It may block, which holds the sender back, but must return for Close
+	// to. An error closes the connection.
+	Receive func(from ledger.Key, lane Lane, frame []byte) error
 }
 
-type Network struct{}
+// A Network is one node's connections to the others. It is safe for concurrent use.
+type Network struct {
+	config               Config
+	serverTLS, clientTLS *tls.Config
+	listener             net.Listener
+	lobby                lobby
+	strangers            rate.Sometimes
 
-func Listen(config Config) (*Network, error)                   { return &Network{}, nil }
-func (n *Network) Send(to ledger.Key, lane Lane, frame []byte) {}
-func (n *Network) Learn(key ledger.Key, address string)        {}
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	remotes map[ledger.Key]*remote
+}
+
+// Listen binds the node's address and begins to receive.
+func Listen(config Config) (*Network, error) {
+	listener, err := listen(config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("listening for peers: %w", err)
+	}
+	config.Advertise = cmp.Or(config.Advertise, listener.Addr().String())
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	n := &Network{
+		config:    config,
+		listener:  listener,
+		strangers: rate.Sometimes{Interval: warnEvery},
+		remotes:   map[ledger.Key]*remote{},
+	}
+	n.serverTLS, n.clientTLS = newTLS(config.Credentials)
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.spawn(n.accept)
+	return n, nil
+}
+
+// Address returns what peers are told to dial.
+func (n *Network) Address() string { return n.config.Advertise }
+
+// Send queues a frame, which must not be changed afterwards. It never blocks: it
+// drops the frame if too much is waiting, or if the peer cannot soon be reached.
+func (n *Network) Send(to ledger.Key, lane Lane, frame []byte) {
+	r := n.remote(to)
+	if len(frame) > lane.MaxFrameBytes() {
+		r.warn("dropped a frame that is too large for its lane", "lane", lane, "bytes", len(frame))
+		return
+	}
+	r.send(lane, frame)
+}
+
+// Learn says where a node may be found. The address that the node itself gave
+// when it last dialled is tried as well, so an outdated one does no harm.
+func (n *Network) Learn(key ledger.Key, address string) { n.remote(key).setAddress(told, address) }
+
+// Greet finds out which node is at an address. Each side learns the other's address.
 func (n *Network) Greet(ctx context.Context, address string) (ledger.Key, error) {
-	return ledger.Key{}, nil
+	c, err := n.dial(ctx, address, greeting)
+	if err != nil {
+		return ledger.Key{}, err
+	}
+	c.close()
+	n.remote(c.peer.Key).setAddress(heard, address)
+	return c.peer.Key, nil
 }
-func (n *Network) Close() error { return nil }
+
+// Close drops what is queued, and returns once Receive is no longer running.
+func (n *Network) Close() error {
+	n.mu.Lock()
+	n.cancel()
+	n.mu.Unlock()
+	err := n.listener.Close()
+	n.running.Wait()
+	return err
+}
+
+func (n *Network) remote(key ledger.Key) *remote {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	r := n.remotes[key]
+	if r == nil {
+		r = newRemote(n, key)
+		n.remotes[key] = r
+	}
+	return r
+}
+
+// spawn starts a goroutine that Close waits for, unless Close has begun.
+func (n *Network) spawn(f func()) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	n.running.Go(f)
+	return true
+}

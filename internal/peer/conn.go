@@ -1,0 +1,82 @@
+package peer
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"example.com/kestrel/internal/enrol"
+)
+
+const (
+	lengthBytes = 4
+	// recordBytes is the most that one TLS record holds.
+	recordBytes = 16 << 10
+	// maxUnseenBytes is how much is allocated on the strength of a length alone.
+	maxUnseenBytes = 8 << 20
+)
+
+var errFrameTooLarge = errors.New("frame too large")
+
+// A conn is frames, over TLS, over a socket.
+type conn struct {
+	socket  *socket
+	tls     *tls.Conn
+	records *bufio.Writer // packs small frames into few records
+	peer    enrol.Identity
+}
+
+func (n *Network) newConn(raw net.Conn, dialled bool) *conn {
+	c := &conn{socket: &socket{Conn: raw, reader: raw}}
+	if dialled {
+		c.tls = tls.Client(c.socket, n.clientTLS)
+	} else {
+		c.tls = tls.Server(c.socket, n.serverTLS)
+	}
+	c.records = bufio.NewWriterSize(c.tls, recordBytes)
+	return c
+}
+
+// close skips the farewell of TLS, which could block. Lengths show a frame that is cut short.
+func (c *conn) close() { _ = c.socket.Close() }
+
+// awaitHangUp returns when the listening end closes, or breaks its silence.
+func (c *conn) awaitHangUp() { _, _ = c.tls.Read(make([]byte, 1)) }
+
+func (c *conn) write(frames []waiting) error {
+	c.socket.cork()
+	for _, w := range frames {
+		// A bufio.Writer keeps its first error for Flush.
+		_, _ = c.records.Write(binary.BigEndian.AppendUint32(c.records.AvailableBuffer(), uint32(len(w.frame))))
+		_, _ = c.records.Write(w.frame)
+	}
+	if err := c.records.Flush(); err != nil {
+		return err
+	}
+	return c.socket.uncork()
+}
+
+func readFrame(r io.Reader, maxBytes int) ([]byte, error) {
+	var header [lengthBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	length := int64(binary.BigEndian.Uint32(header[:]))
+	if length > int64(maxBytes) {
+		return nil, fmt.Errorf("%w: it claims %d bytes, and the limit is %d", errFrameTooLarge, length, maxBytes)
+	}
+	var frame []byte
+	for have := 0; have < int(length); have = len(frame) {
+		grown := make([]byte, min(int(length), max(maxUnseenBytes, 4*have)))
+		copy(grown, frame)
+		frame = grown
+		if _, err := io.ReadFull(r, frame[have:]); err != nil {
+			return nil, err
+		}
+	}
+	return frame, nil
+}

@@ -1,0 +1,184 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// staleAfter is how long a frame waits for a connection. By then the protocol
+	// has sent a newer one, or has moved on.
+	staleAfter = time.Second
+	idleAfter  = 5 * time.Minute
+
+	leastRedialWait = 10 * time.Millisecond
+	mostRedialWait  = 250 * time.Millisecond
+
+	// frameOverheadBytes makes empty frames count against a queue's bound.
+	frameOverheadBytes = 64
+)
+
+// A link sends one lane's frames to one peer. Its goroutine runs only while it is in use.
+type link struct {
+	remote *remote
+	lane   Lane
+	queued signal
+	redial signal
+
+	// Guarded by remote.mu.
+	queue   []waiting
+	bytes   int // of the queue, and of what has been taken from it and is being written
+	used    time.Time
+	running bool
+}
+
+type waiting struct {
+	frame []byte
+	since time.Time
+}
+
+func weigh(frames ...waiting) (bytes int) {
+	for _, w := range frames {
+		bytes += len(w.frame) + frameOverheadBytes
+	}
+	return bytes
+}
+
+// push needs remote.mu.
+func (l *link) push(frame []byte, now time.Time) {
+	w := waiting{frame, now}
+	if len(l.queue) > 0 && l.bytes+weigh(w) > l.lane.maxQueueBytes() {
+		return
+	}
+	l.queue = append(l.queue, w)
+	l.bytes += weigh(w)
+	l.queued.raise()
+}
+
+// use needs remote.mu.
+func (l *link) use(now time.Time) {
+	l.used = now
+	if !l.running {
+		l.running = l.remote.network.spawn(l.run)
+	}
+}
+
+func (l *link) run() {
+	ctx := l.remote.network.ctx
+	wait := leastRedialWait
+	for attempt := 0; ; attempt++ {
+		c, err := l.dial(attempt)
+		if l.dropStale() && err != nil {
+			l.remote.warn("cannot reach a peer", "error", err)
+		}
+		if err == nil {
+			opened := time.Now()
+			l.pump(ctx, c)
+			// A peer that hangs up at once is not redialled at full speed.
+			if time.Since(opened) > mostRedialWait {
+				wait = leastRedialWait
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.redial:
+		case <-time.After(wait):
+			wait = min(2*wait, mostRedialWait)
+		}
+		if l.retire() {
+			return
+		}
+	}
+}
+
+func (l *link) dial(attempt int) (*conn, error) {
+	n, address := l.remote.network, l.remote.address(attempt)
+	if address == "" {
+		return nil, errors.New("its address is not known")
+	}
+	c, err := n.dial(n.ctx, address, l.lane)
+	if err == nil && c.peer.Key != l.remote.key {
+		c.close()
+		return nil, fmt.Errorf("%s now belongs to another node, %s", address, c.peer.Name)
+	}
+	return c, err
+}
+
+// pump writes frames until the connection fails or falls idle.
+func (l *link) pump(ctx context.Context, c *conn) {
+	// Without a reader, the first frames after a peer's restart would be lost on the old connection.
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, c.close)
+	l.remote.network.spawn(func() {
+		c.awaitHangUp()
+		hangUp()
+	})
+
+	idle := time.NewTicker(idleAfter / 4)
+	defer idle.Stop()
+	var frames []waiting
+	for ctx.Err() == nil {
+		frames = l.take(frames)
+		err := c.write(frames)
+		l.release(frames)
+		if err != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-l.queued:
+		case <-idle.C:
+			if l.idle() {
+				return
+			}
+		}
+	}
+}
+
+// take swaps the queue for a spare slice.
+func (l *link) take(spare []waiting) []waiting {
+	l.remote.mu.Lock()
+	defer l.remote.mu.Unlock()
+	frames := l.queue
+	l.queue = spare[:0]
+	return frames
+}
+
+func (l *link) release(frames []waiting) {
+	l.remote.mu.Lock()
+	defer l.remote.mu.Unlock()
+	l.bytes -= weigh(frames...)
+	clear(frames)
+}
+
+// dropStale reports whether there was anything to drop.
+func (l *link) dropStale() bool {
+	l.remote.mu.Lock()
+	defer l.remote.mu.Unlock()
+	stale, oldest := 0, time.Now().Add(-staleAfter)
+	for stale < len(l.queue) && l.queue[stale].since.Before(oldest) {
+		stale++
+	}
+	l.bytes -= weigh(l.queue[:stale]...)
+	l.queue = slices.Delete(l.queue, 0, stale)
+	return stale > 0
+}
+
+func (l *link) idle() bool {
+	l.remote.mu.Lock()
+	defer l.remote.mu.Unlock()
+	return time.Since(l.used) > idleAfter
+}
+
+// retire reports whether the goroutine should end, for want of a reason to dial.
+func (l *link) retire() bool {
+	l.remote.mu.Lock()
+	defer l.remote.mu.Unlock()
+	l.running = len(l.queue) > 0 || time.Since(l.used) < staleAfter
+	return !l.running
+}

@@ -1,0 +1,89 @@
+package peer
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/kestrel/ledger"
+)
+
+// Where an address came from, in the order that they are tried.
+const (
+	heard = iota // from a handshake with the node
+	told         // from Learn
+	sourceCount
+)
+
+// A remote is all that is kept about one other node.
+type remote struct {
+	network  *Network
+	key      ledger.Key
+	warnings rate.Sometimes
+	inlets   [laneCount]inlet
+
+	mu        sync.Mutex // guards the addresses and the links
+	addresses [sourceCount]string
+	links     [laneCount]link
+}
+
+func newRemote(n *Network, key ledger.Key) *remote {
+	r := &remote{network: n, key: key, warnings: rate.Sometimes{Interval: warnEvery}}
+	for lane := range Lane(laneCount) {
+		r.links[lane] = link{remote: r, lane: lane, queued: make(signal, 1), redial: make(signal, 1)}
+	}
+	return r
+}
+
+func (r *remote) send(lane Lane, frame []byte) {
+	now := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.links[lane].push(frame, now)
+	for i := range r.links {
+		if l := &r.links[i]; l.lane == lane || l.lane.live() && lane.live() {
+			l.use(now)
+		}
+	}
+}
+
+// setAddress also cuts short the wait to redial, if there is reason to hope.
+func (r *remote) setAddress(source int, address string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if source == heard || r.addresses[source] != address {
+		for i := range r.links {
+			r.links[i].redial.raise()
+		}
+	}
+	r.addresses[source] = address
+}
+
+// address takes the known addresses in turn. It is empty if none is known.
+func (r *remote) address(attempt int) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	known := slices.DeleteFunc(slices.Clone(r.addresses[:]), func(a string) bool { return a == "" })
+	if len(known) == 0 {
+		return ""
+	}
+	return known[attempt%len(known)]
+}
+
+func (r *remote) warn(message string, args ...any) {
+	if r.network.ctx.Err() == nil {
+		r.warnings.Do(func() { r.network.config.Logger.With("peer", r.key.String()).Warn(message, args...) })
+	}
+}
+
+// A signal wakes one goroutine, now or when it next waits.
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

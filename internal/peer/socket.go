@@ -1,0 +1,90 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	connectTimeout = 2 * time.Second
+	// deadAfter is how long a connection may go without progress. Left alone, TCP
+	// would take minutes to notice a lost machine, and as long to notice its return.
+	deadAfter = 4 * time.Second
+	// syscallBytes is how much is gathered for one read or write.
+	syscallBytes = 256 << 10
+)
+
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: deadAfter / 2, Interval: deadAfter / 4, Count: 2}
+
+func listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAliveConfig: keepAlive}
+	config.SetMultipathTCP(false) // some kernels refuse it the keep-alive options
+	return config.Listen(context.Background(), "tcp", address)
+}
+
+func dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAlive, Control: limitRetransmission}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// A socket buffers beneath TLS, which would make a system call for every record.
+type socket struct {
+	net.Conn
+	reader io.Reader
+
+	mu      sync.Mutex // TLS may write an alert from the goroutine that reads
+	corked  bool
+	pending []byte
+}
+
+// readAhead is worth its memory only on a connection that carries bulk.
+func (s *socket) readAhead() { s.reader = bufio.NewReaderSize(s.Conn, syscallBytes) }
+
+func (s *socket) Read(b []byte) (int, error) { return s.reader.Read(b) }
+
+// cork holds writes back until there are enough of them, or until uncork.
+func (s *socket) cork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.corked = true
+}
+
+func (s *socket) uncork() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.corked = false
+	return s.flush()
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending = append(s.pending, b...)
+	if s.corked && len(s.pending) < syscallBytes {
+		return len(b), nil
+	}
+	return len(b), s.flush()
+}
+
+// flush bears with a thin link, but not with one that takes nothing.
+func (s *socket) flush() error {
+	rest := s.pending
+	s.pending = s.pending[:0]
+	for len(rest) > 0 {
+		if err := s.SetWriteDeadline(time.Now().Add(deadAfter)); err != nil {
+			return err
+		}
+		n, err := s.Conn.Write(rest)
+		if err != nil && (n == 0 || !errors.Is(err, os.ErrDeadlineExceeded)) {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return nil
+}
