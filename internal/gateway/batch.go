@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/state"
+)
+
+const (
+	// maxBatchBytes keeps a batch well within a block.
+	maxBatchBytes = 2 << 20
+	// Batches go at once, until more than batchBurst have gone faster than one
+	// each batchInterval. From then on they grow instead.
+	batchInterval = 500 * time.Microsecond
+	batchBurst    = 8
+
+	// What seems lost is sent again after firstPatience, doubling up to maxPatience.
+	firstPatience = 300 * time.Millisecond
+	maxPatience   = time.Second
+)
+
+// A pace decides when batches go, and when they are taken for lost.
+type pace struct {
+	nextBatch  time.Time
+	progressed time.Time // when an entry from here was last committed
+	newest     time.Time // the latest arrival among those entries
+}
+
+func (p *pace) progress(now, arrived time.Time) {
+	p.progressed = now
+	if arrived.After(p.newest) {
+		p.newest = arrived
+	}
+}
+
+// lost reports whether to send w's entries again. Age alone will not do: a long
+// queue at the leader would be answered with a second copy of itself. But the
+// queue is in order, so they are lost if later entries have overtaken them, or
+// if nothing is moving at all.
+func (p *pace) lost(w *writer, now time.Time) bool {
+	return now.Sub(w.since) > w.patience && (p.newest.After(w.since) || now.Sub(p.progressed) > w.patience)
+}
+
+// resendAll sends everything again, as if for the first time.
+func (g *Gateway) resendAll() {
+	for _, w := range g.writers {
+		w.patience = firstPatience
+		g.rewind(w)
+	}
+	g.barriers.resend = true
+}
+
+// flush sends all that can be sent, or says how long it is too early to.
+func (g *Gateway) flush() (wait time.Duration) {
+	if len(g.due) == 0 && !g.barrierDue() {
+		return 0
+	}
+	if wait := g.pace.nextBatch.Sub(g.now); wait > 0 {
+		return wait
+	}
+	b := batcher{submit: g.submit, entries: make([][]byte, 0, len(g.due))}
+	for _, w := range g.due {
+		if w.due = false; len(w.queue) > 0 && !g.early(w) {
+			b.addUnsent(w, g.now)
+		}
+	}
+	clear(g.due)
+	g.due = g.due[:0]
+	b.batch.Barriers = g.takeBarrier()
+	b.send()
+	return 0
+}
+
+func (g *Gateway) submit(batch *state.Batch) {
+	if earliest := g.now.Add(-batchBurst * batchInterval); g.pace.nextBatch.Before(earliest) {
+		g.pace.nextBatch = earliest
+	}
+	g.pace.nextBatch = g.pace.nextBatch.Add(batchInterval)
+	g.config.Wake()
+	g.config.Submit(batch)
+}
+
+// A batcher cuts entries into batches.
+type batcher struct {
+	submit  func(*state.Batch)
+	batch   state.Batch
+	bytes   int
+	entries [][]byte // shared by the appends, to save an allocation each
+}
+
+// addUnsent adds w's unsent entries as far as the first gap, one of each number.
+func (b *batcher) addUnsent(w *writer, now time.Time) {
+	if w.sent == w.next {
+		w.since = now
+	}
+	_, unsent := w.queue.split(w.sent)
+	for i := 0; i < len(unsent) && unsent[i].sequence <= w.sent; i++ {
+		if p := &unsent[i]; p.sequence == w.sent {
+			b.add(w.id, p)
+			w.sent++
+		}
+	}
+}
+
+func (b *batcher) add(w state.Writer, p *pending) {
+	if b.bytes+cost(p.entry) > maxBatchBytes {
+		b.send()
+	}
+	if n := len(b.batch.Appends); n == 0 || b.batch.Appends[n-1].Writer != w {
+		b.batch.Appends = append(b.batch.Appends, state.Appends{Writer: w, First: p.sequence})
+	}
+	b.bytes += cost(p.entry)
+	b.entries = append(b.entries, p.entry)
+	last, end := &b.batch.Appends[len(b.batch.Appends)-1], len(b.entries)
+	last.Entries = b.entries[end-len(last.Entries)-1 : end : end]
+}
+
+func (b *batcher) send() {
+	if batch := b.batch; len(batch.Appends)+len(batch.Barriers) > 0 {
+		b.submit(&batch)
+	}
+	b.batch, b.bytes = state.Batch{}, 0
+}

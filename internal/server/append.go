@@ -1,0 +1,142 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/bits"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/gateway"
+	"example.com/kestrel/ledger"
+)
+
+// maxResponseAnswers keeps a response under the 4 MiB that gRPC clients expect.
+const maxResponseAnswers = 2048
+
+type appendStream = connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]
+
+func (s *server) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
+	res := new(api.AppendResponse)
+	return res, s.use(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
+		defer cancel()
+		receipt, err := s.gateway.Append(ctx, &ledger.Entry{
+			Origin: caller(ctx).Hospital, Writer: req.Writer, Sequence: req.Sequence,
+			Key: req.Key, Payload: req.Payload, Signature: req.Signature,
+		})
+		if err != nil {
+			return err
+		}
+		res.Position = uint64(receipt.Position)
+		res.Receipt, err = s.document(receipt, req.WithLineage)
+		return err
+	})
+}
+
+// document returns a receipt's JSON form.
+func (s *server) document(receipt *ledger.Receipt, withLineage bool) (string, error) {
+	if proposals := receipt.Commit.Proposals; withLineage {
+		receipt.Lineage = s.lineage.Path(proposals[len(proposals)-1].Charter, ledger.Round{})
+	}
+	data, err := json.Marshal(receipt)
+	return string(data), err
+}
+
+func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
+	return s.use(ctx, func(ctx context.Context) error {
+		stream := s.gateway.Open(caller(ctx).Hospital)
+		defer stream.Close()
+		// This goroutine ends with the call, which closes the request's body.
+		received := make(chan error, 1)
+		go func() { received <- receiveEntries(ctx, client, stream) }()
+
+		beat := s.newHeartbeat()
+		defer beat.Stop()
+		err := client.Send(&api.AppendStreamResponse{})
+		for err == nil && (received != nil || !stream.Settled()) {
+			select {
+			case err = <-received:
+				received = nil
+			case <-stream.Ready():
+				err = sendAnswers(client, stream.Take())
+			case <-beat.C:
+				if err = beat.check(); err == nil {
+					err = client.Send(&api.AppendStreamResponse{})
+				}
+			case <-ctx.Done():
+				err = context.Cause(ctx)
+			}
+		}
+		if err != nil {
+			_ = sendAnswers(client, stream.Take()) // each one saves the client a resend
+		}
+		return err
+	})
+}
+
+// receiveEntries returns nil once the client has closed its side.
+func receiveEntries(ctx context.Context, client *appendStream, stream *gateway.Stream) error {
+	for {
+		req, err := client.Receive()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case err != nil:
+			return err
+		}
+		if err := stream.Send(ctx, req.Entries); err != nil {
+			return err
+		}
+	}
+}
+
+func sendAnswers(client *appendStream, answers []gateway.Answer) error {
+	for some := range slices.Chunk(answers, maxResponseAnswers) {
+		if err := client.Send(appendResponse(some)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendResponse(answers []gateway.Answer) *api.AppendStreamResponse {
+	res := new(api.AppendStreamResponse)
+	for len(answers) > 0 {
+		first, n := answers[0], 1
+		if first.Err != nil {
+			failure, _ := classify(first.Err)
+			res.Refusals = append(res.Refusals, &api.Refusal{Index: first.Index, Failure: failure})
+		} else {
+			for n < len(answers) && answers[n].Proof == first.Proof {
+				n++
+			}
+			res.Acknowledgements = append(res.Acknowledgements, acknowledge(first.Proof, answers[:n]))
+		}
+		answers = answers[n:]
+	}
+	return res
+}
+
+func acknowledge(proof *gateway.Proof, answers []gateway.Answer) *api.Acknowledgement {
+	n := len(answers)
+	ack := &api.Acknowledgement{
+		Commit:  ledger.Marshal(&proof.Commit),
+		Indexes: make([]uint64, n), Positions: make([]uint64, n), Paths: make([][]byte, n),
+	}
+	paths := make([]byte, 0, n*len(ledger.Hash{})*bits.Len64(proof.Commit.Proposals[0].Count))
+	for i, a := range answers {
+		start := len(paths)
+		for _, hash := range proof.Path(a.Position) {
+			paths = append(paths, hash[:]...)
+		}
+		ack.Indexes[i], ack.Positions[i], ack.Paths[i] = a.Index, uint64(a.Position), paths[start:]
+	}
+	return ack
+}

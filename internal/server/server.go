@@ -1,0 +1,134 @@
+// Package server serves the API of proto/kestrel/v1 to clients and operators,
+// as gRPC and as plain HTTP and JSON. It checks who is asking and how much, and
+// leaves the outcome of appends and barriers to the gateway.
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/net/netutil"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/gateway"
+	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	maxConnections   = 1 << 14
+	maxHeaderBytes   = 16 << 10
+	handshakeTimeout = 10 * time.Second
+	idleTimeout      = 2 * time.Minute
+	pingAfter        = 15 * time.Second
+	shutdownGrace    = time.Second
+
+	// A stream's window carries the peak rate over a 30 ms round trip. Its
+	// connection's is larger, so that a stream that is pushed back blocks no other.
+	streamWindowBytes     = 4 << 20
+	connectionWindowBytes = 4 * streamWindowBytes
+	maxFrameBytes         = 256 << 10
+	maxConnectionStreams  = 1 << 10
+)
+
+// Config is what a server needs of its node.
+type Config struct {
+	Credentials *enrol.Credentials
+	Lineage     *ledger.Lineage
+	Gateway     *gateway.Gateway
+	Node        Node
+	Logger      *slog.Logger
+}
+
+// A Node is the consensus core, as far as a server can see it. No call blocks.
+type Node interface {
+	Status() *paxos.Status
+	Request(state.Change) // to the leader; may be lost
+	Vouch(ledger.Vouch)
+	Wake() // makes an idle node follow the log for some seconds
+}
+
+type server struct {
+	credentials *enrol.Credentials
+	lineage     *ledger.Lineage
+	gateway     *gateway.Gateway
+	node        Node
+	logger      *slog.Logger
+
+	usage    sync.Map     // of *usage, by hospital; only the root key makes hospitals
+	users    atomic.Int64 // calls that need the node to follow the log
+	used     chan struct{}
+	caughtUp atomic.Bool // a barrier has come back since the node started or idled
+	service  atomic.Pointer[service]
+}
+
+// Serve answers clients on listener, which it closes, until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	s := &server{
+		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway,
+		node: config.Node, logger: config.Logger, used: make(chan struct{}, 1),
+	}
+	s.service.Store(newService())
+	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	web := &http.Server{
+		Handler:           s.handler(),
+		TLSConfig:         config.Credentials.ServerTLS(),
+		BaseContext:       func(net.Listener) context.Context { return calls },
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       idleTimeout,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxConnectionStreams,
+			MaxReadFrameSize:              maxFrameBytes,
+			MaxReceiveBufferPerStream:     streamWindowBytes,
+			MaxReceiveBufferPerConnection: connectionWindowBytes,
+			SendPingTimeout:               pingAfter,
+			WriteByteTimeout:              stallTimeout,
+		},
+	}
+	web.TLSConfig.DynamicRecordSizingDisabled = true
+
+	failed := make(chan error, 1)
+	go func() { failed <- web.ServeTLS(netutil.LimitListener(listener, maxConnections), "", "") }()
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() { s.watch(calls) })
+
+	select {
+	case err := <-failed:
+		stop(gateway.ErrStopped)
+		return errors.Join(err, web.Close())
+	case <-ctx.Done():
+	}
+	stop(gateway.ErrStopped)
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
+	defer cancel()
+	if web.Shutdown(grace) != nil {
+		_ = web.Close() // only clients that do not read their last words are left
+	}
+	<-failed
+	return nil
+}
+
+func (s *server) handler() http.Handler {
+	options := connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(api.MaxRequestBytes),
+		connect.WithCompression("gzip", nil, nil), // it would cost more than all the rest
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+	)
+	mux := http.NewServeMux()
+	mux.Handle(api.NewLogHandler(s, options))
+	mux.Handle(api.NewAdminHandler(s, options))
+	return s.guard(mux, connect.NewErrorWriter(options))
+}
