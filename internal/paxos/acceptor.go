@@ -1,0 +1,157 @@
+package paxos
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+// onPropose takes the leader's next block. A newcomer is sent blocks before it
+// has a seat, so that it can vote from the first block of its round.
+func (c *Core) onPropose(from ledger.Key, m *Propose) error {
+	if from != m.Block.Round.Leader.Node {
+		return fmt.Errorf("block %d comes from a node that does not lead its round", m.Block.Height)
+	}
+	if m.Charter != nil {
+		if err := c.chain.learn(m.Charter); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
+			return err
+		}
+	}
+	c.hearLeader(m.Block.Round, true)
+	if c.congested {
+		return nil // it catches up when the disk has
+	}
+	switch err := c.accept(m.Block); {
+	case errors.Is(err, errEarly):
+		c.follow.keepEarly(m.Block)
+		return nil
+	case err != nil:
+		return err
+	}
+	return c.retryEarly()
+}
+
+// accept adds a block to the chain, and votes for it if it may.
+func (c *Core) accept(b *state.Block) error {
+	added, err := c.chain.add(b)
+	if added {
+		c.follow.grewAt = c.now
+		c.vote(&b.Proposal)
+	}
+	return err
+}
+
+// vote is called once for each new pending block. The chain has written every
+// block from a certified one up to it, so they are all synced when the vote goes.
+func (c *Core) vote(p *ledger.Proposal) {
+	switch {
+	case !c.memory.raiseTip(p):
+	case p.Round.Less(c.memory.promised):
+	case !c.Lineage.Charter(p.Charter).Acceptors.Has(c.seat):
+	default:
+		s := c.sign(c.seat, ledger.Statement{Kind: ledger.KindVote, Tip: p.Tip()})
+		c.voted = &Vote{Tip: s.Tip, Vote: ledger.Vote{By: c.seat, Signature: s.Signature}}
+		c.sendAfterSync(c.voted, p.Round.Leader.Node)
+	}
+}
+
+// onCertificate commits a block, now or when it arrives.
+func (c *Core) onCertificate(certificate *ledger.Certificate) error {
+	if certificate.Tip.Height <= c.chain.committed.Height {
+		return nil
+	}
+	switch err := c.chain.commit(certificate); {
+	case errors.Is(err, errEarly):
+		c.follow.keepCertificate(certificate)
+	case err != nil:
+		return err
+	default:
+		c.afterCommit()
+	}
+	return nil
+}
+
+// afterCommit brings the other parts up to date with the chain.
+func (c *Core) afterCommit() {
+	c.memory.raiseTip(&c.chain.committed)
+	c.noteOpened(c.chain.committed.Round)
+	c.follow.grewAt = c.now
+	if c.lead != nil {
+		c.lead.movedAt = c.now
+	}
+	c.answerPolls()
+}
+
+// onCanvass says that this seat is ready for a round or a generation. It is
+// also the question that keeps a cut-off node from deposing anyone: unless the
+// leader consents, a node is ready only if it misses the leader too.
+func (c *Core) onCanvass(from ledger.Key, m *Canvass) {
+	c.Wake()
+	self := c.roster().Member(c.seat.Node)
+	switch {
+	case m.Certified != c.chain.committed.Charter, m.Round.Less(c.view.highest):
+		c.sendPulse(from, false) // one of the two is behind, and learns so
+	case self == nil || self.Standing == state.Released:
+	case !m.Planned && from != c.seat.Node && c.spokenFor():
+	default:
+		if !m.Planned && from != c.seat.Node {
+			c.postponeElection(electionTimeout)
+		}
+		ready := c.sign(c.seat, ledger.Statement{Kind: ledger.KindReady, Round: m.Round})
+		c.send(&Answer{Round: m.Round, Statement: ready}, from)
+	}
+}
+
+// onPrepare settles this node's part in earlier rounds, for a round that is booked.
+func (c *Core) onPrepare(from ledger.Key, m *Prepare) error {
+	c.Wake()
+	round := m.Booking.Round
+	if round.Generation != c.roster().Generation || round.Less(c.view.highest) {
+		c.sendPulse(from, false)
+		return nil
+	}
+	if from != round.Leader.Node || !slices.Equal(m.Matches.Of, c.roster().Matchmakers) || c.wild(round) {
+		return fmt.Errorf("round %v is not the sender's, not booked with its generation, or a wild jump", round)
+	}
+	if err := c.Lineage.CheckBooked(m.Booking, &m.Matches, m.Vouches); err != nil {
+		return err
+	}
+	c.hearCandidate(round)
+	if slices.Contains(m.Yield, c.seat) {
+		c.yield(round)
+	}
+	for _, seat := range m.Promise {
+		if _, ok := c.speaksFor(ledger.Group{seat}); ok {
+			c.promise(seat, round)
+		}
+	}
+	return nil
+}
+
+func (c *Core) promise(seat ledger.Seat, round ledger.Round) {
+	if round.Less(c.memory.promised) || !c.memory.tip.Round.Less(round) {
+		return
+	}
+	if round != c.memory.promised {
+		c.memory.promised = round
+		c.remember()
+	}
+	promise := c.sign(seat, ledger.Statement{Kind: ledger.KindPromise, Round: round, Tip: c.memory.tip.Tip()})
+	c.sendAfterSync(&Answer{Round: round, Statement: promise, Tip: c.memory.tip}, round.Leader.Node)
+}
+
+// yield needs no sync: only a present seat yields, and a seat never outlives its process.
+func (c *Core) yield(round ledger.Round) {
+	if round.Less(c.yielded) || !c.proposed.Round.Less(round) {
+		return
+	}
+	c.yielded = round
+	if round.Leader != c.seat {
+		c.stepDown()
+	}
+	yield := c.sign(c.seat, ledger.Statement{Kind: ledger.KindYield, Round: round, Tip: c.proposed.Tip()})
+	c.send(&Answer{Round: round, Statement: yield, Tip: c.proposed}, round.Leader.Node)
+}

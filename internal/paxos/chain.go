@@ -1,0 +1,295 @@
+package paxos
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+// maxPendingBlocks bounds what a corrupt leader can make a node hold. An
+// honest one stays far below it.
+const maxPendingBlocks = 16 * maxWindowBlocks
+
+// errEarly reports a block that may be sound, but whose parent or charter has not come.
+var errEarly = errors.New("the block's parent or charter has not arrived")
+
+// A chain is the last committed block and the tree of pending blocks above it.
+// It takes only blocks that descend from the committed one and pass every
+// check, so a committed block is never abandoned.
+type chain struct {
+	lineage *ledger.Lineage
+	out     *Effects
+
+	committed   ledger.Proposal
+	hash        ledger.Hash         // of committed
+	certificate *ledger.Certificate // of committed, or nil at genesis
+	state       *state.State        // after committed
+	announced   bool                // the caller has been given the session table
+
+	pending map[ledger.Hash]*link
+
+	// The state after one block, usually the newest, to check or build the next on.
+	head      ledger.Hash
+	headState *state.State
+
+	snapshot  *state.Snapshot // of the last committed checkpoint
+	skipBelow ledger.Height   // a node that lacks blocks below this is given the snapshot
+}
+
+// A link is a pending block.
+type link struct {
+	*state.Block
+	hash     ledger.Hash
+	bytes    int
+	snapshot *state.Snapshot // if it is a checkpoint
+	votes    []ledger.Vote   // at its leader
+}
+
+func newChain(lineage *ledger.Lineage, out *Effects) chain {
+	start := lineage.Start()
+	return chain{
+		lineage: lineage, out: out,
+		committed: start, hash: start.Hash(), state: state.New(lineage.Genesis()),
+		pending: map[ledger.Hash]*link{},
+	}
+}
+
+// charter returns the charter of the last certified round.
+func (ch *chain) charter() *ledger.Charter { return ch.lineage.Charter(ch.committed.Charter) }
+
+// learn adds charters to the lineage and to the disk.
+func (ch *chain) learn(charters ...*ledger.Charter) error {
+	for _, charter := range charters {
+		if ch.lineage.Charter(charter.Hash()) != nil {
+			continue
+		}
+		if err := ch.lineage.Add(charter); err != nil {
+			return err
+		}
+		ch.out.Write = append(ch.out.Write, Write{Charter: charter})
+	}
+	return nil
+}
+
+// path returns the pending blocks from the committed one up to the given one,
+// and whether they connect.
+func (ch *chain) path(to ledger.Hash) ([]*link, bool) {
+	var path []*link
+	for to != ch.hash {
+		l := ch.pending[to]
+		if l == nil {
+			return nil, false
+		}
+		path, to = append(path, l), l.Parent
+	}
+	slices.Reverse(path)
+	return path, true
+}
+
+// holds reports whether the block is the committed one or descends from it.
+func (ch *chain) holds(hash ledger.Hash) bool {
+	_, ok := ch.path(hash)
+	return ok
+}
+
+// stateAfter returns the state after a block that the chain holds. A caller
+// that changes it must then call extend.
+func (ch *chain) stateAfter(hash ledger.Hash) *state.State {
+	if ch.head != hash {
+		path, _ := ch.path(hash)
+		ch.head, ch.headState = hash, ch.state.Clone()
+		for _, l := range path {
+			mustApply(ch.headState, l.Block)
+		}
+	}
+	return ch.headState
+}
+
+func mustApply(s *state.State, b *state.Block) {
+	if err := s.Apply(b); err != nil {
+		panic(fmt.Sprintf("paxos: a block that applied once does not apply again: %v", err))
+	}
+}
+
+// add checks a block and makes it pending. It reports whether the block was new.
+func (ch *chain) add(b *state.Block) (bool, error) {
+	hash := b.Hash()
+	if b.Height <= ch.committed.Height || ch.pending[hash] != nil {
+		return false, nil
+	}
+	if !ch.holds(b.Parent) || ch.lineage.Charter(b.Charter) == nil {
+		return false, errEarly
+	}
+	if b.Count > 0 && len(ch.pending) >= maxPendingBlocks {
+		return false, fmt.Errorf("block %d: too many blocks await a certificate", b.Height)
+	}
+	parent := &ch.committed.Header
+	if b.Parent != ch.hash {
+		parent = &ch.pending[b.Parent].Header
+	}
+	if err := errors.Join(ch.lineage.CheckProposal(&b.Proposal), ch.lineage.CheckLink(parent, &b.Header)); err != nil {
+		return false, err
+	}
+	snapshot, err := ch.apply(ch.stateAfter(b.Parent), b)
+	if err != nil {
+		ch.head = ledger.Hash{} // half applied
+		return false, err
+	}
+	ch.extend(b, snapshot)
+	return true, nil
+}
+
+// apply checks b's control records as it moves s past them.
+func (ch *chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot, err error) {
+	if b.Checkpoint != nil {
+		if snapshot = s.Snapshot(b.Height); snapshot.Hash() != *b.Checkpoint {
+			return nil, fmt.Errorf("block %d: its checkpoint names another state", b.Height)
+		}
+	}
+	for _, change := range b.Changes {
+		if change.Kind != state.Admit {
+			continue
+		}
+		if err := change.Card.Enrolment.Verify(ch.lineage.Genesis().Root, ledger.RoleNode); err != nil {
+			return nil, err
+		}
+	}
+	return snapshot, s.Apply(b)
+}
+
+// extend makes pending a block that has been applied to the head state.
+func (ch *chain) extend(b *state.Block, snapshot *state.Snapshot) {
+	ch.head = b.Hash()
+	ch.pending[ch.head] = &link{Block: b, hash: ch.head, bytes: ledger.Size(b), snapshot: snapshot}
+	ch.out.Write = append(ch.out.Write, Write{Block: b.Block})
+}
+
+// commit commits the certified block, which the chain must hold as pending.
+func (ch *chain) commit(certificate *ledger.Certificate) error {
+	path, _ := ch.path(certificate.Tip.Hash)
+	if len(path) == 0 {
+		return errEarly
+	}
+	if err := ch.lineage.CheckCertificate(certificate, &path[len(path)-1].Header); err != nil {
+		return err
+	}
+	commit := Commit{Certificate: *certificate}
+	if !ch.announced {
+		commit.Sessions = ch.state.Sessions.Clone()
+	}
+	var snapshot *state.Snapshot
+	for _, l := range path {
+		mustApply(ch.state, l.Block)
+		commit.Blocks = append(commit.Blocks, l.Block)
+		if l.snapshot != nil {
+			snapshot = l.snapshot
+		}
+	}
+	ch.advance(commit, snapshot)
+	return nil
+}
+
+// skip goes on from a snapshot, given its checkpoint and the blocks from there to a certified one.
+func (ch *chain) skip(snapshot *state.Snapshot, blocks []*state.Block, certificate *ledger.Certificate) error {
+	commit := Commit{Blocks: blocks, Certificate: *certificate}
+	proof := commit.Span().Commit(0)
+	if err := ch.lineage.CheckCommit(&proof); err != nil {
+		return err
+	}
+	if !ch.leadsTo(&blocks[0].Header) {
+		return fmt.Errorf("the snapshot at height %d is of a branch that leaves the committed log", snapshot.Height)
+	}
+	s, err := snapshot.Restore(blocks[0])
+	if err != nil {
+		return err
+	}
+	commit.Sessions = s.Sessions.Clone()
+	for _, b := range blocks {
+		if err := s.Apply(b); err != nil {
+			return err
+		}
+	}
+	for _, b := range blocks {
+		ch.out.Write = append(ch.out.Write, Write{Block: b.Block})
+	}
+	ch.state, ch.snapshot = s, snapshot
+	ch.advance(commit, snapshot)
+	return nil
+}
+
+// leadsTo reports whether, as far as charters can tell, h descends from the committed block.
+func (ch *chain) leadsTo(h *ledger.Header) bool {
+	if path := ch.lineage.Path(h.Charter, ch.committed.Round); len(path) > 0 {
+		h = &path[0].Base.Header
+	}
+	return h.Charter == ch.committed.Charter && h.Height >= ch.committed.Height
+}
+
+// advance records a commit that has been applied to the state.
+func (ch *chain) advance(commit Commit, snapshot *state.Snapshot) {
+	ch.committed, ch.hash = commit.Blocks[len(commit.Blocks)-1].Proposal, commit.Certificate.Tip.Hash
+	ch.certificate, ch.announced = &commit.Certificate, true
+	maps.DeleteFunc(ch.pending, func(_ ledger.Hash, l *link) bool { return l.Height <= ch.committed.Height })
+
+	ch.out.Commits = append(ch.out.Commits, commit)
+	ch.out.Write = append(ch.out.Write, Write{Commit: commit.Span()})
+	if snapshot != nil {
+		ch.skipBelow, ch.snapshot = ch.checkpoint(), snapshot
+		ch.out.Write = append(ch.out.Write, Write{Snapshot: snapshot})
+	}
+}
+
+// checkpoint returns the height of the last committed checkpoint, or 0.
+func (ch *chain) checkpoint() ledger.Height {
+	if ch.snapshot == nil {
+		return 0
+	}
+	return ch.snapshot.Height
+}
+
+// take commits a span, by way of a snapshot if it starts beyond the committed block.
+func (ch *chain) take(snapshot *state.Snapshot, blocks []*state.Block, certificate *ledger.Certificate) error {
+	switch {
+	case len(blocks) == 0 || certificate.Tip.Height <= ch.committed.Height:
+		return nil
+	case snapshot != nil && blocks[0].Height > ch.committed.Height+1:
+		return ch.skip(snapshot, blocks, certificate)
+	}
+	for _, b := range blocks {
+		if _, err := ch.add(b); err != nil {
+			return err
+		}
+	}
+	return ch.commit(certificate)
+}
+
+// replay rebuilds the chain from the disk, with the checks that a peer's blocks
+// get. What fails them is left out, and is fetched again like anything missing.
+func (ch *chain) replay(disk *Disk) {
+	for _, charter := range disk.Charters {
+		_ = ch.learn(charter)
+	}
+	for _, span := range disk.Committed {
+		if ch.take(disk.Snapshot, openAll(span.Blocks), &span.Certificate) != nil {
+			break
+		}
+	}
+	for _, b := range openAll(disk.Pending) {
+		_, _ = ch.add(b)
+	}
+	ch.out.Write = nil // it came from the disk
+}
+
+func openAll(blocks []*ledger.Block) []*state.Block {
+	var opened []*state.Block
+	for _, b := range blocks {
+		if b, err := state.Open(b); err == nil {
+			opened = append(opened, b)
+		}
+	}
+	return opened
+}

@@ -1,0 +1,202 @@
+// Package paxos is Kestrel's consensus: signed Matchmaker MultiPaxos over a
+// chain of blocks, as docs/protocol.md describes it.
+//
+// A [Core] is one node's whole part in it. It does no I/O, reads no clock and
+// never looks into a payload: messages and time go in, [Effects] come out. The
+// server and the simulator run the same code.
+//
+// Safety rests on four files. chain.go holds the blocks, acceptor.go and
+// matchmaker.go say when a statement may be signed, and memory.go is what they
+// must not forget. The rest only makes progress, since everything that it
+// produces is checked by package ledger: bid.go opens rounds, leader.go fills
+// them, steward.go changes the members, follow.go catches up, and pulse.go
+// decides who is alive.
+package paxos
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+// No timer bears on safety.
+const (
+	choreEvery = 10 * time.Millisecond
+	retryEvery = 50 * time.Millisecond
+
+	// maxClockStep makes the core's clock stand still while its process does,
+	// so that a node that was starved or paused does not blame the others.
+	maxClockStep = 5 * choreEvery
+
+	// maxBacklogBytes is how far the disk may lag before the node stops taking blocks.
+	maxBacklogBytes = 96 << 20
+)
+
+// Config is what a core needs to know for one life.
+type Config struct {
+	Lineage *ledger.Lineage // the core adds to it
+	Key     ed25519.PrivateKey
+	Card    state.Card
+	Life    ledger.Life // drawn at random for this start
+
+	// CheckpointBlocks is the most blocks between checkpoints. 0 means the default.
+	CheckpointBlocks ledger.Height
+	// ReplaceAfter is how long a member may stay dead or behind before a spare
+	// takes its place. 0 means for ever.
+	ReplaceAfter time.Duration
+}
+
+// A Core is one node's consensus state. It is not safe for concurrent use.
+type Core struct {
+	Config
+	seat ledger.Seat
+	out  Effects
+
+	wall     time.Time     // the caller's clock at the last tick
+	now      time.Duration // since the start, less any pauses
+	choresAt time.Duration
+
+	holding   Holding
+	congested bool
+	retiring  bool
+
+	memory memory
+	chain  chain
+
+	// These need no disk, because a seat ends with its process.
+	yielded  ledger.Round    // it proposes in no round below this
+	proposed ledger.Proposal // its last
+	voted    *Vote           // its last
+
+	view   view
+	follow follower
+	bid    *bid    // while it tries to open a round
+	lead   *leader // while it owns one
+	report report
+}
+
+// New starts a life from what the disk holds. The caller must make the first
+// Effects durable before it does anything else, for they record the new seat.
+func New(config Config, disk *Disk, now time.Time) *Core {
+	if config.CheckpointBlocks == 0 {
+		config.CheckpointBlocks = defaultCheckpointBlocks
+	}
+	c := &Core{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Life: config.Life}, wall: now}
+	c.proposed = c.Lineage.Start()
+	c.memory = recall(disk, c.Lineage.Start())
+	c.chain = newChain(c.Lineage, &c.out)
+	c.chain.replay(disk)
+	c.memory.begin(c.seat, c.chain.charter())
+	c.view = newView()
+	c.noteRound(c.memory.highest())
+	c.postponeElection(electionTimeout)
+	c.remember()
+	return c
+}
+
+// Step handles a message from an authenticated node. An error means that the
+// message was wrong, not merely late, and changed nothing that matters.
+func (c *Core) Step(from ledger.Key, message Message) error {
+	switch m := message.(type) {
+	case *Submit:
+		c.onSubmit(from, m)
+	case *Propose:
+		return c.onPropose(from, m)
+	case *Vote:
+		return c.onVote(m)
+	case *Certify:
+		return c.onCertificate(&m.Certificate)
+	case *Pulse:
+		return c.onPulse(from, m)
+	case *Fetch:
+		c.onFetch(from, m)
+	case *Blocks:
+		return c.onBlocks(from, m)
+	case *Request:
+		return c.onRequest(m)
+	case *Handover:
+		c.onHandover(from, m)
+	case *Canvass:
+		c.onCanvass(from, m)
+	case *Book:
+		return c.onBook(from, m)
+	case *Stop:
+		c.onStop(from, m)
+	case *Prepare:
+		return c.onPrepare(from, m)
+	case *Answer:
+		return c.onAnswer(m)
+	default:
+		panic(fmt.Sprintf("paxos: unknown message %T", message))
+	}
+	return nil
+}
+
+// Tick tells the core the time. Call it before each batch of steps, and at Deadline.
+func (c *Core) Tick(now time.Time) {
+	c.now += min(max(now.Sub(c.wall), 0), maxClockStep)
+	c.wall = now
+	if c.now < c.choresAt {
+		return
+	}
+	c.choresAt = c.now + choreEvery
+	c.pulse()
+	c.steward()
+	c.campaign()
+	c.pursueBid()
+	c.answerPolls()
+	c.fetch()
+	c.review()
+}
+
+// Deadline returns how soon after the last tick the core wants another.
+func (c *Core) Deadline() time.Duration {
+	if c.canPropose() {
+		return min(c.choresAt, c.lead.proposeAt) - c.now
+	}
+	return c.choresAt - c.now
+}
+
+// Observe tells the core what the disk holds, and how many bytes it has yet to sync.
+func (c *Core) Observe(holding Holding, backlogBytes int) {
+	c.holding, c.congested = holding, backlogBytes > maxBacklogBytes
+}
+
+// Effects hands over the work so far. A leader makes its next block here, so
+// that one block takes in everything that was stepped since the last call.
+func (c *Core) Effects() Effects {
+	for c.canPropose() && c.now >= c.lead.proposeAt {
+		c.propose()
+	}
+	out := c.out
+	c.out = Effects{}
+	return out
+}
+
+// Leader returns the leader of the highest round known to be open. Batches and requests go there.
+func (c *Core) Leader() ledger.Seat { return c.view.opened.Leader }
+
+// Retire asks the core to hand over the lead, and not to take it again.
+func (c *Core) Retire() { c.retiring = true }
+
+func (c *Core) send(m Message, to ...ledger.Key) {
+	if len(to) > 0 {
+		c.out.Send = append(c.out.Send, Envelope{to, m})
+	}
+}
+
+func (c *Core) sendAfterSync(m Message, to ledger.Key) {
+	c.out.AfterSync = append(c.out.AfterSync, Envelope{[]ledger.Key{to}, m})
+}
+
+// sign signs for one of the node's seats. Any but the present one is recalled.
+func (c *Core) sign(by ledger.Seat, s ledger.Statement) ledger.Statement {
+	s.By, s.Recalled = by, by != c.seat
+	return s.Sign(c.Lineage.ID(), c.Key)
+}
+
+// roster returns the committed roster.
+func (c *Core) roster() *state.Roster { return c.chain.state.Roster }

@@ -1,0 +1,229 @@
+package paxos
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// Signatures cost by the block, so blocks are paced. The burst lets a quiet
+	// log propose at once.
+	blockEvery  = 2 * time.Millisecond
+	burstBlocks = 4
+
+	fullBlockBytes  = 4 << 20  // a block takes no further batch beyond this
+	maxQueueBytes   = 32 << 20 // waiting, for each gateway
+	maxQueueChanges = 64
+
+	// The window is what may await a certificate.
+	maxWindowBlocks = 64
+	maxWindowBytes  = 32 << 20
+
+	// Checkpoints bound what a newcomer must fetch, and a start must replay.
+	defaultCheckpointBlocks = 1024
+	checkpointBytes         = 64 << 20
+)
+
+// A leader is the state of a node that owns a round. It lasts through the
+// rounds that the node opens one after another, so nothing queued is lost.
+type leader struct {
+	charter *ledger.Charter
+	hash    ledger.Hash // of charter
+
+	queues  []*queue // the gateways with something waiting, in turn
+	changes []state.Change
+
+	proposeAt       time.Duration
+	checkpoint      ledger.Height // the last one proposed
+	sinceCheckpoint int           // bytes
+
+	movedAt time.Duration // when it last committed, or had nothing to commit
+	stewardship
+}
+
+// A queue is one gateway's batches. Each gateway has its own, so that a flood
+// from one neither delays nor crowds out the others.
+type queue struct {
+	gateway ledger.Key
+	batches []*state.Batch
+	bytes   int
+}
+
+// A draft is a block being put together.
+type draft struct {
+	controls state.Controls
+	snapshot *state.Snapshot
+	entries  [][]byte
+	leaves   []ledger.Hash
+	bytes    int
+}
+
+func newLeader(now time.Duration) *leader {
+	return &leader{stewardship: stewardship{since: now, soundAt: map[ledger.Key]time.Duration{}}}
+}
+
+func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
+	l.charter, l.hash, l.movedAt = charter, charter.Hash(), now
+	l.succession, l.handover = nil, nil
+}
+
+// stepDown drops what was queued. Gateways resend it to the next leader.
+func (c *Core) stepDown() {
+	if c.lead != nil {
+		c.lead = nil
+		c.postponeElection(electionTimeout)
+	}
+}
+
+func (c *Core) onSubmit(from ledger.Key, m *Submit) {
+	l := c.lead
+	if l == nil {
+		return
+	}
+	i := slices.IndexFunc(l.queues, func(q *queue) bool { return q.gateway == from })
+	if i < 0 {
+		i, l.queues = len(l.queues), append(l.queues, &queue{gateway: from})
+	}
+	if q := l.queues[i]; q.bytes < maxQueueBytes {
+		q.batches, q.bytes = append(q.batches, &m.Batch), q.bytes+ledger.Size(&m.Batch)
+	}
+}
+
+// nextBatch takes one batch from the gateway whose turn it is.
+func (l *leader) nextBatch() (batch *state.Batch, bytes int) {
+	q := l.queues[0]
+	batch, bytes = q.batches[0], ledger.Size(q.batches[0])
+	q.batches[0], l.queues[0] = nil, nil
+	q.batches, q.bytes, l.queues = q.batches[1:], q.bytes-bytes, l.queues[1:]
+	if len(q.batches) > 0 {
+		l.queues = append(l.queues, q)
+	}
+	return batch, bytes
+}
+
+func (c *Core) canPropose() bool {
+	l := c.lead
+	if l == nil || len(l.queues)+len(l.changes) == 0 || l.charter.Round.Less(c.yielded) || c.congested {
+		return false
+	}
+	window, ok := c.chain.path(c.proposed.Hash())
+	bytes := 0
+	for _, block := range window {
+		bytes += block.bytes
+	}
+	return ok && len(window) < maxWindowBlocks && bytes < maxWindowBytes
+}
+
+// propose orders what is waiting into the next block.
+func (c *Core) propose() {
+	l, parent := c.lead, c.proposed.Header
+	s := c.chain.stateAfter(parent.Hash())
+	place := &ledger.Header{Height: parent.Height + 1, First: parent.End()}
+	d := &draft{}
+
+	// A checkpoint at each replacement leaves its newcomers little to fetch.
+	replacing := slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Kind == state.Replace })
+	if replacing || l.sinceCheckpoint >= checkpointBytes || place.Height >= max(l.checkpoint, c.chain.checkpoint())+c.CheckpointBlocks {
+		d.snapshot = s.Snapshot(place.Height)
+		d.controls.Checkpoint = new(d.snapshot.Hash())
+	}
+	for len(l.queues) > 0 && d.bytes < fullBlockBytes {
+		batch, bytes := l.nextBatch()
+		d.bytes += bytes
+		for _, appends := range batch.Appends {
+			d.admit(appends, s.Sessions, place)
+		}
+		d.controls.Barriers = append(d.controls.Barriers, batch.Barriers...)
+	}
+	for _, change := range l.changes {
+		if roster, err := s.Roster.With(&change, l.charter.Round); err == nil {
+			s.Roster, d.controls.Changes = roster, append(d.controls.Changes, change)
+		}
+	}
+	l.changes = nil
+	if len(d.entries)+len(d.controls.Barriers)+len(d.controls.Changes) == 0 {
+		return // it was all resends
+	}
+	if l.sinceCheckpoint += d.bytes; d.snapshot != nil {
+		l.checkpoint, l.sinceCheckpoint = place.Height, 0
+	}
+	l.proposeAt = max(l.proposeAt, c.now-burstBlocks*blockEvery) + blockEvery
+	c.extend(&parent, d, nil)
+}
+
+// admit adds whatever part of the appends is next for their writer.
+func (d *draft) admit(a state.Appends, sessions *state.Sessions, place *ledger.Header) {
+	session, err := sessions.Lookup(a.Writer)
+	if err != nil || a.First > session.Next || session.Next-a.First >= uint64(len(a.Entries)) {
+		return
+	}
+	applied := session.Next - a.First
+	run := state.Run{Writer: a.Writer, First: session.Next, Count: uint64(len(a.Entries)) - applied, Previous: session.Last}
+	if sessions.Admit(run, place) != nil {
+		return
+	}
+	d.controls.Runs = append(d.controls.Runs, run)
+	d.entries, d.leaves = append(d.entries, a.Entries[applied:]...), append(d.leaves, a.Leaves[applied:]...)
+}
+
+// extend signs and sends the block after parent. The draft has been applied to
+// the head state. The block goes out while this node's own disk is still writing it.
+func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) {
+	l := c.lead
+	b := &ledger.Block{Records: ledger.Marshal(&d.controls), Entries: d.entries, Leaves: d.leaves}
+	b.Header = ledger.Header{
+		Round: l.charter.Round, Charter: l.hash, Height: parent.Height + 1, Parent: parent.Hash(),
+		First: parent.End(), Count: uint64(len(d.entries)), Time: uint64(max(0, c.wall.UnixMilli())),
+		Root: ledger.Root(d.leaves), Control: sha256.Sum256(b.Records),
+	}
+	b.Signature = c.sign(c.seat, b.Statement()).Signature
+	block := &state.Block{Block: b, Controls: d.controls}
+
+	c.proposed = b.Proposal
+	c.chain.extend(block, d.snapshot)
+	c.send(&Propose{Block: block, Charter: opening}, c.audience(l.charter)...)
+	c.vote(&b.Proposal)
+}
+
+// audience lists the other nodes that are sent each block of a round: its
+// acceptors, those about to be, and those that were until just now.
+func (c *Core) audience(charter *ledger.Charter) []ledger.Key {
+	return c.others(charter.Acceptors.Nodes(), c.roster().Keys(func(m *state.Member) bool { return m.Acceptor || m.Departing() }))
+}
+
+// others merges lists of nodes, leaving out this one.
+func (c *Core) others(lists ...[]ledger.Key) []ledger.Key {
+	nodes := slices.Concat(lists...)
+	slices.SortFunc(nodes, ledger.Key.Compare)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node ledger.Key) bool { return node == c.seat.Node })
+}
+
+// onVote counts a vote. A leader that has yielded still finishes its blocks.
+func (c *Core) onVote(m *Vote) error {
+	block := c.chain.pending[m.Tip.Hash]
+	if block == nil || block.Round.Leader != c.seat {
+		return nil
+	}
+	if slices.ContainsFunc(block.votes, func(v ledger.Vote) bool { return v.By == m.Vote.By }) {
+		return nil
+	}
+	charter := c.Lineage.Charter(block.Charter)
+	if m.Tip != block.Tip() || !charter.Acceptors.Has(m.Vote.By) {
+		return fmt.Errorf("%v may not vote for %v", m.Vote.By, m.Tip)
+	}
+	vote := ledger.Statement{Kind: ledger.KindVote, By: m.Vote.By, Tip: m.Tip, Signature: m.Vote.Signature}
+	if err := vote.Verify(c.Lineage.ID()); err != nil {
+		return err
+	}
+	if block.votes = append(block.votes, m.Vote); len(block.votes) != charter.Acceptors.Majority() {
+		return nil
+	}
+	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}
+	c.send(certify, c.audience(charter)...)
+	return c.onCertificate(&certify.Certificate)
+}

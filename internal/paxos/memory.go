@@ -1,0 +1,117 @@
+package paxos
+
+import (
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// maxLives bounds the memory of a node that restarts without end.
+const maxLives = 1024
+
+// memory is what a node's statements bind it to, apart from its blocks. It is
+// small, and is written whole.
+type memory struct {
+	lives []ledger.Life // the seats that it may speak for
+
+	promised ledger.Round    // it votes in no round below this
+	tip      ledger.Proposal // the highest block that it has held; never goes down
+
+	floor    ledger.Round      // it books nothing below this
+	stopped  ledger.Generation // nor in any generation below this
+	bookings []booked          // all from the floor up, in order
+}
+
+// booked is a booking with its group spelled out.
+type booked struct {
+	round     ledger.Round
+	acceptors ledger.Group
+}
+
+// NewMemory returns the memory of a node that has just been set up with the given life.
+func NewMemory(life ledger.Life) []byte {
+	return ledger.Marshal(&memory{lives: []ledger.Life{life}})
+}
+
+// recall returns the disk's memory. Without one the node knows no old seat,
+// and so signs nothing for any.
+func recall(disk *Disk, start ledger.Proposal) memory {
+	var m memory
+	if ledger.Unmarshal(disk.Memory, &m) != nil {
+		m = memory{}
+	}
+	if m.tip.Height == 0 {
+		m.tip = start
+	}
+	// Votes do not rewrite the memory: the blocks themselves are their record.
+	for _, span := range disk.Committed {
+		m.raiseTip(&span.Blocks[len(span.Blocks)-1].Proposal)
+	}
+	for _, b := range disk.Pending {
+		m.raiseTip(&b.Proposal)
+	}
+	return m
+}
+
+func (m *memory) begin(seat ledger.Seat, certified *ledger.Charter) {
+	if len(m.lives) >= maxLives {
+		oldest := slices.IndexFunc(m.lives, func(life ledger.Life) bool {
+			old := ledger.Seat{Node: seat.Node, Life: life}
+			return !certified.Acceptors.Has(old) && !certified.Matchmakers().Has(old)
+		})
+		m.lives = slices.Delete(m.lives, oldest, oldest+1)
+	}
+	m.lives = append(m.lives, seat.Life)
+}
+
+// raiseTip reports whether p was above the tip, which it then replaces.
+func (m *memory) raiseTip(p *ledger.Proposal) bool {
+	if !above(&p.Header, &m.tip.Header) {
+		return false
+	}
+	m.tip = *p
+	return true
+}
+
+// above is Tip.Above without the hashing.
+func above(a, b *ledger.Header) bool {
+	return ledger.Tip{Round: a.Round, Height: a.Height}.Above(ledger.Tip{Round: b.Round, Height: b.Height})
+}
+
+// highest returns the highest round that the memory has had a part in.
+func (m *memory) highest() ledger.Round {
+	highest := higher(m.promised, m.tip.Round)
+	if n := len(m.bookings); n > 0 {
+		highest = higher(highest, m.bookings[n-1].round)
+	}
+	return highest
+}
+
+func higher(a, b ledger.Round) ledger.Round {
+	if a.Less(b) {
+		return b
+	}
+	return a
+}
+
+// speaksFor returns this node's seat in the group, if its disk records that seat.
+func (c *Core) speaksFor(group ledger.Group) (ledger.Seat, bool) {
+	seat, ok := group.SeatOf(c.seat.Node)
+	return seat, ok && slices.Contains(c.memory.lives, seat.Life)
+}
+
+func (c *Core) remember() {
+	c.out.Write = append(c.out.Write, Write{Memory: ledger.Marshal(&c.memory)})
+}
+
+func (m *memory) Code(c *ledger.Codec) {
+	ledger.Each(c, &m.lives, func(life *ledger.Life) { ledger.Uint64(c, life) })
+	m.promised.Code(c)
+	m.tip.Code(c)
+	m.floor.Code(c)
+	ledger.Uint64(c, &m.stopped)
+	ledger.Each(c, &m.bookings, func(b *booked) {
+		b.round.Code(c)
+		b.acceptors.Code(c)
+	})
+}

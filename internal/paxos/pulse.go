@@ -1,0 +1,272 @@
+package paxos
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	pulseEvery     = 50 * time.Millisecond // between the leader and its audience, and when there is no leader
+	slowPulses     = 5                     // other members get one in this many
+	aliveFor       = 4 * pulseEvery        // after a pulse
+	searchContacts = 3                     // nodes outside the groups to try with each pulse
+	maxPeers       = 4096
+
+	// Acceptors stand for election one after another, so that they seldom collide.
+	electionTimeout = aliveFor + pulseEvery
+	electionStagger = 30 * time.Millisecond
+
+	// A candidate that is alive but getting nowhere is left alone for this long,
+	// and each one after it for twice as long as the last.
+	firstPatience = 4 * grace
+	maxPatience   = 8 * firstPatience
+
+	// maxRoundJump keeps a corrupt node from using up the round numbers.
+	maxRoundJump = 1 << 32
+)
+
+// A view is what a node believes about the others. Any of it may be wrong.
+type view struct {
+	highest ledger.Round // known to be booked anywhere
+	opened  ledger.Round // the highest known to be open
+
+	leader         ledger.Round // the last one heard leading
+	leaderUntil    time.Duration
+	healthyThrough ledger.Height // its verdict
+	problems       []string      // and its reasons
+	hint           ledger.Key    // the leader, as another node has it
+
+	candidate      ledger.Round // the last one heard bidding
+	candidateUntil time.Duration
+	patientUntil   time.Duration
+	patience       time.Duration
+
+	electAt time.Duration
+	pulseAt time.Duration
+	pulses  int
+
+	peers    map[ledger.Key]*peer
+	contacts []ledger.Key // every node heard of, in order
+}
+
+// A peer is another node's last pulse.
+type peer struct {
+	*Pulse
+	aliveUntil time.Duration
+}
+
+func newView() view { return view{peers: map[ledger.Key]*peer{}, patience: firstPatience} }
+
+// Introduce names a node to ask the way, for one whose roster is out of date.
+func (c *Core) Introduce(node ledger.Key) {
+	if v := &c.view; node != c.seat.Node && len(v.contacts) < maxPeers && !slices.Contains(v.contacts, node) {
+		v.contacts = append(v.contacts, node)
+	}
+}
+
+// peer returns what a node last said of itself, or nil if it has been silent.
+func (c *Core) peer(node ledger.Key) *Pulse {
+	if node == c.seat.Node {
+		return c.ownPulse()
+	}
+	if p := c.view.peers[node]; p != nil && c.now < p.aliveUntil {
+		return p.Pulse
+	}
+	return nil
+}
+
+func (c *Core) alive(node ledger.Key) bool { return c.peer(node) != nil }
+
+// leaderAlive reports whether a leader has been heard lately.
+func (c *Core) leaderAlive() bool { return c.lead != nil || c.now < c.view.leaderUntil }
+
+// spokenFor reports whether a leader or a candidate should be left to its work.
+func (c *Core) spokenFor() bool {
+	return c.leaderAlive() || c.now < min(c.view.candidateUntil, c.view.patientUntil)
+}
+
+func (c *Core) wild(round ledger.Round) bool { return round.Number > c.view.highest.Number+maxRoundJump }
+
+// noteRound notes a booked round. One of a generation not yet known could never be outbid.
+func (c *Core) noteRound(round ledger.Round) {
+	if round.Generation <= c.roster().Generation && !c.wild(round) {
+		c.view.highest = higher(c.view.highest, round)
+	}
+}
+
+func (c *Core) noteOpened(round ledger.Round) {
+	c.noteRound(round)
+	c.view.opened = higher(c.view.opened, round)
+	if c.lead != nil && c.lead.charter.Round.Less(round) {
+		c.stepDown()
+	}
+}
+
+// hearLeader notes a live leader, and whether this node is in its audience.
+func (c *Core) hearLeader(round ledger.Round, inAudience bool) {
+	v := &c.view
+	if round.Less(c.chain.committed.Round) || round.Less(v.leader) && c.now < v.leaderUntil || c.wild(round) {
+		return
+	}
+	c.noteOpened(round)
+	if round != v.leader {
+		v.healthyThrough, v.problems = 0, nil
+	}
+	v.leader, v.leaderUntil, v.patience = round, c.now+aliveFor*slowPulses, firstPatience
+	if inAudience {
+		v.leaderUntil, c.follow.fedUntil = c.now+aliveFor, c.now+aliveFor
+		c.Wake()
+	}
+	c.postponeElection(electionTimeout)
+}
+
+func (c *Core) hearCandidate(round ledger.Round) {
+	v := &c.view
+	if c.noteRound(round); round != v.highest || round.Leader == c.seat {
+		return
+	}
+	if round != v.candidate {
+		v.candidate, v.patientUntil, v.patience = round, c.now+v.patience, min(2*v.patience, maxPatience)
+	}
+	v.candidateUntil = c.now + aliveFor
+	if c.now < v.patientUntil {
+		c.postponeElection(electionTimeout)
+	}
+}
+
+func (c *Core) postponeElection(by time.Duration) {
+	rank := slices.Index(c.chain.charter().Acceptors.Nodes(), c.seat.Node)
+	c.view.electAt = c.now + by + time.Duration(max(rank, 0))*electionStagger
+}
+
+// campaign stands for election. Only the certified acceptors do, with no change of nodes.
+func (c *Core) campaign() {
+	nodes := c.chain.charter().Acceptors.Nodes()
+	if c.bid == nil && c.now >= c.view.electAt && !c.spokenFor() && !c.retiring && !c.congested && slices.Contains(nodes, c.seat.Node) {
+		c.startBid(nodes, ledger.Seat{})
+	}
+}
+
+// pulse is how a leader shows that it lives, and how other nodes look for one.
+func (c *Core) pulse() {
+	v := &c.view
+	if c.now < v.pulseAt {
+		return
+	}
+	v.pulseAt, v.pulses = c.now+pulseEvery, v.pulses+1
+	switch {
+	case c.lead != nil:
+		c.pulseAsLeader()
+	case !c.leaderAlive() && (c.following() || v.pulses%slowPulses == 1):
+		c.send(c.ownPulse(), c.searchParty()...)
+	}
+}
+
+func (c *Core) pulseAsLeader() {
+	c.lead.recent = [...]ledger.Height{c.lead.recent[1], c.lead.recent[2], c.chain.committed.Height}
+	audience := c.audience(c.lead.charter)
+	fed := c.ownPulse()
+	fed.Feeding = true
+	c.send(fed, audience...)
+
+	rest := c.others(c.roster().Keys(func(m *state.Member) bool {
+		return m.Matchmaker || m.Standing == state.Serving && c.view.pulses%slowPulses == 0
+	}))
+	c.send(c.ownPulse(), slices.DeleteFunc(rest, func(node ledger.Key) bool { return slices.Contains(audience, node) })...)
+}
+
+// searchParty lists the nodes most likely to know the way, and a few others in turn.
+func (c *Core) searchParty() []ledger.Key {
+	certified, roster := c.chain.charter(), c.roster()
+	far := c.others(c.view.contacts, roster.Keys(func(m *state.Member) bool { return m.Standing != state.Released }))
+	var some []ledger.Key
+	for i := range min(searchContacts, len(far)) {
+		some = append(some, far[(c.view.pulses*searchContacts+i)%len(far)])
+	}
+	if c.view.hint != (ledger.Key{}) {
+		some = append(some, c.view.hint)
+	}
+	return c.others(certified.Acceptors.Nodes(), certified.Matchmakers().Nodes(), roster.Keys((*state.Member).HasPart), some)
+}
+
+func (c *Core) ownPulse() *Pulse {
+	p := &Pulse{
+		Card: c.Card, Life: c.seat.Life, Highest: c.view.highest,
+		Committed: c.chain.committed.Height, Holding: c.holding, Unfit: c.congested || c.retiring,
+	}
+	if c.bid != nil && c.bid.book != nil {
+		p.Bidding = c.bid.round
+	}
+	if c.lead != nil {
+		p.Leading = &Leading{c.proposed.Tip(), c.chain.certificate, c.report.healthyThrough, c.report.problems}
+	} else if leader := c.roster().Member(c.view.leader.Leader.Node); leader != nil && c.leaderAlive() {
+		p.Leader, p.LeaderAddress = leader.Key(), leader.PeerAddress
+	}
+	return p
+}
+
+func (c *Core) sendPulse(to ledger.Key, reply bool) {
+	if to != c.seat.Node {
+		p := c.ownPulse()
+		p.Reply = reply
+		p.Feeding = c.lead != nil && slices.Contains(c.audience(c.lead.charter), to)
+		c.send(p, to)
+	}
+}
+
+func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
+	v := &c.view
+	if from != m.Card.Enrolment.Key || m.Leading != nil && m.Leading.Tip.Round.Leader != m.Seat() {
+		return fmt.Errorf("the pulse of %v speaks for another", from)
+	}
+	if v.peers[from] != nil || len(v.peers) < maxPeers {
+		lasts := aliveFor
+		if member := c.roster().Member(from); member == nil || !member.HasPart() && !member.Departing() {
+			lasts *= slowPulses
+		}
+		v.peers[from] = &peer{m, c.now + lasts}
+	}
+	if member := c.roster().Member(from); member == nil {
+		c.Introduce(from)
+	}
+	if m.Leader != (ledger.Key{}) {
+		v.hint = m.Leader
+	}
+	c.noteRound(m.Highest)
+	if m.Bidding.Leader == m.Seat() {
+		c.hearCandidate(m.Bidding)
+	}
+	var err error
+	if m.Leading != nil {
+		err = c.onLeading(from, m)
+	} else if c.lead != nil {
+		err = c.admit(m.Card)
+	}
+	if !m.Reply {
+		c.sendPulse(from, true)
+	}
+	return err
+}
+
+// onLeading makes up for lost certificates and votes. Lost blocks are fetched.
+func (c *Core) onLeading(from ledger.Key, m *Pulse) error {
+	leading := m.Leading
+	if c.hearLeader(leading.Tip.Round, m.Feeding); c.view.leader != leading.Tip.Round {
+		return nil
+	}
+	c.view.healthyThrough, c.view.problems = leading.HealthyThrough, leading.Problems
+	if self := c.roster().Member(c.seat.Node); self != nil && self.Matchmaker {
+		c.view.leaderUntil = c.now + aliveFor
+	}
+	if c.voted != nil && c.voted.Tip == leading.Tip && m.Committed < leading.Tip.Height {
+		c.sendAfterSync(c.voted, from)
+	}
+	if leading.Certificate == nil || !c.following() {
+		return nil
+	}
+	return c.onCertificate(leading.Certificate)
+}

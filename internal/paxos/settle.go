@@ -1,0 +1,120 @@
+package paxos
+
+import (
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// settled is the last stage of a bid. It opens the round once every owed
+// round is settled and the node holds the base, and reports whether the bid is over.
+func (c *Core) settled() bool {
+	b := c.bid
+	charter := *b.charter
+	charter.Base, _ = c.bestTip()
+	charter.Vouches = slices.Clone(b.vouches)
+	base := c.Lineage.Charter(charter.Base.Charter)
+	if base == nil || !c.chain.holds(charter.Base.Hash()) {
+		c.fetch()
+		if base == nil {
+			return false
+		}
+	}
+	if base.Round.Generation == b.round.Generation {
+		charter.Stops = nil
+	}
+	b.groups[base.Acceptors.Hash()] = base.Acceptors
+
+	prepare := &Prepare{Booking: charter.Booking(), Matches: charter.Matches, Vouches: charter.Vouches}
+	done := c.chain.holds(charter.Base.Hash())
+	for _, owed := range charter.Owed(base) {
+		done = c.settle(owed, &charter, prepare) && done
+	}
+	if done {
+		c.open(&charter)
+	} else if c.due(&b.askAt) {
+		nodes := ledger.NewGroup(slices.Concat(prepare.Yield, prepare.Promise)...).Nodes()
+		c.send(prepare, slices.Compact(nodes)...)
+	}
+	return done
+}
+
+// settle adds to the charter what settles one owed round, or to prepare the seats to ask.
+func (c *Core) settle(owed ledger.Booking, charter *ledger.Charter, prepare *Prepare) bool {
+	b, leader := c.bid, owed.Round.Leader
+	if yield := b.answer(ledger.KindYield, leader); yield != nil && !yield.Statement.Recalled {
+		if !slices.ContainsFunc(charter.Yields, func(s ledger.Statement) bool { return s.By == leader }) {
+			charter.Yields = append(charter.Yields, yield.Statement)
+		}
+		return true
+	}
+	prepare.Yield = addSeats(prepare.Yield, leader)
+	if leader == b.consenting || leader == c.seat {
+		return false
+	}
+	promises, silent := b.gather(ledger.KindPromise, b.groups[owed.Acceptors])
+	if !c.enough(&promises) {
+		prepare.Promise = addSeats(prepare.Promise, silent...)
+		return false
+	}
+	if !slices.ContainsFunc(charter.Promises, func(q ledger.Quorum) bool { return slices.Equal(q.Of, promises.Of) }) {
+		charter.Promises = append(charter.Promises, promises)
+	}
+	return true
+}
+
+func addSeats(to []ledger.Seat, seats ...ledger.Seat) []ledger.Seat {
+	for _, seat := range seats {
+		if !slices.Contains(to, seat) {
+			to = append(to, seat)
+		}
+	}
+	return to
+}
+
+// bestTip returns the highest block that any answer names, and who named it.
+// Rounds below it are not owed, so a high tip spares asking their acceptors.
+func (c *Core) bestTip() (best ledger.Proposal, holder ledger.Key) {
+	best, holder = c.chain.committed, c.seat.Node
+	for _, a := range c.bid.answers {
+		if above(&a.Tip.Header, &best.Header) {
+			best, holder = a.Tip, a.Statement.By.Node
+		}
+	}
+	return best, holder
+}
+
+// dropHolder forgets the answers of a node whose tip could not be fetched.
+// Other promises then settle its rounds, or another holder of that tip is asked.
+func (c *Core) dropHolder(node ledger.Key) {
+	b := c.bid
+	if best, holder := c.bestTip(); holder != node || c.chain.holds(best.Hash()) {
+		return
+	}
+	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return a.Statement.By.Node == node && a.Tip.Height > 0 })
+	if b.consenting.Node == node {
+		b.consenting = ledger.Seat{}
+	}
+}
+
+// open completes the charter and proposes the round's first block.
+func (c *Core) open(charter *ledger.Charter) {
+	roster := c.chain.stateAfter(charter.Base.Hash()).Roster
+	for _, node := range charter.Nodes() {
+		if member := roster.Member(node); member != nil {
+			charter.Enrolments = append(charter.Enrolments, member.Enrolment)
+		}
+	}
+	// Answers are checked one by one as they come, so only a liar's can fail
+	// here. The bid ends, and another follows.
+	if charter.Round.Less(c.yielded) || c.chain.learn(charter) != nil {
+		c.postponeElection(electionTimeout)
+		return
+	}
+	if c.lead == nil {
+		c.lead = newLeader(c.now)
+	}
+	c.lead.begin(charter, c.now)
+	c.noteOpened(charter.Round)
+	c.extend(&charter.Base.Header, &draft{}, charter)
+}

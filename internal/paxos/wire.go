@@ -1,0 +1,128 @@
+package paxos
+
+import (
+	"fmt"
+	"reflect"
+
+	"example.com/kestrel/ledger"
+)
+
+// messageTypes gives each message its first byte on the wire. Add only at the end.
+var messageTypes = []reflect.Type{
+	reflect.TypeFor[Submit](), reflect.TypeFor[Propose](), reflect.TypeFor[Vote](), reflect.TypeFor[Certify](),
+	reflect.TypeFor[Pulse](), reflect.TypeFor[Fetch](), reflect.TypeFor[Blocks](),
+	reflect.TypeFor[Request](), reflect.TypeFor[Handover](), reflect.TypeFor[Canvass](),
+	reflect.TypeFor[Book](), reflect.TypeFor[Stop](), reflect.TypeFor[Prepare](), reflect.TypeFor[Answer](),
+}
+
+// Encode returns the frame that carries m.
+func Encode(m Message) []byte {
+	for tag, t := range messageTypes {
+		if t == reflect.TypeOf(m).Elem() {
+			return ledger.Append([]byte{byte(tag)}, m)
+		}
+	}
+	panic(fmt.Sprintf("paxos: unknown message %T", m))
+}
+
+// Decode returns the message in a frame, which it keeps. It hashes and checks
+// every payload, so it should run beside the core and not in its way.
+func Decode(frame []byte) (Message, error) {
+	if len(frame) == 0 || int(frame[0]) >= len(messageTypes) {
+		return nil, fmt.Errorf("%w: unknown type of message", ledger.ErrMalformed)
+	}
+	m := reflect.New(messageTypes[frame[0]]).Interface().(Message)
+	if err := ledger.Unmarshal(frame[1:], m); err != nil {
+		return nil, fmt.Errorf("%s message: %w", messageTypes[frame[0]].Name(), err)
+	}
+	return m, nil
+}
+
+func (m *Submit) Code(c *ledger.Codec)  { m.Batch.Code(c) }
+func (m *Certify) Code(c *ledger.Codec) { m.Certificate.Code(c) }
+func (m *Request) Code(c *ledger.Codec) { m.Change.Code(c) }
+func (m *Stop) Code(c *ledger.Codec)    { m.Round.Code(c) }
+
+func (m *Propose) Code(c *ledger.Codec) {
+	ledger.Pointer(c, &m.Block)
+	ledger.Optional(c, &m.Charter)
+}
+
+func (m *Vote) Code(c *ledger.Codec) {
+	m.Tip.Code(c)
+	m.Vote.Code(c)
+}
+
+func (p *Pulse) Code(c *ledger.Codec) {
+	p.Card.Code(c)
+	ledger.Uint64(c, &p.Life)
+	ledger.Uint64(c, &p.Committed)
+	ledger.Uint64(c, &p.Holding.From)
+	ledger.Uint64(c, &p.Holding.Through)
+	c.Bool(&p.Holding.Evidence)
+	ledger.Uint64(c, &p.Holding.Dispensable)
+	c.Bool(&p.Unfit)
+	p.Highest.Code(c)
+	p.Bidding.Code(c)
+	ledger.Optional(c, &p.Leading)
+	c.Bool(&p.Feeding)
+	p.Leader.Code(c)
+	c.String(&p.LeaderAddress)
+	c.Bool(&p.Reply)
+}
+
+func (l *Leading) Code(c *ledger.Codec) {
+	l.Tip.Code(c)
+	ledger.Optional(c, &l.Certificate)
+	ledger.Uint64(c, &l.HealthyThrough)
+	ledger.Each(c, &l.Problems, c.String)
+}
+
+func (m *Fetch) Code(c *ledger.Codec) {
+	ledger.Uint64(c, &m.From)
+	m.Known.Code(c)
+	m.Have.Code(c)
+	m.Want.Code(c)
+	c.Bool(&m.Poll)
+}
+
+func (m *Blocks) Code(c *ledger.Codec) {
+	ledger.Pointers(c, &m.Charters)
+	ledger.Optional(c, &m.Snapshot)
+	ledger.Pointers(c, &m.Committed)
+	m.Certificate.Code(c)
+	ledger.Pointers(c, &m.Pending)
+}
+
+func (m *Handover) Code(c *ledger.Codec) {
+	m.Certified.Code(c)
+	ledger.Uint64(c, &m.Generation)
+	ledger.List(c, &m.Acceptors)
+}
+
+func (m *Canvass) Code(c *ledger.Codec) {
+	m.Round.Code(c)
+	m.Certified.Code(c)
+	c.Bool(&m.Planned)
+}
+
+func (m *Book) Code(c *ledger.Codec) {
+	m.Round.Code(c)
+	m.Acceptors.Code(c)
+	ledger.List(c, &m.Ready)
+}
+
+func (m *Prepare) Code(c *ledger.Codec) {
+	m.Booking.Code(c)
+	m.Matches.Code(c)
+	ledger.List(c, &m.Vouches)
+	ledger.List(c, &m.Promise)
+	ledger.List(c, &m.Yield)
+}
+
+func (m *Answer) Code(c *ledger.Codec) {
+	m.Round.Code(c)
+	m.Statement.Code(c)
+	ledger.List(c, &m.Groups)
+	m.Tip.Code(c)
+}
