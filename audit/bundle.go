@@ -35,8 +35,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A Record is one item of a bundle. Exactly one field is set.
 type Record struct {
 	Charter *ledger.Charter
-	// Commit holds at least one proposal, and each follows the one before. Its
-	// certificate may be zero, if a later record's commits it.
+	// Commit need not stand alone: it may have gaps, no proposals or a zero
+	// certificate, and other records may supply what it lacks.
 	Commit    *ledger.Commit
 	Statement *ledger.Statement
 }
@@ -142,26 +142,29 @@ func (r *Record) Code(c *ledger.Codec) {
 func codeChain(c *ledger.Codec, chain *[]ledger.Proposal) {
 	var last *ledger.Proposal
 	ledger.Each(c, chain, func(p *ledger.Proposal) {
-		whole := last == nil || p.Charter != last.Charter
+		whole := !c.Decoding() && (last == nil || p.Header != following(last, p.Header))
 		switch c.Bool(&whole); {
 		case whole:
 			p.Code(c)
 		case last == nil:
 			c.Reject("a chain begins with a short proposal")
 		default:
-			codeShort(c, p, &last.Header)
+			codeShort(c, p, last)
 		}
 		last = p
 	})
-	if last == nil {
-		c.Reject("a commit with no block")
-	}
 }
 
-func codeShort(c *ledger.Codec, p *ledger.Proposal, parent *ledger.Header) {
+// following returns h with the fields that parent fixes within a round.
+func following(parent *ledger.Proposal, h ledger.Header) ledger.Header {
+	h.Round, h.Charter = parent.Round, parent.Charter
+	h.Height, h.Parent, h.First = parent.Height+1, parent.Hash(), parent.End()
+	return h
+}
+
+func codeShort(c *ledger.Codec, p, parent *ledger.Proposal) {
 	if c.Decoding() {
-		p.Round, p.Charter = parent.Round, parent.Charter
-		p.Height, p.Parent, p.First = parent.Height+1, parent.Hash(), parent.End()
+		p.Header = following(parent, p.Header)
 	}
 	ledger.Uint64(c, &p.Count)
 	ledger.Uint64(c, &p.Time)

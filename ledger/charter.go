@@ -12,8 +12,9 @@ type Charter struct {
 	Round     Round
 	Acceptors Group
 	Base      Proposal
+	Recovery  *Recovery // only after a proven fork
 
-	Stops    []Quorum // one for each generation from the base's up to, but not, the round's
+	Stops    []Quorum // one for each generation from Since's up to, but not, the round's
 	Matches  Quorum
 	Promises []Quorum
 	Yields   []Statement
@@ -49,16 +50,25 @@ func (c *Charter) Nodes() []Key {
 	return slices.Compact(nodes)
 }
 
+// Since returns the lowest round that the charter must account for: its base's,
+// unless a recovery has written off all before a new generation.
+func (c *Charter) Since() Round {
+	if c.Recovery != nil {
+		return Round{Generation: c.Recovery.Generation}
+	}
+	return c.Base.Round
+}
+
 // Owed lists the bookings that must be settled, given the base's own charter.
 func (c *Charter) Owed(base *Charter) []Booking {
 	var owed []Booking
-	if c.Base.Height > 0 {
+	if c.Base.Height > 0 && c.Recovery == nil {
 		owed = append(owed, base.Booking())
 	}
 	for _, q := range append(slices.Clip(c.Stops), c.Matches) {
 		for _, s := range q.Statements {
 			for _, b := range s.Listed {
-				if !b.Round.Less(c.Base.Round) && !slices.Contains(owed, b) {
+				if !b.Round.Less(c.Since()) && !slices.Contains(owed, b) {
 					owed = append(owed, b)
 				}
 			}
@@ -71,6 +81,7 @@ func (c *Charter) Code(codec *Codec) {
 	c.Round.Code(codec)
 	c.Acceptors.Code(codec)
 	c.Base.Code(codec)
+	Optional(codec, &c.Recovery)
 	List(codec, &c.Stops)
 	c.Matches.Code(codec)
 	List(codec, &c.Promises)
@@ -79,7 +90,7 @@ func (c *Charter) Code(codec *Codec) {
 	List(codec, &c.Enrolments)
 }
 
-// checkCharter applies the four rules of docs/protocol.md, "Opening a round".
+// checkCharter applies the rules of docs/formats.md, "Charters".
 func (l *Lineage) checkCharter(c *Charter) error {
 	if !c.Base.Round.Less(c.Round) {
 		return errors.New("its base is not of an earlier round")
@@ -90,10 +101,20 @@ func (l *Lineage) checkCharter(c *Charter) error {
 		}
 	}
 	base := l.Charter(c.Base.Charter)
+	first := base.Matchmakers()
+	if c.Recovery != nil {
+		if c.Recovery.Base != c.Base.Tip() {
+			return errors.New("its recovery names another base")
+		}
+		if err := l.CheckRecovery(c.Recovery); err != nil {
+			return err
+		}
+		first = c.Recovery.Matchmakers
+	}
 	if err := l.CheckBooked(c.Booking(), &c.Matches, c.Vouches); err != nil {
 		return err
 	}
-	if err := l.checkLists(c, base); err != nil {
+	if err := l.checkLists(c, first); err != nil {
 		return err
 	}
 	if err := l.checkSettled(c, base); err != nil {
@@ -102,17 +123,19 @@ func (l *Lineage) checkCharter(c *Charter) error {
 	return l.checkEnrolled(c)
 }
 
-// checkLists requires that the matchmakers' lists miss no round from the base's up.
-func (l *Lineage) checkLists(c, base *Charter) error {
-	if uint64(len(c.Stops)) != uint64(c.Round.Generation-base.Round.Generation) {
+// checkLists requires that the matchmakers' lists miss no round from Since up.
+// The first group is that of Since's generation.
+func (l *Lineage) checkLists(c *Charter, first Group) error {
+	since := c.Since()
+	if c.Round.Less(since) || uint64(len(c.Stops)) != uint64(c.Round.Generation-since.Generation) {
 		return errors.New("it lacks the stops of one generation each, from its base's to its own")
 	}
 	quorums := append(slices.Clip(c.Stops), c.Matches)
-	if !slices.Equal(quorums[0].Of, base.Matchmakers()) {
+	if !slices.Equal(quorums[0].Of, first) {
 		return errors.New("its first matchmakers are not its base's")
 	}
 	for i := range c.Stops {
-		generation, next := base.Round.Generation+Generation(i), quorums[i+1].Of.Hash()
+		generation, next := since.Generation+Generation(i), quorums[i+1].Of.Hash()
 		err := l.checkQuorum(&c.Stops[i], c.Vouches, func(s *Statement) bool {
 			return s.Kind == KindStop && s.Round.Generation == generation && s.Group == next
 		})
@@ -125,7 +148,7 @@ func (l *Lineage) checkLists(c, base *Charter) error {
 			return fmt.Errorf("matchmakers: %w", err)
 		}
 		for _, s := range q.Statements {
-			if c.Base.Round.Less(s.Floor) {
+			if since.Less(s.Floor) {
 				return fmt.Errorf("the floor of %v is above its base", s.By)
 			}
 		}

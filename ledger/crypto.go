@@ -70,6 +70,7 @@ const (
 
 	kindEnrolment Kind = 16
 	kindVouch     Kind = 17
+	kindRecovery  Kind = 18
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

@@ -74,17 +74,24 @@ func (l *Lineage) Path(to Hash, after Round) []*Charter {
 	return path
 }
 
-// CheckProposal requires a header that lies after its charter's base and is
-// signed by the charter's leader.
-func (l *Lineage) CheckProposal(p *Proposal) error {
-	c := l.Charter(p.Charter)
+// CheckPlace requires a header of its charter's round that lies after the base.
+func (l *Lineage) CheckPlace(h *Header) error {
+	c := l.Charter(h.Charter)
 	switch {
 	case c == nil:
-		return fmt.Errorf("block %d: %w %v", p.Height, ErrUnknownCharter, p.Charter)
-	case p.Charter == l.id || p.Round != c.Round:
-		return fmt.Errorf("block %d is not of its charter's round", p.Height)
-	case p.Height <= c.Base.Height || p.First < c.Base.End() || p.End() < p.First:
-		return fmt.Errorf("block %d does not lie after its charter's base", p.Height)
+		return fmt.Errorf("block %d: %w %v", h.Height, ErrUnknownCharter, h.Charter)
+	case h.Charter == l.id || h.Round != c.Round:
+		return fmt.Errorf("block %d is not of its charter's round", h.Height)
+	case h.Height <= c.Base.Height || h.First < c.Base.End() || h.End() < h.First:
+		return fmt.Errorf("block %d does not lie after its charter's base", h.Height)
+	}
+	return nil
+}
+
+// CheckProposal is CheckPlace, and requires the signature of the charter's leader.
+func (l *Lineage) CheckProposal(p *Proposal) error {
+	if err := l.CheckPlace(&p.Header); err != nil {
+		return err
 	}
 	s := p.Statement()
 	return s.Verify(l.id)

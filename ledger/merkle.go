@@ -80,11 +80,16 @@ func (t Tree) Path(index int) []Hash {
 
 // Holds reports whether path shows that the block has leaf at position.
 func (h *Header) Holds(position Position, leaf Hash, path []Hash) bool {
-	if position < h.First || position >= h.End() {
+	return position >= h.First && includes(h.Root, h.Count, uint64(position-h.First), leaf, path)
+}
+
+// includes reports whether path shows leaf at index, in the tree of count leaves under root.
+func includes(root Hash, count, index uint64, leaf Hash, path []Hash) bool {
+	if index >= count {
 		return false
 	}
 	hash := leaf
-	for index, last := uint64(position-h.First), h.Count-1; last > 0; index, last = index/2, last/2 {
+	for last := count - 1; last > 0; index, last = index/2, last/2 {
 		switch {
 		case index == last && index%2 == 0: // no sibling at this level
 		case len(path) == 0:
@@ -95,5 +100,5 @@ func (h *Header) Holds(position Position, leaf Hash, path []Hash) bool {
 			hash, path = join(path[0], hash), path[1:]
 		}
 	}
-	return len(path) == 0 && hash == h.Root
+	return len(path) == 0 && hash == root
 }

@@ -58,7 +58,7 @@ func (r Receipt) MarshalJSON() ([]byte, error) {
 
 func (r *Receipt) UnmarshalJSON(data []byte) error {
 	var j receiptJSON
-	if err := json.Unmarshal(data, &j); err != nil {
+	if err := unmarshalExactly(data, &j); err != nil {
 		return err
 	}
 	if j.Format != ReceiptFormat {

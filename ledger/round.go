@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -68,6 +69,14 @@ func (g Group) Nodes() []Key {
 // Majority is the least number of seats that any two such sets must overlap.
 func (g Group) Majority() int { return len(g)/2 + 1 }
 
+// margin returns how many old disks a quorum of the group allows for.
+func (g Group) margin(policy uint8) int {
+	if len(g) <= 2 {
+		return 0 // such a group could never recover from a restart otherwise
+	}
+	return int(policy)
+}
+
 // Check requires a well-formed group with at least the given number of seats.
 func (g Group) Check(least uint8) error {
 	if len(g) < max(1, int(least)) || len(g) > MaxGroupSeats {
@@ -113,6 +122,11 @@ func (r *Round) Code(c *Codec) {
 type Booking struct {
 	Round     Round
 	Acceptors Hash
+}
+
+// Compare orders bookings by round, then acceptors.
+func (b Booking) Compare(o Booking) int {
+	return cmp.Or(b.Round.Compare(o.Round), bytes.Compare(b.Acceptors[:], o.Acceptors[:]))
 }
 
 func (b *Booking) Code(c *Codec) {

@@ -25,7 +25,7 @@ type Statement struct {
 	Round  Round
 	Group  Hash
 	Floor  Round
-	Listed []Booking
+	Listed []Booking // in ascending order
 
 	Signature Signature
 }
@@ -50,6 +50,12 @@ func (s Statement) Sign(log Hash, private ed25519.PrivateKey) Statement {
 
 // Verify checks that the statement's seat signed it for the given log.
 func (s *Statement) Verify(log Hash) error {
+	switch {
+	case !s.wellFormed():
+		return fmt.Errorf("%w: a statement of no known kind, or a proposal with no header", ErrMalformed)
+	case s.lists() && !ascending(s.Listed):
+		return fmt.Errorf("%w: the list in the %v of %v is out of order", ErrMalformed, s.Kind, s.By)
+	}
 	if err := verify(s.By.Node, s.Message(log), s.Signature); err != nil {
 		return fmt.Errorf("%v: %w", s.Kind, err)
 	}
@@ -58,18 +64,26 @@ func (s *Statement) Verify(log Hash) error {
 
 // Message returns the bytes that the signature covers.
 func (s *Statement) Message(log Hash) []byte {
-	return message(s.Kind, func(c *Codec) {
-		log.Code(c)
-		s.codeClaim(c)
-	})
+	e := s.excerpt()
+	return e.message(log)
 }
 
 func (s *Statement) Code(c *Codec) {
 	Byte(c, &s.Kind)
-	s.codeClaim(c)
+	if s.codeClaim(c); s.lists() {
+		List(c, &s.Listed)
+	}
 	s.Signature.Code(c)
 }
 
+// wellFormed reports whether the statement can be encoded.
+func (s *Statement) wellFormed() bool {
+	return kindNames[s.Kind] != "" && (s.Kind != KindProposal || s.Header != nil)
+}
+
+func (s *Statement) lists() bool { return s.Kind == KindMatch || s.Kind == KindStop }
+
+// codeClaim codes what the statement says, but for its list.
 func (s *Statement) codeClaim(c *Codec) {
 	s.By.Code(c)
 	c.Bool(&s.Recalled)
@@ -83,21 +97,17 @@ func (s *Statement) codeClaim(c *Codec) {
 		s.Tip.Code(c)
 	case KindMatch:
 		s.Round.Code(c)
-		s.codeList(c)
+		s.Group.Code(c)
+		s.Floor.Code(c)
 	case KindStop:
 		Uint64(c, &s.Round.Generation)
-		s.codeList(c)
+		s.Group.Code(c)
+		s.Floor.Code(c)
 	case KindReady:
 		s.Round.Code(c)
 	default:
 		c.Reject("unknown kind of statement")
 	}
-}
-
-func (s *Statement) codeList(c *Codec) {
-	s.Group.Code(c)
-	s.Floor.Code(c)
-	List(c, &s.Listed)
 }
 
 // A Quorum is statements from enough seats of one group.
@@ -110,16 +120,13 @@ type Quorum struct {
 // group, are a majority even if margin of the recalled ones came from old
 // disks. A statement of a seat that is vouched for counts as firm.
 func (q *Quorum) Holds(margin uint8, vouches []Vouch) bool {
-	if len(q.Of) <= 2 {
-		margin = 0 // such a group could never recover from a restart otherwise
-	}
 	recalled := 0
 	for i := range q.Statements {
 		if s := &q.Statements[i]; s.Recalled && !vouched(vouches, s.By) {
 			recalled++
 		}
 	}
-	return len(q.Statements)-min(recalled, int(margin)) >= q.Of.Majority()
+	return len(q.Statements)-min(recalled, q.Of.margin(margin)) >= q.Of.Majority()
 }
 
 func (q *Quorum) Code(c *Codec) {
@@ -144,6 +151,15 @@ func vouched(vouches []Vouch, seat Seat) bool {
 		}
 	}
 	return false
+}
+
+// covers reports whether s could be the answer, in opening the vouch's round,
+// of the seat that is vouched for.
+func (v *Vouch) covers(s *Statement) bool {
+	if s.Kind == KindStop {
+		return s.By == v.Seat && s.Round.Generation < v.Round.Generation
+	}
+	return s.By == v.Seat && (s.Kind == KindMatch || s.Kind == KindPromise) && s.Round == v.Round
 }
 
 // Sign returns the vouch, signed with the operator's key.

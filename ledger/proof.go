@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A Proof shows that those it accuses committed an offence. It holds no
+// patient data, and is checked against genesis alone.
+type Proof struct {
+	Offence Offence
+	Accused []Enrolment // in order of key
+
+	Pair    [2]Excerpt // unless the offence is LostState
+	Gap     *Gap       // if the pair is a hidden round
+	Quorums [2]Quorum  // if the offence is LostState
+	Vouches []Vouch    // WrongVouch: one for each recalled statement. LostState: those the quorums need
+}
+
+// ProveLie returns the proof that node signed the firm statements a and b,
+// which must be a Contradiction.
+func ProveLie(node Enrolment, a, b *Statement) *Proof {
+	p := &Proof{Offence: Contradiction(a, b), Accused: []Enrolment{node}, Pair: [2]Excerpt{a.excerpt(), b.excerpt()}}
+	if p.Offence == HiddenRound {
+		p.Gap = newGap(b.Listed, a.booking())
+	}
+	return p
+}
+
+// ProveWrongVouch returns the proof against whoever vouched for the recalled
+// statements among a and b, which must be a Contradiction. It returns nil if
+// one of them was not vouched for.
+func ProveWrongVouch(a, b *Statement, vouches []Vouch) *Proof {
+	p := ProveLie(Enrolment{}, a, b)
+	for _, s := range p.recalled() {
+		i := slices.IndexFunc(vouches, func(v Vouch) bool { return v.covers(s) })
+		if i < 0 {
+			return nil
+		}
+		p.Vouches = append(p.Vouches, vouches[i])
+	}
+	p.Offence, p.Accused = WrongVouch, p.operators()
+	return p
+}
+
+func (p *Proof) recalled() (statements []*Statement) {
+	for i := range p.Pair {
+		if p.Pair[i].Recalled {
+			statements = append(statements, &p.Pair[i].Statement)
+		}
+	}
+	return statements
+}
+
+func (p *Proof) operators() (operators []Enrolment) {
+	for _, v := range p.Vouches {
+		operators = append(operators, v.Operator)
+	}
+	slices.SortStableFunc(operators, func(a, b Enrolment) int { return a.Key.Compare(b.Key) })
+	return slices.Compact(operators)
+}
+
+// CheckProof requires a proof of its offence against exactly those it accuses.
+// It needs no charter.
+func (l *Lineage) CheckProof(p *Proof) error {
+	if err := l.checkProof(p); err != nil {
+		return fmt.Errorf("no proof of %q: %w", p.Offence, err)
+	}
+	return nil
+}
+
+func (l *Lineage) checkProof(p *Proof) error {
+	for i := range p.Vouches {
+		if err := l.CheckVouch(&p.Vouches[i], p.Vouches[i].Round); err != nil {
+			return err
+		}
+	}
+	if p.Offence == LostState {
+		return l.checkLostState(p)
+	}
+	shown, err := l.checkPair(p)
+	recalled := p.recalled()
+	switch {
+	case err != nil:
+		return err
+	case p.Offence == WrongVouch:
+		covers := func(v Vouch, s *Statement) bool { return v.covers(s) }
+		if len(recalled) == 0 || !slices.EqualFunc(p.Vouches, recalled, covers) || !slices.Equal(p.Accused, p.operators()) {
+			return errors.New("the accused did not vouch for each recalled statement")
+		}
+		return nil
+	case p.Offence != shown:
+		return fmt.Errorf("the statements show %q", shown)
+	case len(recalled) > 0 || len(p.Vouches) > 0:
+		return errors.New("only firm statements convict a node")
+	}
+	return l.checkAccused(p, []Key{p.Pair[0].By.Node})
+}
+
+// checkPair returns the offence that the pair would be if both were firm.
+func (l *Lineage) checkPair(p *Proof) (Offence, error) {
+	for i := range p.Pair {
+		e := &p.Pair[i]
+		if !e.wellFormed() {
+			return "", ErrMalformed
+		}
+		if err := verify(e.By.Node, e.message(l.id), e.Signature); err != nil {
+			return "", err
+		}
+	}
+	shown := contradiction(&p.Pair[0].Statement, &p.Pair[1].Statement, func(booking Booking) bool {
+		return p.Gap != nil && p.Gap.shows(&p.Pair[1], booking)
+	})
+	if shown == "" || p.Gap != nil && shown != HiddenRound {
+		return "", errors.New("an honest node could sign both statements")
+	}
+	return shown, nil
+}
+
+func (l *Lineage) checkLostState(p *Proof) error {
+	for i := range p.Quorums {
+		q := &p.Quorums[i]
+		if len(q.Statements) == 0 || !slices.Equal(q.Of, p.Quorums[0].Of) {
+			return errors.New("the quorums are empty, or of different groups")
+		}
+		least := l.genesis.Policy.LeastAcceptors
+		if q.Statements[0].lists() {
+			least = l.genesis.Policy.LeastMatchmakers
+		}
+		if err := errors.Join(q.Of.Check(least), l.checkQuorum(q, p.Vouches, q.Statements[0].answersWith)); err != nil {
+			return err
+		}
+	}
+	lost := Lost(&p.Quorums[0], &p.Quorums[1])
+	if len(lost) <= p.Quorums[0].Of.margin(l.genesis.Policy.Margin) {
+		return errors.New("the common members are too few, or one contradicts itself firmly or not at all")
+	}
+	return l.checkAccused(p, lost)
+}
+
+// answersWith reports whether s and o answer the same question.
+func (s *Statement) answersWith(o *Statement) bool {
+	switch {
+	case s.Kind != o.Kind:
+		return false
+	case s.Kind == KindVote:
+		return s.Tip == o.Tip
+	case s.Kind == KindPromise:
+		return s.Round == o.Round
+	case s.Kind == KindMatch:
+		return s.booking() == o.booking()
+	default:
+		return s.Kind == KindStop && s.Round.Generation == o.Round.Generation && s.Group == o.Group
+	}
+}
+
+// Lost lists in order the nodes common to two quorums, if the statements of each
+// are a Contradiction and are not both firm. Otherwise it returns nil.
+func Lost(first, second *Quorum) (nodes []Key) {
+	for i := range first.Statements {
+		for j := range second.Statements {
+			switch a, b := &first.Statements[i], &second.Statements[j]; {
+			case a.By != b.By:
+			case Contradiction(a, b) == "" || !a.Recalled && !b.Recalled:
+				return nil
+			default:
+				nodes = append(nodes, a.By.Node)
+			}
+		}
+	}
+	slices.SortFunc(nodes, Key.Compare)
+	return nodes
+}
+
+func (l *Lineage) checkAccused(p *Proof, nodes []Key) error {
+	if !slices.EqualFunc(p.Accused, nodes, func(e Enrolment, node Key) bool { return e.Key == node }) {
+		return errors.New("the accused are not those who signed")
+	}
+	for i := range p.Accused {
+		if err := p.Accused[i].Verify(l.genesis.Root, RoleNode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Proof) Code(c *Codec) {
+	c.String((*string)(&p.Offence))
+	List(c, &p.Accused)
+	p.codeEvidence(c)
+}
+
+func (p *Proof) codeEvidence(c *Codec) {
+	if p.Offence == LostState {
+		p.Quorums[0].Code(c)
+		p.Quorums[1].Code(c)
+	} else {
+		p.Pair[0].Code(c)
+		p.Pair[1].Code(c)
+		Optional(c, &p.Gap)
+	}
+	List(c, &p.Vouches)
+}
