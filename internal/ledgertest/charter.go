@@ -64,3 +64,13 @@ func (l *Log) promised(c *ledger.Charter) *ledger.Charter {
 func (l *Log) settling(kind ledger.Kind, c *ledger.Charter) ledger.Statement {
 	return ledger.Statement{Kind: kind, Round: c.Round, Tip: c.Base.Tip()}
 }
+
+// ByRecovery returns a charter that goes on from the last block in a new era,
+// with the given groups, whose seats should be new.
+func (l *Log) ByRecovery(proof *ledger.Proof, leader ledger.Seat, acceptors, matchmakers ledger.Group) *ledger.Charter {
+	head := l.Head()
+	round := ledger.Round{Generation: head.Round.Generation.NextEra(), Number: 1, Leader: leader}
+	c := l.booked(round, acceptors, matchmakers)
+	c.Recovery = ledger.Recovery{Base: head.Tip(), Generation: round.Generation, Matchmakers: matchmakers, Proof: *proof}.Sign(l.ID, l.Root)
+	return l.Complete(c)
+}

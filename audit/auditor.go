@@ -1,0 +1,236 @@
+package audit
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// An Auditor gathers evidence. It keeps what it is given, which must not be
+// changed afterwards, and is not safe for concurrent use.
+//
+// Charters, and statements other than proposals and votes, are few, and are
+// verified as they come. Proposals and votes are verified only when a finding
+// would rest on them, and until then none displaces another, so a forgery can
+// neither hide nor invent anything.
+type Auditor struct {
+	lineage *ledger.Lineage
+
+	charters   map[ledger.Hash]*ledger.Charter   // every one seen, valid or not
+	waiting    map[ledger.Hash][]*ledger.Charter // for their base's charter
+	valid      []*ledger.Charter
+	enrolments map[ledger.Key]ledger.Enrolment
+
+	blocks       []*block
+	byHash       map[ledger.Hash]*block
+	certificates []*ledger.Certificate
+
+	statements []*statement
+	heard      map[ledger.Hash]*statement
+	rejected   int
+}
+
+type block struct {
+	*ledger.Proposal
+	hash        ledger.Hash
+	certificate *ledger.Certificate // the first seen, to tell repeats by
+	checked     bool
+	forged      bool // meaningful once checked
+	committed   bool
+}
+
+func (b *block) tip() ledger.Tip { return ledger.Tip{Round: b.Round, Height: b.Height, Hash: b.hash} }
+
+// A statement is a verified promise, yield, match or stop.
+type statement struct {
+	*ledger.Statement
+	vouches []ledger.Vouch // of the valid charters that hold it
+}
+
+// New returns an auditor that adds valid charters to the lineage, and takes from
+// it those that the evidence names but lacks.
+func New(lineage *ledger.Lineage) *Auditor {
+	a := &Auditor{
+		lineage:  lineage,
+		charters: map[ledger.Hash]*ledger.Charter{}, waiting: map[ledger.Hash][]*ledger.Charter{},
+		enrolments: map[ledger.Key]ledger.Enrolment{},
+		byHash:     map[ledger.Hash]*block{}, heard: map[ledger.Hash]*statement{},
+	}
+	for _, f := range lineage.Genesis().Founders {
+		a.enrolments[f.Enrolment.Key] = f.Enrolment
+	}
+	return a
+}
+
+// AddRecord adds one record of a bundle.
+func (a *Auditor) AddRecord(r Record) {
+	switch {
+	case r.Charter != nil:
+		a.AddCharter(r.Charter)
+	case r.Commit != nil:
+		a.AddCommit(r.Commit)
+	case r.Statement != nil:
+		a.AddStatement(r.Statement)
+	}
+}
+
+// AddReceipt adds a receipt's lineage and commit. Blame never rests on its entry.
+func (a *Auditor) AddReceipt(r *ledger.Receipt) {
+	for _, c := range r.Lineage {
+		a.AddCharter(c)
+	}
+	a.AddCommit(&r.Commit)
+}
+
+// AddCommit adds proposals and a certificate, which need not belong together.
+func (a *Auditor) AddCommit(c *ledger.Commit) {
+	for i := range c.Proposals {
+		a.AddProposal(&c.Proposals[i])
+	}
+	a.AddCertificate(&c.Certificate)
+}
+
+// AddCharter adds a charter. What was really signed in it counts even if the
+// charter as a whole is invalid.
+func (a *Auditor) AddCharter(c *ledger.Charter) {
+	hash := c.Hash()
+	if a.charters[hash] != nil {
+		return
+	}
+	a.charters[hash] = c
+	for _, e := range c.Enrolments {
+		a.AddEnrolment(e)
+	}
+	if c.Base.Height > 0 {
+		a.AddProposal(&c.Base)
+	}
+	for _, q := range append(c.Quorums(), ledger.Quorum{Statements: c.Yields}) {
+		for i := range q.Statements {
+			a.AddStatement(&q.Statements[i])
+		}
+	}
+	a.validate(c)
+}
+
+func (a *Auditor) validate(c *ledger.Charter) {
+	switch err := a.lineage.Add(c); {
+	case errors.Is(err, ledger.ErrUnknownCharter):
+		a.waiting[c.Base.Charter] = append(a.waiting[c.Base.Charter], c)
+		return
+	case err != nil:
+		a.rejected++
+		return
+	}
+	a.valid = append(a.valid, c)
+	for _, q := range c.Quorums() {
+		for i := range q.Statements {
+			if len(c.Vouches) > 0 {
+				s := a.hear(&q.Statements[i])
+				s.vouches = append(s.vouches, c.Vouches...)
+			}
+		}
+	}
+	hash := c.Hash()
+	children := a.waiting[hash]
+	delete(a.waiting, hash)
+	for _, child := range children {
+		a.validate(child)
+	}
+}
+
+// AddEnrolment lets the auditor name a node that neither genesis nor any charter does.
+func (a *Auditor) AddEnrolment(e ledger.Enrolment) {
+	if _, known := a.enrolments[e.Key]; !known && e.Verify(a.lineage.Genesis().Root, ledger.RoleNode) == nil {
+		a.enrolments[e.Key] = e
+	}
+}
+
+// AddProposal adds a header with its leader's signature.
+func (a *Auditor) AddProposal(p *ledger.Proposal) {
+	hash := p.Hash()
+	switch held := a.byHash[hash]; {
+	case held == nil:
+		b := &block{Proposal: p, hash: hash}
+		a.byHash[hash], a.blocks = b, append(a.blocks, b)
+	case held.Signature != p.Signature && !a.genuine(held):
+		held.Proposal, held.checked = p, false
+	}
+	if a.charters[p.Charter] == nil && p.Charter != a.lineage.ID() {
+		if c := a.lineage.Charter(p.Charter); c != nil {
+			a.AddCharter(c)
+		}
+	}
+}
+
+func (a *Auditor) genuine(b *block) bool {
+	if !b.checked {
+		s := b.Statement()
+		b.checked, b.forged = true, !a.verify(&s)
+	}
+	return !b.forged
+}
+
+func (a *Auditor) verify(s *ledger.Statement) bool { return s.Verify(a.lineage.ID()) == nil }
+
+// AddCertificate adds votes for one block. Each counts even if they are no majority.
+func (a *Auditor) AddCertificate(c *ledger.Certificate) {
+	switch b := a.byHash[c.Tip.Hash]; {
+	case len(c.Votes) == 0:
+		return
+	case b == nil:
+	case b.certificate == nil:
+		b.certificate = c
+	case b.certificate.Tip == c.Tip && slices.Equal(b.certificate.Votes, c.Votes):
+		return
+	}
+	a.certificates = append(a.certificates, c)
+}
+
+// AddStatement adds a statement of any kind.
+func (a *Auditor) AddStatement(s *ledger.Statement) {
+	switch s.Kind {
+	case ledger.KindProposal:
+		if !s.Recalled && s.Header != nil && s.By == s.Header.Round.Leader {
+			a.AddProposal(&ledger.Proposal{Header: *s.Header, Signature: s.Signature})
+		}
+	case ledger.KindVote:
+		if !s.Recalled {
+			a.AddCertificate(&ledger.Certificate{Tip: s.Tip, Votes: []ledger.Vote{{By: s.By, Signature: s.Signature}}})
+		}
+	case ledger.KindPromise, ledger.KindYield, ledger.KindMatch, ledger.KindStop:
+		a.hear(s)
+	default: // nothing else can be part of an offence
+	}
+}
+
+// hear returns the one copy that is kept of a statement, or nil for a forgery.
+func (a *Auditor) hear(s *ledger.Statement) *statement {
+	id := sha256.Sum256(ledger.Marshal(s))
+	held, seen := a.heard[id]
+	switch {
+	case seen:
+	case a.verify(s):
+		held = &statement{Statement: s}
+		a.statements = append(a.statements, held)
+	default:
+		a.rejected++
+	}
+	a.heard[id] = held
+	return held
+}
+
+// sort puts blocks and certificates in the order of their tips.
+func (a *Auditor) sort() {
+	slices.SortFunc(a.blocks, func(x, y *block) int { return compareTips(x.tip(), y.tip()) })
+	slices.SortFunc(a.certificates, func(x, y *ledger.Certificate) int { return compareTips(x.Tip, y.Tip) })
+}
+
+func compareTips(x, y ledger.Tip) int {
+	if x.Round != y.Round {
+		return x.Round.Compare(y.Round)
+	}
+	return cmp.Compare(x.Height, y.Height)
+}

@@ -1,0 +1,187 @@
+package audit
+
+import (
+	"slices"
+	"sort"
+
+	"example.com/kestrel/ledger"
+)
+
+// An inquiry is one search for contradictions. Each search only picks the pairs
+// worth trying: whether they are an offence is for ledger to say.
+type inquiry struct {
+	*Auditor
+	proofs  ledger.Verdict
+	charged map[charge]bool
+	excused map[ledger.Key]bool // nodes for whose disk an operator answers
+}
+
+type charge struct {
+	ledger.Key
+	ledger.Offence
+}
+
+// blame returns one proof for each culprit and offence.
+func (a *Auditor) blame() ledger.Verdict {
+	q := &inquiry{Auditor: a, charged: map[charge]bool{}, excused: map[ledger.Key]bool{}}
+	q.doubleProposals()
+	q.doubleVotes()
+	for _, s := range a.statements {
+		if s.Kind == ledger.KindPromise {
+			q.hiddenVote(s)
+		}
+		if s.Kind == ledger.KindYield {
+			q.brokenYield(s)
+		}
+	}
+	q.matchmakers()
+	q.lostState()
+	return q.proofs
+}
+
+// try keeps the proof, if any, that two genuine statements make.
+func (q *inquiry) try(a, b *statement) {
+	offence := ledger.Contradiction(a.Statement, b.Statement)
+	node, enrolled := q.enrolments[a.By.Node]
+	switch {
+	case offence == "":
+	case a.Recalled || b.Recalled:
+		if p := ledger.ProveWrongVouch(a.Statement, b.Statement, slices.Concat(a.vouches, b.vouches)); p != nil {
+			q.excused[a.By.Node] = true
+			q.keep(p)
+		}
+	case enrolled && !q.charged[charge{node.Key, offence}]:
+		q.keep(ledger.ProveLie(node, a.Statement, b.Statement))
+	}
+}
+
+// keep adds a proof that says something new and passes the verifier's check.
+func (q *inquiry) keep(p *ledger.Proof) {
+	news := slices.ContainsFunc(p.Accused, func(e ledger.Enrolment) bool { return !q.charged[charge{e.Key, p.Offence}] })
+	if !news || q.lineage.CheckProof(p) != nil {
+		return
+	}
+	for _, e := range p.Accused {
+		q.charged[charge{e.Key, p.Offence}] = true
+	}
+	q.proofs = append(q.proofs, p)
+}
+
+func proposal(b *block) *statement {
+	s := b.Statement()
+	return &statement{Statement: &s}
+}
+
+// doubleProposals keeps a chain in which no neighbours, and so no two blocks,
+// exclude each other. Of two that do, a forged one is dropped and the search goes on.
+func (q *inquiry) doubleProposals() {
+	var chain []*block
+	for _, b := range q.blocks {
+		for len(chain) > 0 && excludes(chain[len(chain)-1], b) && q.genuine(b) {
+			last := chain[len(chain)-1]
+			if chain = chain[:len(chain)-1]; q.genuine(last) {
+				q.try(proposal(last), proposal(b))
+				break
+			}
+		}
+		if !b.checked || !b.forged {
+			chain = append(chain, b)
+		}
+	}
+}
+
+func (q *inquiry) doubleVotes() {
+	for rest := q.certificates; len(rest) > 0; {
+		n, rivals := 1, false
+		for ; n < len(rest) && compareTips(rest[0].Tip, rest[n].Tip) == 0; n++ {
+			rivals = rivals || rest[0].Tip != rest[n].Tip
+		}
+		if rivals {
+			q.compareVotes(rest[:n])
+		}
+		rest = rest[n:]
+	}
+}
+
+func (q *inquiry) compareVotes(rivals []*ledger.Certificate) {
+	first := map[ledger.Seat]*statement{}
+	for _, c := range rivals {
+		for _, vote := range c.Statements() {
+			switch earlier := first[vote.By]; {
+			case q.charged[charge{vote.By.Node, ledger.DoubleVote}] || !q.verify(&vote):
+			case earlier == nil:
+				first[vote.By] = &statement{Statement: &vote}
+			default:
+				q.try(earlier, &statement{Statement: &vote})
+			}
+		}
+	}
+}
+
+// between returns the items, of a list in the order of tips, that lie above a tip and in rounds before another.
+func between[T any](list []T, tip func(T) ledger.Tip, above ledger.Tip, before ledger.Round) []T {
+	list = list[sort.Search(len(list), func(i int) bool { return tip(list[i]).Above(above) }):]
+	return list[:sort.Search(len(list), func(i int) bool { return !tip(list[i]).Round.Less(before) })]
+}
+
+func certified(c *ledger.Certificate) ledger.Tip { return c.Tip }
+
+func (q *inquiry) hiddenVote(promise *statement) {
+	for _, c := range between(q.certificates, certified, promise.Tip, promise.Round) {
+		for _, v := range c.Votes {
+			if v.By != promise.By {
+				continue
+			}
+			vote := &ledger.Statement{Kind: ledger.KindVote, By: v.By, Tip: c.Tip, Signature: v.Signature}
+			if q.verify(vote) {
+				q.try(&statement{Statement: vote}, promise)
+				return
+			}
+		}
+	}
+}
+
+func (q *inquiry) brokenYield(yield *statement) {
+	for _, b := range between(q.blocks, (*block).tip, yield.Tip, yield.Round) {
+		if b.Round.Leader == yield.By && q.genuine(b) {
+			q.try(proposal(b), yield)
+			return
+		}
+	}
+}
+
+// matchmakers looks for hidden rounds and double successions.
+func (q *inquiry) matchmakers() {
+	type book struct {
+		ledger.Seat
+		ledger.Generation
+	}
+	matches, stops := map[book][]*statement{}, map[book][]*statement{}
+	for _, s := range q.statements {
+		if b := (book{s.By, s.Round.Generation}); s.Kind == ledger.KindMatch {
+			matches[b] = append(matches[b], s)
+		}
+	}
+	for _, list := range matches {
+		slices.SortStableFunc(list, func(x, y *statement) int { return x.Round.Compare(y.Round) })
+	}
+	for _, s := range q.statements {
+		if s.Kind != ledger.KindMatch && s.Kind != ledger.KindStop {
+			continue
+		}
+		b := book{s.By, s.Round.Generation}
+		list := matches[b]
+		for _, match := range list[sort.Search(len(list), func(i int) bool { return !list[i].Round.Less(s.Floor) }):] {
+			if s.Kind == ledger.KindMatch && !match.Round.Less(s.Round) {
+				break
+			}
+			q.try(match, s)
+		}
+		if s.Kind == ledger.KindStop {
+			for _, earlier := range stops[b] {
+				q.try(earlier, s)
+			}
+			stops[b] = append(stops[b], s)
+		}
+	}
+}

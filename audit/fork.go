@@ -1,0 +1,122 @@
+package audit
+
+import (
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// A Fork is where two committed histories part. If headers are missing from the
+// evidence, they may have parted earlier.
+type Fork struct {
+	Height   ledger.Height   // of the first block in which they differ
+	Position ledger.Position // where that block starts
+	// Recovered says that the root key has since chosen a branch, and the log has
+	// gone on from there.
+	Recovered bool
+}
+
+// A term is the committed blocks of one charter, in order of height.
+type term struct {
+	*ledger.Charter
+	hash   ledger.Hash
+	blocks []*block
+}
+
+func (t *term) top() *block { return t.blocks[len(t.blocks)-1] }
+
+// terms returns, in order of round, all that the evidence shows to be committed:
+// certified blocks, their ancestors, and the bases in their lineages. It works
+// from the top down, so an unbroken chain costs one certificate's signatures.
+func (a *Auditor) terms() []*term {
+	for _, c := range slices.Backward(a.certificates) {
+		b := a.byHash[c.Tip.Hash]
+		if b != nil && !b.committed && a.lineage.CheckCertificate(c, &b.Header) == nil {
+			a.commit(b)
+		}
+	}
+	var terms []*term
+	byCharter := map[ledger.Hash]*term{}
+	for _, b := range slices.Backward(a.blocks) {
+		if !b.committed {
+			continue
+		}
+		a.commit(a.parent(b)) // it may have come since an earlier report
+		t := byCharter[b.Charter]
+		if t == nil {
+			t = &term{Charter: a.lineage.Charter(b.Charter), hash: b.Charter}
+			byCharter[b.Charter], terms = t, append(terms, t)
+			a.commit(a.byHash[t.Base.Hash()])
+		}
+		t.blocks = append(t.blocks, b)
+	}
+	for _, t := range terms {
+		slices.Reverse(t.blocks)
+	}
+	slices.Reverse(terms)
+	return terms
+}
+
+// commit marks b and its ancestors, as far as a reader would follow them.
+func (a *Auditor) commit(b *block) {
+	for ; b != nil && !b.committed && a.lineage.CheckPlace(&b.Header) == nil; b = a.parent(b) {
+		b.committed = true
+	}
+}
+
+// parent returns b's parent, if it is at hand, not yet marked, and rightly linked.
+func (a *Auditor) parent(b *block) *block {
+	p := a.byHash[b.Parent]
+	if p == nil || p.committed || a.lineage.CheckLink(&p.Header, &b.Header) != nil {
+		return nil
+	}
+	return p
+}
+
+// fork returns the earliest fork that is not recovered from, or else the
+// earliest that is. There is none exactly when the blocks of each term can be on
+// one chain, and each term begins at the top of the one before.
+func (a *Auditor) fork(terms []*term) (first *Fork) {
+	found := func(in *term, height ledger.Height, position ledger.Position) {
+		recovered := in.Round.Generation.Era() < terms[len(terms)-1].Round.Generation.Era()
+		if first == nil || first.Recovered && !recovered || first.Recovered == recovered && height < first.Height {
+			first = &Fork{height, position, recovered}
+		}
+	}
+	for i, t := range terms {
+		for j := 1; j < len(t.blocks); j++ {
+			if low, high := t.blocks[j-1], t.blocks[j]; excludes(low, high) {
+				found(t, low.Height, min(low.First, high.First))
+			}
+		}
+		if i+1 == len(terms) {
+			break
+		}
+		if next := terms[i+1]; next.Base.Charter != t.hash || next.Base.Height < t.top().Height {
+			shared := a.lastShared(&t.top().Header, &next.top().Header)
+			found(t, shared.Height+1, shared.End())
+		}
+	}
+	return first
+}
+
+// excludes is Header.Excludes, without hashing again in the usual case.
+func excludes(low, high *block) bool {
+	follows := high.Parent == low.hash && high.Height == low.Height+1 && high.First == low.End() && high.Charter == low.Charter
+	return !follows && low.Excludes(&high.Header)
+}
+
+// lastShared follows two blocks' lineages down to their common charter, and
+// returns the lower of the blocks at which they leave it.
+func (a *Auditor) lastShared(x, y *ledger.Header) *ledger.Header {
+	for x.Charter != y.Charter {
+		if x.Round.Less(y.Round) {
+			x, y = y, x
+		}
+		x = &a.lineage.Charter(x.Charter).Base.Header
+	}
+	if x.Height < y.Height {
+		return x
+	}
+	return y
+}
