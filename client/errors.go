@@ -3,7 +3,12 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
 
@@ -31,13 +36,26 @@ var (
 	ErrExpired = errors.New("the writer's session has expired")
 	// ErrDenied reports credentials that lack the right to do what was asked.
 	ErrDenied = errors.New("permission denied")
+	// ErrForked reports that two certified blocks hold one position, which
+	// cannot happen unless a node has lied.
+	ErrForked = errors.New("the log has forked")
 	// ErrClosed reports a call on a client that has been closed.
 	ErrClosed = errors.New("the client is closed")
 )
 
 // Retryable reports whether the request that ended in err is worth repeating later.
 func Retryable(err error) bool {
-	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrGap)
+	return !final(err) && isAny(err, ErrUnavailable, ErrOutcomeUnknown, ErrGap)
+}
+
+// final reports whether asking another node is of no use.
+func final(err error) bool {
+	_, gone := errors.AsType[*GoneError](err)
+	return gone || isAny(err, ErrInvalid, ErrConflict, ErrAlreadyApplied, ErrExpired, ErrDenied, ErrForked)
+}
+
+func isAny(err error, targets ...error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
 // A GoneError reports a read of entries that have been discarded for good.
@@ -47,4 +65,53 @@ type GoneError struct {
 
 func (e *GoneError) Error() string {
 	return fmt.Sprintf("the entries before position %d have been discarded: read from there on", e.First)
+}
+
+var reasons = map[api.Reason]error{
+	api.Reason_REASON_INVALID:         ErrInvalid,
+	api.Reason_REASON_CONFLICT:        ErrConflict,
+	api.Reason_REASON_ALREADY_APPLIED: ErrAlreadyApplied,
+	api.Reason_REASON_EXPIRED:         ErrExpired,
+	api.Reason_REASON_GAP:             ErrGap,
+}
+
+// A refusal is one of the errors above, in a node's words.
+type refusal struct {
+	kind    error
+	message string
+}
+
+func (r refusal) Unwrap() error { return r.kind }
+
+func (r refusal) Error() string {
+	if strings.Contains(r.message, r.kind.Error()) {
+		return r.message
+	}
+	return r.kind.Error() + ": " + r.message
+}
+
+func failureError(f *api.Failure) error {
+	if f.GetReason() == api.Reason_REASON_GONE {
+		return &GoneError{ledger.Position(f.GetFirstPosition())}
+	}
+	if kind, ok := reasons[f.GetReason()]; ok {
+		return refusal{kind, f.GetMessage()}
+	}
+	return errors.New(f.GetMessage())
+}
+
+// callError translates the error of a call. Only what a node itself said can
+// be final: a broken connection shows up under many codes.
+func callError(err error) error {
+	if f := api.FailureOf(err); f != nil {
+		return failureError(f)
+	}
+	failed, ok := errors.AsType[*connect.Error](err)
+	switch {
+	case !ok:
+		return err
+	case connect.IsWireError(err) && failed.Code() == connect.CodePermissionDenied:
+		return refusal{ErrDenied, failed.Message()}
+	}
+	return errors.New(failed.Message())
 }

@@ -1,17 +1,20 @@
 package client
 
 import (
-	"crypto/tls"
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
-	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
 
@@ -19,7 +22,8 @@ import (
 type Profile struct {
 	Genesis     *ledger.Genesis
 	Root        *x509.Certificate // of the root key in Genesis
-	Certificate tls.Certificate   // the client's own, with its key
+	Certificate *x509.Certificate // the client's own, which names its hospital and rights
+	Key         ed25519.PrivateKey
 	Enrolment   *ledger.Enrolment // only operators have one; [Client.Vouch] needs it
 
 	// Addresses are "host:port" of some nodes. One that answers is enough.
@@ -42,9 +46,9 @@ type profileFile struct {
 // LoadProfile reads a profile, in which paths are relative to its own folder:
 //
 //	genesis     = "genesis.json"
-//	root        = "root.crt"
-//	certificate = "pharmacy.crt"
-//	key         = "pharmacy.key"
+//	root        = "root.pem"
+//	certificate = "certificate.pem"
+//	key         = "key.pem"
 //	enrolment   = "enrolment.json" # operators only
 //	addresses   = ["log.north.example:7400"]
 //
@@ -69,45 +73,62 @@ func LoadProfile(path string) (*Profile, error) {
 }
 
 func (f *profileFile) load(dir string) (*Profile, error) {
-	var err error
-	read := func(name string) []byte {
-		if name == "" {
-			return nil
+	in := func(name string) string {
+		if name == "" || filepath.IsAbs(name) {
+			return name
 		}
-		if !filepath.IsAbs(name) {
-			name = filepath.Join(dir, name)
-		}
-		data, readErr := os.ReadFile(name)
-		err = errors.Join(err, readErr)
-		return data
+		return filepath.Join(dir, name)
 	}
-	genesis, root, certificate := read(f.Genesis), read(f.Root), read(f.Certificate)
-	key, enrolment := read(f.Key), read(f.Enrolment)
+	data, err := os.ReadFile(in(f.Genesis))
 	if err != nil {
 		return nil, err
 	}
-	p := &Profile{Addresses: f.Addresses}
-	if p.Genesis, err = ledger.ParseGenesis(genesis); err != nil {
+	genesis, err := ledger.ParseGenesis(data)
+	if err != nil {
 		return nil, err
 	}
-	if p.Root, err = parseCertificate(root); err != nil {
-		return nil, fmt.Errorf("%s: %w", f.Root, err)
+	c, err := enrol.Load(enrol.Files{Root: in(f.Root), Certificate: in(f.Certificate), Key: in(f.Key), Enrolment: in(f.Enrolment)})
+	if err != nil {
+		return nil, err
 	}
-	if p.Certificate, err = tls.X509KeyPair(certificate, key); err != nil {
-		return nil, fmt.Errorf("%s and %s: %w", f.Certificate, f.Key, err)
-	}
-	if enrolment != nil {
-		if err := json.Unmarshal(enrolment, &p.Enrolment); err != nil {
-			return nil, fmt.Errorf("%s: %w", f.Enrolment, err)
-		}
-	}
-	return p, nil
+	return &Profile{
+		Genesis: genesis, Root: c.Root, Certificate: c.Certificate, Key: c.PrivateKey, Enrolment: c.Enrolment,
+		Addresses: f.Addresses,
+	}, nil
 }
 
-func parseCertificate(data []byte) (*x509.Certificate, error) {
-	block, _ := pem.Decode(data)
-	if block == nil {
-		return nil, errors.New("it holds no PEM certificate")
+func (p *Profile) credentials() (*enrol.Credentials, error) {
+	if p.Genesis == nil || p.Root == nil || p.Certificate == nil || len(p.Key) != ed25519.PrivateKeySize {
+		return nil, errors.New("it needs a genesis, a root, a certificate and a key")
 	}
-	return x509.ParseCertificate(block.Bytes)
+	c, err := enrol.NewCredentials(p.Key, enrol.Grant{Root: p.Root, Certificate: p.Certificate, Enrolment: p.Enrolment})
+	if err != nil {
+		return nil, err
+	}
+	if c.RootKey != p.Genesis.Root {
+		return nil, errors.New("its root certificate and its genesis are of different consortiums")
+	}
+	return c, p.Genesis.Check()
+}
+
+// addresses lists everywhere that a node may be found.
+func (p *Profile) addresses() []string {
+	cached, _ := os.ReadFile(p.CacheFile) // the cache is only a hint
+	addresses := slices.Concat(p.Addresses, strings.Fields(string(cached)))
+	for _, f := range p.Genesis.Founders {
+		addresses = append(addresses, f.ClientAddress)
+	}
+	return addresses
+}
+
+// saveCache replaces the cache file, if it can: a profile may well be read-only.
+func saveCache(path string, addresses []string) {
+	data := []byte(strings.Join(addresses, "\n") + "\n")
+	if old, _ := os.ReadFile(path); path == "" || bytes.Equal(old, data) {
+		return
+	}
+	scratch := path + "." + rand.Text() // many processes may share one profile
+	if os.WriteFile(scratch, data, 0o600) != nil || os.Rename(scratch, path) != nil {
+		_ = os.Remove(scratch)
+	}
 }

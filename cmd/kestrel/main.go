@@ -14,7 +14,11 @@ func main() { os.Exit(cli.Main(rootCommand())) }
 
 func rootCommand() *cobra.Command {
 	return cli.Root("kestrel", "A replicated order log that keeps going while its members are replaced",
-		cli.Group("node", "Set up and run a node", noderun.Command()),
+		devCommand(),
+		consortiumCommand(),
+		cli.Group("node", "Set up and run a node", nodeInitCommand(), noderun.Command()),
+		cli.Group("profile", "Set up a client", profileInitCommand()),
+		appendCommand(), readCommand(), statusCommand(), memberCommand(), vouchCommand(), verifyCommand(),
 		versionCommand(),
 	)
 }

@@ -1,0 +1,196 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// replaceSilence is how long one node may report nothing new of a replacement
+	// before another is asked, in case the first is cut off.
+	replaceSilence = 3 * time.Second
+	vouchEvery     = 200 * time.Millisecond
+)
+
+// A Swap gives every part of the node named Old to the one named New.
+type Swap struct{ Old, New string }
+
+// Progress says how far a replacement has got. The times count from the
+// request, and are 0 until their stage is reached.
+type Progress struct {
+	Switched time.Duration // until the new members had taken over
+	Released time.Duration // until the old ones could be switched off
+	Waiting  string        // what it waits for, in words
+}
+
+// Replace makes the swaps in one change, and returns when the old nodes are
+// released. It calls report, unless that is nil, at each step. Once the cluster
+// has the change it finishes it, whatever becomes of this call; repeating the
+// call is safe, and watches it again. It needs an operator's credentials.
+func (c *Client) Replace(ctx context.Context, swaps []Swap, report func(Progress)) (Progress, error) {
+	if err := c.mayOperate(); err != nil {
+		return Progress{}, err
+	}
+	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	r := &replacement{client: c, dog: dog, report: report, request: &api.ReplaceRequest{}}
+	for _, s := range swaps {
+		r.request.Swaps = append(r.request.Swaps, &api.Swap{Old: s.Old, New: s.New})
+	}
+	stays := func(n *node) bool {
+		return c.options.Node != "" || !slices.ContainsFunc(swaps, func(s Swap) bool { return s.Old == n.name() })
+	}
+	for {
+		via := c.pickByEnd(ctx, stays, true)
+		switch {
+		case via.err != nil && r.began.IsZero():
+			return r.progress, via.err
+		case via.err != nil:
+			return r.progress, fmt.Errorf("%w: the replacement may yet finish; repeat the request to watch it: %w",
+				ErrOutcomeUnknown, noting(context.Cause(ctx), r.trouble))
+		}
+		err := r.watch(ctx, via.node.link())
+		if err == nil || final(err) {
+			return r.progress, err
+		}
+		if r.trouble = c.nodes.blame(via.node, err); r.progress.Waiting != "" {
+			r.trouble = errors.New(r.progress.Waiting)
+		}
+	}
+}
+
+// A replacement is one call of Replace, which may take several nodes to finish.
+type replacement struct {
+	client  *Client
+	dog     *watchdog
+	report  func(Progress)
+	request *api.ReplaceRequest
+
+	began    time.Time
+	progress Progress
+	trouble  error
+}
+
+// watch returns nil once the old nodes are released.
+func (r *replacement) watch(ctx context.Context, via link) error {
+	ctx, silence, cancel := r.client.watch(ctx, replaceSilence)
+	defer cancel()
+	r.began = cmp.Or(r.began, time.Now())
+	before := time.Since(r.began)
+	since := func(ms float64) time.Duration { return max(1, before+time.Duration(ms*float64(time.Millisecond))) }
+	call, err := via.admin.Replace(ctx, r.request)
+	if err != nil {
+		return callError(err)
+	}
+	defer call.Close() //nolint:errcheck // the stream is over
+	for call.Receive() {
+		news, p := call.Msg(), r.progress
+		p.Waiting = news.GetDetail()
+		if news.GetStage() >= api.Stage_STAGE_SWITCHED && p.Switched == 0 {
+			p.Switched = since(news.GetSwitchedMs())
+		}
+		if news.GetStage() == api.Stage_STAGE_RELEASED {
+			r.progress = Progress{Switched: p.Switched, Released: since(news.GetReleasedMs())}
+			return nil
+		}
+		if p == r.progress {
+			continue
+		}
+		if r.progress = p; r.report != nil {
+			r.report(p)
+		}
+		r.dog.feed()
+		silence.feed()
+	}
+	return callError(cmp.Or(call.Err(), errors.New("it stopped reporting")))
+}
+
+// Cancel gives a node that is being replaced, and is not yet released, its
+// parts back. It needs an operator's credentials.
+func (c *Client) Cancel(ctx context.Context, name string) error {
+	if err := c.mayOperate(); err != nil {
+		return err
+	}
+	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	via := c.pickByEnd(ctx, anyNode, true)
+	if via.err != nil {
+		return via.err
+	}
+	_, err := via.node.link().admin.Cancel(ctx, &api.CancelRequest{Node: name})
+	if err = callError(err); err == nil || final(err) {
+		return err
+	}
+	return noting(fmt.Errorf("%w: see in the status whether %s is still leaving", ErrOutcomeUnknown, name), err)
+}
+
+// Vouch gives the operator's signed word that the named node's disk is not an
+// old one, to a cluster that is short of a quorum after most of it restarted.
+// It returns when the log goes on, and reports whether that took a vouch.
+//
+// If the disk is an old one, acknowledged appends can be lost, and the operator
+// answers for it. It needs an operator's credentials, with their enrolment.
+func (c *Client) Vouch(ctx context.Context, name string) (vouched bool, _ error) {
+	if err := c.mayOperate(); err != nil {
+		return false, err
+	}
+	member := c.nodes.member(name)
+	switch {
+	case c.credentials.Enrolment == nil:
+		return false, fmt.Errorf("%w: the profile must name the operator's enrolment", ErrInvalid)
+	case member == nil:
+		return false, fmt.Errorf("%w: the cluster has no member named %q", ErrInvalid, name)
+	}
+	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	why := fmt.Errorf("no candidate is waiting on the disk of %s", name)
+	for {
+		views, err := c.views(ctx)
+		switch {
+		case err != nil && ctx.Err() == nil:
+			return vouched, err
+		case err == nil && views[0].value.GetFresh():
+			return vouched, nil
+		}
+		for _, v := range views {
+			for _, vouch := range c.vouchesFor(member.GetKey(), v.value.GetBid()) {
+				_, err := v.node.link().admin.Vouch(ctx, &api.VouchRequest{Vouch: ledger.Marshal(&vouch)})
+				if err = callError(err); errors.Is(err, ErrDenied) {
+					return vouched, err
+				}
+				vouched = vouched || err == nil
+				why = noting(fmt.Errorf("%s is still short of a quorum: start more nodes, or vouch for another", v.node.name()), err)
+			}
+		}
+		if !sleep(ctx, vouchEvery) {
+			return vouched, ended(ctx, why)
+		}
+	}
+}
+
+// vouchesFor signs a vouch for each of a node's seats that a candidate waits on.
+func (c *Client) vouchesFor(key []byte, bid *api.Bid) []ledger.Vouch {
+	var vouches []ledger.Vouch
+	for _, recalled := range bid.GetRecalled() {
+		v := ledger.Vouch{Operator: *c.credentials.Enrolment}
+		err := errors.Join(ledger.Unmarshal(bid.GetRound(), &v.Round), ledger.Unmarshal(recalled.GetSeat(), &v.Seat))
+		if err == nil && slices.Equal(v.Seat.Node[:], key) {
+			vouches = append(vouches, v.Sign(c.verifier.lineage.ID(), c.credentials.PrivateKey))
+		}
+	}
+	return vouches
+}
+
+func (c *Client) mayOperate() error {
+	if !c.credentials.Operator {
+		return fmt.Errorf("%w: %s is not enrolled as an operator", ErrDenied, c.credentials.Name)
+	}
+	return nil
+}

@@ -1,0 +1,331 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	tickEvery = 50 * time.Millisecond
+
+	// Another gateway is sought when the oldest entry has waited for as long as
+	// the appender's patience. That doubles with each such move, so that resends
+	// cannot swamp a thin link, and shrinks again while entries are answered.
+	minPatience = time.Second
+	maxPatience = 8 * time.Second
+)
+
+// An appender carries all of a client's entries to one gateway at a time, and
+// hands over their results.
+type appender struct {
+	client     *Client
+	room       *semaphore.Weighted // bytes
+	wanted     chan struct{}       // there is a writer
+	reconsider chan struct{}       // the members may have changed
+
+	mu     sync.Mutex
+	unsent []*pending
+	sent   []*pending // on the present stream, from its oldest unanswered entry on
+	base   uint64     // the stream's index of sent[0]
+	stream *stream    // nil between streams; set only by run
+	closed error
+
+	// Only run uses the rest.
+	move     *move
+	ready    []*pending // results to hand over
+	patience time.Duration
+	moved    bool      // an oldest entry has been answered since the last tick
+	lastMove time.Time // when that was last so, or nothing waited
+	trouble  error     // why the last stream ended
+}
+
+// A move is the search for the next gateway. The present stream, if there is
+// one, goes on meanwhile.
+type move struct {
+	found   chan answer[*stream]
+	cancel  context.CancelFunc
+	silence bool // it was begun only because the gateway fell silent
+}
+
+func newAppender(c *Client) *appender {
+	return &appender{
+		client: c, room: semaphore.NewWeighted(MaxInFlightBytes), patience: minPatience,
+		wanted: make(chan struct{}, 1), reconsider: make(chan struct{}, 1),
+	}
+}
+
+func (a *appender) enqueue(p *pending) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	w := p.writer
+	switch {
+	case a.closed != nil:
+		return a.closed
+	case w.stopped != nil:
+		return w.stopped
+	case w.first == nil:
+		w.first = p
+	default:
+		w.last.next = p
+	}
+	w.last = p
+	if a.unsent = append(a.unsent, p); len(a.unsent) == 1 && a.stream != nil {
+		signal(a.stream.work)
+	}
+	return nil
+}
+
+func (a *appender) run() {
+	err := a.serve()
+	a.mu.Lock()
+	a.closed = err
+	a.mu.Unlock()
+	a.giveUp(err)
+}
+
+// serve returns when the client is closed or may not append.
+func (a *appender) serve() error {
+	select {
+	case <-a.wanted:
+	case <-a.client.ctx.Done():
+		return ErrClosed
+	}
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	a.lastMove = time.Now()
+	for {
+		if a.stream == nil && a.move == nil {
+			a.seek(anyNode)
+		}
+		var found <-chan answer[*stream]
+		var replies <-chan reply
+		if a.move != nil {
+			found = a.move.found
+		}
+		if a.stream != nil {
+			replies = a.stream.replies
+		}
+		var err error
+		select {
+		case <-a.client.ctx.Done():
+			return ErrClosed
+		case next := <-found:
+			err = a.onFound(next)
+		case r := <-replies:
+			err = a.onReply(r)
+		case <-a.reconsider:
+			a.onMembers()
+		case <-ticker.C:
+			a.onTick()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (a *appender) seek(suits filter) {
+	ctx, cancel := context.WithCancel(a.client.ctx)
+	m := &move{found: make(chan answer[*stream], 1), cancel: cancel}
+	a.move = m
+	go func() { m.found <- pick(ctx, a.client.nodes, suits, a.client.openStream) }()
+}
+
+func (a *appender) endMove() {
+	if a.move != nil {
+		a.move.cancel()
+		a.move = nil
+	}
+}
+
+func (a *appender) onFound(next answer[*stream]) error {
+	if a.client.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if next.err != nil {
+		return next.err
+	}
+	if a.move.silence {
+		a.trouble = a.client.nodes.blame(a.stream.node, errSilent)
+		a.patience = min(2*a.patience, maxPatience)
+	}
+	s := next.value
+	s.close, s.since, a.move = a.move.cancel, time.Now(), nil
+	a.use(s)
+	go s.send(a)
+	go s.receive(a.client.verifier)
+	return nil
+}
+
+// use replaces the stream, and queues again all that has no answer that counts.
+func (a *appender) use(s *stream) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.stream != nil {
+		a.stream.close()
+	}
+	var unsent []*pending
+	seen := map[*Writer]bool{}
+	for _, oldest := range slices.Concat(a.sent, a.unsent) {
+		if seen[oldest.writer] {
+			continue
+		}
+		seen[oldest.writer] = true
+		for p := oldest.writer.first; p != nil; p = p.next {
+			if errors.Is(p.err, ErrGap) { // the entries before it are about to be sent again
+				p.answered, p.err = false, nil
+			}
+			if !p.answered {
+				unsent = append(unsent, p)
+			}
+		}
+	}
+	a.stream, a.unsent, a.sent, a.base = s, unsent, nil, 0
+}
+
+func (a *appender) onReply(r reply) error {
+	err := a.apply(r)
+	a.deliver()
+	switch {
+	case errors.Is(err, ErrDenied):
+		return err
+	case err != nil:
+		a.trouble = a.client.nodes.blame(a.stream.node, err)
+		a.endMove()
+		a.use(nil)
+	case a.moved && a.move != nil && a.move.silence:
+		a.endMove() // it was the cluster that stalled, not the gateway
+	}
+	return nil
+}
+
+// apply records a gateway's answers. An error means that it is of no more use.
+func (a *appender) apply(r reply) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, ack := range r.acknowledgements {
+		for i, index := range ack.GetIndexes() {
+			p := a.waiting(index)
+			if p == nil {
+				continue
+			}
+			position, path := ledger.Position(ack.GetPositions()[i]), ack.paths[i]
+			if !ack.commit.Proposals[0].Holds(position, p.leaf, path) {
+				return fmt.Errorf("it sent a bad proof for position %d", position)
+			}
+			p.answered, p.receipt.Position, p.receipt.Path, p.receipt.Commit = true, position, path, *ack.commit
+			if err := a.settle(p.writer); err != nil {
+				return err
+			}
+		}
+	}
+	for _, refused := range r.refusals {
+		err := failureError(refused.GetFailure())
+		if !final(err) && !errors.Is(err, ErrGap) {
+			return err
+		}
+		if p := a.waiting(refused.GetIndex()); p != nil {
+			p.refuse(err)
+			if err := a.settle(p.writer); err != nil {
+				return err
+			}
+		}
+	}
+	a.trim()
+	return r.err
+}
+
+// waiting returns the entry with an index on the stream, unless it has its answer.
+func (a *appender) waiting(index uint64) *pending {
+	if i := index - a.base; i < uint64(len(a.sent)) && !a.sent[i].answered {
+		return a.sent[i]
+	}
+	return nil
+}
+
+func (a *appender) settle(w *Writer) (err error) {
+	a.ready, err = w.settle(a.ready)
+	return err
+}
+
+// trim drops the oldest entries if they are answered. Only that is progress, so
+// that a gateway cannot hold one entry back for ever by answering others.
+func (a *appender) trim() {
+	for len(a.sent) > 0 && a.sent[0].answered {
+		a.sent[0], a.sent = nil, a.sent[1:]
+		a.base++
+		a.moved = true
+	}
+}
+
+func (a *appender) deliver() {
+	for _, p := range a.ready {
+		p.deliver()
+	}
+	clear(a.ready)
+	a.ready = a.ready[:0]
+}
+
+// onMembers moves to a better gateway if there is one: above all, off one that is leaving.
+func (a *appender) onMembers() {
+	if a.stream == nil || a.move != nil {
+		return
+	}
+	nodes, present := a.client.nodes, a.stream.node
+	better := func(n *node) bool { return nodes.rank(n) < nodes.rank(present) && !n.shunned() }
+	if len(nodes.best(better)) > 0 {
+		a.seek(better)
+	}
+}
+
+func (a *appender) onTick() {
+	a.mu.Lock()
+	idle := len(a.sent)+len(a.unsent) == 0
+	a.mu.Unlock()
+	if a.moved || idle {
+		a.moved, a.lastMove, a.trouble = false, time.Now(), nil
+		a.patience = max(minPatience, a.patience-a.patience/32)
+		return
+	}
+	waited, timeout := time.Since(a.lastMove), a.client.options.Timeout
+	switch {
+	case timeout > 0 && waited > timeout:
+		a.giveUp(noting(stalled(timeout), a.trouble))
+		a.lastMove = time.Now()
+	case a.stream == nil || a.move != nil && a.move.silence:
+	case min(waited, time.Since(a.stream.since)) > a.patience:
+		_ = a.client.nodes.blame(a.stream.node, errSilent)
+		a.endMove()
+		a.seek(anyNode)
+		a.move.silence = true
+	}
+}
+
+// giveUp ends every entry in flight, and with them their writers.
+func (a *appender) giveUp(why error) {
+	a.endMove()
+	a.use(nil)
+	a.mu.Lock()
+	for _, p := range a.unsent {
+		if !p.answered {
+			p.abandon(why)
+		}
+	}
+	for _, p := range a.unsent {
+		if p.writer.stopped == nil {
+			p.writer.stop(why)
+		}
+		_ = a.settle(p.writer) // a stopped writer finds no fault
+	}
+	a.unsent = nil
+	a.mu.Unlock()
+	a.deliver()
+}

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/enrol"
+)
+
+// Options adjusts a client. The zero value suits most.
+type Options struct {
+	// Node, if set, names the only node to use.
+	Node string
+	// Timeout is how long a call, or the appends in flight, go on without
+	// progress before they fail with a retryable error. Zero means for ever.
+	Timeout time.Duration
+}
+
+// A Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	options     Options
+	credentials *enrol.Credentials
+	tls         *tls.Config
+	verifier    *verifier
+	nodes       *directory
+	appender    *appender
+
+	dating chan struct{} // held while datedAt is used
+	// datedAt is when a fresh head was last fetched for dating writers.
+	datedAt time.Time
+
+	ctx     context.Context // ends at Close, and every connection with it
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Dial returns once a node has answered, which need not mean that the cluster
+// has a quorum. ctx bounds only that wait.
+func Dial(ctx context.Context, profile *Profile, options Options) (*Client, error) {
+	credentials, err := profile.credentials()
+	if err != nil {
+		return nil, fmt.Errorf("%w: profile: %w", ErrInvalid, err)
+	}
+	c := &Client{
+		options:     options,
+		credentials: credentials,
+		tls:         credentials.ClientTLS(),
+		verifier:    newVerifier(profile.Genesis),
+		dating:      make(chan struct{}, 1),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.nodes, c.appender = newDirectory(c, profile), newAppender(c)
+	if err := c.discover(ctx); err != nil {
+		c.cancel()
+		return nil, err
+	}
+	c.running.Go(c.keepUp)
+	c.running.Go(c.appender.run)
+	return c, nil
+}
+
+// Close ends every call in progress, and returns when every append has had its
+// result. Those that were sent and not answered get [ErrOutcomeUnknown].
+func (c *Client) Close() error {
+	c.cancel()
+	c.running.Wait()
+	return nil
+}
+
+// within returns a context that also ends when the client is closed.
+func (c *Client) within(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// A watchdog ends a call that has gone for too long without progress.
+type watchdog struct {
+	timer *time.Timer
+	limit time.Duration
+}
+
+// watch returns a context that ends with the cause ErrUnavailable when the
+// watchdog has not been fed for limit, if that is not 0.
+func (c *Client) watch(ctx context.Context, limit time.Duration) (context.Context, *watchdog, context.CancelFunc) {
+	ctx, release := c.within(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	dog := &watchdog{limit: cmp.Or(limit, math.MaxInt64)}
+	dog.timer = time.AfterFunc(dog.limit, func() { cancel(stalled(limit)) })
+	return ctx, dog, func() {
+		dog.rest()
+		release()
+	}
+}
+
+func (d *watchdog) feed() { d.timer.Reset(d.limit) }
+
+// rest suspends the watch until the next feed.
+func (d *watchdog) rest() { d.timer.Stop() }
+
+func stalled(limit time.Duration) error {
+	return fmt.Errorf("%w: no progress for %v", ErrUnavailable, limit)
+}
+
+// ended says why ctx ended, and what the last thing to go wrong was, if anything.
+func ended(ctx context.Context, last error) error {
+	err := context.Cause(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return noting(err, last)
+}
+
+// noting adds an explanation to err that does not change what err is.
+func noting(err, note error) error {
+	if note == nil {
+		return err
+	}
+	return fmt.Errorf("%w (%s)", err, note.Error())
+}

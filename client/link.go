@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+)
+
+const (
+	connectTimeout = 5 * time.Second
+	pingTimeout    = 5 * time.Second // a connection is pinged after this much silence, and dropped after as much again
+	idleTimeout    = 30 * time.Second
+	windowBytes    = 4<<20 - 1 // the most that net/http allows
+	frameBytes     = 1 << 20
+)
+
+// A link is a connection to one node, made on first use and again when it breaks.
+type link struct {
+	api.LogClient
+	admin api.AdminClient
+}
+
+// newLink returns a link whose sockets are closed when ctx ends. Nothing less
+// frees a stream whose node has stopped reading. If name is set, only that node may answer.
+func (c *Client) newLink(ctx context.Context, address, name string) link {
+	config := c.tls.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := c.tls.VerifyConnection(state); err != nil {
+			return err
+		}
+		id, err := enrol.IdentityOf(state.PeerCertificates[0])
+		if err == nil && name != "" && id.Name != name {
+			return fmt.Errorf("%s answered in place of %s", id.Name, name)
+		}
+		return err
+	}
+	transport := &http.Transport{
+		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+			conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return &socket{conn, context.AfterFunc(ctx, func() { _ = conn.Close() })}, nil
+		},
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: connectTimeout,
+		IdleConnTimeout:     idleTimeout,
+		Protocols:           new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxReceiveBufferPerStream: windowBytes,
+			MaxReadFrameSize:          frameBytes,
+			SendPingTimeout:           pingTimeout,
+			PingTimeout:               pingTimeout,
+		},
+	}
+	transport.Protocols.SetHTTP2(true)
+	client, url := &http.Client{Transport: transport}, "https://"+address
+	options := connect.WithClientOptions(
+		connect.WithAcceptCompression("gzip", nil, nil), // it would cost more than all the checking
+		connect.WithReadMaxBytes(api.MaxResponseBytes))
+	return link{api.NewLogClient(client, url, options), api.NewAdminClient(client, url, options)}
+}
+
+// A socket is a connection that some context will close, unless it is closed first.
+type socket struct {
+	net.Conn
+	forget func() bool
+}
+
+func (s *socket) Close() error {
+	s.forget()
+	return s.Conn.Close()
+}

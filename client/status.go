@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+// statusGrace is how long to wait for better answers once there is one.
+const statusGrace = 500 * time.Millisecond
+
+// Status is one node's view of the cluster. Unlike entries and receipts, it is
+// that node's word and comes with no proof.
+type Status struct {
+	Node  string `json:"node"`  // who answered
+	Fresh bool   `json:"fresh"` // it reached a quorum while it was being asked
+
+	// Healthy says that all seats are current, the newest generation of
+	// matchmakers is certified, and every copy is whole. Problems says why not.
+	Healthy  bool     `json:"healthy"`
+	Problems []string `json:"problems"`
+	// Tolerates is how many more acceptors or matchmakers may fail without
+	// stopping the log. It is -1 if unknown: only a leader with a quorum knows.
+	Tolerates int `json:"tolerates"`
+
+	Leader      string   `json:"leader"` // empty if the node has heard from none lately
+	Acceptors   []string `json:"acceptors"`
+	Matchmakers []string `json:"matchmakers"`
+	Spares      []string `json:"spares"`
+	Members     []Member `json:"members"`
+
+	NextPosition ledger.Position `json:"next_position"`
+	Round        string          `json:"round"`
+}
+
+// A Member is a node that the log has admitted.
+type Member struct {
+	Name      string `json:"name"`
+	Hospital  string `json:"hospital"`
+	Address   string `json:"address"`
+	Replica   bool   `json:"replica"`
+	Standing  string `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
+	Successor string `json:"successor,omitempty"` // who took over its parts
+	Pulse     *Pulse `json:"pulse,omitempty"`     // nil if the node that answered does not hear from it
+}
+
+// A Pulse is what a member last said of itself.
+type Pulse struct {
+	Alive bool   `json:"alive"`
+	Lag   uint64 `json:"lag"` // in blocks
+}
+
+// Status returns the leader's view if it can be had, and otherwise the best other one.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	views, err := c.views(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return newStatus(views[0].value), nil
+}
+
+// A view is one node's status.
+type view = answer[*api.StatusResponse]
+
+func askStatus(ctx context.Context, n *node) (*api.StatusResponse, error) {
+	status, err := n.link().Status(ctx, &api.StatusRequest{})
+	return status, callError(err)
+}
+
+// views returns at least one view, the best first. It asks all the nodes that
+// may lead, since without a quorum only a candidate knows what is wrong.
+func (c *Client) views(ctx context.Context) ([]view, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nodes := c.nodes.best(func(n *node) bool { return hasPart(n.view.Load()) || c.nodes.rank(n) == rankLeaving })
+	answers := make(chan view, len(nodes)+1)
+	for _, n := range nodes {
+		go func() {
+			status, err := askStatus(ctx, n)
+			answers <- view{n, status, err}
+		}()
+	}
+	go func() { // for when none of those answers
+		if len(nodes) > 0 {
+			sleep(ctx, statusGrace)
+		}
+		answers <- pick(ctx, c.nodes, anyNode, askStatus)
+	}()
+	var views []view
+	var err error
+	for range cap(answers) {
+		v := <-answers
+		if v.err != nil {
+			if v.node == nil || final(v.err) {
+				err = v.err
+			}
+			continue
+		}
+		if views = append(views, v); v.value.GetFresh() && (leads(v.value) || c.options.Node != "") {
+			break
+		}
+		time.AfterFunc(statusGrace, cancel)
+	}
+	if len(views) == 0 {
+		return nil, err
+	}
+	slices.SortStableFunc(views, func(a, b view) int { return slices.Compare(merit(b.value), merit(a.value)) })
+	return views, nil
+}
+
+func leads(s *api.StatusResponse) bool { return s.GetLeader() == s.GetNode() }
+
+// merit lists what makes one view better than another, the weightiest first.
+func merit(s *api.StatusResponse) []uint64 {
+	score := map[bool]uint64{true: 1}
+	return []uint64{score[s.GetFresh()], score[s.GetBid() != nil], score[leads(s)], s.GetHeight(), uint64(len(s.GetProblems()))}
+}
+
+func newStatus(s *api.StatusResponse) *Status {
+	list := func(names []string) []string { return append([]string{}, names...) } // never null in JSON
+	status := &Status{
+		Node: s.GetNode(), Fresh: s.GetFresh(), Healthy: s.GetHealthy(), Problems: list(s.GetProblems()), Tolerates: -1,
+		Leader: s.GetLeader(), Acceptors: list(s.GetAcceptors()), Matchmakers: list(s.GetMatchmakers()), Spares: list(s.GetSpares()),
+		NextPosition: ledger.Position(s.GetNextPosition()), Round: s.GetRound(),
+	}
+	pulses := map[string]*Pulse{}
+	for _, p := range s.GetPeers() {
+		pulses[p.GetName()] = &Pulse{p.GetAlive(), s.GetHeight() - min(s.GetHeight(), p.GetCommitted())}
+	}
+	pulses[s.GetNode()] = &Pulse{Alive: true}
+	for _, m := range s.GetMembers() {
+		status.Members = append(status.Members, Member{
+			Name: m.GetName(), Hospital: m.GetHospital(), Address: m.GetClientAddress(), Replica: m.GetReplica(),
+			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
+			Successor: m.GetSuccessor(), Pulse: pulses[m.GetName()],
+		})
+	}
+	if s.GetFresh() && leads(s) {
+		status.Tolerates = min(slack(status.Acceptors, pulses), slack(status.Matchmakers, pulses))
+	}
+	return status
+}
+
+// slack counts a group's living members beyond a majority.
+func slack(group []string, pulses map[string]*Pulse) int {
+	alive := 0
+	for _, name := range group {
+		if cmp.Or(pulses[name], &Pulse{}).Alive {
+			alive++
+		}
+	}
+	return max(0, alive-(len(group)/2+1))
+}

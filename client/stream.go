@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// batchBytes is where a request is cut. With the entry that passes it, that
+	// is still well below api.MaxRequestBytes.
+	batchBytes = 512 << 10
+	// maxReplies bounds the checked replies that wait for the appender.
+	maxReplies = 16
+)
+
+// A stream is one append stream, on a connection of its own.
+type stream struct {
+	ctx     context.Context
+	node    *node
+	link    link
+	call    *connect.BidiStreamForClientSimple[api.AppendStreamRequest, api.AppendStreamResponse]
+	work    chan struct{} // there are unsent entries
+	replies chan reply
+
+	// Set by the appender.
+	since time.Time
+	close context.CancelFunc
+}
+
+// A reply is a gateway's response with its commits verified, or the stream's end.
+type reply struct {
+	acknowledgements []acknowledgement
+	refusals         []*api.Refusal
+	err              error
+}
+
+type acknowledgement struct {
+	*api.Acknowledgement
+	commit *ledger.Commit
+	paths  [][]ledger.Hash
+}
+
+// openStream succeeds only once the node has shown that it can get something
+// committed. So nothing is resent while the cluster as a whole is stalled.
+func (c *Client) openStream(ctx context.Context, n *node) (*stream, error) {
+	s := &stream{
+		ctx: ctx, node: n, link: c.newLink(ctx, n.address, c.options.Node),
+		work: make(chan struct{}, 1), replies: make(chan reply, maxReplies),
+	}
+	_, err := c.verifier.end(ctx, s.link, true)
+	if err != nil {
+		return nil, err
+	}
+	if s.call, err = s.link.AppendStream(ctx); err != nil {
+		return nil, callError(err)
+	}
+	context.AfterFunc(ctx, func() { _ = s.call.CloseRequest() })
+	return s, nil
+}
+
+// send needs no timer to make batches: entries gather while the last is written.
+func (s *stream) send(a *appender) {
+	var request api.AppendStreamRequest
+	for {
+		clear(request.Entries)
+		if request.Entries = a.take(s, request.Entries[:0]); len(request.Entries) > 0 {
+			if s.call.Send(&request) != nil {
+				return // receive learns why
+			}
+			continue
+		}
+		select {
+		case <-s.work:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// take moves the next batch from unsent to sent, if s is still the appender's stream.
+func (a *appender) take(s *stream, batch [][]byte) [][]byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for size := 0; a.stream == s && len(a.unsent) > 0 && size < batchBytes; {
+		p := a.unsent[0]
+		a.unsent[0], a.unsent = nil, a.unsent[1:]
+		if !p.answered { // or its writer has stopped
+			p.sends++
+			a.sent, batch, size = append(a.sent, p), append(batch, p.encoded), size+len(p.encoded)
+		}
+	}
+	return batch
+}
+
+// receive checks signatures, and leaves the paths to the appender, on another core.
+func (s *stream) receive(v *verifier) {
+	defer s.call.CloseResponse() //nolint:errcheck // the stream is over
+	for r := (reply{}); r.err == nil; {
+		r = s.next(v)
+		select {
+		case s.replies <- r:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *stream) next(v *verifier) reply {
+	response, err := s.call.Receive()
+	if err != nil {
+		return reply{err: callError(err)}
+	}
+	r := reply{refusals: response.GetRefusals()}
+	for _, encoded := range response.GetAcknowledgements() {
+		ack := acknowledgement{Acknowledgement: encoded}
+		if ack.paths, err = decodePaths(encoded); err != nil {
+			return reply{err: err}
+		}
+		if ack.commit, err = v.decode(s.ctx, s.link, encoded.GetCommit()); err != nil {
+			return reply{err: err}
+		}
+		r.acknowledgements = append(r.acknowledgements, ack)
+	}
+	return r
+}
+
+func decodePaths(ack *api.Acknowledgement) ([][]ledger.Hash, error) {
+	const hashBytes = len(ledger.Hash{})
+	if n := len(ack.GetIndexes()); len(ack.GetPositions()) != n || len(ack.GetPaths()) != n {
+		return nil, errors.New("it sent an acknowledgement whose lists differ in length")
+	}
+	paths := make([][]ledger.Hash, len(ack.GetPaths()))
+	for i, encoded := range ack.GetPaths() {
+		if len(encoded)%hashBytes != 0 {
+			return nil, errors.New("it sent a path that is not whole hashes")
+		}
+		paths[i] = make([]ledger.Hash, len(encoded)/hashBytes)
+		for j := range paths[i] {
+			copy(paths[i][j][:], encoded[j*hashBytes:])
+		}
+	}
+	return paths, nil
+}

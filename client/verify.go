@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+// A verifier checks what nodes say against genesis, and keeps what it has checked.
+type verifier struct {
+	lineage  *ledger.Lineage
+	newRound chan struct{} // signalled when the head enters a round: the members may have changed
+
+	mu   sync.Mutex
+	head ledger.Header // the highest block known to be committed
+}
+
+func newVerifier(genesis *ledger.Genesis) *verifier {
+	return &verifier{lineage: ledger.NewLineage(genesis), newRound: make(chan struct{}, 1)}
+}
+
+// check verifies a commit, fetching from its sender any charters that it needs.
+// Everything that the client believes about the log passes through here.
+func (v *verifier) check(ctx context.Context, from link, commit *ledger.Commit) error {
+	if len(commit.Proposals) == 0 {
+		return errors.New("it sent a commit with no block")
+	}
+	last := &commit.Proposals[len(commit.Proposals)-1].Header
+	if v.lineage.Charter(last.Charter) == nil {
+		err := v.fetch(ctx, from, last.Charter, v.latest().Round)
+		if err != nil || v.lineage.Charter(last.Charter) == nil {
+			// The charter may not descend from the head's, if the log has forked.
+			err = v.fetch(ctx, from, last.Charter, ledger.Round{})
+		}
+		if err != nil {
+			return fmt.Errorf("fetching the lineage: %w", err)
+		}
+	}
+	if err := v.lineage.CheckCommit(commit); err != nil {
+		return fmt.Errorf("it sent a bad proof: %w", err)
+	}
+	v.advance(last)
+	return nil
+}
+
+func (v *verifier) advance(h *ledger.Header) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if h.Height <= v.head.Height {
+		return
+	}
+	if v.head.Height > 0 && h.Round != v.head.Round {
+		signal(v.newRound)
+	}
+	v.head = *h
+}
+
+func (v *verifier) latest() ledger.Header {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.head
+}
+
+// fetch adds the charters that lead from after a round to the given one.
+func (v *verifier) fetch(ctx context.Context, from link, charter ledger.Hash, after ledger.Round) error {
+	for more := true; more; {
+		page, err := from.Lineage(ctx, &api.LineageRequest{Charter: charter[:], After: ledger.Marshal(&after)})
+		if err != nil {
+			return noting(errors.New("the node did not give it"), callError(err))
+		}
+		for _, encoded := range page.GetCharters() {
+			c := new(ledger.Charter)
+			if err := ledger.Unmarshal(encoded, c); err != nil {
+				return err
+			}
+			if !after.Less(c.Round) {
+				return errors.New("the charters are out of order")
+			}
+			if err := v.lineage.Add(c); err != nil {
+				return err
+			}
+			after = c.Round
+		}
+		more = page.GetMore() && len(page.GetCharters()) > 0
+	}
+	return nil
+}
+
+// decode is check for an encoded commit.
+func (v *verifier) decode(ctx context.Context, from link, encoded []byte) (*ledger.Commit, error) {
+	commit := new(ledger.Commit)
+	if err := ledger.Unmarshal(encoded, commit); err != nil {
+		return nil, err
+	}
+	return commit, v.check(ctx, from, commit)
+}
+
+// end asks a node for the log's length. A node can give a fresh one only while
+// it is in touch with a quorum, so this is also the test of a node worth using.
+func (v *verifier) end(ctx context.Context, from link, fresh bool) (ledger.Position, error) {
+	head, err := from.Head(ctx, &api.HeadRequest{Fresh: fresh})
+	if err != nil {
+		return 0, callError(err)
+	}
+	commit, err := v.decode(ctx, from, head.GetCommit())
+	if err != nil {
+		return 0, err
+	}
+	return commit.Proposals[len(commit.Proposals)-1].End(), nil
+}
+
+// WithLineage returns a copy of one of this client's receipts that can be
+// checked against genesis alone. The lineage is large, and the same for many
+// receipts, so it is left out until asked for.
+func (c *Client) WithLineage(receipt *ledger.Receipt) *ledger.Receipt {
+	whole, proposals := *receipt, receipt.Commit.Proposals
+	whole.Lineage = c.verifier.lineage.Path(proposals[len(proposals)-1].Charter, ledger.Round{})
+	return &whole
+}
+
+// signal wakes whoever waits on a channel of capacity 1.
+func signal(ch chan<- struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}

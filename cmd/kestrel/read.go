@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/cli"
+)
+
+func readCommand() *cobra.Command {
+	var query client.Query
+	var raw bool
+	cmd := &cobra.Command{
+		Use:     "read",
+		Short:   "Print verified entries, in order and with no gaps",
+		Example: "  kestrel read --fresh --last 10\n  kestrel read --from 5000 --follow --raw",
+		Args:    cobra.NoArgs,
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			if raw && cli.JSON(cmd) {
+				return errors.New("choose one of --raw and --json")
+			}
+			if flags := cmd.Flags(); flags.Changed("last") && query.Last == 0 {
+				return errors.New("--last must be at least 1")
+			}
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var((*uint64)(&query.From), "from", 0, "the first `POSITION` to read")
+	flags.Uint64Var(&query.Last, "last", 0, "start `N` entries before the end")
+	flags.Uint64Var(&query.Limit, "limit", 0, "stop after `N` entries; 0 is no limit")
+	flags.BoolVar(&query.Fresh, "fresh", false, "include every append acknowledged before now")
+	flags.BoolVar(&query.Follow, "follow", false, "wait for new entries, until interrupted")
+	flags.BoolVar(&raw, "raw", false, "print only payloads, one a line")
+	cmd.MarkFlagsMutuallyExclusive("from", "last")
+	return withClient(cmd, func(c *client.Client, _ []string) error {
+		out, show := newPromptWriter(cmd.OutOrStdout()), showEntry
+		if raw {
+			show = showPayload
+		} else if cli.JSON(cmd) {
+			show = func(w io.Writer, e *client.Entry) error { return json.NewEncoder(w).Encode(e) }
+		}
+		for entry, err := range c.Read(cmd.Context(), query) {
+			if err == nil {
+				err = show(out, &entry)
+			} else if query.Follow && cmd.Context().Err() != nil {
+				break // an interrupt is how following ends
+			}
+			if err != nil {
+				return cmp.Or(err, out.Flush())
+			}
+		}
+		return out.Flush()
+	})
+}
+
+// showEntry quotes what writers chose, so that none can send codes to a terminal.
+func showEntry(w io.Writer, e *client.Entry) error {
+	_, err := fmt.Fprintf(w, "%d\t%q\t%q\n", e.Position, e.Origin, e.Payload)
+	return err
+}
+
+func showPayload(w io.Writer, e *client.Entry) error {
+	_, err := fmt.Fprintf(w, "%s\n", e.Payload)
+	return err
+}

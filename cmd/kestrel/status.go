@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/cli"
+)
+
+// maxStatusRows keeps the table of members to one screen. --json has them all.
+const maxStatusRows = 24
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say whether the cluster is healthy, and who its members are",
+		Args:  cobra.NoArgs,
+	}
+	return withClient(cmd, func(c *client.Client, _ []string) error {
+		status, err := c.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return cli.Print(cmd, status, "%s\n%s", describeHealth(status), describeMembers(status))
+	})
+}
+
+func describeHealth(s *client.Status) string {
+	text := "NOT HEALTHY."
+	if s.Healthy {
+		text = "Healthy."
+	}
+	switch {
+	case !s.Fresh:
+		text += fmt.Sprintf(" %s could not reach a quorum, so this may be out of date.", s.Node)
+	case s.Tolerates == 0:
+		text += " One more failure may stop the log."
+	case s.Tolerates == 1:
+		text += " It can take 1 more failure."
+	case s.Tolerates > 1:
+		text += fmt.Sprintf(" It can take %d more failures.", s.Tolerates)
+	}
+	text += "\n"
+	for _, problem := range s.Problems {
+		text += "  - " + problem + "\n"
+	}
+	return text + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
+		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
+}
+
+func describeMembers(s *client.Status) string {
+	members := slices.DeleteFunc(slices.Clone(s.Members), func(m client.Member) bool { return m.Standing == "released" })
+	released := len(s.Members) - len(members)
+	minor := func(m client.Member) int { // those that vote come first
+		if slices.Contains(s.Acceptors, m.Name) || slices.Contains(s.Matchmakers, m.Name) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(members, func(a, b client.Member) int { return minor(a) - minor(b) })
+
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tHOSPITAL\tADDRESS\tPARTS\tLAG")
+	for _, m := range members[:min(len(members), maxStatusRows)] {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Hospital, m.Address, describeParts(s, m), describeLag(s, m))
+	}
+	_ = table.Flush() // a strings.Builder cannot fail
+	if hidden := max(0, len(members)-maxStatusRows); hidden+released > 0 {
+		fmt.Fprintf(&text, "Not shown: %d serving, %d released. --json lists them.\n", hidden, released)
+	}
+	return strings.TrimSuffix(text.String(), "\n")
+}
+
+func describeParts(s *client.Status, m client.Member) string {
+	var parts []string
+	add := func(part string, has bool) {
+		if has {
+			parts = append(parts, part)
+		}
+	}
+	add("leader", m.Name == s.Leader)
+	add("acceptor", slices.Contains(s.Acceptors, m.Name))
+	add("matchmaker", slices.Contains(s.Matchmakers, m.Name))
+	add("replica", m.Replica)
+	add("spare", slices.Contains(s.Spares, m.Name))
+	add(m.Standing+" for "+m.Successor, m.Standing != "serving")
+	add("joining", len(parts) == 0)
+	return strings.Join(parts, ", ")
+}
+
+func describeLag(s *client.Status, m client.Member) string {
+	switch {
+	case m.Pulse == nil:
+		return "-"
+	case !m.Pulse.Alive:
+		return "DOWN"
+	case slices.Contains(s.Spares, m.Name):
+		return "idle"
+	}
+	return fmt.Sprintf("%d blocks", m.Pulse.Lag)
+}

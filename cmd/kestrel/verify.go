@@ -1,0 +1,56 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/ledger"
+)
+
+func verifyCommand() *cobra.Command {
+	var genesis string
+	cmd := &cobra.Command{
+		Use:     "verify --genesis FILE PATH",
+		Short:   "Check a receipt, offline, against genesis alone",
+		Example: "  kestrel verify --genesis genesis.json receipts/17.json",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return verify(cmd, genesis, args[0]) },
+	}
+	cmd.Flags().StringVar(&genesis, "genesis", "", "the log's genesis `FILE`")
+	cli.Require(cmd, "genesis")
+	return cmd
+}
+
+func verify(cmd *cobra.Command, genesisPath, path string) error {
+	genesis, err := config.ReadGenesis(genesisPath)
+	if err != nil {
+		return cli.Exit(cli.ExitUsage, err)
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return cli.Exit(cli.ExitUsage, err)
+	}
+	if err := verifyReceipt(cmd, genesis, data); err != nil {
+		_ = cli.Print(cmd, map[string]any{"valid": false, "reason": err.Error()}, "NOT VALID") // the exit code says it too
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func verifyReceipt(cmd *cobra.Command, genesis *ledger.Genesis, data []byte) error {
+	var receipt ledger.Receipt
+	if err := json.Unmarshal(data, &receipt); err != nil {
+		return err
+	}
+	if err := ledger.NewLineage(genesis).CheckReceipt(&receipt); err != nil {
+		return err
+	}
+	e := &receipt.Entry
+	return cli.Print(cmd, map[string]any{"valid": true, "position": receipt.Position},
+		"Valid: position %d of log %v holds entry %d of writer %q at %q.", receipt.Position, genesis.ID(), e.Sequence, e.Writer, e.Origin)
+}
