@@ -1,0 +1,251 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// A catalog is what the journals add up to. It speaks only of durable records.
+// It is saved now and then, so that a start replays only what came after.
+type catalog struct {
+	Memory    []byte
+	Cursors   [journals]cursor
+	Segments  []segment
+	Undecided []undecided        // in the order written
+	Top       ledger.Certificate // of the highest committed block
+	Held      Ranges             // committed heights whose blocks are here
+	Proven    Ranges             // committed heights whose proposals are here
+}
+
+// A cursor is the end of a journal.
+type cursor struct {
+	Segment segmentID
+	Offset  uint64
+	Tally   tally
+	Last    ledger.Certificate // the last one written, which may turn out to end its round
+}
+
+// A segment is what retention needs to know of one file of a journal.
+type segment struct {
+	ID      segmentID
+	Bytes   uint64
+	Heights Range  // spans every block and commit in it
+	Written uint64 // when it was last written, by this node's clock, in Unix seconds
+}
+
+// An undecided block has been written, and no commit has yet named its height.
+type undecided struct {
+	Proposal ledger.Proposal
+	At       location
+}
+
+// A place says where a committed block is, and its certificate if it has its own.
+type place struct{ Block, Commit location }
+
+func (p *place) certified() bool { return p.Commit.Length > 0 }
+
+// An event is a durable record, without a block's body.
+type event struct {
+	kind    kind
+	at      location
+	after   tally
+	written uint64
+
+	memory   []byte
+	charter  *ledger.Charter
+	proposal ledger.Proposal
+	commit   ledger.Commit
+}
+
+// unfiled is what the journals hold and the index and evidence do not yet.
+type unfiled struct {
+	places       map[ledger.Height]*place
+	proposals    map[ledger.Height]*ledger.Proposal
+	certificates []*ledger.Certificate
+	charters     []*ledger.Charter
+}
+
+func newUnfiled() unfiled {
+	return unfiled{places: map[ledger.Height]*place{}, proposals: map[ledger.Height]*ledger.Proposal{}}
+}
+
+func (u *unfiled) clone() unfiled {
+	return unfiled{maps.Clone(u.places), maps.Clone(u.proposals), slices.Clone(u.certificates), slices.Clone(u.charters)}
+}
+
+// forget removes what has been filed since it was cloned.
+func (u *unfiled) forget(filed *unfiled) {
+	maps.DeleteFunc(u.places, func(h ledger.Height, p *place) bool { return filed.places[h] == p })
+	maps.DeleteFunc(u.proposals, func(h ledger.Height, p *ledger.Proposal) bool { return filed.proposals[h] == p })
+	u.certificates = u.certificates[len(filed.certificates):]
+	u.charters = u.charters[len(filed.charters):]
+}
+
+// contents is all that a store knows without reading a file.
+type contents struct {
+	catalog
+	unfiled  unfiled
+	charters map[ledger.Hash]*ledger.Charter
+}
+
+// apply takes in one record, whether it has just been synced or is being replayed.
+func (c *contents) apply(e *event) {
+	cursor := &c.Cursors[e.at.Segment.Journal]
+	cursor.Segment, cursor.Offset, cursor.Tally = e.at.Segment, e.at.end(), e.after
+	segment := c.segment(e.at.Segment)
+	segment.Bytes, segment.Written = e.at.end(), e.written
+	switch e.kind {
+	case kindMemory, kindReminder:
+		c.Memory = e.memory
+	case kindCharter:
+		if hash := e.charter.Hash(); c.charters[hash] == nil {
+			c.charters[hash] = e.charter
+			c.unfiled.charters = append(c.unfiled.charters, e.charter)
+		}
+	case kindBlock:
+		segment.span(e.proposal.Height)
+		if u := c.findUndecided(&e.proposal.Header); u != nil {
+			u.At = e.at
+		} else {
+			c.Undecided = append(c.Undecided, undecided{e.proposal, e.at})
+		}
+	case kindCommit:
+		heights := heightsOf(e.commit.Proposals)
+		segment.span(heights.Low)
+		segment.span(heights.High)
+		c.decide(&e.commit, e.at)
+		c.certify(cursor, &e.commit)
+	}
+}
+
+func heightsOf(proposals []ledger.Proposal) Range {
+	return Range{proposals[0].Height, proposals[len(proposals)-1].Height}
+}
+
+// decide gives the committed blocks their places, and forgets their rivals.
+func (c *contents) decide(commit *ledger.Commit, at location) {
+	decided := heightsOf(commit.Proposals)
+	for i := range commit.Proposals {
+		p := commit.Proposals[i]
+		c.unfiled.proposals[p.Height] = &p
+		// A block that is not found was committed before, or has rotted and leaves a hole.
+		if u := c.findUndecided(&p.Header); u != nil {
+			place := &place{Block: u.At}
+			if p.Height == commit.Certificate.Tip.Height {
+				place.Commit = at
+			}
+			c.hold(p.Height, place)
+		}
+	}
+	// A certificate commits its block's ancestors too. Those that were left
+	// undecided, by a skip or by a lost record, may be the last copies.
+	for parent := commit.Proposals[0].Parent; !c.Held.Has(decided.Low - 1); decided.Low-- {
+		u := c.findNamed(decided.Low-1, parent)
+		if u == nil {
+			break
+		}
+		p := u.Proposal
+		c.unfiled.proposals[p.Height], parent = &p, p.Parent
+		c.hold(p.Height, &place{Block: u.At})
+	}
+	c.Proven = c.Proven.with(decided)
+	c.Undecided = slices.DeleteFunc(c.Undecided, func(u undecided) bool { return decided.Has(u.Proposal.Height) })
+}
+
+func (c *contents) hold(h ledger.Height, p *place) {
+	c.unfiled.places[h] = p
+	c.Held = c.Held.with(Range{h, h})
+}
+
+// evidenceInterval is how many heights apart certificates are kept as evidence.
+const evidenceInterval = 256
+
+// certify keeps a certificate as evidence if it is the last of an interval, of
+// a round, or of a stretch that the journal does not continue.
+func (c *contents) certify(cursor *cursor, commit *ledger.Commit) {
+	last, next := cursor.Last, commit.Certificate
+	if len(next.Votes) == 0 {
+		return
+	}
+	continues := last.Tip.Round == next.Tip.Round && last.Tip.Height+1 == commit.Proposals[0].Height &&
+		last.Tip.Height/evidenceInterval == next.Tip.Height/evidenceInterval
+	if !continues && len(last.Votes) > 0 {
+		c.unfiled.certificates = append(c.unfiled.certificates, &last)
+	}
+	if cursor.Last = next; next.Tip.Height >= c.Top.Tip.Height {
+		c.Top = next
+	}
+}
+
+func (c *catalog) findUndecided(h *ledger.Header) *undecided {
+	for i := range c.Undecided {
+		if u := &c.Undecided[i]; u.Proposal.Height == h.Height && u.Proposal.Header == *h {
+			return u
+		}
+	}
+	return nil
+}
+
+func (c *catalog) findNamed(height ledger.Height, hash ledger.Hash) *undecided {
+	for i := range c.Undecided {
+		if u := &c.Undecided[i]; u.Proposal.Height == height && u.Proposal.Hash() == hash {
+			return u
+		}
+	}
+	return nil
+}
+
+// segment returns the entry for id, which it adds if need be.
+func (c *catalog) segment(id segmentID) *segment {
+	for i := len(c.Segments) - 1; i >= 0; i-- {
+		if c.Segments[i].ID == id {
+			return &c.Segments[i]
+		}
+	}
+	c.Segments = append(c.Segments, segment{ID: id})
+	return &c.Segments[len(c.Segments)-1]
+}
+
+func (s *segment) span(h ledger.Height) {
+	if s.Heights.Low == 0 || h < s.Heights.Low {
+		s.Heights.Low = h
+	}
+	s.Heights.High = max(s.Heights.High, h)
+}
+
+func (c *catalog) clone() *catalog {
+	clone := *c
+	clone.Segments, clone.Undecided = slices.Clone(c.Segments), slices.Clone(c.Undecided)
+	return &clone
+}
+
+func (c *catalog) Code(codec *ledger.Codec) {
+	codec.Bytes(&c.Memory)
+	for i := range c.Cursors {
+		cursor := &c.Cursors[i]
+		cursor.Segment.Code(codec)
+		ledger.Uint64(codec, &cursor.Offset)
+		cursor.Tally.Code(codec)
+		cursor.Last.Code(codec)
+	}
+	ledger.Each(codec, &c.Segments, func(s *segment) {
+		s.ID.Code(codec)
+		ledger.Uint64(codec, &s.Bytes)
+		s.Heights.Code(codec)
+		ledger.Uint64(codec, &s.Written)
+	})
+	ledger.Each(codec, &c.Undecided, func(u *undecided) {
+		u.Proposal.Code(codec)
+		u.At.Code(codec)
+	})
+	c.Top.Code(codec)
+	c.Held.Code(codec)
+	c.Proven.Code(codec)
+}
+
+func (p *place) Code(c *ledger.Codec) {
+	p.Block.Code(c)
+	p.Commit.Code(c)
+}

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"sort"
+
+	"example.com/kestrel/ledger"
+)
+
+// maxRecentBytes bounds the commits kept in memory for followers and readers near the tip.
+const maxRecentBytes = 32 << 20
+
+// recent is the newest commits, in order. It has every one that is not yet durable.
+type recent struct {
+	spans    []sizedSpan
+	bytes    int
+	unsynced int // how many of the last spans
+}
+
+type sizedSpan struct {
+	*ledger.Span
+	bytes int
+}
+
+func (r *recent) add(span *ledger.Span) {
+	bytes := 0
+	for _, b := range span.Blocks {
+		bytes += blockBytes(b)
+	}
+	r.spans = append(r.spans, sizedSpan{span, bytes})
+	r.bytes += bytes
+	r.unsynced++
+}
+
+// synced notes that one more commit is durable.
+func (r *recent) synced() {
+	for r.unsynced--; r.bytes > maxRecentBytes && len(r.spans) > r.unsynced; r.spans = r.spans[1:] {
+		r.bytes -= r.spans[0].bytes
+		r.spans[0] = sizedSpan{}
+	}
+}
+
+func (r *recent) read(from ledger.Height, maxBytes int) *ledger.Span {
+	var read *ledger.Span
+	first := sort.Search(len(r.spans), func(i int) bool { return r.spans[i].Certificate.Tip.Height >= from })
+	for _, s := range r.spans[first:] {
+		heights := Range{s.Blocks[0].Height, s.Certificate.Tip.Height}
+		if maxBytes -= s.bytes; !heights.Has(from) || read != nil && maxBytes < 0 {
+			break
+		}
+		if read == nil {
+			read = new(ledger.Span)
+		}
+		read.Blocks, read.Certificate = append(read.Blocks, s.Blocks[from-heights.Low:]...), s.Certificate
+		from = heights.High + 1
+	}
+	return read
+}
+
+func (r *recent) locate(p ledger.Position) (ledger.Height, bool) {
+	i := sort.Search(len(r.spans), func(i int) bool {
+		blocks := r.spans[i].Blocks
+		return blocks[len(blocks)-1].End() > p
+	})
+	if i < len(r.spans) {
+		for _, b := range r.spans[i].Blocks {
+			if b.First <= p && p < b.End() {
+				return b.Height, true
+			}
+		}
+	}
+	return 0, false
+}
