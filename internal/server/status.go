@@ -21,7 +21,7 @@ const (
 func (s *server) Members(context.Context, *api.MembersRequest) (*api.MembersResponse, error) {
 	status, log := s.node.Status(), s.lineage.ID()
 	return &api.MembersResponse{
-		Node: s.credentials.Enrolment.Name, Log: log[:], Height: uint64(status.Committed.Height),
+		Node: s.credentials.Name, Log: log[:], Height: uint64(status.Committed.Height),
 		Leader: leaderName(status), Members: members(status.Roster),
 	}, nil
 }
@@ -64,7 +64,7 @@ func (s *server) verdict(ctx context.Context) (status *paxos.Status, fresh, heal
 func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 	roster, charter, head := status.Roster, status.Charter, s.gateway.Head()
 	res := &api.StatusResponse{
-		Node: s.credentials.Enrolment.Name, Problems: slices.Clone(status.Problems), Leader: leaderName(status),
+		Node: s.credentials.Name, Problems: slices.Clone(status.Problems), Leader: leaderName(status),
 		Acceptors:   names(roster, charter.Acceptors.Nodes()),
 		Matchmakers: names(roster, charter.Matchmakers().Nodes()),
 		Spares:      names(roster, roster.Keys((*state.Member).Spare)),

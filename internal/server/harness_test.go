@@ -1,0 +1,207 @@
+package server_test
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/gateway/gatewaytest"
+	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+// A node is a real server and gateway, as n1, in front of a fake cluster.
+type node struct {
+	*testing.T
+	leader    *gatewaytest.Leader
+	gateway   *gatewaytest.Follower
+	authority *enrol.Authority
+	url       string
+	stop      context.CancelFunc
+
+	cutOff    atomic.Bool // batches and requests are lost
+	idle      atomic.Bool
+	unhealthy atomic.Bool
+	requests  atomic.Int64
+	vouches   atomic.Int64
+}
+
+func start(t *testing.T) *node {
+	t.Parallel()
+	n := &node{T: t, leader: gatewaytest.NewLeader(), authority: enroltest.Authority(t)}
+	n.gateway = n.leader.Follow(t, 0)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	n.must(err)
+	n.url = "https://" + listener.Addr().String()
+	config := server.Config{
+		Credentials: enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n1", Hospital: "north", Node: true}),
+		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Node: n, Logger: slog.New(slog.DiscardHandler),
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	n.stop = stop
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		if err := server.Serve(ctx, listener, config); err != nil {
+			t.Error(err)
+		}
+	})
+	running.Go(func() { n.order(ctx) })
+	return n
+}
+
+func (n *node) order(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.gateway.Sent:
+			if batches := n.gateway.Batches(); !n.cutOff.Load() {
+				n.leader.Order(batches...)
+				n.gateway.Hear()
+			}
+		}
+	}
+}
+
+func (n *node) must(err error) {
+	if n.Helper(); err != nil {
+		n.Fatal(err)
+	}
+}
+
+func (n *node) Status() *paxos.Status {
+	l := n.leader
+	l.Lock()
+	defer l.Unlock()
+	status := &paxos.Status{
+		Seat: l.Seat(0), Following: !n.idle.Load(), Committed: l.Head().Header, Charter: l.Charter(), Roster: l.State.Roster,
+		Leader: l.Seat(1), HealthyThrough: l.Head().Height,
+	}
+	if n.unhealthy.Load() {
+		status.HealthyThrough-- // a verdict from before the call
+	}
+	if n.cutOff.Load() {
+		status.Leader, status.Bid, status.Recalled = ledger.Seat{}, ledger.Round{Number: 9}, []ledger.Seat{l.Seat(2)}
+	}
+	return status
+}
+
+// Request loses the first request, and commits the others if it can.
+func (n *node) Request(change state.Change) {
+	if n.requests.Add(1) > 1 && !n.cutOff.Load() {
+		n.change(change)
+	}
+}
+
+func (n *node) change(change state.Change) {
+	n.leader.Lock()
+	defer n.leader.Unlock()
+	if _, err := n.leader.State.Roster.With(&change, n.leader.Head().Round); err == nil {
+		n.leader.Add(state.Controls{Changes: []state.Change{change}})
+	}
+}
+
+func (n *node) key(i int) ledger.Key { return n.leader.Seat(i).Node }
+func (n *node) Vouch(ledger.Vouch)   { n.vouches.Add(1) }
+func (n *node) Wake()                {}
+
+// A caller is a client with one certificate.
+type caller struct {
+	*node
+	http  *http.Client
+	log   api.LogClient
+	admin api.AdminClient
+}
+
+// curl speaks HTTP/1.1 and JSON, with every right.
+func (n *node) curl() *caller {
+	return n.as(enrol.Identity{Writer: true, Reader: true, Operator: true}, false)
+}
+
+// grpc speaks gRPC, with every right.
+func (n *node) grpc() *caller {
+	return n.as(enrol.Identity{Writer: true, Reader: true, Operator: true}, true)
+}
+
+func (n *node) as(id enrol.Identity, http2 bool) *caller {
+	id.Name, id.Hospital = "pharmacy", "north"
+	return n.with(enroltest.Credentials(n, n.authority, id), http2)
+}
+
+func (n *node) with(credentials *enrol.Credentials, http2 bool) *caller {
+	transport := &http.Transport{TLSClientConfig: credentials.ClientTLS(), Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP1(!http2)
+	transport.Protocols.SetHTTP2(http2)
+	n.Cleanup(transport.CloseIdleConnections)
+	client := &http.Client{Transport: transport, Timeout: time.Minute}
+	return &caller{n, client, api.NewLogClient(client, n.url, connect.WithGRPC()), api.NewAdminClient(client, n.url, connect.WithGRPC())}
+}
+
+// A reply is the answer to a JSON request.
+type reply struct {
+	*http.Response
+	text   string
+	fields map[string]any
+}
+
+// post makes a call, and requires its status and that its body holds each of the given strings.
+func (c *caller) post(method, body string, status int, holds ...string) reply {
+	c.Helper()
+	return c.postWith(nil, method, body, status, holds...)
+}
+
+// hurry is post with a short deadline.
+func (c *caller) hurry(method, body string, status int, holds ...string) reply {
+	c.Helper()
+	return c.postWith(http.Header{"Connect-Timeout-Ms": {"200"}}, method, body, status, holds...)
+}
+
+func (c *caller) postWith(header http.Header, method, body string, status int, holds ...string) reply {
+	c.Helper()
+	req, err := http.NewRequestWithContext(c.Context(), http.MethodPost, c.url+"/kestrel.v1."+method, strings.NewReader(body))
+	c.must(err)
+	if header != nil {
+		req.Header = header
+	}
+	req.Header.Set("Content-Type", "application/json")
+	res, err := c.http.Do(req)
+	c.must(err)
+	defer res.Body.Close()
+	data, err := io.ReadAll(res.Body)
+	c.must(err)
+	r := reply{Response: res}
+	c.must(json.Unmarshal(data, &r.fields))
+	data, err = json.Marshal(r.fields) // for steady spacing
+	c.must(err)
+	if r.text = string(data); res.StatusCode != status {
+		c.Fatalf("%s: status %d, want %d: %s", method, res.StatusCode, status, r.text)
+	}
+	for _, want := range holds {
+		if !strings.Contains(r.text, want) {
+			c.Fatalf("%s: want %s in %s", method, want, r.text)
+		}
+	}
+	return r
+}
+
+func (n *node) wantReason(err error, reason api.Reason) {
+	if n.Helper(); api.FailureOf(err).GetReason() != reason {
+		n.Fatalf("got %v, want %v", err, reason)
+	}
+}
