@@ -53,12 +53,7 @@ func Load(path string) (*Node, error) {
 }
 
 func (f *File) load(dir string) (*Node, error) {
-	resolve := func(path string) string {
-		if filepath.IsAbs(path) {
-			return filepath.Clean(path)
-		}
-		return filepath.Join(dir, path)
-	}
+	resolve := func(path string) string { return Resolve(dir, path) }
 	dataDir := resolve(f.DataDir)
 	files := enrol.Files{Root: resolve(f.Root), Certificate: resolve(f.Certificate), Key: resolve(f.Key), Enrolment: resolve(f.Enrolment)}
 	if Inside(dataDir, files.Key) {
@@ -99,6 +94,14 @@ func ReadGenesis(path string) (*ledger.Genesis, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return genesis, nil
+}
+
+// Resolve returns where a path leads that is written in a file in dir.
+func Resolve(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
+	}
+	return filepath.Join(dir, path)
 }
 
 // Inside reports whether path is dir or lies below it.

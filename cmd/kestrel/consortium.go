@@ -1,0 +1,112 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/setup"
+)
+
+func consortiumCommand() *cobra.Command {
+	dir := new(string)
+	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
+		foundCommand(dir), enrolCommand(dir), genesisCommand(dir))
+	for _, child := range cmd.Commands() {
+		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
+		cli.Require(child, "dir")
+	}
+	return cmd
+}
+
+func foundCommand(dir *string) *cobra.Command {
+	var name string
+	cmd := &cobra.Command{
+		Use:   "found --dir DIR --name NAME",
+		Short: "Make a consortium's root key",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := setup.Found(*dir, name)
+			if err != nil {
+				return setupError(err)
+			}
+			key := c.RootKey()
+			return cli.Print(cmd, map[string]any{"root": key},
+				"Founded %s, with root key %x.\nBack %s up and keep it off the nodes: whoever holds it can enrol anyone.\n"+
+					"Next, run `kestrel node init` on each node's machine.", name, key[:], *dir)
+		},
+	}
+	cmd.Flags().StringVar(&name, "name", "", "the consortium's name")
+	cli.Require(cmd, "name")
+	return cmd
+}
+
+func enrolCommand(dir *string) *cobra.Command {
+	var hospital string
+	var rights []string
+	cmd := &cobra.Command{
+		Use:   "enrol --dir DIR --hospital NAME --rights RIGHTS REQUEST",
+		Short: "Grant a node's or a client's request, or renew its certificate",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := setup.Open(*dir)
+			if err != nil {
+				return setupError(err)
+			}
+			request, err := setup.ReadRequest(args[0])
+			if err != nil {
+				return setupError(err)
+			}
+			if err := c.Enrol(request, hospital, rights); err != nil {
+				return setupError(err)
+			}
+			genesis, err := c.Genesis()
+			if err != nil {
+				return err
+			}
+			as, when := strings.Join(rights, ", "), "Send"
+			if node := request.Node; node != nil {
+				as = fmt.Sprintf("a node at %s and %s", node.PeerAddress, node.ClientAddress)
+			}
+			if genesis == nil {
+				when = "After `kestrel consortium genesis`, send"
+			}
+			issued := c.Issued(request.Name)
+			return cli.Print(cmd, map[string]any{"name": request.Name, "key": request.Key, "issued": issued},
+				"Enrolled %s of %s as %s, with key %x.\n%s back the files in %s.", request.Name, hospital, as, request.Key[:], when, issued)
+		},
+	}
+	cmd.Flags().StringVar(&hospital, "hospital", "", "the hospital that answers for the key")
+	cmd.Flags().StringSliceVar(&rights, "rights", nil, "node, or any of writer, reader and operator")
+	cli.Require(cmd, "hospital", "rights")
+	return cmd
+}
+
+func genesisCommand(dir *string) *cobra.Command {
+	var founders setup.Founders
+	cmd := &cobra.Command{
+		Use:   "genesis --dir DIR --acceptors NAME,...",
+		Short: "Begin the log, with enrolled nodes as its first members",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := setup.Open(*dir)
+			if err != nil {
+				return setupError(err)
+			}
+			genesis, err := c.WriteGenesis(founders)
+			if err != nil {
+				return setupError(err)
+			}
+			id, path := genesis.ID(), filepath.Join(*dir, setup.GenesisFile)
+			return cli.Print(cmd, map[string]any{"log": id, "genesis": path},
+				"Wrote %s. The log's id is %x.\nSend each node and client the files in %s.", path, id[:], c.Issued("NAME"))
+		},
+	}
+	cmd.Flags().StringSliceVar(&founders.Acceptors, "acceptors", nil, "the first acceptors")
+	cmd.Flags().StringSliceVar(&founders.Matchmakers, "matchmakers", nil, "the first matchmakers (default: the acceptors)")
+	cli.Require(cmd, "acceptors")
+	return cmd
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/setup"
+)
+
+func nodeInitCommand() *cobra.Command {
+	var dir, name, dataDir string
+	f := config.Defaults()
+	cmd := &cobra.Command{
+		Use:   "init --dir DIR --name NAME --peer HOST:PORT --client HOST:PORT",
+		Short: "Make a node's key, configuration file and request, on its own machine",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			f.Peer.Listen = cmp.Or(f.Peer.Listen, everyInterface(f.Peer.Advertise))
+			f.Client.Listen = cmp.Or(f.Client.Listen, everyInterface(f.Client.Advertise))
+			if dataDir != "" {
+				if f.DataDir, err = filepath.Abs(dataDir); err != nil {
+					return err
+				}
+			}
+			if err := setup.InitNode(dir, name, f); err != nil {
+				return setupError(err)
+			}
+			return printRequest(cmd, dir, "kestrel node run --config "+filepath.Join(dir, setup.ConfigFile))
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", "", "the folder for the node's key and configuration")
+	flags.StringVar(&name, "name", "", "the node's name, never used before in this consortium")
+	flags.StringVar(&f.Peer.Advertise, "peer", "", "the address that other nodes dial")
+	flags.StringVar(&f.Client.Advertise, "client", "", "the address that clients dial")
+	flags.StringVar(&f.Peer.Listen, "peer-listen", "", "the address to bind for nodes (default: the port of --peer, on every interface)")
+	flags.StringVar(&f.Client.Listen, "client-listen", "", "the address to bind for clients (default: the port of --client, on every interface)")
+	flags.StringVar(&dataDir, "data-dir", "", "the folder for the log (default DIR/data)")
+	flags.StringSliceVar(&f.Peer.Seeds, "seeds", nil, "peer addresses of running nodes, needed once the founders are gone")
+	flags.BoolVar(&f.Replica, "replica", false, "follow and serve the log, instead of waiting as a spare")
+	cli.Require(cmd, "dir", "name", "peer", "client")
+	return cmd
+}
+
+func everyInterface(address string) string {
+	_, port, _ := net.SplitHostPort(address) // the address is checked with the other settings
+	return ":" + port
+}
+
+func profileInitCommand() *cobra.Command {
+	var dir, name string
+	cmd := &cobra.Command{
+		Use:   "init --dir DIR --name NAME",
+		Short: "Make the key and request of a hospital's system or operator, where it will be used",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := setup.InitClient(dir, name); err != nil {
+				return setupError(err)
+			}
+			return printRequest(cmd, dir, "kestrel status --profile "+filepath.Join(dir, setup.ProfileFile))
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the folder for the key and the profile")
+	cmd.Flags().StringVar(&name, "name", "", "the name of the system or person, never used before in this consortium")
+	cli.Require(cmd, "dir", "name")
+	return cmd
+}
+
+func printRequest(cmd *cobra.Command, dir, next string) error {
+	path := filepath.Join(dir, setup.RequestFile)
+	request, err := setup.ReadRequest(path)
+	if err != nil {
+		return err
+	}
+	return cli.Print(cmd, map[string]any{"name": request.Name, "key": request.Key, "request": path},
+		"Made %s, with key %x.\nSend %s to the consortium, and copy the files that come back into %s. Then:\n  %s",
+		request.Name, request.Key[:], path, dir, next)
+}
+
+func setupError(err error) error {
+	if errors.Is(err, setup.ErrInput) || errors.Is(err, fs.ErrNotExist) {
+		return cli.Exit(cli.ExitUsage, err)
+	}
+	return err
+}
