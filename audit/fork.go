@@ -102,7 +102,8 @@ func (a *Auditor) fork(terms []*term) (first *Fork) {
 
 // excludes is Header.Excludes, without hashing again in the usual case.
 func excludes(low, high *block) bool {
-	follows := high.Parent == low.hash && high.Height == low.Height+1 && high.First == low.End() && high.Charter == low.Charter
+	follows := high.Parent == low.hash && high.Height == low.Height+1 && high.Charter == low.Charter &&
+		high.First == low.End() && high.First >= low.First
 	return !follows && low.Excludes(&high.Header)
 }
 

@@ -104,6 +104,17 @@ func (c *Consortium) Quorum(of ledger.Group, s ledger.Statement, by ...ledger.Se
 	return q
 }
 
+// Answer has other seats say what the quorum's first statement does. The first
+// few of them say it recalled.
+func (c *Consortium) Answer(q *ledger.Quorum, recalled int, by ...ledger.Seat) {
+	s := q.Statements[0]
+	q.Statements = nil
+	for i, seat := range by {
+		s.Recalled = i < recalled
+		q.Statements = append(q.Statements, c.Sign(seat, s))
+	}
+}
+
 // Propose signs a header as the leader of its round.
 func (c *Consortium) Propose(h ledger.Header) ledger.Proposal {
 	s := c.Sign(h.Round.Leader, ledger.Statement{Kind: ledger.KindProposal, Header: &h})
