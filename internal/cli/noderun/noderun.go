@@ -3,7 +3,6 @@
 package noderun
 
 import (
-	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/cli"
 	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/node"
 )
 
 // Divert runs a node and exits, if the program's arguments begin with `node run`.
@@ -38,8 +38,7 @@ func Command() *cobra.Command {
 			if err != nil {
 				return cli.Exit(cli.ExitUsage, err)
 			}
-			_, _ = c, logger
-			return errors.New("nodes cannot run yet")
+			return node.Run(cmd.Context(), c, logger)
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")

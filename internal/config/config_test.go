@@ -1,0 +1,73 @@
+package config
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+func sample() *File {
+	f := Defaults()
+	f.Peer.Listen, f.Peer.Advertise = ":7401", "log1.example:7401"
+	f.Client.Listen, f.Client.Advertise = ":7400", "log1.example:7400"
+	return f
+}
+
+func TestEverySettingSurvivesTheFile(t *testing.T) {
+	f := sample()
+	f.Genesis, f.Root, f.Certificate, f.Key, f.Enrolment, f.DataDir = "g", "r", "c", "k", "e", "/odd \"name\"\\\n"
+	f.Replica, f.ReplaceAfter = true, 0
+	f.Peer.Seeds, f.Metrics.Listen = []string{"a:1", "[::1]:2"}, "127.0.0.1:7402"
+	f.History.RetainBytes, f.History.RetainAge = 3<<30+1, 72*time.Hour
+	f.History.Archive, f.History.Discard = "s3://bucket/log", true
+	if got, err := parse(f.Encode()); err != nil || !reflect.DeepEqual(got, f) {
+		t.Errorf("read back %+v, %v\nwant %+v", got, err, f)
+	}
+}
+
+func TestAMistakeIsNamedWithItsCure(t *testing.T) {
+	for _, c := range []struct{ old, mistake, says string }{
+		{`replica =`, `replicas =`, "no setting replicas"},
+		{`advertise = "log1.example:7401"`, `advertise = "0.0.0.0:7401"`, "peer.advertise: the address \"0.0.0.0:7401\" cannot be dialled"},
+		{`advertise = "log1.example:7400"`, ``, "client.advertise: the address \"\" is not HOST:PORT"},
+		{`":7400"`, `":7401"`, "a port of its own"},
+		{`":7401"`, `"7401"`, "peer.listen"},
+		{`seeds = []`, `seeds = ["log2"]`, "peer.seeds"},
+		{`listen = ""`, `listen = ":7402"`, "not on loopback"},
+		{`"5m0s"`, `300`, "give a unit"},
+		{`retain_bytes = "0"`, `retain_bytes = "lots"`, "such as 256MiB"},
+		{`archive = ""`, `archive = "/mnt/archive"`, "file:///PATH"},
+		{`discard = false`, `discard = true`, "set retain_bytes"},
+	} {
+		_, err := parse([]byte(strings.Replace(string(sample().Encode()), c.old, c.mistake, 1)))
+		if err == nil || !strings.Contains(err.Error(), c.says) {
+			t.Errorf("%s: got %v, want %q", c.mistake, err, c.says)
+		}
+	}
+}
+
+func TestSizes(t *testing.T) {
+	for text, want := range map[string]Size{"0": 0, "512": 512, "256MiB": 256 << 20, "1GB": 1e9, "1.5 gib": 3 << 29, "64M": 64 << 20} {
+		var got Size
+		if err := got.Set(text); err != nil || got != want {
+			t.Errorf("%q is %d, %v; want %d", text, got, err, want)
+		}
+	}
+	for _, text := range []string{"", "GB", "-1MB", "1XB", "NaN", "NaN B", "99999999TB"} {
+		if err := new(Size).Set(text); err == nil {
+			t.Errorf("%q passes for a size", text)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(sample().Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if file, err := parse(data); err == nil {
+			if _, err := parse(file.Encode()); err != nil {
+				t.Errorf("a file that passed does not when written again: %v", err)
+			}
+		}
+	})
+}
