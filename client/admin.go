@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/api"
@@ -15,7 +16,8 @@ import (
 const (
 	// replaceSilence is how long one node may report nothing new of a replacement
 	// before another is asked, in case the first is cut off.
-	replaceSilence = 3 * time.Second
+	replaceSilence = 5 * time.Second
+	copiesEvery    = time.Second
 	vouchEvery     = 200 * time.Millisecond
 )
 
@@ -44,6 +46,7 @@ func (c *Client) Replace(ctx context.Context, swaps []Swap, report func(Progress
 	for _, s := range swaps {
 		r.request.Swaps = append(r.request.Swaps, &api.Swap{Old: s.Old, New: s.New})
 	}
+	go r.watchCopies(ctx, swaps)
 	stays := func(n *node) bool {
 		return c.options.Node != "" || !slices.ContainsFunc(swaps, func(s Swap) bool { return s.Old == n.name() })
 	}
@@ -76,6 +79,25 @@ type replacement struct {
 	began    time.Time
 	progress Progress
 	trouble  error
+	copies   atomic.Pointer[string] // how far the newcomers have got with history
+}
+
+// watchCopies asks the leader what the newcomers hold. No other node knows, and
+// without it a long copy would look like no progress.
+func (r *replacement) watchCopies(ctx context.Context, swaps []Swap) {
+	for sleep(ctx, copiesEvery) {
+		views, err := r.client.views(ctx)
+		if err != nil || !leads(views[0].value) {
+			continue
+		}
+		var copies string
+		for _, p := range views[0].value.GetPeers() {
+			if slices.ContainsFunc(swaps, func(s Swap) bool { return s.New == p.GetName() }) && p.GetHoldsFrom() > 1 {
+				copies += fmt.Sprintf("; %s holds history back to block %d", p.GetName(), p.GetHoldsFrom())
+			}
+		}
+		r.copies.Store(&copies)
+	}
 }
 
 // watch returns nil once the old nodes are released.
@@ -92,7 +114,7 @@ func (r *replacement) watch(ctx context.Context, via link) error {
 	defer call.Close() //nolint:errcheck // the stream is over
 	for call.Receive() {
 		news, p := call.Msg(), r.progress
-		p.Waiting = news.GetDetail()
+		p.Waiting = news.GetDetail() + *cmp.Or(r.copies.Load(), new(string))
 		if news.GetStage() >= api.Stage_STAGE_SWITCHED && p.Switched == 0 {
 			p.Switched = since(news.GetSwitchedMs())
 		}

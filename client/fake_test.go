@@ -1,0 +1,302 @@
+package client_test
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/ledgertest"
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+// A fakeCluster is nodes that share one signed log, and fail or lie as a test
+// tells them to. Clients belong to the hospital of n1, and so try it first.
+type fakeCluster struct {
+	t         testing.TB
+	authority *enrol.Authority
+	profile   *client.Profile
+
+	mu      sync.Mutex // guards all below, and the nodes' fields
+	log     *ledgertest.Log
+	held    map[string][]held // by writer
+	nodes   []*fakeNode
+	stalled bool // there is no quorum
+}
+
+type held struct {
+	block *state.Block
+	tree  ledger.Tree
+	index int
+}
+
+type fakeNode struct {
+	api.UnimplementedLogHandler
+	*fakeCluster
+	member *api.Member
+	server *http.Server
+
+	received int             // entries
+	view     *ledgertest.Log // what it serves to readers, if not the cluster's log
+	// A hook alters a response, withholds it by emptying it, or ends the stream.
+	onAnswer func(*api.AppendStreamResponse) error
+	onSpan   func(*ledger.Span) error
+}
+
+func newFakeCluster(t testing.TB, nodes int) *fakeCluster {
+	f := &fakeCluster{t: t, log: ledgertest.New(1, 3, 2), held: map[string][]held{}}
+	template, root := *enroltest.Authority(t).Root, f.log.Root
+	template.PublicKey = root.Public()
+	der, err := x509.CreateCertificate(rand.Reader, &template, &template, root.Public(), root)
+	check(t, err)
+	f.authority = &enrol.Authority{PrivateKey: root}
+	f.authority.Root, err = x509.ParseCertificate(der)
+	check(t, err)
+	c := enroltest.Credentials(t, f.authority, enrol.Identity{Name: "pharmacy", Hospital: "hospital-n1", Writer: true, Reader: true})
+	f.profile = &client.Profile{Genesis: f.log.Genesis, Root: c.Root, Certificate: c.Certificate, Key: c.PrivateKey}
+	for range nodes {
+		f.profile.Addresses = append(f.profile.Addresses, f.addNode().member.GetClientAddress())
+	}
+	return f
+}
+
+func (f *fakeCluster) addNode() *fakeNode {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(f.t, err)
+	name := fmt.Sprint("n", len(f.nodes)+1)
+	n := &fakeNode{fakeCluster: f, member: &api.Member{
+		Name: name, Hospital: "hospital-" + name, ClientAddress: listener.Addr().String(),
+		Acceptor: true, Standing: api.Standing_STANDING_SERVING,
+	}}
+	mux := http.NewServeMux()
+	mux.Handle(api.NewLogHandler(n))
+	credentials := enroltest.Credentials(f.t, f.authority, enrol.Identity{Name: name, Hospital: n.member.GetHospital(), Node: true})
+	n.server = &http.Server{Handler: mux, TLSConfig: credentials.ServerTLS(), ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: time.Minute}
+	go func() { _ = n.server.ServeTLS(listener, "", "") }()
+	f.t.Cleanup(n.kill)
+	f.nodes = append(f.nodes, n)
+	return n
+}
+
+func (n *fakeNode) kill() { _ = n.server.Close() }
+
+func (f *fakeCluster) do(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+// await returns, with the lock held, once done says so or ctx ends.
+func (f *fakeCluster) await(ctx context.Context, done func() bool) error {
+	for f.mu.Lock(); !done() && ctx.Err() == nil; f.mu.Lock() {
+		f.mu.Unlock()
+		time.Sleep(time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+func (f *fakeCluster) waitFor(what string, done func() bool) {
+	f.t.Helper()
+	err := f.await(deadline(f.t), done)
+	if f.mu.Unlock(); err != nil {
+		f.t.Fatalf("waiting for %s: %v", what, err)
+	}
+}
+
+func (f *fakeCluster) dial(options client.Options) *client.Client {
+	c, err := client.Dial(deadline(f.t), f.profile, options)
+	check(f.t, err)
+	f.t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func (n *fakeNode) readable() *ledgertest.Log {
+	if n.view != nil {
+		return n.view
+	}
+	return n.log
+}
+
+func (n *fakeNode) Members(context.Context, *api.MembersRequest) (*api.MembersResponse, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	list := &api.MembersResponse{Node: n.member.GetName(), Log: n.log.ID[:], Height: uint64(n.log.Head().Height), Leader: "n1"}
+	for _, other := range n.nodes {
+		list.Members = append(list.Members, other.member)
+	}
+	return list, nil
+}
+
+func (n *fakeNode) Head(ctx context.Context, request *api.HeadRequest) (*api.HeadResponse, error) {
+	err := n.await(ctx, func() bool { return !n.stalled || !request.GetFresh() })
+	defer n.mu.Unlock()
+	height := n.readable().Head().Height
+	return &api.HeadResponse{Commit: ledger.Marshal(n.readable().Commit(height, height))}, err
+}
+
+// Lineage gives one charter a page.
+func (n *fakeNode) Lineage(_ context.Context, request *api.LineageRequest) (*api.LineageResponse, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var after ledger.Round
+	check(n.t, ledger.Unmarshal(request.GetAfter(), &after))
+	path := n.readable().Lineage.Path(ledger.Hash(request.GetCharter()), after)
+	if len(path) == 0 {
+		return &api.LineageResponse{}, nil
+	}
+	return &api.LineageResponse{Charters: [][]byte{ledger.Marshal(path[0])}, More: len(path) > 1}, nil
+}
+
+func (n *fakeNode) AppendStream(ctx context.Context, stream *connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]) error {
+	for index := uint64(0); ; {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		n.do(func() { n.received += len(request.GetEntries()) })
+		response := new(api.AppendStreamResponse)
+		if err = n.await(ctx, func() bool { return !n.stalled }); err == nil {
+			n.commit(request.GetEntries())
+			n.answer(response, index, request.GetEntries())
+		}
+		if err == nil && n.onAnswer != nil {
+			err = n.onAnswer(response)
+		}
+		n.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		index += uint64(len(request.GetEntries()))
+	}
+}
+
+// commit puts the entries that are next for their writers in a block.
+func (f *fakeCluster) commit(encoded [][]byte) {
+	var order []string
+	runs := map[string][]ledger.Entry{}
+	for _, data := range encoded {
+		var e ledger.Entry
+		check(f.t, ledger.Unmarshal(data, &e))
+		if e.Sequence != uint64(len(f.held[e.Writer])+len(runs[e.Writer])+1) {
+			continue
+		}
+		if runs[e.Writer] == nil {
+			order = append(order, e.Writer)
+		}
+		runs[e.Writer] = append(runs[e.Writer], e)
+	}
+	var entries []ledger.Entry
+	for _, writer := range order {
+		entries = append(entries, runs[writer]...)
+	}
+	b := f.log.Add(state.Controls{}, entries...)
+	tree := ledger.NewTree(b.Leaves)
+	for i, e := range entries {
+		f.held[e.Writer] = append(f.held[e.Writer], held{b, tree, i})
+	}
+}
+
+// answer answers the last entry first, since the order is not promised.
+func (f *fakeCluster) answer(response *api.AppendStreamResponse, first uint64, encoded [][]byte) {
+	acks := map[*state.Block]*api.Acknowledgement{}
+	for i := len(encoded) - 1; i >= 0; i-- {
+		var e ledger.Entry
+		check(f.t, ledger.Unmarshal(encoded[i], &e))
+		index, all := first+uint64(i), f.held[e.Writer]
+		if e.Sequence > uint64(len(all)) {
+			response.Refusals = append(response.Refusals, refusal(index, api.Reason_REASON_GAP))
+			continue
+		}
+		h := all[e.Sequence-1]
+		if h.block.Leaves[h.index] != ledger.LeafHash(encoded[i]) {
+			response.Refusals = append(response.Refusals, refusal(index, api.Reason_REASON_CONFLICT))
+			continue
+		}
+		ack := acks[h.block]
+		if ack == nil {
+			ack = &api.Acknowledgement{Commit: ledger.Marshal(f.log.Commit(h.block.Height, h.block.Height))}
+			acks[h.block], response.Acknowledgements = ack, append(response.Acknowledgements, ack)
+		}
+		var path []byte
+		for _, hash := range h.tree.Path(h.index) {
+			path = append(path, hash[:]...)
+		}
+		ack.Indexes, ack.Paths = append(ack.Indexes, index), append(ack.Paths, path)
+		ack.Positions = append(ack.Positions, uint64(h.block.First)+uint64(h.index))
+	}
+}
+
+func refusal(index uint64, reason api.Reason) *api.Refusal {
+	return &api.Refusal{Index: index, Failure: &api.Failure{Reason: reason, Message: "so the test says"}}
+}
+
+// Read sends one block at a time, and a heartbeat while there is none.
+func (n *fakeNode) Read(ctx context.Context, request *api.ReadRequest, stream *connect.ServerStream[api.ReadResponse]) error {
+	for height, started := ledger.Height(1), false; ; {
+		beat, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+		idle := n.await(beat, func() bool { return height <= n.readable().Head().Height }) != nil
+		cancel()
+		var err error
+		response := new(api.ReadResponse)
+		if !idle {
+			started = started || uint64(n.readable().Block(height).End()) > request.GetFrom()
+			if started {
+				response.Span, err = n.span(height)
+			}
+			height++
+		}
+		n.mu.Unlock()
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *fakeNode) span(height ledger.Height) ([]byte, error) {
+	encoded, span := ledger.Marshal(n.readable().Span(height, height)), new(ledger.Span)
+	if n.onSpan == nil {
+		return encoded, nil
+	}
+	check(n.t, ledger.Unmarshal(encoded, span))
+	if err := n.onSpan(span); err != nil || len(span.Blocks) == 0 {
+		return nil, err
+	}
+	return ledger.Marshal(span), nil
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// deadline bounds a wait that ends at once unless something is broken.
+func deadline(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
