@@ -1,0 +1,76 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"example.com/kestrel/client"
+)
+
+const (
+	maxRate     = 10_000_000
+	maxDuration = 12 * time.Hour // the meter needs some 200 MB an hour
+	maxWriters  = 100_000
+)
+
+// A Config describes a run. Start from [Defaults].
+type Config struct {
+	Rate     float64 // mean appends a second; 0 is as fast as the cluster will go
+	Duration time.Duration
+	Payload  Payload
+	Writers  int
+	Clients  int // among which the hospitals are shared out
+
+	// Drain is how long the last appends may take once the load has ended. It
+	// also bounds connecting, and any pause in the reading that follows.
+	Drain time.Duration
+
+	// Profile returns the profile of the client whose busiest hospital is the one named.
+	Profile func(hospital string) (*client.Profile, error)
+	Node    string // if set, the only node to use
+
+	History  io.Writer    // if set, gets the record that docs/bench.md specifies
+	OnSecond func(Second) // if set, hears of each second soon after it ends
+}
+
+// Defaults returns a configuration that lacks only its Profile.
+func Defaults() Config {
+	return Config{
+		Rate: 10_000, Duration: 30 * time.Second, Payload: Orders,
+		Writers: Hospitals, Clients: 7, Drain: 10 * time.Second,
+	}
+}
+
+// AddFlags adds the flags that every command that offers load shares.
+func (c *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.Float64Var(&c.Rate, "rate", c.Rate, "mean appends a second; 0 is as fast as it will go")
+	flags.DurationVar(&c.Duration, "duration", c.Duration, "how long to offer load")
+	flags.StringVar((*string)(&c.Payload), "payload", string(c.Payload), "orders (JSON) or random (incompressible)")
+	flags.IntVar(&c.Writers, "writers", c.Writers, "ordered sequences of appends, shared out among the hospitals")
+	flags.IntVar(&c.Clients, "clients", c.Clients, "connections to the cluster, among which the hospitals are shared out")
+}
+
+// Check says, in the flags' terms, what is wrong with the configuration.
+func (c *Config) Check() error {
+	switch {
+	case !(c.Rate >= 0 && c.Rate <= maxRate):
+		return fmt.Errorf("--rate is %v, and must be 0 to %d", c.Rate, maxRate)
+	case c.Duration <= 0 || c.Duration > maxDuration:
+		return fmt.Errorf("--duration is %v, and must be above 0 and at most %v", c.Duration, maxDuration)
+	case c.Rate > 0 && c.Rate*c.Duration.Seconds() < 1:
+		return errors.New("--rate and --duration come to less than one append")
+	case c.Payload != Orders && c.Payload != Random:
+		return fmt.Errorf("--payload is %q, and must be %s or %s", c.Payload, Orders, Random)
+	case c.Writers < 1 || c.Writers > maxWriters:
+		return fmt.Errorf("--writers is %d, and must be 1 to %d", c.Writers, maxWriters)
+	case c.Clients < 1 || c.Clients > Hospitals:
+		return fmt.Errorf("--clients is %d, and must be 1 to %d", c.Clients, Hospitals)
+	case c.Drain <= 0:
+		return errors.New("--timeout must be above 0")
+	}
+	return nil
+}

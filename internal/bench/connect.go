@@ -1,0 +1,76 @@
+package bench
+
+import (
+	"context"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
+)
+
+// A connection is what the load needs of a client. Tests stand a faulty log in for it.
+type connection interface {
+	newWriter(ctx context.Context) (writerName, sendFunc, error)
+	Read(ctx context.Context, query client.Query) iter.Seq2[client.Entry, error]
+	Close() error
+}
+
+// A sendFunc is [client.Writer.Send].
+type sendFunc func(ctx context.Context, key string, payload []byte, done func(*ledger.Receipt, error)) error
+
+type dialled struct {
+	*client.Client
+	origin string
+}
+
+func (d dialled) newWriter(ctx context.Context) (writerName, sendFunc, error) {
+	w, err := d.NewWriter(ctx)
+	if err != nil {
+		return writerName{}, nil, err
+	}
+	return writerName{d.origin, w.ID()}, w.Send, nil
+}
+
+// connect dials the writers' clients and, last, the reader's. They have no
+// timeout: an append waits for as long as the run lasts, and its wait is counted.
+func connect(ctx context.Context, config *Config) (_ []connection, log ledger.Hash, _ error) {
+	connections := make([]connection, config.Clients+1)
+	profiles, origins := make([]*client.Profile, len(connections)), make([]string, len(connections))
+	for i := range profiles {
+		profile, err := config.Profile(HospitalName(i % config.Clients))
+		if err != nil {
+			return nil, log, err
+		}
+		identity, err := enrol.IdentityOf(profile.Certificate)
+		if err != nil {
+			return nil, log, err
+		}
+		profiles[i], origins[i], log = profile, identity.Hospital, profile.Genesis.ID()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for i, profile := range profiles {
+		group.Go(func() error {
+			c, err := client.Dial(ctx, profile, client.Options{Node: config.Node})
+			if err == nil {
+				connections[i] = dialled{c, origins[i]}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		disconnect(connections)
+		return nil, log, err
+	}
+	return connections, log, nil
+}
+
+func disconnect(connections []connection) {
+	for _, c := range connections {
+		if c != nil {
+			_ = c.Close() // what was in flight reports its own end
+		}
+	}
+}

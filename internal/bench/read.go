@@ -1,0 +1,134 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	freshInterval = 50 * time.Millisecond
+	maxFreshReads = 64 // at once; later ones wait their turn, and the wait counts
+
+	// maxUnread bounds the checker's memory, at some 300 MB. The load stops if the reader falls so far behind.
+	maxUnread = 1 << 22
+)
+
+// follow shows the checker every entry from the given position on, until ctx is done.
+func (l *Load) follow(ctx context.Context, from ledger.Position) {
+	reader := l.connections[l.config.Clients]
+	cause := errors.New("the read ended")
+	for e, err := range reader.Read(ctx, client.Query{From: from, Follow: true}) {
+		if err != nil {
+			cause = err
+			break
+		}
+		l.history.read(&e)
+		l.checker.see(&e)
+	}
+	if ctx.Err() == nil {
+		l.fail(fmt.Errorf("the reader failed: %w", cause))
+		l.Stop()
+	}
+}
+
+// probe makes fresh reads through the writers' clients in turn, open loop like the appends.
+func (l *Load) probe(ctx context.Context) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	turns := make(chan struct{}, maxFreshReads)
+	for n := 0; l.awaitDue(ctx, time.Duration(n)*freshInterval); n++ {
+		if lag := l.unread(); lag > maxUnread {
+			l.fail(fmt.Errorf("the reader fell %d appends behind", lag))
+			l.Stop()
+		}
+		turns <- struct{}{}
+		reads.Go(func() {
+			_, err := l.readFresh(ctx, l.connections[n%l.config.Clients])
+			answered := l.Elapsed()
+			if err != nil {
+				answered = l.deadline()
+				l.fail(fmt.Errorf("a fresh read failed: %w", err))
+			}
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.freshWaits.add(answered-time.Duration(n)*freshInterval, 1)
+			<-turns
+		})
+	}
+}
+
+// readFresh makes, records and judges one fresh read. It returns the length of the log.
+func (l *Load) readFresh(ctx context.Context, c connection) (ledger.Position, error) {
+	acked := l.checker.acked.get()
+	start := l.Elapsed()
+	last, err := lastEntry(ctx, c)
+	if l.history.fresh(start, last, err); err == nil {
+		l.checker.fresh(acked, after(last))
+	}
+	return after(last), err
+}
+
+// findEnd returns the length of the log. It asks through every client, so that no
+// gateway has still to wake or connect when the clock starts.
+func (l *Load) findEnd(ctx context.Context) (end ledger.Position, _ error) {
+	for _, c := range l.connections {
+		last, err := lastEntry(ctx, c)
+		if err != nil {
+			return 0, err
+		}
+		end = max(end, after(last))
+	}
+	return end, nil
+}
+
+// catchUp reports whether the reader got to the end of the log as it is after the drain.
+// It waits for as long as the reader makes progress.
+func (l *Load) catchUp(ctx context.Context, followed <-chan struct{}) bool {
+	asking, cancel := context.WithTimeout(ctx, l.config.Drain)
+	defer cancel()
+	end, err := l.readFresh(asking, l.connections[l.config.Clients])
+	if err != nil {
+		l.fail(fmt.Errorf("the last fresh read failed: %w", err))
+		return false
+	}
+	for reached, since := ledger.Position(0), time.Now(); ; {
+		switch read := l.checker.next.get(); {
+		case read >= end:
+			return true
+		case read > reached:
+			reached, since = read, time.Now()
+		case time.Since(since) > l.config.Drain:
+			l.fail(fmt.Errorf("the reader stopped at position %d of %d", read, end))
+			return false
+		}
+		select {
+		case <-followed:
+			return false
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// lastEntry reads the end of the log, fresh. An empty log has no last entry.
+func lastEntry(ctx context.Context, c connection) (last *client.Entry, _ error) {
+	for e, err := range c.Read(ctx, client.Query{Last: 1, Fresh: true}) {
+		if err != nil {
+			return nil, err
+		}
+		last = &e
+	}
+	return last, nil
+}
+
+func after(last *client.Entry) ledger.Position {
+	if last == nil {
+		return 0
+	}
+	return last.Position + 1
+}

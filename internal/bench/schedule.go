@@ -1,0 +1,50 @@
+package bench
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// Every period holds one burst, at a random moment. The rest of the period is
+// quieter by as much, so that each period offers the mean rate.
+const (
+	burstPeriod = time.Second
+	burstShare  = 0.05 // of the period
+	burstRate   = 2.0  // times the mean
+	calmRate    = (1 - burstShare*burstRate) / (1 - burstShare)
+)
+
+// schedule yields, in order, the times at which rate×duration appends are due.
+// It depends on nothing that the cluster does: that is what makes the load open loop.
+func schedule(random *rand.Rand, rate float64, duration time.Duration) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		total := math.Round(rate * duration.Seconds())
+		periods := max(1, math.Round(float64(duration)/float64(burstPeriod)))
+		current, burstAt := -1.0, 0.0
+		for i := 0.0; i < total; i++ {
+			period, share := math.Modf((i + random.Float64()) / total * periods)
+			if period != current {
+				current, burstAt = period, random.Float64()*(1-burstShare)
+			}
+			due := time.Duration((period + warp(share, burstAt)) / periods * float64(duration))
+			if !yield(min(due, duration-1)) {
+				return
+			}
+		}
+	}
+}
+
+// warp returns how much of a period has passed when the given share of its appends is due.
+func warp(share, burstAt float64) float64 {
+	before, during := burstAt*calmRate, burstShare*burstRate
+	switch {
+	case share < before:
+		return share / calmRate
+	case share < before+during:
+		return burstAt + (share-before)/burstRate
+	default:
+		return burstAt + burstShare + (share-before-during)/calmRate
+	}
+}

@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"crypto/rand"
+	"fmt"
+	"math"
+	mathrand "math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Hospitals is how many hospitals the traffic comes from.
+const Hospitals = 60
+
+const (
+	patientsPerHospital = 20_000
+	openOrders          = 256 // remembered for each hospital, to be dispensed or cancelled
+
+	// Sizes are log-normal. The bounds cut off too little to move the mean.
+	meanPayloadBytes = 1024
+	payloadSigma     = 0.3
+	maxPayloadBytes  = 8 << 10
+)
+
+// A Payload is a kind of synthetic payload.
+type Payload string
+
+// Both kinds have the same sizes and keys.
+const (
+	Orders Payload = "orders" // JSON, which compresses about as well as the real thing
+	Random Payload = "random" // incompressible
+)
+
+// HospitalName names a hospital. Number 0 is the busiest.
+func HospitalName(hospital int) string { return hospitalNames[hospital] }
+
+// Hospital n, counting from 1, is 1/n as busy as the first.
+var hospitalNames, hospitalShares = func() (names [Hospitals]string, running [Hospitals]float64) {
+	total := 0.0
+	for i := range Hospitals {
+		total += 1 / float64(i+1)
+		names[i], running[i] = fmt.Sprintf("hospital-%02d", i+1), total
+	}
+	return names, running
+}()
+
+func pickHospital(random *mathrand.Rand) int {
+	i, _ := slices.BinarySearch(hospitalShares[:], random.Float64()*hospitalShares[Hospitals-1])
+	return i
+}
+
+// An order is what a later dispense or cancellation repeats of it.
+type order struct {
+	id      uint64
+	patient int
+	drug    *drug
+}
+
+// A source makes keys and payloads for one goroutine.
+type source struct {
+	kind   Payload
+	bytes  *mathrand.ChaCha8
+	random *mathrand.Rand
+	open   [Hospitals][]order
+}
+
+// newSource never repeats another's output, so no layer below can save work by noticing a repeat.
+func newSource(kind Payload) *source {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // never fails
+	bytes := mathrand.NewChaCha8(seed)
+	return &source{kind: kind, bytes: bytes, random: mathrand.New(bytes)}
+}
+
+// next returns a hospital's next event: the patient as its key, and its payload appended to buf.
+func (s *source) next(buf []byte, hospital int, at time.Time) (key string, payload []byte) {
+	spread := math.Exp(payloadSigma*s.random.NormFloat64() - payloadSigma*payloadSigma/2)
+	size := min(int(meanPayloadBytes*spread), maxPayloadBytes)
+	event, o := s.nextEvent(hospital)
+	key = "patient-" + strconv.Itoa((hospital+1)*100_000+o.patient)
+	if s.kind == Random {
+		payload = slices.Grow(buf, size)[:len(buf)+size]
+		_, _ = s.bytes.Read(payload[len(buf):]) // never fails
+		return key, payload
+	}
+	return key, s.document(buf, size, event, hospital, key, o, at)
+}
+
+// nextEvent opens a new order, or closes an open one.
+func (s *source) nextEvent(hospital int) (event, order) {
+	open := s.open[hospital]
+	if len(open) < openOrders && (len(open) == 0 || s.random.IntN(100) < 52) {
+		// Log-uniform, so patient n is about 1/n as busy as the first.
+		patient := int(math.Exp(s.random.Float64() * math.Log(patientsPerHospital)))
+		o := order{s.random.Uint64(), patient, &drugs[s.random.IntN(len(drugs))]}
+		s.open[hospital] = append(open, o)
+		return ordered, o
+	}
+	i, last := s.random.IntN(len(open)), len(open)-1
+	o := open[i]
+	open[i], s.open[hospital] = open[last], open[:last]
+	if s.random.IntN(10) == 0 {
+		return cancelled, o
+	}
+	return dispensed, o
+}

@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// laneBacklog bounds the appends that wait for one client. Beyond it the
+	// schedule waits too, and what it then hands out late is still due on time.
+	laneBacklog = 1 << 16
+
+	// With no set rate, the next append is due whenever fewer than maxInFlight are
+	// unanswered, and fewer than maxLag unread: speed that cannot be checked is not counted.
+	maxInFlight = 1 << 14
+	maxLag      = 1 << 17
+
+	// minNap keeps the schedule from making a system call for each append.
+	minNap = 200 * time.Microsecond
+)
+
+// A lane sends the appends of one client's hospitals.
+type lane struct {
+	jobs    chan job
+	writers map[int]writer
+}
+
+type writer struct {
+	*track
+	send sendFunc
+}
+
+type job struct {
+	due              time.Duration
+	hospital, writer int
+}
+
+// Writer w belongs to hospital w mod 60, so each hospital keeps to one lane.
+func laneOf(writer, lanes int) int { return writer % Hospitals % lanes }
+
+func (l *Load) newLanes(ctx context.Context) ([]*lane, error) {
+	lanes := make([]*lane, l.config.Clients)
+	for i := range lanes {
+		lanes[i] = &lane{make(chan job, laneBacklog), map[int]writer{}}
+	}
+	for w := range l.config.Writers {
+		name, send, err := l.connections[laneOf(w, len(lanes))].newWriter(ctx)
+		if err != nil {
+			return nil, err
+		}
+		lanes[laneOf(w, len(lanes))].writers[w] = writer{l.checker.track(name), send}
+	}
+	return lanes, nil
+}
+
+// pickWriter returns one of the hospital's writers. With fewer writers than hospitals, they share.
+func pickWriter(random *rand.Rand, hospital, writers int) int {
+	if hospital >= writers {
+		return hospital % writers
+	}
+	return hospital + Hospitals*random.IntN((writers-hospital+Hospitals-1)/Hospitals)
+}
+
+// pace hands out appends as they fall due. When ctx ends at the deadline, all that
+// it had not reached is still offered, and goes unacknowledged.
+func (l *Load) pace(ctx context.Context, lanes []*lane) {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	times := schedule(random, l.config.Rate, l.config.Duration)
+	if l.config.Rate == 0 {
+		times = func(yield func(time.Duration) bool) {
+			for l.awaitRoom(ctx) && yield(l.Elapsed()) {
+			}
+		}
+	}
+	for due := range times {
+		if !l.awaitDue(ctx, due) {
+			break
+		}
+		l.meter.offer(due)
+		l.offered.Add(1)
+		hospital := pickHospital(random)
+		w := pickWriter(random, hospital, l.config.Writers)
+		lanes[laneOf(w, len(lanes))].jobs <- job{due, hospital, w}
+	}
+	for _, lane := range lanes {
+		close(lane.jobs)
+	}
+}
+
+func (l *Load) awaitRoom(ctx context.Context) bool {
+	for ctx.Err() == nil && l.Elapsed() < l.duration() {
+		if l.inFlight() < maxInFlight && l.unread() < maxLag {
+			return true
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return false
+}
+
+// awaitDue reports whether the time came while load was still to be offered.
+func (l *Load) awaitDue(ctx context.Context, due time.Duration) bool {
+	for due < l.duration() {
+		switch wait := due - l.Elapsed(); {
+		case wait <= 0:
+			return true
+		case ctx.Err() != nil:
+			return false
+		case wait > 2*time.Millisecond:
+			time.Sleep(min(wait-1500*time.Microsecond, 10*pollInterval))
+		default:
+			// Go's timers may be a millisecond late, which is about a whole append's wait.
+			nap := unix.NsecToTimeval(int64(max(wait, minNap)))
+			_, _ = unix.Select(0, nil, nil, nil, &nap) // an interrupted nap is only shorter
+		}
+	}
+	return false
+}
+
+func (l *Load) send(ctx context.Context, lane *lane) {
+	source := newSource(l.config.Payload)
+	var key string
+	var payload []byte // the client copies it
+	for j := range lane.jobs {
+		if ctx.Err() != nil {
+			l.failed.Add(1)
+			continue
+		}
+		w := lane.writers[j.writer]
+		key, payload = source.next(payload[:0], j.hospital, l.start.Add(j.due))
+		sequence := l.checker.sending(w.track, key, payload)
+		line := l.history.sending(w.writerName, sequence, key, payload, j.due)
+		err := w.send(ctx, key, payload, func(receipt *ledger.Receipt, err error) {
+			at := l.Elapsed()
+			l.history.answered(line, receipt, err)
+			if err != nil {
+				l.refused(ctx, err)
+				return
+			}
+			l.checker.ack(w.track, sequence, receipt.Position)
+			l.meter.ack(j.due, at)
+			l.acked.Add(1)
+		})
+		if err != nil {
+			l.checker.unsent(w.track)
+			l.refused(ctx, err)
+		}
+	}
+}
+
+// refused counts an append that ended without a receipt. Once the run is over, its end is the cause.
+func (l *Load) refused(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		l.fail(fmt.Errorf("an append failed: %w", err))
+	}
+	l.failed.Add(1)
+}
