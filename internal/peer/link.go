@@ -33,6 +33,7 @@ type link struct {
 	bytes   int // of the queue, and of what has been taken from it and is being written
 	used    time.Time
 	running bool
+	open    bool // it has a connection
 }
 
 type waiting struct {
@@ -119,6 +120,8 @@ func (l *link) pump(ctx context.Context, c *conn) {
 		hangUp()
 	})
 
+	l.setOpen(true)
+	defer l.setOpen(false)
 	idle := time.NewTicker(idleAfter / 4)
 	defer idle.Stop()
 	var frames []waiting
@@ -138,6 +141,12 @@ func (l *link) pump(ctx context.Context, c *conn) {
 			}
 		}
 	}
+}
+
+func (l *link) setOpen(open bool) {
+	l.remote.mu.Lock()
+	defer l.remote.mu.Unlock()
+	l.open = open
 }
 
 // take swaps the queue for a spare slice.

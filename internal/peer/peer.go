@@ -19,7 +19,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,8 +66,10 @@ func (l Lane) maxQueueBytes() int {
 // so that no handshake falls in the middle of a change of leader.
 func (l Lane) live() bool { return l != History }
 
-// warnEvery spaces out log lines about one peer, or about strangers.
-const warnEvery = 30 * time.Second
+const (
+	warnEvery  = 30 * time.Second // between log lines about one peer, or about strangers
+	closeGrace = 500 * time.Millisecond
+)
 
 // Config is what a network needs.
 type Config struct {
@@ -146,14 +150,25 @@ func (n *Network) Greet(ctx context.Context, address string) (ledger.Key, error)
 	return c.peer.Key, nil
 }
 
-// Close drops what is queued, and returns once Receive is no longer running.
+// Close gives open connections a moment to write what is queued, which may be a
+// leader's last word, and returns once Receive is no longer running.
 func (n *Network) Close() error {
+	for deadline := time.Now().Add(closeGrace); n.writing() && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
 	n.mu.Lock()
 	n.cancel()
 	n.mu.Unlock()
 	err := n.listener.Close()
 	n.running.Wait()
 	return err
+}
+
+func (n *Network) writing() bool {
+	n.mu.Lock()
+	remotes := slices.Collect(maps.Values(n.remotes))
+	n.mu.Unlock()
+	return slices.ContainsFunc(remotes, (*remote).writing)
 }
 
 func (n *Network) remote(key ledger.Key) *remote {

@@ -116,7 +116,7 @@ func (s *station) connect(t testing.TB, to *station, lane Lane) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.links[lane].use(time.Now())
-		return !to.remote(s.key).inlets[lane].holds(nil)
+		return r.links[lane].open
 	})
 }
 
@@ -162,6 +162,16 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAFrameSentJustBeforeCloseArrives(t *testing.T) {
+	north, south := pair(t, nil)
+	north.connect(t, south, Control)
+	north.Send(south.key, Control, []byte("yield"))
+	if err := north.Close(); err != nil {
+		t.Fatal(err)
+	}
+	south.next(t)
 }
 
 func TestTheDiallersAddressIsLearnedAndOutlivesAnOutdatedOne(t *testing.T) {

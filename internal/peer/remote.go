@@ -72,6 +72,17 @@ func (r *remote) address(attempt int) string {
 	return known[attempt%len(known)]
 }
 
+func (r *remote) writing() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.links {
+		if r.links[i].open && r.links[i].bytes > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *remote) warn(message string, args ...any) {
 	if r.network.ctx.Err() == nil {
 		r.warnings.Do(func() { r.network.config.Logger.With("peer", r.key.String()).Warn(message, args...) })
