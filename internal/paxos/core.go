@@ -42,8 +42,9 @@ type Config struct {
 	Card    state.Card
 	Life    ledger.Life // drawn at random for this start
 
-	// CheckpointBlocks is the most blocks between checkpoints. 0 means the default.
-	CheckpointBlocks ledger.Height
+	// CheckpointBytes asks for checkpoints more often than the most, unless it is 0.
+	// A disk must keep all that follows the last one, however small its window.
+	CheckpointBytes int
 	// ReplaceAfter is how long a member may stay dead or behind before a spare
 	// takes its place. 0 means for ever.
 	ReplaceAfter time.Duration
@@ -81,8 +82,8 @@ type Core struct {
 // New starts a life from what the disk holds. The caller must make the first
 // Effects durable before it does anything else, for they record the new seat.
 func New(config Config, disk *Disk, now time.Time) *Core {
-	if config.CheckpointBlocks == 0 {
-		config.CheckpointBlocks = defaultCheckpointBlocks
+	if config.CheckpointBytes <= 0 || config.CheckpointBytes > maxCheckpointBytes {
+		config.CheckpointBytes = maxCheckpointBytes
 	}
 	c := &Core{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Life: config.Life}, wall: now}
 	c.proposed = c.Lineage.Start()

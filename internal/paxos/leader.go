@@ -25,8 +25,8 @@ const (
 	maxWindowBytes  = 32 << 20
 
 	// Checkpoints bound what a newcomer must fetch, and a start must replay.
-	defaultCheckpointBlocks = 1024
-	checkpointBytes         = 64 << 20
+	maxCheckpointBlocks = 1024
+	maxCheckpointBytes  = 64 << 20
 )
 
 // A leader is the state of a node that owns a round. It lasts through the
@@ -128,7 +128,7 @@ func (c *Core) propose() {
 
 	// A checkpoint at each replacement leaves its newcomers little to fetch.
 	replacing := slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Kind == state.Replace })
-	if replacing || l.sinceCheckpoint >= checkpointBytes || place.Height >= max(l.checkpoint, c.chain.checkpoint())+c.CheckpointBlocks {
+	if replacing || l.sinceCheckpoint >= c.CheckpointBytes || place.Height >= max(l.checkpoint, c.chain.checkpoint())+maxCheckpointBlocks {
 		d.snapshot = s.Snapshot(place.Height)
 		d.controls.Checkpoint = new(d.snapshot.Hash())
 	}

@@ -1,0 +1,262 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	maxWaitingEvents = 4096
+	maxWaitingBulk   = 32 // blocks and batches, which are large; beyond it their connections wait
+	maxStepsAtOnce   = 64
+
+	serveWorkers      = 4
+	maxWaitingFetches = 1024
+
+	publishEvery    = 5 * time.Millisecond
+	handoverTimeout = 2 * time.Second
+)
+
+// A loop is the one goroutine that touches the core, and the ways to reach it.
+type loop struct {
+	core        *paxos.Core
+	events      chan func()
+	bulk        chan func()
+	fetches     chan paxos.Serve
+	own         []paxos.Message // from the core to itself
+	publishedAt time.Time
+	complaints  *rate.Limiter
+}
+
+func newLoop() loop {
+	return loop{
+		events: make(chan func(), maxWaitingEvents), bulk: make(chan func(), maxWaitingBulk),
+		fetches: make(chan paxos.Serve, maxWaitingFetches), complaints: rate.NewLimiter(1, 10),
+	}
+}
+
+// run drives the core until ctx ends, or until stop has and the node no longer leads.
+func (n *node) run(ctx, stop context.Context) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	stopping := stop.Done()
+	var giveUp <-chan time.Time
+	for giveUp == nil || n.core.Leader() == n.seat && len(n.Status().Charter.Acceptors) > 1 {
+		var event func()
+		select {
+		case event = <-n.events:
+		case event = <-n.bulk:
+		case <-timer.C:
+		case <-stopping:
+			stopping, giveUp, event = nil, time.After(handoverTimeout), n.core.Retire
+		case err := <-n.store.Failed():
+			return fmt.Errorf("%w: %w", errDisk, err)
+		case <-giveUp:
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+		n.turn(event)
+		timer.Reset(n.core.Deadline())
+	}
+	return nil
+}
+
+// turn handles an event and whatever else is waiting, and then acts on it all at once.
+func (n *node) turn(event func()) {
+	if n.wanted.Swap(false) {
+		n.core.Wake()
+	}
+	n.core.Observe(n.history.Holding(), n.store.Backlog())
+	n.core.Tick(time.Now())
+	for steps := 1; event != nil; steps++ {
+		if event(); steps == maxStepsAtOnce {
+			break
+		}
+		select {
+		case event = <-n.events:
+		case event = <-n.bulk:
+		default:
+			event = nil
+		}
+	}
+	for n.act(n.core.Effects()); len(n.own) > 0; n.act(n.core.Effects()) {
+		own := n.own
+		n.own = nil
+		for _, m := range own {
+			n.step(n.seat.Node, m)
+		}
+	}
+}
+
+func (n *node) step(from ledger.Key, m paxos.Message) {
+	if err := n.core.Step(from, m); err != nil && n.complaints.Allow() {
+		n.log.Warn("message refused", "from", n.Status().Roster.NameOf(from), "err", err)
+	}
+}
+
+// do runs f in the loop, unless the loop is swamped.
+func (n *node) do(f func()) {
+	select {
+	case n.events <- f:
+	default:
+	}
+}
+
+// act carries out the core's effects.
+func (n *node) act(effects paxos.Effects) {
+	if len(effects.AfterSync) > 0 {
+		n.store.Write(effects.Write, func() {
+			for _, e := range effects.AfterSync {
+				if n.send(e) {
+					n.do(func() { n.step(n.seat.Node, e.Message) })
+				}
+			}
+		})
+	} else if len(effects.Write) > 0 {
+		n.store.Write(effects.Write, nil)
+	}
+	for _, e := range effects.Send {
+		if n.send(e) {
+			n.own = append(n.own, e.Message)
+		}
+	}
+	for _, fetch := range effects.Serve {
+		select {
+		case n.fetches <- fetch:
+		default: // the asker tries another node
+		}
+	}
+	// Whoever the gateway tells of a commit must find a status that is as new.
+	if len(effects.Commits) > 0 || time.Since(n.publishedAt) > publishEvery {
+		n.publish()
+	}
+	for _, commit := range effects.Commits {
+		n.gateway.Commit(commit)
+	}
+	if leader := n.core.Leader(); leader != *n.leader.Load() {
+		n.leader.Store(&leader)
+		n.gateway.Resend()
+	}
+}
+
+// send sends to the other nodes addressed, and reports whether this one is among them.
+func (n *node) send(e paxos.Envelope) (own bool) {
+	var frame []byte
+	for _, to := range e.To {
+		if to == n.seat.Node {
+			own = true
+			continue
+		}
+		if frame == nil {
+			frame = paxos.Encode(e.Message)
+		}
+		n.network.Send(to, laneOf(e.Message), frame)
+	}
+	return own
+}
+
+// laneOf keeps votes and pulses from queueing behind payloads.
+func laneOf(m paxos.Message) peer.Lane {
+	switch m.(type) {
+	case *paxos.Propose, *paxos.Blocks:
+		return peer.Blocks
+	case *paxos.Submit:
+		return peer.Batches
+	default:
+		return peer.Control
+	}
+}
+
+// receive runs on a connection's goroutine, so payloads are hashed there, in parallel.
+func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
+	select {
+	case <-n.started:
+	case <-n.done:
+		return nil
+	}
+	if lane == peer.History {
+		return n.history.Receive(from, frame)
+	}
+	m, err := paxos.Decode(frame)
+	if err != nil {
+		return err
+	}
+	if pulse, ok := m.(*paxos.Pulse); ok && pulse.LeaderAddress != "" && n.Status().Roster.Member(pulse.Leader) == nil {
+		n.network.Learn(pulse.Leader, pulse.LeaderAddress)
+	}
+	queue := n.bulk
+	if lane == peer.Control {
+		queue = n.events
+	}
+	select {
+	case queue <- func() { n.step(from, m) }:
+	case <-n.done:
+	}
+	return nil
+}
+
+func (n *node) serveFetches(ctx context.Context) {
+	read := func(from ledger.Height) (*ledger.Span, error) { return n.store.Read(from, paxos.FetchBytes) }
+	for {
+		select {
+		case fetch := <-n.fetches:
+			n.send(fetch.Complete(read))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// publish shows the core's status to the other parts, and logs what has changed in it.
+func (n *node) publish() {
+	status := n.core.Status()
+	if n.history != nil {
+		status.Problems = slices.Concat(status.Problems, n.history.Problems())
+	}
+	old := n.status.Swap(status)
+	n.publishedAt = time.Now()
+	roster := status.Roster
+	if old == nil || old.Roster != roster {
+		for _, m := range roster.Members {
+			if m.Standing != state.Released {
+				n.network.Learn(m.Key(), m.PeerAddress)
+			}
+		}
+	}
+	if old == nil {
+		return
+	}
+	if charter := status.Charter; charter != old.Charter {
+		var acceptors []string
+		for _, node := range charter.Acceptors.Nodes() {
+			acceptors = append(acceptors, roster.NameOf(node))
+		}
+		slices.Sort(acceptors)
+		n.log.Info("round certified", "round", charter.Round, "base", charter.Base.Height, "elected", len(charter.Promises) > 0,
+			"leader", roster.NameOf(charter.Round.Leader.Node), "acceptors", acceptors)
+	}
+	if status.Leader == (ledger.Seat{}) && old.Leader != status.Leader && status.Following {
+		n.log.Warn("no leader heard", "last", roster.NameOf(old.Leader.Node))
+	}
+	if len(status.Recalled) > 0 && status.Bid != old.Bid && status.Leader == (ledger.Seat{}) {
+		n.log.Warn("waiting for a quorum", "problems", status.Problems)
+	}
+	if released(status) && !released(old) {
+		n.log.Info("released: this machine may be switched off")
+	}
+}
+
+func released(s *paxos.Status) bool {
+	self := s.Roster.Member(s.Seat.Node)
+	return self != nil && self.Standing == state.Released
+}

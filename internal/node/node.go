@@ -1,0 +1,216 @@
+// Package node wires one member together: it gives the consensus core a clock,
+// a disk and a network, and puts the gateway, the history and the server around
+// it. It decides nothing about safety.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/gateway"
+	"example.com/kestrel/internal/history"
+	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/internal/store"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	diskRetryEvery = 2 * time.Second
+	greetEvery     = time.Second
+)
+
+// errDisk ends a life. After a failed sync nothing is known of what the disk
+// holds, which is just what a new seat allows for.
+var errDisk = errors.New("the disk failed")
+
+// A node is one life of a member.
+type node struct {
+	config  *config.Node
+	log     *slog.Logger
+	lineage *ledger.Lineage
+	seat    ledger.Seat
+
+	store   *store.Store
+	network *peer.Network
+	history *history.History
+	gateway *gateway.Gateway
+	loop
+
+	status  atomic.Pointer[paxos.Status]
+	leader  atomic.Pointer[ledger.Seat]
+	wanted  atomic.Bool   // a client has used the node since the loop last looked
+	started chan struct{} // closed once frames may be handled
+	done    <-chan struct{}
+}
+
+// Run runs a node until ctx ends. A leader hands over before it returns.
+func Run(ctx context.Context, c *config.Node, log *slog.Logger) error {
+	for first := true; ; first = false {
+		err := live(ctx, c, log)
+		if err == nil || first && !errors.Is(err, errDisk) {
+			return err
+		}
+		log.Error("not voting or serving until this is put right; it will then rejoin by itself", "err", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(diskRetryEvery):
+		}
+	}
+}
+
+func live(stop context.Context, c *config.Node, log *slog.Logger) error {
+	// The parts outlast stop, for they are needed to hand over the lead.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
+	parts, ctx := errgroup.WithContext(ctx)
+	n := &node{
+		config: c, log: log, lineage: ledger.NewLineage(c.Genesis),
+		seat: ledger.Seat{Node: c.Credentials.Key, Life: drawLife()},
+		loop: newLoop(), started: make(chan struct{}), done: ctx.Done(),
+	}
+
+	var disk *paxos.Disk
+	var err error
+	n.store, disk, err = store.Open(c.DataDir, store.Options{Log: n.lineage.ID(), Logger: log, SegmentBytes: store.SegmentBytesFor(c.RetainBytes)})
+	if err != nil {
+		return err
+	}
+	defer n.store.Close()
+	clients, err := net.Listen("tcp", c.ClientListen)
+	if err != nil {
+		return fmt.Errorf("listening for clients: %w", err)
+	}
+	defer clients.Close()
+	n.network, err = peer.Listen(peer.Config{
+		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: n.lineage.ID(), Logger: log, Receive: n.receive,
+	})
+	if err != nil {
+		return err
+	}
+	defer n.network.Close()
+	defer cancel() // first, so that receive returns
+
+	if err := n.begin(disk); err != nil {
+		return err
+	}
+	parts.Go(func() error { defer cancel(); return n.run(ctx, stop) })
+	parts.Go(func() error { n.gateway.Run(ctx); return nil })
+	parts.Go(func() error { n.history.Run(ctx); return nil })
+	parts.Go(func() error { return n.serveMetrics(ctx) })
+	parts.Go(func() error {
+		return server.Serve(ctx, clients, server.Config{Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Logger: log})
+	})
+	for range serveWorkers {
+		parts.Go(func() error { n.serveFetches(ctx); return nil })
+	}
+	for _, seed := range c.Seeds {
+		parts.Go(func() error { n.greet(ctx, seed); return nil })
+	}
+	return parts.Wait()
+}
+
+func drawLife() ledger.Life {
+	var b [8]byte
+	rand.Read(b[:])
+	return ledger.Life(binary.BigEndian.Uint64(b[:]))
+}
+
+// begin starts the core from the disk, and waits until the disk knows the new seat.
+func (n *node) begin(disk *paxos.Disk) (err error) {
+	c := n.config
+	card := state.Card{Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise, Replica: c.Replica}
+	n.core = paxos.New(paxos.Config{
+		Lineage: n.lineage, Key: c.Credentials.PrivateKey, Card: card, Life: n.seat.Life,
+		CheckpointBytes: int(c.RetainBytes / 4), ReplaceAfter: c.ReplaceAfter,
+	}, disk, time.Now())
+	n.leader.Store(&ledger.Seat{})
+	n.publish()
+
+	n.history, err = history.New(history.Config{
+		Store: n.store, Lineage: n.lineage, Self: n.seat.Node, Status: n.status.Load, Logger: n.log,
+		Send:        func(to ledger.Key, frame []byte) { n.network.Send(to, peer.History, frame) },
+		RetainBytes: c.RetainBytes, RetainAge: c.RetainAge, Discard: c.Discard, Archive: c.Archive,
+	})
+	if err != nil {
+		return err
+	}
+	n.gateway = gateway.New(gateway.Config{Seat: n.seat, Lineage: n.lineage, Log: n.history, Submit: n.submit, Wake: n.Wake, Logger: n.log})
+
+	n.act(n.core.Effects())
+	synced := make(chan struct{})
+	n.store.Write(nil, func() { close(synced) })
+	select {
+	case err := <-n.store.Failed():
+		return fmt.Errorf("%w: %w", errDisk, err)
+	case <-synced:
+	}
+	n.log.Info("started", "node", c.Name, "seat", n.seat, "height", n.Status().Committed.Height, "knows_old_seats", disk.Memory != nil)
+	close(n.started)
+	return nil
+}
+
+// greet asks who is at a seed address whenever the node knows of no leader.
+func (n *node) greet(ctx context.Context, address string) {
+	for {
+		if n.Status().Leader == (ledger.Seat{}) {
+			if key, err := n.network.Greet(ctx, address); err == nil {
+				n.do(func() { n.core.Introduce(key) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(greetEvery):
+		}
+	}
+}
+
+// Status returns the core's view as of its last commit or chore.
+func (n *node) Status() *paxos.Status { return n.status.Load() }
+
+// Wake makes an idle node follow the log.
+func (n *node) Wake() { n.wanted.Store(true) }
+
+// Request passes an operator's change to the leader.
+func (n *node) Request(change state.Change) { n.toLeader(&paxos.Request{Change: change}) }
+
+// Vouch passes an operator's word to the node's bid.
+func (n *node) Vouch(v ledger.Vouch) {
+	n.do(func() {
+		if err := n.core.Vouch(v); err != nil {
+			n.log.Warn("vouch not used", "err", err)
+		} else {
+			n.log.Warn("an operator vouches for a disk", "operator", v.Operator.Name, "node", n.Status().Roster.NameOf(v.Seat.Node))
+		}
+	})
+}
+
+func (n *node) submit(batch *state.Batch) { n.toLeader(&paxos.Submit{Batch: *batch}) }
+
+// toLeader takes a message to this node's own core by way of its frame too, so
+// that every batch is checked and hashed alike.
+func (n *node) toLeader(m paxos.Message) {
+	switch leader := n.leader.Load().Node; leader {
+	case ledger.Key{}:
+	case n.seat.Node:
+		if m, err := paxos.Decode(paxos.Encode(m)); err == nil {
+			n.do(func() { n.step(leader, m) })
+		}
+	default:
+		n.network.Send(leader, laneOf(m), paxos.Encode(m))
+	}
+}
