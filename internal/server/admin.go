@@ -187,7 +187,6 @@ func (s *server) Vouch(ctx context.Context, req *api.VouchRequest) (*api.VouchRe
 	case vouch.Operator.Key != caller(ctx).Key:
 		return nil, wire(invalid("the vouch is signed by %s, who must hand it in", vouch.Operator.Name))
 	}
-	s.logger.Info("an operator vouches for a disk", "operator", vouch.Operator.Name, "seat", vouch.Seat, "round", vouch.Round)
 	s.node.Vouch(vouch)
 	return &api.VouchResponse{}, nil
 }

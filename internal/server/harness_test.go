@@ -182,8 +182,9 @@ func (c *caller) postWith(header http.Header, method, body string, status int, h
 	req.Header.Set("Content-Type", "application/json")
 	res, err := c.http.Do(req)
 	c.must(err)
-	defer res.Body.Close()
+
 	data, err := io.ReadAll(res.Body)
+	c.must(res.Body.Close())
 	c.must(err)
 	r := reply{Response: res}
 	c.must(json.Unmarshal(data, &r.fields))

@@ -62,7 +62,6 @@ type server struct {
 	lineage     *ledger.Lineage
 	gateway     *gateway.Gateway
 	node        Node
-	logger      *slog.Logger
 
 	usage    sync.Map     // of *usage, by hospital; only the root key makes hospitals
 	users    atomic.Int64 // calls that need the node to follow the log
@@ -75,7 +74,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
 		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway,
-		node: config.Node, logger: config.Logger, used: make(chan struct{}, 1),
+		node: config.Node, used: make(chan struct{}, 1),
 	}
 	s.service.Store(newService())
 	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -116,7 +115,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if web.Shutdown(grace) != nil {
 		_ = web.Close() // only clients that do not read their last words are left
 	}
-	<-failed
+	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return nil
 }
 

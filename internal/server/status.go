@@ -32,11 +32,9 @@ func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.Sta
 		res = s.describe(status)
 		res.Fresh, res.Healthy = fresh, healthy
 		switch {
-		case healthy:
-			res.Problems = nil
 		case !fresh:
 			res.Problems = append(res.Problems, res.Node+" could not reach a quorum, so what it says may be out of date")
-		case len(res.Problems) == 0:
+		case !healthy && len(res.Problems) == 0:
 			res.Problems = []string{"the leader has not found every seat current and every copy whole: ask " + res.Leader + " why"}
 		}
 		return context.Cause(ctx)
