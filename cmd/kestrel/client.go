@@ -15,27 +15,42 @@ import (
 	"example.com/kestrel/internal/cli"
 )
 
+// clientFlags are the flags that every client command takes.
+type clientFlags struct {
+	path    string
+	options client.Options
+}
+
+func (f *clientFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.path, "profile", "", "the `FILE` with the trust root, credentials and addresses (default $KESTREL_PROFILE)")
+	flags.StringVar(&f.options.Node, "node", "", "use only the node with this `NAME`")
+	flags.DurationVar(&f.options.Timeout, "timeout", 10*time.Second, "give up after this long without progress; 0 is never")
+}
+
+func (f *clientFlags) profile() (*client.Profile, error) {
+	path := cmp.Or(f.path, os.Getenv("KESTREL_PROFILE"))
+	switch {
+	case path == "":
+		return nil, cli.Usagef("name a profile with --profile or KESTREL_PROFILE")
+	case f.options.Timeout < 0:
+		return nil, cli.Usagef("--timeout must not be negative")
+	}
+	profile, err := client.LoadProfile(path)
+	return profile, cli.Exit(cli.ExitUsage, err)
+}
+
 // withClient makes cmd a client command: it adds their flags, connects before
 // run, and gives run's error its exit code.
 func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) error) *cobra.Command {
-	var path string
-	var options client.Options
-	flags := cmd.Flags()
-	flags.StringVar(&path, "profile", "", "the `FILE` with the trust root, credentials and addresses (default $KESTREL_PROFILE)")
-	flags.StringVar(&options.Node, "node", "", "use only the node with this `NAME`")
-	flags.DurationVar(&options.Timeout, "timeout", 10*time.Second, "give up after this long without progress; 0 is never")
+	var flags clientFlags
+	flags.add(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		switch path = cmp.Or(path, os.Getenv("KESTREL_PROFILE")); {
-		case path == "":
-			return cli.Usagef("name a profile with --profile or KESTREL_PROFILE")
-		case options.Timeout < 0:
-			return cli.Usagef("--timeout must not be negative")
-		}
-		profile, err := client.LoadProfile(path)
+		profile, err := flags.profile()
 		if err != nil {
-			return cli.Exit(cli.ExitUsage, err)
+			return err
 		}
-		c, err := client.Dial(cmd.Context(), profile, options)
+		c, err := client.Dial(cmd.Context(), profile, flags.options)
 		if err != nil {
 			return withExitCode(err)
 		}

@@ -1,0 +1,30 @@
+// Kestrel-lab puts throwaway clusters of real processes through their paces.
+// Each command exits 0 only if every promise held, and ends with one line of JSON.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/cli/noderun"
+)
+
+func main() {
+	noderun.Divert() // the lab's nodes are copies of this program
+	os.Exit(cli.Main(rootCommand()))
+}
+
+func rootCommand() *cobra.Command {
+	return cli.Root("kestrel-lab", "Test Kestrel's promises on throwaway clusters of real processes",
+		swapCommand(),
+	)
+}
+
+// conclude writes a command's last line, which is JSON with or without --json, and returns its verdict.
+func conclude(cmd *cobra.Command, result any, verdict error) error {
+	return errors.Join(verdict, json.NewEncoder(cmd.OutOrStdout()).Encode(result))
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/bench"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/scratch"
+)
+
+const (
+	// defaultRetain is four seconds of log at 240,000 appends a second, which is
+	// room enough for the reader to lag, and about 10 GB over nine nodes.
+	defaultRetain = 1 << 30
+
+	// releaseTimeout is how long after the load a replacement may still finish.
+	releaseTimeout = 2 * time.Minute
+)
+
+// A swap is one run of the swap command.
+type swap struct {
+	config                          bench.Config
+	retain                          config.Size
+	control, killLeader, deadLeaver bool
+
+	cmd     *cobra.Command
+	cluster *scratch.Cluster
+	load    *bench.Load
+	killed  []string
+	result  swapResult
+}
+
+type swapResult struct {
+	*bench.Result
+	EventS        float64 `json:"event_s,omitempty"` // when the replacement was asked for, or the leader killed
+	SwitchedMS    float64 `json:"switched_ms,omitempty"`
+	ReleasedMS    float64 `json:"released_ms,omitempty"`
+	CPUPerMillion float64 `json:"server_cpu_s_per_million,omitempty"`
+}
+
+func swapCommand() *cobra.Command {
+	s := &swap{config: bench.Defaults(), retain: defaultRetain}
+	s.config.Rate, s.config.Duration = 20_000, 20*time.Second
+	cmd := &cobra.Command{
+		Use:   "swap --rate N --duration D",
+		Short: "Replace the leader and one more of seven acceptors, half way through a run of load",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { s.cmd = cmd; return s.run(cmd.Context()) },
+	}
+	flags := cmd.Flags()
+	s.config.AddFlags(flags)
+	flags.Var(&s.retain, "retain", "how much of the log each node keeps")
+	flags.BoolVar(&s.control, "control", false, "replace nothing, for comparison")
+	flags.BoolVar(&s.killLeader, "kill-leader", false, "kill the leader instead of replacing anything")
+	flags.BoolVar(&s.deadLeaver, "dead-leaver", false, "kill the other leaver a quarter of the way through")
+	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver")
+	return cmd
+}
+
+func (s *swap) run(ctx context.Context) (err error) {
+	if err := s.config.Check(); err != nil {
+		return cli.Exit(cli.ExitUsage, err)
+	}
+	if s.cluster, err = scratch.Start(ctx, dev.Options{Acceptors: 7, Spares: 2, Retain: int64(s.retain)}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.cluster.Remove()) }()
+
+	cli.Progress(s.cmd, bench.SecondsHeading)
+	s.config.OnSecond = func(second bench.Second) { cli.Progress(s.cmd, "%v", second) }
+	idle := s.cluster.CPU()
+	if s.load, err = s.cluster.Load(ctx, s.config); err != nil {
+		return err
+	}
+	disturbed := s.disturb(ctx)
+	s.result.Result = s.load.Wait()
+	if s.result.Acked > 0 {
+		s.result.CPUPerMillion = math.Round((s.cluster.CPU()-idle).Seconds()/float64(s.result.Acked)*1e7) / 10
+	}
+	cli.Progress(s.cmd, "%v", s.result.Result)
+	return conclude(s.cmd, s.result, errors.Join(s.result.Err(), disturbed, s.cluster.CheckRunning(s.killed...)))
+}
+
+// disturb does to the cluster what the flags ask for.
+func (s *swap) disturb(ctx context.Context) error {
+	if s.control {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.config.Duration+releaseTimeout)
+	defer cancel()
+	if s.deadLeaver {
+		s.load.SleepUntil(ctx, s.config.Duration/4)
+	} else {
+		s.load.SleepUntil(ctx, s.config.Duration/2)
+	}
+	swaps, err := s.cluster.LeaderAndAnother(ctx)
+	if err != nil {
+		return err
+	}
+	leader, other := swaps[0], swaps[1]
+	if s.deadLeaver {
+		if err := s.kill(other.Old); err != nil {
+			return err
+		}
+		s.load.SleepUntil(ctx, s.config.Duration/2)
+	}
+	s.result.EventS = s.load.Elapsed().Round(time.Millisecond).Seconds()
+	if s.killLeader {
+		return s.kill(leader.Old)
+	}
+	cli.Progress(s.cmd, "replacing %s, the leader, by %s, and %s by %s", leader.Old, leader.New, other.Old, other.New)
+	progress, err := s.cluster.Operator.Replace(ctx, swaps, nil)
+	s.result.SwitchedMS, s.result.ReleasedMS = bench.Milliseconds(progress.Switched), bench.Milliseconds(progress.Released)
+	if err != nil {
+		return fmt.Errorf("the replacement did not finish: %w", err)
+	}
+	cli.Progress(s.cmd, "switched after %.1f ms, released after %.1f ms", s.result.SwitchedMS, s.result.ReleasedMS)
+	// Released nodes may be switched off, so the rest of the run does without them.
+	return errors.Join(s.cluster.CheckRunning(s.killed...), s.kill(leader.Old), s.kill(other.Old), s.cluster.CheckSwapped(ctx, swaps))
+}
+
+func (s *swap) kill(name string) error {
+	cli.Progress(s.cmd, "killing %s", name)
+	s.cluster.CPU()
+	s.killed = append(s.killed, name)
+	return s.cluster.Kill(name)
+}

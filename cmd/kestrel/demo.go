@@ -1,0 +1,180 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/bench"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/scratch"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	demoDuration = 12 * time.Second
+	demoSwapAt   = 5200 * time.Millisecond // early in a second, so that one line of the chart shows it
+	demoTimeout  = 2 * time.Minute
+
+	// Nine nodes and all the hospitals share the machine, which should not be what the demo measures.
+	demoRatePerCore, demoMaxRate = 500, 20_000
+	demoCoresPerClient           = 2
+
+	demoOrder = `{"type":"order","patient":"patient-100417","medication":"amoxicillin 500 mg","frequency":"every 8 hours"}`
+)
+
+// A demo tells Kestrel's story on a throwaway cluster.
+type demo struct {
+	*narrator
+	cluster *scratch.Cluster
+	result  *bench.Result
+}
+
+func demoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "demo",
+		Short: "See it work: seven acceptors take orders while two of them are replaced",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d := &demo{narrator: newNarrator(cmd)}
+			if err := d.run(cmd.Context()); err != nil || !cli.JSON(cmd) {
+				return err
+			}
+			return cli.Print(cmd, d.result, "")
+		},
+	}
+}
+
+func (d *demo) run(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
+	defer cancel()
+	d.chapter("Start a cluster")
+	d.say("Every node is a process with its own key and disk. TLS, signatures and syncs are on.")
+	if d.cluster, err = scratch.Start(ctx, dev.Options{Acceptors: 7, Spares: 2}); err != nil {
+		return err
+	}
+	defer func() {
+		if err = errors.Join(err, d.cluster.Remove()); err == nil {
+			d.say("\nThe cluster has been removed. For one that stays up: kestrel dev up --dir ./cluster")
+		}
+	}()
+	for _, step := range []func(context.Context) error{d.showMembers, d.oneOrder, d.replaceUnderLoad, d.showMembers} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *demo) showMembers(ctx context.Context) error {
+	s, err := d.cluster.Operator.Status(ctx)
+	if err != nil {
+		return err
+	}
+	spares := ""
+	if len(s.Spares) > 0 {
+		spares = ", and the spares are " + strings.Join(s.Spares, " ")
+	}
+	d.good("The acceptors are %s, led by %s%s.", strings.Join(s.Acceptors, " "), s.Leader, spares)
+	return nil
+}
+
+func (d *demo) oneOrder(ctx context.Context) error {
+	d.chapter("Append one order")
+	d.say("%s", d.styled(faint, demoOrder))
+	profile, err := d.cluster.Profile(bench.HospitalName(0))
+	if err != nil {
+		return err
+	}
+	hospital, err := client.Dial(ctx, profile, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer hospital.Close()
+	writer, err := hospital.NewWriter(ctx)
+	if err != nil {
+		return err
+	}
+	receipt, err := writer.Append(ctx, "patient-100417", []byte(demoOrder))
+	if err != nil {
+		return err
+	}
+	if err := ledger.NewLineage(profile.Genesis).CheckReceipt(hospital.WithLineage(receipt)); err != nil {
+		return err
+	}
+	d.good("Its receipt says position %d, is signed by %d acceptors, and verifies against genesis alone.",
+		receipt.Position, len(receipt.Commit.Certificate.Votes))
+	for e, err := range d.cluster.Operator.Read(ctx, client.Query{From: receipt.Position, Limit: 1, Fresh: true}) {
+		if err != nil {
+			return err
+		}
+		if string(e.Payload) == demoOrder {
+			d.good("A fresh read by another client sees it there, from %s.", e.Origin)
+			return nil
+		}
+	}
+	return fmt.Errorf("a fresh read did not see the order at position %d", receipt.Position)
+}
+
+func (d *demo) replaceUnderLoad(ctx context.Context) error {
+	config, cores := bench.Defaults(), runtime.GOMAXPROCS(0)
+	config.Duration, config.Rate = demoDuration, float64(min(demoRatePerCore*cores, demoMaxRate))
+	config.Clients = min(config.Clients, 1+cores/demoCoresPerClient)
+	d.chapter("Replace two acceptors, the leader among them, under load")
+	d.say("%d hospitals send %s orders, dispenses and cancellations a second, of about 1 KB each.",
+		bench.Hospitals, bench.Count(uint64(config.Rate)))
+	d.say("A wait runs from when an append is due until its receipt has been verified.\n")
+	chart := d.newChart()
+	config.OnSecond = chart.row
+	load, err := d.cluster.Load(ctx, config)
+	if err != nil {
+		return err
+	}
+	load.SleepUntil(ctx, demoSwapAt)
+	err = d.replace(ctx, func(format string, args ...any) { chart.note(load.Elapsed(), format, args...) })
+	if err != nil {
+		load.Stop()
+	}
+	d.result = load.Wait()
+	chart.close()
+	if err := errors.Join(err, d.result.Err()); err != nil {
+		return err
+	}
+	r := d.result
+	d.chapter("What the writers felt")
+	d.good("All %s appends were acknowledged, and read back in place and in order.", bench.Count(r.Acked))
+	d.good("Half waited under %.1f ms. In the worst second, 99%% waited under %.1f ms.", r.P50MS, r.WorstSecondP99MS)
+	d.good("No second fell below %.1f%% of what was offered. The longest pause was %.0f ms.", 100*r.WorstWindowRatio, r.LongestGapMS)
+	d.good("Each of %s fresh reads held everything acknowledged before it.", bench.Count(r.FreshReads))
+	return nil
+}
+
+func (d *demo) replace(ctx context.Context, note func(format string, args ...any)) error {
+	swaps, err := d.cluster.LeaderAndAnother(ctx)
+	if err != nil {
+		return err
+	}
+	leader, other := swaps[0], swaps[1]
+	note("replace %s (the leader) and %s", leader.Old, other.Old)
+	switched := false
+	noteSwitch := func(p client.Progress) {
+		if p.Switched > 0 && !switched {
+			switched = true
+			note("%s and %s took over in %.0f ms", leader.New, other.New, bench.Milliseconds(p.Switched))
+		}
+	}
+	progress, err := d.cluster.Operator.Replace(ctx, swaps, noteSwitch)
+	if err != nil {
+		return err
+	}
+	noteSwitch(progress)
+	note("%s and %s released, and switched off", leader.Old, other.Old)
+	return errors.Join(d.cluster.CheckRunning(), d.cluster.Kill(leader.Old), d.cluster.Kill(other.Old), d.cluster.CheckSwapped(ctx, swaps))
+}
