@@ -150,7 +150,6 @@ func (c *Core) Tick(now time.Time) {
 	c.pursueBid()
 	c.answerPolls()
 	c.fetch()
-	c.review()
 }
 
 // Deadline returns how soon after the last tick the core wants another.

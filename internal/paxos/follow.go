@@ -157,32 +157,46 @@ func (c *Core) chooseSource(m *Fetch) ledger.Key {
 		m.Want = base
 		return holder
 	}
-	inTurn := func(nodes []ledger.Key) ledger.Key {
-		if len(nodes) == 0 {
-			return ledger.Key{}
-		}
-		return nodes[(f.failures+int(c.seat.Node[0]))%len(nodes)]
-	}
-	ahead := slices.DeleteFunc(c.others(c.view.contacts, c.roster().Keys(func(*state.Member) bool { return true })),
-		func(node ledger.Key) bool { p := c.peer(node); return p == nil || p.Committed <= committed })
-	leader := c.peer(c.view.leader.Leader.Node)
+	leading := c.view.leader.Leader.Node
+	leader := c.peer(leading)
 	switch {
-	case c.lead != nil || leader == nil || leader.Leading == nil:
-		return inTurn(ahead)
+	case c.lead != nil:
+		return ledger.Key{}
+	case leader == nil || leader.Leading == nil:
+		return c.inTurn(c.ahead())
 	case c.now >= f.fedUntil:
 		m.Poll = true
 	case len(f.early) == 0 && (c.now < f.grewAt+stuckAfter || c.reached(leader)):
 		return ledger.Key{}
-	case leader.Committed <= committed+maxWindowBlocks && f.failures%2 == 0:
+	case leader.Committed <= committed+maxWindowBlocks:
 		m.Want = leader.Leading.Tip.Hash // only the leader is sure to have the pending blocks
-		return leader.Card.Enrolment.Key
+		return leading
 	}
-	// Spare the leader, unless the acceptors that this node knows of are long gone.
-	acceptors := c.others(c.chain.charter().Acceptors.Nodes())
-	if len(acceptors) < 2 || leader.Leading.Tip.Round != c.chain.committed.Round {
-		return inTurn(ahead)
+	// Spare the leader, unless the acceptors that this node knows of may be long gone.
+	acceptors := slices.DeleteFunc(c.others(c.chain.charter().Acceptors.Nodes()), func(node ledger.Key) bool { return node == leading })
+	if len(acceptors) == 0 || leader.Leading.Tip.Round != c.chain.committed.Round {
+		return leading
 	}
-	return inTurn(slices.DeleteFunc(acceptors, func(node ledger.Key) bool { return node == leader.Card.Enrolment.Key }))
+	return c.inTurn(acceptors)
+}
+
+// ahead lists the live nodes that have committed more than this one.
+func (c *Core) ahead() []ledger.Key {
+	var nodes []ledger.Key
+	for node, p := range c.view.peers {
+		if c.now < p.aliveUntil && p.Committed > c.chain.committed.Height {
+			nodes = append(nodes, node)
+		}
+	}
+	return c.others(nodes)
+}
+
+// inTurn keeps to one of the nodes until it fails. Different askers start at different ones.
+func (c *Core) inTurn(nodes []ledger.Key) ledger.Key {
+	if len(nodes) == 0 {
+		return ledger.Key{}
+	}
+	return nodes[(c.follow.failures+int(c.seat.Node[0]))%len(nodes)]
 }
 
 // reached reports whether this node has all that the leader had at its last pulse.

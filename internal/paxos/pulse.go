@@ -158,6 +158,7 @@ func (c *Core) pulse() {
 		return
 	}
 	v.pulseAt, v.pulses = c.now+pulseEvery, v.pulses+1
+	c.review()
 	switch {
 	case c.lead != nil:
 		c.pulseAsLeader()

@@ -11,7 +11,7 @@ import (
 
 const maxProblems = 16
 
-// A report is the part of the status that is worked out once a chore, not at each call.
+// A report is the part of the status that is worked out once a pulse, not at each call.
 type report struct {
 	healthyThrough ledger.Height
 	problems       []string

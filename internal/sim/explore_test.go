@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed to explore")
+	seeds     = flag.Uint64("seeds", 100, "how many seeds to explore")
+	trace     = flag.Bool("trace", false, "print what happens")
+)
+
+func TestExplore(t *testing.T) {
+	var mu sync.Mutex
+	total := map[string]int{}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		group.Go(func() error {
+			o := Options{Seed: seed}
+			if *trace {
+				o.Trace = os.Stdout
+			}
+			counts, err := Explore(o)
+			if err != nil {
+				t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestExplore -seed %d -seeds 1 -trace", seed, err, seed)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for what, n := range counts {
+				total[what] += n
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	for _, what := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%9d %s", total[what], what)
+	}
+	for _, what := range []string{"entry", "round", "skip", "erase", "roll back", "released", "partition", "pause"} {
+		if total[what] == 0 && *seeds >= 100 {
+			t.Errorf("no history had a case of %q", what)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	var first, second bytes.Buffer
+	_, _ = Explore(Options{Seed: 7, Trace: &first})
+	_, _ = Explore(Options{Seed: 7, Trace: &second})
+	if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
+		t.Error("two runs of one seed differ")
+	}
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, bug := range Bugs {
+		t.Run(string(bug), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(3000) {
+				if _, err := Explore(Options{Seed: seed, Bug: bug}); err != nil {
+					t.Logf("seed %d: %.200v", seed, err)
+					return
+				}
+			}
+			t.Error("no check noticed")
+		})
+	}
+}
