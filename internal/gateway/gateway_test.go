@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -220,6 +221,23 @@ func TestGapIsReportedOnlyOnceABarrierShowsIt(t *testing.T) {
 	})
 }
 
+func TestBarrierDoesNotJudgeEntriesThatCameAfterIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		gap := w.send(entries("b", 2, 2)...)
+		wait(300 * time.Millisecond)
+		w.leader.Order(w.sent()...)
+		elsewhere := w.other()
+		late := w.send(entries("a", 2, 2)...)
+		w.sent()
+		w.Hear() // of the barrier, but not of what follows
+		elsewhere.send(entries("a", 1, 1)...)
+		elsewhere.commit()
+		gap.want(gateway.GapError{Next: 1})
+		w.run(100 * time.Millisecond)
+		late.want(1)
+	})
+}
+
 func TestWriterDatedBeyondTheLog(t *testing.T) {
 	inWorld(t, func(w *world) {
 		elsewhere := w.other()
@@ -307,14 +325,13 @@ func TestWaitingReadsShareBarriers(t *testing.T) {
 }
 
 // flood sends large entries until the test ends, and never takes an answer.
-func (w *world) flood(origin, writer string) *gateway.Stream {
+func (w *world) flood(origin, writer string) {
 	stream, payload := w.Open(origin), strings.Repeat("x", 200<<10)
 	go func() {
 		for sequence := uint64(1); stream.Send(w.Context(), [][]byte{entry(origin, writer, sequence, payload)}) == nil; {
 			sequence++
 		}
 	}()
-	return stream
 }
 
 func TestFloodIsBoundedAndLeavesRoomForOthers(t *testing.T) {
@@ -331,9 +348,12 @@ func TestFloodIsBoundedAndLeavesRoomForOthers(t *testing.T) {
 			w.flood("south", fmt.Sprint(i))
 		}
 		held := size(w.sent())
-		c := w.send(entries("a", 1, 1)...)
-		w.commit()
-		c.want(0)
+		other, large := w.Open(hospital), entry(hospital, "a", 1, strings.Repeat("x", ledger.MaxPayloadBytes))
+		ctx, cancel := context.WithTimeout(w.Context(), time.Second)
+		defer cancel()
+		if err := other.Send(ctx, [][]byte{large}); err != nil {
+			t.Errorf("one hospital's flood keeps another out: %v", err)
+		}
 
 		w.flood("east", "a")
 		w.flood("west", "a")
