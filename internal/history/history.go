@@ -1,40 +1,135 @@
-// Package history looks after the committed log behind the tip.
+// Package history looks after the committed log behind the tip. It fills the
+// holes that skips and damage leave, archives and drops old entries, reads
+// through to peers and the archive, and says what this node can be counted on
+// to hold. Nothing here is on the path of a vote.
 package history
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/state"
 	"example.com/kestrel/internal/store"
 	"example.com/kestrel/ledger"
 )
 
+// Config is what a History needs of its node.
 type Config struct {
-	Store       *store.Store
-	Lineage     *ledger.Lineage
-	Self        ledger.Key
-	Status      func() *paxos.Status
-	Send        func(to ledger.Key, frame []byte)
+	Store   *store.Store
+	Lineage *ledger.Lineage
+	Self    ledger.Key
+	Status  func() *paxos.Status
+	Send    func(to ledger.Key, frame []byte) // never blocks, and may lose the frame
+
+	// The node's own window ends at whichever of these comes first. Zero is no limit.
 	RetainBytes int64
 	RetainAge   time.Duration
-	Discard     bool
-	Archive     string
-	Logger      *slog.Logger
+	Discard     bool   // entries beyond the window may be lost for good
+	Archive     string // a URL, or empty
+
+	Logger *slog.Logger
 }
 
-type GoneError struct{ First ledger.Position }
+// A History is safe for concurrent use.
+type History struct {
+	config   Config
+	store    *store.Store
+	archive  *archive.Archive // nil if there is none
+	peers    peers
+	requests chan incoming
+	volumes  volumeCache
+	problems problems
 
-func (e *GoneError) Error() string { return fmt.Sprint(e.First) }
+	checked      atomic.Bool   // the store's files have been found to be there
+	discardable  atomic.Uint64 // the height below which the operator lets entries go
+	archived     atomic.Uint64 // the height below which they are in the archive
+	archiveWhole atomic.Bool   // the archive goes back to the first block
+}
 
-type History struct{}
+// New checks the configuration. It does no I/O.
+func New(c Config) (*History, error) {
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	h := &History{config: c, store: c.Store, requests: make(chan incoming, maxWaitingRequests)}
+	h.problems.logger, h.volumes.downloads = c.Logger, semaphore.NewWeighted(cachedVolumes)
+	if c.Archive != "" {
+		var err error
+		if h.archive, err = archive.Open(c.Archive, c.Lineage.ID()); err != nil {
+			return nil, err
+		}
+	}
+	return h, nil
+}
 
-func New(c Config) (*History, error)                           { return &History{}, nil }
-func (h *History) Run(ctx context.Context)                     {}
-func (h *History) Receive(from ledger.Key, frame []byte) error { return nil }
-func (h *History) Holding() paxos.Holding                      { return paxos.Holding{} }
-func (h *History) Problems() []string                          { return nil }
-func (h *History) Read(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) { return nil, store.ErrMissing }
-func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height, error) { return 0, store.ErrMissing }
+// Run does the background work until ctx ends.
+func (h *History) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for range serveWorkers {
+		tasks.Go(func() { h.serve(ctx) })
+	}
+	chores := []chore{h.check, h.retain, (&backfill{History: h}).step, (&scrub{History: h}).step}
+	if h.archive != nil {
+		a := &archiver{History: h}
+		chores = append(chores, a.step, a.watch)
+	}
+	for _, c := range chores {
+		tasks.Go(func() { c.repeat(ctx) })
+	}
+	tasks.Wait()
+}
+
+// A chore does a little work, and says how long to rest before the next.
+type chore func(context.Context) time.Duration
+
+func (c chore) repeat(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-timer.C:
+			timer.Reset(c(ctx))
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Holding says what this node can be counted on for. It is cheap, and never
+// claims what is known to be damaged or gone.
+func (h *History) Holding() paxos.Holding {
+	if !h.checked.Load() {
+		return paxos.Holding{From: 1}
+	}
+	inventory := h.store.Inventory()
+	holding := paxos.Holding{From: 1, Dispensable: ledger.Height(max(h.discardable.Load(), h.archived.Load()))}
+	if n := len(inventory.Held); n > 0 {
+		holding.From, holding.Through = inventory.Held[n-1].Low, inventory.Held[n-1].High
+	}
+	needed := store.Range{Low: 1, High: holding.Through}
+	if h.archiveWhole.Load() && !h.config.Discard {
+		// A majority verified the evidence with the entries before KeepFrom passed them.
+		needed.Low = h.keepFrom()
+	}
+	holding.Evidence = len(inventory.Proven.Holes(needed)) == 0
+	return holding
+}
+
+// Problems says, in sentences, what an operator should know. It is cheap.
+func (h *History) Problems() []string { return h.problems.list() }
+
+func (h *History) keepFrom() ledger.Height { return h.config.Status().Roster.KeepFrom }
+
+// self returns this node as a member, if it is one and is following the log.
+func (h *History) self() *state.Member {
+	if status := h.config.Status(); status.Following {
+		return status.Roster.Member(h.config.Self)
+	}
+	return nil
+}

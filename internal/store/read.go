@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	maxReadBlocks = 1024     // looked up in the index at a time
-	maxGapBytes   = 64 << 10 // between two records that one read may cover
+	maxReadBlocks  = 1024     // looked up in the index at a time
+	maxGapBytes    = 64 << 10 // between two records that one read may cover
+	maxReadsAtOnce = 2        // so that readers of old blocks cannot crowd out the live writes
 )
 
 // Read returns committed blocks from the given height. They end on a certified
@@ -193,7 +194,9 @@ func (s *Store) readBodies(locations []location) ([][]byte, error) {
 		for n < len(locations) && locations[n].Segment == first.Segment && locations[n].Offset-locations[n-1].end() <= maxGapBytes {
 			n++
 		}
+		s.reading <- struct{}{}
 		data, err := s.folder.read(first.Segment.file(), vfs.Direct, int(first.Offset), int(locations[n-1].end()-first.Offset))
+		<-s.reading
 		if err != nil {
 			return nil, err
 		}

@@ -69,6 +69,7 @@ type Store struct {
 	failure  error
 
 	backlog       atomic.Int64
+	reading       chan struct{} // one token for each read of a segment
 	queued, hurry chan struct{}
 	spare         chan *segmentFile
 	free          chan segmentID
@@ -106,6 +107,7 @@ func newStore(dir string, o Options) *Store {
 		logger:       o.Logger,
 		segmentBytes: o.SegmentBytes,
 		contents:     contents{unfiled: newUnfiled(), charters: map[ledger.Hash]*ledger.Charter{}},
+		reading:      make(chan struct{}, maxReadsAtOnce),
 		queued:       make(chan struct{}, 1),
 		hurry:        make(chan struct{}, 1),
 		spare:        make(chan *segmentFile),

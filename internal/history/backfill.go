@@ -1,0 +1,148 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/store"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	backfillPoll = 50 * time.Millisecond
+	stuckPoll    = 500 * time.Millisecond
+	stuckTime    = 5 * time.Second // before a hole that no one can fill is reported
+	maxRest      = 200 * time.Millisecond
+
+	// Backfill stands aside while this much of the live log is waiting for the disk.
+	maxLiveBacklogBytes = 8 << 20
+)
+
+// A backfill fills holes from the top down. Each block is named by the parent
+// hash of the one above, which this node has, so no peer has to be trusted.
+type backfill struct {
+	*History
+	stuckSince time.Time
+}
+
+// step rests as long as it worked. That leaves the live log at least half of
+// whatever is scarce, disk, processor or network, with no rate to configure.
+func (b *backfill) step(ctx context.Context) time.Duration {
+	self := b.self()
+	if self == nil || !self.HasPart() && !self.Replica {
+		b.report(holes, nil)
+		return backfillPoll
+	}
+	if b.store.Backlog() > maxLiveBacklogBytes {
+		return backfillPoll
+	}
+	began := time.Now()
+	filled, err := b.fillOne(ctx)
+	if err == nil {
+		b.stuckSince = time.Time{}
+		if b.report(holes, nil); filled {
+			return min(time.Since(began), maxRest)
+		}
+		return backfillPoll
+	}
+	if b.stuckSince.IsZero() {
+		b.stuckSince = began
+	} else if time.Since(b.stuckSince) > stuckTime && ctx.Err() == nil {
+		b.report(holes, err)
+	}
+	return stuckPoll
+}
+
+// fillOne fills part of the highest hole that it can. Blocks come first, since they bring their evidence.
+func (b *backfill) fillOne(ctx context.Context) (filled bool, err error) {
+	inventory := b.store.Inventory()
+	top := inventory.Top.Height
+	for _, hole := range slices.Backward(inventory.Held.Holes(store.Range{Low: b.keepFrom(), High: top})) {
+		if err = b.fillEntries(ctx, hole); err == nil {
+			return true, nil
+		}
+		err = fmt.Errorf("the entries of %v are missing here: %w", hole, err)
+	}
+	for _, hole := range slices.Backward(inventory.Proven.Holes(store.Range{Low: 1, High: top})) {
+		if err = b.fillEvidence(ctx, hole); err == nil {
+			return true, nil
+		}
+		err = fmt.Errorf("the evidence of %v is missing here: %w", hole, err)
+	}
+	return false, err
+}
+
+func (b *backfill) fillEntries(ctx context.Context, hole store.Range) error {
+	hash, err := b.hashAt(hole.High)
+	if err != nil {
+		return err
+	}
+	check := func(chain *store.Chain) error { return b.checkChain(chain, hole, hash) }
+	// A block that was left undecided here is the nearest copy, and may be the only one.
+	chain, err := b.store.ReadChain(hole, hash, maxAnswerBytes)
+	if err != nil || check(chain) != nil {
+		chain, err = ask(ctx, b.History, askChain, request{Heights: hole, Hash: hash, MaxBytes: maxAnswerBytes}, check)
+	}
+	if err != nil && b.archive != nil {
+		chain, err = b.archivedChain(ctx, hole, hash)
+	}
+	if err != nil {
+		return err
+	}
+	return b.store.Fill(chain)
+}
+
+func (b *backfill) fillEvidence(ctx context.Context, hole store.Range) error {
+	hash, err := b.hashAt(hole.High)
+	if err != nil {
+		return err
+	}
+	check := func(e *store.Evidence) error { return b.checkEvidence(e, hole, hash) }
+	evidence, err := ask(ctx, b.History, askEvidence, request{Heights: hole}, check)
+	if err != nil && b.archive != nil {
+		evidence, err = b.archivedEvidence(ctx, hole, hash)
+	}
+	if err != nil {
+		// The proposals may be whole here, and only a certificate between them lost.
+		if evidence, _ = b.store.Evidence(hole); evidence == nil || check(evidence) != nil {
+			return err
+		}
+	}
+	return b.store.FillEvidence(evidence)
+}
+
+func (b *backfill) archivedChain(ctx context.Context, hole store.Range, hash ledger.Hash) (*store.Chain, error) {
+	spans, err := b.volumeAt(ctx, hole.High)
+	if err != nil {
+		return nil, err
+	}
+	chain := new(store.Chain)
+	for _, span := range spans {
+		for _, block := range span.Blocks {
+			if hole.Has(block.Height) {
+				chain.Blocks = append(chain.Blocks, block)
+			}
+		}
+		if hole.Has(span.Certificate.Tip.Height) {
+			chain.Certificates = append(chain.Certificates, span.Certificate)
+		}
+	}
+	if chain.Blocks[len(chain.Blocks)-1].Hash() != hash {
+		return nil, fmt.Errorf("the archive's block %d is not this node's", hole.High)
+	}
+	return chain, nil
+}
+
+func (b *backfill) archivedEvidence(ctx context.Context, hole store.Range, hash ledger.Hash) (*store.Evidence, error) {
+	return fromArchive(ctx, b.History, hole.High, func(ctx context.Context, volume store.Range) (*store.Evidence, error) {
+		e, err := b.archive.Evidence(ctx, volume)
+		if err != nil {
+			return nil, err
+		}
+		e.Proposals = slices.DeleteFunc(e.Proposals, func(p ledger.Proposal) bool { return !hole.Has(p.Height) })
+		e.Certificates = slices.DeleteFunc(e.Certificates, func(c ledger.Certificate) bool { return !hole.Has(c.Tip.Height) })
+		return e, b.checkEvidence(e, hole, hash)
+	})
+}
