@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -154,5 +155,24 @@ func TestReadOfDiscardedEntriesNamesTheFirstAvailable(t *testing.T) {
 	got, err := read(t, f.dial(client.Options{}), client.Query{})
 	if gone, ok := errors.AsType[*client.GoneError](err); got != "" || !ok || gone.First != 5 {
 		t.Errorf("read %q, %v", got, err)
+	}
+}
+
+func BenchmarkRead(b *testing.B) {
+	const blocks, entries, size = 400, 500, 1 << 10
+	f := newFakeCluster(b, 1)
+	f.do(func() {
+		for range blocks {
+			f.log.Append(slices.Repeat([]string{strings.Repeat("x", size)}, entries)...)
+		}
+	})
+	c := f.dial(client.Options{})
+	b.SetBytes(blocks * entries * size)
+	for b.Loop() {
+		for _, err := range c.Read(b.Context(), client.Query{}) {
+			if err != nil {
+				b.Fatal(err)
+			}
+		}
 	}
 }

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/ledger"
+)
+
+// numbered returns a line in the given format for each number from first up to end.
+func numbered(format string, first, end int) string {
+	var text strings.Builder
+	for i := first; i < end; i++ {
+		fmt.Fprintf(&text, format+"\n", i)
+	}
+	return text.String()
+}
+
+func TestAppendReadAndVerify(t *testing.T) {
+	t.Parallel()
+	c, receipts := startCluster(t, 3, 0), t.TempDir()
+	c.run("", "read --fresh").exits(0).prints("")
+	c.run("a\nbb\r\nccc", "append --writer w --json --receipts "+receipts).exits(0).prints(`{"position":0,"writer":"w","sequence":1}
+{"position":1,"writer":"w","sequence":2}
+{"position":2,"writer":"w","sequence":3}
+`)
+	largest := strings.Repeat(strings.Repeat("x", ledger.MaxPayloadBytes)+"\n", 6)
+	c.run(largest, "append").exits(0).prints(numbered("%d", 3, 9))
+
+	c.run("", "read --fresh --raw").exits(0).prints("a\nbb\r\nccc\n" + largest)
+	c.run("", "read --fresh --raw --from 1 --limit 2 --node n3").exits(0).prints("bb\r\nccc\n")
+	c.run("", "read --fresh --raw --last 7").exits(0).prints("ccc\n" + largest)
+	c.run("", "read --from 99").exits(0).prints("")
+	c.run("", "read --limit 1 --json").exits(0).prints(`{"position":0,"origin":"hospital-01","writer":"w","sequence":1,"payload":"YQ=="}` + "\n")
+
+	path := filepath.Join(receipts, "1.json")
+	verify := func() outcome { return kestrel(t, "", "verify", "--json", "--genesis", c.GenesisPath(), path) }
+	verify().exits(0).prints(`{"position":1,"valid":true}` + "\n")
+	good, err := os.ReadFile(path)
+	check(t, err)
+	for _, bad := range [][]byte{bytes.Replace(good, []byte(`"position":1`), []byte(`"position":2`), 1), good[:len(good)/2], nil} {
+		check(t, os.WriteFile(path, bad, 0o600))
+		if out := verify().exits(cli.ExitFailed).stdout; !strings.Contains(out, `"valid":false`) {
+			t.Errorf("a bad receipt gave %s", out)
+		}
+	}
+}
+
+func TestBadInputGetsAClearErrorAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	c.run("a\n\nnever\n", "append --writer w").exits(cli.ExitUsage, "line 2 is empty").prints("0\n")
+	oversized := strings.Repeat("x", ledger.MaxPayloadBytes+1)
+	c.run("b\n"+oversized+"\nnever\n", "append --writer w --first-seq 2").exits(cli.ExitUsage, "line 2 is too large").prints("1\n")
+	c.run(oversized, "append").exits(cli.ExitUsage, "line 1 is too large").prints("")
+	c.run("a\nnot b\n", "append --writer w").exits(cli.ExitUsage, "entry 2", "other bytes").prints("0\n")
+	c.run("d\n", "append --writer w --first-seq 4").exits(cli.ExitLater, "gap").prints("")
+	c.run("a\n", "append --writer w --first-seq 0").exits(cli.ExitUsage, "start at 1")
+	c.run("a\n", "append --first-seq 2").exits(cli.ExitUsage, "--writer")
+	c.run("a\n", "append --node n9").exits(cli.ExitUsage, "n9")
+	c.run("", "member replace n1").exits(cli.ExitUsage, "OLD=NEW")
+	c.run("", "member replace n1=n2").exits(cli.ExitUsage, "already")
+	c.run("", "member cancel n9").exits(cli.ExitUsage, "n9")
+	kestrel(t, "", "status", "--profile", filepath.Join(t.TempDir(), "none.toml")).exits(cli.ExitUsage, "none.toml")
+
+	hospital, err := c.ProfileFor("north")
+	check(t, err)
+	kestrel(t, "", "member", "replace", "n1=n2", "--profile", hospital).exits(cli.ExitFailed, "operator")
+
+	c.run("c\n", "append --writer w --first-seq 3").exits(0).prints("2\n")
+	c.run("", "read --fresh --raw").exits(0).prints("a\nb\nc\n")
+}
+
+func TestResendGetsItsFirstPositionWithinTheWindow(t *testing.T) {
+	t.Parallel()
+	const beyond, all = 100, client.MaxInFlight + 100
+	c := startCluster(t, 3, 1)
+	c.run(numbered("order %d", 0, all), "append --writer w --node n1").exits(0).prints(numbered("%d", 0, all))
+	c.run(numbered("order %d", 0, all), "append --writer w --node n2").
+		exits(cli.ExitFailed, "already applied: 100 lines").prints(numbered("%d", beyond, all))
+	// A spare has to be woken, and has seen none of this.
+	c.run(numbered("order %d", all-5, all+5), fmt.Sprint("append --node n4 --writer w --first-seq ", all-4)).
+		exits(0).prints(numbered("%d", all-5, all+5))
+	c.run("", "read --fresh --raw").exits(0).prints(numbered("order %d", 0, all+5))
+}
+
+// converse starts a command that goes on running, and returns its input, its output and its exit code.
+func (c cluster) converse(line string) (io.WriteCloser, *bufio.Scanner, <-chan int) {
+	stdin, input := io.Pipe()
+	output, stdout := io.Pipe()
+	root, code, ctx := rootCommand(), make(chan int, 1), deadline(c.t)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	go func() {
+		code <- cli.Run(ctx, root, append(strings.Fields(line), "--profile", c.ProfilePath(), "--timeout", "1m"))
+		_, _ = stdout.Close(), stdin.Close()
+	}()
+	return input, bufio.NewScanner(output), code
+}
+
+func wantLine(t *testing.T, output *bufio.Scanner, want string) {
+	t.Helper()
+	if !output.Scan() || output.Text() != want {
+		t.Fatalf("printed %q, want %q", output.Text(), want)
+	}
+}
+
+func TestRunningCommandsOutliveEveryOriginalNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	profile, err := os.ReadFile(c.ProfilePath())
+	check(t, err)
+	input, positions, appended := c.converse("append")
+	_, entries, read := c.converse("read --follow --raw --limit 4")
+	exchange := func(position int) {
+		_, err := fmt.Fprintln(input, "order", position)
+		check(t, err)
+		wantLine(t, positions, fmt.Sprint(position))
+		wantLine(t, entries, fmt.Sprint("order ", position))
+	}
+	exchange(0)
+	for i, name := range []string{"n1", "n2", "n3"} {
+		heir, err := c.Add(deadline(t))
+		check(t, err)
+		var times struct {
+			Switched float64 `json:"switched_ms"`
+			Released float64 `json:"released_ms"`
+		}
+		if c.run("", "member replace --json "+name+"="+heir.Name).decode(&times); times.Switched <= 0 || times.Released < times.Switched {
+			t.Errorf("the times are %+v", times)
+		}
+		old, err := c.Node(name)
+		check(t, err)
+		check(t, c.Kill(name))
+		check(t, os.RemoveAll(old.DataDir))
+		exchange(i + 1)
+	}
+	check(t, input.Close())
+	if a, r := <-appended, <-read; a != 0 || r != 0 {
+		t.Errorf("append exited with %d, and read with %d", a, r)
+	}
+	check(t, os.WriteFile(c.ProfilePath(), profile, 0o600))
+	c.run("", "read --fresh --raw").exits(0).prints(numbered("order %d", 0, 4))
+}
