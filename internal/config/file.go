@@ -143,10 +143,10 @@ func checkArchive(archive string) error {
 	switch {
 	case archive == "":
 	case err == nil && u.Scheme == "file" && u.Host == "" && u.Path != "":
-	case err == nil && u.Scheme == "s3" && u.Host != "":
+	case err == nil && u.Scheme == "s3" && u.Host != "" && u.User == nil:
 	default:
 		// The URL is not repeated, because a mistaken one may hold a secret.
-		return errors.New("it must be file:///PATH or s3://BUCKET/PREFIX")
+		return errors.New("it must be file:///PATH or s3://BUCKET/PREFIX, with no password in it")
 	}
 	return nil
 }

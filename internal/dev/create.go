@@ -96,7 +96,7 @@ func create(o Options) error {
 func (c *Cluster) found(o Options) error {
 	founders := o.Acceptors + o.Spares
 	names := make([]string, founders+o.Replicas)
-	addresses, err := reserveAddresses(c.dir, portsPerNode*len(names))
+	addresses, err := ReserveAddresses(c.dir, portsPerNode*len(names))
 	if err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func (c *Cluster) addSpare() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	addresses, err := reserveAddresses(c.dir, portsPerNode)
+	addresses, err := ReserveAddresses(c.dir, portsPerNode)
 	if err != nil {
 		return "", err
 	}

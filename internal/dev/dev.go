@@ -89,6 +89,9 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	}
 	started, err := c.start(ctx, names...)
 	if err == nil {
+		err = c.waitAdmitted(ctx, names...)
+	}
+	if err == nil {
 		err = c.WaitHealthy(ctx)
 	}
 	if err != nil {
@@ -168,7 +171,7 @@ func (c *Cluster) Node(name string) (Node, error) {
 	}, err
 }
 
-// Start starts a node unless it is running, and returns once it listens.
+// Start starts a node unless it is running, and returns once it serves.
 func (c *Cluster) Start(ctx context.Context, name string) error {
 	_, err := c.start(ctx, name)
 	return err

@@ -19,22 +19,28 @@ const (
 	portCount = 22000
 )
 
-// reserveAddresses finds free loopback ports. A free port may belong to a node
+// ReserveAddresses finds free loopback ports. A free port may belong to a node
 // that is stopped or about to start, so this user's clusters also keep a list of
 // theirs. A cluster's entry lapses when its folder is removed.
-func reserveAddresses(clusterDir string, count int) ([]string, error) {
-	dir := filepath.Join(os.TempDir(), fmt.Sprintf("kestrel-ports-%d", os.Getuid()))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+func ReserveAddresses(clusterDir string, count int) ([]string, error) {
+	path, unlock, err := lockList()
+	if err != nil { // as when there is no home folder; a clash is still unlikely
+		return pickAddresses(map[string][]int{}, clusterDir, count)
 	}
-	unlock, err := lockDir(dir)
+	defer unlock()
+	reserved := readList(path)
+	addresses, err := pickAddresses(reserved, clusterDir, count)
+	if err != nil {
+		return nil, fmt.Errorf("%w: remove the folders of old clusters, listed in %s", err, path)
+	}
+	data, err := json.Marshal(reserved)
 	if err != nil {
 		return nil, err
 	}
-	defer unlock()
+	return addresses, os.WriteFile(path, data, 0o600)
+}
 
-	path := filepath.Join(dir, "ports.json")
-	reserved := readReservations(path)
+func pickAddresses(reserved map[string][]int, clusterDir string, count int) ([]string, error) {
 	taken := map[int]bool{}
 	for _, port := range slices.Concat(slices.Collect(maps.Values(reserved))...) {
 		taken[port] = true
@@ -49,17 +55,26 @@ func reserveAddresses(clusterDir string, count int) ([]string, error) {
 		}
 	}
 	if len(addresses) < count {
-		return nil, fmt.Errorf("only %d of %d loopback ports are free: remove the folders of old clusters, listed in %s", len(addresses), count, path)
+		return nil, fmt.Errorf("only %d of %d loopback ports are free", len(addresses), count)
 	}
-	data, err := json.Marshal(reserved)
-	if err != nil {
-		return nil, err
-	}
-	return addresses, os.WriteFile(path, data, 0o600)
+	return addresses, nil
 }
 
-// readReservations carries on without a list that is missing or damaged.
-func readReservations(path string) map[string][]int {
+func lockList() (path string, unlock func(), err error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", nil, err
+	}
+	dir := filepath.Join(cache, "kestrel")
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", nil, err
+	}
+	unlock, err = lockDir(dir)
+	return filepath.Join(dir, "ports.json"), unlock, err
+}
+
+// readList carries on without a list that is missing or damaged.
+func readList(path string) map[string][]int {
 	var reserved map[string][]int
 	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &reserved) != nil || reserved == nil {
 		return map[string][]int{}

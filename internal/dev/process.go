@@ -53,7 +53,13 @@ func (c *Cluster) start(ctx context.Context, names ...string) (launched []string
 		return launched, err
 	}
 	for _, name := range names {
-		if err := c.waitListening(ctx, name); err != nil {
+		err := c.waitServing(ctx, name)
+		if errors.Is(err, errEnded) && !slices.Contains(launched, name) { // it was dying when first seen
+			var late []string
+			late, err = c.start(ctx, name)
+			launched = append(launched, late...)
+		}
+		if err != nil {
 			return launched, err
 		}
 	}

@@ -1,16 +1,18 @@
 package dev
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/config"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	askTimeout   = 5 * time.Second
 	logTailLines = 5
 )
+
+var errEnded = errors.New("ended as it started")
 
 // WaitHealthy returns once the cluster has a quorum, every seat is current and every copy whole.
 func (c *Cluster) WaitHealthy(ctx context.Context) error {
@@ -30,11 +34,12 @@ func (c *Cluster) WaitHealthy(ctx context.Context) error {
 	})
 }
 
-// waitAdmitted allows for a spare that self-healing puts to work at once.
-func (c *Cluster) waitAdmitted(ctx context.Context, name string) error {
+func (c *Cluster) waitAdmitted(ctx context.Context, names ...string) error {
 	return c.waitStatus(ctx, func(s *client.Status) error {
-		if !slices.Contains(slices.Concat(s.Spares, s.Acceptors, s.Matchmakers), name) {
-			return fmt.Errorf("%s is running, but has not been admitted, which takes a quorum", name)
+		for _, name := range names {
+			if !slices.ContainsFunc(s.Members, func(m client.Member) bool { return m.Name == name }) {
+				return fmt.Errorf("%s is running, but has not been admitted, which takes a quorum", name)
+			}
 		}
 		return nil
 	})
@@ -59,20 +64,21 @@ func (c *Cluster) waitStatus(ctx context.Context, check func(*client.Status) err
 	})
 }
 
-func (c *Cluster) waitListening(ctx context.Context, name string) error {
-	f, err := c.config(name)
+// waitServing returns once the node shakes hands at its address.
+func (c *Cluster) waitServing(ctx context.Context, name string) error {
+	node, err := config.Load(c.configPath(name))
 	if err != nil {
 		return err
 	}
 	var ended error
 	err = c.poll(ctx, func(ctx context.Context) error {
 		if pid, err := c.pid(name); pid == 0 {
-			ended = errors.Join(err, fmt.Errorf("%s ended as it started. %s says:\n%s", name, c.logPath(name), c.logTail(name)))
+			ended = cmp.Or(err, fmt.Errorf("%s %w. %s says:\n%s", name, errEnded, c.logPath(name), c.logTail(name)))
 			return nil
 		}
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", f.Client.Listen)
+		conn, err := (&tls.Dialer{Config: node.Credentials.ClientTLS()}).DialContext(ctx, "tcp", node.ClientListen)
 		if err != nil {
-			return fmt.Errorf("%s is not listening: %w", name, err)
+			return fmt.Errorf("%s is not serving: %w", name, err)
 		}
 		return conn.Close()
 	})

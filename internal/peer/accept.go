@@ -52,9 +52,6 @@ func (n *Network) serve(raw net.Conn) {
 		return
 	}
 
-	if lane != Control {
-		c.socket.readAhead()
-	}
 	in := &r.inlets[lane]
 	in.replace(c)
 	in.receiving.Lock()

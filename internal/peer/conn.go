@@ -31,7 +31,7 @@ type conn struct {
 }
 
 func (n *Network) newConn(raw net.Conn, dialled bool) *conn {
-	c := &conn{socket: &socket{Conn: raw, reader: raw}}
+	c := &conn{socket: &socket{Conn: raw}}
 	if dialled {
 		c.tls = tls.Client(c.socket, n.clientTLS)
 	} else {

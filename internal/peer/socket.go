@@ -1,10 +1,8 @@
 package peer
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"sync"
@@ -16,7 +14,7 @@ const (
 	// deadAfter is how long a connection may go without progress. Left alone, TCP
 	// would take minutes to notice a lost machine, and as long to notice its return.
 	deadAfter = 4 * time.Second
-	// syscallBytes is how much is gathered for one read or write.
+	// syscallBytes is how much is gathered for one write.
 	syscallBytes = 256 << 10
 )
 
@@ -33,20 +31,14 @@ func dial(ctx context.Context, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
-// A socket buffers beneath TLS, which would make a system call for every record.
+// A socket gathers writes beneath TLS, which would make a system call for every record.
 type socket struct {
 	net.Conn
-	reader io.Reader
 
 	mu      sync.Mutex // TLS may write an alert from the goroutine that reads
 	corked  bool
 	pending []byte
 }
-
-// readAhead is worth its memory only on a connection that carries bulk.
-func (s *socket) readAhead() { s.reader = bufio.NewReaderSize(s.Conn, syscallBytes) }
-
-func (s *socket) Read(b []byte) (int, error) { return s.reader.Read(b) }
 
 // cork holds writes back until there are enough of them, or until uncork.
 func (s *socket) cork() {
