@@ -1,0 +1,23 @@
+# Progress belongs in the pure core, not only safety
+
+**Problem.** Voting rules are short. What stalls a real cluster is the rest: who stands for election, who fetches
+what from whom, when a restarted node gets a seat, when a leaver may go. If that lives in goroutines, a simulator cannot reach it.
+
+**Options** (reasoned about, not measured).
+
+1. Acceptor, leader and matchmaker as three small state machines, driven by the node. Easiest to read one by one, but
+   the simulator would need a second copy of the driver, and would test that copy.
+2. One `Core` for the whole node, catching up and membership included. Larger, but the simulator tests what ships.
+
+We chose 2, and kept safety in four files of it (`chain`, `acceptor`, `matchmaker`, `memory`). The other files can only
+produce things that `ledger` checks.
+
+**What it found.** The first 200 seeds had no safety failure and 7 stalls, all one bug. After a failed fetch a follower
+turned from the leader to "a node that has committed more". When only pending blocks were missing there was no such node, so it
+sent nothing, never failed again, and never turned back. It needed a lost proposal and then a lost fetch on a majority, which
+no hand-written test of ours would have combined. `TestLostProposalsAreFetchedFromTheLeader` keeps it.
+
+**Planted bugs** stay outside the core, in the simulated caller: sending before the sync, keeping a seat across a restart,
+dropping the memory, an empty disk that speaks for old seats, a false holding, and lost stops. The first seeds to catch
+them were 0, 0, 0, 70, 9 and 0. Three of the six are caught by the audit of all statements before they cause any fork, which
+makes blame a sharper test of the protocol than agreement is.
