@@ -80,6 +80,7 @@ func TestBundleReportsAFailedRead(t *testing.T) {
 // that the auditor has no cause to check.
 func longBundle(l *ledgertest.Log, blocks, perRecord int) []byte {
 	bundle, head := bundleOf(audit.Record{Charter: l.Charters[0]}), l.Head()
+	bundle = slices.Grow(bundle, 145*blocks+1200*blocks/perRecord)
 	commit := l.Commit(1, 1)
 	for range blocks - 1 {
 		if len(commit.Proposals) == perRecord {

@@ -29,6 +29,9 @@ func (t *term) top() *block { return t.blocks[len(t.blocks)-1] }
 // certified blocks, their ancestors, and the bases in their lineages. It works
 // from the top down, so an unbroken chain costs one certificate's signatures.
 func (a *Auditor) terms() []*term {
+	for _, b := range a.blocks {
+		b.committed = false // a gap below it may have been filled since an earlier report
+	}
 	for _, c := range slices.Backward(a.certificates) {
 		b := a.byHash[c.Tip.Hash]
 		if b != nil && !b.committed && a.lineage.CheckCertificate(c, &b.Header) == nil {
@@ -41,7 +44,6 @@ func (a *Auditor) terms() []*term {
 		if !b.committed {
 			continue
 		}
-		a.commit(a.parent(b)) // it may have come since an earlier report
 		t := byCharter[b.Charter]
 		if t == nil {
 			t = &term{Charter: a.lineage.Charter(b.Charter), hash: b.Charter}

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 )
 
@@ -94,7 +95,16 @@ func message(kind Kind, body fields) []byte {
 	}))
 }
 
-func digest(kind Kind, v Coder) Hash { return sha256.Sum256(message(kind, v.Code)) }
+// digesters spares an audit, which hashes millions of headers, from allocating for each.
+var digesters = sync.Pool{New: func() any { return &Codec{mode: encoding} }}
+
+func digest(kind Kind, v Coder) Hash {
+	c := digesters.Get().(*Codec)
+	defer digesters.Put(c)
+	c.buf = append(append(c.buf[:0], prefix...), byte(kind))
+	v.Code(c)
+	return sha256.Sum256(c.buf)
+}
 
 // sound holds fingerprints of signatures lately made or found good. The parts
 // of one process meet the same certificate many times, and a check costs a

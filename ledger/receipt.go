@@ -64,6 +64,9 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 	if j.Format != ReceiptFormat {
 		return fmt.Errorf("%w: format is %q, want %q", ErrMalformed, j.Format, ReceiptFormat)
 	}
+	if j.Path == nil {
+		return fmt.Errorf("%w: the path is null", ErrMalformed)
+	}
 	*r = Receipt{Position: j.Position, Entry: j.Entry, Path: j.Path}
 	for _, encoded := range j.Lineage {
 		c := new(Charter)

@@ -25,7 +25,12 @@ type Log struct {
 
 // New founds a log and opens its first round, led by Nodes[0], with the empty block 1.
 func New(seed uint64, acceptors, spares int) *Log {
-	c := NewConsortium(seed, acceptors, spares)
+	return NewConsortium(seed, acceptors, spares).Start()
+}
+
+// Start is New for a genesis that a test has altered.
+func (c *Consortium) Start() *Log {
+	c.ID = c.Genesis.ID()
 	l := &Log{Consortium: c, Lineage: ledger.NewLineage(c.Genesis), State: state.New(c.Genesis)}
 	group, _ := c.Genesis.Groups()
 	l.Open(l.ByPromises(c.Seat(0), group))
