@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	demoDuration = 12 * time.Second
-	demoSwapAt   = 5200 * time.Millisecond // early in a second, so that one line of the chart shows it
+	demoDuration = 10 * time.Second
+	demoSwapAt   = 4200 * time.Millisecond // early in a second, so that one line of the chart shows it
 	demoTimeout  = 2 * time.Minute
 
 	// Nine nodes and all the hospitals share the machine, which should not be what the demo measures.
@@ -62,7 +62,8 @@ func (d *demo) run(ctx context.Context) (err error) {
 	}
 	defer func() {
 		if err = errors.Join(err, d.cluster.Remove()); err == nil {
-			d.say("\nThe cluster has been removed. For one that stays up: kestrel dev up --dir ./cluster")
+			d.chapter("Clean up")
+			d.good("The cluster has been removed. For one that stays up: kestrel dev up --dir ./cluster")
 		}
 	}()
 	for _, step := range []func(context.Context) error{d.showMembers, d.oneOrder, d.replaceUnderLoad, d.showMembers} {

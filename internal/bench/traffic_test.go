@@ -122,7 +122,7 @@ func TestDispensesAndCancellationsCloseAnOpenOrder(t *testing.T) {
 			delete(open, d.Order)
 		}
 	}
-	if !(kinds[ordered] > kinds[dispensed] && kinds[dispensed] > kinds[cancelled] && kinds[cancelled] > 0) {
+	if kinds[ordered] <= kinds[dispensed] || kinds[dispensed] <= kinds[cancelled] || kinds[cancelled] == 0 {
 		t.Errorf("events: %v", kinds)
 	}
 }

@@ -111,7 +111,7 @@ func (s *story) wantAppends() {
 func (s *story) awaitStatus(want func(*client.Status) bool) (status *client.Status) {
 	s.Helper()
 	s.await(func() (err error) {
-		if status, err = s.cluster.Operator.Status(s.ctx); err == nil && !(status.Fresh && want(status)) {
+		if status, err = s.cluster.Operator.Status(s.ctx); err == nil && (!status.Fresh || !want(status)) {
 			return fmt.Errorf("the status is %+v", *status)
 		}
 		return err
