@@ -12,7 +12,7 @@ const (
 	retainInterval = 100 * time.Millisecond
 
 	// These chores take longer on a larger disk, and then rest this many times as long as they worked.
-	restFactor = 100
+	restFactor = 20
 )
 
 // check notices files that have vanished or shrunk.

@@ -38,11 +38,6 @@ func (f folder) lock() (io.Closer, error) {
 	return f.fs.Lock(f.dir)
 }
 
-// isDamage tells data that is gone from a passing failure, such as too many open files.
-func isDamage(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
-}
-
 func (f folder) list(dir string) (map[string]int64, error) {
 	sizes, err := f.fs.List(f.path(dir))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -61,10 +56,11 @@ func (f folder) remove(name string) error {
 // toEnd stands for a length that reaches the end of the file.
 const toEnd = -1
 
-// read returns as much of the given part of a file as is there.
+// read returns as much of the given part of a file as is there. Data that is
+// gone is no error, but a passing failure, such as too many open files, is.
 func (f folder) read(name string, flags vfs.Flags, offset, length int) ([]byte, error) {
 	file, err := f.fs.Open(f.path(name), flags)
-	if isDamage(err) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -80,10 +76,26 @@ func (f folder) read(name string, flags vfs.Flags, offset, length int) ([]byte, 
 	skip := offset % vfs.Alignment
 	buf := vfs.Aligned(skip + length)
 	n, err := file.ReadAt(buf, int64(offset-skip))
-	if err != nil && !isDamage(err) {
+	if errors.Is(err, syscall.EIO) {
+		n, err = readAround(file, buf, offset-skip)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	return buf[min(skip, n):min(skip+length, n)], nil
+}
+
+// readAround reads sector by sector, so that one which the disk cannot read costs no other.
+func readAround(file vfs.File, buf []byte, offset int) (int, error) {
+	for at := 0; at < len(buf); at += vfs.Alignment {
+		sector := buf[at:][:vfs.Alignment]
+		if n, err := file.ReadAt(sector, int64(offset+at)); errors.Is(err, syscall.EIO) {
+			clear(sector)
+		} else if err != nil {
+			return at + n, err
+		}
+	}
+	return len(buf), nil
 }
 
 // update opens or makes a file, has change write to it, and makes all of that durable.
