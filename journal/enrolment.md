@@ -1,6 +1,6 @@
 # Enrolment, and clusters on one machine
 
-All of this was reasoned about; nothing here needed measuring.
+Nothing here was measured. Except for the weak keys, it was all reasoned about.
 
 **Two documents for one key.** TLS and curl need X.509, which expires and takes a large parser. Evidence must stay valid
 for years and be checked by a small verifier. So the root key signs both a certificate and a `ledger.Enrolment` for the
@@ -10,6 +10,11 @@ request signs and what the ledger signs begin with different bytes, so none can 
 **Who says what a key may do.** A request could name its hospital and rights, as a PKCS #10 request does. Then a
 registrar who does not read it makes an operator, or lets one hospital write as another. So a request holds only a name,
 a key and a node's addresses and life, and the registrar types the rest.
+
+**Weak keys.** A request is signed to show that its sender holds the key. Within a second, fuzzing found a request with
+no key and no signature that passed: all zeros is a point of small order, under which one message in a few verifies with
+no private key. A node enrolled with such a key could be framed by anyone, and could disown any proof. Requests with
+these keys are now refused.
 
 **Nodes are known by key, not host.** Checking host names would break behind a proxy and at every change of address, and
 would add nothing: peers check the key, and clients verify every answer. Certificates carry the hosts only for curl.

@@ -80,8 +80,9 @@ func (s guideStep) run(t *testing.T, dir string) {
 	ctx := deadline(t)
 	words := func(text string) string { return strings.Join(strings.Fields(text), " ") }
 	for {
-		cmd := exec.CommandContext(ctx, "sh", "-c", `kestrel() { `+asProgram+`=1 "$0" "$@"; }; `+s.command, program(t))
-		cmd.Dir = dir
+		cmd := exec.CommandContext(ctx, "sh", "-c", `kestrel() { "$0" "$@"; }; `+s.command, program(t))
+		// The race detector would otherwise sleep for a second after every command.
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0")
 		out, err := cmd.CombinedOutput()
 		if err == nil && strings.Contains(words(string(out)), words(s.shows)) {
 			return

@@ -155,6 +155,22 @@ func TestARequestCannotBeAltered(t *testing.T) {
 	}
 }
 
+func TestAKeyThatAnyoneCanSignForIsRefused(t *testing.T) {
+	zeros, ones := strings.Repeat("00", 30), strings.Repeat("ff", 30)
+	for _, key := range []string{
+		"01" + zeros + "00", "ee" + ones + "7f", // order 1, and its other spelling
+		"ec" + ones + "7f",                       // order 2
+		"00" + zeros + "00", "00" + zeros + "80", // order 4
+		"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05", // order 8
+		"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac03fa",
+	} {
+		_, err := enrol.ParseRequest([]byte(`{"name": "n1", "key": "` + key + `"}`))
+		if err == nil || !strings.Contains(err.Error(), "anyone can sign for") {
+			t.Errorf("key %s: got %v", key, err)
+		}
+	}
+}
+
 func FuzzParseRequest(f *testing.F) {
 	f.Add(sampleRequest(f))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -1,10 +1,12 @@
 package enrol
 
 import (
+	"crypto/ecdh"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"net"
 	"slices"
 	"strconv"
@@ -50,10 +52,34 @@ func ParseRequest(data []byte) (*Request, error) {
 	if err := r.check(); err != nil {
 		return nil, err
 	}
+	if smallOrder(r.Key) {
+		return nil, fmt.Errorf("the request of %s has a key that anyone can sign for: ask for a new one", r.Name)
+	}
 	if !ed25519.Verify(r.Key[:], r.message(), r.Signature[:]) {
 		return nil, fmt.Errorf("the request of %s was changed after it was signed: ask for it again", r.Name)
 	}
 	return r, nil
+}
+
+// smallOrder reports whether key is one of the few points under which signatures
+// verify that nobody made. Its holder could disown every statement. X25519 refuses
+// just those points, so the key is mapped to that curve: u = (1+y)/(1-y).
+func smallOrder(key ledger.Key) bool {
+	key[len(key)-1] &= 0x7f // the sign of x
+	slices.Reverse(key[:])
+	one, y := big.NewInt(1), new(big.Int).SetBytes(key[:])
+	prime := new(big.Int).Sub(new(big.Int).Lsh(one, 255), big.NewInt(19))
+	u := new(big.Int).ModInverse(new(big.Int).Sub(one, y), prime)
+	if u == nil { // the identity
+		return true
+	}
+	u.Mod(u.Mul(u, y.Add(y, one)), prime).FillBytes(key[:])
+	slices.Reverse(key[:])
+	// Both accept any 32 bytes, and every scalar is made a multiple of the small orders.
+	point, _ := ecdh.X25519().NewPublicKey(key[:])
+	scalar, _ := ecdh.X25519().NewPrivateKey(key[:])
+	_, err := scalar.ECDH(point)
+	return err != nil
 }
 
 // Hosts lists the hosts of a node's addresses.
