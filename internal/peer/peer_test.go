@@ -344,7 +344,7 @@ func TestABadFrameClosesItsConnectionOnly(t *testing.T) {
 func TestStrangersCannotKeepPeersOut(t *testing.T) {
 	north, south := pair(t, nil)
 	for i := range maxHandshakes + 100 {
-		stranger, err := dial(t.Context(), south.Address())
+		stranger, err := net.Dial("tcp", south.Address())
 		if err != nil {
 			t.Fatal(err)
 		}
