@@ -45,4 +45,7 @@ Linux retransmits for about 15 minutes, with growing waits, before it fails a co
 lane could stay silent for as long as the partition lasted. So a connection fails after 4 s without progress, by
 keep-alives, `TCP_USER_TIMEOUT` and a write deadline. Heartbeats of our own would do the same portably, but need a timer
 and a reply on every lane. The price is that a receiver that blocks for 4 s loses its connection and the frames in it.
-Only the write deadline has a test of its own.
+
+Measured three times on the same machine, by taking loopback down for 15 s in a network namespace: busy and idle lanes
+had both failed after 4.2 s, frames flowed 0.55 s after the link came back, and the oldest delivered was 1.0 s old.
+That takes privileges, so in the test suite only the write deadline has a test of its own.

@@ -231,7 +231,7 @@ func TestNodesDieWithTheirParent(t *testing.T) {
 	}
 	r.Cluster, err = dev.Open(dir)
 	r.must(err)
-	defer r.Down()
+	defer func() { r.must(r.Down()) }()
 	if r.node("n1").PID == 0 {
 		t.Fatal("n1 is not running")
 	}
