@@ -166,10 +166,10 @@ func (c *caller) post(method, body string, status int, holds ...string) reply {
 	return c.postWith(nil, method, body, status, holds...)
 }
 
-// hurry is post with a short deadline.
-func (c *caller) hurry(method, body string, status int, holds ...string) reply {
+// wantUnavailable makes a call with a short deadline, which must pass first.
+func (c *caller) wantUnavailable(method, body string, holds ...string) reply {
 	c.Helper()
-	return c.postWith(http.Header{"Connect-Timeout-Ms": {"200"}}, method, body, status, holds...)
+	return c.postWith(http.Header{"Connect-Timeout-Ms": {"200"}}, method, body, http.StatusServiceUnavailable, holds...)
 }
 
 func (c *caller) postWith(header http.Header, method, body string, status int, holds ...string) reply {

@@ -124,19 +124,19 @@ func TestReadPage(t *testing.T) {
 func TestWithoutAQuorum(t *testing.T) {
 	c := start(t).curl()
 	c.cutOff.Store(true)
-	c.hurry("Log/ReadPage", `{}`, 503) // it has only just started
+	c.wantUnavailable("Log/ReadPage", `{}`) // it has only just started
 	c.cutOff.Store(false)
 	c.post("Log/Head", `{}`, 200)
 
 	c.cutOff.Store(true)
 	c.post("Log/ReadPage", `{}`, 200)
-	c.hurry("Log/ReadPage", `{"fresh":true}`, 503)
-	if r := c.hurry("Log/Append", order(1, "one"), 503, "REASON_OUTCOME_UNKNOWN"); r.Header.Get("Retry-After") == "" {
+	c.wantUnavailable("Log/ReadPage", `{"fresh":true}`)
+	if r := c.wantUnavailable("Log/Append", order(1, "one"), "REASON_OUTCOME_UNKNOWN"); r.Header.Get("Retry-After") == "" {
 		t.Error("no Retry-After")
 	}
 	c.post("Log/Status", `{}`, 200, `"healthy":false`, `"fresh":false`, "could not reach a quorum", `"recalled":[{"name":"n3"`)
 	c.idle.Store(true)
-	c.hurry("Log/ReadPage", `{}`, 503)
+	c.wantUnavailable("Log/ReadPage", `{}`)
 }
 
 func TestStatusWantsAFreshVerdict(t *testing.T) {
@@ -275,12 +275,12 @@ func (c *caller) wantStage(stream *connect.ServerStreamForClient[api.ReplaceResp
 	return stream.Msg()
 }
 
-func (c *caller) wantRefusal(stream *connect.ServerStreamForClient[api.ReplaceResponse], reason api.Reason) {
+func (c *caller) wantRefusal(stream *connect.ServerStreamForClient[api.ReplaceResponse]) {
 	c.Helper()
 	for stream.Receive() {
 		continue
 	}
-	c.wantReason(stream.Err(), reason)
+	c.wantReason(stream.Err(), api.Reason_REASON_INVALID)
 }
 
 func TestReplacedNodeFinishesItsReplacementAndSendsClientsAway(t *testing.T) {
@@ -289,8 +289,8 @@ func TestReplacedNodeFinishesItsReplacementAndSendsClientsAway(t *testing.T) {
 	c.wantStage(first, api.Stage_STAGE_COMMITTED)
 	repeated := c.replace("n1", "n4")
 	c.wantStage(repeated, api.Stage_STAGE_COMMITTED)
-	c.wantRefusal(c.replace("n1", "n5"), api.Reason_REASON_INVALID)
-	c.wantRefusal(c.replace("n2", "n4"), api.Reason_REASON_INVALID)
+	c.wantRefusal(c.replace("n1", "n5"))
+	c.wantRefusal(c.replace("n2", "n4"))
 
 	l := c.leader
 	l.Lock()
@@ -321,7 +321,7 @@ func TestCancelEndsTheReplacement(t *testing.T) {
 	c.wantStage(stream, api.Stage_STAGE_COMMITTED)
 	c.post("Admin/Cancel", `{"node":"n2"}`, 200)
 	c.post("Admin/Cancel", `{"node":"n2"}`, 200)
-	c.wantRefusal(stream, api.Reason_REASON_INVALID)
+	c.wantRefusal(stream)
 }
 
 func TestReplaceWaitsForANewcomer(t *testing.T) {
@@ -336,7 +336,7 @@ func TestReplaceWaitsForANewcomer(t *testing.T) {
 		c.change(state.Change{Kind: state.Admit, Card: state.Card{Enrolment: newcomer.Enrolment}})
 	}()
 	c.wantStage(c.replace("n2", "n6"), api.Stage_STAGE_COMMITTED)
-	c.wantRefusal(c.replace("n3", "n7"), api.Reason_REASON_INVALID)
+	c.wantRefusal(c.replace("n3", "n7"))
 }
 
 func TestVouchMustBeTheCallersOwn(t *testing.T) {
