@@ -40,7 +40,6 @@ func culprits(t *testing.T, l *ledgertest.Log, r *audit.Report) (named []string)
 	for _, f := range audit.Findings(verdict) {
 		named = append(named, fmt.Sprintf("%s: %s", f.Node, f.Offence))
 	}
-	slices.Sort(named)
 	return named
 }
 

@@ -44,9 +44,6 @@ func (a *Auditor) Report() *Report {
 	for _, waiting := range a.waiting {
 		r.Orphans += len(waiting)
 	}
-	slices.SortStableFunc(r.Verdict, func(x, y *ledger.Proof) int {
-		return cmp.Or(cmp.Compare(x.Accused[0].Name, y.Accused[0].Name), cmp.Compare(x.Offence, y.Offence))
-	})
 	return r
 }
 
@@ -66,7 +63,7 @@ type Finding struct {
 	Sentence string         `json:"sentence"`
 }
 
-// Findings puts a verdict that has been checked into words.
+// Findings puts a verdict that has been checked into words, in order of name.
 func Findings(v ledger.Verdict) []Finding {
 	findings := []Finding{}
 	for _, p := range v {
@@ -75,6 +72,9 @@ func Findings(v ledger.Verdict) []Finding {
 			findings = append(findings, Finding{e.Name, e.Role, e.Hospital, e.Key, p.Offence, sentence})
 		}
 	}
+	slices.SortStableFunc(findings, func(x, y Finding) int {
+		return cmp.Or(cmp.Compare(x.Node, y.Node), cmp.Compare(x.Offence, y.Offence))
+	})
 	return findings
 }
 

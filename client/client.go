@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"sync"
 	"time"
@@ -20,6 +21,11 @@ type Options struct {
 	// Timeout is how long a call, or the appends in flight, go on without
 	// progress before they fail with a retryable error. Zero means for ever.
 	Timeout time.Duration
+	// Evidence, if set, receives an evidence bundle of every charter and commit
+	// that the client verifies, before it acts on them. That is all an auditor
+	// needs from this client if the log forks, and it holds no patient data. If a
+	// write fails, reads end with [ErrEvidence], and so does Close; appends go on.
+	Evidence io.Writer
 }
 
 // A Client is a connection to a cluster. It is safe for concurrent use.
@@ -54,6 +60,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 		verifier:    newVerifier(profile.Genesis),
 		dating:      make(chan struct{}, 1),
 	}
+	c.verifier.saved.to = options.Evidence
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.nodes, c.appender = newDirectory(c, profile), newAppender(c)
 	if err := c.discover(ctx); err != nil {
@@ -70,7 +77,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 func (c *Client) Close() error {
 	c.cancel()
 	c.running.Wait()
-	return nil
+	return c.verifier.saved.close()
 }
 
 // within returns a context that also ends when the client is closed.

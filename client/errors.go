@@ -39,6 +39,8 @@ var (
 	// ErrForked reports that two certified blocks hold one position, which
 	// cannot happen unless a node has lied.
 	ErrForked = errors.New("the log has forked")
+	// ErrEvidence reports that writing to [Options.Evidence] failed.
+	ErrEvidence = errors.New("the evidence could not be saved")
 	// ErrClosed reports a call on a client that has been closed.
 	ErrClosed = errors.New("the client is closed")
 )
@@ -51,7 +53,7 @@ func Retryable(err error) bool {
 // final reports whether asking another node is of no use.
 func final(err error) bool {
 	_, gone := errors.AsType[*GoneError](err)
-	return gone || isAny(err, ErrInvalid, ErrConflict, ErrAlreadyApplied, ErrExpired, ErrDenied, ErrForked)
+	return gone || isAny(err, ErrInvalid, ErrConflict, ErrAlreadyApplied, ErrExpired, ErrDenied, ErrForked, ErrEvidence)
 }
 
 func isAny(err error, targets ...error) bool {

@@ -246,5 +246,5 @@ func (v *verifier) span(ctx context.Context, from link, encoded []byte) (*ledger
 			return nil, fmt.Errorf("it sent a bad proof: %w", err)
 		}
 	}
-	return span, nil
+	return span, v.saved.failure()
 }

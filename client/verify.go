@@ -14,6 +14,7 @@ import (
 type verifier struct {
 	lineage  *ledger.Lineage
 	newRound chan struct{} // signalled when the head enters a round: the members may have changed
+	saved    savedEvidence
 
 	mu   sync.Mutex
 	head ledger.Header // the highest block known to be committed
@@ -43,6 +44,7 @@ func (v *verifier) check(ctx context.Context, from link, commit *ledger.Commit) 
 	if err := v.lineage.CheckCommit(commit); err != nil {
 		return fmt.Errorf("it sent a bad proof: %w", err)
 	}
+	v.saved.add(v.lineage, commit)
 	v.advance(last)
 	return nil
 }

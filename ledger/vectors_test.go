@@ -49,8 +49,10 @@ func judge(t *testing.T, v vector, files map[string][]byte) vector {
 	} else if err = verifyProof(ledger.NewLineage(genesis), file); err == nil {
 		err = json.Unmarshal(file, &verdict)
 	}
-	for _, f := range audit.Findings(verdict) {
-		v.Named = append(v.Named, named{f.Node, f.Offence})
+	for _, p := range verdict {
+		for _, e := range p.Accused {
+			v.Named = append(v.Named, named{e.Name, p.Offence})
+		}
 	}
 	if v.Valid = err == nil; !v.Valid {
 		v.Reason = err.Error()

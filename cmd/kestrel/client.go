@@ -45,17 +45,25 @@ func (f *clientFlags) profile() (*client.Profile, error) {
 func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) error) *cobra.Command {
 	var flags clientFlags
 	flags.add(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	evidence := cmd.Flags().String("evidence", "", "add the evidence for all that is verified to this bundle `FILE`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		profile, err := flags.profile()
 		if err != nil {
 			return err
+		}
+		if *evidence != "" {
+			bundle, failed := openBundle(*evidence)
+			if failed != nil {
+				return failed
+			}
+			defer func() { err = cmp.Or(err, closeBundle(bundle)) }()
+			flags.options.Evidence = bundle
 		}
 		c, err := client.Dial(cmd.Context(), profile, flags.options)
 		if err != nil {
 			return withExitCode(err)
 		}
-		defer c.Close()
-		return withExitCode(run(c, args))
+		return withExitCode(cmp.Or(run(c, args), c.Close()))
 	}
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/cli"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/ledger"
@@ -16,8 +17,8 @@ func verifyCommand() *cobra.Command {
 	var genesis string
 	cmd := &cobra.Command{
 		Use:     "verify --genesis FILE PATH",
-		Short:   "Check a receipt, offline, against genesis alone",
-		Example: "  kestrel verify --genesis genesis.json receipts/17.json",
+		Short:   "Check a receipt or a proof, offline, against genesis alone",
+		Example: "  kestrel verify --genesis genesis.json receipts/17.json\n  kestrel verify --genesis genesis.json proof.json",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return verify(cmd, genesis, args[0]) },
 	}
@@ -35,11 +36,34 @@ func verify(cmd *cobra.Command, genesisPath, path string) error {
 	if err != nil {
 		return cli.Exit(cli.ExitUsage, err)
 	}
-	if err := verifyReceipt(cmd, genesis, data); err != nil {
+	check := verifyReceipt
+	if formatOf(data) == ledger.ProofFormat {
+		check = verifyProof
+	}
+	if err := check(cmd, genesis, data); err != nil {
 		_ = cli.Print(cmd, map[string]any{"valid": false, "reason": err.Error()}, "NOT VALID") // the exit code says it too
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// formatOf returns the "format" field of a JSON file, or nothing.
+func formatOf(data []byte) string {
+	var file struct{ Format string }
+	_ = json.Unmarshal(data, &file)
+	return file.Format
+}
+
+func verifyProof(cmd *cobra.Command, genesis *ledger.Genesis, data []byte) error {
+	var verdict ledger.Verdict
+	if err := json.Unmarshal(data, &verdict); err != nil {
+		return err
+	}
+	if err := ledger.NewLineage(genesis).CheckVerdict(verdict); err != nil {
+		return err
+	}
+	named := audit.Findings(verdict)
+	return cli.Print(cmd, map[string]any{"valid": true, "named": named}, "Valid: in log %v,%s", genesis.ID(), describeFindings(named))
 }
 
 func verifyReceipt(cmd *cobra.Command, genesis *ledger.Genesis, data []byte) error {

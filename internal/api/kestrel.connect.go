@@ -54,6 +54,8 @@ const (
 	LogHeadProcedure = "/kestrel.v1.Log/Head"
 	// LogLineageProcedure is the fully-qualified name of the Log's Lineage RPC.
 	LogLineageProcedure = "/kestrel.v1.Log/Lineage"
+	// LogEvidenceProcedure is the fully-qualified name of the Log's Evidence RPC.
+	LogEvidenceProcedure = "/kestrel.v1.Log/Evidence"
 	// LogMembersProcedure is the fully-qualified name of the Log's Members RPC.
 	LogMembersProcedure = "/kestrel.v1.Log/Members"
 	// LogStatusProcedure is the fully-qualified name of the Log's Status RPC.
@@ -92,6 +94,10 @@ type LogClient interface {
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
 	// Lineage returns the charters needed to check a commit. Any right.
 	Lineage(context.Context, *LineageRequest) (*LineageResponse, error)
+	// Evidence streams the charters, headers and certificates on this node's
+	// disk, for an auditor. They hold no patient data. Any node answers, even if it
+	// is idle, released or without a quorum. Any right.
+	Evidence(context.Context, *EvidenceRequest) (*connect.ServerStreamForClient[EvidenceResponse], error)
 	// Members says where the nodes are. Any node answers at once from what it last
 	// knew, even if it is idle, released or without a quorum. Any right.
 	Members(context.Context, *MembersRequest) (*MembersResponse, error)
@@ -153,6 +159,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("Lineage")),
 			connect.WithClientOptions(opts...),
 		),
+		evidence: connect.NewClient[EvidenceRequest, EvidenceResponse](
+			httpClient,
+			baseURL+LogEvidenceProcedure,
+			connect.WithSchema(logMethods.ByName("Evidence")),
+			connect.WithClientOptions(opts...),
+		),
 		members: connect.NewClient[MembersRequest, MembersResponse](
 			httpClient,
 			baseURL+LogMembersProcedure,
@@ -177,6 +189,7 @@ type logClient struct {
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
 	head         *connect.Client[HeadRequest, HeadResponse]
 	lineage      *connect.Client[LineageRequest, LineageResponse]
+	evidence     *connect.Client[EvidenceRequest, EvidenceResponse]
 	members      *connect.Client[MembersRequest, MembersResponse]
 	status       *connect.Client[StatusRequest, StatusResponse]
 }
@@ -236,6 +249,11 @@ func (c *logClient) Lineage(ctx context.Context, req *LineageRequest) (*LineageR
 	return nil, err
 }
 
+// Evidence calls kestrel.v1.Log.Evidence.
+func (c *logClient) Evidence(ctx context.Context, req *EvidenceRequest) (*connect.ServerStreamForClient[EvidenceResponse], error) {
+	return c.evidence.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Members calls kestrel.v1.Log.Members.
 func (c *logClient) Members(ctx context.Context, req *MembersRequest) (*MembersResponse, error) {
 	response, err := c.members.CallUnary(ctx, connect.NewRequest(req))
@@ -280,6 +298,10 @@ type LogHandler interface {
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
 	// Lineage returns the charters needed to check a commit. Any right.
 	Lineage(context.Context, *LineageRequest) (*LineageResponse, error)
+	// Evidence streams the charters, headers and certificates on this node's
+	// disk, for an auditor. They hold no patient data. Any node answers, even if it
+	// is idle, released or without a quorum. Any right.
+	Evidence(context.Context, *EvidenceRequest, *connect.ServerStream[EvidenceResponse]) error
 	// Members says where the nodes are. Any node answers at once from what it last
 	// knew, even if it is idle, released or without a quorum. Any right.
 	Members(context.Context, *MembersRequest) (*MembersResponse, error)
@@ -337,6 +359,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("Lineage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logEvidenceHandler := connect.NewServerStreamHandlerSimple(
+		LogEvidenceProcedure,
+		svc.Evidence,
+		connect.WithSchema(logMethods.ByName("Evidence")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logMembersHandler := connect.NewUnaryHandlerSimple(
 		LogMembersProcedure,
 		svc.Members,
@@ -365,6 +393,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logHeadHandler.ServeHTTP(w, r)
 		case LogLineageProcedure:
 			logLineageHandler.ServeHTTP(w, r)
+		case LogEvidenceProcedure:
+			logEvidenceHandler.ServeHTTP(w, r)
 		case LogMembersProcedure:
 			logMembersHandler.ServeHTTP(w, r)
 		case LogStatusProcedure:
@@ -404,6 +434,10 @@ func (UnimplementedLogHandler) Head(context.Context, *HeadRequest) (*HeadRespons
 
 func (UnimplementedLogHandler) Lineage(context.Context, *LineageRequest) (*LineageResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Lineage is not implemented"))
+}
+
+func (UnimplementedLogHandler) Evidence(context.Context, *EvidenceRequest, *connect.ServerStream[EvidenceResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Evidence is not implemented"))
 }
 
 func (UnimplementedLogHandler) Members(context.Context, *MembersRequest) (*MembersResponse, error) {

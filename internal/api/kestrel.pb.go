@@ -493,8 +493,11 @@ type AppendStreamResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Acknowledgements []*Acknowledgement     `protobuf:"bytes,1,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	Refusals         []*Refusal             `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Sent once if this node is being replaced. It goes on serving until it is
+	// released, so there is time to connect to another first.
+	Leaving       bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendStreamResponse) Reset() {
@@ -539,6 +542,13 @@ func (x *AppendStreamResponse) GetRefusals() []*Refusal {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *AppendStreamResponse) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
 }
 
 // An Acknowledgement holds the receipts for entries of one block. Its three
@@ -1239,6 +1249,87 @@ func (x *LineageResponse) GetMore() bool {
 	return false
 }
 
+type EvidenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvidenceRequest) Reset() {
+	*x = EvidenceRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidenceRequest) ProtoMessage() {}
+
+func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
+func (*EvidenceRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
+}
+
+type EvidenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next bytes of an evidence bundle.
+	Bundle        []byte `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvidenceResponse) Reset() {
+	*x = EvidenceResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidenceResponse) ProtoMessage() {}
+
+func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
+func (*EvidenceResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *EvidenceResponse) GetBundle() []byte {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
 type MembersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1247,7 +1338,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1350,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1363,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
 }
 
 type MembersResponse struct {
@@ -1292,7 +1383,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1395,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1408,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -1375,7 +1466,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1478,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1491,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Member) GetName() string {
@@ -1474,7 +1565,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1577,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1590,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
 }
 
 type StatusResponse struct {
@@ -1536,7 +1627,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1639,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1652,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -1683,7 +1774,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1786,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1799,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Peer) GetName() string {
@@ -1759,7 +1850,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1862,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1875,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Bid) GetRound() []byte {
@@ -1812,7 +1903,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1915,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1928,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Seat) GetName() string {
@@ -1863,7 +1954,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1966,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1979,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplaceRequest) GetSwaps() []*Swap {
@@ -1909,7 +2000,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2012,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2025,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Swap) GetOld() string {
@@ -1967,7 +2058,7 @@ type ReplaceResponse struct {
 
 func (x *ReplaceResponse) Reset() {
 	*x = ReplaceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2070,7 @@ func (x *ReplaceResponse) String() string {
 func (*ReplaceResponse) ProtoMessage() {}
 
 func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2083,7 @@ func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplaceResponse) GetStage() Stage {
@@ -2033,7 +2124,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2136,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2149,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CancelRequest) GetNode() string {
@@ -2076,7 +2167,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2179,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2192,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 type VouchRequest struct {
@@ -2114,7 +2205,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2217,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2230,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -2157,7 +2248,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2260,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2273,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
@@ -2207,10 +2298,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\"/\n" +
 	"\x13AppendStreamRequest\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\x90\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xaa\x01\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
-	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\"w\n" +
+	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\"w\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
@@ -2255,7 +2347,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"A\n" +
 	"\x0fLineageResponse\x12\x1a\n" +
 	"\bcharters\x18\x01 \x03(\fR\bcharters\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x10\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x11\n" +
+	"\x0fEvidenceRequest\"*\n" +
+	"\x10EvidenceResponse\x12\x16\n" +
+	"\x06bundle\x18\x01 \x01(\fR\x06bundle\"\x10\n" +
 	"\x0eMembersRequest\"\x95\x01\n" +
 	"\x0fMembersResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
@@ -2346,7 +2441,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTAGE_COMMITTED\x10\x01\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x02\x12\x12\n" +
-	"\x0eSTAGE_RELEASED\x10\x032\xe1\x04\n" +
+	"\x0eSTAGE_RELEASED\x10\x032\xaa\x05\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12U\n" +
 	"\fAppendStream\x12\x1f.kestrel.v1.AppendStreamRequest\x1a .kestrel.v1.AppendStreamResponse(\x010\x01\x12;\n" +
@@ -2354,7 +2449,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
 	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12B\n" +
-	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12B\n" +
+	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
+	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xcc\x01\n" +
 	"\x05Admin\x12D\n" +
@@ -2375,7 +2471,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Standing)(0),                // 1: kestrel.v1.Standing
@@ -2396,21 +2492,23 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*HeadResponse)(nil),         // 16: kestrel.v1.HeadResponse
 	(*LineageRequest)(nil),       // 17: kestrel.v1.LineageRequest
 	(*LineageResponse)(nil),      // 18: kestrel.v1.LineageResponse
-	(*MembersRequest)(nil),       // 19: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 20: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 21: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 22: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 23: kestrel.v1.StatusResponse
-	(*Peer)(nil),                 // 24: kestrel.v1.Peer
-	(*Bid)(nil),                  // 25: kestrel.v1.Bid
-	(*Seat)(nil),                 // 26: kestrel.v1.Seat
-	(*ReplaceRequest)(nil),       // 27: kestrel.v1.ReplaceRequest
-	(*Swap)(nil),                 // 28: kestrel.v1.Swap
-	(*ReplaceResponse)(nil),      // 29: kestrel.v1.ReplaceResponse
-	(*CancelRequest)(nil),        // 30: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),       // 31: kestrel.v1.CancelResponse
-	(*VouchRequest)(nil),         // 32: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 33: kestrel.v1.VouchResponse
+	(*EvidenceRequest)(nil),      // 19: kestrel.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 20: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 21: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 22: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 23: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 24: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 25: kestrel.v1.StatusResponse
+	(*Peer)(nil),                 // 26: kestrel.v1.Peer
+	(*Bid)(nil),                  // 27: kestrel.v1.Bid
+	(*Seat)(nil),                 // 28: kestrel.v1.Seat
+	(*ReplaceRequest)(nil),       // 29: kestrel.v1.ReplaceRequest
+	(*Swap)(nil),                 // 30: kestrel.v1.Swap
+	(*ReplaceResponse)(nil),      // 31: kestrel.v1.ReplaceResponse
+	(*CancelRequest)(nil),        // 32: kestrel.v1.CancelRequest
+	(*CancelResponse)(nil),       // 33: kestrel.v1.CancelResponse
+	(*VouchRequest)(nil),         // 34: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 35: kestrel.v1.VouchResponse
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -2418,13 +2516,13 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	9,  // 2: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
 	3,  // 3: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
 	12, // 4: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	21, // 5: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	23, // 5: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	1,  // 6: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	21, // 7: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	24, // 8: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	25, // 9: kestrel.v1.StatusResponse.bid:type_name -> kestrel.v1.Bid
-	26, // 10: kestrel.v1.Bid.recalled:type_name -> kestrel.v1.Seat
-	28, // 11: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
+	23, // 7: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	26, // 8: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	27, // 9: kestrel.v1.StatusResponse.bid:type_name -> kestrel.v1.Bid
+	28, // 10: kestrel.v1.Bid.recalled:type_name -> kestrel.v1.Seat
+	30, // 11: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
 	2,  // 12: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
 	4,  // 13: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
 	6,  // 14: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
@@ -2433,25 +2531,27 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	13, // 17: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
 	15, // 18: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
 	17, // 19: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	19, // 20: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	22, // 21: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	27, // 22: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
-	30, // 23: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
-	32, // 24: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	5,  // 25: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	7,  // 26: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	11, // 27: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	11, // 28: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	14, // 29: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	16, // 30: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	18, // 31: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	20, // 32: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	23, // 33: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	29, // 34: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
-	31, // 35: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
-	33, // 36: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	25, // [25:37] is the sub-list for method output_type
-	13, // [13:25] is the sub-list for method input_type
+	19, // 20: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	21, // 21: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	24, // 22: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	29, // 23: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
+	32, // 24: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
+	34, // 25: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	5,  // 26: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	7,  // 27: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	11, // 28: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	11, // 29: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	14, // 30: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	16, // 31: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	18, // 32: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	20, // 33: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	22, // 34: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	25, // 35: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	31, // 36: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
+	33, // 37: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
+	35, // 38: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	26, // [26:39] is the sub-list for method output_type
+	13, // [13:26] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -2468,7 +2568,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

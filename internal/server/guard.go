@@ -51,7 +51,7 @@ func rule(procedure string, id enrol.Identity, u *usage) (limit *semaphore.Weigh
 		return u.appendStreams, "a writer", id.Writer
 	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogReceiptProcedure:
 		return u.reads, "a reader", id.Reader
-	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure, api.LogStatusProcedure:
+	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogEvidenceProcedure, api.LogMembersProcedure, api.LogStatusProcedure:
 		return u.others, "a member", id.Writer || id.Reader || id.Operator || id.Node
 	default:
 		return u.others, "an operator", id.Operator

@@ -6,6 +6,7 @@ package server
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -46,6 +47,7 @@ type Config struct {
 	Lineage     *ledger.Lineage
 	Gateway     *gateway.Gateway
 	Node        Node
+	Evidence    func(io.Writer) error // writes the disk's evidence as a bundle
 	Logger      *slog.Logger
 }
 
@@ -62,9 +64,11 @@ type server struct {
 	lineage     *ledger.Lineage
 	gateway     *gateway.Gateway
 	node        Node
+	evidence    func(io.Writer) error
 
-	usage    sync.Map     // of *usage, by hospital; only the root key makes hospitals
-	users    atomic.Int64 // calls that need the node to follow the log
+	usage    sync.Map      // of *usage, by hospital; only the root key makes hospitals
+	exports  chan struct{} // holds one item for each Evidence call that is reading the disk
+	users    atomic.Int64  // calls that need the node to follow the log
 	used     chan struct{}
 	caughtUp atomic.Bool // a barrier has come back since the node started or idled
 	service  atomic.Pointer[service]
@@ -74,7 +78,8 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
 		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway,
-		node: config.Node, used: make(chan struct{}, 1),
+		node: config.Node, evidence: config.Evidence,
+		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}
 	s.service.Store(newService())
 	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))

@@ -204,7 +204,7 @@ func ReadEvidence(dir string, log ledger.Hash, visit func(*Evidence) error) erro
 		return err
 	}
 	if found.rebuilt && len(found.segments) == 0 && len(s.charters) == 0 {
-		return fmt.Errorf("%s is not a node's data folder", dir)
+		return fmt.Errorf("%s is %w", dir, ErrNoData)
 	}
 	if err := visit(&Evidence{Charters: s.sortedCharters()}); err != nil {
 		return err

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+// savedEvidence writes what the verifier has checked to Options.Evidence.
+type savedEvidence struct {
+	mu       sync.Mutex
+	to       io.Writer
+	charters map[ledger.Hash]bool // written already
+	err      error
+}
+
+// add writes a verified commit, after any of its lineage that is new, in one write.
+func (s *savedEvidence) add(lineage *ledger.Lineage, commit *ledger.Commit) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.to == nil || s.err != nil {
+		return
+	}
+	if s.charters == nil {
+		s.charters = map[ledger.Hash]bool{lineage.ID(): true}
+	}
+	records := []audit.Record{{Commit: commit}}
+	for hash := commit.Proposals[len(commit.Proposals)-1].Charter; !s.charters[hash]; {
+		c := lineage.Charter(hash)
+		records = append(records, audit.Record{Charter: c})
+		s.charters[hash], hash = true, c.Base.Charter
+	}
+	var bundle []byte
+	for _, r := range slices.Backward(records) {
+		bundle = audit.AppendRecord(bundle, r)
+	}
+	if _, err := s.to.Write(bundle); err != nil {
+		s.err = fmt.Errorf("%w: %w", ErrEvidence, err)
+	}
+}
+
+func (s *savedEvidence) failure() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+// close makes sure that the caller may close the writer.
+func (s *savedEvidence) close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.to = nil
+	return s.err
+}
+
+// Evidence writes to w the evidence on one node's disk, as a bundle that nothing
+// has verified: see package audit. The node is a member's name or a "host:port",
+// or empty for any that follows the log.
+func (c *Client) Evidence(ctx context.Context, node string, w io.Writer) error {
+	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	from, err := c.linkTo(ctx, node)
+	if err != nil {
+		return err
+	}
+	call, err := from.Evidence(ctx, &api.EvidenceRequest{})
+	if err == nil {
+		defer call.Close() //nolint:errcheck // the stream is over
+		for call.Receive() {
+			dog.rest() // the caller's time is not the node's
+			if _, err := w.Write(call.Msg().GetBundle()); err != nil {
+				return err
+			}
+			dog.feed()
+		}
+		err = call.Err()
+	}
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ended(ctx, nil)
+	case final(callError(err)):
+		return callError(err)
+	}
+	return noting(ErrUnavailable, callError(err))
+}
+
+func (c *Client) linkTo(ctx context.Context, node string) (link, error) {
+	switch member := c.nodes.member(node); {
+	case member != nil:
+		return c.newLink(ctx, member.GetClientAddress(), node), nil
+	case strings.Contains(node, ":"):
+		return c.newLink(ctx, node, ""), nil
+	case node != "":
+		return link{}, fmt.Errorf("%w: the cluster has no member named %q", ErrInvalid, node)
+	}
+	best := c.pickByEnd(ctx, anyNode, false)
+	if best.err != nil {
+		return link{}, best.err
+	}
+	return best.node.link(), nil
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/ledger"
+)
+
+func auditCommand() *cobra.Command {
+	var genesisPath, out string
+	var flags clientFlags
+	cmd := &cobra.Command{
+		Use:   "audit --genesis FILE --out PROOF SOURCE...",
+		Short: "Look for a fork in evidence, and prove who caused it",
+		Long: "Look for a fork in evidence, and prove who caused it. No source has to be trusted.\n" +
+			"The exit code is 3 if there is a fork or a proven lie.\n\n" + sourcesHelp,
+		Example: "  kestrel audit --genesis genesis.json --out proof.json north/17.json south/17.json\n" +
+			"  kestrel audit --genesis genesis.json --out proof.json ward.evidence /var/lib/kestrel node:n3",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			genesis, err := config.ReadGenesis(genesisPath)
+			if err != nil {
+				return cli.Exit(cli.ExitUsage, err)
+			}
+			auditor := audit.New(ledger.NewLineage(genesis))
+			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), each: auditor.AddRecord}
+			from.read(args)
+			return conclude(cmd, auditor.Report(), out, from.failed)
+		},
+	}
+	cmd.Flags().StringVar(&genesisPath, "genesis", "", "the log's genesis `FILE`")
+	cmd.Flags().StringVar(&out, "out", "", "write the proof, if there is one, to the file `PROOF`")
+	flags.add(cmd)
+	cli.Require(cmd, "genesis")
+	return cmd
+}
+
+// conclude reports an audit. A fork outranks a source that could not be read,
+// but such a source means that the audit is not clean.
+func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) error {
+	named := audit.Findings(r.Verdict)
+	result := map[string]any{
+		"fork": r.Fork != nil, "named": named, "recoveries": len(r.Recoveries),
+		"blocks": r.Committed, "next_position": r.Head.End(), "unproven": r.Unproven, "orphans": r.Orphans, "rejected": r.Rejected,
+	}
+	if r.Fork != nil {
+		result["position"], result["height"], result["recovered"] = r.Fork.Position, r.Fork.Height, r.Fork.Recovered
+	}
+	if err := cli.Print(cmd, result, "%s", describeReport(r, named)); err != nil {
+		return err
+	}
+	if len(named) > 0 && out != "" {
+		proof, err := json.Marshal(r.Verdict)
+		if err = cmp.Or(err, os.WriteFile(out, append(proof, '\n'), 0o644)); err != nil { //nolint:gosec // a proof is for all to see
+			return fmt.Errorf("the proof was not saved: %w", err)
+		}
+		cli.Progress(cmd, "The proof is in %s. Anyone with genesis can check it with kestrel verify.", out)
+	}
+	switch {
+	case r.Fork != nil:
+		return cli.Exit(cli.ExitFork, errors.New("the log has forked"))
+	case len(named) > 0:
+		return cli.Exit(cli.ExitFork, errors.New("there is proof of an offence, though this evidence shows no fork"))
+	case unread == nil && r.Committed == 0:
+		return cli.Usagef("the sources show no committed block of this log: are they and the genesis the right ones?")
+	}
+	return unread
+}
+
+func describeReport(r *audit.Report, named []audit.Finding) string {
+	var text strings.Builder
+	say := func(format string, args ...any) { fmt.Fprintf(&text, format, args...) }
+	if r.Fork == nil {
+		say("No fork: the %d committed blocks in the evidence fit one history, of %d entries.", r.Committed, r.Head.End())
+	} else {
+		say("FORK: two committed histories part at position %d, in block %d.", r.Fork.Position, r.Fork.Height)
+		if r.Fork.Recovered {
+			say(" The log has since been recovered.")
+		}
+		if len(named) == 0 {
+			say("\nThis evidence convicts no one. Add whole receipts from both sides, or the nodes' data folders.")
+		}
+	}
+	say("%s", describeFindings(named))
+	for _, c := range r.Recoveries {
+		say("\nAfter a proven fork, the root key chose to go on from position %d, in round %v.", c.Base.End(), c.Round)
+	}
+	if r.Unproven+r.Orphans+r.Rejected > 0 {
+		say("\nLeft aside: %d blocks not shown to be committed, %d charters that lack their lineage, and %d forged or foreign items.",
+			r.Unproven, r.Orphans, r.Rejected)
+	}
+	return text.String()
+}
+
+func describeFindings(named []audit.Finding) (text string) {
+	for _, f := range named {
+		text += fmt.Sprintf("\n  %s: %s\n    %s %s, key %x", f.Offence, f.Sentence, f.Role, f.Node, f.Key[:])
+	}
+	return text
+}

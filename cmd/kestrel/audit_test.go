@@ -1,0 +1,124 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/ledgertest"
+	"example.com/kestrel/internal/store"
+	"example.com/kestrel/ledger"
+)
+
+type auditResult struct {
+	Fork, Valid  bool
+	Position     ledger.Position
+	NextPosition ledger.Position `json:"next_position"`
+	Rejected     int
+	Named        []audit.Finding
+}
+
+func (o outcome) audited() (r auditResult, named []string) {
+	o.t.Helper()
+	check(o.t, json.Unmarshal([]byte(o.stdout), &r))
+	for _, f := range r.Named {
+		named = append(named, fmt.Sprintf("%s: %s", f.Node, f.Offence))
+	}
+	return r, named
+}
+
+func saveJSON(t *testing.T, path string, v any) string {
+	data, err := json.Marshal(v)
+	check(t, err)
+	check(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	check(t, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+func TestAuditProvesEachOffenceFromTwoReceipts(t *testing.T) {
+	for _, attack := range ledgertest.Attacks(1) {
+		dir := t.TempDir()
+		genesis, proof := saveJSON(t, dir+"/genesis.json", attack.Left.Genesis), dir+"/proof.json"
+		left := saveJSON(t, dir+"/north/1.json", attack.Receipts[0])
+		saveJSON(t, dir+"/south/1.json", attack.Receipts[1])
+
+		if o := kestrel(t, "", "audit", "--genesis", genesis, "--out", proof, left).exits(cli.ExitDone); !strings.HasPrefix(o.stdout, "No fork") {
+			t.Errorf("%s: one side alone gives %q", attack.Name, o.stdout)
+		}
+		found, named := kestrel(t, "", "audit", "--json", "--genesis", genesis, "--out", proof, dir).exits(cli.ExitFork).audited()
+		verified, proved := kestrel(t, "", "verify", "--json", "--genesis", genesis, proof).exits(cli.ExitDone).audited()
+		if !found.Fork || found.Position != 1 || !verified.Valid || !slices.Equal(named, attack.Culprits) || !slices.Equal(proved, named) {
+			t.Errorf("%s: found %+v and verified %+v", attack.Name, found, verified)
+		}
+
+		file, err := os.ReadFile(proof)
+		check(t, err)
+		check(t, os.WriteFile(proof, []byte(strings.Replace(string(file), `"name":"`, `"name":"x`, 1)), 0o600))
+		kestrel(t, "", "verify", "--genesis", genesis, proof).exits(cli.ExitFailed, "no proof of").prints("NOT VALID\n")
+	}
+}
+
+func TestAuditMixesSourcesAndGoesOnPastBadOnes(t *testing.T) {
+	attack, dir := ledgertest.Attacks(1)[2], t.TempDir()
+	l, genesis := attack.Right, saveJSON(t, dir+"/genesis.json", attack.Left.Genesis)
+	shelf, err := archive.Open("file://"+dir+"/archive", l.ID)
+	check(t, err)
+	commit := l.Commit(1, 4)
+	evidence := &store.Evidence{Charters: l.Charters, Proposals: commit.Proposals, Certificates: []ledger.Certificate{commit.Certificate}}
+	check(t, shelf.Put(t.Context(), archive.Spans{*l.Span(1, 4)}, evidence))
+	bundle := dir + "/north.evidence"
+	kestrel(t, "", "evidence", "export", "--genesis", genesis, "--out", bundle, saveJSON(t, dir+"/1.json", attack.Receipts[0]), bundle).exits(cli.ExitDone)
+	attack.Receipts[0].Entry.Payload = []byte("take 500 mg")
+	doctored := saveJSON(t, dir+"/1.json", attack.Receipts[0])
+	foreign := saveJSON(t, dir+"/other.json", ledgertest.Attacks(2)[0].Receipts[0])
+
+	run := func(sources ...string) outcome {
+		return kestrel(t, "", append([]string{"audit", "--genesis", genesis}, sources...)...)
+	}
+	run(bundle, doctored).exits(cli.ExitUsage, "not the one that was signed for")
+	run(bundle, dir+"/missing").exits(cli.ExitUsage, "missing")
+	run(genesis).exits(cli.ExitUsage, "neither a receipt nor")
+	run(foreign).exits(cli.ExitUsage, "no committed block")
+	run(bundle, "file://"+dir+"/archive").exits(cli.ExitFork)
+	if o := run(dir+"/missing", dir).exits(cli.ExitFork, "could not read"); !strings.Contains(o.stdout, "hidden vote: n2 of hospital-n2 voted for") {
+		t.Errorf("printed %q", o.stdout)
+	}
+}
+
+func TestAuditOfAnHonestClusterNamesNoOne(t *testing.T) {
+	c, dir := startCluster(t, 3, 1), t.TempDir()
+	c.run("a\nb\n", "append --receipts "+dir+"/receipts").exits(cli.ExitDone)
+	c.run("", "member replace n1=n4").exits(cli.ExitDone)
+	c.run("c\n", "append").exits(cli.ExitDone)
+	c.run("", "read --fresh --raw --node n2 --evidence "+dir+"/reader.evidence").exits(cli.ExitDone).prints("a\nb\nc\n")
+	c.run("", "read --fresh --evidence /dev/full").exits(cli.ExitFailed, "evidence could not be saved").prints("")
+	n2, err := c.Node("n2")
+	check(t, err)
+
+	clean := func(sources string) (whole bool) {
+		r, named := c.run("", "audit --json --genesis "+c.GenesisPath()+" "+sources).exits(cli.ExitDone).audited()
+		if r.Fork || named != nil || r.Rejected > 0 {
+			t.Fatalf("%s: %+v", sources, r)
+		}
+		return r.NextPosition == 3
+	}
+	for ctx := deadline(t); !clean("node:n2"); { // a commit reaches the disk a moment after its readers
+		check(t, ctx.Err())
+	}
+	c.run("", "evidence export --node n2 --out "+dir+"/n2.evidence").exits(cli.ExitDone)
+	for _, source := range []string{dir + "/reader.evidence", dir + "/n2.evidence", n2.DataDir, n2.ClientURL, dir + " node:n1 node:n3 node:n4"} {
+		if !clean(source) {
+			t.Errorf("%s does not show all three entries", source)
+		}
+	}
+	c.run("", "audit --genesis "+c.GenesisPath()+" node:n9").exits(cli.ExitUsage, "no member")
+	check(t, c.Kill("n3"))
+	c.run("", "audit --genesis "+c.GenesisPath()+" node:n2 node:n3").exits(cli.ExitLater, "n3")
+}

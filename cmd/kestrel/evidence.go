@@ -1,0 +1,88 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/ledger"
+)
+
+func exportCommand() *cobra.Command {
+	var genesisPath, out string
+	var flags clientFlags
+	cmd := &cobra.Command{
+		Use:   "export --out FILE [SOURCE...]",
+		Short: "Write a node's evidence to a bundle, which holds no patient data",
+		Long: "Add evidence to a bundle, which holds no patient data and can be handed to an auditor.\n" +
+			"With no SOURCE, it comes from the node named by --node, or from any.\n\n" + sourcesHelp,
+		Example: "  kestrel evidence export --node n3 --out n3.evidence\n" +
+			"  kestrel evidence export --genesis genesis.json --out n3.evidence /var/lib/kestrel",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			genesis, err := genesisOf(genesisPath, &flags)
+			if err != nil {
+				return err
+			}
+			if len(args) == 0 {
+				args = []string{"node:" + flags.options.Node}
+			}
+			return export(&sources{cmd: cmd, flags: &flags, log: genesis.ID()}, args, out)
+		},
+	}
+	cmd.Flags().StringVar(&genesisPath, "genesis", "", "the log's genesis `FILE` (default: the profile's)")
+	cmd.Flags().StringVar(&out, "out", "", "the bundle `FILE`, which is added to if it exists")
+	flags.add(cmd)
+	cli.Require(cmd, "out")
+	return cmd
+}
+
+func genesisOf(path string, flags *clientFlags) (*ledger.Genesis, error) {
+	if path != "" {
+		genesis, err := config.ReadGenesis(path)
+		return genesis, cli.Exit(cli.ExitUsage, err)
+	}
+	profile, err := flags.profile()
+	if err != nil {
+		return nil, err
+	}
+	return profile.Genesis, nil
+}
+
+func export(from *sources, names []string, path string) error {
+	file, err := openBundle(path)
+	if err != nil {
+		return err
+	}
+	from.skip, _ = file.Stat()
+	out, blocks := bufio.NewWriter(file), 0
+	from.each = func(r audit.Record) {
+		if r.Commit != nil {
+			blocks += len(r.Commit.Proposals)
+		}
+		_, _ = out.Write(audit.AppendRecord(nil, r)) // Flush reports the error
+	}
+	from.read(names)
+	if err := cmp.Or(out.Flush(), closeBundle(file), from.failed); err != nil {
+		return err
+	}
+	return cli.Print(from.cmd, map[string]any{"blocks": blocks}, "Added the evidence of %d blocks to %s.", blocks, path)
+}
+
+// openBundle only ever appends, so that no evidence is lost by a slip.
+func openBundle(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644) //nolint:gosec // it holds no patient data
+	return file, cli.Exit(cli.ExitUsage, err)
+}
+
+func closeBundle(file *os.File) (err error) {
+	if info, _ := file.Stat(); info != nil && info.Mode().IsRegular() {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,191 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/store"
+	"example.com/kestrel/ledger"
+)
+
+const sourcesHelp = `A SOURCE is any of:
+  a receipt, or an evidence bundle
+  a node's data folder, which may be in use
+  an archive: its folder, file:///PATH or s3://BUCKET/PREFIX
+  a folder that holds any of those, at any depth
+  a live node: node:NAME or https://HOST:PORT, which need a profile`
+
+// maxReceiptBytes is room for a lineage of many years.
+const maxReceiptBytes = 1 << 30
+
+// sources reads evidence from wherever it is kept. It goes on past a source that
+// it cannot read, so that a bad one cannot hide what the others show.
+type sources struct {
+	cmd   *cobra.Command
+	flags *clientFlags
+	log   ledger.Hash
+	each  func(audit.Record)
+	skip  os.FileInfo // the bundle being written, if any, which would never end
+
+	failed error // the first failure, with its exit code
+}
+
+func (s *sources) read(names []string) {
+	for _, name := range names {
+		switch scheme, rest, _ := strings.Cut(name, ":"); scheme {
+		case "node":
+			s.note(name, withExitCode(s.readNode(name, rest)))
+		case "https":
+			s.note(name, withExitCode(s.readNode(name, strings.Trim(rest, "/"))))
+		case "file", "s3":
+			s.note(name, archive.ReadEvidence(s.cmd.Context(), name, s.log, s.add))
+		default:
+			s.note(name, cli.Exit(cli.ExitUsage, s.readPath(name, true)))
+		}
+	}
+}
+
+func (s *sources) note(name string, err error) {
+	if err == nil {
+		return
+	}
+	cli.Progress(s.cmd, "could not read %s: %v", name, err)
+	if s.failed == nil {
+		s.failed = fmt.Errorf("not every source could be read: %s: %w", name, err)
+	}
+}
+
+func (s *sources) add(e *store.Evidence) error {
+	for _, r := range e.Records() {
+		s.each(r)
+	}
+	return s.cmd.Context().Err()
+}
+
+func (s *sources) readNode(name, node string) error {
+	profile, err := s.flags.profile()
+	if err != nil {
+		return err
+	}
+	if strings.Contains(node, ":") {
+		profile.Addresses, profile.CacheFile = append(profile.Addresses, node), ""
+	}
+	c, err := client.Dial(s.cmd.Context(), profile, s.flags.options)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(c.Evidence(s.cmd.Context(), node, w)) }()
+	return s.readBundle(name, r)
+}
+
+func (s *sources) readBundle(name string, r io.Reader) error {
+	skipped, err := audit.ReadBundle(r, s.each)
+	if skipped > 0 {
+		cli.Progress(s.cmd, "%s: passed over %d torn or damaged bytes", name, skipped)
+	}
+	return err
+}
+
+// readPath passes over what is not evidence, unless the user named it. Links to
+// folders are followed only then too, so that there can be no loop.
+func (s *sources) readPath(path string, named bool) error {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return err
+	case os.SameFile(info, s.skip):
+	case info.IsDir():
+		if link, _ := os.Readlink(path); link != "" && !named {
+			return errors.New("it is a link to a folder: name it as a source of its own")
+		}
+		return s.readFolder(path)
+	case named || info.Mode().IsRegular():
+		return s.readFile(path, named)
+	}
+	return s.cmd.Context().Err()
+}
+
+func (s *sources) readFolder(dir string) error {
+	if err := store.ReadEvidence(dir, s.log, s.add); !errors.Is(err, store.ErrNoData) {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if entry.Name() == hex.EncodeToString(s.log[:]) {
+			s.note(path, s.readArchive(dir))
+		} else {
+			s.note(path, cli.Exit(cli.ExitUsage, s.readPath(path, false)))
+		}
+	}
+	return err
+}
+
+func (s *sources) readArchive(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	address := url.URL{Scheme: "file", Path: filepath.ToSlash(dir)}
+	return archive.ReadEvidence(s.cmd.Context(), address.String(), s.log, s.add)
+}
+
+func (s *sources) readFile(path string, named bool) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	r := bufio.NewReader(file)
+	if start, _ := r.Peek(len(audit.BundleMarker)); string(start) == audit.BundleMarker || filepath.Ext(path) == audit.BundleSuffix {
+		return s.readBundle(path, r)
+	}
+	if !named && filepath.Ext(path) != ".json" {
+		return nil
+	}
+	data, err := io.ReadAll(io.LimitReader(r, maxReceiptBytes))
+	switch {
+	case err != nil:
+		return err
+	case bytes.Contains(data, []byte(ledger.ReceiptFormat)):
+		return s.readReceipt(data)
+	case named:
+		return errors.New("it is neither a receipt nor an evidence bundle")
+	}
+	return nil
+}
+
+func (s *sources) readReceipt(data []byte) error {
+	var receipt ledger.Receipt
+	if err := json.Unmarshal(data, &receipt); err != nil {
+		return err
+	}
+	for _, c := range receipt.Lineage {
+		s.each(audit.Record{Charter: c})
+	}
+	s.each(audit.Record{Commit: &receipt.Commit})
+	// A doctored receipt looks like a fork to whoever holds it, so say that it is none.
+	if blocks := receipt.Commit.Proposals; len(blocks) == 0 || receipt.Entry.Check() != nil ||
+		!blocks[0].Holds(receipt.Position, ledger.LeafHash(ledger.Marshal(&receipt.Entry)), receipt.Path) {
+		return errors.New("its entry is not the one that was signed for")
+	}
+	return nil
+}

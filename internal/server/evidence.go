@@ -1,0 +1,42 @@
+package server
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+)
+
+const (
+	// maxExports bounds the Evidence calls that read the disk at once. Others wait.
+	maxExports       = 2
+	exportChunkBytes = 256 << 10
+)
+
+func (s *server) Evidence(ctx context.Context, _ *api.EvidenceRequest, client *connect.ServerStream[api.EvidenceResponse]) error {
+	select {
+	case s.exports <- struct{}{}:
+		defer func() { <-s.exports }()
+	case <-ctx.Done():
+		return wire(context.Cause(ctx))
+	}
+	out := bufio.NewWriterSize(bundleStream{client}, exportChunkBytes)
+	return wire(cmp.Or(s.evidence(out), out.Flush()))
+}
+
+type bundleStream struct {
+	client *connect.ServerStream[api.EvidenceResponse]
+}
+
+func (b bundleStream) Write(p []byte) (int, error) {
+	for chunk := range slices.Chunk(p, exportChunkBytes) {
+		if err := b.client.Send(&api.EvidenceResponse{Bundle: chunk}); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
