@@ -82,6 +82,9 @@ func (s *swap) run(ctx context.Context) (err error) {
 	}
 	disturbed := s.disturb(ctx)
 	s.result.Result = s.load.Wait()
+	if ctx.Err() != nil {
+		return conclude(s.cmd, s.result, s.result.Err())
+	}
 	if s.result.Acked > 0 {
 		s.result.CPUPerMillion = math.Round((s.cluster.CPU()-idle).Seconds()/float64(s.result.Acked)*1e7) / 10
 	}

@@ -9,7 +9,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -117,9 +116,6 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 		l.follow(reading, from)
 	}()
 	l.write(ctx, lanes)
-	if ctx.Err() != nil {
-		l.Stop()
-	}
 	whole := l.catchUp(ctx, followed)
 	stopReading()
 	<-followed
@@ -127,7 +123,11 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 	if err := l.history.close(whole); err != nil {
 		l.fail(fmt.Errorf("writing the history: %w", err))
 	}
-	r := &Result{Verdict: l.checker.finish(whole), failure: errors.Join(context.Cause(ctx), l.failure)}
+	if ctx.Err() != nil {
+		l.Stop()
+		l.failure = fmt.Errorf("the run was abandoned: %w", context.Cause(ctx))
+	}
+	r := &Result{Verdict: l.checker.finish(whole), failure: l.failure}
 	r.Figures, r.Series = l.meter.figures(l.duration(), l.deadline())
 	r.FreshReads, r.FreshP99MS = l.freshWaits.count, Milliseconds(l.freshWaits.percentile(99))
 	return r

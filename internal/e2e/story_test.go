@@ -45,6 +45,7 @@ func begin(t *testing.T, spares int) *story {
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
+	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	s := &story{T: t, ctx: ctx, down: map[string]bool{}}
