@@ -156,7 +156,7 @@ func (c *Cluster) enrolClient(dir, name, hospital string, rights ...string) erro
 	return setup.Deliver(c.consortium.Issued(name), dir)
 }
 
-func (c *Cluster) addSpare() (string, error) {
+func (c *Cluster) addNode(replica bool) (string, error) {
 	unlock, err := c.lock()
 	if err != nil {
 		return "", err
@@ -171,7 +171,9 @@ func (c *Cluster) addSpare() (string, error) {
 		return "", err
 	}
 	name := nodeName(len(taken))
-	if err := c.enrolNode(len(taken), c.settings.config(addresses)); err != nil {
+	f := c.settings.config(addresses)
+	f.Replica = replica
+	if err := c.enrolNode(len(taken), f); err != nil {
 		return "", err
 	}
 	if err := setup.Deliver(c.consortium.Issued(name), c.path(name)); err != nil {

@@ -203,8 +203,13 @@ func (c *Cluster) Down() error {
 }
 
 // Add enrols and starts a new, empty node, and returns once the cluster shows it as a spare.
-func (c *Cluster) Add(ctx context.Context) (Node, error) {
-	name, err := c.addSpare()
+func (c *Cluster) Add(ctx context.Context) (Node, error) { return c.add(ctx, false) }
+
+// AddReplica is Add for a node that follows the log and takes no part.
+func (c *Cluster) AddReplica(ctx context.Context) (Node, error) { return c.add(ctx, true) }
+
+func (c *Cluster) add(ctx context.Context, replica bool) (Node, error) {
+	name, err := c.addNode(replica)
 	if err != nil {
 		return Node{}, err
 	}

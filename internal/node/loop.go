@@ -77,7 +77,7 @@ func (n *node) turn(event func()) {
 		n.core.Wake()
 	}
 	n.core.Observe(n.history.Holding(), n.store.Backlog())
-	n.core.Tick(time.Now())
+	n.core.Tick(n.machine.Now())
 	for steps := 1; event != nil; steps++ {
 		if event(); steps == maxStepsAtOnce {
 			break

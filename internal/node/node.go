@@ -9,8 +9,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +38,7 @@ var errDisk = errors.New("the disk failed")
 
 // A node is one life of a member.
 type node struct {
+	machine Machine
 	config  *config.Node
 	log     *slog.Logger
 	lineage *ledger.Lineage
@@ -58,8 +59,13 @@ type node struct {
 
 // Run runs a node until ctx ends. A leader hands over before it returns.
 func Run(ctx context.Context, c *config.Node, log *slog.Logger) error {
+	return RunOn(ctx, RealMachine(), c, log)
+}
+
+// RunOn is Run on a machine of the caller's making.
+func RunOn(ctx context.Context, m Machine, c *config.Node, log *slog.Logger) error {
 	for first := true; ; first = false {
-		err := live(ctx, c, log)
+		err := live(ctx, m, c, log)
 		if err == nil || first && !errors.Is(err, errDisk) {
 			return err
 		}
@@ -72,31 +78,31 @@ func Run(ctx context.Context, c *config.Node, log *slog.Logger) error {
 	}
 }
 
-func live(stop context.Context, c *config.Node, log *slog.Logger) error {
+func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) error {
 	// The parts outlast stop, for they are needed to hand over the lead.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	parts, ctx := errgroup.WithContext(ctx)
 	n := &node{
-		config: c, log: log, lineage: ledger.NewLineage(c.Genesis),
+		machine: m, config: c, log: log, lineage: ledger.NewLineage(c.Genesis),
 		seat: ledger.Seat{Node: c.Credentials.Key, Life: drawLife()},
 		loop: newLoop(), started: make(chan struct{}), done: ctx.Done(),
 	}
 
 	var disk *paxos.Disk
 	var err error
-	n.store, disk, err = store.Open(c.DataDir, store.Options{Log: n.lineage.ID(), Logger: log, SegmentBytes: store.SegmentBytesFor(c.RetainBytes)})
+	n.store, disk, err = store.Open(c.DataDir, store.Options{FS: m.FS, Log: n.lineage.ID(), Logger: log, SegmentBytes: store.SegmentBytesFor(c.RetainBytes)})
 	if err != nil {
 		return err
 	}
 	defer n.store.Close()
-	clients, err := net.Listen("tcp", c.ClientListen)
+	clients, err := m.Listen("tcp", c.ClientListen)
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
 	defer clients.Close()
 	n.network, err = peer.Listen(peer.Config{
-		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: n.lineage.ID(), Logger: log, Receive: n.receive,
+		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: n.lineage.ID(), Logger: log, Receive: n.receive, Dial: m.Dial,
 	})
 	if err != nil {
 		return err
@@ -112,7 +118,10 @@ func live(stop context.Context, c *config.Node, log *slog.Logger) error {
 	parts.Go(func() error { n.history.Run(ctx); return nil })
 	parts.Go(func() error { return n.serveMetrics(ctx) })
 	parts.Go(func() error {
-		return server.Serve(ctx, clients, server.Config{Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Logger: log})
+		return server.Serve(ctx, clients, server.Config{
+			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Logger: log,
+			Evidence: func(w io.Writer) error { return store.ExportEvidence(c.DataDir, n.lineage.ID(), w) },
+		})
 	})
 	for range serveWorkers {
 		parts.Go(func() error { n.serveFetches(ctx); return nil })
@@ -136,7 +145,7 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 	n.core = paxos.New(paxos.Config{
 		Lineage: n.lineage, Key: c.Credentials.PrivateKey, Card: card, Life: n.seat.Life,
 		CheckpointBytes: int(c.RetainBytes / 4), ReplaceAfter: c.ReplaceAfter,
-	}, disk, time.Now())
+	}, disk, n.machine.Now())
 	n.leader.Store(&ledger.Seat{})
 	n.publish()
 

@@ -70,7 +70,7 @@ func newTLS(credentials *enrol.Credentials) (server, client *tls.Config) {
 
 // dial returns a connection to whichever node is at address.
 func (n *Network) dial(ctx context.Context, address string, lane Lane) (*conn, error) {
-	raw, err := dial(ctx, address)
+	raw, err := n.config.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

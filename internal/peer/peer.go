@@ -79,6 +79,9 @@ type Config struct {
 	Log         ledger.Hash
 	Logger      *slog.Logger
 
+	// Dial connects to a peer's address. Nil means [Dial].
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
 	// Receive is given each frame, to keep. Calls for one peer and lane never
 	// overlap. It may block, which holds the sender back, but must return for Close
 	// to. An error closes the connection.
@@ -109,6 +112,9 @@ func Listen(config Config) (*Network, error) {
 	}
 	config.Advertise = cmp.Or(config.Advertise, listener.Addr().String())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Dial == nil {
+		config.Dial = Dial
+	}
 	n := &Network{
 		config:    config,
 		listener:  listener,

@@ -26,7 +26,8 @@ func listen(address string) (net.Listener, error) {
 	return config.Listen(context.Background(), "tcp", address)
 }
 
-func dial(ctx context.Context, address string) (net.Conn, error) {
+// Dial makes a TCP connection that soon notices a lost machine.
+func Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAlive, Control: limitRetransmission}
 	return dialer.DialContext(ctx, "tcp", address)
 }

@@ -59,6 +59,9 @@ func Open(dir string) (*Consortium, error) {
 	return &Consortium{dir, &enrol.Authority{PrivateKey: key, Root: root}}, nil
 }
 
+// Authority returns the holder of the root key. What it issues is not recorded in the folder.
+func (c *Consortium) Authority() *enrol.Authority { return c.authority }
+
 // RootKey returns the public half of the root key.
 func (c *Consortium) RootKey() ledger.Key { return c.authority.Key() }
 

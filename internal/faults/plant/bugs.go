@@ -1,0 +1,3 @@
+package plant
+
+var bugs = []Bug{}

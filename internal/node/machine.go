@@ -1,0 +1,23 @@
+package node
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/store/vfs"
+)
+
+// A Machine is what a node runs on. Fault runs supply one that misbehaves.
+type Machine struct {
+	FS     vfs.FS
+	Dial   func(ctx context.Context, address string) (net.Conn, error) // to peers
+	Listen func(network, address string) (net.Listener, error)         // for clients
+	Now    func() time.Time                                            // for the core's timers
+}
+
+// RealMachine returns the one that this process is on.
+func RealMachine() Machine {
+	return Machine{FS: vfs.OS{}, Dial: peer.Dial, Listen: net.Listen, Now: time.Now}
+}
