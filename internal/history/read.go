@@ -145,9 +145,13 @@ func holds(b *ledger.Block, p ledger.Position) bool { return b.First <= p && p <
 
 // locateInArchive bisects the volumes. It is needed only while no peer has the old evidence.
 func (h *History) locateInArchive(ctx context.Context, p ledger.Position) (ledger.Height, error) {
-	for left := (store.Range{Low: 1, High: h.keepFrom() - 1}); left.Len() > 0; {
-		spans, err := h.volumeAt(ctx, left.Low+(left.High-left.Low)/2)
-		if err != nil {
+	for left := (store.Range{Low: 1, High: h.config.Status().Committed.Height}); left.Len() > 0; {
+		middle := left.Low + (left.High-left.Low)/2
+		spans, err := h.volumeAt(ctx, middle)
+		if errors.Is(err, errNotArchived) {
+			left.High = middle - 1
+			continue
+		} else if err != nil {
 			return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
 		}
 		for _, span := range spans {

@@ -33,9 +33,15 @@ func (r *recent) add(span *ledger.Span) {
 
 // synced notes that one more commit is durable.
 func (r *recent) synced() {
-	for r.unsynced--; r.bytes > maxRecentBytes && len(r.spans) > r.unsynced; r.spans = r.spans[1:] {
+	r.unsynced--
+	r.trim(0)
+}
+
+// trim lets go of durable commits that end at or below dropped, or that are over the bound.
+func (r *recent) trim(dropped ledger.Height) {
+	for len(r.spans) > r.unsynced && (r.bytes > maxRecentBytes || r.spans[0].Certificate.Tip.Height <= dropped) {
 		r.bytes -= r.spans[0].bytes
-		r.spans[0] = sizedSpan{}
+		r.spans[0], r.spans = sizedSpan{}, r.spans[1:]
 	}
 }
 

@@ -69,6 +69,7 @@ func (s *Store) forgetSegments(below ledger.Height) (dropped map[segmentID]bool,
 	})
 	if len(dropped) > 0 {
 		s.Held, s.changed = s.Held.without(Range{1, heights.High}), true
+		s.recent.trim(heights.High)
 		s.Undecided = slices.DeleteFunc(s.Undecided, func(u undecided) bool { return dropped[u.At.Segment] })
 	}
 	return dropped, heights
