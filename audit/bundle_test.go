@@ -15,7 +15,7 @@ import (
 )
 
 func sampleRecords() []audit.Record {
-	l := honestLog(1)
+	l := honestLog()
 	gappy := l.Commit(1, 7)
 	gappy.Proposals = slices.Delete(gappy.Proposals, 1, 3)
 	return []audit.Record{{Charter: l.Charters[0]}, {Commit: l.Commit(1, 7)}, {Statement: &l.Charters[1].Yields[0]}, {Commit: gappy}}
@@ -139,7 +139,7 @@ func FuzzBundle(f *testing.F) {
 
 // FuzzRecord passes the checksum by, and shows that no record frames anyone in an honest log.
 func FuzzRecord(f *testing.F) {
-	l := honestLog(1)
+	l := honestLog()
 	receipt := l.Receipt(0)
 	for _, r := range pieces(receipt) {
 		f.Add(ledger.Marshal(&r))

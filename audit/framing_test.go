@@ -70,8 +70,8 @@ func TestForgeriesNeitherHideAForkNorAddCulprits(t *testing.T) {
 	}
 }
 
-func honestLog(seed uint64) *ledgertest.Log {
-	l := ledgertest.New(seed, 3, 2)
+func honestLog() *ledgertest.Log {
+	l := ledgertest.New(1, 3, 2)
 	l.Append("a", "b")
 	l.Open(l.ByYield(l.Seat(1), l.Group(1, 2, 3)))
 	l.Append("c")
@@ -83,7 +83,7 @@ func honestLog(seed uint64) *ledgertest.Log {
 
 func TestForgeriesAndOmissionsInventNothing(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	l := honestLog(1)
+	l := honestLog()
 	all := pieces(l.Receipt(0))
 	for height := range l.Head().Height {
 		all = append(all, audit.Record{Commit: l.Commit(height+1, height+1)})
@@ -95,7 +95,7 @@ func TestForgeriesAndOmissionsInventNothing(t *testing.T) {
 }
 
 func TestAnotherLogOfTheSameNodesConvictsNoOne(t *testing.T) {
-	l, other := honestLog(1), ledgertest.New(1, 3, 1)
+	l, other := honestLog(), ledgertest.New(1, 3, 1)
 	other.Append("x")
 	if l.Seat(0) != other.Seat(0) || l.ID == other.ID {
 		t.Fatal("the logs should share their nodes and nothing else")
@@ -107,7 +107,7 @@ func TestAnotherLogOfTheSameNodesConvictsNoOne(t *testing.T) {
 }
 
 func TestUnsignedFieldsConvictNoOne(t *testing.T) {
-	l := honestLog(1)
+	l := honestLog()
 	a := auditor(l, l.Receipt(0))
 	stop := l.Charter().Stops[0].Statements[0]
 	stop.Round.Number, stop.Tip = 99, l.Block(1).Tip()

@@ -157,13 +157,11 @@ func (r *Roster) With(change *Change, round ledger.Round) (*Roster, error) {
 	case Release:
 		err = next.release(change.Node)
 	case Succeed:
-		if round.Generation != r.Generation {
-			return nil, fmt.Errorf("generation %d already has a successor", round.Generation)
-		}
-		next.Generation, next.Matchmakers = r.Generation+1, change.Matchmakers
-		err = change.Matchmakers.Check(uint8(len(r.Matchmakers)))
+		err = next.succeed(round.Generation, change.Matchmakers)
 	case Trim:
 		next.KeepFrom = max(r.KeepFrom, change.KeepFrom)
+	default:
+		err = fmt.Errorf("unknown kind of change %d", change.Kind)
 	}
 	if err != nil {
 		return nil, err
@@ -240,6 +238,20 @@ func (r *Roster) release(node ledger.Key) error {
 		m.Standing = Released
 	}
 	return nil
+}
+
+func (r *Roster) succeed(old ledger.Generation, next ledger.Group) error {
+	if old != r.Generation {
+		return fmt.Errorf("generation %d already has a successor", old)
+	}
+	for _, seat := range next {
+		if r.Member(seat.Node) == nil {
+			return fmt.Errorf("matchmaker %v is not a member", seat.Node)
+		}
+	}
+	least := uint8(len(r.Matchmakers))
+	r.Generation, r.Matchmakers = old+1, next
+	return next.Check(least)
 }
 
 func (r *Roster) Code(c *ledger.Codec) {

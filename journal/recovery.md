@@ -1,0 +1,19 @@
+# The recovery statement
+
+All of this was reasoned about, and then pinned by tests of the charter rules. Nothing was measured.
+
+**Floors cannot be waived.** The first design let a recovery replace the floors outright. But a recovery is a signed
+statement that anyone can attach to a second charter. A matchmaker could then raise its floor past the rounds of the first
+use, which is no offence, and the second charter would undo their commits with no one to blame. So the recovery only
+moves the round that a charter must account for, from its base's up to the start of the new generation. Floors above that
+are refused, and bookings listed from there are owed (`recovery-floor-in-new-era`, `TestRecoveryExplainsNoLaterFork`).
+
+**Which generation.** "One more than the highest seen" fails if the abandoned branch is still running out of sight and
+replaces its matchmakers again: its rounds would outrank the recovery's. A new field in every round would change every
+header for an event that should never happen. Instead a recovery takes the next multiple of a billion. A branch gains one
+generation for each quorum of stops, so it never gets there, and the auditor can tell from a round alone which side of a
+recovery it is on.
+
+**Where proofs are checked.** A charter is valid only if its recovery holds a proof, so the check is in `ledger`, and
+`audit` only searches. The proof shows an offence rather than a fork, because a fork needs two whole lineages. That makes
+the proof a guard against mistakes, not against the root key's holder, who could stage an offence. The threat model says so.
