@@ -30,8 +30,14 @@ func (s *story) needs(name string) {
 	}
 }
 
+// Each replacement leaves a checkpoint, so the node must skip and then backfill.
 func TestALeaderComesBackWithAnEmptyDisk(t *testing.T) {
-	s := begin(t, 0)
+	s := begin(t, 2)
+	others := s.acceptors()[1:]
+	for i, heir := range []string{"n8", "n9"} {
+		s.replace(swaps(others[i:], heir))
+		s.wantAppends()
+	}
 	node := s.acceptors()[0]
 	s.erase(node)
 	s.start(node)
