@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,12 +17,15 @@ import (
 const (
 	tickEvery = 50 * time.Millisecond
 
-	// Another gateway is sought when the oldest entry has waited for as long as
-	// the appender's patience. That doubles with each such move, so that resends
-	// cannot swamp a thin link, and shrinks again while entries are answered.
+	// Another gateway is sought when there has been no progress for as long as the
+	// appender's patience. So that resends do not swamp a thin link or an overloaded
+	// cluster, that doubles with each such move, and is at least twice what the last
+	// answer took. It shrinks again while there is progress.
 	minPatience = time.Second
 	maxPatience = 8 * time.Second
 )
+
+var errNoQuorum = errors.New("the cluster may be short of a quorum: see its status")
 
 // An appender carries all of a client's entries to one gateway at a time, and
 // hands over their results.
@@ -161,7 +165,7 @@ func (a *appender) onFound(next answer[*stream]) error {
 	s.close, s.since, a.move = a.move.cancel, time.Now(), nil
 	a.use(s)
 	go s.send(a)
-	go s.receive(a.client.verifier)
+	go s.receive(a.client)
 	return nil
 }
 
@@ -259,6 +263,9 @@ func (a *appender) settle(w *Writer) (err error) {
 // trim drops the oldest entries if they are answered. Only that is progress, so
 // that a gateway cannot hold one entry back for ever by answering others.
 func (a *appender) trim() {
+	if len(a.sent) > 0 && a.sent[0].answered {
+		a.patience = min(max(a.patience, 2*time.Since(a.sent[0].sentAt)), maxPatience)
+	}
 	for len(a.sent) > 0 && a.sent[0].answered {
 		a.sent[0], a.sent = nil, a.sent[1:]
 		a.base++
@@ -298,7 +305,7 @@ func (a *appender) onTick() {
 	waited, timeout := time.Since(a.lastMove), a.client.options.Timeout
 	switch {
 	case timeout > 0 && waited > timeout:
-		a.giveUp(noting(stalled(timeout), a.trouble))
+		a.giveUp(noting(stalled(timeout), cmp.Or(a.trouble, errNoQuorum)))
 		a.lastMove = time.Now()
 	case a.stream == nil || a.move != nil && a.move.silence:
 	case min(waited, time.Since(a.stream.since)) > a.patience:

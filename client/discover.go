@@ -90,12 +90,13 @@ func (c *Client) askMembers(ctx context.Context, from link) (current bool, _ err
 		return false, fmt.Errorf("%s serves another log than the profile's genesis", list.GetNode())
 	}
 	c.nodes.adopt(list)
+	signal(c.appender.reconsider)
 	self := memberNamed(list.GetMembers(), list.GetNode())
 	return list.GetLeader() != "" && (hasPart(self) || self.GetReplica()), nil
 }
 
 // keepUp follows the members and the head until the client is closed. A new
-// round prompts it, so that a gateway is known to be leaving long before it goes.
+// round prompts it, since that is how the members change.
 func (c *Client) keepUp() {
 	ticker := time.NewTicker(refreshEvery)
 	defer ticker.Stop()
@@ -110,7 +111,6 @@ func (c *Client) keepUp() {
 			_ = c.survey(c.ctx) // calls report the cluster's absence; here it is only waited out
 		}
 		c.nodes.save()
-		signal(c.appender.reconsider)
 	}
 }
 
@@ -126,7 +126,6 @@ func (c *Client) refresh() bool {
 	defer cancel()
 	current, err := c.askMembers(ctx, n.link())
 	if current {
-		signal(c.appender.reconsider)
 		_, err = c.verifier.end(ctx, n.link(), false)
 	}
 	if err != nil {

@@ -2,10 +2,13 @@ package client_test
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"log"
 	"os"
 	"testing"
 	"time"
+
+	"go.uber.org/goleak"
 
 	"example.com/kestrel/internal/cli/noderun"
 	"example.com/kestrel/internal/dev"
@@ -18,11 +21,16 @@ func TestMain(m *testing.M) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	cluster, err := scratch.Start(ctx, dev.Options{Acceptors: 3, Spares: 1})
 	if cancel(); err == nil {
-		defer cluster.Remove() //nolint:errcheck // the tests are over
 		err = os.Setenv("KESTREL_PROFILE", cluster.ProfilePath())
 	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "the examples have no cluster:", err)
+	code := 1
+	if err == nil {
+		code = m.Run()
+		// Every client has been closed by now, and must have left nothing running.
+		err = errors.Join(cluster.Remove(), goleak.Find())
 	}
-	m.Run()
+	if err != nil {
+		log.Fatal(err)
+	}
+	os.Exit(code)
 }

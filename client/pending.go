@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/kestrel/ledger"
 )
@@ -18,9 +19,10 @@ type pending struct {
 	leaf    ledger.Hash
 
 	// Guarded by the appender's lock.
-	next     *pending // of the same writer
-	sends    int      // on how many streams
-	answered bool     // so it is not sent again, though its result may have to wait for its turn
+	next     *pending  // of the same writer
+	sends    int       // on how many streams
+	sentAt   time.Time // on the last of them
+	answered bool      // so it is not sent again, though its result may have to wait for its turn
 	receipt  ledger.Receipt
 	err      error
 }

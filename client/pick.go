@@ -10,6 +10,7 @@ import (
 
 const (
 	hedgeDelay     = 300 * time.Millisecond // before the next node is tried as well
+	reserveDelay   = 2 * time.Second        // before spares and leavers are, while better nodes may yet answer
 	attemptTimeout = 5 * time.Second
 	maxAttempts    = 8 // at once
 )
@@ -34,9 +35,11 @@ func pick[T any](ctx context.Context, d *directory, suits filter, try func(conte
 		}
 	}()
 	var last error
-	for {
-		wait := minRest
-		idle := d.best(func(n *node) bool { return attempts[n] == nil && !n.resting() && suits(n) })
+	for began := time.Now(); ; {
+		wait, reserves := minRest, len(attempts) == 0 || time.Since(began) > reserveDelay
+		idle := d.best(func(n *node) bool {
+			return attempts[n] == nil && !n.resting() && (reserves || d.following(n)) && suits(n)
+		})
 		if len(idle) > 0 && len(attempts) < maxAttempts {
 			n := idle[0]
 			attempts[n], wait = attempt(ctx, n, try, answers), hedgeDelay

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
@@ -15,6 +16,9 @@ const (
 	// batchBytes is where a request is cut. With the entry that passes it, that
 	// is still well below api.MaxRequestBytes.
 	batchBytes = 512 << 10
+	// A request costs a gateway far more than an entry does, so they are paced.
+	requestsPerSecond = 1000
+	requestBurst      = 4
 	// maxReplies bounds the checked replies that wait for the appender.
 	maxReplies = 16
 )
@@ -64,15 +68,17 @@ func (c *Client) openStream(ctx context.Context, n *node) (*stream, error) {
 	return s, nil
 }
 
-// send needs no timer to make batches: entries gather while the last is written.
+// send writes at once when idle. Under load, entries gather between requests.
 func (s *stream) send(a *appender) {
 	var request api.AppendStreamRequest
+	pace := rate.NewLimiter(requestsPerSecond, requestBurst)
 	for {
 		clear(request.Entries)
 		if request.Entries = a.take(s, request.Entries[:0]); len(request.Entries) > 0 {
 			if s.call.Send(&request) != nil {
 				return // receive learns why
 			}
+			time.Sleep(pace.Reserve().Delay())
 			continue
 		}
 		select {
@@ -87,11 +93,11 @@ func (s *stream) send(a *appender) {
 func (a *appender) take(s *stream, batch [][]byte) [][]byte {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for size := 0; a.stream == s && len(a.unsent) > 0 && size < batchBytes; {
+	for size, now := 0, time.Now(); a.stream == s && len(a.unsent) > 0 && size < batchBytes; {
 		p := a.unsent[0]
 		a.unsent[0], a.unsent = nil, a.unsent[1:]
 		if !p.answered { // or its writer has stopped
-			p.sends++
+			p.sends, p.sentAt = p.sends+1, now
 			a.sent, batch, size = append(a.sent, p), append(batch, p.encoded), size+len(p.encoded)
 		}
 	}
@@ -99,10 +105,10 @@ func (a *appender) take(s *stream, batch [][]byte) [][]byte {
 }
 
 // receive checks signatures, and leaves the paths to the appender, on another core.
-func (s *stream) receive(v *verifier) {
+func (s *stream) receive(c *Client) {
 	defer s.call.CloseResponse() //nolint:errcheck // the stream is over
 	for r := (reply{}); r.err == nil; {
-		r = s.next(v)
+		r = s.next(c)
 		select {
 		case s.replies <- r:
 		case <-s.ctx.Done():
@@ -111,10 +117,13 @@ func (s *stream) receive(v *verifier) {
 	}
 }
 
-func (s *stream) next(v *verifier) reply {
+func (s *stream) next(c *Client) reply {
 	response, err := s.call.Receive()
 	if err != nil {
 		return reply{err: callError(err)}
+	}
+	if response.GetLeaving() {
+		go c.askMembers(s.ctx, s.link) //nolint:errcheck // the next refresh would also learn who stays
 	}
 	r := reply{refusals: response.GetRefusals()}
 	for _, encoded := range response.GetAcknowledgements() {
@@ -122,7 +131,7 @@ func (s *stream) next(v *verifier) reply {
 		if ack.paths, err = decodePaths(encoded); err != nil {
 			return reply{err: err}
 		}
-		if ack.commit, err = v.decode(s.ctx, s.link, encoded.GetCommit()); err != nil {
+		if ack.commit, err = c.verifier.decode(s.ctx, s.link, encoded.GetCommit()); err != nil {
 			return reply{err: err}
 		}
 		r.acknowledgements = append(r.acknowledgements, ack)

@@ -25,9 +25,9 @@ func (c cluster) signal(name string, signal syscall.Signal) {
 	check(c.t, syscall.Kill(n.PID, signal))
 }
 
-func (c cluster) status(flags string) (status client.Status) {
+func (c cluster) status() (status client.Status) {
 	c.t.Helper()
-	c.run("", "status --json "+flags).decode(&status)
+	c.run("", "status --json").decode(&status)
 	return status
 }
 
@@ -124,7 +124,7 @@ func TestFreshReadIsNeverOld(t *testing.T) {
 func TestWithoutAQuorumStatusAnswersAndAppendsAreNotRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1)
-	s := c.status("")
+	s := c.status()
 	if !s.Healthy || s.Tolerates != 1 || s.Node != s.Leader || len(s.Acceptors) != 3 || !slices.Equal(s.Spares, []string{"n4"}) {
 		t.Errorf("at first, the status is %+v", s)
 	}
@@ -133,7 +133,7 @@ func TestWithoutAQuorumStatusAnswersAndAppendsAreNotRefused(t *testing.T) {
 	}
 	c.signal("n2", syscall.SIGSTOP)
 	c.signal("n3", syscall.SIGSTOP)
-	if s := c.status(""); s.Healthy || s.Fresh || len(s.Problems) == 0 {
+	if s := c.status(); s.Healthy || s.Fresh || len(s.Problems) == 0 {
 		t.Errorf("without a quorum, the status is %+v", s)
 	}
 	c.run("a\n", "append --writer w --timeout 2s").exits(cli.ExitLater).prints("")
@@ -162,7 +162,7 @@ func TestReplaceOutlivesTheNodeThatItTalksTo(t *testing.T) {
 	c.signal("n6", syscall.SIGSTOP) // so that the replacement cannot finish yet
 	replaced := make(chan outcome, 1)
 	go func() { replaced <- c.run("", "member replace n5=n6") }()
-	for c.status("").Members[4].Standing != "leaving" {
+	for c.status().Members[4].Standing != "leaving" {
 		if len(replaced) > 0 {
 			t.Fatalf("the command ended early: %+v", <-replaced)
 		}
@@ -170,7 +170,7 @@ func TestReplaceOutlivesTheNodeThatItTalksTo(t *testing.T) {
 	check(t, c.Kill("n1")) // the hospital's own node
 	c.signal("n6", syscall.SIGCONT)
 	(<-replaced).exits(0)
-	if s := c.status(""); slices.Contains(s.Acceptors, "n5") || s.Members[4].Standing != "released" {
+	if s := c.status(); slices.Contains(s.Acceptors, "n5") || s.Members[4].Standing != "released" {
 		t.Errorf("afterwards, the status is %+v", s)
 	}
 }

@@ -38,7 +38,7 @@ func describeHealth(s *client.Status) string {
 	}
 	switch {
 	case !s.Fresh:
-		text += fmt.Sprintf(" %s could not reach a quorum, so this may be out of date.", s.Node)
+		text += " No quorum answered, so appends may be waiting."
 	case s.Tolerates == 0:
 		text += " One more failure may stop the log."
 	case s.Tolerates == 1:
@@ -67,7 +67,7 @@ func describeMembers(s *client.Status) string {
 
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tHOSPITAL\tADDRESS\tPARTS\tLAG")
+	fmt.Fprintln(table, "NODE\tHOSPITAL\tADDRESS\tPARTS\tBLOCKS BEHIND")
 	for _, m := range members[:min(len(members), maxStatusRows)] {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Hospital, m.Address, describeParts(s, m), describeLag(s, m))
 	}
@@ -104,5 +104,5 @@ func describeLag(s *client.Status, m client.Member) string {
 	case slices.Contains(s.Spares, m.Name):
 		return "idle"
 	}
-	return fmt.Sprintf("%d blocks", m.Pulse.Lag)
+	return fmt.Sprint(m.Pulse.Lag)
 }

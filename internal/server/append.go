@@ -58,7 +58,11 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 		beat := s.newHeartbeat()
 		defer beat.Stop()
 		err := client.Send(&api.AppendStreamResponse{})
-		for err == nil && (received != nil || !stream.Settled()) {
+		for warned := false; err == nil && (received != nil || !stream.Settled()); {
+			if !warned && departing(s.node.Status()) {
+				warned, err = true, client.Send(&api.AppendStreamResponse{Leaving: true})
+				continue
+			}
 			select {
 			case err = <-received:
 				received = nil
