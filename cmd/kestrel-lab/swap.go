@@ -18,7 +18,7 @@ import (
 
 const (
 	// defaultRetain is four seconds of log at 240,000 appends a second, which is
-	// room enough for the reader to lag, and about 10 GB over nine nodes.
+	// room enough for the reader to lag, and about 12 GB over nine nodes.
 	defaultRetain = 1 << 30
 
 	// releaseTimeout is how long after the load a replacement may still finish.
