@@ -120,7 +120,7 @@ func (c *Cluster) signal(signal syscall.Signal, names ...string) error {
 }
 
 // JumpClock moves the clock of a node's consensus timers, forward or back, for good.
-// Real timers never go back; these then stand still for -by, which may cost that much time.
+// Neither way should cost more than a moment.
 func (c *Cluster) JumpClock(name string, by time.Duration) error {
 	return c.conditions.Change(func(all *machine.Conditions) { all.Clocks[name] += by })
 }
