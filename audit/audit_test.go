@@ -156,6 +156,28 @@ func TestOldDiskWithinTheMarginIsNotNamed(t *testing.T) {
 	wantNothing(t, l, a.Report())
 }
 
+func TestVouchedDiskIsPutOnTheOperatorAlone(t *testing.T) {
+	attack := attack("lost-votes")
+	l, c := attack.Right, *attack.Right.Charter()
+	c.Vouches = []ledger.Vouch{l.Vouch(l.Seat(0), c.Round)}
+	a := auditor(l, attack.Receipts[0])
+	a.AddCharter(&c)
+	if named := culprits(t, l, a.Report()); !slices.Equal(named, []string{"operator: wrong vouch"}) {
+		t.Errorf("named %q", named)
+	}
+}
+
+func TestCertificateCommitsNoParentThatAReaderWouldRefuse(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	parent, child := l.Append("a").Proposal, l.Append("b").Header
+	child.First++
+	a := audit.New(l.Lineage)
+	a.AddCommit(&ledger.Commit{Proposals: []ledger.Proposal{parent, l.Propose(child)}, Certificate: l.Certify(child.Tip(), l.Seat(0), l.Seat(1))})
+	if r := a.Report(); r.Committed != 1 {
+		t.Errorf("%d blocks are committed, want only the certified one", r.Committed)
+	}
+}
+
 // recovered goes on from l's last block, with new seats.
 func recovered(l *ledgertest.Log, proof *ledger.Proof) *ledgertest.Log {
 	l = l.Fork()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ import (
 func auditCommand() *cobra.Command {
 	var genesisPath, out string
 	var flags clientFlags
+	var blocks heights
 	cmd := &cobra.Command{
 		Use:   "audit --genesis FILE --out PROOF SOURCE...",
 		Short: "Look for a fork in evidence, and prove who caused it",
@@ -33,16 +35,33 @@ func auditCommand() *cobra.Command {
 				return cli.Exit(cli.ExitUsage, err)
 			}
 			auditor := audit.New(ledger.NewLineage(genesis))
-			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), each: auditor.AddRecord}
+			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), each: func(r audit.Record) { auditor.AddRecord(blocks.cut(r)) }}
 			from.read(args)
 			return conclude(cmd, auditor.Report(), out, from.failed)
 		},
 	}
 	cmd.Flags().StringVar(&genesisPath, "genesis", "", "the log's genesis `FILE`")
 	cmd.Flags().StringVar(&out, "out", "", "write the proof, if there is one, to the file `PROOF`")
+	cmd.Flags().Uint64Var((*uint64)(&blocks.from), "from-block", 0, "leave out blocks below this `HEIGHT`; an audit needs about 1 GB of memory a million")
+	cmd.Flags().Uint64Var((*uint64)(&blocks.to), "to-block", 0, "leave out blocks above this `HEIGHT`; 0 is no limit")
 	flags.add(cmd)
 	cli.Require(cmd, "genesis")
 	return cmd
+}
+
+// heights is the part of a long log that one audit takes in.
+type heights struct{ from, to ledger.Height }
+
+// cut leaves charters whole, since every part needs them.
+func (h heights) cut(r audit.Record) audit.Record {
+	outside := func(height ledger.Height) bool { return height < h.from || h.to > 0 && height > h.to }
+	if c := r.Commit; c != nil {
+		c.Proposals = slices.DeleteFunc(c.Proposals, func(p ledger.Proposal) bool { return outside(p.Height) })
+		if outside(c.Certificate.Tip.Height) {
+			c.Certificate = ledger.Certificate{}
+		}
+	}
+	return r
 }
 
 // conclude reports an audit. A fork outranks a source that could not be read,

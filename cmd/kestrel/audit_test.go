@@ -87,6 +87,9 @@ func TestAuditMixesSourcesAndGoesOnPastBadOnes(t *testing.T) {
 	run(genesis).exits(cli.ExitUsage, "neither a receipt nor")
 	run(foreign).exits(cli.ExitUsage, "no committed block")
 	run(bundle, "file://"+dir+"/archive").exits(cli.ExitFork)
+	run("--from-block", "3", "--to-block", "4", bundle, dir+"/archive").exits(cli.ExitFork)
+	run("--from-block", "4", bundle, dir+"/archive").exits(cli.ExitDone)
+	run("--to-block", "3", bundle, dir+"/archive").exits(cli.ExitFork, "shows no fork")
 	if o := run(dir+"/missing", dir).exits(cli.ExitFork, "could not read"); !strings.Contains(o.stdout, "hidden vote: n2 of hospital-n2 voted for") {
 		t.Errorf("printed %q", o.stdout)
 	}

@@ -178,13 +178,14 @@ func (s *sources) readReceipt(data []byte) error {
 	if err := json.Unmarshal(data, &receipt); err != nil {
 		return err
 	}
+	blocks := receipt.Commit.Proposals
+	holds := len(blocks) > 0 && receipt.Entry.Check() == nil &&
+		blocks[0].Holds(receipt.Position, ledger.LeafHash(ledger.Marshal(&receipt.Entry)), receipt.Path)
 	for _, c := range receipt.Lineage {
 		s.each(audit.Record{Charter: c})
 	}
 	s.each(audit.Record{Commit: &receipt.Commit})
-	// A doctored receipt looks like a fork to whoever holds it, so say that it is none.
-	if blocks := receipt.Commit.Proposals; len(blocks) == 0 || receipt.Entry.Check() != nil ||
-		!blocks[0].Holds(receipt.Position, ledger.LeafHash(ledger.Marshal(&receipt.Entry)), receipt.Path) {
+	if !holds { // a doctored receipt looks like a fork to whoever has it, so say that it is none
 		return errors.New("its entry is not the one that was signed for")
 	}
 	return nil

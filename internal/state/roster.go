@@ -256,7 +256,7 @@ func (r *Roster) succeed(old ledger.Generation, next ledger.Group) error {
 
 func (r *Roster) Code(c *ledger.Codec) {
 	ledger.Each(c, &r.Members, func(m *Member) {
-		m.Card.Code(c)
+		m.Card.Code(c) //nolint:staticcheck // m.Code would seem to cover the whole member
 		c.Bool(&m.Acceptor)
 		c.Bool(&m.Matchmaker)
 		ledger.Byte(c, &m.Standing)
