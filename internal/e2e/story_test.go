@@ -42,6 +42,11 @@ type story struct {
 
 func begin(t *testing.T, spares int) *story {
 	t.Helper()
+	return beginWith(t, dev.Options{Spares: spares}, 300)
+}
+
+func beginWith(t *testing.T, options dev.Options, rate float64) *story {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
@@ -50,11 +55,12 @@ func begin(t *testing.T, spares int) *story {
 	t.Cleanup(cancel)
 	s := &story{T: t, ctx: ctx, down: map[string]bool{}}
 	var err error
-	s.cluster, err = scratch.Start(ctx, dev.Options{Acceptors: 7, Spares: spares})
+	options.Acceptors = 7
+	s.cluster, err = scratch.Start(ctx, options)
 	s.must(err)
 	t.Cleanup(s.cleanUp)
 	config := bench.Defaults()
-	config.Rate, config.Clients, config.Duration, config.Drain, config.History = 300, 3, patience, patience, &s.history
+	config.Rate, config.Clients, config.Duration, config.Drain, config.History = rate, 3, patience, patience, &s.history
 	s.load, err = s.cluster.Load(ctx, config)
 	s.must(err)
 	s.wantAppends()

@@ -1,8 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
 
 	"example.com/kestrel/internal/store"
 	"example.com/kestrel/ledger"
@@ -23,31 +26,46 @@ func (h *History) hashAt(height ledger.Height) (ledger.Hash, error) {
 	return p.Hash(), nil
 }
 
+// maxVerifiers bounds the cores that check signatures, which is most of the
+// work of copying evidence or small blocks.
+const maxVerifiers = 4
+
 // checkEvidence requires a signed chain within heights that ends in the block
-// with the given hash, and certificates, in order, of blocks in it.
+// with the given hash, and certificates, in order, of blocks in it. The hashes
+// alone prove the headers, but evidence is worthless without its signatures.
 func (h *History) checkEvidence(e *store.Evidence, heights store.Range, hash ledger.Hash) error {
 	lineage, n := h.config.Lineage, len(e.Proposals)
 	if n == 0 || n > heights.Len() || e.Proposals[n-1].Hash() != hash {
 		return fmt.Errorf("it does not end in block %d of this log", heights.High)
 	}
+	var checks []func() error
 	certificates := e.Certificates
 	for i := range e.Proposals {
 		p := &e.Proposals[i]
-		err := lineage.CheckProposal(p)
-		if err == nil && i > 0 {
-			err = lineage.CheckLink(&e.Proposals[i-1].Header, &p.Header)
+		if i > 0 {
+			if err := lineage.CheckLink(&e.Proposals[i-1].Header, &p.Header); err != nil {
+				return err
+			}
 		}
-		if err == nil && len(certificates) > 0 && certificates[0].Tip.Height == p.Height {
-			err, certificates = lineage.CheckCertificate(&certificates[0], &p.Header), certificates[1:]
-		}
-		if err != nil {
-			return err
+		checks = append(checks, func() error { return lineage.CheckProposal(p) })
+		if len(certificates) > 0 && certificates[0].Tip.Height == p.Height {
+			certificate := &certificates[0]
+			checks = append(checks, func() error { return lineage.CheckCertificate(certificate, &p.Header) })
+			certificates = certificates[1:]
 		}
 	}
 	if len(certificates) > 0 {
 		return errors.New("it has a certificate that is out of order, or for none of its blocks")
 	}
-	return nil
+	shares := slices.Collect(slices.Chunk(checks, len(checks)/min(maxVerifiers, runtime.GOMAXPROCS(0))+1))
+	return cmp.Or(together(shares, func(share []func() error) error {
+		for _, check := range share {
+			if err := check(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})...)
 }
 
 // checkChain is checkEvidence, and the blocks' bodies.
