@@ -242,9 +242,9 @@ func (s shadow) undoWrites(path string, i inode, keep func() bool) (unsynced int
 	for _, u := range slices.Backward(undos) {
 		unsynced += u.Length
 		old := append(slices.Clone(u.old), make([]byte, u.Length-u.overwritten())...)
-		for at, end := u.Offset, u.Offset; at < u.Offset+u.Length; at = end {
+		for at := u.Offset; at < u.Offset+u.Length; at = (at/sectorBytes + 1) * sectorBytes {
 			sector := at / sectorBytes
-			end = min((sector+1)*sectorBytes, u.Offset+u.Length)
+			end := min((sector+1)*sectorBytes, u.Offset+u.Length)
 			if _, asked := kept[sector]; !asked {
 				kept[sector] = keep()
 			}
