@@ -33,6 +33,7 @@ type loop struct {
 	bulk        chan func()
 	fetches     chan paxos.Serve
 	own         []paxos.Message // from the core to itself
+	leader      ledger.Seat     // when the receivers were worked out
 	publishedAt time.Time
 	complaints  *rate.Limiter
 }
@@ -137,14 +138,13 @@ func (n *node) act(effects paxos.Effects) {
 		}
 	}
 	// Whoever the gateway tells of a commit must find a status that is as new.
-	if len(effects.Commits) > 0 || time.Since(n.publishedAt) > publishEvery {
+	if len(effects.Commits) > 0 || effects.Resend || time.Since(n.publishedAt) > publishEvery {
 		n.publish()
 	}
 	for _, commit := range effects.Commits {
 		n.gateway.Commit(commit)
 	}
-	if leader := n.core.Leader(); leader != *n.leader.Load() {
-		n.leader.Store(&leader)
+	if effects.Resend {
 		n.gateway.Resend()
 	}
 }
@@ -226,6 +226,10 @@ func (n *node) publish() {
 	old := n.status.Swap(status)
 	n.publishedAt = time.Now()
 	roster := status.Roster
+	if leader := n.core.Leader(); old == nil || old.Roster != roster || old.Charter != status.Charter || leader != n.leader {
+		n.leader = leader
+		n.receivers.Store(new(n.core.Receivers()))
+	}
 	if old == nil || old.Roster != roster {
 		for _, m := range roster.Members {
 			if m.Standing != state.Released {

@@ -50,11 +50,12 @@ type node struct {
 	gateway *gateway.Gateway
 	loop
 
-	status  atomic.Pointer[paxos.Status]
-	leader  atomic.Pointer[ledger.Seat]
-	wanted  atomic.Bool   // a client has used the node since the loop last looked
-	started chan struct{} // closed once frames may be handled
-	done    <-chan struct{}
+	status    atomic.Pointer[paxos.Status]
+	receivers atomic.Pointer[[]ledger.Key]
+	batches   uint64        // sent so far; belongs to the gateway's goroutine
+	wanted    atomic.Bool   // a client has used the node since the loop last looked
+	started   chan struct{} // closed once frames may be handled
+	done      <-chan struct{}
 }
 
 // Run runs a node until ctx ends. A leader hands over before it returns.
@@ -146,7 +147,6 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 		Lineage: n.lineage, Key: c.Credentials.PrivateKey, Card: card, Life: n.seat.Life,
 		CheckpointBytes: int(c.RetainBytes / 4), ReplaceAfter: c.ReplaceAfter,
 	}, disk, n.machine.Now())
-	n.leader.Store(&ledger.Seat{})
 	n.publish()
 
 	n.history, err = history.New(history.Config{
@@ -195,7 +195,13 @@ func (n *node) Status() *paxos.Status { return n.status.Load() }
 func (n *node) Wake() { n.wanted.Store(true) }
 
 // Request passes an operator's change to the leader.
-func (n *node) Request(change state.Change) { n.toLeader(&paxos.Request{Change: change}) }
+func (n *node) Request(change state.Change) {
+	n.do(func() {
+		if leader := n.core.Leader().Node; leader != (ledger.Key{}) {
+			n.act(paxos.Effects{Send: []paxos.Envelope{{To: []ledger.Key{leader}, Message: &paxos.Request{Change: change}}}})
+		}
+	})
+}
 
 // Vouch passes an operator's word to the node's bid.
 func (n *node) Vouch(v ledger.Vouch) {
@@ -208,18 +214,21 @@ func (n *node) Vouch(v ledger.Vouch) {
 	})
 }
 
-func (n *node) submit(batch *state.Batch) { n.toLeader(&paxos.Submit{Batch: *batch}) }
-
-// toLeader takes a message to this node's own core by way of its frame too, so
-// that every batch is checked and hashed alike.
-func (n *node) toLeader(m paxos.Message) {
-	switch leader := n.leader.Load().Node; leader {
-	case ledger.Key{}:
-	case n.seat.Node:
-		if m, err := paxos.Decode(paxos.Encode(m)); err == nil {
-			n.do(func() { n.step(leader, m) })
+// submit sends a batch to every acceptor. This node's own core gets it by way of
+// the frame too, so that every batch is checked and hashed alike.
+func (n *node) submit(batch *state.Batch) {
+	n.batches++
+	frame := paxos.Encode(&paxos.Submit{ID: paxos.BatchID{Gateway: n.seat, Number: n.batches}, Batch: *batch})
+	own := false
+	for _, to := range *n.receivers.Load() {
+		if own = own || to == n.seat.Node; to != n.seat.Node {
+			n.network.Send(to, peer.Batches, frame)
 		}
-	default:
-		n.network.Send(leader, laneOf(m), paxos.Encode(m))
+	}
+	if !own {
+		return
+	}
+	if m, err := paxos.Decode(frame); err == nil {
+		n.do(func() { n.step(n.seat.Node, m) })
 	}
 }

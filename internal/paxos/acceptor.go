@@ -9,31 +9,6 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// onPropose takes the leader's next block. A newcomer is sent blocks before it
-// has a seat, so that it can vote from the first block of its round.
-func (c *Core) onPropose(from ledger.Key, m *Propose) error {
-	if from != m.Block.Round.Leader.Node {
-		return fmt.Errorf("block %d comes from a node that does not lead its round", m.Block.Height)
-	}
-	if m.Charter != nil {
-		if err := c.chain.learn(m.Charter); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
-			return err
-		}
-	}
-	c.hearLeader(m.Block.Round, true)
-	if c.congested {
-		return nil // it catches up when the disk has
-	}
-	switch err := c.accept(m.Block); {
-	case errors.Is(err, errEarly):
-		c.follow.keepEarly(m.Block)
-		return nil
-	case err != nil:
-		return err
-	}
-	return c.retryEarly()
-}
-
 // accept adds a block to the chain, and votes for it if it may.
 func (c *Core) accept(b *state.Block) error {
 	added, err := c.chain.add(b)
@@ -77,7 +52,7 @@ func (c *Core) onCertificate(certificate *ledger.Certificate) error {
 // afterCommit brings the other parts up to date with the chain.
 func (c *Core) afterCommit() {
 	c.memory.raiseTip(&c.chain.committed)
-	c.noteOpened(c.chain.committed.Round)
+	c.noteOpened(c.chain.committed.Round, c.chain.charter())
 	c.follow.grewAt = c.now
 	if c.lead != nil {
 		c.lead.movedAt = c.now

@@ -8,9 +8,9 @@
 // Safety rests on four files. chain.go holds the blocks, acceptor.go and
 // matchmaker.go say when a statement may be signed, and memory.go is what they
 // must not forget. The rest only makes progress, since everything that it
-// produces is checked by package ledger: bid.go opens rounds, leader.go fills
-// them, steward.go changes the members, follow.go catches up, and pulse.go
-// decides who is alive.
+// produces is checked by package ledger: bid.go and settle.go open rounds,
+// leader.go fills them from the batches in pool.go, steward.go changes the
+// members, follow.go catches up, and pulse.go decides who is alive.
 package paxos
 
 import (
@@ -72,6 +72,7 @@ type Core struct {
 	proposed ledger.Proposal // its last
 	voted    *Vote           // its last
 
+	pool   pool
 	view   view
 	follow follower
 	bid    *bid    // while it tries to open a round
@@ -103,7 +104,9 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 func (c *Core) Step(from ledger.Key, message Message) error {
 	switch m := message.(type) {
 	case *Submit:
-		c.onSubmit(from, m)
+		return c.onSubmit(from, m)
+	case *Missing:
+		c.onMissing(from, m)
 	case *Propose:
 		return c.onPropose(from, m)
 	case *Vote:
@@ -148,6 +151,7 @@ func (c *Core) Tick(now time.Time) {
 	c.steward()
 	c.campaign()
 	c.pursueBid()
+	c.tendPool()
 	c.answerPolls()
 	c.fetch()
 }
@@ -168,7 +172,7 @@ func (c *Core) Observe(holding Holding, backlogBytes int) {
 // Effects hands over the work so far. A leader makes its next block here, so
 // that one block takes in everything that was stepped since the last call.
 func (c *Core) Effects() Effects {
-	for c.canPropose() && c.now >= c.lead.proposeAt {
+	for c.lead != nil && c.now >= c.lead.proposeAt && c.canPropose() {
 		c.propose()
 	}
 	out := c.out
@@ -176,7 +180,7 @@ func (c *Core) Effects() Effects {
 	return out
 }
 
-// Leader returns the leader of the highest round known to be open. Batches and requests go there.
+// Leader returns the leader of the highest round known to be open. Requests go there.
 func (c *Core) Leader() ledger.Seat { return c.view.opened.Leader }
 
 // Retire asks the core to hand over the lead, and not to take it again.

@@ -12,6 +12,7 @@ type Effects struct {
 	AfterSync []Envelope // true only once Write, and every write before it, is durable
 	Serve     []Serve    // replies that need committed blocks from the disk
 	Commits   []Commit   // newly committed blocks, in order
+	Resend    bool       // a new leader may lack batches that were sent before it led
 }
 
 // A Write is one step of the node's durable state. Exactly one field is set.

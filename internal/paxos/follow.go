@@ -300,7 +300,7 @@ func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 		f.askAt = f.askedAt + retryEvery
 		c.fetchFailed()
 	}
-	err = errors.Join(err, c.retryEarly())
+	err = errors.Join(err, c.retryEarly(), c.fillProposals())
 	c.fetch()
 	return err
 }

@@ -16,8 +16,7 @@ const (
 	blockEvery  = 2 * time.Millisecond
 	burstBlocks = 4
 
-	fullBlockBytes  = 4 << 20  // a block takes no further batch beyond this
-	maxQueueBytes   = 32 << 20 // waiting, for each gateway
+	fullBlockBytes  = 4 << 20 // a block takes no further batch beyond this
 	maxQueueChanges = 64
 
 	// The window is what may await a certificate.
@@ -35,8 +34,7 @@ type leader struct {
 	charter *ledger.Charter
 	hash    ledger.Hash // of charter
 
-	queues  []*queue // the gateways with something waiting, in turn
-	changes []state.Change
+	changes []state.Change // waiting for a block
 
 	proposeAt       time.Duration
 	checkpoint      ledger.Height // the last one proposed
@@ -46,18 +44,11 @@ type leader struct {
 	stewardship
 }
 
-// A queue is one gateway's batches. Each gateway has its own, so that a flood
-// from one neither delays nor crowds out the others.
-type queue struct {
-	gateway ledger.Key
-	batches []*state.Batch
-	bytes   int
-}
-
 // A draft is a block being put together.
 type draft struct {
 	controls state.Controls
 	snapshot *state.Snapshot
+	batches  []BatchID
 	entries  [][]byte
 	leaves   []ledger.Hash
 	bytes    int
@@ -72,7 +63,6 @@ func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
 	l.succession, l.handover = nil, nil
 }
 
-// stepDown drops what was queued. Gateways resend it to the next leader.
 func (c *Core) stepDown() {
 	if c.lead != nil {
 		c.lead = nil
@@ -80,35 +70,9 @@ func (c *Core) stepDown() {
 	}
 }
 
-func (c *Core) onSubmit(from ledger.Key, m *Submit) {
-	l := c.lead
-	if l == nil {
-		return
-	}
-	i := slices.IndexFunc(l.queues, func(q *queue) bool { return q.gateway == from })
-	if i < 0 {
-		i, l.queues = len(l.queues), append(l.queues, &queue{gateway: from})
-	}
-	if q := l.queues[i]; q.bytes < maxQueueBytes {
-		q.batches, q.bytes = append(q.batches, &m.Batch), q.bytes+ledger.Size(&m.Batch)
-	}
-}
-
-// nextBatch takes one batch from the gateway whose turn it is.
-func (l *leader) nextBatch() (batch *state.Batch, bytes int) {
-	q := l.queues[0]
-	batch, bytes = q.batches[0], ledger.Size(q.batches[0])
-	q.batches[0], l.queues[0] = nil, nil
-	q.batches, q.bytes, l.queues = q.batches[1:], q.bytes-bytes, l.queues[1:]
-	if len(q.batches) > 0 {
-		l.queues = append(l.queues, q)
-	}
-	return batch, bytes
-}
-
 func (c *Core) canPropose() bool {
 	l := c.lead
-	if l == nil || len(l.queues)+len(l.changes) == 0 || l.charter.Round.Less(c.yielded) || c.congested {
+	if l == nil || len(l.changes) == 0 && !c.pool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
 		return false
 	}
 	window, ok := c.chain.path(c.proposed.Hash())
@@ -132,13 +96,19 @@ func (c *Core) propose() {
 		d.snapshot = s.Snapshot(place.Height)
 		d.controls.Checkpoint = new(d.snapshot.Hash())
 	}
-	for len(l.queues) > 0 && d.bytes < fullBlockBytes {
-		batch, bytes := l.nextBatch()
-		d.bytes += bytes
-		for _, appends := range batch.Appends {
+	for d.bytes < fullBlockBytes {
+		b := c.pool.next(c.now)
+		if b == nil {
+			break
+		}
+		before := len(d.entries)
+		for _, appends := range b.Batch.Appends {
 			d.admit(appends, s.Sessions, place)
 		}
-		d.controls.Barriers = append(d.controls.Barriers, batch.Barriers...)
+		if len(d.entries) > before {
+			d.batches, d.bytes = append(d.batches, b.ID), d.bytes+b.bytes
+		}
+		d.controls.Barriers = append(d.controls.Barriers, b.Batch.Barriers...)
 	}
 	for _, change := range l.changes {
 		if roster, err := s.Roster.With(&change, l.charter.Round); err == nil {
@@ -186,14 +156,13 @@ func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) 
 
 	c.proposed = b.Proposal
 	c.chain.extend(block, d.snapshot)
-	c.send(&Propose{Block: block, Charter: opening}, c.audience(l.charter)...)
+	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening}, c.audience(l.charter)...)
 	c.vote(&b.Proposal)
 }
 
-// audience lists the other nodes that are sent each block of a round: its
-// acceptors, those about to be, and those that were until just now.
+// audience lists the other nodes that are sent each proposal of a round.
 func (c *Core) audience(charter *ledger.Charter) []ledger.Key {
-	return c.others(charter.Acceptors.Nodes(), c.roster().Keys(func(m *state.Member) bool { return m.Acceptor || m.Departing() }))
+	return c.others(charter.Acceptors.Nodes(), c.roster().Keys(fed))
 }
 
 // others merges lists of nodes, leaving out this one.

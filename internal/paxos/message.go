@@ -8,14 +8,28 @@ import (
 // A Message passes between the cores of two nodes. Any may be lost, repeated or late.
 type Message interface{ ledger.Coder }
 
-// Submit asks the leader to order a gateway's batch.
-type Submit struct{ Batch state.Batch }
+// Submit carries a gateway's batch to an acceptor.
+type Submit struct {
+	ID    BatchID
+	Batch state.Batch
+}
 
-// Propose carries a block from its leader. The first of a round brings the charter.
+// A BatchID names a batch. A gateway counts its batches from 1.
+type BatchID struct {
+	Gateway ledger.Seat
+	Number  uint64
+}
+
+// Propose carries a block from its leader, with the names of its batches in
+// place of its entries. The first of a round brings the charter.
 type Propose struct {
-	Block   *state.Block
+	state.Outline
+	Batches []BatchID
 	Charter *ledger.Charter
 }
+
+// Missing asks the leader for batches that have not come from their gateways.
+type Missing struct{ Batches []BatchID }
 
 // Vote carries an acceptor's vote to the leader.
 type Vote struct {

@@ -89,7 +89,9 @@ func (c *Core) spokenFor() bool {
 	return c.leaderAlive() || c.now < min(c.view.candidateUntil, c.view.patientUntil)
 }
 
-func (c *Core) wild(round ledger.Round) bool { return round.Number > c.view.highest.Number+maxRoundJump }
+func (c *Core) wild(round ledger.Round) bool {
+	return round.Number > c.view.highest.Number+maxRoundJump
+}
 
 // noteRound notes a booked round. One of a generation not yet known could never be outbid.
 func (c *Core) noteRound(round ledger.Round) {
@@ -98,9 +100,14 @@ func (c *Core) noteRound(round ledger.Round) {
 	}
 }
 
-func (c *Core) noteOpened(round ledger.Round) {
+// noteOpened notes that a round is open. Its charter may be nil.
+func (c *Core) noteOpened(round ledger.Round, charter *ledger.Charter) {
 	c.noteRound(round)
-	c.view.opened = higher(c.view.opened, round)
+	if c.view.opened.Less(round) && !c.wild(round) {
+		// After a yield every block stands, and the next leader holds every batch that waits.
+		c.out.Resend = c.out.Resend || charter == nil || len(charter.Promises) > 0 || c.view.opened == ledger.Round{}
+		c.view.opened = round
+	}
 	if c.lead != nil && c.lead.charter.Round.Less(round) {
 		c.stepDown()
 	}
@@ -112,7 +119,7 @@ func (c *Core) hearLeader(round ledger.Round, inAudience bool) {
 	if round.Less(c.chain.committed.Round) || round.Less(v.leader) && c.now < v.leaderUntil || c.wild(round) {
 		return
 	}
-	c.noteOpened(round)
+	c.noteOpened(round, nil)
 	if round != v.leader {
 		v.healthyThrough, v.problems = 0, nil
 	}
@@ -170,9 +177,9 @@ func (c *Core) pulse() {
 func (c *Core) pulseAsLeader() {
 	c.lead.recent = [...]ledger.Height{c.lead.recent[1], c.lead.recent[2], c.chain.committed.Height}
 	audience := c.audience(c.lead.charter)
-	fed := c.ownPulse()
-	fed.Feeding = true
-	c.send(fed, audience...)
+	feeding := c.ownPulse()
+	feeding.Feeding = true
+	c.send(feeding, audience...)
 
 	rest := c.others(c.roster().Keys(func(m *state.Member) bool {
 		return m.Matchmaker || m.Standing == state.Serving && c.view.pulses%slowPulses == 0

@@ -115,6 +115,6 @@ func (c *Core) open(charter *ledger.Charter) {
 		c.lead = newLeader(c.now)
 	}
 	c.lead.begin(charter, c.now)
-	c.noteOpened(charter.Round)
+	c.noteOpened(charter.Round, charter)
 	c.extend(&charter.Base.Header, &draft{}, charter)
 }

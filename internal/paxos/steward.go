@@ -76,7 +76,7 @@ func (c *Core) steward() {
 // fitToLead reports whether the leader hears a majority and gets its blocks committed.
 func (c *Core) fitToLead() bool {
 	l := c.lead
-	if c.proposed.Height <= c.chain.committed.Height && len(l.queues) == 0 && !l.charter.Round.Less(c.yielded) {
+	if c.proposed.Height <= c.chain.committed.Height && !c.pool.waiting() && !l.charter.Round.Less(c.yielded) {
 		l.movedAt = c.now
 	}
 	heard := 0

@@ -13,6 +13,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Pulse](), reflect.TypeFor[Fetch](), reflect.TypeFor[Blocks](),
 	reflect.TypeFor[Request](), reflect.TypeFor[Handover](), reflect.TypeFor[Canvass](),
 	reflect.TypeFor[Book](), reflect.TypeFor[Stop](), reflect.TypeFor[Prepare](), reflect.TypeFor[Answer](),
+	reflect.TypeFor[Missing](),
 }
 
 // Encode returns the frame that carries m.
@@ -38,13 +39,24 @@ func Decode(frame []byte) (Message, error) {
 	return m, nil
 }
 
-func (m *Submit) Code(c *ledger.Codec)  { m.Batch.Code(c) }
+func (m *Missing) Code(c *ledger.Codec) { ledger.List(c, &m.Batches) }
 func (m *Certify) Code(c *ledger.Codec) { m.Certificate.Code(c) }
 func (m *Request) Code(c *ledger.Codec) { m.Change.Code(c) }
 func (m *Stop) Code(c *ledger.Codec)    { m.Round.Code(c) }
 
+func (id *BatchID) Code(c *ledger.Codec) {
+	id.Gateway.Code(c)
+	ledger.Uint64(c, &id.Number)
+}
+
+func (m *Submit) Code(c *ledger.Codec) {
+	m.ID.Code(c)
+	m.Batch.Code(c)
+}
+
 func (m *Propose) Code(c *ledger.Codec) {
-	ledger.Pointer(c, &m.Block)
+	m.Outline.Code(c)
+	ledger.List(c, &m.Batches)
 	ledger.Optional(c, &m.Charter)
 }
 

@@ -18,7 +18,8 @@ func FuzzStep(f *testing.F) {
 	blocks := openAll(log.Span(1, 2).Blocks)
 	certificate := log.Span(1, 2).Certificate
 	for _, m := range []Message{
-		&Propose{Block: blocks[0], Charter: charter},
+		&Propose{Outline: blocks[0].Outline(), Charter: charter},
+		&Missing{},
 		&Blocks{Charters: log.Charters, Committed: blocks, Certificate: certificate},
 		&Blocks{Charters: log.Charters, Snapshot: &state.Snapshot{Height: 2}, Committed: blocks[1:], Certificate: certificate},
 		&Vote{Tip: certificate.Tip, Vote: certificate.Votes[0]},

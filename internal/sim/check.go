@@ -60,7 +60,7 @@ func (w *World) witness(message paxos.Message) {
 		if m.Charter != nil {
 			w.auditor.AddCharter(m.Charter)
 		}
-		w.auditor.AddProposal(&m.Block.Proposal)
+		w.auditor.AddProposal(&m.Proposal)
 	case *paxos.Vote:
 		w.auditor.AddStatement(&ledger.Statement{Kind: ledger.KindVote, By: m.Vote.By, Tip: m.Tip, Signature: m.Vote.Signature})
 	case *paxos.Answer:

@@ -64,7 +64,11 @@ func (wr *writer) submit(first uint64) {
 	m.act(func() {
 		m.core.Wake()
 		barrier := state.Barrier{Gateway: m.Status().Seat, Number: wr.w.count}
-		m.toLeader(&paxos.Submit{Batch: state.Batch{Appends: []state.Appends{appends}, Barriers: []state.Barrier{barrier}}})
+		m.batches++
+		m.w.send(m, paxos.Envelope{To: m.core.Receivers(), Message: &paxos.Submit{
+			ID:    paxos.BatchID{Gateway: barrier.Gateway, Number: m.batches},
+			Batch: state.Batch{Appends: []state.Appends{appends}, Barriers: []state.Barrier{barrier}},
+		}})
 	})
 }
 

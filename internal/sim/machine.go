@@ -25,6 +25,7 @@ type Machine struct {
 
 	core     *paxos.Core // nil while it is off
 	lives    []ledger.Life
+	batches  uint64
 	booting  bool // its first write is not yet durable
 	resumeAt time.Duration
 	tickAt   time.Duration
