@@ -54,7 +54,7 @@ func Append(buf []byte, v Coder) []byte {
 	return c.buf
 }
 
-// Unmarshal fills v, which must be zero, from all of data. Byte slices in v
+// Unmarshal fills v, which must be zero but for its strings, from all of data. Byte slices in v
 // point into data.
 func Unmarshal(data []byte, v Coder) error {
 	c := Codec{mode: decoding, buf: data}
@@ -144,7 +144,9 @@ func (c *Codec) String(s *string) {
 	case encoding:
 		c.buf = append(c.buf, *s...)
 	case decoding:
-		*s = string(c.take(int(n)))
+		if b := c.take(int(n)); string(b) != *s { // a caller that knows what to expect saves the allocation
+			*s = string(b)
+		}
 	}
 }
 

@@ -66,8 +66,9 @@ func Open(b *ledger.Block) (*Block, error) {
 }
 
 func checkRun(w Writer, first uint64, entries [][]byte) error {
+	var e ledger.Entry
 	for i, encoded := range entries {
-		var e ledger.Entry
+		e = ledger.Entry{Origin: w.Origin, Writer: w.ID}
 		if err := ledger.Unmarshal(encoded, &e); err != nil {
 			return err
 		}
