@@ -5,6 +5,8 @@ package noderun
 import (
 	"log/slog"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -38,6 +40,7 @@ func Command() *cobra.Command {
 			if err != nil {
 				return cli.Exit(cli.ExitUsage, err)
 			}
+			tuneRuntime()
 			return node.Run(cmd.Context(), c, logger)
 		},
 	}
@@ -45,6 +48,20 @@ func Command() *cobra.Command {
 	cmd.Flags().StringVar(&level, "log-level", "info", "the least that is logged: debug, info, warn or error")
 	cli.Require(cmd, "config")
 	return cmd
+}
+
+// tuneRuntime sets what the environment has not. A node is many short hops
+// between goroutines, and every idle processor makes each hop wake a thread. Its
+// heap is mostly payloads that live for a moment, and cost nothing to scan.
+func tuneRuntime() {
+	const maxProcessors, gcPercent, softLimitBytes = 4, 200, 768 << 20
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
+	}
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(gcPercent)
+		debug.SetMemoryLimit(softLimitBytes)
+	}
 }
 
 func newLogger(cmd *cobra.Command, levelName string) (*slog.Logger, error) {
