@@ -10,17 +10,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/cli/noderun"
+	"example.com/kestrel/internal/faults"
 )
 
 func main() {
-	noderun.Divert() // the lab's nodes are copies of this program
+	faults.Divert() // the lab's nodes are copies of this program
 	os.Exit(cli.Main(rootCommand()))
 }
 
 func rootCommand() *cobra.Command {
 	return cli.Root("kestrel-lab", "Test Kestrel's promises on throwaway clusters of real processes",
 		swapCommand(),
+		chaosCommand(),
 		checkCommand(),
 	)
 }

@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/cli/noderun"
+	"example.com/kestrel/internal/faults"
 )
 
 func TestMain(m *testing.M) {
-	noderun.Divert()
+	faults.Divert()
 	os.Exit(m.Run())
 }
 
