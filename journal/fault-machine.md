@@ -3,7 +3,7 @@
 **Problem.** Fault runs must cut links and lose power on any laptop or CI machine, so without root, network namespaces
 or a device mapper. A kill does not test syncs: the kernel keeps what was written.
 
-**Choice.** The lab's nodes are the production `node.RunOn`, given a disk, a dialler, a listener and a clock that obey
+**Choice.** The lab's nodes are the production `node run`, given a disk, a dialler, a listener and a clock that obey
 a file of conditions. A counter in shared memory says when the file has changed, so a fault holds from the moment that
 it is set, also for a node that is paused or not yet started. A checker can then trust the timeline. The options below
 were reasoned about, not measured.

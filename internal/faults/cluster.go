@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/cli/noderun"
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/faults/machine"
 	"example.com/kestrel/internal/faults/plant"
@@ -30,7 +31,7 @@ const startTimeout = time.Minute
 
 // Divert runs a node and exits, if this process was started as one.
 // It also does all that noderun.Divert does.
-func Divert() { machine.Divert() }
+func Divert() { noderun.DivertOn(machine.For) }
 
 // Options say what cluster to run. Nodes are named n1, n2, ...: acceptors first,
 // then spares, then replicas. The first acceptors are the matchmakers too.

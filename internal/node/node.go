@@ -59,12 +59,7 @@ type node struct {
 }
 
 // Run runs a node until ctx ends. A leader hands over before it returns.
-func Run(ctx context.Context, c *config.Node, log *slog.Logger) error {
-	return RunOn(ctx, RealMachine(), c, log)
-}
-
-// RunOn is Run on a machine of the caller's making.
-func RunOn(ctx context.Context, m Machine, c *config.Node, log *slog.Logger) error {
+func Run(ctx context.Context, m Machine, c *config.Node, log *slog.Logger) error {
 	for first := true; ; first = false {
 		err := live(ctx, m, c, log)
 		if err == nil || first && !errors.Is(err, errDisk) {

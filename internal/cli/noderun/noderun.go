@@ -18,14 +18,24 @@ import (
 
 // Divert runs a node and exits, if the program's arguments begin with `node run`.
 // A program or a test that calls it first can be a dev cluster's binary.
-func Divert() {
+func Divert() { DivertOn(realMachine) }
+
+// A MachineFor returns what the node with the given configuration is to run on.
+type MachineFor func(*config.Node) (node.Machine, error)
+
+func realMachine(*config.Node) (node.Machine, error) { return node.RealMachine(), nil }
+
+// DivertOn is Divert for nodes on machines of the caller's making.
+func DivertOn(machineFor MachineFor) {
 	if len(os.Args) > 2 && slices.Equal(os.Args[1:3], []string{"node", "run"}) {
-		os.Exit(cli.Main(cli.Root("kestrel", "", cli.Group("node", "", Command()))))
+		os.Exit(cli.Main(cli.Root("kestrel", "", cli.Group("node", "", command(machineFor)))))
 	}
 }
 
 // Command returns `run`.
-func Command() *cobra.Command {
+func Command() *cobra.Command { return command(realMachine) }
+
+func command(machineFor MachineFor) *cobra.Command {
 	var path, level string
 	cmd := &cobra.Command{
 		Use:   "run --config FILE",
@@ -41,7 +51,11 @@ func Command() *cobra.Command {
 				return cli.Exit(cli.ExitUsage, err)
 			}
 			tuneRuntime()
-			return node.Run(cmd.Context(), c, logger)
+			machine, err := machineFor(c)
+			if err != nil {
+				return err
+			}
+			return node.Run(cmd.Context(), machine, c, logger)
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")

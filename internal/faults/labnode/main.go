@@ -4,10 +4,11 @@ package main
 import (
 	"log"
 
+	"example.com/kestrel/internal/cli/noderun"
 	"example.com/kestrel/internal/faults/machine"
 )
 
 func main() {
-	machine.Divert()
+	noderun.DivertOn(machine.For)
 	log.Fatal("usage: labnode node run --config FILE")
 }
