@@ -52,6 +52,8 @@ func chaosCommand() *cobra.Command {
 				return cli.Usagef("--acceptors must be 3, 5 or 7")
 			case slices.ContainsFunc(options.Only, func(kind string) bool { return !slices.Contains(chaos.Kinds(), kind) }):
 				return cli.Usagef("--only takes some of %s", strings.Join(chaos.Kinds(), ","))
+			case options.Story != "" && !slices.Contains(chaos.Stories(), options.Story):
+				return cli.Usagef("--story takes one of %s", strings.Join(chaos.Stories(), ", "))
 			case seeds > 1:
 				return runSeeds(cmd, options, seeds, parallel)
 			}
@@ -71,6 +73,7 @@ func chaosCommand() *cobra.Command {
 	flags.IntVar(&options.Acceptors, "acceptors", 0, "3, 5 or 7 (default: by the seed)")
 	flags.Var(&retain, "retain", "how much of the log each node keeps, with the rest in an archive (default: by the seed)")
 	flags.StringSliceVar(&options.Only, "only", nil, "draw only these `kinds` of fault")
+	flags.StringVar(&options.Story, "story", "", "in place of random faults, one of "+strings.Join(chaos.Stories(), ", "))
 	flags.StringVar(&options.Plant, "plant", "", "build the bug with this `name` into the nodes, to see it caught")
 	return cmd
 }

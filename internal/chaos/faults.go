@@ -82,27 +82,35 @@ func (r *run) begin(ctx context.Context, kind string) error {
 			return err
 		}
 	}
-	f := &fault{kind: kind, detail: ""}
+	f := &fault{kind: kind}
 	if err := kinds[kind].do(r, ctx, f); err != nil {
 		return fmt.Errorf("%s of %v: %w", kind, f.at, err)
 	}
 	if len(f.at) == 0 {
 		return nil
 	}
+	err := r.inflict(f)
+	// Some replacements are met head on by a second fault.
+	if err == nil && kind == "replace" && r.rand.IntN(2) == 0 && sleep(ctx, upTo(r.rand, 80*time.Millisecond)) {
+		return r.begin(ctx, r.drawKind())
+	}
+	return err
+}
+
+// inflict counts a fault, keeps it until it is ended, and sets its links.
+func (r *run) inflict(f *fault) (err error) {
 	r.result.Faults++
-	r.result.FaultsByKind[kind]++
+	r.result.FaultsByKind[f.kind]++
 	if f.down != nil || f.links != nil || f.undo != nil {
 		r.active = append(r.active, f)
 	}
-	var err error
 	if f.links != nil {
 		err = r.setLinks()
 	}
-	r.note("%s %v %v", kind, f.at, f.detail)
-	// Some replacements are met head on by a second fault.
-	if kind == "replace" && r.rand.IntN(2) == 0 && sleep(ctx, upTo(r.rand, 80*time.Millisecond)) {
-		return r.begin(ctx, r.drawKind())
+	if f.detail == nil {
+		f.detail = ""
 	}
+	r.note("%s %v %+v", f.kind, f.at, f.detail)
 	return err
 }
 

@@ -167,7 +167,11 @@ func (r *run) restock(ctx context.Context) error {
 	if err := r.scrap(ctx, lingering[:max(0, len(lingering)-maxLingering)]...); err != nil {
 		return err
 	}
-	for len(r.spares) < wantSpares {
+	return r.addSpares(ctx, wantSpares)
+}
+
+func (r *run) addSpares(ctx context.Context, want int) error {
+	for len(r.spares) < want {
 		limited, cancel := context.WithTimeout(ctx, ProgressLimit)
 		name, err := r.cluster.AddSpare(limited)
 		cancel()

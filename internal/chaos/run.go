@@ -40,6 +40,7 @@ type Options struct {
 	Acceptors int           // 0 leaves it to the seed
 	Retain    int64         // bytes on each node, with the rest in an archive; 0 leaves it to the seed
 	Only      []string      // if not empty, the only kinds of fault to draw
+	Story     string        // if set, one of [Stories], in place of random faults
 	Plant     string        // a bug to build into the nodes
 	OnEvent   func(string)  // if set, hears each line of the timeline
 }
@@ -92,11 +93,6 @@ type run struct {
 
 // Run returns an error if the lab itself failed. Broken promises are in the result.
 func Run(ctx context.Context, options Options) (*Result, error) {
-	return perform(ctx, options, (*run).episodes)
-}
-
-// perform runs a story on a new cluster under load, heals the cluster, and judges the record.
-func perform(ctx context.Context, options Options, story func(*run, context.Context) error) (*Result, error) {
 	r := &run{Options: options, rand: rand.New(rand.NewPCG(options.Seed, 0)), backedUp: map[string]bool{}}
 	r.result = Result{Seed: r.Seed, FaultsByKind: map[string]int{}}
 	r.budget.rotten = map[string]bool{}
@@ -107,7 +103,7 @@ func perform(ctx context.Context, options Options, story func(*run, context.Cont
 	if r.cluster, err = faults.Start(ctx, r.shape()); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(r.dir))
 	}
-	err = r.record(ctx, story)
+	err = r.record(ctx)
 	if ctx.Err() == nil {
 		err = errors.Join(err, r.judge())
 	}
@@ -121,17 +117,21 @@ func perform(ctx context.Context, options Options, story func(*run, context.Cont
 // shape draws the cluster. What is truncated goes to an archive, so that all can be read back.
 func (r *run) shape() faults.Options {
 	acceptors, retain := pick(r.rand, []int{3, 5, 7, 7}), pick(r.rand, []int64{0, 0, 4 << 20, 16 << 20})
+	if r.Story != "" {
+		r.Acceptors, retain = 7, stories[r.Story].retain
+	}
 	if r.Acceptors == 0 {
 		r.Acceptors = acceptors
 	}
 	if r.Retain == 0 {
 		r.Retain = retain
 	}
-	return faults.Options{Acceptors: r.Acceptors, Spares: wantSpares, Replicas: 1, Retain: r.Retain, Archive: r.Retain > 0, Plant: r.Plant}
+	return faults.Options{Acceptors: r.Acceptors, Spares: wantSpares, Replicas: 1, Retain: r.Retain, Archive: r.Retain > 0,
+		ReplaceAfter: stories[r.Story].replaceAfter, Plant: r.Plant}
 }
 
 // record writes the history and the timeline.
-func (r *run) record(ctx context.Context, story func(*run, context.Context) error) error {
+func (r *run) record(ctx context.Context) error {
 	file, err := os.Create(filepath.Join(r.dir, "history.jsonl"))
 	if err != nil {
 		return err
@@ -152,8 +152,12 @@ func (r *run) record(ctx context.Context, story func(*run, context.Context) erro
 	}
 	defer r.operator.Close()
 	var settled int64
+	tell := (*run).episodes
+	if r.Story != "" {
+		tell = stories[r.Story].tell
+	}
 	if err = r.awaitHealth(clients); err == nil {
-		err = story(r, clients)
+		err = tell(r, clients)
 	}
 	if err == nil {
 		settled, err = r.finish(clients)

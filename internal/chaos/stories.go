@@ -1,0 +1,200 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/check"
+	"example.com/kestrel/internal/faults"
+)
+
+// stalemate is how long a story watches a cluster that must not go on.
+const stalemate = 6 * time.Second
+
+// A story is a fixed order of faults that random draws would hardly reach. It
+// has seven acceptors, and the same load, ending and checks as any other run.
+type story struct {
+	tell         func(*run, context.Context) error
+	retain       int64
+	replaceAfter time.Duration
+}
+
+var stories = map[string]story{
+	"split-old-disk":    {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 1, r.cluster.RollBack) }},
+	"split-empty-disks": {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 2, r.cluster.Erase) }},
+	"replace-all":       {tell: (*run).replaceAll},
+	"long-outage":       {tell: (*run).longOutage, retain: 1 << 20},
+	"self-healing":      {tell: (*run).selfHealing, replaceAfter: 5 * time.Second},
+
+	// These two go beyond the budget.
+	"three-old-disks": {tell: (*run).threeOldDisks},
+	"bare-majority":   {tell: (*run).bareMajority},
+}
+
+// Stories lists the stories.
+func Stories() []string { return slices.Sorted(maps.Keys(stories)) }
+
+// inOrder takes steps until one fails.
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leaveBehind backs up some acceptors, cuts off three others, and has a bare majority acknowledge appends.
+func (r *run) leaveBehind(ctx context.Context, count int) (copied, behind []string, cut *fault, err error) {
+	members := r.aim(r.budget.members(), r.Acceptors)
+	copied, behind = members[:count], members[4:]
+	for _, name := range copied {
+		err = errors.Join(err, r.cluster.BackUp(name))
+	}
+	cut = r.parting(behind)
+	return copied, behind, cut, errors.Join(err, inOrder(
+		func() error { return r.inflict(cut) },
+		func() error { return r.demandProgress(ctx, r.history.Now()) },
+		func() error { return r.hurry(ctx, time.Second) },
+	))
+}
+
+func (r *run) parting(side []string) *fault {
+	return &fault{kind: "partition", at: side, out: side, links: func() error { return r.cluster.Partition(side, without(r.nodes(), side)) }}
+}
+
+func (r *run) hurry(ctx context.Context, d time.Duration) error {
+	r.traffic.rush(d + wake)
+	return r.wait(ctx, d)
+}
+
+func (r *run) demandStandstill(ctx context.Context, why string) error {
+	since := r.history.Now()
+	err := r.wait(ctx, stalemate)
+	r.history.Write(check.Line{Op: "standstill", Start: since, End: r.history.Now(), Text: why})
+	return err
+}
+
+// split brings nodes that have forgotten their votes over to those that never saw
+// the blocks. Together they are a majority, and must not take themselves for a quorum.
+func (r *run) split(ctx context.Context, count int, forget func(string) error) error {
+	turncoats, behind, cut, err := r.leaveBehind(ctx, count)
+	if err != nil {
+		return err
+	}
+	amnesia := &fault{kind: "amnesia"}
+	r.ending(amnesia, turncoats...)
+	for _, name := range turncoats {
+		r.budget.lose(name, false)
+	}
+	return inOrder(
+		func() error { return errors.Join(r.replaceDisks(turncoats, forget), r.inflict(amnesia)) },
+		func() error {
+			// The old cut gives way to the new one without a moment's contact.
+			r.active = slices.DeleteFunc(r.active, func(f *fault) bool { return f == cut })
+			return errors.Join(r.inflict(r.parting(slices.Concat(turncoats, behind))),
+				r.cluster.SetLink(turncoats, behind, faults.Link{}), r.cluster.SetLink(behind, turncoats, faults.Link{}))
+		},
+		func() error { return r.end(ctx, amnesia) },
+		func() error { return r.demandStandstill(ctx, "neither side had a quorum") },
+	)
+}
+
+// threeOldDisks leaves acknowledged appends on one disk in seven, whose node is a little slow to answer.
+func (r *run) threeOldDisks(ctx context.Context) error {
+	old, behind, cut, err := r.leaveBehind(ctx, 3)
+	if err != nil {
+		return err
+	}
+	witness, followers := without(r.budget.members(), slices.Concat(old, behind)), without(r.nodes(), r.budget.members())
+	restart := &fault{kind: "three-old-disks"}
+	r.ending(restart, slices.Concat(old, behind, followers)...)
+	slow := &fault{kind: "delay", at: witness, links: func() error {
+		return r.cluster.SetLink(witness, r.nodes(), faults.Link{Delay: 50 * time.Millisecond})
+	}}
+	return inOrder(
+		func() error { return errors.Join(r.cluster.Kill(restart.down...), r.inflict(restart)) },
+		func() error {
+			return errors.Join(r.replaceDisks(old, r.cluster.RollBack), r.replaceDisks(followers, r.cluster.Erase))
+		},
+		func() error { return errors.Join(r.inflict(slow), r.end(ctx, cut), r.end(ctx, restart)) },
+		func() error { return r.demandProgress(ctx, r.history.Now()) },
+	)
+}
+
+// bareMajority brings only four of seven back from a power cut. They must wait, say why, and go on when vouched for.
+func (r *run) bareMajority(ctx context.Context) error {
+	if err := r.begin(ctx, "blackout"); err != nil {
+		return err
+	}
+	absent := &fault{kind: "absence"}
+	r.ending(absent, r.aim(r.budget.members(), 3)...)
+	for _, name := range absent.down {
+		r.unsound[name] = true
+	}
+	return inOrder(
+		func() error { return errors.Join(r.inflict(absent), r.end(ctx, r.active[0])) },
+		func() error { return r.demandStandstill(ctx, "only a bare majority had come back") },
+		func() error {
+			says, err := r.await(ctx, r.history.Now(), ProgressLimit, func() bool { return strings.Contains(r.explain(ctx), "vouch") })
+			if err == nil && !says {
+				return r.breach(check.Heals, "the cluster waits, and does not say that a vouch would help; %s", r.explain(ctx))
+			}
+			return err
+		},
+		func() error {
+			defer r.vouch(ctx)()
+			return r.demandProgress(ctx, r.history.Now())
+		},
+	)
+}
+
+// replaceAll hands the whole log to slow newcomers in one change, and erases every other copy at the release.
+func (r *run) replaceAll(ctx context.Context) error {
+	if err := errors.Join(r.addSpares(ctx, r.Acceptors), r.hurry(ctx, 10*time.Second)); err != nil {
+		return err
+	}
+	c := &change{scrap: true}
+	for i, old := range r.budget.members() {
+		c.swaps = append(c.swaps, client.Swap{Old: old, New: r.spares[i]})
+	}
+	newcomers := r.spares
+	slow := &fault{kind: "slow-disk", at: newcomers, undo: func() error { return r.cluster.SetDisk(faults.Disk{}, newcomers...) }}
+	replicas := &fault{kind: "empty-disk"}
+	r.ending(replicas, without(r.nodes(), slices.Concat(newcomers, r.budget.members()))...)
+	if err := errors.Join(r.cluster.SetDisk(faults.Disk{SyncDelay: 100 * time.Millisecond}, newcomers...), r.inflict(slow),
+		r.replaceDisks(replicas.down, r.cluster.Erase), r.inflict(replicas)); err != nil {
+		return err
+	}
+	r.request(ctx, c)
+	if err := r.inflict(&fault{kind: "replace", at: newcomers}); err != nil {
+		return err
+	}
+	// If it takes longer, the ending will demand it of sound disks.
+	_, err := r.await(ctx, r.history.Now(), HealthLimit, func() bool { return len(r.changes) == 0 })
+	return err
+}
+
+// longOutage writes many times what the nodes retain while the archive is away.
+func (r *run) longOutage(ctx context.Context) error {
+	return inOrder(
+		func() error { return r.begin(ctx, "archive") },
+		func() error { return r.hurry(ctx, 12*time.Second) },
+		func() error { return r.demandProgress(ctx, r.history.Now()) },
+	)
+}
+
+// selfHealing destroys an acceptor for good, and leaves it to the cluster to give its place to a spare.
+func (r *run) selfHealing(ctx context.Context) error {
+	victim := r.aim(r.budget.members(), 1)
+	for _, spare := range r.spares {
+		r.budget.join(victim[0], spare)
+	}
+	r.budget.release(victim[0])
+	return errors.Join(r.scrap(ctx, victim...), r.inflict(&fault{kind: "destroy", at: victim}))
+}
