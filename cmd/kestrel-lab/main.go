@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/attack"
 	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/faults"
 )
 
 func main() {
-	faults.Divert() // the lab's nodes are copies of this program
+	attack.Divert() // the lab's nodes are copies of this program
 	os.Exit(cli.Main(rootCommand()))
 }
 
@@ -22,6 +22,7 @@ func rootCommand() *cobra.Command {
 	return cli.Root("kestrel-lab", "Test Kestrel's promises on throwaway clusters of real processes",
 		swapCommand(),
 		chaosCommand(),
+		forkCommand(),
 		checkCommand(),
 	)
 }

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/attack"
 	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/faults"
 )
 
 func TestMain(m *testing.M) {
-	faults.Divert()
+	attack.Divert()
 	os.Exit(m.Run())
 }
 

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/attack"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/ledger"
+)
+
+// attackTimeout is for a machine that is very busy. An attack takes a few seconds.
+const attackTimeout = 3 * time.Minute
+
+type forkResult struct {
+	Attack   string           `json:"attack"`
+	ForkSeen bool             `json:"fork_seen"` // two verifying clients read different entries at Position
+	Position ledger.Position  `json:"position"`
+	Liars    []string         `json:"liars"`
+	Named    []string         `json:"named"`
+	Offences []ledger.Offence `json:"offences"`
+}
+
+func forkCommand() *cobra.Command {
+	var name, keep string
+	var list bool
+	cmd := &cobra.Command{
+		Use:   "fork --attack NAME --keep DIR",
+		Short: "Have corrupt nodes fork the log, and see whom an audit names",
+		Long:  "Have corrupt nodes fork the log, and see whom an audit names. The attacks are:\n",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if list {
+				return listAttacks(cmd)
+			}
+			a, err := attack.Named(name)
+			if err != nil {
+				return cli.Exit(cli.ExitUsage, err)
+			}
+			if _, err := os.Stat(filepath.Join(keep, "sources")); keep != "" && err == nil {
+				return cli.Usagef("%s holds sources already: give --keep another folder", keep)
+			}
+			result := &forkResult{Attack: a.Name, Liars: a.Liars, Named: []string{}, Offences: []ledger.Offence{}}
+			return conclude(cmd, result, runAttack(cmd, a, keep, result))
+		},
+	}
+	for _, a := range attack.All() {
+		cmd.Long += fmt.Sprintf("\n  %-19s %s", a.Name, a.Story)
+	}
+	cmd.Flags().StringVar(&name, "attack", "", "the `NAME` of the attack")
+	cmd.Flags().StringVar(&keep, "keep", "", "write genesis.json and sources/, for kestrel audit, into `DIR`")
+	cmd.Flags().BoolVar(&list, "list", false, "print the attacks' names")
+	cmd.MarkFlagsOneRequired("attack", "list")
+	cmd.MarkFlagsMutuallyExclusive("attack", "list")
+	return cmd
+}
+
+func listAttacks(cmd *cobra.Command) (err error) {
+	for _, a := range attack.All() {
+		err = errors.Join(err, cli.Print(cmd, map[string]any{"name": a.Name, "offence": a.Offence, "story": a.Story}, "%s", a.Name))
+	}
+	return err
+}
+
+func runAttack(cmd *cobra.Command, a attack.Attack, keep string, result *forkResult) (err error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), attackTimeout)
+	defer cancel()
+	cli.Progress(cmd, "%s: %s", a.Name, a.Story)
+	fork, err := a.Run(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, fork.CheckRunning(), fork.Remove()) }()
+	result.ForkSeen, result.Position = true, fork.Position
+	cli.Progress(cmd, "the clients of %s and %s verified different entries at position %d", fork.Readers[0].Node, fork.Readers[1].Node, fork.Position)
+
+	report, err := fork.Save(cmp.Or(keep, filepath.Dir(fork.GenesisPath())))
+	if err != nil {
+		return err
+	}
+	for _, found := range audit.Findings(report.Verdict) {
+		cli.Progress(cmd, "%s: %s", found.Offence, found.Sentence)
+		result.Named, result.Offences = append(result.Named, found.Node), append(result.Offences, found.Offence)
+	}
+	slices.Sort(result.Offences)
+	result.Named, result.Offences = slices.Compact(result.Named), slices.Compact(result.Offences)
+	return a.Check(report)
+}
