@@ -31,16 +31,9 @@ func (s *Store) Window(retainBytes int64, since time.Time) ledger.Height {
 func (s *Store) Drop(below ledger.Height) error {
 	return s.withFiles(func() error {
 		dropped, heights := s.forgetSegments(below)
-		for id := range dropped {
-			if s.fill.file != nil && s.fill.file.id == id {
-				s.fill.close()
-			}
-			select {
-			case s.free <- id:
-			default:
-				if err := s.folder.remove(id.file()); err != nil {
-					return err
-				}
+		for _, segment := range dropped {
+			if err := s.release(segment); err != nil {
+				return err
 			}
 		}
 		for p := pageOf(heights.Low); p.heights().High <= heights.High; p++ {
@@ -52,17 +45,33 @@ func (s *Store) Drop(below ledger.Height) error {
 	})
 }
 
+// release keeps a dropped segment's file for reuse, or deletes it. One that ran
+// well over its size is deleted, for a reused file never shrinks.
+func (s *Store) release(dropped segment) error {
+	if s.fill.file != nil && s.fill.file.id == dropped.ID {
+		s.fill.close()
+	}
+	if int(dropped.Bytes) <= s.segmentBytes+s.segmentBytes/8 {
+		select {
+		case s.free <- dropped.ID:
+			return nil
+		default:
+		}
+	}
+	return s.folder.remove(dropped.ID.file())
+}
+
 // forgetSegments returns the segments that it took out of the catalog, and the heights that they span.
-func (s *Store) forgetSegments(below ledger.Height) (dropped map[segmentID]bool, heights Range) {
+func (s *Store) forgetSegments(below ledger.Height) (dropped map[segmentID]segment, heights Range) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	dropped, heights.Low = map[segmentID]bool{}, below
+	dropped, heights.Low = map[segmentID]segment{}, below
 	s.Segments = slices.DeleteFunc(s.Segments, func(segment segment) bool {
 		replayed := segment.ID.Journal == liveJournal && segment.ID.Number >= s.saved.Cursors[liveJournal].Segment.Number
 		if replayed || segment.Heights.High >= min(below, s.start) {
 			return false
 		}
-		if dropped[segment.ID] = true; segment.Heights.High > 0 {
+		if dropped[segment.ID] = segment; segment.Heights.High > 0 {
 			heights = Range{min(heights.Low, segment.Heights.Low), max(heights.High, segment.Heights.High)}
 		}
 		return true
@@ -70,7 +79,10 @@ func (s *Store) forgetSegments(below ledger.Height) (dropped map[segmentID]bool,
 	if len(dropped) > 0 {
 		s.Held, s.changed = s.Held.without(Range{1, heights.High}), true
 		s.recent.trim(heights.High)
-		s.Undecided = slices.DeleteFunc(s.Undecided, func(u undecided) bool { return dropped[u.At.Segment] })
+		s.Undecided = slices.DeleteFunc(s.Undecided, func(u undecided) bool {
+			_, gone := dropped[u.At.Segment]
+			return gone
+		})
 	}
 	return dropped, heights
 }
