@@ -21,11 +21,12 @@ const (
 	volumeSpanBytes = 512 << 10
 	volumesAtOnce   = 4
 
-	archivePoll  = 100 * time.Millisecond
-	archiveRetry = time.Second
-	flushTime    = 2 * time.Second // before entries go up in a volume that is not full
-	turnTime     = 3 * time.Second // that each acceptor gives the one before it
-	behindTime   = 30 * time.Second
+	archivePoll   = 100 * time.Millisecond
+	archiveRetry  = time.Second
+	flushTime     = 2 * time.Second // before entries go up in a volume that is not full
+	turnTime      = 3 * time.Second // that each acceptor gives the one before it
+	behindTime    = 30 * time.Second
+	probeInterval = 10 * time.Second
 )
 
 // An archiver runs on every acceptor. Each verifies every volume by reading it
@@ -61,13 +62,12 @@ func (a *archiver) waiting() bool {
 func (a *archiver) step(ctx context.Context) time.Duration {
 	work, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	progress, err := false, a.findFirstVolume(work)
 	if !a.waiting() {
 		a.waitingSince = time.Time{}
-	} else if err == nil {
-		progress, err = a.advance(work)
+		a.report(archiveFailing, nil)
+		return archivePoll
 	}
-	switch {
+	switch progress, err := a.advance(work); {
 	case ctx.Err() != nil:
 		return 0
 	case err != nil:
@@ -76,22 +76,8 @@ func (a *archiver) step(ctx context.Context) time.Duration {
 	case progress:
 		return 0
 	default:
-		if a.waitingSince.IsZero() {
-			a.report(archiveFailing, nil)
-		}
 		return archivePoll
 	}
-}
-
-// findFirstVolume tells an archive that has the whole log from one that was
-// begun after entries had been discarded, which lacks their evidence.
-func (a *archiver) findFirstVolume(ctx context.Context) error {
-	if a.archiveWhole.Load() || a.config.Discard || a.keepFrom() == 1 || a.self() == nil {
-		return nil
-	}
-	volumes, err := a.archive.From(ctx, 1)
-	a.archiveWhole.Store(slices.ContainsFunc(volumes, func(v store.Range) bool { return v.Has(1) }))
-	return err
 }
 
 func (a *archiver) advance(ctx context.Context) (progress bool, err error) {
@@ -224,4 +210,29 @@ func (a *archiver) watch(context.Context) time.Duration {
 	}
 	a.report(archiveBehind, err)
 	return archiveRetry
+}
+
+// probe looks for both ends of what the log has left to the archive. They are
+// missing if the archive was emptied, is not the one that the other nodes use,
+// or was begun after entries had been discarded.
+func (h *History) probe(ctx context.Context) time.Duration {
+	keepFrom := h.keepFrom()
+	if keepFrom == 1 || h.self() == nil {
+		return archivePoll
+	}
+	listed := func(context.Context, store.Range) (bool, error) { return true, nil }
+	for _, height := range []ledger.Height{1, keepFrom - 1} {
+		if _, err := fromArchive(ctx, h, height, listed); ctx.Err() != nil {
+			return 0
+		} else if err != nil {
+			if errors.Is(err, errNotArchived) {
+				h.archiveWhole.Store(false)
+			}
+			h.report(archiveLacking, fmt.Errorf("block %d was left to the archive, which every node must share, but %w", height, err))
+			return archiveRetry
+		}
+	}
+	h.archiveWhole.Store(true)
+	h.report(archiveLacking, nil)
+	return probeInterval
 }

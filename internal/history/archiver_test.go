@@ -131,3 +131,14 @@ func TestDeadArchiveIsReportedAndNothingIsDropped(t *testing.T) {
 		c.await("the problems are closed", func() bool { return len(n.Problems()) == 0 })
 	})
 }
+
+func TestAnotherArchiveDoesNotStandInForEvidence(t *testing.T) {
+	simulate(t, 30, func(c *cluster) {
+		c.keepFrom.Store(21)
+		n := c.start(0, Config{Archive: "file://" + c.TempDir()}).follow(21, 30)
+		c.await("it is reported", func() bool { return n.hasProblem("block 1 was left to the archive") })
+		if n.covers(30) {
+			c.Fatalf("it says %+v", n.Holding())
+		}
+	})
+}

@@ -79,6 +79,9 @@ func (h *History) Run(ctx context.Context) {
 	if h.archive != nil {
 		a := &archiver{History: h}
 		chores = append(chores, a.step, a.watch)
+		if !h.config.Discard {
+			chores = append(chores, h.probe)
+		}
 	}
 	for _, c := range chores {
 		tasks.Go(func() { c.repeat(ctx) })
@@ -113,7 +116,7 @@ func (h *History) Holding() paxos.Holding {
 		holding.From, holding.Through = inventory.Held[n-1].Low, inventory.Held[n-1].High
 	}
 	needed := store.Range{Low: 1, High: holding.Through}
-	if h.archiveWhole.Load() && !h.config.Discard {
+	if h.archiveWhole.Load() {
 		// A majority verified the evidence with the entries before KeepFrom passed them.
 		needed.Low = h.keepFrom()
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/store"
 	"example.com/kestrel/ledger"
 )
@@ -34,6 +35,27 @@ func TestNewcomerBackfillsPastALiarAndASilentPeer(t *testing.T) {
 		c.must(err)
 		if !slices.ContainsFunc(evidence.Certificates, func(c ledger.Certificate) bool { return c.Tip.Height == 14 }) {
 			c.Error("the certificate that ends the first round was not copied")
+		}
+	})
+}
+
+func TestBackfillTakesNoOtherBranch(t *testing.T) {
+	simulate(t, 10, func(c *cluster) {
+		branch := c.log.Fork()
+		for range 10 {
+			c.log.Append("dispense")
+			branch.Append("cancel")
+		}
+		other := c.start(0, Config{})
+		for _, b := range branch.Blocks {
+			other.write(paxos.Write{Block: b.Block}, paxos.Write{Commit: branch.Span(b.Height, b.Height)})
+		}
+		n := c.start(1, Config{}).follow(19, 20)
+		if time.Sleep(patience); n.store.Inventory().Proven.Has(18) {
+			c.Fatal("it took signed evidence of another branch")
+		}
+		if _, err := n.Read(c.Context(), 18, 1); err == nil {
+			c.Fatal("it served a certified block of another branch")
 		}
 	})
 }
@@ -127,6 +149,9 @@ func TestHoldingDropsWhenAFileVanishes(t *testing.T) {
 		n.stop()
 		c.must(n.fs.Remove(dataDir + "/evidence/0000000000.proposals"))
 		n = c.start(0, Config{})
+		if idle, _ := New(n.config); idle.Holding().Through > 0 {
+			c.Fatal("it makes claims before it has looked at its files")
+		}
 		for range 100 {
 			if time.Sleep(time.Millisecond); n.covers(30) {
 				c.Fatal("it claims evidence that it has lost")

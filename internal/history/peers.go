@@ -132,6 +132,8 @@ func ask[T any, P ledger.CoderOf[T]](ctx context.Context, h *History, kind frame
 		}
 		if err == nil {
 			return v, nil
+		} else if errors.Is(err, ledger.ErrUnknownCharter) {
+			continue // more likely this node is behind than that the peer lies
 		}
 		h.peers.demote(a.from)
 		h.config.Logger.Warn("a peer sent history that does not verify", "peer", h.config.Status().Roster.NameOf(a.from), "err", err)

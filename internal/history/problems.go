@@ -15,6 +15,7 @@ const (
 	holes
 	archiveFailing
 	archiveBehind
+	archiveLacking
 	topics
 )
 

@@ -104,6 +104,9 @@ func (h *History) serve(ctx context.Context) {
 
 // lookUp answers from this node's disk alone.
 func (h *History) lookUp(in *incoming) (ledger.Coder, error) {
+	if h.config.Status().Roster.Released(in.from) {
+		return nil, store.ErrMissing // its key may have been thrown out with its machine
+	}
 	switch maxBytes := int(min(in.MaxBytes, maxAnswerBytes)); in.Kind {
 	case askSpan:
 		return h.store.Read(in.Heights.Low, maxBytes)
