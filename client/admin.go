@@ -37,12 +37,13 @@ type Progress struct {
 // has the change it finishes it, whatever becomes of this call; repeating the
 // call is safe, and watches it again. It needs an operator's credentials.
 func (c *Client) Replace(ctx context.Context, swaps []Swap, report func(Progress)) (Progress, error) {
-	if err := c.mayOperate(); err != nil {
-		return Progress{}, err
-	}
 	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	r := &replacement{client: c, dog: dog, report: report, request: &api.ReplaceRequest{}}
+	unseen, err := c.unseen(ctx)
+	if err != nil {
+		return Progress{}, err
+	}
+	r := &replacement{client: c, dog: dog, report: report, request: &api.ReplaceRequest{Unseen: unseen}}
 	for _, s := range swaps {
 		r.request.Swaps = append(r.request.Swaps, &api.Swap{Old: s.Old, New: s.New})
 	}
@@ -137,16 +138,17 @@ func (r *replacement) watch(ctx context.Context, via link) error {
 // Cancel gives a node that is being replaced, and is not yet released, its
 // parts back. It needs an operator's credentials.
 func (c *Client) Cancel(ctx context.Context, name string) error {
-	if err := c.mayOperate(); err != nil {
-		return err
-	}
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
+	unseen, err := c.unseen(ctx)
+	if err != nil {
+		return err
+	}
 	via := c.pickByEnd(ctx, anyNode, true)
 	if via.err != nil {
 		return via.err
 	}
-	_, err := via.node.link().admin.Cancel(ctx, &api.CancelRequest{Node: name})
+	_, err = via.node.link().admin.Cancel(ctx, &api.CancelRequest{Node: name, Unseen: unseen})
 	if err = callError(err); err == nil || final(err) {
 		return err
 	}

@@ -31,6 +31,9 @@ type Profile struct {
 	// CacheFile, if set, is where the members' last known addresses are kept, so
 	// that the profile still works when all the nodes that it names are gone.
 	CacheFile string
+	// CertificateFile, if set, is read for each new connection, so that a
+	// certificate that is renewed there needs no restart.
+	CertificateFile string
 }
 
 // profileFile is a profile's TOML form.
@@ -93,7 +96,7 @@ func (f *profileFile) load(dir string) (*Profile, error) {
 	}
 	return &Profile{
 		Genesis: genesis, Root: c.Root, Certificate: c.Certificate, Key: c.PrivateKey, Enrolment: c.Enrolment,
-		Addresses: f.Addresses,
+		Addresses: f.Addresses, CertificateFile: in(f.Certificate),
 	}, nil
 }
 
@@ -108,6 +111,7 @@ func (p *Profile) credentials() (*enrol.Credentials, error) {
 	if c.RootKey != p.Genesis.Root {
 		return nil, errors.New("its root certificate and its genesis are of different consortiums")
 	}
+	c.RenewFrom(p.CertificateFile)
 	return c, p.Genesis.Check()
 }
 

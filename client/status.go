@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -21,9 +20,11 @@ type Status struct {
 	Fresh bool   `json:"fresh"` // it reached a quorum while it was being asked
 
 	// Healthy says that all seats are current, the newest generation of
-	// matchmakers is certified, and every copy is whole. Problems says why not.
+	// matchmakers is certified, and every copy is whole. Problems says why not,
+	// and adds members' own troubles. Advice says what an operator can do.
 	Healthy  bool     `json:"healthy"`
 	Problems []string `json:"problems"`
+	Advice   []string `json:"advice"`
 	// Tolerates is how many more acceptors or matchmakers may fail without
 	// stopping the log. It is -1 if unknown: only a leader with a quorum knows.
 	Tolerates int `json:"tolerates"`
@@ -35,6 +36,7 @@ type Status struct {
 	Members     []Member `json:"members"`
 
 	NextPosition ledger.Position `json:"next_position"`
+	Height       ledger.Height   `json:"height"`
 	Round        string          `json:"round"`
 }
 
@@ -51,8 +53,14 @@ type Member struct {
 
 // A Pulse is what a member last said of itself.
 type Pulse struct {
-	Alive bool   `json:"alive"`
-	Lag   uint64 `json:"lag"` // in blocks
+	Alive   bool   `json:"alive"`
+	Current bool   `json:"current"` // it has not restarted since it got its seats
+	Lag     uint64 `json:"lag"`     // in blocks
+
+	// The heights of the blocks on its disk, and whether those are all that it should hold.
+	HoldsFrom    uint64 `json:"holds_from"`
+	HoldsThrough uint64 `json:"holds_through"`
+	Whole        bool   `json:"whole"`
 }
 
 // Status returns the leader's view if it can be had, and otherwise the best other one.
@@ -128,13 +136,15 @@ func newStatus(s *api.StatusResponse) *Status {
 	status := &Status{
 		Node: s.GetNode(), Fresh: s.GetFresh(), Healthy: s.GetHealthy(), Problems: list(s.GetProblems()), Tolerates: -1,
 		Leader: s.GetLeader(), Acceptors: list(s.GetAcceptors()), Matchmakers: list(s.GetMatchmakers()), Spares: list(s.GetSpares()),
-		NextPosition: ledger.Position(s.GetNextPosition()), Round: s.GetRound(),
+		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
 	}
 	pulses := map[string]*Pulse{}
 	for _, p := range s.GetPeers() {
-		pulses[p.GetName()] = &Pulse{p.GetAlive(), s.GetHeight() - min(s.GetHeight(), p.GetCommitted())}
+		pulses[p.GetName()] = &Pulse{
+			Alive: p.GetAlive(), Current: p.GetCurrent(), Lag: s.GetHeight() - min(s.GetHeight(), p.GetCommitted()),
+			HoldsFrom: p.GetHoldsFrom(), HoldsThrough: p.GetHoldsThrough(), Whole: p.GetWhole(),
+		}
 	}
-	pulses[s.GetNode()] = &Pulse{Alive: true}
 	for _, m := range s.GetMembers() {
 		status.Members = append(status.Members, Member{
 			Name: m.GetName(), Hospital: m.GetHospital(), Address: m.GetClientAddress(), Replica: m.GetReplica(),
@@ -142,19 +152,9 @@ func newStatus(s *api.StatusResponse) *Status {
 			Successor: m.GetSuccessor(), Pulse: pulses[m.GetName()],
 		})
 	}
-	if s.GetFresh() && leads(s) {
-		status.Tolerates = min(slack(status.Acceptors, pulses), slack(status.Matchmakers, pulses))
+	if s.Tolerates != nil {
+		status.Tolerates = int(s.GetTolerates())
 	}
+	status.Advice = advise(status, s.GetBid())
 	return status
-}
-
-// slack counts a group's living members beyond a majority.
-func slack(group []string, pulses map[string]*Pulse) int {
-	alive := 0
-	for _, name := range group {
-		if cmp.Or(pulses[name], &Pulse{}).Alive {
-			alive++
-		}
-	}
-	return max(0, alive-(len(group)/2+1))
 }

@@ -19,7 +19,7 @@ func rootCommand() *cobra.Command {
 		consortiumCommand(),
 		cli.Group("node", "Set up and run a node", nodeInitCommand(), noderun.Command()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
-		appendCommand(), readCommand(), statusCommand(), memberCommand(), vouchCommand(),
+		appendCommand(), readCommand(), statusCommand(), memberCommand(), vouchCommand(), actionsCommand(),
 		verifyCommand(), auditCommand(), cli.Group("evidence", "Keep evidence for an auditor", exportCommand()),
 		versionCommand(),
 	)

@@ -50,6 +50,12 @@ func describeHealth(s *client.Status) string {
 	for _, problem := range s.Problems {
 		text += "  - " + problem + "\n"
 	}
+	for i, advice := range s.Advice {
+		if i == 0 {
+			text += "What to do:\n"
+		}
+		text += "  - " + advice + "\n"
+	}
 	return text + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
 }
@@ -103,6 +109,8 @@ func describeLag(s *client.Status, m client.Member) string {
 		return "DOWN"
 	case slices.Contains(s.Spares, m.Name):
 		return "idle"
+	case !m.Pulse.Current:
+		return fmt.Sprint(m.Pulse.Lag, " (restarted, and cannot vote yet)")
 	}
 	return fmt.Sprint(m.Pulse.Lag)
 }

@@ -52,6 +52,8 @@ const (
 	LogReceiptProcedure = "/kestrel.v1.Log/Receipt"
 	// LogHeadProcedure is the fully-qualified name of the Log's Head RPC.
 	LogHeadProcedure = "/kestrel.v1.Log/Head"
+	// LogReportProcedure is the fully-qualified name of the Log's Report RPC.
+	LogReportProcedure = "/kestrel.v1.Log/Report"
 	// LogLineageProcedure is the fully-qualified name of the Log's Lineage RPC.
 	LogLineageProcedure = "/kestrel.v1.Log/Lineage"
 	// LogEvidenceProcedure is the fully-qualified name of the Log's Evidence RPC.
@@ -66,6 +68,10 @@ const (
 	AdminCancelProcedure = "/kestrel.v1.Admin/Cancel"
 	// AdminVouchProcedure is the fully-qualified name of the Admin's Vouch RPC.
 	AdminVouchProcedure = "/kestrel.v1.Admin/Vouch"
+	// AdminRevokeProcedure is the fully-qualified name of the Admin's Revoke RPC.
+	AdminRevokeProcedure = "/kestrel.v1.Admin/Revoke"
+	// AdminActionsProcedure is the fully-qualified name of the Admin's Actions RPC.
+	AdminActionsProcedure = "/kestrel.v1.Admin/Actions"
 )
 
 // LogClient is a client for the kestrel.v1.Log service.
@@ -92,6 +98,9 @@ type LogClient interface {
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
+	// Report hands the node evidence of a fork or a lie. It checks it, raises the
+	// alarm and tells the other nodes. Any node answers. Any right.
+	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	// Lineage returns the charters needed to check a commit. Any right.
 	Lineage(context.Context, *LineageRequest) (*LineageResponse, error)
 	// Evidence streams the charters, headers and certificates on this node's
@@ -153,6 +162,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("Head")),
 			connect.WithClientOptions(opts...),
 		),
+		report: connect.NewClient[ReportRequest, ReportResponse](
+			httpClient,
+			baseURL+LogReportProcedure,
+			connect.WithSchema(logMethods.ByName("Report")),
+			connect.WithClientOptions(opts...),
+		),
 		lineage: connect.NewClient[LineageRequest, LineageResponse](
 			httpClient,
 			baseURL+LogLineageProcedure,
@@ -188,6 +203,7 @@ type logClient struct {
 	readPage     *connect.Client[ReadRequest, ReadResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
 	head         *connect.Client[HeadRequest, HeadResponse]
+	report       *connect.Client[ReportRequest, ReportResponse]
 	lineage      *connect.Client[LineageRequest, LineageResponse]
 	evidence     *connect.Client[EvidenceRequest, EvidenceResponse]
 	members      *connect.Client[MembersRequest, MembersResponse]
@@ -234,6 +250,15 @@ func (c *logClient) Receipt(ctx context.Context, req *ReceiptRequest) (*ReceiptR
 // Head calls kestrel.v1.Log.Head.
 func (c *logClient) Head(ctx context.Context, req *HeadRequest) (*HeadResponse, error) {
 	response, err := c.head.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Report calls kestrel.v1.Log.Report.
+func (c *logClient) Report(ctx context.Context, req *ReportRequest) (*ReportResponse, error) {
+	response, err := c.report.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -296,6 +321,9 @@ type LogHandler interface {
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
+	// Report hands the node evidence of a fork or a lie. It checks it, raises the
+	// alarm and tells the other nodes. Any node answers. Any right.
+	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	// Lineage returns the charters needed to check a commit. Any right.
 	Lineage(context.Context, *LineageRequest) (*LineageResponse, error)
 	// Evidence streams the charters, headers and certificates on this node's
@@ -353,6 +381,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("Head")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logReportHandler := connect.NewUnaryHandlerSimple(
+		LogReportProcedure,
+		svc.Report,
+		connect.WithSchema(logMethods.ByName("Report")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logLineageHandler := connect.NewUnaryHandlerSimple(
 		LogLineageProcedure,
 		svc.Lineage,
@@ -391,6 +425,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logReceiptHandler.ServeHTTP(w, r)
 		case LogHeadProcedure:
 			logHeadHandler.ServeHTTP(w, r)
+		case LogReportProcedure:
+			logReportHandler.ServeHTTP(w, r)
 		case LogLineageProcedure:
 			logLineageHandler.ServeHTTP(w, r)
 		case LogEvidenceProcedure:
@@ -432,6 +468,10 @@ func (UnimplementedLogHandler) Head(context.Context, *HeadRequest) (*HeadRespons
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Head is not implemented"))
 }
 
+func (UnimplementedLogHandler) Report(context.Context, *ReportRequest) (*ReportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Report is not implemented"))
+}
+
 func (UnimplementedLogHandler) Lineage(context.Context, *LineageRequest) (*LineageResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Lineage is not implemented"))
 }
@@ -457,8 +497,13 @@ type AdminClient interface {
 	// Cancel gives a member that is not yet released its parts back.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
 	// Vouch hands an operator's vouch for a disk to this node, which should be
-	// the candidate that Status names.
+	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	// Revoke records in the log that a node's or a client's key is to be refused,
+	// for good. It returns once that is committed, and may be repeated.
+	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
+	// Actions lists what operators have done, as the log records it.
+	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 }
 
 // NewAdminClient constructs a client for the kestrel.v1.Admin service. By default, it uses the
@@ -490,6 +535,18 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("Vouch")),
 			connect.WithClientOptions(opts...),
 		),
+		revoke: connect.NewClient[RevokeRequest, RevokeResponse](
+			httpClient,
+			baseURL+AdminRevokeProcedure,
+			connect.WithSchema(adminMethods.ByName("Revoke")),
+			connect.WithClientOptions(opts...),
+		),
+		actions: connect.NewClient[ActionsRequest, ActionsResponse](
+			httpClient,
+			baseURL+AdminActionsProcedure,
+			connect.WithSchema(adminMethods.ByName("Actions")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -498,6 +555,8 @@ type adminClient struct {
 	replace *connect.Client[ReplaceRequest, ReplaceResponse]
 	cancel  *connect.Client[CancelRequest, CancelResponse]
 	vouch   *connect.Client[VouchRequest, VouchResponse]
+	revoke  *connect.Client[RevokeRequest, RevokeResponse]
+	actions *connect.Client[ActionsRequest, ActionsResponse]
 }
 
 // Replace calls kestrel.v1.Admin.Replace.
@@ -523,6 +582,24 @@ func (c *adminClient) Vouch(ctx context.Context, req *VouchRequest) (*VouchRespo
 	return nil, err
 }
 
+// Revoke calls kestrel.v1.Admin.Revoke.
+func (c *adminClient) Revoke(ctx context.Context, req *RevokeRequest) (*RevokeResponse, error) {
+	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Actions calls kestrel.v1.Admin.Actions.
+func (c *adminClient) Actions(ctx context.Context, req *ActionsRequest) (*ActionsResponse, error) {
+	response, err := c.actions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminHandler is an implementation of the kestrel.v1.Admin service.
 type AdminHandler interface {
 	// Replace gives every part of some members to others, in one change, and
@@ -532,8 +609,13 @@ type AdminHandler interface {
 	// Cancel gives a member that is not yet released its parts back.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
 	// Vouch hands an operator's vouch for a disk to this node, which should be
-	// the candidate that Status names.
+	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	// Revoke records in the log that a node's or a client's key is to be refused,
+	// for good. It returns once that is committed, and may be repeated.
+	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
+	// Actions lists what operators have done, as the log records it.
+	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 }
 
 // NewAdminHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -561,6 +643,18 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("Vouch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminRevokeHandler := connect.NewUnaryHandlerSimple(
+		AdminRevokeProcedure,
+		svc.Revoke,
+		connect.WithSchema(adminMethods.ByName("Revoke")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminActionsHandler := connect.NewUnaryHandlerSimple(
+		AdminActionsProcedure,
+		svc.Actions,
+		connect.WithSchema(adminMethods.ByName("Actions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Admin/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminReplaceProcedure:
@@ -569,6 +663,10 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminCancelHandler.ServeHTTP(w, r)
 		case AdminVouchProcedure:
 			adminVouchHandler.ServeHTTP(w, r)
+		case AdminRevokeProcedure:
+			adminRevokeHandler.ServeHTTP(w, r)
+		case AdminActionsProcedure:
+			adminActionsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -588,4 +686,12 @@ func (UnimplementedAdminHandler) Cancel(context.Context, *CancelRequest) (*Cance
 
 func (UnimplementedAdminHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Vouch is not implemented"))
+}
+
+func (UnimplementedAdminHandler) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Revoke is not implemented"))
+}
+
+func (UnimplementedAdminHandler) Actions(context.Context, *ActionsRequest) (*ActionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Actions is not implemented"))
 }

@@ -53,21 +53,26 @@ const (
 	// Retry elsewhere. This node has left the cluster. The outcome of appends that
 	// it had not answered is unknown. (unavailable, 503)
 	Reason_REASON_RELEASED Reason = 9
+	// Call an operator. This node has proof that the log has forked, and serves no
+	// appends or reads until it is recovered. The outcome of appends that it had
+	// not answered is unknown. (failed_precondition, 400)
+	Reason_REASON_FORKED Reason = 10
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_INVALID",
-		2: "REASON_CONFLICT",
-		3: "REASON_ALREADY_APPLIED",
-		4: "REASON_EXPIRED",
-		5: "REASON_GONE",
-		6: "REASON_GAP",
-		7: "REASON_BUSY",
-		8: "REASON_OUTCOME_UNKNOWN",
-		9: "REASON_RELEASED",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_INVALID",
+		2:  "REASON_CONFLICT",
+		3:  "REASON_ALREADY_APPLIED",
+		4:  "REASON_EXPIRED",
+		5:  "REASON_GONE",
+		6:  "REASON_GAP",
+		7:  "REASON_BUSY",
+		8:  "REASON_OUTCOME_UNKNOWN",
+		9:  "REASON_RELEASED",
+		10: "REASON_FORKED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -80,6 +85,7 @@ var (
 		"REASON_BUSY":            7,
 		"REASON_OUTCOME_UNKNOWN": 8,
 		"REASON_RELEASED":        9,
+		"REASON_FORKED":          10,
 	}
 )
 
@@ -1045,7 +1051,9 @@ func (x *ReceiptResponse) GetReceipt() string {
 type HeadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ReadRequest.
-	Fresh         bool `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Fresh bool `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// Up to 16 encoded ledger.Headers that the caller holds to be committed.
+	Seen          [][]byte `protobuf:"bytes,2,rep,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,12 +1095,22 @@ func (x *HeadRequest) GetFresh() bool {
 	return false
 }
 
+func (x *HeadRequest) GetSeen() [][]byte {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type HeadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded ledger.Commit of one block.
 	Commit []byte `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The length of the log at that block.
-	NextPosition  uint64 `protobuf:"varint,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	NextPosition uint64 `protobuf:"varint,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	// In place of the rest, if the request has headers and the node knows of a fork
+	// or holds other blocks: an evidence bundle of the commits that show it.
+	Exhibit       []byte `protobuf:"bytes,3,opt,name=exhibit,proto3" json:"exhibit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1159,103 @@ func (x *HeadResponse) GetNextPosition() uint64 {
 	return 0
 }
 
+func (x *HeadResponse) GetExhibit() []byte {
+	if x != nil {
+		return x.Exhibit
+	}
+	return nil
+}
+
+type ReportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An evidence bundle of commits that conflict, each after its lineage.
+	Exhibit []byte `protobuf:"bytes,1,opt,name=exhibit,proto3" json:"exhibit,omitempty"`
+	// Each is an encoded ledger.Proof.
+	Proofs        [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReportRequest) GetExhibit() []byte {
+	if x != nil {
+		return x.Exhibit
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+type ReportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportResponse) Reset() {
+	*x = ReportResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportResponse) ProtoMessage() {}
+
+func (x *ReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
+func (*ReportResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
+}
+
 type LineageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the last charter wanted. Empty means the latest certified one.
@@ -1153,7 +1268,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1280,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1293,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -1207,7 +1322,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1334,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1347,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -1257,7 +1372,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1384,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1397,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
 }
 
 type EvidenceResponse struct {
@@ -1295,7 +1410,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1422,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1435,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -1338,7 +1453,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1465,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1478,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
 }
 
 type MembersResponse struct {
@@ -1383,7 +1498,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1510,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1523,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -1459,14 +1574,16 @@ type Member struct {
 	Replica    bool     `protobuf:"varint,7,opt,name=replica,proto3" json:"replica,omitempty"`
 	Standing   Standing `protobuf:"varint,8,opt,name=standing,proto3,enum=kestrel.v1.Standing" json:"standing,omitempty"`
 	// The name of the member that took over its parts.
-	Successor     string `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor string `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Its key is revoked or convicted. Send it nothing.
+	Barred        bool `protobuf:"varint,12,opt,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1595,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1608,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetName() string {
@@ -1557,6 +1674,13 @@ func (x *Member) GetSuccessor() string {
 	return ""
 }
 
+func (x *Member) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1565,7 +1689,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1701,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1714,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
 }
 
 type StatusResponse struct {
@@ -1601,8 +1725,16 @@ type StatusResponse struct {
 	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// Every seat is current, the newest generation is certified and every copy is whole.
 	Healthy bool `protobuf:"varint,3,opt,name=healthy,proto3" json:"healthy,omitempty"`
-	// What stands in the way, in sentences. A leader or a candidate knows the most.
+	// What stands in the way, in sentences, and then members' own problems, such as
+	// a disk that is nearly full. A leader or a candidate knows the most.
 	Problems []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	// How many more members may fail without stopping the log. Only seats that can
+	// vote now are counted. Set only by a leader with a quorum.
+	Tolerates *uint32 `protobuf:"varint,16,opt,name=tolerates,proto3,oneof" json:"tolerates,omitempty"`
+	// The node has proof of a fork, and has halted.
+	Fork bool `protobuf:"varint,17,opt,name=fork,proto3" json:"fork,omitempty"`
+	// The names of those that it has proof against, and that operators have yet to deal with.
+	Convicted []string `protobuf:"bytes,18,rep,name=convicted,proto3" json:"convicted,omitempty"`
 	// Names. The leader is empty if the node has not heard from one lately. The
 	// acceptors and matchmakers are the certified ones.
 	Leader       string   `protobuf:"bytes,5,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -1627,7 +1759,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1771,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1784,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -1679,6 +1811,27 @@ func (x *StatusResponse) GetHealthy() bool {
 func (x *StatusResponse) GetProblems() []string {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetTolerates() uint32 {
+	if x != nil && x.Tolerates != nil {
+		return *x.Tolerates
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetFork() bool {
+	if x != nil {
+		return x.Fork
+	}
+	return false
+}
+
+func (x *StatusResponse) GetConvicted() []string {
+	if x != nil {
+		return x.Convicted
 	}
 	return nil
 }
@@ -1765,16 +1918,20 @@ type Peer struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Alive bool                   `protobuf:"varint,2,opt,name=alive,proto3" json:"alive,omitempty"`
 	// Heights: its last committed block, and the range that its disk holds.
-	Committed     uint64 `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
-	HoldsFrom     uint64 `protobuf:"varint,4,opt,name=holds_from,json=holdsFrom,proto3" json:"holds_from,omitempty"`
-	HoldsThrough  uint64 `protobuf:"varint,5,opt,name=holds_through,json=holdsThrough,proto3" json:"holds_through,omitempty"`
+	Committed    uint64 `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
+	HoldsFrom    uint64 `protobuf:"varint,4,opt,name=holds_from,json=holdsFrom,proto3" json:"holds_from,omitempty"`
+	HoldsThrough uint64 `protobuf:"varint,5,opt,name=holds_through,json=holdsThrough,proto3" json:"holds_through,omitempty"`
+	// It is alive, and has not restarted since it got its seats, so its votes count.
+	Current bool `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
+	// Its disk, with the archive, holds all that it should.
+	Whole         bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1943,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1956,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Peer) GetName() string {
@@ -1837,6 +1994,20 @@ func (x *Peer) GetHoldsThrough() uint64 {
 	return 0
 }
 
+func (x *Peer) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *Peer) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 // A Bid is what an operator needs in order to vouch for a disk.
 type Bid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1850,7 +2021,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2033,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2046,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Bid) GetRound() []byte {
@@ -1903,7 +2074,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2086,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2099,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Seat) GetName() string {
@@ -1946,15 +2117,19 @@ func (x *Seat) GetSeat() []byte {
 }
 
 type ReplaceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Swaps         []*Swap                `protobuf:"bytes,1,rep,name=swaps,proto3" json:"swaps,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Swaps []*Swap                `protobuf:"bytes,1,rep,name=swaps,proto3" json:"swaps,omitempty"`
+	// ActionsResponse.next, from before the request was first sent. The request is
+	// void if an action from there on concerns one of its nodes, so a late copy
+	// cannot undo a later decision. 0 stands for the moment that it arrives.
+	Unseen        uint64 `protobuf:"varint,2,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2141,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2154,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplaceRequest) GetSwaps() []*Swap {
@@ -1987,6 +2162,13 @@ func (x *ReplaceRequest) GetSwaps() []*Swap {
 		return x.Swaps
 	}
 	return nil
+}
+
+func (x *ReplaceRequest) GetUnseen() uint64 {
+	if x != nil {
+		return x.Unseen
+	}
+	return 0
 }
 
 // A Swap names two members.
@@ -2000,7 +2182,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2194,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2207,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Swap) GetOld() string {
@@ -2058,7 +2240,7 @@ type ReplaceResponse struct {
 
 func (x *ReplaceResponse) Reset() {
 	*x = ReplaceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2252,7 @@ func (x *ReplaceResponse) String() string {
 func (*ReplaceResponse) ProtoMessage() {}
 
 func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2265,7 @@ func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplaceResponse) GetStage() Stage {
@@ -2117,14 +2299,16 @@ func (x *ReplaceResponse) GetReleasedMs() float64 {
 type CancelRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the member that is leaving.
-	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// As in ReplaceRequest.
+	Unseen        uint64 `protobuf:"varint,2,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2320,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2333,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelRequest) GetNode() string {
@@ -2157,6 +2341,13 @@ func (x *CancelRequest) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *CancelRequest) GetUnseen() uint64 {
+	if x != nil {
+		return x.Unseen
+	}
+	return 0
 }
 
 type CancelResponse struct {
@@ -2167,7 +2358,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2370,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2383,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 type VouchRequest struct {
@@ -2205,7 +2396,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2408,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2421,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -2248,7 +2439,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2451,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2464,259 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+}
+
+type ActionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leave the list out.
+	OnlyCount     bool `protobuf:"varint,1,opt,name=only_count,json=onlyCount,proto3" json:"only_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActionsRequest) Reset() {
+	*x = ActionsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActionsRequest) ProtoMessage() {}
+
+func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
+func (*ActionsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ActionsRequest) GetOnlyCount() bool {
+	if x != nil {
+		return x.OnlyCount
+	}
+	return false
+}
+
+type ActionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest 1,024 changes, and every vouch that opened a round. Oldest first.
+	Actions []*Action `protobuf:"bytes,1,rep,name=actions,proto3" json:"actions,omitempty"`
+	// How many earlier changes are only in the log's blocks.
+	Forgotten uint64 `protobuf:"varint,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The number that the next change will get, counting from 1.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActionsResponse) Reset() {
+	*x = ActionsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActionsResponse) ProtoMessage() {}
+
+func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
+func (*ActionsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ActionsResponse) GetActions() []*Action {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *ActionsResponse) GetForgotten() uint64 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return 0
+}
+
+func (x *ActionsResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+type Action struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the leader's clock. For a vouch, that of the last block before it.
+	UnixMs uint64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Empty if the cluster acted by itself.
+	Operator string `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// What was done, in words.
+	Deed          string `protobuf:"bytes,3,opt,name=deed,proto3" json:"deed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Action) Reset() {
+	*x = Action{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Action) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Action) ProtoMessage() {}
+
+func (x *Action) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Action.ProtoReflect.Descriptor instead.
+func (*Action) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Action) GetUnixMs() uint64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Action) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Action) GetDeed() string {
+	if x != nil {
+		return x.Deed
+	}
+	return ""
+}
+
+type RevokeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An Ed25519 public key.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *RevokeRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type RevokeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeResponse) Reset() {
+	*x = RevokeResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeResponse) ProtoMessage() {}
+
+func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
+func (*RevokeResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
@@ -2336,12 +2779,18 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
 	"\x0fReceiptResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\tR\areceipt\"#\n" +
+	"\areceipt\x18\x01 \x01(\tR\areceipt\"7\n" +
 	"\vHeadRequest\x12\x14\n" +
-	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"K\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\x12\x12\n" +
+	"\x04seen\x18\x02 \x03(\fR\x04seen\"e\n" +
 	"\fHeadResponse\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12#\n" +
-	"\rnext_position\x18\x02 \x01(\x04R\fnextPosition\"@\n" +
+	"\rnext_position\x18\x02 \x01(\x04R\fnextPosition\x12\x18\n" +
+	"\aexhibit\x18\x03 \x01(\fR\aexhibit\"A\n" +
+	"\rReportRequest\x12\x18\n" +
+	"\aexhibit\x18\x01 \x01(\fR\aexhibit\x12\x16\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\x10\n" +
+	"\x0eReportResponse\"@\n" +
 	"\x0eLineageRequest\x12\x18\n" +
 	"\acharter\x18\x01 \x01(\fR\acharter\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"A\n" +
@@ -2357,7 +2806,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
-	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\x97\x02\n" +
+	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\xaf\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -2369,13 +2818,17 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"matchmaker\x12\x18\n" +
 	"\areplica\x18\a \x01(\bR\areplica\x120\n" +
 	"\bstanding\x18\b \x01(\x0e2\x14.kestrel.v1.StandingR\bstanding\x12\x1c\n" +
-	"\tsuccessor\x18\t \x01(\tR\tsuccessor\"\x0f\n" +
-	"\rStatusRequest\"\xc4\x03\n" +
+	"\tsuccessor\x18\t \x01(\tR\tsuccessor\x12\x16\n" +
+	"\x06barred\x18\f \x01(\bR\x06barred\"\x0f\n" +
+	"\rStatusRequest\"\xa7\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
 	"\ahealthy\x18\x03 \x01(\bR\ahealthy\x12\x1a\n" +
-	"\bproblems\x18\x04 \x03(\tR\bproblems\x12\x16\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\x12!\n" +
+	"\ttolerates\x18\x10 \x01(\rH\x00R\ttolerates\x88\x01\x01\x12\x12\n" +
+	"\x04fork\x18\x11 \x01(\bR\x04fork\x12\x1c\n" +
+	"\tconvicted\x18\x12 \x03(\tR\tconvicted\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12\x1c\n" +
 	"\tacceptors\x18\x06 \x03(\tR\tacceptors\x12 \n" +
 	"\vmatchmakers\x18\a \x03(\tR\vmatchmakers\x12\x16\n" +
@@ -2387,22 +2840,27 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\amembers\x18\f \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12&\n" +
 	"\x05peers\x18\r \x03(\v2\x10.kestrel.v1.PeerR\x05peers\x12!\n" +
 	"\x03bid\x18\x0e \x01(\v2\x0f.kestrel.v1.BidR\x03bid\x12\x16\n" +
-	"\x06commit\x18\x0f \x01(\fR\x06commit\"\x92\x01\n" +
+	"\x06commit\x18\x0f \x01(\fR\x06commitB\f\n" +
+	"\n" +
+	"_tolerates\"\xc2\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\x04R\tcommitted\x12\x1d\n" +
 	"\n" +
 	"holds_from\x18\x04 \x01(\x04R\tholdsFrom\x12#\n" +
-	"\rholds_through\x18\x05 \x01(\x04R\fholdsThrough\"I\n" +
+	"\rholds_through\x18\x05 \x01(\x04R\fholdsThrough\x12\x18\n" +
+	"\acurrent\x18\x06 \x01(\bR\acurrent\x12\x14\n" +
+	"\x05whole\x18\a \x01(\bR\x05whole\"I\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12,\n" +
 	"\brecalled\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\brecalled\".\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04seat\x18\x02 \x01(\fR\x04seat\"8\n" +
+	"\x04seat\x18\x02 \x01(\fR\x04seat\"P\n" +
 	"\x0eReplaceRequest\x12&\n" +
-	"\x05swaps\x18\x01 \x03(\v2\x10.kestrel.v1.SwapR\x05swaps\"*\n" +
+	"\x05swaps\x18\x01 \x03(\v2\x10.kestrel.v1.SwapR\x05swaps\x12\x16\n" +
+	"\x06unseen\x18\x02 \x01(\x04R\x06unseen\"*\n" +
 	"\x04Swap\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\tR\x03old\x12\x10\n" +
 	"\x03new\x18\x02 \x01(\tR\x03new\"\x94\x01\n" +
@@ -2412,13 +2870,28 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vswitched_ms\x18\x03 \x01(\x01R\n" +
 	"switchedMs\x12\x1f\n" +
 	"\vreleased_ms\x18\x04 \x01(\x01R\n" +
-	"releasedMs\"#\n" +
+	"releasedMs\";\n" +
 	"\rCancelRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06unseen\x18\x02 \x01(\x04R\x06unseen\"\x10\n" +
 	"\x0eCancelResponse\"$\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05vouch\x18\x01 \x01(\fR\x05vouch\"\x0f\n" +
-	"\rVouchResponse*\xdc\x01\n" +
+	"\rVouchResponse\"/\n" +
+	"\x0eActionsRequest\x12\x1d\n" +
+	"\n" +
+	"only_count\x18\x01 \x01(\bR\tonlyCount\"q\n" +
+	"\x0fActionsResponse\x12,\n" +
+	"\aactions\x18\x01 \x03(\v2\x12.kestrel.v1.ActionR\aactions\x12\x1c\n" +
+	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"Q\n" +
+	"\x06Action\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +
+	"\x04deed\x18\x03 \x01(\tR\x04deed\"!\n" +
+	"\rRevokeRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"\x10\n" +
+	"\x0eRevokeResponse*\xef\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +
@@ -2430,7 +2903,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"REASON_GAP\x10\x06\x12\x0f\n" +
 	"\vREASON_BUSY\x10\a\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\b\x12\x13\n" +
-	"\x0fREASON_RELEASED\x10\t*\x81\x01\n" +
+	"\x0fREASON_RELEASED\x10\t\x12\x11\n" +
+	"\rREASON_FORKED\x10\n" +
+	"*\x81\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STANDING_SERVING\x10\x01\x12\x14\n" +
@@ -2441,22 +2916,25 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTAGE_COMMITTED\x10\x01\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x02\x12\x12\n" +
-	"\x0eSTAGE_RELEASED\x10\x032\xaa\x05\n" +
+	"\x0eSTAGE_RELEASED\x10\x032\xeb\x05\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12U\n" +
 	"\fAppendStream\x12\x1f.kestrel.v1.AppendStreamRequest\x1a .kestrel.v1.AppendStreamResponse(\x010\x01\x12;\n" +
 	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse0\x01\x12=\n" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
-	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12B\n" +
+	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12?\n" +
+	"\x06Report\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse\x12B\n" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xcc\x01\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xd1\x02\n" +
 	"\x05Admin\x12D\n" +
 	"\aReplace\x12\x1a.kestrel.v1.ReplaceRequest\x1a\x1b.kestrel.v1.ReplaceResponse0\x01\x12?\n" +
 	"\x06Cancel\x12\x19.kestrel.v1.CancelRequest\x1a\x1a.kestrel.v1.CancelResponse\x12<\n" +
-	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12?\n" +
+	"\x06Revoke\x12\x19.kestrel.v1.RevokeRequest\x1a\x1a.kestrel.v1.RevokeResponse\x12B\n" +
+	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_kestrel_proto_rawDescOnce sync.Once
@@ -2471,7 +2949,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Standing)(0),                // 1: kestrel.v1.Standing
@@ -2490,25 +2968,32 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*ReceiptResponse)(nil),      // 14: kestrel.v1.ReceiptResponse
 	(*HeadRequest)(nil),          // 15: kestrel.v1.HeadRequest
 	(*HeadResponse)(nil),         // 16: kestrel.v1.HeadResponse
-	(*LineageRequest)(nil),       // 17: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 18: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 19: kestrel.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),     // 20: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 21: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 22: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 23: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 24: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 25: kestrel.v1.StatusResponse
-	(*Peer)(nil),                 // 26: kestrel.v1.Peer
-	(*Bid)(nil),                  // 27: kestrel.v1.Bid
-	(*Seat)(nil),                 // 28: kestrel.v1.Seat
-	(*ReplaceRequest)(nil),       // 29: kestrel.v1.ReplaceRequest
-	(*Swap)(nil),                 // 30: kestrel.v1.Swap
-	(*ReplaceResponse)(nil),      // 31: kestrel.v1.ReplaceResponse
-	(*CancelRequest)(nil),        // 32: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),       // 33: kestrel.v1.CancelResponse
-	(*VouchRequest)(nil),         // 34: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 35: kestrel.v1.VouchResponse
+	(*ReportRequest)(nil),        // 17: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 18: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 19: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 20: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 21: kestrel.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 22: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 23: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 24: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 25: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 26: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 27: kestrel.v1.StatusResponse
+	(*Peer)(nil),                 // 28: kestrel.v1.Peer
+	(*Bid)(nil),                  // 29: kestrel.v1.Bid
+	(*Seat)(nil),                 // 30: kestrel.v1.Seat
+	(*ReplaceRequest)(nil),       // 31: kestrel.v1.ReplaceRequest
+	(*Swap)(nil),                 // 32: kestrel.v1.Swap
+	(*ReplaceResponse)(nil),      // 33: kestrel.v1.ReplaceResponse
+	(*CancelRequest)(nil),        // 34: kestrel.v1.CancelRequest
+	(*CancelResponse)(nil),       // 35: kestrel.v1.CancelResponse
+	(*VouchRequest)(nil),         // 36: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 37: kestrel.v1.VouchResponse
+	(*ActionsRequest)(nil),       // 38: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 39: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 40: kestrel.v1.Action
+	(*RevokeRequest)(nil),        // 41: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 42: kestrel.v1.RevokeResponse
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -2516,45 +3001,52 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	9,  // 2: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
 	3,  // 3: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
 	12, // 4: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	23, // 5: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	25, // 5: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	1,  // 6: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	23, // 7: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	26, // 8: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	27, // 9: kestrel.v1.StatusResponse.bid:type_name -> kestrel.v1.Bid
-	28, // 10: kestrel.v1.Bid.recalled:type_name -> kestrel.v1.Seat
-	30, // 11: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
+	25, // 7: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	28, // 8: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	29, // 9: kestrel.v1.StatusResponse.bid:type_name -> kestrel.v1.Bid
+	30, // 10: kestrel.v1.Bid.recalled:type_name -> kestrel.v1.Seat
+	32, // 11: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
 	2,  // 12: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
-	4,  // 13: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	6,  // 14: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	10, // 15: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	10, // 16: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	13, // 17: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	15, // 18: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	17, // 19: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	19, // 20: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	21, // 21: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	24, // 22: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	29, // 23: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
-	32, // 24: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
-	34, // 25: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	5,  // 26: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	7,  // 27: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	11, // 28: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	11, // 29: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	14, // 30: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	16, // 31: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	18, // 32: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	20, // 33: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	22, // 34: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	25, // 35: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	31, // 36: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
-	33, // 37: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
-	35, // 38: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	26, // [26:39] is the sub-list for method output_type
-	13, // [13:26] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	40, // 13: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	4,  // 14: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	6,  // 15: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	10, // 16: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	10, // 17: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	13, // 18: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	15, // 19: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	17, // 20: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	19, // 21: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	21, // 22: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	23, // 23: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	26, // 24: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	31, // 25: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
+	34, // 26: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
+	36, // 27: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	41, // 28: kestrel.v1.Admin.Revoke:input_type -> kestrel.v1.RevokeRequest
+	38, // 29: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	5,  // 30: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	7,  // 31: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	11, // 32: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	11, // 33: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	14, // 34: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	16, // 35: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	18, // 36: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	20, // 37: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	22, // 38: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	24, // 39: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	27, // 40: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	33, // 41: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
+	35, // 42: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
+	37, // 43: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	42, // 44: kestrel.v1.Admin.Revoke:output_type -> kestrel.v1.RevokeResponse
+	39, // 45: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	30, // [30:46] is the sub-list for method output_type
+	14, // [14:30] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -2562,13 +3054,14 @@ func file_kestrel_v1_kestrel_proto_init() {
 	if File_kestrel_v1_kestrel_proto != nil {
 		return
 	}
+	file_kestrel_v1_kestrel_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -17,7 +17,8 @@ type Credentials struct {
 	PrivateKey ed25519.PrivateKey
 	RootKey    ledger.Key // the caller must check that its genesis names this key
 
-	roots *x509.CertPool
+	roots   *x509.CertPool
+	renewal *renewal
 }
 
 // NewCredentials checks that a grant is sound, in date, and for this key.
@@ -28,6 +29,7 @@ func NewCredentials(key ed25519.PrivateKey, grant Grant) (*Credentials, error) {
 	}
 	c := &Credentials{Grant: grant, PrivateKey: key, RootKey: ledger.Key(rootKey), roots: x509.NewCertPool()}
 	c.roots.AddCert(grant.Root)
+	c.renewal = &renewal{current: grant.Certificate}
 	var err error
 	if c.Identity, err = c.verify(grant.Certificate); err != nil {
 		return nil, fmt.Errorf("%w: have the request enrolled again", err)
@@ -72,7 +74,8 @@ func (c *Credentials) ClientTLS() *tls.Config {
 func (c *Credentials) baseTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{{Certificate: [][]byte{c.Certificate.Raw}, PrivateKey: c.PrivateKey, Leaf: c.Certificate}},
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.presented() },
+		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.presented() },
 		SessionTicketsDisabled: true,
 	}
 }

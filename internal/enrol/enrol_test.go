@@ -80,10 +80,10 @@ func serve(t *testing.T, c *enrol.Credentials) string {
 		id, _ := enrol.IdentityOf(r.TLS.PeerCertificates[0])
 		_, _ = io.WriteString(w, id.Name)
 	}))
-	server.TLS, server.Config.ErrorLog = c.ServerTLS(), log.New(io.Discard, "", 0)
-	server.StartTLS()
+	server.Listener, server.Config.ErrorLog = tls.NewListener(server.Listener, c.ServerTLS()), log.New(io.Discard, "", 0)
+	server.Start() // StartTLS would bring a certificate of its own
 	t.Cleanup(server.Close)
-	return server.URL
+	return "https://" + server.Listener.Addr().String()
 }
 
 func TestOnlyNodesServeAndOnlyTheEnrolledAreServed(t *testing.T) {
@@ -94,7 +94,7 @@ func TestOnlyNodesServeAndOnlyTheEnrolledAreServed(t *testing.T) {
 		change(config)
 		return config
 	}
-	foreign := enroltest.Credentials(t, elsewhere, writer).ClientTLS().Certificates
+	foreign := enroltest.Credentials(t, elsewhere, writer).ClientTLS().GetClientCertificate
 	for name, c := range map[string]struct {
 		server *enrol.Credentials
 		client *tls.Config
@@ -102,9 +102,9 @@ func TestOnlyNodesServeAndOnlyTheEnrolledAreServed(t *testing.T) {
 	}{
 		"a writer at a node":     {n1, pharmacy.ClientTLS(), true},
 		"a writer as the server": {enroltest.Credentials(t, authority, writer), pharmacy.ClientTLS(), false},
-		"a foreign node":         {enroltest.Credentials(t, elsewhere, node), with(func(c *tls.Config) { c.Certificates = foreign }), false},
-		"a foreign writer":       {n1, with(func(c *tls.Config) { c.Certificates = foreign }), false},
-		"no certificate":         {n1, with(func(c *tls.Config) { c.Certificates = nil }), false},
+		"a foreign node":         {enroltest.Credentials(t, elsewhere, node), with(func(c *tls.Config) { c.GetClientCertificate = foreign }), false},
+		"a foreign writer":       {n1, with(func(c *tls.Config) { c.GetClientCertificate = foreign }), false},
+		"no certificate":         {n1, with(func(c *tls.Config) { c.GetClientCertificate = nil }), false},
 		"TLS 1.2":                {n1, with(func(c *tls.Config) { c.MinVersion, c.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 }), false},
 	} {
 		client := http.Client{Transport: &http.Transport{TLSClientConfig: c.client}}

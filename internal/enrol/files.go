@@ -42,6 +42,7 @@ func Load(files Files) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", files.Certificate, err)
 	}
+	credentials.RenewFrom(files.Certificate)
 	return credentials, nil
 }
 

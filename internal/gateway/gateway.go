@@ -50,6 +50,7 @@ type Log interface {
 type Gateway struct {
 	config  Config
 	room    room
+	meter   meter
 	head    atomic.Pointer[Head]
 	waiting atomic.Int64  // calls of Barrier
 	poked   chan struct{} // the inbox has something

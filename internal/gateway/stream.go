@@ -183,10 +183,12 @@ func (g *Gateway) answer(p *pending, a Answer) {
 		g.answered = append(g.answered, s)
 	}
 	a.Index = p.index
+	g.meter.note(p.arrived, g.now, a.Err)
 	s.staged, s.freed = append(s.staged, a), s.freed+cost(p.entry)
 }
 
 func (g *Gateway) handOver() {
+	g.meter.flush(g.now)
 	for _, s := range g.answered {
 		s.share.free(s.freed)
 		s.deliver(s.staged)

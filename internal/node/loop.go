@@ -51,7 +51,7 @@ func (n *node) run(ctx, stop context.Context) error {
 	defer timer.Stop()
 	stopping := stop.Done()
 	var giveUp <-chan time.Time
-	for giveUp == nil || n.core.Leader() == n.seat && len(n.Status().Charter.Acceptors) > 1 {
+	for giveUp == nil || n.mayHandOver() {
 		var event func()
 		select {
 		case event = <-n.events:
@@ -220,9 +220,6 @@ func (n *node) serveFetches(ctx context.Context) {
 // publish shows the core's status to the other parts, and logs what has changed in it.
 func (n *node) publish() {
 	status := n.core.Status()
-	if n.history != nil {
-		status.Problems = slices.Concat(status.Problems, n.history.Problems())
-	}
 	old := n.status.Swap(status)
 	n.publishedAt = time.Now()
 	roster := status.Roster
@@ -255,12 +252,18 @@ func (n *node) publish() {
 	if len(status.Recalled) > 0 && status.Bid != old.Bid && status.Leader == (ledger.Seat{}) {
 		n.log.Warn("waiting for a quorum", "problems", status.Problems)
 	}
-	if released(status) && !released(old) {
+	if status.Released() && !old.Released() {
 		n.log.Info("released: this machine may be switched off")
 	}
 }
 
-func released(s *paxos.Status) bool {
-	self := s.Roster.Member(s.Seat.Node)
-	return self != nil && self.Standing == state.Released
+// mayHandOver reports whether the node leads, and enough others are alive to go on without it.
+func (n *node) mayHandOver() bool {
+	status, others := n.Status(), 0
+	for _, node := range status.Charter.Acceptors.Nodes() {
+		if node != n.seat.Node && status.Peers[node].Alive {
+			others++
+		}
+	}
+	return n.core.Leader() == n.seat && others >= status.Charter.Acceptors.Majority()
 }

@@ -1,54 +1,97 @@
 package node
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"net"
-	"net/http"
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/ledger"
 )
 
-// serveMetrics serves /metrics until ctx ends. They hold no names or payloads.
-func (n *node) serveMetrics(ctx context.Context) error {
-	if n.config.MetricsListen == "" {
-		return nil
-	}
-	listener, err := net.Listen("tcp", n.config.MetricsListen)
-	if err != nil {
-		return fmt.Errorf("listening for metrics: %w", err)
-	}
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics(), promhttp.HandlerOpts{}))
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}
-	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
-}
-
+// metrics are worked out when they are asked for, from what the node keeps anyway.
+// docs/monitoring.md lists them.
 func (n *node) metrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	gauge := func(name, help string, value func(*paxos.Status) float64) {
-		opts := prometheus.GaugeOpts{Namespace: "kestrel", Name: name, Help: help}
-		registry.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 { return value(n.Status()) }))
-	}
-	gauge("next_position", "Entries that this node knows to be committed.", func(s *paxos.Status) float64 { return float64(s.Committed.End()) })
-	gauge("committed_height", "Blocks that this node knows to be committed.", func(s *paxos.Status) float64 { return float64(s.Committed.Height) })
-	gauge("round", "Number of the last certified round.", func(s *paxos.Status) float64 { return float64(s.Charter.Round.Number) })
-	gauge("generation", "Generation of the last certified round.", func(s *paxos.Status) float64 { return float64(s.Charter.Round.Generation) })
-	gauge("leading", "1 if this node leads.", func(s *paxos.Status) float64 { return oneIf(s.Leader == s.Seat) })
-	gauge("healthy", "1 if the leader last found every seat current and every copy whole.", func(s *paxos.Status) float64 { return oneIf(s.HealthyThrough > 0) })
-	gauge("disk_backlog_bytes", "Bytes written and not yet synced.", func(*paxos.Status) float64 { return float64(n.store.Backlog()) })
+	registry.MustRegister(unchecked(func(to chan<- prometheus.Metric) {
+		status := n.Status()
+		n.collectOwn(to, status)
+		if status.Leads() {
+			collectCluster(to, status)
+		}
+	}))
 	return registry
+}
+
+// An unchecked collector may differ from one scrape to the next.
+type unchecked func(chan<- prometheus.Metric)
+
+func (unchecked) Describe(chan<- *prometheus.Desc)      {}
+func (u unchecked) Collect(to chan<- prometheus.Metric) { u(to) }
+
+type scrape chan<- prometheus.Metric
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("kestrel_"+name, help, labels, nil)
+}
+
+func (s scrape) gauge(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(describe(name, help), prometheus.GaugeValue, value)
+}
+
+func (s scrape) counter(name, help string, value uint64) {
+	s <- prometheus.MustNewConstMetric(describe(name, help), prometheus.CounterValue, float64(value))
+}
+
+func (n *node) collectOwn(s scrape, status *paxos.Status) {
+	waits := n.gateway.Waits()
+	s <- prometheus.MustNewConstHistogram(describe("append_wait_seconds", "From an entry's arrival at this node until its receipt was ready."),
+		waits.Receipts, waits.Seconds, waits.Buckets())
+	s.counter("append_refusals_total", "Entries that this node answered without a receipt, malformed ones aside.", waits.Refusals)
+	s.gauge("next_position", "Entries that this node knows to be committed.", float64(status.Committed.End()))
+	s.gauge("committed_height", "Blocks that this node knows to be committed.", float64(status.Committed.Height))
+	s.gauge("lag_blocks", "How far this node is behind the leader. 0 while it idles as a spare.", float64(lag(status)))
+
+	s.gauge("round", "Number of the last certified round.", float64(status.Charter.Round.Number))
+	s.gauge("generation", "Generation of the last certified round.", float64(status.Charter.Round.Generation))
+	s.gauge("leading", "1 if this node leads.", oneIf(status.Leads()))
+	s.gauge("has_leader", "1 if this node has heard from a leader lately.", oneIf(status.Leader != ledger.Seat{}))
+	s.gauge("healthy", "1 if the leader last found every seat current and every copy whole.", oneIf(status.HealthyThrough > 0))
+	s.gauge("ready", "1 if this node can serve clients.", oneIf(n.ready() == nil))
+	s.gauge("problems", "This node's own problems, which the status puts into words.", float64(n.problems.Load()))
+
+	free, size := n.diskSpace()
+	holding := n.history.Holding()
+	s.gauge("disk_free_bytes", "Room left on the data folder's file system.", free)
+	s.gauge("disk_size_bytes", "Size of the data folder's file system.", size)
+	s.gauge("disk_backlog_bytes", "Bytes written and not yet synced.", float64(n.store.Backlog()))
+	s.gauge("held_from_height", "The lowest block from which this disk holds all entries.", float64(holding.From))
+	s.gauge("keep_from_height", "The lowest block whose entries acceptors must hold.", float64(status.Roster.KeepFrom))
+
+	certificate, _ := n.config.Credentials.Current() // a bad new one counts among the problems
+	s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(certificate.NotAfter.Unix()))
+}
+
+func collectCluster(s scrape, status *paxos.Status) {
+	copies, behind := 0.0, describe("acceptor_lag_blocks", "How far each live acceptor is behind. From the leader only.", "member")
+	for _, node := range status.Charter.Acceptors.Nodes() {
+		copies += oneIf(status.Whole(node))
+		if p := status.Peers[node]; p.Alive {
+			blocks := status.Committed.Height - min(status.Committed.Height, p.Committed)
+			s <- prometheus.MustNewConstMetric(behind, prometheus.GaugeValue, float64(blocks), status.Roster.NameOf(node))
+		}
+	}
+	s.gauge("acceptors", "Certified acceptors. From the leader only.", float64(len(status.Charter.Acceptors)))
+	s.gauge("copies", "Live acceptors that hold all the history that they should. From the leader only.", copies)
+	s.gauge("failures_tolerated", "How many more members may fail without stopping the log. From the leader only.", float64(status.Tolerates()))
+}
+
+func lag(status *paxos.Status) ledger.Height {
+	if !status.Following {
+		return 0
+	}
+	leader := status.Peers[status.Leader.Node].Committed
+	return leader - min(leader, status.Committed.Height)
 }
 
 func oneIf(condition bool) float64 {

@@ -54,6 +54,7 @@ type node struct {
 	receivers atomic.Pointer[[]ledger.Key]
 	batches   uint64        // sent so far; belongs to the gateway's goroutine
 	wanted    atomic.Bool   // a client has used the node since the loop last looked
+	problems  atomic.Int64  // how many of its own
 	started   chan struct{} // closed once frames may be handled
 	done      <-chan struct{}
 }
@@ -112,10 +113,12 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	parts.Go(func() error { defer cancel(); return n.run(ctx, stop) })
 	parts.Go(func() error { n.gateway.Run(ctx); return nil })
 	parts.Go(func() error { n.history.Run(ctx); return nil })
-	parts.Go(func() error { return n.serveMetrics(ctx) })
+	parts.Go(func() error { n.checkSelf(ctx); return nil })
+	monitor := n.monitor()
+	parts.Go(func() error { return n.serveLoopback(ctx, monitor) })
 	parts.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
-			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Logger: log,
+			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Monitor: monitor, Logger: log,
 			Evidence: func(w io.Writer) error { return store.ExportEvidence(c.DataDir, n.lineage.ID(), w) },
 		})
 	})
@@ -198,15 +201,19 @@ func (n *node) Request(change state.Change) {
 	})
 }
 
-// Vouch passes an operator's word to the node's bid.
-func (n *node) Vouch(v ledger.Vouch) {
-	n.do(func() {
-		if err := n.core.Vouch(v); err != nil {
-			n.log.Warn("vouch not used", "err", err)
-		} else {
+// Vouch passes an operator's word to the node's bid, and says if that had no use for it.
+func (n *node) Vouch(ctx context.Context, v ledger.Vouch) error {
+	outcome := make(chan error, 1)
+	n.wait(ctx, func() { outcome <- n.core.Vouch(v) })
+	select {
+	case err := <-outcome:
+		if err == nil {
 			n.log.Warn("an operator vouches for a disk", "operator", v.Operator.Name, "node", n.Status().Roster.NameOf(v.Seat.Node))
 		}
-	})
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // submit sends a batch to every acceptor. This node's own core gets it by way of

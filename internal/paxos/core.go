@@ -60,9 +60,10 @@ type Core struct {
 	now      time.Duration // since the start, less any pauses
 	choresAt time.Duration
 
-	holding   Holding
-	congested bool
-	retiring  bool
+	holding    Holding
+	congested  bool
+	retiring   bool
+	complaints []string
 
 	memory memory
 	chain  chain
@@ -102,6 +103,9 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 // Step handles a message from an authenticated node. An error means that the
 // message was wrong, not merely late, and changed nothing that matters.
 func (c *Core) Step(from ledger.Key, message Message) error {
+	if c.barred(from, message) {
+		return nil
+	}
 	switch m := message.(type) {
 	case *Submit:
 		return c.onSubmit(from, m)

@@ -90,6 +90,7 @@ func (h Holding) Covers(roster *state.Roster, height ledger.Height) bool {
 type Status struct {
 	Seat      ledger.Seat
 	Following bool            // false while it idles as a spare or a released node
+	Dismissed bool            // the leader says that it is released, though its roster may not
 	Leader    ledger.Seat     // zero if none has been heard lately
 	Committed ledger.Header   // the last committed block
 	Charter   *ledger.Charter // that block's: the certified acceptors and matchmakers
@@ -116,6 +117,7 @@ type PeerStatus struct {
 	Seat      ledger.Seat
 	Committed ledger.Height
 	Holding   Holding
+	Problems  []string // its own
 }
 
 // An Envelope addresses a message. It may be addressed to its own sender.

@@ -59,6 +59,9 @@ type poll struct {
 func (c *Core) Wake() { c.follow.wantedUntil = c.now + wakeFor }
 
 func (c *Core) following() bool {
+	if c.dismissed() {
+		return false
+	}
 	self := c.roster().Member(c.seat.Node)
 	if self != nil && (self.HasPart() || self.Departing()) || c.now < c.follow.wantedUntil {
 		return true

@@ -47,11 +47,13 @@ type Pulse struct {
 	Committed ledger.Height
 	Holding   Holding
 	Unfit     bool         // its disk lags or it is stopping, so it should be given no more to do
+	Problems  []string     // its own, for operators
 	Highest   ledger.Round // that it knows to be booked
 	Bidding   ledger.Round // its own, once it has asked to book it
 
 	Leading       *Leading   // from the leader
 	Feeding       bool       // from the leader: the receiver is in its audience
+	Dismissed     bool       // from the leader: the receiver has been released
 	Leader        ledger.Key // from others: who leads, and where
 	LeaderAddress string
 

@@ -38,6 +38,7 @@ type view struct {
 	leaderUntil    time.Duration
 	healthyThrough ledger.Height // its verdict
 	problems       []string      // and its reasons
+	dismissedUntil time.Duration // its word that this node is released
 	hint           ledger.Key    // the leader, as another node has it
 
 	candidate      ledger.Round // the last one heard bidding
@@ -153,7 +154,7 @@ func (c *Core) postponeElection(by time.Duration) {
 // campaign stands for election. Only the certified acceptors do, with no change of nodes.
 func (c *Core) campaign() {
 	nodes := c.chain.charter().Acceptors.Nodes()
-	if c.bid == nil && c.now >= c.view.electAt && !c.spokenFor() && !c.retiring && !c.congested && slices.Contains(nodes, c.seat.Node) {
+	if c.bid == nil && c.now >= c.view.electAt && !c.spokenFor() && !c.retiring && !c.congested && !c.dismissed() && slices.Contains(nodes, c.seat.Node) {
 		c.startBid(nodes, ledger.Seat{})
 	}
 }
@@ -204,7 +205,7 @@ func (c *Core) searchParty() []ledger.Key {
 func (c *Core) ownPulse() *Pulse {
 	p := &Pulse{
 		Card: c.Card, Life: c.seat.Life, Highest: c.view.highest,
-		Committed: c.chain.committed.Height, Holding: c.holding, Unfit: c.congested || c.retiring,
+		Committed: c.chain.committed.Height, Holding: c.holding, Unfit: c.congested || c.retiring, Problems: c.complaints,
 	}
 	if c.bid != nil && c.bid.book != nil {
 		p.Bidding = c.bid.round
@@ -220,7 +221,7 @@ func (c *Core) ownPulse() *Pulse {
 func (c *Core) sendPulse(to ledger.Key, reply bool) {
 	if to != c.seat.Node {
 		p := c.ownPulse()
-		p.Reply = reply
+		p.Reply, p.Dismissed = reply, c.lead != nil && c.released(to)
 		p.Feeding = c.lead != nil && slices.Contains(c.audience(c.lead.charter), to)
 		c.send(p, to)
 	}
@@ -267,6 +268,9 @@ func (c *Core) onLeading(from ledger.Key, m *Pulse) error {
 		return nil
 	}
 	c.view.healthyThrough, c.view.problems = leading.HealthyThrough, leading.Problems
+	if c.view.dismissedUntil = 0; m.Dismissed {
+		c.view.dismissedUntil = c.now + dismissedFor
+	}
 	if self := c.roster().Member(c.seat.Node); self != nil && self.Matchmaker {
 		c.view.leaderUntil = c.now + aliveFor
 	}

@@ -23,7 +23,7 @@ type report struct {
 // Status returns the node's view of the cluster.
 func (c *Core) Status() *Status {
 	s := &Status{
-		Seat: c.seat, Following: c.following(),
+		Seat: c.seat, Following: c.following(), Dismissed: c.dismissed(),
 		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Roster: c.roster(),
 		HealthyThrough: c.report.healthyThrough, Problems: c.report.problems, Peers: c.report.peers,
 		Bid: c.report.bid, Recalled: c.report.recalled,
@@ -40,9 +40,9 @@ func (c *Core) review() {
 	r := report{peers: map[ledger.Key]PeerStatus{}}
 	for _, node := range c.roster().Keys(func(m *state.Member) bool { return m.Standing != state.Released }) {
 		if p := c.peer(node); p != nil {
-			r.peers[node] = PeerStatus{true, p.Seat(), p.Committed, p.Holding}
+			r.peers[node] = PeerStatus{true, p.Seat(), p.Committed, p.Holding, p.Problems}
 		} else if p := c.view.peers[node]; p != nil {
-			r.peers[node] = PeerStatus{false, p.Seat(), p.Committed, p.Holding}
+			r.peers[node] = PeerStatus{false, p.Seat(), p.Committed, p.Holding, nil}
 		}
 	}
 	switch {

@@ -319,6 +319,7 @@ func (c *Core) onRequest(m *Request) error {
 
 func (c *Core) change(change state.Change) {
 	if l := c.lead; len(l.changes) < maxQueueChanges {
+		change.Time = uint64(max(0, c.wall.UnixMilli()))
 		l.changes = append(l.changes, change)
 	}
 }

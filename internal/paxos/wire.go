@@ -74,10 +74,14 @@ func (p *Pulse) Code(c *ledger.Codec) {
 	c.Bool(&p.Holding.Evidence)
 	ledger.Uint64(c, &p.Holding.Dispensable)
 	c.Bool(&p.Unfit)
+	if ledger.Each(c, &p.Problems, c.String); len(p.Problems) > maxOwnProblems {
+		c.Reject("too many problems")
+	}
 	p.Highest.Code(c)
 	p.Bidding.Code(c)
 	ledger.Optional(c, &p.Leading)
 	c.Bool(&p.Feeding)
+	c.Bool(&p.Dismissed)
 	p.Leader.Code(c)
 	c.String(&p.LeaderAddress)
 	c.Bool(&p.Reply)

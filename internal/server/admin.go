@@ -30,7 +30,7 @@ func (s *server) Replace(ctx context.Context, req *api.ReplaceRequest, client *c
 		if err != nil {
 			return err
 		}
-		change := state.Change{Kind: state.Replace, Swaps: swaps, Operator: caller(ctx).Name}
+		change := state.Change{Kind: state.Replace, Swaps: swaps, Operator: caller(ctx).Name, Unseen: req.Unseen}
 		err = s.change(ctx, change, func(r *state.Roster) bool {
 			return !slices.ContainsFunc(swaps, func(swap state.Swap) bool { return !r.Made(swap) })
 		})
@@ -73,6 +73,7 @@ func (s *server) resolve(ctx context.Context, named []*api.Swap) ([]state.Swap, 
 func (s *server) change(ctx context.Context, change state.Change, made func(*state.Roster) bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
 	defer cancel()
+	change.Unseen = cmp.Or(change.Unseen, s.node.Status().Roster.Actions.Next())
 	var asked time.Time
 	var refused error
 	_, err := s.await(ctx, func(status *paxos.Status) bool {
@@ -170,7 +171,7 @@ func (s *server) Cancel(ctx context.Context, req *api.CancelRequest) (*api.Cance
 			return invalid("no member is named %.255q", req.Node)
 		}
 		// A member that has its parts is what was asked for, so the request can be repeated.
-		change := state.Change{Kind: state.Cancel, Node: m.Key(), Operator: caller(ctx).Name}
+		change := state.Change{Kind: state.Cancel, Node: m.Key(), Operator: caller(ctx).Name, Unseen: req.Unseen}
 		return s.change(ctx, change, func(r *state.Roster) bool { return r.Member(m.Key()).HasPart() })
 	})
 }
@@ -187,6 +188,8 @@ func (s *server) Vouch(ctx context.Context, req *api.VouchRequest) (*api.VouchRe
 	case vouch.Operator.Key != caller(ctx).Key:
 		return nil, wire(invalid("the vouch is signed by %s, who must hand it in", vouch.Operator.Name))
 	}
-	s.node.Vouch(vouch)
+	if err := s.node.Vouch(ctx, vouch); err != nil {
+		return nil, connect.NewError(connect.CodeAborted, fmt.Errorf("the vouch was not used: %w", err))
+	}
 	return &api.VouchResponse{}, nil
 }

@@ -15,7 +15,7 @@ import (
 
 var (
 	errInvalid  = errors.New("invalid request")
-	errBusy     = errors.New("too much at once from this hospital: try again shortly")
+	errBusy     = errors.New("too much at once from this client or its hospital: try again shortly")
 	errReleased = errors.New("this node has left the cluster: use another, and send unanswered appends again")
 	errNoQuorum = errors.New("this node has not reached a leader and a quorum in time")
 )

@@ -5,60 +5,46 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 )
 
-// One hospital's limits at one node.
-const (
-	maxAppendCalls = 1 << 14
-	maxStreams     = 1 << 10 // append streams; and, separately, reads and replacements
-	maxOtherCalls  = 1 << 10
-	maxBodyBytes   = 64 << 20 // of calls in progress, append streams aside
+// stallTimeout ends a call whose client does not finish its request, or does
+// not read. That also bounds how long it keeps blocks and proofs in memory.
+const stallTimeout = 30 * time.Second
 
-	// stallTimeout ends a call whose client does not finish its request, or does
-	// not read. That also bounds how long it keeps blocks and proofs in memory.
-	stallTimeout = 30 * time.Second
-)
-
-// A usage is what is left of one hospital's limits. Each kind of call has its
-// own, so that hung readers never keep a writer out.
-type usage struct{ appends, appendStreams, reads, others, bodies *semaphore.Weighted }
-
-func (s *server) usageOf(hospital string) *usage {
-	u, ok := s.usage.Load(hospital)
-	if !ok {
-		limit := semaphore.NewWeighted
-		u, _ = s.usage.LoadOrStore(hospital,
-			&usage{limit(maxAppendCalls), limit(maxStreams), limit(maxStreams), limit(maxOtherCalls), limit(maxBodyBytes)})
-	}
-	return u.(*usage)
-}
-
-// rule returns the limit that a call counts against, the right that it needs,
+// rule returns what a call counts against, the right that it needs,
 // and whether the caller has that. A call that is not listed is for operators.
-func rule(procedure string, id enrol.Identity, u *usage) (limit *semaphore.Weighted, right string, has bool) {
+func rule(procedure string, id enrol.Identity) (uses resource, right string, has bool) {
 	switch procedure {
 	case api.LogAppendProcedure:
-		return u.appends, "a writer", id.Writer
+		return appendCalls, "a writer", id.Writer
 	case api.LogAppendStreamProcedure:
-		return u.appendStreams, "a writer", id.Writer
+		return appendStreams, "a writer", id.Writer
 	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogReceiptProcedure:
-		return u.reads, "a reader", id.Reader
-	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogEvidenceProcedure, api.LogMembersProcedure, api.LogStatusProcedure:
-		return u.others, "a member", id.Writer || id.Reader || id.Operator || id.Node
+		return readCalls, "a reader", id.Reader
+	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogEvidenceProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
+		"/metrics", "/healthz", "/readyz":
+		return otherCalls, "a member", id.Writer || id.Reader || id.Operator || id.Node
 	default:
-		return u.others, "an operator", id.Operator
+		return otherCalls, "an operator", id.Operator
 	}
 }
 
-type identityKey struct{}
+type (
+	identityKey struct{}
+	connKey     struct{}
+)
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
 
 // caller returns who made the call that ctx belongs to.
 func caller(ctx context.Context) enrol.Identity { return ctx.Value(identityKey{}).(enrol.Identity) }
@@ -72,8 +58,7 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 			refuse(connect.NewError(connect.CodeUnauthenticated, err))
 			return
 		}
-		u := s.usageOf(id.Hospital)
-		limit, right, has := rule(r.URL.Path, id, u)
+		uses, right, has := rule(r.URL.Path, id)
 		if !has {
 			refuse(connect.NewError(connect.CodePermissionDenied,
 				fmt.Errorf("%s is for %s, and the certificate of %s does not give that right", r.URL.Path, right, id.Name)))
@@ -83,34 +68,35 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 			refuse(invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes))
 			return
 		}
-		if !limit.TryAcquire(1) {
+		limit := s.usages.allowance(id, uses)
+		if !s.door.admitted(r.Context().Value(connKey{}).(net.Conn)) || !limit.try(1) {
 			refuse(errBusy)
 			return
 		}
-		defer limit.Release(1)
+		defer limit.release(1)
 
 		control := http.NewResponseController(w)
 		r = r.WithContext(context.WithValue(r.Context(), identityKey{}, id))
-		if r.URL.Path != api.LogAppendStreamProcedure {
-			body := &meteredBody{ReadCloser: r.Body, limit: u.bodies}
-			defer func() { u.bodies.Release(body.bytes) }()
+		if r.URL.Path != api.LogAppendStreamProcedure && r.ContentLength != 0 {
+			body := &meteredBody{ReadCloser: r.Body, limit: s.usages.allowance(id, bodyBytes)}
+			defer func() { body.limit.release(body.bytes) }()
 			r.Body = body
-			_ = control.SetReadDeadline(time.Now().Add(stallTimeout)) // both protocols have deadlines
+			_ = control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines
 		}
-		mux.ServeHTTP(&timedWriter{ResponseWriter: w, control: control}, r)
+		mux.ServeHTTP(&timedWriter{ResponseWriter: w, control: control, timeout: s.stallTimeout}, r)
 	})
 }
 
 // A meteredBody counts what is read of it against a limit.
 type meteredBody struct {
 	io.ReadCloser
-	limit *semaphore.Weighted
+	limit allowance
 	bytes int64
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if !b.limit.TryAcquire(int64(n)) {
+	if !b.limit.try(int64(n)) {
 		return 0, wire(errBusy)
 	}
 	b.bytes += int64(n)
@@ -124,13 +110,14 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 type timedWriter struct {
 	http.ResponseWriter
 	control *http.ResponseController
+	timeout time.Duration
 	renewed time.Time
 }
 
 func (w *timedWriter) Write(p []byte) (int, error) {
-	if now := time.Now(); now.Sub(w.renewed) > time.Second {
+	if now := time.Now(); now.Sub(w.renewed) > w.timeout/32 {
 		w.renewed = now
-		_ = w.control.SetWriteDeadline(now.Add(stallTimeout)) // if it fails, so will the write
+		_ = w.control.SetWriteDeadline(now.Add(w.timeout)) // if it fails, so will the write
 	}
 	return w.ResponseWriter.Write(p)
 }

@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -41,7 +42,7 @@ type node struct {
 	vouches   atomic.Int64
 }
 
-func start(t *testing.T) *node {
+func start(t *testing.T, adjust ...func(*server.Config)) *node {
 	t.Parallel()
 	n := &node{T: t, leader: gatewaytest.NewLeader(), authority: enroltest.Authority(t)}
 	n.gateway = n.leader.Follow(t, 0)
@@ -51,6 +52,10 @@ func start(t *testing.T) *node {
 	config := server.Config{
 		Credentials: enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n1", Hospital: "north", Node: true}),
 		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Node: n, Logger: slog.New(slog.DiscardHandler),
+		Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
+	}
+	for _, f := range adjust {
+		f(&config)
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	n.stop = stop
@@ -118,8 +123,15 @@ func (n *node) change(change state.Change) {
 }
 
 func (n *node) key(i int) ledger.Key { return n.leader.Seat(i).Node }
-func (n *node) Vouch(ledger.Vouch)   { n.vouches.Add(1) }
 func (n *node) Wake()                {}
+
+// Vouch has a use for only the first.
+func (n *node) Vouch(context.Context, ledger.Vouch) error {
+	if n.vouches.Add(1) > 1 {
+		return errors.New("no bid")
+	}
+	return nil
+}
 
 // A caller is a client with one certificate.
 type caller struct {

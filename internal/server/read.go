@@ -32,6 +32,9 @@ type cursor struct {
 	spans      bool
 	next, stop ledger.Position
 	height     ledger.Height // of the block to read next; 0 until the first entry exists
+
+	pages   allowance
+	holding bool // a page, which the client has yet to take
 }
 
 func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor, error) {
@@ -43,6 +46,7 @@ func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor,
 		return nil, err
 	}
 	c := &cursor{gateway: s.gateway, spans: req.Spans, next: ledger.Position(req.From), stop: head.End()}
+	c.pages = s.usages.allowance(caller(ctx), heldPages)
 	if req.Last > 0 {
 		c.next = head.End() - min(head.End(), ledger.Position(req.Last))
 	}
@@ -74,6 +78,10 @@ func (c *cursor) empty() *api.ReadResponse {
 func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
+	if c.pages.await(ctx) != nil {
+		return nil, errBusy
+	}
+	c.holding = true
 	if c.height == 0 {
 		if c.height, err = c.gateway.Log().Locate(ctx, c.next); err != nil {
 			return nil, err
@@ -92,6 +100,14 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 		res.Entries, err = decodeEntries(span, from, c.next)
 	}
 	return res, err
+}
+
+// letGo ends the hold on the last page.
+func (c *cursor) letGo() {
+	if c.holding {
+		c.holding = false
+		c.pages.release(1)
+	}
 }
 
 func decodeEntries(span *ledger.Span, from, stop ledger.Position) ([]*api.Entry, error) {
@@ -113,7 +129,7 @@ func decodeEntries(span *ledger.Span, from, stop ledger.Position) ([]*api.Entry,
 
 // step returns the next span, or an empty response if the heartbeat comes first.
 func (c *cursor) step(ctx context.Context, beat *heartbeat) (*api.ReadResponse, error) {
-	for ctx.Err() == nil {
+	for c.letGo(); ctx.Err() == nil; {
 		head := c.gateway.Head()
 		if c.ready(head) {
 			return c.read(ctx)
@@ -134,6 +150,7 @@ func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect
 		if err != nil {
 			return err
 		}
+		defer c.letGo()
 		beat := s.newHeartbeat()
 		defer beat.Stop()
 		for res := c.empty(); err == nil; res, err = c.step(ctx, beat) {
@@ -145,12 +162,13 @@ func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect
 	})
 }
 
-func (s *server) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
-	err = s.use(ctx, func(ctx context.Context) error {
+func (s *server) ReadPage(request context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
+	err = s.use(request, func(ctx context.Context) error {
 		c, err := s.openCursor(ctx, req)
 		if err != nil {
 			return err
 		}
+		defer context.AfterFunc(request, c.letGo) // the page is held until it has been written
 		beat, start := s.newHeartbeat(), time.Now()
 		defer beat.Stop()
 		for res = c.empty(); err == nil && res.From == res.Next && !c.done() && time.Since(start) < longPoll; {

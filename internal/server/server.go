@@ -4,18 +4,19 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/net/netutil"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
@@ -26,7 +27,6 @@ import (
 )
 
 const (
-	maxConnections   = 1 << 14
 	maxHeaderBytes   = 16 << 10
 	handshakeTimeout = 10 * time.Second
 	idleTimeout      = 2 * time.Minute
@@ -48,14 +48,17 @@ type Config struct {
 	Gateway     *gateway.Gateway
 	Node        Node
 	Evidence    func(io.Writer) error // writes the disk's evidence as a bundle
+	Monitor     http.Handler          // serves metrics and health checks
 	Logger      *slog.Logger
+
+	stallTimeout time.Duration // for tests
 }
 
-// A Node is the consensus core, as far as a server can see it. No call blocks.
+// A Node is the consensus core, as far as a server can see it. Only Vouch blocks.
 type Node interface {
 	Status() *paxos.Status
 	Request(state.Change) // to the leader; may be lost
-	Vouch(ledger.Vouch)
+	Vouch(context.Context, ledger.Vouch) error
 	Wake() // makes an idle node follow the log for some seconds
 }
 
@@ -66,7 +69,10 @@ type server struct {
 	node        Node
 	evidence    func(io.Writer) error
 
-	usage    sync.Map      // of *usage, by hospital; only the root key makes hospitals
+	stallTimeout time.Duration
+	usages       usages
+	door         door
+
 	exports  chan struct{} // holds one item for each Evidence call that is reading the disk
 	users    atomic.Int64  // calls that need the node to follow the log
 	used     chan struct{}
@@ -81,10 +87,14 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		node: config.Node, evidence: config.Evidence,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}
+	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
+	s.door = door{usages: &s.usages, inside: map[net.Conn]func(){}}
 	s.service.Store(newService())
 	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	web := &http.Server{
-		Handler:           s.handler(),
+		Handler:           s.handler(config.Monitor),
+		ConnState:         s.door.onState,
+		ConnContext:       withConn,
 		TLSConfig:         config.Credentials.ServerTLS(),
 		BaseContext:       func(net.Listener) context.Context { return calls },
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
@@ -97,13 +107,13 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			MaxReceiveBufferPerStream:     streamWindowBytes,
 			MaxReceiveBufferPerConnection: connectionWindowBytes,
 			SendPingTimeout:               pingAfter,
-			WriteByteTimeout:              stallTimeout,
+			WriteByteTimeout:              s.stallTimeout,
 		},
 	}
 	web.TLSConfig.DynamicRecordSizingDisabled = true
 
 	failed := make(chan error, 1)
-	go func() { failed <- web.ServeTLS(netutil.LimitListener(listener, maxConnections), "", "") }()
+	go func() { failed <- web.ServeTLS(listener, "", "") }()
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watcher.Go(func() { s.watch(calls) })
@@ -126,7 +136,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	return nil
 }
 
-func (s *server) handler() http.Handler {
+func (s *server) handler(monitor http.Handler) http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(api.MaxRequestBytes),
 		connect.WithCompression("gzip", nil, nil), // it would cost more than all the rest
@@ -136,5 +146,9 @@ func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewLogHandler(s, options))
 	mux.Handle(api.NewAdminHandler(s, options))
+	mux.Handle("/", monitor)
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	return s.guard(mux, connect.NewErrorWriter(options))
 }

@@ -84,7 +84,7 @@ func TestEachCallNeedsItsRight(t *testing.T) {
 	operator, peer := n.as(enrol.Identity{Operator: true}, false), n.as(enrol.Identity{Node: true}, false)
 	for method, holder := range map[string]*caller{
 		"Log/Append": writer, "Log/AppendStream": writer, "Log/Read": reader, "Log/ReadPage": reader, "Log/Receipt": reader,
-		"Admin/Replace": operator, "Admin/Cancel": operator, "Admin/Vouch": operator,
+		"Admin/Replace": operator, "Admin/Cancel": operator, "Admin/Vouch": operator, "Admin/Actions": operator,
 	} {
 		for _, c := range []*caller{writer, reader, operator, peer} {
 			if c != holder {
@@ -96,7 +96,6 @@ func TestEachCallNeedsItsRight(t *testing.T) {
 
 	stranger := enroltest.Credentials(t, enroltest.Authority(t), enrol.Identity{Name: "x", Hospital: "north", Reader: true})
 	c := n.grpc()
-	c.http.Transport.(*http.Transport).TLSClientConfig.Certificates = stranger.ClientTLS().Certificates
 	c.http.Transport.(*http.Transport).TLSClientConfig.GetClientCertificate = stranger.ClientTLS().GetClientCertificate
 	if _, err := c.log.Members(t.Context(), &api.MembersRequest{}); err == nil {
 		t.Error("a stranger was answered")
@@ -354,6 +353,9 @@ func TestVouchMustBeTheCallersOwn(t *testing.T) {
 	_, err = n.with(credentials, true).admin.Vouch(t.Context(), req)
 	if n.must(err); n.vouches.Load() != 1 {
 		t.Errorf("the node got %d vouches", n.vouches.Load())
+	}
+	if _, err = n.with(credentials, true).admin.Vouch(t.Context(), req); connect.CodeOf(err) != connect.CodeAborted {
+		t.Errorf("a vouch that the core had no use for ended with: %v", err)
 	}
 }
 

@@ -33,11 +33,6 @@ func newService() *service {
 	return &service{ctx, end}
 }
 
-func released(status *paxos.Status) bool {
-	self := status.Roster.Member(status.Seat.Node)
-	return self != nil && self.Standing == state.Released
-}
-
 func departing(status *paxos.Status) bool {
 	self := status.Roster.Member(status.Seat.Node)
 	return self != nil && self.Departing()
@@ -63,8 +58,8 @@ func (s *server) watch(ctx context.Context) {
 				woken = now
 				s.node.Wake()
 			}
-			if status := s.node.Status(); status.Roster != roster {
-				if roster = status.Roster; released(status) {
+			if status := s.node.Status(); status.Roster != roster || status.Dismissed {
+				if roster = status.Roster; status.Released() {
 					s.service.Swap(newService()).end()
 				}
 			}
@@ -83,7 +78,7 @@ func (s *server) use(ctx context.Context, call func(context.Context) error) erro
 // outlast is use for a call that goes on if the node is released meanwhile.
 func (s *server) outlast(call func() error) error {
 	status := s.node.Status()
-	if released(status) {
+	if status.Released() {
 		return wire(errReleased)
 	}
 	if !status.Following {

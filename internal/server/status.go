@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/paxos"
@@ -14,6 +16,8 @@ import (
 const (
 	// statusTimeout is how long Status tries for a quorum before it answers without.
 	statusTimeout = 1500 * time.Millisecond
+
+	maxOwnProblems = 32 // of all members together
 	// verdictTimeout is how long it then waits for the leader's verdict on that moment.
 	verdictTimeout = 500 * time.Millisecond
 )
@@ -31,12 +35,16 @@ func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.Sta
 		status, fresh, healthy := s.verdict(ctx)
 		res = s.describe(status)
 		res.Fresh, res.Healthy = fresh, healthy
+		if fresh && status.Leads() {
+			res.Tolerates = new(uint32(status.Tolerates()))
+		}
 		switch {
 		case !fresh:
 			res.Problems = append(res.Problems, res.Node+" could not reach a quorum, so what it says may be out of date")
 		case !healthy && len(res.Problems) == 0:
 			res.Problems = []string{"the leader has not found every seat current and every copy whole: ask " + res.Leader + " why"}
 		}
+		res.Problems = append(res.Problems, ownProblems(status)...)
 		return context.Cause(ctx)
 	})
 	return res, err
@@ -79,6 +87,7 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 			res.Peers = append(res.Peers, &api.Peer{
 				Name: m.Name(), Alive: p.Alive, Committed: uint64(p.Committed),
 				HoldsFrom: uint64(p.Holding.From), HoldsThrough: uint64(p.Holding.Through),
+				Current: status.Current(m.Key()), Whole: status.Whole(m.Key()),
 			})
 		}
 	}
@@ -89,6 +98,19 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 		}
 	}
 	return res
+}
+
+// ownProblems gathers what members say of themselves. It is each one's word, so
+// it is put under its name and cannot steer a terminal.
+func ownProblems(status *paxos.Status) (problems []string) {
+	for i := range status.Roster.Members {
+		m := &status.Roster.Members[i]
+		for _, problem := range status.Peers[m.Key()].Problems {
+			problem = strings.Join(strings.FieldsFunc(problem, func(r rune) bool { return !unicode.IsPrint(r) }), " ")
+			problems = append(problems, m.Name()+": "+strings.TrimPrefix(problem, m.Name()+": "))
+		}
+	}
+	return problems[:min(len(problems), maxOwnProblems)]
 }
 
 func leaderName(status *paxos.Status) string {

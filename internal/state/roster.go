@@ -20,6 +20,9 @@ type Roster struct {
 	// KeepFrom is the lowest height whose entries acceptors must hold. Those
 	// below are in the archive, or discarded by the operators' choice.
 	KeepFrom ledger.Height
+
+	Revoked []ledger.Key // of nodes and clients, for good; in order
+	Actions Actions
 }
 
 // A Card is what a node says of itself.
@@ -84,6 +87,12 @@ func (r *Roster) Named(name string) *Member {
 	return r.find(func(m *Member) bool { return m.Name() == name })
 }
 
+// Released reports whether the key is that of a member that has been let go.
+func (r *Roster) Released(key ledger.Key) bool {
+	m := r.Member(key)
+	return m != nil && m.Standing == Released
+}
+
 // NameOf returns the member's name, or its key if it is no member.
 func (r *Roster) NameOf(key ledger.Key) string {
 	if m := r.Member(key); m != nil {
@@ -119,9 +128,11 @@ type Change struct {
 
 	Card        Card          // Admit
 	Swaps       []Swap        // Replace
-	Node        ledger.Key    // Cancel, Release
-	Operator    string        // Replace, Cancel: who asked, or empty for the cluster itself
-	Matchmakers ledger.Group  // Succeed
+	Node        ledger.Key    // Cancel, Release, Revoke
+	Operator    string        // Replace, Cancel, Revoke: who asked, or empty for the cluster itself
+	Unseen      uint64        // Replace, Cancel: the first action that the operator had not seen, or 0
+	Time        uint64        // by the leader's clock, as in a header
+	Matchmakers ledger.Group  // Succeed, Recover
 	KeepFrom    ledger.Height // Trim
 }
 
@@ -136,6 +147,8 @@ const (
 	Release ChangeKind = 4 // the log no longer needs a departing member
 	Succeed ChangeKind = 5 // decide the next generation of matchmakers
 	Trim    ChangeKind = 6 // raise KeepFrom
+	Revoke  ChangeKind = 7 // refuse a key from now on
+	Recover ChangeKind = 8 // begin an era after a fork, with every part given to the named seats
 )
 
 // A Swap gives every part of one member to another.
@@ -160,8 +173,15 @@ func (r *Roster) With(change *Change, round ledger.Round) (*Roster, error) {
 		err = next.succeed(round.Generation, change.Matchmakers)
 	case Trim:
 		next.KeepFrom = max(r.KeepFrom, change.KeepFrom)
+	case Revoke:
+		err = next.revoke(change.Node)
+	case Recover:
+		err = next.recover(round.Generation, change.Matchmakers)
 	default:
 		err = fmt.Errorf("unknown kind of change %d", change.Kind)
+	}
+	if err == nil {
+		err = next.Actions.add(change)
 	}
 	if err != nil {
 		return nil, err
@@ -172,6 +192,8 @@ func (r *Roster) With(change *Change, round ledger.Round) (*Roster, error) {
 func (r *Roster) admit(card Card) error {
 	m := r.Member(card.Enrolment.Key)
 	switch named := r.Named(card.Enrolment.Name); {
+	case r.IsRevoked(card.Enrolment.Key):
+		return fmt.Errorf("the key of %s is revoked", card.Enrolment.Name)
 	case named != m:
 		return fmt.Errorf("the name %s and its key do not go together in this log", card.Enrolment.Name)
 	case m == nil:
@@ -200,6 +222,8 @@ func (r *Roster) replace(swaps []Swap) error {
 		case r.Made(s):
 		case !old.HasPart():
 			return fmt.Errorf("%s is neither an acceptor nor a matchmaker", old.Name())
+		case r.IsRevoked(s.New):
+			return fmt.Errorf("the key of %s is revoked", heir.Name())
 		case heir.HasPart():
 			return fmt.Errorf("%s is already an acceptor or a matchmaker", heir.Name())
 		default:
@@ -214,6 +238,9 @@ func (r *Roster) cancel(node ledger.Key) error {
 	old := r.Member(node)
 	if old == nil || old.Standing != Leaving {
 		return fmt.Errorf("%s is not being replaced", r.NameOf(node))
+	}
+	if r.IsRevoked(node) {
+		return fmt.Errorf("the key of %s is revoked", old.Name())
 	}
 	heir := r.Member(old.Successor)
 	if !heir.HasPart() {
@@ -232,7 +259,7 @@ func (r *Roster) release(node ledger.Key) error {
 	switch m := r.Member(node); {
 	case m == nil || !m.Departing():
 		return fmt.Errorf("%s is not departing", r.NameOf(node))
-	case m.Standing == Withdrawing:
+	case m.Standing == Withdrawing && !r.IsRevoked(node):
 		*m = Member{Card: m.Card}
 	default:
 		m.Standing = Released
@@ -265,6 +292,8 @@ func (r *Roster) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &r.Generation)
 	r.Matchmakers.Code(c)
 	ledger.Uint64(c, &r.KeepFrom)
+	ledger.List(c, &r.Revoked)
+	r.Actions.Code(c)
 }
 
 func (card *Card) Code(c *ledger.Codec) {
@@ -277,6 +306,8 @@ func (card *Card) Code(c *ledger.Codec) {
 func (change *Change) Code(c *ledger.Codec) {
 	ledger.Byte(c, &change.Kind)
 	c.String(&change.Operator)
+	ledger.Uint64(c, &change.Unseen)
+	ledger.Uint64(c, &change.Time)
 	switch change.Kind {
 	case Admit:
 		change.Card.Code(c)
@@ -285,9 +316,11 @@ func (change *Change) Code(c *ledger.Codec) {
 			s.Old.Code(c)
 			s.New.Code(c)
 		})
-	case Cancel, Release:
+	case Cancel, Release, Revoke:
 		change.Node.Code(c)
 	case Succeed:
+		change.Matchmakers.Code(c)
+	case Recover:
 		change.Matchmakers.Code(c)
 	case Trim:
 		ledger.Uint64(c, &change.KeepFrom)

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/api"
+)
+
+// advise says what an operator can do about a status. docs/runbook.md has the whole procedures.
+func advise(s *Status, bid *api.Bid) []string {
+	if !s.Fresh {
+		advice := []string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}
+		if recalled := bid.GetRecalled(); len(recalled) > 0 {
+			advice = append(advice, fmt.Sprintf("If no more can be started, and the disk of %s has surely not been restored: kestrel vouch %[1]s", recalled[0].GetName()))
+		}
+		return advice
+	}
+	advice := []string{}
+	if s.Healthy || s.Leader != s.Node { // only the leader knows who is down
+		return advice
+	}
+	var down, spares []string
+	for _, m := range s.Members {
+		switch alive := m.Pulse != nil && m.Pulse.Alive; {
+		case alive && slices.Contains(s.Spares, m.Name):
+			spares = append(spares, m.Name)
+		case !alive && m.Standing == "serving" && (slices.Contains(s.Acceptors, m.Name) || slices.Contains(s.Matchmakers, m.Name)):
+			down = append(down, m.Name)
+		}
+	}
+	for i, name := range down {
+		if i < len(spares) {
+			advice = append(advice, fmt.Sprintf("Start %s, or replace it: kestrel member replace %[1]s=%s", name, spares[i]))
+		} else {
+			advice = append(advice, fmt.Sprintf("Start %s, or enrol and start a spare to replace it.", name))
+		}
+	}
+	if len(down) == 0 {
+		advice = append(advice, "Wait: the cluster is putting this right by itself. Stop no other node until it is healthy.")
+	}
+	return advice
+}

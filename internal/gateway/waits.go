@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// waitBounds are the upper ends of the buckets, in seconds.
+var waitBounds = [...]float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .05, .075, .1, .25, .5, 1, 2.5, 5, 10}
+
+// Waits counts the gateway's answers, and how long each receipt took from its entry's arrival.
+type Waits struct {
+	Receipts, Refusals uint64
+	Seconds            float64 // of all receipts together
+
+	counts [len(waitBounds) + 1]uint64
+}
+
+// Buckets returns how many receipts took no more than each of some numbers of seconds.
+func (w *Waits) Buckets() map[float64]uint64 {
+	buckets, total := map[float64]uint64{}, uint64(0)
+	for i, bound := range waitBounds {
+		total += w.counts[i]
+		buckets[bound] = total
+	}
+	return buckets
+}
+
+// A meter takes receipts in runs that arrived together, so that it costs an entry only a comparison.
+type meter struct {
+	mu    sync.Mutex
+	total Waits
+
+	// These belong to Run.
+	arrived            time.Time
+	receipts, refusals uint64
+}
+
+func (m *meter) note(arrived, now time.Time, err error) {
+	if err != nil {
+		m.refusals++
+		return
+	}
+	if !arrived.Equal(m.arrived) {
+		m.flush(now)
+		m.arrived = arrived
+	}
+	m.receipts++
+}
+
+func (m *meter) flush(now time.Time) {
+	if m.receipts+m.refusals == 0 {
+		return
+	}
+	wait := now.Sub(m.arrived).Seconds()
+	bucket, _ := slices.BinarySearch(waitBounds[:], wait)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.total.counts[bucket] += m.receipts
+	m.total.Seconds += wait * float64(m.receipts)
+	m.total.Receipts, m.total.Refusals = m.total.Receipts+m.receipts, m.total.Refusals+m.refusals
+	m.receipts, m.refusals = 0, 0
+}
+
+// Waits returns the totals since the gateway started.
+func (g *Gateway) Waits() Waits {
+	g.meter.mu.Lock()
+	defer g.meter.mu.Unlock()
+	return g.meter.total
+}

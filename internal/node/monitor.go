@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	checkEvery = time.Second
+
+	// A node is not ready while it is further behind the leader than this: some seconds at full rate.
+	readyLagBlocks = 2000
+
+	lowDiskBytes  = 1 << 30
+	expiryWarning = 30 * 24 * time.Hour
+)
+
+// monitor serves metrics and health checks. They hold nothing of any entry.
+func (n *node) monitor() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics(), promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := n.ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			fmt.Fprintln(w, "ready")
+		}
+	})
+	return mux
+}
+
+// serveLoopback serves the monitor, without credentials, until ctx ends.
+func (n *node) serveLoopback(ctx context.Context, monitor http.Handler) error {
+	if n.config.MetricsListen == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", n.config.MetricsListen)
+	if err != nil {
+		return fmt.Errorf("listening for metrics: %w", err)
+	}
+	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() { // "localhost" can be made to mean anything
+		return errors.Join(fmt.Errorf("metrics.listen leads to %v, which is not on loopback: use 127.0.0.1:PORT", listener.Addr()), listener.Close())
+	}
+	server := &http.Server{Handler: monitor, ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// ready says why clients should not be sent to this node, if they should not.
+func (n *node) ready() error {
+	switch status := n.Status(); {
+	case status.Released():
+		return errors.New("released: this machine may be switched off")
+	case status.Leader == ledger.Seat{}:
+		return errors.New("no leader is heard")
+	case status.Roster.Member(n.seat.Node) == nil && status.Following:
+		return errors.New("not yet admitted")
+	case lag(status) > readyLagBlocks:
+		return fmt.Errorf("catching up: %d blocks behind", lag(status))
+	}
+	return nil
+}
+
+// checkSelf keeps the leader, and so the status, told of this node's own problems.
+func (n *node) checkSelf(ctx context.Context) {
+	ticker := time.NewTicker(checkEvery)
+	defer ticker.Stop()
+	var logged, told []string
+	for {
+		own := n.machineProblems()
+		for _, problem := range own {
+			if !slices.Contains(logged, problem) {
+				n.log.Warn("this node needs attention", "problem", problem)
+			}
+		}
+		logged = own
+		if all := slices.Concat(own, n.history.Problems()); len(all)+len(told) > 0 {
+			told = all
+			n.problems.Store(int64(len(all)))
+			n.wait(ctx, func() { n.core.Complain(all) })
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *node) machineProblems() (problems []string) {
+	say := func(format string, args ...any) {
+		problems = append(problems, n.config.Name+": "+fmt.Sprintf(format, args...))
+	}
+	if free, size := n.diskSpace(); size > 0 && free < lowDiskBytes {
+		say("its disk has under %d MiB free: make room, or lower retain_bytes", lowDiskBytes>>20)
+	}
+	certificate, err := n.config.Credentials.Current()
+	if err != nil {
+		say("it keeps its old certificate, for the new one is no good: %v", err)
+	}
+	if time.Until(certificate.NotAfter) < expiryWarning {
+		say("its certificate expires on %s: enrol its request again, and copy certificate.pem over", certificate.NotAfter.Format(time.DateOnly))
+	}
+	return problems
+}
+
+// diskSpace returns zeros if it cannot tell.
+func (n *node) diskSpace() (free, size float64) {
+	var fs syscall.Statfs_t
+	if syscall.Statfs(n.config.DataDir, &fs) != nil {
+		return 0, 0
+	}
+	return float64(fs.Bavail) * float64(fs.Bsize), float64(fs.Blocks) * float64(fs.Bsize)
+}
+
+// wait is do for what must not be lost.
+func (n *node) wait(ctx context.Context, f func()) {
+	select {
+	case n.events <- f:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,93 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.com/kestrel/internal/enrol"
+)
+
+// A resource is something of which a hospital may use only so much at one node.
+// Each kind of call is one, so that hung readers never keep a writer out.
+type resource int
+
+const (
+	connections resource = iota
+	appendCalls
+	appendStreams
+	readCalls
+	otherCalls
+	bodyBytes // of calls in progress, append streams aside
+	heldPages // read from the log, and not yet taken by their client
+	resources
+)
+
+// hospitalLimits keep one hospital from crowding out the others. Each of its
+// keys may use half, so that one system gone wrong does not shut out the rest.
+var hospitalLimits = [resources]int64{
+	connections: 1 << 10,
+	appendCalls: 1 << 14,
+	readCalls:   1 << 10,
+	otherCalls:  1 << 10,
+	bodyBytes:   64 << 20,
+
+	// Each of these can hold some megabytes for as long as its client stalls.
+	appendStreams: 64,
+	heldPages:     128,
+}
+
+// A usage is what is left of the limits of one hospital, or of one key.
+type usage [resources]*semaphore.Weighted
+
+// usages holds a usage for each hospital and each key. Only the root key makes either.
+type usages struct{ sync.Map }
+
+func (us *usages) of(holder any, share int64) *usage {
+	if u, ok := us.Load(holder); ok {
+		return u.(*usage)
+	}
+	fresh := new(usage)
+	for r, limit := range hospitalLimits {
+		fresh[r] = semaphore.NewWeighted(limit / share)
+	}
+	u, _ := us.LoadOrStore(holder, fresh)
+	return u.(*usage)
+}
+
+// An allowance is one client's way to one resource.
+type allowance struct{ own, hospital *semaphore.Weighted }
+
+func (us *usages) allowance(id enrol.Identity, r resource) allowance {
+	return allowance{us.of(id.Key, 2)[r], us.of(id.Hospital, 1)[r]}
+}
+
+// try takes n if both the client and its hospital have that much left.
+func (a allowance) try(n int64) bool {
+	if !a.own.TryAcquire(n) {
+		return false
+	}
+	if !a.hospital.TryAcquire(n) {
+		a.own.Release(n)
+		return false
+	}
+	return true
+}
+
+// await takes one, when there is one.
+func (a allowance) await(ctx context.Context) error {
+	if a.own.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	if a.hospital.Acquire(ctx, 1) != nil {
+		a.own.Release(1)
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (a allowance) release(n int64) {
+	a.hospital.Release(n)
+	a.own.Release(n)
+}
