@@ -38,6 +38,7 @@ func (c *Core) onCertificate(certificate *ledger.Certificate) error {
 	if certificate.Tip.Height <= c.chain.committed.Height {
 		return nil
 	}
+	c.guardTip(certificate.Tip)
 	switch err := c.chain.commit(certificate); {
 	case errors.Is(err, errEarly):
 		c.follow.keepCertificate(certificate)

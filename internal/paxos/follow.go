@@ -312,6 +312,7 @@ func (c *Core) takeBlocks(m *Blocks) error {
 	if err := c.chain.learn(m.Charters...); err != nil {
 		return err
 	}
+	c.guardTip(m.Certificate.Tip)
 	if err := c.chain.take(m.Snapshot, m.Committed, &m.Certificate); err != nil {
 		return err
 	}

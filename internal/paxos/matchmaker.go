@@ -100,13 +100,16 @@ func (c *Core) onStop(from ledger.Key, m *Stop) {
 		return
 	}
 	c.raiseFloor()
+	successor := roster.Matchmakers.Hash()
 	if c.memory.stopped < roster.Generation {
-		c.memory.stopped = roster.Generation
+		c.memory.stopped, c.memory.successor = roster.Generation, successor
 		c.remember()
 	}
-	stop := ledger.Statement{
-		Kind: ledger.KindStop, Round: ledger.Round{Generation: certified.Round.Generation}, Group: roster.Matchmakers.Hash(),
+	// The roster is not enough to go by: in a forked log, a skip can land on a branch with another successor.
+	if c.memory.stopped != roster.Generation || c.memory.successor != successor {
+		return
 	}
+	stop := ledger.Statement{Kind: ledger.KindStop, Round: ledger.Round{Generation: certified.Round.Generation}, Group: successor}
 	c.answerWithList(seat, stop, m.Round, from)
 }
 

@@ -17,9 +17,10 @@ type memory struct {
 	promised ledger.Round    // it votes in no round below this
 	tip      ledger.Proposal // the highest block that it has held; never goes down
 
-	floor    ledger.Round      // it books nothing below this
-	stopped  ledger.Generation // nor in any generation below this
-	bookings []booked          // all from the floor up, in order
+	floor     ledger.Round      // it books nothing below this
+	stopped   ledger.Generation // nor in any generation below this
+	successor ledger.Hash       // the group that it has named for generation stopped
+	bookings  []booked          // all from the floor up, in order
 }
 
 // booked is a booking with its group spelled out.
@@ -100,6 +101,16 @@ func (c *Core) speaksFor(group ledger.Group) (ledger.Seat, bool) {
 	return seat, ok && slices.Contains(c.memory.lives, seat.Life)
 }
 
+// guardTip comes before a commit. A vote's only record is its block, which a
+// commit at or above its height discards. The commit is then the higher tip,
+// unless the log has forked and it is of an earlier round.
+func (c *Core) guardTip(certified ledger.Tip) {
+	tip := &c.memory.tip
+	if certified.Round.Less(tip.Round) && c.chain.committed.Height < tip.Height && tip.Height <= certified.Height {
+		c.remember()
+	}
+}
+
 func (c *Core) remember() {
 	c.out.Write = append(c.out.Write, Write{Memory: ledger.Marshal(&c.memory)})
 }
@@ -110,6 +121,7 @@ func (m *memory) Code(c *ledger.Codec) {
 	m.tip.Code(c)
 	m.floor.Code(c)
 	ledger.Uint64(c, &m.stopped)
+	m.successor.Code(c)
 	ledger.Each(c, &m.bookings, func(b *booked) {
 		b.round.Code(c)
 		b.acceptors.Code(c)

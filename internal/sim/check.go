@@ -20,29 +20,35 @@ type checker struct {
 	charter *ledger.Charter
 
 	lineage  *ledger.Lineage
-	auditor  *audit.Auditor
 	syncedBy map[ledger.Hash][]*Machine
+	*record
+
+	// forked silences the checks, which hold only while no node lies.
+	forked bool
 }
 
 func newChecker(genesis *ledger.Genesis) checker {
 	lineage := ledger.NewLineage(genesis)
 	return checker{
 		next: map[string]uint64{}, roster: state.New(genesis).Roster, charter: lineage.Charter(lineage.ID()),
-		lineage: lineage, auditor: audit.New(lineage), syncedBy: map[ledger.Hash][]*Machine{},
+		lineage: lineage, syncedBy: map[ledger.Hash][]*Machine{}, record: newRecord(lineage),
 	}
 }
 
 func (w *World) fail(format string, args ...any) {
-	if w.err == nil {
+	if w.err == nil && !w.forked {
 		w.err = fmt.Errorf("at %.4f s: %s", w.now.Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 
 // Err returns the first check that failed. It ends with an audit of every
-// statement ever sent, which must name no one.
+// statement ever signed, which must name no one.
 func (w *World) Err() error {
-	if verdict := w.auditor.Report().Verdict; len(verdict) > 0 {
-		w.fail("an honest node can be blamed: %+v", audit.Findings(verdict))
+	if report := w.auditor.Report(); len(report.Verdict) > 0 || report.Fork != nil {
+		w.fail("an audit finds a fork, or an honest node to blame: %+v", audit.Findings(report.Verdict))
+	}
+	if err := w.checkRecalled(); err != nil {
+		w.fail("%v", err)
 	}
 	return w.err
 }
@@ -50,21 +56,6 @@ func (w *World) Err() error {
 func (w *World) synced(m *Machine, b *ledger.Block) {
 	if hash := b.Hash(); !slices.Contains(w.syncedBy[hash], m) {
 		w.syncedBy[hash] = append(w.syncedBy[hash], m)
-	}
-}
-
-// witness keeps the statements in a message.
-func (w *World) witness(message paxos.Message) {
-	switch m := message.(type) {
-	case *paxos.Propose:
-		if m.Charter != nil {
-			w.auditor.AddCharter(m.Charter)
-		}
-		w.auditor.AddProposal(&m.Proposal)
-	case *paxos.Vote:
-		w.auditor.AddStatement(&ledger.Statement{Kind: ledger.KindVote, By: m.Vote.By, Tip: m.Tip, Signature: m.Vote.Signature})
-	case *paxos.Answer:
-		w.auditor.AddStatement(&m.Statement)
 	}
 }
 
@@ -84,6 +75,7 @@ func (w *World) observe(m *Machine, commits []paxos.Commit) {
 				w.fail("fork: %s committed %v, and another node %v", m.Name, b.Tip(), w.log[height-1].Tip())
 			}
 		}
+		w.read(m, commit)
 		for _, writer := range w.writers {
 			writer.observe(m, commit)
 		}

@@ -57,7 +57,7 @@ func (wr *writer) resend() {
 func (wr *writer) submit(first uint64) {
 	appends := state.Appends{Writer: wr.id, First: first}
 	for sequence := first; sequence <= wr.sent; sequence++ {
-		entry := &ledger.Entry{Origin: wr.id.Origin, Writer: wr.id.ID, Sequence: sequence, Payload: []byte("order")}
+		entry := &ledger.Entry{Origin: wr.id.Origin, Writer: wr.id.ID, Sequence: sequence, Payload: []byte(wr.w.payload)}
 		appends.Entries = append(appends.Entries, ledger.Marshal(entry))
 	}
 	m := wr.gateway

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/ledger"
 )
 
 var (
@@ -19,7 +21,8 @@ var (
 	trace     = flag.Bool("trace", false, "print what happens")
 )
 
-func TestExplore(t *testing.T) {
+// explore plays the seeds on every core, and returns the sum of their counts.
+func explore(t *testing.T, play func(Options) (map[string]int, error)) map[string]int {
 	var mu sync.Mutex
 	total := map[string]int{}
 	var group errgroup.Group
@@ -30,9 +33,9 @@ func TestExplore(t *testing.T) {
 			if *trace {
 				o.Trace = os.Stdout
 			}
-			counts, err := Explore(o)
+			counts, err := play(o)
 			if err != nil {
-				t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestExplore -seed %d -seeds 1 -trace", seed, err, seed)
+				t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run %s -seed %d -seeds 1 -trace", seed, err, t.Name(), seed)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -46,9 +49,29 @@ func TestExplore(t *testing.T) {
 	for _, what := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%9d %s", total[what], what)
 	}
+	return total
+}
+
+func TestExplore(t *testing.T) {
+	total := explore(t, Explore)
 	for _, what := range []string{"entry", "round", "skip", "erase", "roll back", "released", "partition", "pause"} {
 		if total[what] == 0 && *seeds >= 100 {
 			t.Errorf("no history had a case of %q", what)
+		}
+	}
+}
+
+func TestForks(t *testing.T) {
+	total := explore(t, ExploreFork)
+	if total["fork"] < total["history"]/2 && *seeds >= 100 {
+		t.Errorf("only %d of %d histories forked", total["fork"], total["history"])
+	}
+	for _, offence := range []ledger.Offence{
+		ledger.DoubleProposal, ledger.DoubleVote, ledger.HiddenVote, ledger.BrokenYield,
+		ledger.HiddenRound, ledger.DoubleSuccession, ledger.LostState, ledger.WrongVouch,
+	} {
+		if total[string(offence)] == 0 && *seeds >= 100 {
+			t.Errorf("no fork was by %s", offence)
 		}
 	}
 }

@@ -24,6 +24,7 @@ type Machine struct {
 	disk *disk
 
 	core     *paxos.Core // nil while it is off
+	lineage  *ledger.Lineage
 	lives    []ledger.Life
 	batches  uint64
 	booting  bool // its first write is not yet durable
@@ -33,6 +34,7 @@ type Machine struct {
 
 	crashAtWrite int // if above 0, counts down the writes until it loses power
 	destroyed    bool
+	elsewhere    bool // it lives on in the other world of a fork
 }
 
 // Key returns the node's identity.
@@ -62,8 +64,9 @@ func (m *Machine) Start() {
 	if w.Bug != KeepSeat || len(m.lives) == 0 {
 		m.lives = append(m.lives, ledger.Life(w.rng.Uint64()))
 	}
+	m.lineage = ledger.NewLineage(w.genesis)
 	core := paxos.New(paxos.Config{
-		Lineage: ledger.NewLineage(w.genesis), Key: m.key, Card: m.card, Life: m.lives[len(m.lives)-1],
+		Lineage: m.lineage, Key: m.key, Card: m.card, Life: m.lives[len(m.lives)-1],
 		CheckpointBytes: checkpointBytes, ReplaceAfter: w.ReplaceAfter,
 	}, found, m.clock())
 	for _, other := range w.machines {
@@ -100,6 +103,7 @@ func (m *Machine) Restore(backup int) {
 		m.w.note("erase", m)
 	} else {
 		m.w.note("roll back", m)
+		m.w.oldDisks[m.Key()] = true
 	}
 	m.w.checkDurability()
 }
@@ -142,6 +146,7 @@ func (m *Machine) act(f func()) {
 	core.Tick(m.clock())
 	f()
 	effects := core.Effects()
+	w.signed(m, &effects)
 	w.observe(m, effects.Commits)
 	if w.Bug == ForgetMemory {
 		effects.Write = slices.DeleteFunc(effects.Write, func(write paxos.Write) bool { return write.Memory != nil })
@@ -221,7 +226,7 @@ func (m *Machine) backfill(core *paxos.Core) {
 		return
 	}
 	height := m.disk.holding().From - 1
-	for n := 0; n < 16 && height > 0; n, height = n+1, height-1 {
+	for n := 0; n < 16 && height > 0 && int(height) <= len(w.log); n, height = n+1, height-1 {
 		block := w.log[height-1]
 		hash := block.Hash()
 		if !slices.ContainsFunc(w.machines, func(from *Machine) bool {

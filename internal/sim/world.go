@@ -2,7 +2,8 @@
 // seed: its network, clocks, disks, clients and operator. It checks agreement
 // and durability at every step, and a failure replays exactly.
 //
-// [Explore] plays a random history. The methods of [World] tell short stories.
+// [Explore] plays a random history of crashes, and [ExploreFork] one with corrupt
+// nodes. The methods of [World] tell short stories.
 package sim
 
 import (
@@ -57,6 +58,7 @@ type World struct {
 	machines []*Machine
 	byKey    map[ledger.Key]*Machine
 	writers  []*writer
+	payload  string // of every entry
 
 	weather weather
 	cut     map[[2]*Machine]bool
@@ -81,7 +83,7 @@ var fair = weather{delay: 2 * time.Millisecond, syncTime: 2 * time.Millisecond}
 // New founds a cluster and starts its machines.
 func New(o Options) *World {
 	w := &World{
-		Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), weather: fair,
+		Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), weather: fair, payload: "5 mg",
 		byKey: map[ledger.Key]*Machine{}, cut: map[[2]*Machine]bool{}, Counts: map[string]int{},
 	}
 	w.root, w.operator = w.newKey(), w.newKey()
@@ -118,6 +120,7 @@ func (w *World) enrol() *Machine {
 // AddSpare enrols and starts an empty machine.
 func (w *World) AddSpare() *Machine {
 	m := w.enrol()
+	w.auditor.AddEnrolment(m.card.Enrolment)
 	m.Start()
 	return m
 }
@@ -207,7 +210,7 @@ func (w *World) Heal() { clear(w.cut) }
 
 // send carries a message as its bytes, so that the codecs are under test too.
 func (w *World) send(from *Machine, e paxos.Envelope) {
-	w.witness(e.Message)
+	w.sent(from, e.Message)
 	if a, ok := e.Message.(*paxos.Answer); ok && w.Bug == LoseAnswers && a.Statement.Kind == ledger.KindStop {
 		return
 	}

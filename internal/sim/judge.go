@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/ledger"
+)
+
+// A sighting is one entry in a reading.
+type sighting struct {
+	*reading
+	block, index int
+}
+
+func (s sighting) entry() []byte { return s.Blocks[s.block].Entries[s.index] }
+
+// receipt returns all that the entry's reader need have kept.
+func (s sighting) receipt() (*ledger.Receipt, error) {
+	b := s.Blocks[s.block]
+	r := &ledger.Receipt{
+		Position: b.First + ledger.Position(s.index), Path: ledger.NewTree(b.Leaves).Path(s.index), //nolint:gosec // an index
+		Commit: s.Span().Commit(s.block), Lineage: s.lineage.Path(s.Blocks[len(s.Blocks)-1].Charter, ledger.Round{}),
+	}
+	return r, ledger.Unmarshal(s.entry(), &r.Entry)
+}
+
+// disputes returns the pairs of sightings that have different entries at one position.
+func (r *record) disputes() (pairs [][2]sighting) {
+	seen := map[ledger.Position][]sighting{}
+	for i := range r.readings {
+		for j, b := range r.readings[i].Blocks {
+			for k := range b.Entries {
+				s, position := sighting{&r.readings[i], j, k}, b.First+ledger.Position(k) //nolint:gosec // an index
+				for _, earlier := range seen[position] {
+					if !bytes.Equal(earlier.entry(), s.entry()) {
+						pairs = append(pairs, [2]sighting{earlier, s})
+					}
+				}
+				seen[position] = append(seen[position], s)
+			}
+		}
+	}
+	return pairs
+}
+
+// judge audits everything that was signed, and then two of the disputes on
+// their own: the first, which it counts, and any other.
+func (f *fork) judge() (map[string]int, error) {
+	w, counts := f.worlds[0], map[string]int{"history": 1}
+	if err := errors.Join(f.checkNamed(w.auditor.Report().Verdict), w.checkRecalled()); err != nil {
+		return counts, err
+	}
+	disputes := w.disputes()
+	if len(disputes) == 0 {
+		return counts, nil
+	}
+	verdict, err := f.attribute(disputes[0])
+	if err != nil {
+		return counts, err
+	}
+	counts["fork"] = 1
+	for _, proof := range verdict {
+		counts[string(proof.Offence)] = 1
+	}
+	_, err = f.attribute(disputes[f.rng.IntN(len(disputes))])
+	return counts, err
+}
+
+// attribute requires a verdict from two receipts and genesis alone.
+func (f *fork) attribute(dispute [2]sighting) (ledger.Verdict, error) {
+	genesis := f.worlds[0].genesis
+	lineage := ledger.NewLineage(genesis)
+	auditor := audit.New(lineage)
+	for _, s := range dispute {
+		receipt, err := s.receipt()
+		if err = errors.Join(err, lineage.CheckReceipt(receipt)); err != nil {
+			return nil, fmt.Errorf("an honest node committed what a reader would refuse: %w", err)
+		}
+		auditor.AddReceipt(receipt)
+	}
+	report := auditor.Report()
+	if err := ledger.NewLineage(genesis).CheckVerdict(report.Verdict); err != nil || report.Fork == nil {
+		return nil, errors.Join(fmt.Errorf("the fork between %v and %v is not attributed", dispute[0].Certificate.Tip, dispute[1].Certificate.Tip), err)
+	}
+	return report.Verdict, f.checkNamed(report.Verdict)
+}
+
+// checkNamed allows only liars, old disks for lost state, and an operator who vouched for a liar.
+func (f *fork) checkNamed(verdict ledger.Verdict) error {
+	r := f.worlds[0].record
+	for _, found := range audit.Findings(verdict) {
+		switch {
+		case r.liars[found.Key]:
+		case r.oldDisks[found.Key] && found.Offence == ledger.LostState:
+		case f.vouches && found.Offence == ledger.WrongVouch:
+		default:
+			return fmt.Errorf("an honest node is named for %s: %s", found.Offence, found.Sentence)
+		}
+	}
+	return nil
+}
