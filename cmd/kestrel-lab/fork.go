@@ -87,11 +87,12 @@ func runAttack(cmd *cobra.Command, a attack.Attack, keep string, result *forkRes
 	if err != nil {
 		return err
 	}
-	for _, found := range audit.Findings(report.Verdict) {
+	findings := audit.Findings(report.Verdict)
+	for _, found := range findings {
 		cli.Progress(cmd, "%s: %s", found.Offence, found.Sentence)
 		result.Named, result.Offences = append(result.Named, found.Node), append(result.Offences, found.Offence)
 	}
 	slices.Sort(result.Offences)
 	result.Named, result.Offences = slices.Compact(result.Named), slices.Compact(result.Offences)
-	return a.Check(report)
+	return a.Check(report.Fork != nil, findings)
 }

@@ -38,7 +38,7 @@ func TestDemo(t *testing.T) {
 	temp := t.TempDir()
 	t.Setenv("TMPDIR", temp)
 	story := kestrel(t, "", "demo").exits(cli.ExitDone).stdout
-	for _, want := range []string{"position 0", "fresh read", "(the leader)", "took over", "released", "in place and in order", "n8 n9, led by"} {
+	for _, want := range []string{"position 0", "fresh read", "(the leader)", "took over", "released", "in place and in order", "n8 n9, led by", "lost state"} {
 		if !strings.Contains(story, want) {
 			t.Errorf("the demo does not say %q:\n%s", want, story)
 		}

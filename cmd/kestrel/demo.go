@@ -40,7 +40,7 @@ type demo struct {
 func demoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "See it work: seven acceptors take orders while two of them are replaced",
+		Short: "See it work: two of seven acceptors are replaced under load, and a fork is traced to its culprits",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			d := &demo{narrator: newNarrator(cmd)}
@@ -66,7 +66,7 @@ func (d *demo) run(ctx context.Context) (err error) {
 			d.good("The cluster has been removed. For one that stays up: kestrel dev up --dir ./cluster")
 		}
 	}()
-	for _, step := range []func(context.Context) error{d.showMembers, d.oneOrder, d.replaceUnderLoad, d.showMembers} {
+	for _, step := range []func(context.Context) error{d.showMembers, d.oneOrder, d.replaceUnderLoad, d.showMembers, d.forkAndAudit} {
 		if err := step(ctx); err != nil {
 			return err
 		}

@@ -10,12 +10,11 @@ import (
 
 // Check requires of an audit that it finds the fork, proves the attack's offence
 // against every liar, and names no one else.
-func (a Attack) Check(report *audit.Report) error {
+func (a Attack) Check(fork bool, findings []audit.Finding) error {
 	var errs []error
-	if report.Fork == nil {
+	if !fork {
 		errs = append(errs, errors.New("the audit found no fork"))
 	}
-	findings := audit.Findings(report.Verdict)
 	for _, found := range findings {
 		if !slices.Contains(a.Liars, found.Node) {
 			errs = append(errs, fmt.Errorf("an honest node is named: %s", found.Sentence))

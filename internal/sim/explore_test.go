@@ -63,14 +63,20 @@ func TestExplore(t *testing.T) {
 
 func TestForks(t *testing.T) {
 	total := explore(t, ExploreFork)
-	if total["fork"] < total["history"]/2 && *seeds >= 100 {
+	if total["fork"] == 0 && *seeds >= 100 {
+		t.Error("no history forked")
+	}
+	if *seeds < 1000 {
+		return // too few to be sure of the rarer offences
+	}
+	if 3*total["fork"] < 2*total["history"] {
 		t.Errorf("only %d of %d histories forked", total["fork"], total["history"])
 	}
 	for _, offence := range []ledger.Offence{
 		ledger.DoubleProposal, ledger.DoubleVote, ledger.HiddenVote, ledger.BrokenYield,
 		ledger.HiddenRound, ledger.DoubleSuccession, ledger.LostState, ledger.WrongVouch,
 	} {
-		if total[string(offence)] == 0 && *seeds >= 100 {
+		if total[string(offence)] == 0 {
 			t.Errorf("no fork was by %s", offence)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -17,9 +18,10 @@ type fork struct {
 	worlds [2]*World
 	rng    *rand.Rand
 
-	leak    float64 // share of messages that cross to the other world
-	garble  float64 // share of the liars' answers that are altered and signed again
-	vouches bool    // the operator vouches for the liars' disks
+	leak     float64 // share of messages that cross to the other world
+	garble   float64 // share of the liars' answers that are altered and signed again
+	ambushed *World  // its honest nodes are shown the other world's log
+	vouches  bool    // the operator vouches for the liars' disks
 }
 
 const (
@@ -111,8 +113,15 @@ func (m *Machine) restart() {
 func (f *fork) play(moves int) {
 	for range moves {
 		w := f.worlds[f.rng.IntN(2)]
-		w.move()
-		f.run(w.upTo(w.upTo(600*time.Millisecond)), func() bool { return false })
+		switch k := f.rng.IntN(10); {
+		case k == 0:
+			f.succeedTwice()
+		case k == 1:
+			f.ambush(f.rng.IntN(2))
+		default:
+			w.move()
+		}
+		f.wait(w.upTo(w.upTo(600 * time.Millisecond)))
 	}
 	for _, w := range f.worlds {
 		w.Append(0)
@@ -122,12 +131,58 @@ func (f *fork) play(moves int) {
 	})
 }
 
+// succeedTwice replaces a member in each world, which gives one generation two successors.
+func (f *fork) succeedTwice() {
+	for _, w := range f.worlds {
+		members := w.Members()
+		w.Replace(members[w.rng.IntN(len(members))])
+	}
+}
+
+// ambush has a liar show one world's honest nodes the other's log, just as they
+// have signed something, and ask them to stop their generation.
+func (f *fork) ambush(side int) {
+	w := f.worlds[side]
+	for range w.rng.IntN(10) {
+		f.worlds[1-side].Append(0)
+		f.wait(10 * time.Millisecond)
+	}
+	f.ambushed = w
+	f.succeedTwice()
+}
+
+// showLog gives a node all of a liar's log from its last checkpoint, unasked.
+func showLog(liar, to *Machine) {
+	found := liar.disk.open()
+	blocks := &paxos.Blocks{Charters: found.Charters, Snapshot: found.Snapshot}
+	for _, span := range found.Committed {
+		for _, b := range span.Blocks {
+			opened, _ := state.Open(b)
+			blocks.Committed, blocks.Certificate = append(blocks.Committed, opened), span.Certificate
+		}
+	}
+	to.step(liar, blocks)
+}
+
+func (f *fork) wait(d time.Duration) { f.run(d, func() bool { return false }) }
+
 func (f *fork) run(limit time.Duration, done func() bool) {
 	for spent := time.Duration(0); spent < limit && !done(); spent += forkSlice {
-		for _, w := range f.worlds {
+		for i, w := range f.worlds {
+			w.hearOf(f.worlds[1-i])
 			if w.Run(forkSlice); f.vouches && spent%(50*forkSlice) == 0 {
 				w.Vouch(slices.DeleteFunc(slices.Clone(w.machines), func(m *Machine) bool { return !w.liars[m.Key()] })...)
 			}
+		}
+	}
+}
+
+// hearOf learns of the spares that were added in the other world.
+func (w *World) hearOf(other *World) {
+	for _, m := range other.machines {
+		if w.byKey[m.Key()] == nil {
+			away := &Machine{w: w, Name: m.Name, card: m.card, disk: newDisk(nil), destroyed: true, elsewhere: true}
+			w.machines, w.byKey[m.Key()] = append(w.machines, away), away
 		}
 	}
 }
@@ -164,6 +219,12 @@ func (f *fork) meddle(w, other *World, from, to *Machine, message paxos.Message)
 	if answer, ok := message.(*paxos.Answer); ok && w.liars[from.Key()] && w.chance(f.garble/2) {
 		w.send(from, paxos.Envelope{To: []ledger.Key{to.Key()}, Message: w.garbled(from, *answer)})
 		return false
+	}
+	if liar := other.byKey[to.Key()]; w == f.ambushed && w.liars[to.Key()] && !w.liars[from.Key()] && statementIn(message) != nil && w.chance(0.2) {
+		w.after(0, func() {
+			showLog(liar, from)
+			from.step(liar, &paxos.Stop{Round: ledger.Round{Generation: other.roster.Generation}})
+		})
 	}
 	if twin := other.byKey[to.Key()]; (to.elsewhere || w.liars[to.Key()]) && to != from && w.chance(f.leak) {
 		frame := paxos.Encode(message)

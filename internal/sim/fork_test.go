@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/paxos"
-	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -47,18 +46,8 @@ func lose(w *World, lost func(paxos.Message) bool) {
 	w.Intercept = func(_, to *Machine, m paxos.Message) bool { return !to.elsewhere && !lost(m) }
 }
 
-// showSecondBranch gives the victim the second world's log, from its last checkpoint if it has one.
 func (f framing) showSecondBranch() {
-	disk := f.faces[1].disk.open()
-	blocks := &paxos.Blocks{Snapshot: disk.Snapshot}
-	for _, span := range disk.Committed {
-		for _, b := range span.Blocks {
-			opened, _ := state.Open(b)
-			blocks.Committed, blocks.Certificate = append(blocks.Committed, opened), span.Certificate
-		}
-	}
-	f.victim.step(f.faces[0], blocks)
-	if f.victim.Status().Committed != blocks.Committed[len(blocks.Committed)-1].Header {
+	if showLog(f.faces[1], f.victim); f.victim.Status().Committed != f.faces[1].Status().Committed {
 		f.first.t.Fatal("the victim did not take the second branch")
 	}
 }

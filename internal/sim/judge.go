@@ -46,8 +46,8 @@ func (r *record) disputes() (pairs [][2]sighting) {
 	return pairs
 }
 
-// judge audits everything that was signed, and then two of the disputes on
-// their own: the first, which it counts, and any other.
+// judge audits everything that was signed, and then the first dispute, the last
+// and one other, each on its own. A history counts as one fork at most.
 func (f *fork) judge() (map[string]int, error) {
 	w, counts := f.worlds[0], map[string]int{"history": 1}
 	if err := errors.Join(f.checkNamed(w.auditor.Report().Verdict), w.checkRecalled()); err != nil {
@@ -57,16 +57,17 @@ func (f *fork) judge() (map[string]int, error) {
 	if len(disputes) == 0 {
 		return counts, nil
 	}
-	verdict, err := f.attribute(disputes[0])
-	if err != nil {
-		return counts, err
-	}
 	counts["fork"] = 1
-	for _, proof := range verdict {
-		counts[string(proof.Offence)] = 1
+	for _, dispute := range [][2]sighting{disputes[0], disputes[f.rng.IntN(len(disputes))], disputes[len(disputes)-1]} {
+		verdict, err := f.attribute(dispute)
+		if err != nil {
+			return counts, err
+		}
+		for _, proof := range verdict {
+			counts[string(proof.Offence)] = 1
+		}
 	}
-	_, err = f.attribute(disputes[f.rng.IntN(len(disputes))])
-	return counts, err
+	return counts, nil
 }
 
 // attribute requires a verdict from two receipts and genesis alone.
