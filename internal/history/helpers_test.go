@@ -139,6 +139,7 @@ func (n *node) write(writes ...paxos.Write) {
 	synced := make(chan struct{})
 	n.store.Write(writes, func() { close(synced) })
 	<-synced
+	synctest.Wait() // for the next segment, lest the scheduler decide how large this one gets
 }
 
 // follow commits blocks two at a time, and keeps a snapshot at the last.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/store/vfs"
@@ -196,8 +197,13 @@ func TestCheckNoticesVanishedFiles(t *testing.T) {
 }
 
 func TestFullDiskFailsTheStoreUntilThereIsRoom(t *testing.T) {
+	synctest.Test(t, testFullDiskFailsTheStoreUntilThereIsRoom)
+}
+
+func testFullDiskFailsTheStoreUntilThereIsRoom(t *testing.T) {
 	r := openRig(t, newLog(3), vfs.NewMem())
 	r.sync(append(committed(r.log, 1, 2), memory("seat"))...)
+	synctest.Wait() // so that it is the next write that meets the full disk
 	var full atomic.Bool
 	full.Store(true)
 	r.fs.Intercept(func(string) error {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/kestrel/internal/ledgertest"
@@ -19,7 +20,10 @@ func (r *rig) advance(n int) {
 	r.t.Helper()
 	low := r.Inventory().Top.Height + 1
 	snapshot := grow(r.log, len(r.log.Blocks)+n).Checkpoint()
-	r.commit(low, snapshot.Height)
+	for h := low; h <= snapshot.Height; h++ {
+		r.commit(h, h)
+		synctest.Wait() // for the next segment, lest the scheduler decide how large this one gets
+	}
 	r.sync(paxos.Write{Snapshot: snapshot})
 	r.settle()
 }
@@ -32,6 +36,10 @@ func segmentBytes(fs vfs.FS) (total int64) {
 }
 
 func TestRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
+	synctest.Test(t, testRetentionBoundsTheDiskAndKeepsTheEvidence)
+}
+
+func testRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
 	const window = 16 * testSegmentBytes
 	r := openRig(t, newLog(1), vfs.NewMem())
 	r.sync(memory("seat"), paxos.Write{Charter: r.log.Charters[0]})
@@ -59,6 +67,10 @@ func TestRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
 }
 
 func TestRetentionKeepsWhatTheStartNeeds(t *testing.T) {
+	synctest.Test(t, testRetentionKeepsWhatTheStartNeeds)
+}
+
+func testRetentionKeepsWhatTheStartNeeds(t *testing.T) {
 	r := openRig(t, newLog(1), vfs.NewMem())
 	r.advance(20)
 	start := r.Inventory().Top.Height
@@ -79,6 +91,25 @@ func TestRetentionKeepsWhatTheStartNeeds(t *testing.T) {
 	if r = r.reopen(); committedHeights(r.disk) != (Range{start, 60}) {
 		t.Errorf("starts with %v", committedHeights(r.disk))
 	}
+}
+
+func TestSegmentThatOverranIsNotReused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := openRig(t, newLog(1), vfs.NewMem())
+		synctest.Wait()
+		release := stall(t, r.fs, func(name string) bool { return strings.HasSuffix(name, segmentsDir) })
+		r.advance(50)
+		release()
+		for range 4 {
+			r.advance(5)
+			check(t, r.Drop(r.Window(1, time.Time{})))
+		}
+		for name, size := range must(r.fs.List(testDir + "/" + segmentsDir)) {
+			if size > 2*testSegmentBytes {
+				t.Errorf("%s still takes %d bytes", name, size)
+			}
+		}
+	})
 }
 
 // A countingFS counts the bytes that are read.
@@ -104,6 +135,10 @@ func (c countingFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestStartReadsNoMoreOfALongerLog(t *testing.T) {
+	synctest.Test(t, testStartReadsNoMoreOfALongerLog)
+}
+
+func testStartReadsNoMoreOfALongerLog(t *testing.T) {
 	r := openRig(t, newLog(1), vfs.NewMem())
 	readAtStart := func() int64 {
 		fs := countingFS{r.fs.Crash(keepNone), new(atomic.Int64)}
