@@ -146,8 +146,14 @@ func (r *run) demandProgress(ctx context.Context, since int64) error {
 		return r.breach(check.Progress, "the log stood still for %v with %v out; %s", ProgressLimit, r.out(), r.explain(ctx))
 	}
 	if now := r.history.Now(); now-asked > time.Millisecond.Microseconds() {
-		r.result.LongestStallMS = max(r.result.LongestStallMS, (now-since)/1000)
-		r.note("  the log went on after %d ms", (now-since)/1000)
+		stall := (now - since) / 1000
+		r.note("  the log went on after %d ms", stall)
+		if stall > r.result.LongestStallMS {
+			r.result.LongestStallMS, r.result.LongestStallUnder = stall, nil
+			for _, f := range r.active {
+				r.result.LongestStallUnder = append(r.result.LongestStallUnder, f.String())
+			}
+		}
 	}
 	return nil
 }

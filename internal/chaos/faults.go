@@ -25,6 +25,13 @@ type fault struct {
 	undo  func() error
 }
 
+func (f *fault) String() string {
+	if f.detail == nil {
+		return fmt.Sprint(f.kind, " ", f.at)
+	}
+	return fmt.Sprintf("%s %v %+v", f.kind, f.at, f.detail)
+}
+
 // A kind is a way to do harm, and how often it is drawn.
 type kind struct {
 	weight int
@@ -107,10 +114,7 @@ func (r *run) inflict(f *fault) (err error) {
 	if f.links != nil {
 		err = r.setLinks()
 	}
-	if f.detail == nil {
-		f.detail = ""
-	}
-	r.note("%s %v %+v", f.kind, f.at, f.detail)
+	r.note("%v", f)
 	return err
 }
 

@@ -50,7 +50,13 @@ func (r *run) replace(ctx context.Context, f *fault, cancel bool) error {
 	if cancel {
 		c.cancelAfter, most = 1+upTo(r.rand, 100*time.Millisecond), 1
 	}
-	for _, old := range r.aim(free, min(most, len(r.spares))) {
+	most = min(most, len(r.spares))
+	if r.rand.IntN(2) == 0 {
+		if err := r.blank(ctx, r.soundDisks(without(r.spares[:most], r.down()))); err != nil {
+			return err
+		}
+	}
+	for _, old := range r.aim(free, most) {
 		c.swaps = append(c.swaps, client.Swap{Old: old, New: r.spares[0]})
 		f.at = append(f.at, old+"="+r.spares[0])
 		r.spares = r.spares[1:]
@@ -59,6 +65,15 @@ func (r *run) replace(ctx context.Context, f *fault, cancel bool) error {
 		r.request(ctx, c)
 	}
 	return nil
+}
+
+// blank restarts spares with empty disks. Their readers have made them follow the log, so they would have nothing to copy.
+func (r *run) blank(ctx context.Context, spares []string) error {
+	if len(spares) == 0 {
+		return nil
+	}
+	r.note("  emptying the spares %v", spares)
+	return errors.Join(r.replaceDisks(spares, r.cluster.Erase), r.cluster.Restart(ctx, spares...))
 }
 
 func (c *change) involves(name string) bool {

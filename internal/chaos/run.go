@@ -54,9 +54,10 @@ type Result struct {
 	Vouches      int            `json:"vouches"`
 	Audited      int            `json:"audited"` // committed blocks
 
-	LongestStallMS   int64  `json:"longest_stall_ms"`   // while progress was demanded
-	LongestHealingMS int64  `json:"longest_healing_ms"` // from the end of all faults to a healthy status
-	Kept             string `json:"kept,omitempty"`     // the folder that a failed run left
+	LongestStallMS    int64    `json:"longest_stall_ms"`              // while progress was demanded
+	LongestStallUnder []string `json:"longest_stall_under,omitempty"` // the faults at that time
+	LongestHealingMS  int64    `json:"longest_healing_ms"`            // from the end of all faults to a healthy status
+	Kept              string   `json:"kept,omitempty"`                // the folder that a failed run left
 }
 
 // errBreach ends a run's faults early. The history says what the breach was.

@@ -28,6 +28,7 @@ var stories = map[string]story{
 	"split-old-disk":    {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 1, r.cluster.RollBack) }},
 	"split-empty-disks": {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 2, r.cluster.Erase) }},
 	"replace-all":       {tell: (*run).replaceAll},
+	"rolling-restart":   {tell: (*run).rollingRestart},
 	"long-outage":       {tell: (*run).longOutage, retain: 1 << 20},
 	"self-healing":      {tell: (*run).selfHealing, replaceAfter: 5 * time.Second},
 
@@ -165,10 +166,17 @@ func (r *run) replaceAll(ctx context.Context) error {
 	}
 	newcomers := r.spares
 	slow := &fault{kind: "slow-disk", at: newcomers, undo: func() error { return r.cluster.SetDisk(faults.Disk{}, newcomers...) }}
+	leavers := r.budget.members()
+	thin := &fault{kind: "thin-link", at: newcomers, links: func() error {
+		return r.cluster.SetLink(leavers, newcomers, faults.Link{BytesPerSecond: 1 << 20})
+	}}
 	replicas := &fault{kind: "empty-disk"}
 	r.ending(replicas, without(r.nodes(), slices.Concat(newcomers, r.budget.members()))...)
-	if err := errors.Join(r.cluster.SetDisk(faults.Disk{SyncDelay: 100 * time.Millisecond}, newcomers...), r.inflict(slow),
+	if err := errors.Join(r.cluster.SetDisk(faults.Disk{SyncDelay: 100 * time.Millisecond}, newcomers...), r.inflict(slow), r.inflict(thin),
 		r.replaceDisks(replicas.down, r.cluster.Erase), r.inflict(replicas)); err != nil {
+		return err
+	}
+	if err := r.blank(ctx, newcomers); err != nil {
 		return err
 	}
 	r.request(ctx, c)
@@ -178,6 +186,18 @@ func (r *run) replaceAll(ctx context.Context) error {
 	// If it takes longer, the ending will demand it of sound disks.
 	_, err := r.await(ctx, r.history.Now(), HealthLimit, func() bool { return len(r.changes) == 0 })
 	return err
+}
+
+// rollingRestart does as docs/deployment.md says, and asks for the status the moment that each node is back.
+func (r *run) rollingRestart(ctx context.Context) error {
+	for _, name := range r.budget.members() {
+		f := &fault{kind: "stop"}
+		r.ending(f, name)
+		if err := errors.Join(r.cluster.Stop(name), r.inflict(f), r.end(ctx, f), r.awaitHealth(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // longOutage writes many times what the nodes retain while the archive is away.
