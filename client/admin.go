@@ -157,7 +157,9 @@ func (c *Client) Cancel(ctx context.Context, name string) error {
 
 // Vouch gives the operator's signed word that the named node's disk is not an
 // old one, to a cluster that is short of a quorum after most of it restarted.
-// It returns when the log goes on, and reports whether that took a vouch.
+// It reports whether a vouch was needed. If one was, it returns only when the log
+// goes on and every live member has a new seat: a vouch is for one round, and that
+// can take several.
 //
 // If the disk is an old one, acknowledged appends can be lost, and the operator
 // answers for it. It needs an operator's credentials, with their enrolment.
@@ -177,11 +179,16 @@ func (c *Client) Vouch(ctx context.Context, name string) (vouched bool, _ error)
 	why := fmt.Errorf("no candidate is waiting on the disk of %s", name)
 	for {
 		views, err := c.views(ctx)
-		switch {
-		case err != nil && ctx.Err() == nil:
+		if err != nil && ctx.Err() == nil {
 			return vouched, err
-		case err == nil && views[0].value.GetFresh():
-			return vouched, nil
+		}
+		if err == nil && views[0].value.GetFresh() {
+			status := views[0].value
+			unseated := slices.IndexFunc(status.GetPeers(), func(p *api.Peer) bool { return p.GetAlive() && !p.GetCurrent() })
+			if unseated < 0 || !vouched && len(c.vouchesFor(member.GetKey(), status.GetBid())) == 0 {
+				return vouched, nil
+			}
+			why = fmt.Errorf("the log is going on, but %s still waits for its seat", status.GetPeers()[unseated].GetName())
 		}
 		for _, v := range views {
 			for _, vouch := range c.vouchesFor(member.GetKey(), v.value.GetBid()) {

@@ -53,3 +53,17 @@ func TestSparesTakeOverFromTheDeadWithNoOperator(t *testing.T) {
 	}
 	s.end("")
 }
+
+// Vouch used to return after the election, though the round that renews the matchmakers is short of the same quorum.
+func TestOneVouchBringsBackHealthAfterThreeDisksAreLost(t *testing.T) {
+	s := begin(t, 0)
+	all := s.acceptors()
+	s.kill(all[:4]...)
+	s.erase(all[1:4]...)
+	s.start(all[:4]...)
+	if vouched, err := s.cluster.Operator.Vouch(s.ctx, all[0]); err != nil || !vouched {
+		t.Fatalf("vouched is %v: %v", vouched, err)
+	}
+	s.wantHealthy()
+	s.end("")
+}

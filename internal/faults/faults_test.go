@@ -163,6 +163,20 @@ func TestAFullDiskTakesANodeOutUntilThereIsRoom(t *testing.T) {
 	}
 }
 
+// Only a node that was already running used to wait for room.
+func TestANodeThatStartsOnAFullDiskWaits(t *testing.T) {
+	r := begin(t, faults.Options{Acceptors: 3})
+	r.must(r.Kill("n1", "n2"))
+	r.must(r.SetDisk(faults.Disk{Full: true}, "n1"))
+	r.must(r.SetDisk(faults.Disk{FailSyncs: true}, "n2"))
+	r.must(r.Restart(r.ctx, "n1", "n2"))
+	r.await("both say that they wait", func() bool {
+		r.must(r.CheckRunning())
+		return strings.Contains(r.logOf("n1"), "rejoin by itself") && strings.Contains(r.logOf("n2"), "rejoin by itself")
+	})
+	r.end()
+}
+
 func TestEveryDiskFillsAtOnce(t *testing.T) {
 	r := begin(t, faults.Options{Acceptors: 3})
 	r.must(r.SetDisk(faults.Disk{Full: true}, r.Names()...))

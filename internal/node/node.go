@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -89,7 +90,9 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	var disk *paxos.Disk
 	var err error
 	n.store, disk, err = store.Open(c.DataDir, store.Options{FS: m.FS, Log: n.lineage.ID(), Logger: log, SegmentBytes: store.SegmentBytesFor(c.RetainBytes)})
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", errDisk, err)
+	} else if err != nil {
 		return err
 	}
 	defer n.store.Close()

@@ -36,6 +36,7 @@ type bid struct {
 	charter  *ledger.Charter  // once it is booked; lacks the base and what settles it
 	answers  []*Answer        // the latest of each kind from each seat
 	answerAt time.Duration    // when the last new one came
+	dropped  []ledger.Key     // nodes whose tips could not be fetched; their answers are never new again
 	askAt    time.Duration    // when to repeat the questions
 	vouches  []ledger.Vouch   // from operators
 	short    []*ledger.Quorum // what it is waiting for
@@ -154,7 +155,9 @@ func (c *Core) checkList(m *Answer) error {
 
 func (c *Core) keepAnswer(m *Answer) {
 	if b := c.bid; b.answer(m.Statement.Kind, m.Statement.By) == nil && len(b.answers) < maxAnswers {
-		b.answers, b.answerAt = append(b.answers, m), c.now
+		if b.answers = append(b.answers, m); !slices.Contains(b.dropped, m.Statement.By.Node) {
+			b.answerAt = c.now
+		}
 	}
 }
 

@@ -92,6 +92,9 @@ func (c *Core) dropHolder(node ledger.Key) {
 		return
 	}
 	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return a.Statement.By.Node == node && a.Tip.Height > 0 })
+	if !slices.Contains(b.dropped, node) { // it has one more grace in which to be asked again
+		b.dropped, b.answerAt = append(b.dropped, node), c.now
+	}
 	if b.consenting.Node == node {
 		b.consenting = ledger.Seat{}
 	}

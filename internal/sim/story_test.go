@@ -233,3 +233,28 @@ func TestLostProposalsAreFetchedFromTheLeader(t *testing.T) {
 		t.Error("it took an election")
 	}
 }
+
+// A node's disk can record a tip and lose the block. Its promise was dropped and asked for
+// again without end, and each repeat began anew the wait that recalled answers need.
+func TestAPromiseWhoseBlockIsLostDoesNotHoldUpTheElection(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	leader, all := s.Leader(), s.Members()
+	s.Isolate(leader)
+	s.writers[0].gateway = leader
+	s.writers[0].append(1)
+	s.Run(100 * time.Millisecond)
+	for _, m := range all {
+		m.PowerOff()
+	}
+	leader.Start() // which writes its tip into its memory
+	s.Run(100 * time.Millisecond)
+	leader.PowerOff()
+	kept := slices.DeleteFunc(slices.Clone(leader.disk.durable), func(w paxos.Write) bool { return w.Block != nil && w.Block.Height > leader.disk.top })
+	if len(kept) == len(leader.disk.durable) {
+		t.Fatal("the leader had no block of its own to lose")
+	}
+	leader.disk = newDisk(kept)
+	s.Heal()
+	s.restart(all...)
+	s.append()
+}

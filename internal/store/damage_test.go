@@ -230,6 +230,20 @@ func testFullDiskFailsTheStoreUntilThereIsRoom(t *testing.T) {
 	}
 }
 
+// Repair looks at the proposal above a hole. A run of damage used to be found one height at each attempt.
+func TestARunOfDamagedProposalsIsFoundAtOnce(t *testing.T) {
+	r := openRig(t, newLog(20), vfs.NewMem())
+	r.commit(1, 20)
+	r.settle()
+	for h := ledger.Height(5); h <= 15; h++ {
+		rot(t, r.fs, evidenceDir, r.log.Block(h).Signature[:])
+	}
+	if _, err := r.Proposal(5); !errors.Is(err, ErrMissing) {
+		t.Fatalf("reading a damaged proposal: %v", err)
+	}
+	r.wantProven(Range{1, 4}, Range{16, 20})
+}
+
 func FuzzOpen(f *testing.F) {
 	log := newLog(3)
 	r := openRig(f, log, vfs.NewMem())

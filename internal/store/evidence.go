@@ -49,13 +49,17 @@ func (s *Store) Evidence(heights Range) (*Evidence, error) {
 
 // Proposal returns the committed proposal at a height.
 func (s *Store) Proposal(h ledger.Height) (*ledger.Proposal, error) {
+	proven := s.Inventory().Proven.Has(h)
 	proposals, err := s.readProposals(Range{h, h})
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if proposals[0] == nil {
-		return nil, ErrMissing
+	case proposals[0] != nil:
+		return proposals[0], nil
+	case proven: // damage comes in runs, and a repair can begin only from above the whole run
+		_, err = s.readProposals(Range{h, h + MaxEvidenceBlocks})
 	}
-	return proposals[0], nil
+	return nil, cmp.Or(err, ErrMissing)
 }
 
 // readProposals makes a hole of each one that should be there and is not.
