@@ -32,7 +32,7 @@ const (
 	prescribed = "patient 17: warfarin 05 mg"
 	forged     = "patient 17: warfarin 50 mg"
 
-	// A batch of this many entries of this size is as much as a leader puts in a block.
+	// This many entries of this size just fit in one block.
 	fullBatch, entryBytes = 3800, 1 << 10
 	retainBytes           = 256 << 10
 )
@@ -135,15 +135,16 @@ func filler(entries int) []string {
 
 func (f *Fork) alterEntry(ctx context.Context) error {
 	const last = "the end of the batch"
-	batch, writer := filler(fullBatch), f.Readers[:1]
+	batch := filler(fullBatch)
 	batch[fullBatch/2], batch[fullBatch-1] = prescribed, last
+	forgery := &liar.Forgery{Old: prescribed, New: forged, Last: last}
 	return steps(
 		func() error { return f.corrupt(ctx, f.Liars[0]) },
-		func() error { return f.split(liar.Orders{Forgery: &liar.Forgery{Old: prescribed, New: forged, Last: last}}) },
-		func() error { return writer[0].append(ctx, batch...) },
-		func() error { return f.compare(ctx, writer[0].Receipt.Position+1) },
+		func() error { return f.split(liar.Orders{Forgery: forgery}) },
+		func() error { return f.Readers[0].append(ctx, batch...) },
+		func() error { return f.compare(ctx, f.Readers[0].Receipt.Position+1) },
 		func() error {
-			if count := writer[0].Receipt.Commit.Proposals[0].Count; count != fullBatch {
+			if count := f.Readers[0].Receipt.Commit.Proposals[0].Count; count != fullBatch {
 				return fmt.Errorf("the forged block holds %d entries, and should hold %d", count, fullBatch)
 			}
 			return nil

@@ -113,10 +113,10 @@ func (m *Machine) restart() {
 func (f *fork) play(moves int) {
 	for range moves {
 		w := f.worlds[f.rng.IntN(2)]
-		switch k := f.rng.IntN(10); {
-		case k == 0:
+		switch f.rng.IntN(10) {
+		case 0:
 			f.succeedTwice()
-		case k == 1:
+		case 1:
 			f.ambush(f.rng.IntN(2))
 		default:
 			w.move()
@@ -139,8 +139,8 @@ func (f *fork) succeedTwice() {
 	}
 }
 
-// ambush has a liar show one world's honest nodes the other's log, just as they
-// have signed something, and ask them to stop their generation.
+// ambush lengthens the other world's log. From then on, when an honest node of this
+// one signs something, a liar may show it that log and ask it to stop its generation.
 func (f *fork) ambush(side int) {
 	w := f.worlds[side]
 	for range w.rng.IntN(10) {
