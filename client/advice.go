@@ -9,6 +9,9 @@ import (
 
 // advise says what an operator can do about a status. docs/runbook.md has the whole procedures.
 func advise(s *Status, bid *api.Bid) []string {
+	if s.Fork {
+		return []string{`Erase nothing, and follow "A fork" in docs/runbook.md.`}
+	}
 	if !s.Fresh {
 		advice := []string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}
 		if recalled := bid.GetRecalled(); len(recalled) > 0 {
@@ -17,6 +20,9 @@ func advise(s *Status, bid *api.Bid) []string {
 		return advice
 	}
 	advice := []string{}
+	for _, name := range s.Convicted {
+		advice = append(advice, fmt.Sprintf("Replace %s if it has parts, and never start it again: kestrel revoke %[1]s", name))
+	}
 	if s.Healthy || s.Leader != s.Node { // only the leader knows who is down
 		return advice
 	}

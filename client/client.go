@@ -26,6 +26,9 @@ type Options struct {
 	// needs from this client if the log forks, and it holds no patient data. If a
 	// write fails, reads end with [ErrEvidence], and so does Close; appends go on.
 	Evidence io.Writer
+	// Seen, if set, is the evidence that an earlier client saved. The new one then
+	// ends with a [*ForkError] if the log is no longer the one that that client saw.
+	Seen io.Reader
 }
 
 // A Client is a connection to a cluster. It is safe for concurrent use.
@@ -60,7 +63,12 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 		verifier:    newVerifier(profile.Genesis),
 		dating:      make(chan struct{}, 1),
 	}
-	c.verifier.saved.to = options.Evidence
+	c.verifier.saved.to, c.verifier.onFork = options.Evidence, c.onFork
+	if options.Seen != nil {
+		if err := c.verifier.recall(options.Seen); err != nil {
+			return nil, err
+		}
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.nodes, c.appender = newDirectory(c, profile), newAppender(c)
 	if err := c.discover(ctx); err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
 )
 
 const (
@@ -123,6 +124,12 @@ func (d *directory) member(name string) *api.Member {
 	return memberNamed(d.list.GetMembers(), name)
 }
 
+// KeyOf returns the named member's key, as a node last listed it.
+func (c *Client) KeyOf(name string) (key ledger.Key, ok bool) {
+	err := ledger.Unmarshal(c.nodes.member(name).GetKey(), &key)
+	return key, err == nil
+}
+
 func memberNamed(members []*api.Member, name string) *api.Member {
 	for _, m := range members {
 		if m.GetName() == name {
@@ -160,7 +167,7 @@ func (d *directory) best(suits filter) []*node {
 	defer d.mu.Unlock()
 	only, scores := d.client.options.Node, map[*node]rank{}
 	for _, n := range d.nodes {
-		if only != "" && n.name() != only || !suits(n) {
+		if only != "" && n.name() != only || n.view.Load().GetBarred() || !suits(n) {
 			continue
 		}
 		if scores[n] = d.rank(n); n.shunned() {

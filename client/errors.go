@@ -37,7 +37,7 @@ var (
 	// ErrDenied reports credentials that lack the right to do what was asked.
 	ErrDenied = errors.New("permission denied")
 	// ErrForked reports that two certified blocks hold one position, which
-	// cannot happen unless a node has lied.
+	// cannot happen unless a node has lied or lost its state. See [ForkError].
 	ErrForked = errors.New("the log has forked")
 	// ErrEvidence reports that writing to [Options.Evidence] failed.
 	ErrEvidence = errors.New("the evidence could not be saved")

@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
@@ -65,6 +66,7 @@ type reader struct {
 
 	next, stop ledger.Position
 	anchor     *ledger.Header // of the block that held the last entry yielded
+	proof      ledger.Commit  // that begins with the anchor
 }
 
 func (r *reader) run(ctx context.Context, query Query) error {
@@ -137,7 +139,7 @@ func (r *reader) readFrom(ctx context.Context, from link) error {
 		} else if span.err != nil {
 			break
 		}
-		if err := r.join(last, span.value.Blocks, start); err != nil {
+		if err := r.join(last, span.value, start); err != nil {
 			return err
 		}
 		if n := len(span.value.Blocks); n > 0 {
@@ -147,7 +149,7 @@ func (r *reader) readFrom(ctx context.Context, from link) error {
 		}
 		r.dog.rest() // the caller's time is not the cluster's
 		silence.rest()
-		if err := r.emit(span.value.Blocks); err != nil || r.next >= r.stop {
+		if err := r.emit(span.value); err != nil || r.next >= r.stop {
 			return err
 		}
 		r.dog.feed()
@@ -158,7 +160,8 @@ func (r *reader) readFrom(ctx context.Context, from link) error {
 
 // join requires that blocks follow the last one from the same node. A node's
 // first blocks must instead reach back to start, where they meet the anchor.
-func (r *reader) join(last *ledger.Header, blocks []*ledger.Block, start ledger.Position) error {
+func (r *reader) join(last *ledger.Header, span *ledger.Span, start ledger.Position) error {
+	blocks := span.Blocks
 	switch {
 	case len(blocks) == 0:
 		return nil
@@ -169,22 +172,23 @@ func (r *reader) join(last *ledger.Header, blocks []*ledger.Block, start ledger.
 	case blocks[0].First > start:
 		return fmt.Errorf("it skipped position %d", start)
 	}
-	for _, b := range blocks {
+	for i, b := range blocks {
 		if r.anchor != nil && b.First < r.next && r.next <= b.End() && b.Header != *r.anchor {
-			return fmt.Errorf("%w: both %v and %v are committed, and hold position %d", ErrForked, r.anchor.Tip(), b.Tip(), r.next-1)
+			return r.client.verifier.forked(&audit.Conflict{&r.proof, new(span.Commit(i))}, false)
 		}
 	}
 	return nil
 }
 
-func (r *reader) emit(blocks []*ledger.Block) error {
+func (r *reader) emit(span *ledger.Span) error {
 	var entry Entry
-	for _, b := range blocks {
+	commit := span.Commit(0) // a copy, so as not to keep the span
+	for i, b := range span.Blocks {
 		if r.next >= min(b.End(), r.stop) {
 			continue
 		}
-		anchor := b.Header // a copy, so as not to keep the span
-		for r.anchor = &anchor; r.next < min(b.End(), r.stop); r.next++ {
+		r.proof = ledger.Commit{Proposals: commit.Proposals[i:], Certificate: commit.Certificate}
+		for r.anchor = &commit.Proposals[i].Header; r.next < min(b.End(), r.stop); r.next++ {
 			entry = Entry{Position: r.next}
 			if err := ledger.Unmarshal(b.Entries[r.next-b.First], &entry.Entry); err != nil {
 				return fmt.Errorf("position %d: %w", r.next, err)

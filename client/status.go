@@ -29,6 +29,11 @@ type Status struct {
 	// stopping the log. It is -1 if unknown: only a leader with a quorum knows.
 	Tolerates int `json:"tolerates"`
 
+	// Fork says that the node has proof of one, and has halted. Convicted names those
+	// that it has proof against, and that operators have yet to deal with.
+	Fork      bool     `json:"fork"`
+	Convicted []string `json:"convicted"`
+
 	Leader      string   `json:"leader"` // empty if the node has heard from none lately
 	Acceptors   []string `json:"acceptors"`
 	Matchmakers []string `json:"matchmakers"`
@@ -46,6 +51,7 @@ type Member struct {
 	Hospital  string `json:"hospital"`
 	Address   string `json:"address"`
 	Replica   bool   `json:"replica"`
+	Barred    bool   `json:"barred"`              // its key is revoked or convicted
 	Standing  string `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
 	Successor string `json:"successor,omitempty"` // who took over its parts
 	Pulse     *Pulse `json:"pulse,omitempty"`     // nil if the node that answered does not hear from it
@@ -128,7 +134,7 @@ func leads(s *api.StatusResponse) bool { return s.GetLeader() == s.GetNode() }
 // merit lists what makes one view better than another, the weightiest first.
 func merit(s *api.StatusResponse) []uint64 {
 	score := map[bool]uint64{true: 1}
-	return []uint64{score[s.GetFresh()], score[s.GetBid() != nil], score[leads(s)], s.GetHeight(), uint64(len(s.GetProblems()))}
+	return []uint64{score[s.GetFresh()], score[s.GetFork()], score[s.GetBid() != nil], score[leads(s)], s.GetHeight(), uint64(len(s.GetProblems()))}
 }
 
 func newStatus(s *api.StatusResponse) *Status {
@@ -136,6 +142,7 @@ func newStatus(s *api.StatusResponse) *Status {
 	status := &Status{
 		Node: s.GetNode(), Fresh: s.GetFresh(), Healthy: s.GetHealthy(), Problems: list(s.GetProblems()), Tolerates: -1,
 		Leader: s.GetLeader(), Acceptors: list(s.GetAcceptors()), Matchmakers: list(s.GetMatchmakers()), Spares: list(s.GetSpares()),
+		Fork: s.GetFork(), Convicted: list(s.GetConvicted()),
 		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
 	}
 	pulses := map[string]*Pulse{}
@@ -147,7 +154,7 @@ func newStatus(s *api.StatusResponse) *Status {
 	}
 	for _, m := range s.GetMembers() {
 		status.Members = append(status.Members, Member{
-			Name: m.GetName(), Hospital: m.GetHospital(), Address: m.GetClientAddress(), Replica: m.GetReplica(),
+			Name: m.GetName(), Hospital: m.GetHospital(), Address: m.GetClientAddress(), Replica: m.GetReplica(), Barred: m.GetBarred(),
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Pulse: pulses[m.GetName()],
 		})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
@@ -16,8 +17,14 @@ type verifier struct {
 	newRound chan struct{} // signalled when the head enters a round: the members may have changed
 	saved    savedEvidence
 
-	mu   sync.Mutex
-	head ledger.Header // the highest block known to be committed
+	onFork  func(*ForkError)
+	forking sync.Once
+	fork    atomic.Pointer[ForkError]
+
+	mu         sync.Mutex
+	head       ledger.Header    // the highest block known to be committed
+	headCommit *ledger.Commit   // of that block alone, or nil at genesis
+	witnessed  []*ledger.Commit // some earlier heads; replaced, never changed
 }
 
 func newVerifier(genesis *ledger.Genesis) *verifier {
@@ -27,6 +34,9 @@ func newVerifier(genesis *ledger.Genesis) *verifier {
 // check verifies a commit, fetching from its sender any charters that it needs.
 // Everything that the client believes about the log passes through here.
 func (v *verifier) check(ctx context.Context, from link, commit *ledger.Commit) error {
+	if fork := v.fork.Load(); fork != nil {
+		return fork
+	}
 	if len(commit.Proposals) == 0 {
 		return errors.New("it sent a commit with no block")
 	}
@@ -44,12 +54,17 @@ func (v *verifier) check(ctx context.Context, from link, commit *ledger.Commit) 
 	if err := v.lineage.CheckCommit(commit); err != nil {
 		return fmt.Errorf("it sent a bad proof: %w", err)
 	}
+	if err := v.compare(commit); err != nil {
+		return err
+	}
 	v.saved.add(v.lineage, commit)
-	v.advance(last)
+	v.advance(commit)
 	return nil
 }
 
-func (v *verifier) advance(h *ledger.Header) {
+func (v *verifier) advance(commit *ledger.Commit) {
+	last := commit.Proposals[len(commit.Proposals)-1:]
+	h := &last[0].Header
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if h.Height <= v.head.Height {
@@ -58,7 +73,7 @@ func (v *verifier) advance(h *ledger.Header) {
 	if v.head.Height > 0 && h.Round != v.head.Round {
 		signal(v.newRound)
 	}
-	v.head = *h
+	v.head, v.headCommit = *h, &ledger.Commit{Proposals: last, Certificate: commit.Certificate}
 }
 
 func (v *verifier) latest() ledger.Header {
@@ -104,16 +119,26 @@ func (v *verifier) decode(ctx context.Context, from link, encoded []byte) (*ledg
 // end asks a node for the log's length. A node can give a fresh one only while
 // it is in touch with a quorum, so this is also the test of a node worth using.
 func (v *verifier) end(ctx context.Context, from link, fresh bool) (ledger.Position, error) {
-	head, err := from.Head(ctx, &api.HeadRequest{Fresh: fresh})
+	if fork := v.fork.Load(); fork != nil {
+		return 0, fork
+	}
+	seen := v.witness(nil)
+	head, err := from.Head(ctx, &api.HeadRequest{Fresh: fresh, Seen: v.headersOf(seen)})
 	if err != nil {
 		return 0, callError(err)
+	} else if len(head.GetExhibit()) > 0 {
+		return 0, v.judge(head.GetExhibit(), seen)
 	}
 	commit, err := v.decode(ctx, from, head.GetCommit())
 	if err != nil {
 		return 0, err
 	}
+	v.witness(commit)
 	return commit.Proposals[len(commit.Proposals)-1].End(), nil
 }
+
+// Genesis returns the root of trust that the client verifies against.
+func (c *Client) Genesis() *ledger.Genesis { return c.verifier.lineage.Genesis() }
 
 // WithLineage returns a copy of one of this client's receipts that can be
 // checked against genesis alone. The lineage is large, and the same for many

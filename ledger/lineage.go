@@ -74,6 +74,21 @@ func (l *Lineage) Path(to Hash, after Round) []*Charter {
 	return path
 }
 
+// Diverge reports whether two committed blocks cannot be in one log, as far as
+// they and the lineage can tell. If they are on one round's two branches, that
+// may take the blocks of one height.
+func (l *Lineage) Diverge(a, b *Header) bool {
+	if b.Round.Less(a.Round) {
+		a, b = b, a
+	}
+	if path := l.Path(b.Charter, a.Round); len(path) > 0 {
+		if b = &path[0].Base.Header; b.Round != a.Round || b.Height < a.Height {
+			return true
+		}
+	}
+	return a.Excludes(b)
+}
+
 // CheckPlace requires a header of its charter's round that lies after the base.
 func (l *Lineage) CheckPlace(h *Header) error {
 	c := l.Charter(h.Charter)

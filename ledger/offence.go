@@ -21,6 +21,10 @@ const (
 	LostState Offence = "lost state"
 )
 
+// Lie reports whether the offence is one of the six that convict a node. The
+// others may come of an honest mistake with a disk.
+func (o Offence) Lie() bool { return o != WrongVouch && o != LostState }
+
 // Contradiction names the offence, if any, in one seat's saying a and b, where
 // b is the one that hides something. It checks no signature, and takes no
 // account of whether they are recalled.

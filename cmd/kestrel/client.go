@@ -45,7 +45,7 @@ func (f *clientFlags) profile() (*client.Profile, error) {
 func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) error) *cobra.Command {
 	var flags clientFlags
 	flags.add(cmd)
-	evidence := cmd.Flags().String("evidence", "", "add the evidence for all that is verified to this bundle `FILE`")
+	evidence := cmd.Flags().String("evidence", "", "add the evidence for all that is verified to this bundle `FILE`, and require the log that it shows")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		profile, err := flags.profile()
 		if err != nil {
@@ -58,6 +58,9 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) er
 			}
 			defer func() { err = cmp.Or(err, closeBundle(bundle)) }()
 			flags.options.Evidence = bundle
+			if info, err := bundle.Stat(); err == nil && info.Mode().IsRegular() {
+				flags.options.Seen = io.NewSectionReader(bundle, 0, info.Size())
+			}
 		}
 		c, err := client.Dial(cmd.Context(), profile, flags.options)
 		if err != nil {

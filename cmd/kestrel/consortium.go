@@ -14,7 +14,7 @@ import (
 func consortiumCommand() *cobra.Command {
 	dir := new(string)
 	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
-		foundCommand(dir), enrolCommand(dir), genesisCommand(dir))
+		foundCommand(dir), enrolCommand(dir), genesisCommand(dir), signRecoveryCommand(dir))
 	for _, child := range cmd.Commands() {
 		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
 		cli.Require(child, "dir")

@@ -76,7 +76,7 @@ func export(from *sources, names []string, path string) error {
 
 // openBundle only ever appends, so that no evidence is lost by a slip.
 func openBundle(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644) //nolint:gosec // it holds no patient data
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644) //nolint:gosec // it holds no patient data
 	return file, cli.Exit(cli.ExitUsage, err)
 }
 

@@ -17,10 +17,10 @@ func rootCommand() *cobra.Command {
 		demoCommand(), benchCommand(),
 		devCommand(),
 		consortiumCommand(),
-		cli.Group("node", "Set up and run a node", nodeInitCommand(), noderun.Command()),
+		cli.Group("node", "Set up and run a node", nodeInitCommand(), noderun.Command(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
-		appendCommand(), readCommand(), statusCommand(), memberCommand(), vouchCommand(), actionsCommand(),
-		verifyCommand(), auditCommand(), cli.Group("evidence", "Keep evidence for an auditor", exportCommand()),
+		appendCommand(), readCommand(), statusCommand(), memberCommand(), vouchCommand(), revokeCommand(), actionsCommand(),
+		verifyCommand(), auditCommand(), orphansCommand(), cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),
 		versionCommand(),
 	)
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/cli"
 	"example.com/kestrel/internal/store"
+	"example.com/kestrel/internal/watch"
 	"example.com/kestrel/ledger"
 )
 
@@ -125,6 +127,9 @@ func (s *sources) readPath(path string, named bool) error {
 
 func (s *sources) readFolder(dir string) error {
 	if err := store.ReadEvidence(dir, s.log, s.add); !errors.Is(err, store.ErrNoData) {
+		if alarm := s.readPath(filepath.Join(dir, watch.Folder), false); !errors.Is(alarm, fs.ErrNotExist) {
+			return errors.Join(err, alarm)
+		}
 		return err
 	}
 	entries, err := os.ReadDir(dir)

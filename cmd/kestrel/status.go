@@ -27,7 +27,11 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cli.Print(cmd, status, "%s\n%s", describeHealth(status), describeMembers(status))
+		err = cli.Print(cmd, status, "%s\n%s", describeHealth(status), describeMembers(status))
+		if err == nil && status.Fork {
+			return client.ErrForked
+		}
+		return err
 	})
 }
 
@@ -37,6 +41,8 @@ func describeHealth(s *client.Status) string {
 		text = "Healthy."
 	}
 	switch {
+	case s.Fork:
+		text += " THE LOG HAS FORKED."
 	case !s.Fresh:
 		text += " No quorum answered, so appends may be waiting."
 	case s.Tolerates == 0:
@@ -94,6 +100,7 @@ func describeParts(s *client.Status, m client.Member) string {
 	add("leader", m.Name == s.Leader)
 	add("acceptor", slices.Contains(s.Acceptors, m.Name))
 	add("matchmaker", slices.Contains(s.Matchmakers, m.Name))
+	add("BARRED", m.Barred)
 	add("replica", m.Replica)
 	add("spare", slices.Contains(s.Spares, m.Name))
 	add(m.Standing+" for "+m.Successor, m.Standing != "serving")

@@ -51,7 +51,7 @@ func (n *node) run(ctx, stop context.Context) error {
 	defer timer.Stop()
 	stopping := stop.Done()
 	var giveUp <-chan time.Time
-	for giveUp == nil || n.mayHandOver() {
+	for giveUp == nil || !n.halted() && n.mayHandOver() {
 		var event func()
 		select {
 		case event = <-n.events:
@@ -65,6 +65,10 @@ func (n *node) run(ctx, stop context.Context) error {
 			return nil
 		case <-ctx.Done():
 			return nil
+		}
+		if n.halted() {
+			timer.Reset(haltPoll)
+			continue
 		}
 		n.turn(event)
 		timer.Reset(n.core.Deadline())
@@ -187,6 +191,9 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 	if lane == peer.History {
 		return n.history.Receive(from, frame)
 	}
+	if lane == peer.Watch {
+		return n.watch.Receive(from, frame)
+	}
 	m, err := paxos.Decode(frame)
 	if err != nil {
 		return err
@@ -210,7 +217,9 @@ func (n *node) serveFetches(ctx context.Context) {
 	for {
 		select {
 		case fetch := <-n.fetches:
-			n.send(fetch.Complete(read))
+			if reply := fetch.Complete(read); !n.crosses(fetch, reply) {
+				n.send(reply)
+			}
 		case <-ctx.Done():
 			return
 		}

@@ -16,6 +16,7 @@ func (n *node) metrics() *prometheus.Registry {
 	registry.MustRegister(unchecked(func(to chan<- prometheus.Metric) {
 		status := n.Status()
 		n.collectOwn(to, status)
+		n.collectAlarm(to, status)
 		if status.Leads() {
 			collectCluster(to, status)
 		}

@@ -63,6 +63,8 @@ func (n *node) serveLoopback(ctx context.Context, monitor http.Handler) error {
 // ready says why clients should not be sent to this node, if they should not.
 func (n *node) ready() error {
 	switch status := n.Status(); {
+	case n.halted():
+		return errors.New("halted: the log has forked")
 	case status.Released():
 		return errors.New("released: this machine may be switched off")
 	case status.Leader == ledger.Seat{}:

@@ -25,6 +25,7 @@ import (
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/internal/store"
+	"example.com/kestrel/internal/watch"
 	"example.com/kestrel/ledger"
 )
 
@@ -49,6 +50,7 @@ type node struct {
 	network *peer.Network
 	history *history.History
 	gateway *gateway.Gateway
+	watch   *watch.Watch
 	loop
 
 	status    atomic.Pointer[paxos.Status]
@@ -103,6 +105,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	defer clients.Close()
 	n.network, err = peer.Listen(peer.Config{
 		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: n.lineage.ID(), Logger: log, Receive: n.receive, Dial: m.Dial,
+		Barred: n.barred,
 	})
 	if err != nil {
 		return err
@@ -116,13 +119,19 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	parts.Go(func() error { defer cancel(); return n.run(ctx, stop) })
 	parts.Go(func() error { n.gateway.Run(ctx); return nil })
 	parts.Go(func() error { n.history.Run(ctx); return nil })
+	parts.Go(func() error { n.watch.Run(ctx); return nil })
 	parts.Go(func() error { n.checkSelf(ctx); return nil })
 	monitor := n.monitor()
 	parts.Go(func() error { return n.serveLoopback(ctx, monitor) })
 	parts.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
-			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Monitor: monitor, Logger: log,
-			Evidence: func(w io.Writer) error { return store.ExportEvidence(c.DataDir, n.lineage.ID(), w) },
+			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Watch: n.watch, Monitor: monitor, Logger: log,
+			Evidence: func(w io.Writer) error {
+				if _, err := w.Write(n.watch.Compare(nil)); err != nil { // the other side of any fork
+					return err
+				}
+				return store.ExportEvidence(c.DataDir, n.lineage.ID(), w)
+			},
 		})
 	})
 	for range serveWorkers {
@@ -156,6 +165,9 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 		RetainBytes: c.RetainBytes, RetainAge: c.RetainAge, Discard: c.Discard, Archive: c.Archive,
 	})
 	if err != nil {
+		return err
+	}
+	if n.watch, err = n.newWatch(); err != nil {
 		return err
 	}
 	n.gateway = gateway.New(gateway.Config{Seat: n.seat, Lineage: n.lineage, Log: n.history, Submit: n.submit, Wake: n.Wake, Logger: n.log})

@@ -29,6 +29,7 @@ type chain struct {
 	certificate *ledger.Certificate // of committed, or nil at genesis
 	state       *state.State        // after committed
 	announced   bool                // the caller has been given the session table
+	founding    *ledger.Charter     // stands for committed's, from a restart until the next commit
 
 	pending map[ledger.Hash]*link
 
@@ -59,7 +60,12 @@ func newChain(lineage *ledger.Lineage, out *Effects) chain {
 }
 
 // charter returns the charter of the last certified round.
-func (ch *chain) charter() *ledger.Charter { return ch.lineage.Charter(ch.committed.Charter) }
+func (ch *chain) charter() *ledger.Charter {
+	if ch.founding != nil {
+		return ch.founding
+	}
+	return ch.lineage.Charter(ch.committed.Charter)
+}
 
 // learn adds charters to the lineage and to the disk.
 func (ch *chain) learn(charters ...*ledger.Charter) error {
@@ -118,7 +124,7 @@ func mustApply(s *state.State, b *state.Block) {
 // add checks a block and makes it pending. It reports whether the block was new.
 func (ch *chain) add(b *state.Block) (bool, error) {
 	hash := b.Hash()
-	if b.Height <= ch.committed.Height || ch.pending[hash] != nil {
+	if b.Height <= ch.committed.Height || ch.pending[hash] != nil || ch.writtenOff(b.Round) {
 		return false, nil
 	}
 	if !ch.holds(b.Parent) || ch.lineage.Charter(b.Charter) == nil {
@@ -200,7 +206,7 @@ func (ch *chain) skip(snapshot *state.Snapshot, blocks []*state.Block, certifica
 	if err := ch.lineage.CheckCommit(&proof); err != nil {
 		return err
 	}
-	if !ch.leadsTo(&blocks[0].Header) {
+	if !ch.leadsTo(&blocks[0].Header) || ch.writtenOff(blocks[0].Round) {
 		return fmt.Errorf("the snapshot at height %d is of a branch that leaves the committed log", snapshot.Height)
 	}
 	s, err := snapshot.Restore(blocks[0])
@@ -232,7 +238,7 @@ func (ch *chain) leadsTo(h *ledger.Header) bool {
 // advance records a commit that has been applied to the state.
 func (ch *chain) advance(commit Commit, snapshot *state.Snapshot) {
 	ch.committed, ch.hash = commit.Blocks[len(commit.Blocks)-1].Proposal, commit.Certificate.Tip.Hash
-	ch.certificate, ch.announced = &commit.Certificate, true
+	ch.certificate, ch.announced, ch.founding = &commit.Certificate, true, nil
 	maps.DeleteFunc(ch.pending, func(_ ledger.Hash, l *link) bool { return l.Height <= ch.committed.Height })
 
 	ch.out.Commits = append(ch.out.Commits, commit)
@@ -269,7 +275,7 @@ func (ch *chain) take(snapshot *state.Snapshot, blocks []*state.Block, certifica
 
 // replay rebuilds the chain from the disk, with the checks that a peer's blocks
 // get. What fails them is left out, and is fetched again like anything missing.
-func (ch *chain) replay(disk *Disk) {
+func (ch *chain) replay(disk *Disk, restart *Restart) {
 	for _, charter := range disk.Charters {
 		_ = ch.learn(charter)
 	}
@@ -278,6 +284,7 @@ func (ch *chain) replay(disk *Disk) {
 			break
 		}
 	}
+	ch.restart(restart)
 	for _, b := range openAll(disk.Pending) {
 		_, _ = ch.add(b)
 	}

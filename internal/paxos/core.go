@@ -91,7 +91,10 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 	c.proposed = c.Lineage.Start()
 	c.memory = recall(disk, c.Lineage.Start())
 	c.chain = newChain(c.Lineage, &c.out)
-	c.chain.replay(disk)
+	c.chain.replay(disk, c.memory.restart)
+	if r := c.memory.restart; r != nil && c.chain.committed.Round.Generation >= r.Recovery.Generation {
+		c.memory.restart = nil
+	}
 	c.memory.begin(c.seat, c.chain.charter())
 	c.view = newView()
 	c.noteRound(c.memory.highest())

@@ -119,7 +119,7 @@ func (c *Core) fetch() {
 	if c.now < f.askAt || c.congested || !c.following() {
 		return
 	}
-	m := &Fetch{From: c.chain.committed.Height + 1, Known: higher(f.known, c.chain.committed.Round)}
+	m := &Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: higher(f.known, c.chain.committed.Round)}
 	if tip := c.memory.tip.Hash(); c.chain.holds(tip) {
 		m.Have = tip
 	}
@@ -242,7 +242,7 @@ func (c *Core) serve(to ledger.Key, m *Fetch) {
 	case len(reply.Charters) >= maxFetchCharters:
 		reply.Charters = reply.Charters[:maxFetchCharters]
 	case m.From <= ch.committed.Height:
-		c.out.Serve = append(c.out.Serve, Serve{to, m.From, m.From < ch.skipBelow, ch.snapshot, reply})
+		c.out.Serve = append(c.out.Serve, Serve{to, m.From, m.After, m.From < ch.skipBelow, ch.snapshot, reply})
 		return
 	default:
 		held := slices.IndexFunc(pending, func(l *link) bool { return l.hash == m.Have })
@@ -257,10 +257,14 @@ func (c *Core) serve(to ledger.Key, m *Fetch) {
 type Serve struct {
 	to       ledger.Key
 	from     ledger.Height
+	after    ledger.Hash
 	far      bool // the asker had better skip
 	snapshot *state.Snapshot
 	reply    *Blocks
 }
+
+// Asker returns the asker's committed block.
+func (s Serve) Asker() (ledger.Height, ledger.Hash) { return s.from - 1, s.after }
 
 // Complete finishes the reply, given a way to read about FetchBytes of the
 // committed log. It does not touch the core, so it may run beside it.

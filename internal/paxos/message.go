@@ -74,6 +74,7 @@ type Leading struct {
 // Fetch asks for the log after the sender's committed block.
 type Fetch struct {
 	From  ledger.Height
+	After ledger.Hash  // of its committed block
 	Known ledger.Round // it has the lineage up to this round
 	Have  ledger.Hash  // a pending block that it has
 	Want  ledger.Hash  // a pending block that it wants, with its ancestors

@@ -117,7 +117,7 @@ func (c *Core) noteOpened(round ledger.Round, charter *ledger.Charter) {
 // hearLeader notes a live leader, and whether this node is in its audience.
 func (c *Core) hearLeader(round ledger.Round, inAudience bool) {
 	v := &c.view
-	if round.Less(c.chain.committed.Round) || round.Less(v.leader) && c.now < v.leaderUntil || c.wild(round) {
+	if round.Less(c.chain.charter().Round) || round.Less(v.leader) && c.now < v.leaderUntil || c.wild(round) {
 		return
 	}
 	c.noteOpened(round, nil)

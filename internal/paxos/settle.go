@@ -12,6 +12,9 @@ func (c *Core) settled() bool {
 	b := c.bid
 	charter := *b.charter
 	charter.Base, _ = c.bestTip()
+	if c.chain.founding != nil && charter.Base == c.chain.committed {
+		charter.Recovery = &c.memory.restart.Recovery
+	}
 	charter.Vouches = slices.Clone(b.vouches)
 	base := c.Lineage.Charter(charter.Base.Charter)
 	if base == nil || !c.chain.holds(charter.Base.Hash()) {
@@ -119,5 +122,5 @@ func (c *Core) open(charter *ledger.Charter) {
 	}
 	c.lead.begin(charter, c.now)
 	c.noteOpened(charter.Round, charter)
-	c.extend(&charter.Base.Header, &draft{}, charter)
+	c.extend(&charter.Base.Header, c.opening(charter), charter)
 }

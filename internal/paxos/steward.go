@@ -304,14 +304,15 @@ func (c *Core) admit(card state.Card) error {
 
 // onRequest takes an operator's change. Its sender watches the log for the outcome.
 func (c *Core) onRequest(m *Request) error {
-	if m.Change.Kind != state.Replace && m.Change.Kind != state.Cancel {
+	if m.Change.Kind != state.Replace && m.Change.Kind != state.Cancel && m.Change.Kind != state.Revoke {
 		return fmt.Errorf("a change of kind %d is the leader's to decide", m.Change.Kind)
 	}
 	if c.lead == nil {
 		return nil
 	}
 	unmade := func(s state.Swap) bool { return !c.head().Made(s) }
-	if m.Change.Kind == state.Cancel || slices.ContainsFunc(m.Change.Swaps, unmade) {
+	if m.Change.Kind == state.Cancel || m.Change.Kind == state.Revoke && !c.head().IsRevoked(m.Change.Node) ||
+		slices.ContainsFunc(m.Change.Swaps, unmade) {
 		c.change(m.Change)
 	}
 	return nil

@@ -96,6 +96,7 @@ func (l *Leading) Code(c *ledger.Codec) {
 
 func (m *Fetch) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &m.From)
+	m.After.Code(c)
 	m.Known.Code(c)
 	m.Have.Code(c)
 	m.Want.Code(c)

@@ -58,6 +58,10 @@ func (n *Network) serve(raw net.Conn) {
 	defer in.receiving.Unlock()
 	for in.holds(c) {
 		frame, err := readFrame(c.tls, lane.MaxFrameBytes())
+		if n.config.Barred(r.key) {
+			r.warn("hung up on a peer whose key is revoked or convicted", "name", c.peer.Name)
+			return
+		}
 		if err == nil {
 			err = n.config.Receive(r.key, lane, frame)
 		} else if !errors.Is(err, errFrameTooLarge) {

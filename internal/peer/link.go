@@ -72,7 +72,8 @@ func (l *link) run() {
 	wait := leastRedialWait
 	for attempt := 0; ; attempt++ {
 		c, err := l.dial(attempt)
-		if l.dropStale() && err != nil {
+		// The watch also tries nodes that were rightly switched off long ago.
+		if l.dropStale() && err != nil && l.lane != Watch {
 			l.remote.warn("cannot reach a peer", "error", err)
 		}
 		if err == nil {

@@ -40,11 +40,14 @@ const (
 	Blocks  Lane = 1 // blocks with their entries
 	Batches Lane = 2 // entries on their way into a block
 	History Lane = 3 // backfill and reads of old blocks
+	Watch   Lane = 4 // heads to compare, and evidence of forks
 
-	laneCount = 4
+	laneCount = 5
 )
 
-func (l Lane) String() string { return [laneCount]string{"control", "blocks", "batches", "history"}[l] }
+func (l Lane) String() string {
+	return [laneCount]string{"control", "blocks", "batches", "history", "watch"}[l]
+}
 
 // MaxFrameBytes bounds one frame on the lane.
 func (l Lane) MaxFrameBytes() int {
@@ -64,7 +67,7 @@ func (l Lane) maxQueueBytes() int {
 
 // live reports whether appends wait on the lane. Live lanes are dialled together,
 // so that no handshake falls in the middle of a change of leader.
-func (l Lane) live() bool { return l != History }
+func (l Lane) live() bool { return l != History && l != Watch }
 
 const (
 	warnEvery  = 30 * time.Second // between log lines about one peer, or about strangers
@@ -81,6 +84,10 @@ type Config struct {
 
 	// Dial connects to a peer's address. Nil means [Dial].
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+
+	// Barred, unless it is nil, is asked about each frame. A node that it reports
+	// is sent nothing, and is hung up on.
+	Barred func(ledger.Key) bool
 
 	// Receive is given each frame, to keep. Calls for one peer and lane never
 	// overlap. It may block, which holds the sender back, but must return for Close
@@ -115,6 +122,9 @@ func Listen(config Config) (*Network, error) {
 	if config.Dial == nil {
 		config.Dial = Dial
 	}
+	if config.Barred == nil {
+		config.Barred = func(ledger.Key) bool { return false }
+	}
 	n := &Network{
 		config:    config,
 		listener:  listener,
@@ -133,6 +143,9 @@ func (n *Network) Address() string { return n.config.Advertise }
 // Send queues a frame, which must not be changed afterwards. It never blocks: it
 // drops the frame if too much is waiting, or if the peer cannot soon be reached.
 func (n *Network) Send(to ledger.Key, lane Lane, frame []byte) {
+	if n.config.Barred(to) {
+		return
+	}
 	r := n.remote(to)
 	if len(frame) > lane.MaxFrameBytes() {
 		r.warn("dropped a frame that is too large for its lane", "lane", lane, "bytes", len(frame))

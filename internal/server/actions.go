@@ -52,6 +52,8 @@ func deed(change *state.Change, roster *state.Roster) string {
 		return "replace " + strings.Join(swaps, " ")
 	case state.Cancel:
 		return "cancel the replacement of " + roster.NameOf(change.Node)
+	case state.Revoke:
+		return "revoke the key of " + roster.NameOf(change.Node)
 	default:
 		return fmt.Sprintf("make a change of kind %d", change.Kind)
 	}

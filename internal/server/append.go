@@ -25,6 +25,9 @@ func (s *server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 	return res, s.use(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
 		defer cancel()
+		if err := s.checkWriter(ctx); err != nil {
+			return err
+		}
 		receipt, err := s.gateway.Append(ctx, &ledger.Entry{
 			Origin: caller(ctx).Hospital, Writer: req.Writer, Sequence: req.Sequence,
 			Key: req.Key, Payload: req.Payload, Signature: req.Signature,
@@ -53,7 +56,7 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 		defer stream.Close()
 		// This goroutine ends with the call, which closes the request's body.
 		received := make(chan error, 1)
-		go func() { received <- receiveEntries(ctx, client, stream) }()
+		go func() { received <- s.receiveEntries(ctx, client, stream) }()
 
 		beat := s.newHeartbeat()
 		defer beat.Stop()
@@ -84,7 +87,7 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 }
 
 // receiveEntries returns nil once the client has closed its side.
-func receiveEntries(ctx context.Context, client *appendStream, stream *gateway.Stream) error {
+func (s *server) receiveEntries(ctx context.Context, client *appendStream, stream *gateway.Stream) error {
 	for {
 		req, err := client.Receive()
 		switch {
@@ -93,6 +96,9 @@ func receiveEntries(ctx context.Context, client *appendStream, stream *gateway.S
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case err != nil:
+			return err
+		}
+		if err := s.checkWriter(ctx); err != nil {
 			return err
 		}
 		if err := stream.Send(ctx, req.Entries); err != nil {

@@ -47,6 +47,8 @@ func classify(err error) (*api.Failure, connect.Code) {
 		f.Reason, code, f.NextSequence = api.Reason_REASON_GAP, connect.CodeAborted, gap.Next
 	case errors.Is(err, errBusy):
 		f.Reason, code = api.Reason_REASON_BUSY, connect.CodeResourceExhausted
+	case errors.Is(err, errForked):
+		f.Reason, code = api.Reason_REASON_FORKED, connect.CodeFailedPrecondition
 	case errors.Is(err, errReleased):
 		f.Reason, code = api.Reason_REASON_RELEASED, connect.CodeUnavailable
 	default:

@@ -29,7 +29,7 @@ func rule(procedure string, id enrol.Identity) (uses resource, right string, has
 		return appendStreams, "a writer", id.Writer
 	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogReceiptProcedure:
 		return readCalls, "a reader", id.Reader
-	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogEvidenceProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
+	case api.LogHeadProcedure, api.LogReportProcedure, api.LogLineageProcedure, api.LogEvidenceProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
 		"/metrics", "/healthz", "/readyz":
 		return otherCalls, "a member", id.Writer || id.Reader || id.Operator || id.Node
 	default:
@@ -58,6 +58,12 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 			refuse(connect.NewError(connect.CodeUnauthenticated, err))
 			return
 		}
+		r = r.WithContext(context.WithValue(r.Context(), identityKey{}, id))
+		check := func() error { return s.checkKey(r.Context()) }
+		if err := check(); err != nil {
+			refuse(err)
+			return
+		}
 		uses, right, has := rule(r.URL.Path, id)
 		if !has {
 			refuse(connect.NewError(connect.CodePermissionDenied,
@@ -76,14 +82,13 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 		defer limit.release(1)
 
 		control := http.NewResponseController(w)
-		r = r.WithContext(context.WithValue(r.Context(), identityKey{}, id))
 		if r.URL.Path != api.LogAppendStreamProcedure && r.ContentLength != 0 {
 			body := &meteredBody{ReadCloser: r.Body, limit: s.usages.allowance(id, bodyBytes)}
 			defer func() { body.limit.release(body.bytes) }()
 			r.Body = body
 			_ = control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines
 		}
-		mux.ServeHTTP(&timedWriter{ResponseWriter: w, control: control, timeout: s.stallTimeout}, r)
+		mux.ServeHTTP(&timedWriter{ResponseWriter: w, control: control, check: check, timeout: s.stallTimeout}, r)
 	})
 }
 
@@ -110,11 +115,15 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 type timedWriter struct {
 	http.ResponseWriter
 	control *http.ResponseController
+	check   func() error // whether the caller may still be written to
 	timeout time.Duration
 	renewed time.Time
 }
 
 func (w *timedWriter) Write(p []byte) (int, error) {
+	if err := w.check(); err != nil {
+		return 0, err
+	}
 	if now := time.Now(); now.Sub(w.renewed) > w.timeout/32 {
 		w.renewed = now
 		_ = w.control.SetWriteDeadline(now.Add(w.timeout)) // if it fails, so will the write

@@ -23,6 +23,7 @@ import (
 	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/state"
+	"example.com/kestrel/internal/watch"
 	"example.com/kestrel/ledger"
 )
 
@@ -51,7 +52,7 @@ func start(t *testing.T, adjust ...func(*server.Config)) *node {
 	n.url = "https://" + listener.Addr().String()
 	config := server.Config{
 		Credentials: enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n1", Hospital: "north", Node: true}),
-		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Node: n, Logger: slog.New(slog.DiscardHandler),
+		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Node: n, Watch: calm{n}, Logger: slog.New(slog.DiscardHandler),
 		Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
 	}
 	for _, f := range adjust {
@@ -218,3 +219,11 @@ func (n *node) wantReason(err error, reason api.Reason) {
 		n.Fatalf("got %v, want %v", err, reason)
 	}
 }
+
+// calm is a watch that meets no fork.
+type calm struct{ n *node }
+
+func (calm) Alarm() *watch.Alarm                 { return new(watch.Alarm) }
+func (c calm) Barred(key ledger.Key) bool        { return c.n.Status().Roster.IsRevoked(key) }
+func (calm) Compare([]ledger.Header) []byte      { return nil }
+func (calm) Report([]byte, ledger.Verdict) error { return nil }

@@ -201,10 +201,17 @@ func (s *server) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.Rec
 }
 
 func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
-	res := new(api.HeadResponse)
+	exhibit, err := s.compare(req.Seen)
+	res := &api.HeadResponse{Exhibit: exhibit}
+	if err != nil || exhibit != nil {
+		return res, err
+	}
 	return res, s.use(ctx, func(ctx context.Context) error {
 		head, err := s.head(ctx, req.Fresh)
-		if err == nil {
+		if err == nil && req.Fresh {
+			res.Exhibit, err = s.compare(req.Seen) // it may only now have reached their heights
+		}
+		if err == nil && res.Exhibit == nil {
 			res.Commit, res.NextPosition = ledger.Marshal(&head.Commit), uint64(head.End())
 		}
 		return err

@@ -47,6 +47,7 @@ type Config struct {
 	Lineage     *ledger.Lineage
 	Gateway     *gateway.Gateway
 	Node        Node
+	Watch       Watch
 	Evidence    func(io.Writer) error // writes the disk's evidence as a bundle
 	Monitor     http.Handler          // serves metrics and health checks
 	Logger      *slog.Logger
@@ -67,6 +68,7 @@ type server struct {
 	lineage     *ledger.Lineage
 	gateway     *gateway.Gateway
 	node        Node
+	watcher     Watch
 	evidence    func(io.Writer) error
 
 	stallTimeout time.Duration
@@ -84,7 +86,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
 		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway,
-		node: config.Node, evidence: config.Evidence,
+		node: config.Node, watcher: config.Watch, evidence: config.Evidence,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)

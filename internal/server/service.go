@@ -22,7 +22,7 @@ const (
 )
 
 // A service is a stretch of time in which the node takes appends and reads. It
-// ends when the node is released. Another begins if the node is given parts again.
+// ends when the node is released or halts. Another begins if the node is given parts again.
 type service struct {
 	context.Context
 	end context.CancelFunc
@@ -58,6 +58,9 @@ func (s *server) watch(ctx context.Context) {
 				woken = now
 				s.node.Wake()
 			}
+			if s.halted() {
+				s.service.Swap(newService()).end()
+			}
 			if status := s.node.Status(); status.Roster != roster || status.Dismissed {
 				if roster = status.Roster; status.Released() {
 					s.service.Swap(newService()).end()
@@ -71,14 +74,21 @@ func (s *server) watch(ctx context.Context) {
 func (s *server) use(ctx context.Context, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(s.service.Load(), func() { cancel(errReleased) })()
+	defer context.AfterFunc(s.service.Load(), func() {
+		if s.halted() {
+			cancel(errForked)
+		}
+		cancel(errReleased)
+	})()
 	return s.outlast(func() error { return call(ctx) })
 }
 
 // outlast is use for a call that goes on if the node is released meanwhile.
 func (s *server) outlast(call func() error) error {
 	status := s.node.Status()
-	if status.Released() {
+	if s.halted() {
+		return wire(errForked)
+	} else if status.Released() {
 		return wire(errReleased)
 	}
 	if !status.Following {

@@ -26,7 +26,7 @@ func (s *server) Members(context.Context, *api.MembersRequest) (*api.MembersResp
 	status, log := s.node.Status(), s.lineage.ID()
 	return &api.MembersResponse{
 		Node: s.credentials.Name, Log: log[:], Height: uint64(status.Committed.Height),
-		Leader: leaderName(status), Members: members(status.Roster),
+		Leader: s.leaderName(status), Members: s.members(status.Roster),
 	}, nil
 }
 
@@ -47,6 +47,14 @@ func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.Sta
 		res.Problems = append(res.Problems, ownProblems(status)...)
 		return context.Cause(ctx)
 	})
+	status := s.node.Status()
+	if s.halted() {
+		res, err = s.describe(status), nil
+		res.Problems, res.Peers, res.Bid = nil, nil, nil // they are as of the halt
+	}
+	if err == nil {
+		s.addAlarm(res, status.Roster)
+	}
 	return res, err
 }
 
@@ -70,11 +78,11 @@ func (s *server) verdict(ctx context.Context) (status *paxos.Status, fresh, heal
 func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 	roster, charter, head := status.Roster, status.Charter, s.gateway.Head()
 	res := &api.StatusResponse{
-		Node: s.credentials.Name, Problems: slices.Clone(status.Problems), Leader: leaderName(status),
+		Node: s.credentials.Name, Problems: slices.Clone(status.Problems), Leader: s.leaderName(status),
 		Acceptors:   names(roster, charter.Acceptors.Nodes()),
 		Matchmakers: names(roster, charter.Matchmakers().Nodes()),
 		Spares:      names(roster, roster.Keys((*state.Member).Spare)),
-		Members:     members(roster),
+		Members:     s.members(roster),
 	}
 	last := status.Committed
 	if head.Height > 0 {
@@ -113,8 +121,8 @@ func ownProblems(status *paxos.Status) (problems []string) {
 	return problems[:min(len(problems), maxOwnProblems)]
 }
 
-func leaderName(status *paxos.Status) string {
-	if status.Leader == (ledger.Seat{}) {
+func (s *server) leaderName(status *paxos.Status) string {
+	if status.Leader == (ledger.Seat{}) || s.halted() {
 		return ""
 	}
 	return status.Roster.NameOf(status.Leader.Node)
@@ -138,13 +146,14 @@ var standings = map[state.Standing]api.Standing{
 	state.Released:    api.Standing_STANDING_RELEASED,
 }
 
-func members(roster *state.Roster) []*api.Member {
+func (s *server) members(roster *state.Roster) []*api.Member {
 	list := make([]*api.Member, len(roster.Members))
 	for i := range roster.Members {
 		m := &roster.Members[i]
 		list[i] = &api.Member{
 			Name: m.Name(), Hospital: m.Enrolment.Hospital, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
 			Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
+			Barred: s.watcher.Barred(m.Key()),
 		}
 		if m.Successor != (ledger.Key{}) {
 			list[i].Successor = roster.NameOf(m.Successor)

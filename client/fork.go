@@ -1,0 +1,220 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// maxWitnessed bounds the heads that nodes are asked to compare with their own
+	// logs. One would not do: a node that is behind it cannot judge it.
+	maxWitnessed = 8
+
+	maxTold     = 8 // nodes that are handed evidence; they tell the rest
+	tellTimeout = 2 * time.Second
+)
+
+// A ForkError is [ErrForked] with its evidence. Once a client has met one, all
+// its appends and reads end with it.
+type ForkError struct {
+	// Abandoned says that the log has been recovered on another branch, so some of
+	// what this client saw is no longer in it.
+	Abandoned bool
+	// Evidence is a bundle for `kestrel audit`. It holds no patient data.
+	Evidence []byte
+	// File is where the evidence was saved, beside [Profile.CacheFile], or empty.
+	File string
+
+	conflict *audit.Conflict
+}
+
+func (e *ForkError) Unwrap() error { return ErrForked }
+
+func (e *ForkError) Error() string {
+	text := fmt.Sprintf("%v: %v; call an operator", ErrForked, e.conflict)
+	if e.Abandoned {
+		text = fmt.Sprintf("%v, and was recovered without a branch that this client saw: %v; "+
+			"have an operator list the orphaned appends before you start afresh", ErrForked, e.conflict)
+	}
+	if e.File != "" {
+		text += "; the evidence is in " + e.File
+	}
+	return text
+}
+
+// compare requires that a verified commit can be in one log with the head.
+func (v *verifier) compare(commit *ledger.Commit) error {
+	v.mu.Lock()
+	head := v.headCommit
+	v.mu.Unlock()
+	if head == nil {
+		return nil
+	}
+	first, last := commit.Proposals[0].Height, commit.Certificate.Tip.Height
+	for _, height := range []ledger.Height{min(max(head.Certificate.Tip.Height, first), last), last} {
+		if rest := commit.Proposals[height-first:]; v.lineage.Diverge(&head.Proposals[0].Header, &rest[0].Header) {
+			conflict := &audit.Conflict{head, {Proposals: rest, Certificate: commit.Certificate}}
+			if audit.Era(commit) < audit.Era(head) {
+				return errStale
+			}
+			return v.forked(conflict, audit.Era(commit) > conflict.Era())
+		}
+	}
+	return nil
+}
+
+var errStale = errors.New("it is on a branch that a recovery has given up")
+
+// witness adds a commit, unless it is nil, to those that nodes are asked about, and returns them all.
+func (v *verifier) witness(commit *ledger.Commit) []*ledger.Commit {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range []*ledger.Commit{v.headCommit, commit} {
+		if c != nil && !slices.ContainsFunc(v.witnessed, func(o *ledger.Commit) bool { return o.Certificate.Tip == c.Certificate.Tip }) {
+			v.witnessed = append(slices.Clone(v.witnessed[max(0, len(v.witnessed)+1-maxWitnessed):]), c)
+		}
+	}
+	return v.witnessed
+}
+
+// headersOf begins with genesis, so that even a new client asks to be shown a fork.
+func (v *verifier) headersOf(commits []*ledger.Commit) [][]byte {
+	start := v.lineage.Start()
+	headers := [][]byte{ledger.Marshal(&start.Header)}
+	for _, c := range commits {
+		headers = append(headers, ledger.Marshal(&c.Proposals[0].Header))
+	}
+	return headers
+}
+
+// judge returns the error for an exhibit that a node sent in place of its head.
+// A node's mere word for a fork is a reason to use another node.
+func (v *verifier) judge(exhibit []byte, ours []*ledger.Commit) error {
+	theirs, err := audit.ReadExhibit(v.lineage, exhibit)
+	if err != nil {
+		return fmt.Errorf("it sent a bad proof: %w", err)
+	}
+	era := audit.Era(ours...)
+	conflict := cmp.Or(audit.FindConflict(v.lineage, ours, theirs, era), audit.FindConflict(v.lineage, theirs, theirs, era))
+	if conflict == nil {
+		return errStale
+	}
+	return v.forked(conflict, audit.Era(theirs...) > conflict.Era())
+}
+
+// forked returns the client's one ForkError, once its evidence is kept and the cluster told.
+func (v *verifier) forked(conflict *audit.Conflict, abandoned bool) error {
+	v.forking.Do(func() {
+		v.saved.add(v.lineage, conflict[0])
+		v.saved.add(v.lineage, conflict[1])
+		e := &ForkError{Abandoned: abandoned, Evidence: audit.Exhibit(v.lineage, conflict[:]...), conflict: conflict}
+		v.onFork(e)
+		v.fork.Store(e)
+	})
+	return v.fork.Load()
+}
+
+func (c *Client) onFork(e *ForkError) {
+	if c.nodes.cacheFile != "" {
+		id := sha256.Sum256(e.Evidence)
+		if file := fmt.Sprintf("%s.fork-%x%s", c.nodes.cacheFile, id[:4], audit.BundleSuffix); writeSynced(file, e.Evidence) == nil {
+			e.File = file
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, tellTimeout)
+	defer cancel()
+	_ = c.tell(ctx, &api.ReportRequest{Exhibit: e.conflict.Brief(c.verifier.lineage)}) // the caller has the evidence either way
+}
+
+func writeSynced(path string, data []byte) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// tell hands a report to several nodes, since any one may be the liar. It fails only if none takes it.
+func (c *Client) tell(ctx context.Context, report *api.ReportRequest) error {
+	nodes := c.nodes.best(anyNode)
+	errs := make([]error, min(len(nodes), maxTold))
+	var calls sync.WaitGroup
+	for i := range errs {
+		calls.Go(func() { _, errs[i] = nodes[i].link().Report(ctx, report) })
+	}
+	if calls.Wait(); slices.Contains(errs, nil) {
+		return nil
+	}
+	for _, err := range errs {
+		if final(callError(err)) {
+			return callError(err)
+		}
+	}
+	return noting(ErrUnavailable, cmp.Or(errs...))
+}
+
+// Report hands the cluster proofs that an audit found. Every node then refuses
+// the keys that they convict of a lie. That stops no appends.
+func (c *Client) Report(ctx context.Context, proofs ledger.Verdict) error {
+	if err := c.verifier.lineage.CheckVerdict(proofs); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	report := new(api.ReportRequest)
+	for _, p := range proofs {
+		report.Proofs = append(report.Proofs, ledger.Marshal(p))
+	}
+	ctx, cancel := context.WithTimeout(ctx, tellTimeout)
+	defer cancel()
+	return c.tell(ctx, report)
+}
+
+// recall takes for the head the highest commit of an earlier client's evidence.
+func (v *verifier) recall(bundle io.Reader) error {
+	var highest *ledger.Commit
+	_, err := audit.ReadBundle(bundle, func(r audit.Record) {
+		switch c := r.Commit; {
+		case r.Charter != nil:
+			_ = v.lineage.Add(r.Charter) // one that is needed is missed below
+		case c == nil || len(c.Proposals) == 0 || c.Certificate.Tip != c.Proposals[len(c.Proposals)-1].Tip():
+		case highest == nil || c.Certificate.Tip.Height > highest.Certificate.Tip.Height:
+			highest = c
+		}
+	})
+	if err != nil || highest == nil {
+		return err
+	}
+	if err := v.lineage.CheckCommit(highest); err != nil {
+		return fmt.Errorf("%w: the earlier evidence is damaged, or of another log: %w", ErrInvalid, err)
+	}
+	v.advance(highest)
+	return nil
+}
+
+// Revoke has every node refuse a node's or a client's key for good, on open
+// connections too. A revoked node keeps its parts, like a dead one, until it is
+// replaced. It needs an operator's credentials.
+func (c *Client) Revoke(ctx context.Context, key ledger.Key) error {
+	if err := c.mayOperate(); err != nil {
+		return err
+	}
+	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	other := func(n *node) bool { return !slices.Equal(n.view.Load().GetKey(), key[:]) }
+	return pick(ctx, c.nodes, other, func(ctx context.Context, n *node) (*api.RevokeResponse, error) {
+		res, err := n.link().admin.Revoke(ctx, &api.RevokeRequest{Key: key[:]})
+		return res, callError(err)
+	}).err
+}

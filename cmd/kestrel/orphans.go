@@ -1,0 +1,120 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/recovery"
+	"example.com/kestrel/internal/store"
+	"example.com/kestrel/ledger"
+)
+
+func orphansCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "orphans --out DIR SOURCE...",
+		Short: "After a recovery, list by hospital the appends that were left on another branch",
+		Long: `List the appends that were committed on an abandoned branch, and are not at the
+same position in the log now. DIR gets HOSPITAL.jsonl for each hospital, with the
+entries and their payloads, so it is patient data.
+
+A SOURCE is a data folder that was set aside, a receipt, or a folder of those.`,
+		Example: "  kestrel orphans --out orphans /var/lib/kestrel.before-recovery-1 receipts/",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().StringVar(&out, "out", "", "a new folder, `DIR`, for the lists")
+	cli.Require(cmd, "out")
+	return withClient(cmd, func(c *client.Client, args []string) error {
+		orphans, err := recovery.NewOrphans(cmd.Context(), c, c.Genesis())
+		if err != nil {
+			return err
+		}
+		for _, source := range args {
+			if err := addOrphans(orphans, source); err != nil {
+				return cli.Exit(cli.ExitUsage, err)
+			}
+		}
+		list, err := orphans.List(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if err := writeOrphans(cmd, list, out); err != nil || len(orphans.Gaps) == 0 {
+			return err
+		}
+		return fmt.Errorf("the lists are whole only if another source had what these lack: %q", orphans.Gaps)
+	})
+}
+
+func addOrphans(orphans *recovery.Orphans, source string) error {
+	return filepath.WalkDir(source, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			if err = orphans.AddFolder(path); errors.Is(err, store.ErrNoData) {
+				return nil
+			} else if err == nil {
+				return fs.SkipDir
+			}
+		case path == source || filepath.Ext(path) == ".json":
+			err = addReceipt(orphans, path)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
+	})
+}
+
+func addReceipt(orphans *recovery.Orphans, path string) error {
+	var receipt ledger.Receipt
+	data, err := os.ReadFile(path)
+	if err = cmp.Or(err, json.Unmarshal(data, &receipt)); err != nil {
+		return err
+	}
+	return orphans.AddReceipt(&receipt)
+}
+
+// writeOrphans takes them in order of hospital.
+func writeOrphans(cmd *cobra.Command, list []*recovery.Orphan, dir string) error {
+	if err := os.Mkdir(dir, 0o700); err != nil { // lists of an earlier run would pass for this one's
+		return cli.Exit(cli.ExitUsage, err)
+	}
+	if len(list) == 0 {
+		cli.Progress(cmd, "These sources hold no orphans.")
+	}
+	for len(list) > 0 {
+		hospital, fates := list[0].Origin, map[recovery.Fate]int{}
+		var lines []byte
+		for ; len(list) > 0 && list[0].Origin == hospital; list = list[1:] {
+			line, err := json.Marshal(list[0])
+			if err != nil {
+				return err
+			}
+			lines = append(append(lines, line...), '\n')
+			fates[list[0].Fate]++
+		}
+		name := url.PathEscape(hospital) // a liar can make up an origin
+		path := filepath.Join(dir, name+".jsonl")
+		if err := os.WriteFile(path, lines, 0o600); err != nil {
+			return err
+		}
+		lost, moved, unknown := fates[recovery.Lost], fates[recovery.Moved], fates[recovery.Unknown]
+		err := cli.Print(cmd, map[string]any{"hospital": hospital, "orphaned": lost, "moved": moved, "unknown": unknown, "file": path},
+			"%s: %d orphaned, %d moved to another position, %d unknown. See %s.", name, lost, moved, unknown, path)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

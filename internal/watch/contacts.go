@@ -1,0 +1,72 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// fewNodes is how many may each talk to every other.
+	fewNodes = 16
+	// strayContacts is how many nodes outside the cluster are tried at each turn.
+	strayContacts = 2
+	// strangerLife is how long a node that is in no roster is tried after its last word.
+	strangerLife = 24 * time.Hour
+)
+
+// contacts returns the nodes to send this turn's beacon to. Most are the same at
+// each turn, since a new one costs a connection.
+func (w *Watch) contacts(turn int) []ledger.Key {
+	status := w.config.Status()
+	self, roster := status.Seat.Node, status.Roster
+	ring := roster.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !w.Barred(m.Key()) })
+	nodes := neighbours(ring, self)
+
+	// A fork begins among the nodes with parts, and may leave its other side with
+	// nodes that have since been released, and know none of the present ones.
+	strays := w.strangers(roster)
+	parts := roster.Keys((*state.Member).HasPart)
+	place := slices.Index(parts, self)
+	if place >= 0 {
+		nodes = append(nodes, parts...)
+		strays = append(strays, roster.Keys(func(m *state.Member) bool { return m.Standing == state.Released })...)
+	}
+	for i := range min(strayContacts, len(strays)) {
+		stray := strays[(turn*strayContacts+i+max(place, 0)*len(strays)/len(parts))%len(strays)]
+		if m := roster.Member(stray); m != nil {
+			w.config.Learn(stray, m.PeerAddress)
+		}
+		nodes = append(nodes, stray)
+	}
+	slices.SortFunc(nodes, ledger.Key.Compare)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node ledger.Key) bool { return node == self })
+}
+
+// neighbours returns those that are 1, 2, 4, ... places after self in a ring of
+// keys. Among 1,000 nodes that is ten each, and news crosses in as many hops.
+func neighbours(ring []ledger.Key, self ledger.Key) (nodes []ledger.Key) {
+	if len(ring) <= fewNodes {
+		return ring
+	}
+	place, _ := slices.BinarySearchFunc(ring, self, ledger.Key.Compare)
+	for step := 1; step < len(ring); step *= 2 {
+		nodes = append(nodes, ring[(place+step)%len(ring)])
+	}
+	return nodes
+}
+
+// strangers lists, in order, the callers that the roster does not know.
+func (w *Watch) strangers(roster *state.Roster) (nodes []ledger.Key) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for node, c := range w.callers {
+		if time.Since(c.heardAt) < strangerLife && roster.Member(node) == nil {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.SortFunc(nodes, ledger.Key.Compare)
+	return nodes
+}

@@ -1,0 +1,166 @@
+// Package watch finds forks without being asked, and spreads the word.
+//
+// A node sends its neighbours a beacon with its committed head, twice a second.
+// One that holds another block at that height, or a lineage that leaves it out,
+// answers with an exhibit: its own commits, certified. That is all it takes to
+// prove a fork, so no node is believed. Whoever has the proof halts, and shows
+// it to each neighbour whose beacon lacks it.
+//
+// The watch reads the store and the core's status, and is on no path of an append.
+package watch
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/store"
+	"example.com/kestrel/internal/store/vfs"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	beaconEvery = 500 * time.Millisecond
+	// showEvery bounds the exhibits that one node can draw from another.
+	showEvery = time.Second
+)
+
+// Config is what a Watch needs of its node.
+type Config struct {
+	Store   *store.Store
+	Lineage *ledger.Lineage
+	Status  func() *paxos.Status
+	Wake    func() // makes an idle node follow the log for a while
+
+	Send  func(to ledger.Key, frame []byte) // never blocks, and may lose the frame
+	Learn func(node ledger.Key, address string)
+
+	FS      vfs.FS
+	DataDir string
+	Logger  *slog.Logger
+}
+
+// A Watch is safe for concurrent use.
+type Watch struct {
+	config Config
+	alarm  atomic.Pointer[Alarm]
+	news   chan struct{} // the alarm has changed
+
+	judging sync.Mutex // held while evidence is judged and the alarm changed
+	// lineage holds the charters of every branch. The node's own must not: the
+	// core takes a charter that is there to be on its disk.
+	lineage *ledger.Lineage
+	unsaved bool
+
+	mu      sync.Mutex
+	callers map[ledger.Key]*caller
+}
+
+// A caller is a node that has been heard from.
+type caller struct{ heardAt, shownAt time.Time }
+
+// New raises again any alarm that the data folder holds.
+func New(c Config) (*Watch, error) {
+	w := &Watch{
+		config: c, news: make(chan struct{}, 1),
+		lineage: ledger.NewLineage(c.Lineage.Genesis()), callers: map[ledger.Key]*caller{},
+	}
+	w.alarm.Store(new(Alarm))
+	return w, w.load()
+}
+
+// Run sends beacons until ctx ends. News goes out at once.
+func (w *Watch) Run(ctx context.Context) {
+	ticker := time.NewTicker(beaconEvery)
+	defer ticker.Stop()
+	for turn := 0; ; turn++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-w.news:
+		}
+		frame := ledger.Marshal(&message{Beacon: w.beacon()})
+		for _, node := range w.contacts(turn) {
+			w.config.Send(node, frame)
+		}
+		w.judging.Lock()
+		w.save() // in case the disk was full
+		w.judging.Unlock()
+	}
+}
+
+func (w *Watch) beacon() *beacon {
+	alarm, roster := w.Alarm(), w.config.Status().Roster
+	return &beacon{
+		Heads: w.heads(), Era: max(w.era(), alarm.heardEra), Forked: alarm.Fork != nil,
+		Convicted: alarm.convicted, Revoked: uint64(len(roster.Revoked)),
+	}
+}
+
+// era returns the node's own: 0 until it has followed a recovery.
+func (w *Watch) era() uint64 { return w.config.Status().Roster.Generation.Era() }
+
+// Receive handles a frame from another node's watch.
+func (w *Watch) Receive(from ledger.Key, frame []byte) error {
+	var m message
+	if err := ledger.Unmarshal(frame, &m); err != nil {
+		return err
+	}
+	if m.Beacon == nil {
+		return w.Report(m.Exhibit, m.Proofs)
+	}
+	if m.Beacon.Revoked > uint64(len(w.config.Status().Roster.Revoked)) {
+		w.config.Wake() // an idle node must learn whom to refuse
+	}
+	if w.hear(from) {
+		if answer := w.answer(m.Beacon); len(answer.Exhibit)+len(answer.Proofs) > 0 {
+			w.show(from, answer)
+		}
+	}
+	if !m.Beacon.Reply {
+		reply := w.beacon()
+		reply.Reply = true
+		w.config.Send(from, ledger.Marshal(&message{Beacon: reply}))
+	}
+	return nil
+}
+
+// answer returns what a beacon's sender needs to be shown.
+func (w *Watch) answer(b *beacon) *message {
+	alarm := w.Alarm()
+	m := &message{Proofs: alarm.liesBeyond(b.Convicted)}
+	switch recovered := w.config.Status().Committed.Round.Generation.Era() > b.Era; {
+	case alarm.Fork != nil && !b.Forked && alarm.Fork.Era() >= b.Era:
+		m.Exhibit = alarm.exhibit
+	case recovered:
+		m.Exhibit = audit.Exhibit(w.config.Lineage, append(w.rivals(b.Heads), w.headCommit()...)...)
+	case alarm.Fork == nil && !b.Forked:
+		m.Exhibit = w.Compare(b.Heads)
+	}
+	return m
+}
+
+// hear notes a caller, and reports whether it may be shown something.
+func (w *Watch) hear(from ledger.Key) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c := w.callers[from]
+	if c == nil {
+		c = new(caller) // only the root key makes nodes, which bounds these
+		w.callers[from] = c
+	}
+	c.heardAt = time.Now()
+	return time.Since(c.shownAt) >= showEvery
+}
+
+func (w *Watch) show(to ledger.Key, m *message) {
+	w.mu.Lock()
+	w.callers[to].shownAt = time.Now()
+	w.mu.Unlock()
+	w.config.Send(to, ledger.Marshal(m))
+}
