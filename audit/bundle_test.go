@@ -155,3 +155,16 @@ func FuzzRecord(f *testing.F) {
 		wantNothing(t, l, a.Report())
 	})
 }
+
+// A leader could pad its charter beyond what a bundle holds, and so keep the proof against it out of every reader's evidence.
+func TestEveryValidCharterFitsInABundle(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	padded := l.ByYield(l.Seat(0), l.Group(0, 1, 2))
+	padded.Yields = slices.Repeat(padded.Yields, 16<<20/ledger.Size(&padded.Yields[0]))
+	if l.Lineage.Add(padded) != nil {
+		return
+	}
+	if skipped, err := audit.ReadBundle(bytes.NewReader(audit.AppendRecord(nil, audit.Record{Charter: padded})), func(audit.Record) {}); err != nil || skipped > 0 {
+		t.Errorf("a valid charter was left out of the evidence: %d bytes skipped, %v", skipped, err)
+	}
+}

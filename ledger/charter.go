@@ -6,6 +6,10 @@ import (
 	"slices"
 )
 
+// MaxCharterBytes bounds a charter's encoding. Without it a leader could pad its
+// charter until no bundle of evidence could hold it.
+const MaxCharterBytes = 8 << 20
+
 // A Charter is the proof that a round may extend its base: every round that
 // could hold a commit above the base is settled. It is not changed once shared.
 type Charter struct {
@@ -92,6 +96,9 @@ func (c *Charter) Code(codec *Codec) {
 
 // checkCharter applies the rules of docs/formats.md, "Charters".
 func (l *Lineage) checkCharter(c *Charter) error {
+	if Size(c) > MaxCharterBytes {
+		return fmt.Errorf("it has over %d bytes", MaxCharterBytes)
+	}
 	if !c.Base.Round.Less(c.Round) {
 		return errors.New("its base is not of an earlier round")
 	}

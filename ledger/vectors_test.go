@@ -7,6 +7,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/audit"
@@ -102,6 +103,15 @@ func vectorFiles(t *testing.T) map[string][]byte {
 	for _, r := range respellings {
 		add(r.name, bytes.Replace(files[r.of+".json"], []byte(r.old), []byte(r.with), 1), "text", l.Genesis)
 	}
+	// A careless parser reads U+FFFD for both of these, which is what this name has.
+	odd := l.Enrol(ledger.RoleNode, "n\ufffd\U0001f985\\ud800")
+	lie := func(hash byte) *ledger.Statement {
+		return new(l.Sign(odd.Seat, vote(court{l}.tip(5, 7, hash))))
+	}
+	oddProof := toJSON(t, ledger.Verdict{ledger.ProveLie(odd.Enrolment, lie(1), lie(2))})
+	add("proofs/json-escapes", []byte(strings.NewReplacer("\ufffd", `\uFFFD`, "\U0001f985", `\ud83e\uDD85`).Replace(string(oddProof))), "", l.Genesis)
+	add("proofs/json-not-utf8", bytes.Replace(oddProof, []byte("\ufffd"), []byte{0xff}, 1), "text", l.Genesis)
+	add("proofs/json-half-surrogate", bytes.Replace(oddProof, []byte("\ufffd"), []byte(`\ud800`), 1), "text", l.Genesis)
 	files["messages.json"], _ = json.MarshalIndent(messages(l), "", "  ")
 	for _, r := range []audit.Record{{Charter: l.Charters[0]}, {Charter: l.Charters[1]}, {Commit: l.Commit(1, 4)}} {
 		files["sample.evidence"] = audit.AppendRecord(files["sample.evidence"], r)

@@ -21,6 +21,7 @@ RECEIPT_FORMAT = "kestrel-receipt-1"
 PROOF_FORMAT = "kestrel-proof-1"
 MAX_SEATS = 31
 MAX_ENTRY_SIGNATURE = 255
+MAX_CHARTER = 8 << 20
 MAX_PAYLOAD = 1 << 20
 ERA = 1_000_000_000
 
@@ -568,6 +569,7 @@ class Verifier:
         return charter
 
     def _charter(self, charter, lineage):
+        require(len(charter.write()) <= MAX_CHARTER, "C7: the charter is too large")
         base = charter.base.header
         require(base.round < charter.round, "C1: the base is not of an earlier round")
         if charter.base == self.start:

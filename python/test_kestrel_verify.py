@@ -136,6 +136,14 @@ class VerifierTest(unittest.TestCase):
             with self.assertRaises(Invalid):
                 kestrel_verify.json_string(kestrel_verify.parse_json(text))
 
+    def test_a_padded_charter_fails(self):  # too large to keep as a vector
+        receipt = json.loads(read("receipts/charter-by-yield.json"))
+        charter = kestrel_verify.decode(kestrel_verify.Charter, base64.b64decode(receipt["lineage"][-1]))
+        padded = charter._replace(yields=charter.yields * (kestrel_verify.MAX_CHARTER // 200))
+        receipt["lineage"].append(base64.b64encode(padded.write()).decode())
+        with self.assertRaisesRegex(Invalid, "C7"):
+            Verifier(read("genesis.json")).verify(json.dumps(receipt).encode())
+
     def test_exit_codes(self):
         for name, code in [("receipts/plain.json", 0), ("proofs/two.json", 0),
                            ("receipts/vote-forged.json", 1), ("sample.evidence", 1), ("absent", 1)]:

@@ -11,6 +11,9 @@ import (
 
 // accept adds a block to the chain, and votes for it if it may.
 func (c *Core) accept(b *state.Block) error {
+	if c.chain.overflows(b) {
+		return fmt.Errorf("block %d: too many blocks await a certificate", b.Height)
+	}
 	added, err := c.chain.add(b)
 	if added {
 		c.follow.grewAt = c.now

@@ -10,9 +10,11 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// maxPendingBlocks bounds what a corrupt leader can make a node hold. An
-// honest one stays far below it.
-const maxPendingBlocks = 16 * maxWindowBlocks
+// These bound what a corrupt leader can make a node hold. An honest one stays far below them.
+const (
+	maxPendingBlocks = 16 * maxWindowBlocks
+	maxPendingBytes  = 16 * maxWindowBytes
+)
 
 // errEarly reports a block that may be sound, but whose parent or charter has not come.
 var errEarly = errors.New("the block's parent or charter has not arrived")
@@ -121,6 +123,17 @@ func mustApply(s *state.State, b *state.Block) {
 	}
 }
 
+// overflows reports whether b is one uncertified block too many. There is always
+// room for the first of a round, since its certificate is what clears the others.
+func (ch *chain) overflows(b *state.Block) bool {
+	bytes, begun := 0, false
+	for _, l := range ch.pending {
+		bytes, begun = bytes+l.bytes, begun || l.Round == b.Round
+	}
+	full := len(ch.pending) >= maxPendingBlocks || bytes >= maxPendingBytes
+	return full && begun && b.Height > ch.committed.Height && ch.pending[b.Hash()] == nil
+}
+
 // add checks a block and makes it pending. It reports whether the block was new.
 func (ch *chain) add(b *state.Block) (bool, error) {
 	hash := b.Hash()
@@ -129,9 +142,6 @@ func (ch *chain) add(b *state.Block) (bool, error) {
 	}
 	if !ch.holds(b.Parent) || ch.lineage.Charter(b.Charter) == nil {
 		return false, errEarly
-	}
-	if b.Count > 0 && len(ch.pending) >= maxPendingBlocks {
-		return false, fmt.Errorf("block %d: too many blocks await a certificate", b.Height)
 	}
 	parent := &ch.committed.Header
 	if b.Parent != ch.hash {
@@ -156,15 +166,29 @@ func (ch *chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot
 			return nil, fmt.Errorf("block %d: its checkpoint names another state", b.Height)
 		}
 	}
-	for _, change := range b.Changes {
-		if change.Kind != state.Admit {
-			continue
-		}
-		if err := change.Card.Enrolment.Verify(ch.lineage.Genesis().Root, ledger.RoleNode); err != nil {
-			return nil, err
+	for i := range b.Changes {
+		if err := ch.checkChange(&b.Changes[i], s.Roster, b.Height); err != nil {
+			return nil, fmt.Errorf("block %d: %w", b.Height, err)
 		}
 	}
 	return snapshot, s.Apply(b)
+}
+
+// checkChange refuses what the roster would take, and no later leader could undo.
+func (ch *chain) checkChange(change *state.Change, roster *state.Roster, height ledger.Height) error {
+	switch {
+	case change.Kind == state.Admit:
+		return change.Card.Enrolment.Verify(ch.lineage.Genesis().Root, ledger.RoleNode)
+	case change.Kind == state.Trim && change.KeepFrom > height:
+		return errors.New("it trims blocks that are yet to come")
+	case change.Kind == state.Succeed:
+		ready, err := readySeats(ch.lineage.ID(), change.Ready, func(round ledger.Round) bool { return round.Generation == roster.Generation+1 })
+		if err == nil && !isReady(change.Matchmakers, ready, roster.Matchmakers) {
+			err = errors.New("its matchmakers are not ready")
+		}
+		return err
+	}
+	return nil
 }
 
 // extend makes pending a block that has been applied to the head state.
@@ -199,13 +223,9 @@ func (ch *chain) commit(certificate *ledger.Certificate) error {
 	return nil
 }
 
-// skip goes on from a snapshot, given its checkpoint and the blocks from there to a certified one.
+// skip goes on from a snapshot, given a checked span that begins at its checkpoint.
 func (ch *chain) skip(snapshot *state.Snapshot, blocks []*state.Block, certificate *ledger.Certificate) error {
 	commit := Commit{Blocks: blocks, Certificate: *certificate}
-	proof := commit.Span().Commit(0)
-	if err := ch.lineage.CheckCommit(&proof); err != nil {
-		return err
-	}
 	if !ch.leadsTo(&blocks[0].Header) || ch.writtenOff(blocks[0].Round) {
 		return fmt.Errorf("the snapshot at height %d is of a branch that leaves the committed log", snapshot.Height)
 	}
@@ -259,10 +279,15 @@ func (ch *chain) checkpoint() ledger.Height {
 
 // take commits a span, by way of a snapshot if it starts beyond the committed block.
 func (ch *chain) take(snapshot *state.Snapshot, blocks []*state.Block, certificate *ledger.Certificate) error {
-	switch {
-	case len(blocks) == 0 || certificate.Tip.Height <= ch.committed.Height:
+	if len(blocks) == 0 || certificate.Tip.Height <= ch.committed.Height {
 		return nil
-	case snapshot != nil && blocks[0].Height > ch.committed.Height+1:
+	}
+	// The certificate comes first, for these blocks are let past the bounds on pending ones.
+	proof := (&Commit{Blocks: blocks, Certificate: *certificate}).Span().Commit(0)
+	if err := ch.lineage.CheckCommit(&proof); err != nil {
+		return err
+	}
+	if snapshot != nil && blocks[0].Height > ch.committed.Height+1 {
 		return ch.skip(snapshot, blocks, certificate)
 	}
 	for _, b := range blocks {

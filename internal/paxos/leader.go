@@ -65,7 +65,7 @@ func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
 
 func (c *Core) stepDown() {
 	if c.lead != nil {
-		c.lead = nil
+		c.lead, c.view.leaderUntil = nil, max(c.view.leaderUntil, c.now)
 		c.postponeElection(electionTimeout)
 	}
 }

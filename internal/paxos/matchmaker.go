@@ -55,15 +55,9 @@ func (c *Core) soundDebt(m *Book) (bool, error) {
 	if err := m.Acceptors.Check(c.Lineage.Genesis().Policy.LeastAcceptors); err != nil {
 		return false, err
 	}
-	var ready []ledger.Seat
-	for _, s := range m.Ready {
-		if s.Kind != ledger.KindReady || s.Round != m.Round || s.Recalled {
-			return false, fmt.Errorf("the booking of round %v holds a stray %v", m.Round, s.Kind)
-		}
-		if err := s.Verify(c.Lineage.ID()); err != nil {
-			return false, err
-		}
-		ready = append(ready, s.By)
+	ready, err := readySeats(c.Lineage.ID(), m.Ready, func(round ledger.Round) bool { return round == m.Round })
+	if err != nil {
+		return false, fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
 	for _, seat := range m.Acceptors {
 		if member := c.roster().Member(seat.Node); member == nil || member.Standing == state.Released {
@@ -71,6 +65,21 @@ func (c *Core) soundDebt(m *Book) (bool, error) {
 		}
 	}
 	return isReady(m.Acceptors, ready, c.chain.charter().Acceptors), nil
+}
+
+// readySeats returns who signed the statements, which must all say that they are ready for a round that fits.
+func readySeats(log ledger.Hash, statements []ledger.Statement, fits func(ledger.Round) bool) ([]ledger.Seat, error) {
+	var ready []ledger.Seat
+	for _, s := range statements {
+		if s.Kind != ledger.KindReady || !fits(s.Round) || s.Recalled {
+			return nil, fmt.Errorf("it holds a stray %v", s.Kind)
+		}
+		if err := s.Verify(log); err != nil {
+			return nil, err
+		}
+		ready = append(ready, s.By)
+	}
+	return ready, nil
 }
 
 // isReady reports whether a majority of the group is ready, and every other

@@ -156,6 +156,9 @@ func (c *Core) onSubmit(from ledger.Key, m *Submit) error {
 	if from != m.ID.Gateway.Node && from != c.Leader().Node {
 		return nil
 	}
+	if slices.ContainsFunc(m.Batch.Barriers, func(b state.Barrier) bool { return b.Gateway != m.ID.Gateway }) {
+		return fmt.Errorf("batch %d of %v holds another gateway's barrier", m.ID.Number, m.ID.Gateway)
+	}
 	c.pool.add(m, c.now)
 	if len(c.pool.proposals) == 0 {
 		return nil
@@ -213,8 +216,12 @@ func (p *pool) lacks(id BatchID) bool { return p.find(id) == nil }
 
 func (c *Core) fill(m *Propose) error {
 	batches := make([]*state.Batch, len(m.Batches))
+	named := map[BatchID]bool{}
 	for i, id := range m.Batches {
-		batches[i] = &c.pool.find(id).Batch
+		if named[id] { // or a short proposal could make a block of any size
+			return fmt.Errorf("block %d names a batch twice", m.Height)
+		}
+		batches[i], named[id] = &c.pool.find(id).Batch, true
 		c.pool.order(id, c.now)
 	}
 	b, err := m.Fill(batches)

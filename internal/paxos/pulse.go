@@ -24,6 +24,9 @@ const (
 	// and each one after it for twice as long as the last.
 	firstPatience = 4 * grace
 	maxPatience   = 8 * firstPatience
+	// In a long outage it is left for a share of the time so far. Each leaves a
+	// booking behind, and days of them would make lists too long to send.
+	outageShares = 16
 
 	// maxRoundJump keeps a corrupt node from using up the round numbers.
 	maxRoundJump = 1 << 32
@@ -138,7 +141,8 @@ func (c *Core) hearCandidate(round ledger.Round) {
 		return
 	}
 	if round != v.candidate {
-		v.candidate, v.patientUntil, v.patience = round, c.now+v.patience, min(2*v.patience, maxPatience)
+		patience := max(v.patience, (c.now-v.leaderUntil)/outageShares)
+		v.candidate, v.patientUntil, v.patience = round, c.now+patience, min(2*v.patience, maxPatience)
 	}
 	v.candidateUntil = c.now + aliveFor
 	if c.now < v.patientUntil {

@@ -148,9 +148,10 @@ func (c *Core) succeed(nodes []ledger.Key) {
 	}
 	group := l.succession.group(roster.Matchmakers)
 	if group != nil && !c.awaited(l.succession) {
-		if l.succession = nil; !slices.Equal(group, roster.Matchmakers) {
-			c.change(state.Change{Kind: state.Succeed, Matchmakers: group})
+		if !slices.Equal(group, roster.Matchmakers) {
+			c.change(state.Change{Kind: state.Succeed, Matchmakers: group, Ready: l.succession.ready})
 		}
+		l.succession = nil
 	} else if c.due(&l.askAt) {
 		c.send(&Canvass{Round: l.succession.round, Certified: l.hash, Planned: true}, l.succession.silent()...)
 	}

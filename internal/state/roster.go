@@ -134,6 +134,8 @@ type Change struct {
 	Time        uint64        // by the leader's clock, as in a header
 	Matchmakers ledger.Group  // Succeed, Recover
 	KeepFrom    ledger.Height // Trim
+
+	Ready []ledger.Statement // Succeed: the matchmakers' own word that they are there
 }
 
 // A ChangeKind says which of a change's fields count.
@@ -320,6 +322,7 @@ func (change *Change) Code(c *ledger.Codec) {
 		change.Node.Code(c)
 	case Succeed:
 		change.Matchmakers.Code(c)
+		ledger.List(c, &change.Ready)
 	case Recover:
 		change.Matchmakers.Code(c)
 	case Trim:

@@ -1,0 +1,255 @@
+package paxos
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/ledgertest"
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+// A victim is an honest core, n2, to which a test says what it likes. The log's leader is n1.
+type victim struct {
+	*Core
+	t      *testing.T
+	log    *ledgertest.Log
+	writes []Write
+	said   []ledger.Statement
+}
+
+// newVictim returns one that sits in its founding seat, and has committed the log so far.
+func newVictim(t *testing.T, l *ledgertest.Log) *victim {
+	v := &victim{t: t, log: l}
+	v.start(l.Seat(1).Life)
+	v.mustHear(committed(l, 1))
+	return v
+}
+
+// start begins a life from every write so far, of which a disk keeps no block at a decided height.
+func (v *victim) start(life ledger.Life) {
+	disk, top := &Disk{}, ledger.Height(0)
+	for _, w := range v.writes {
+		switch {
+		case w.Memory != nil:
+			disk.Memory = w.Memory
+		case w.Charter != nil:
+			disk.Charters = append(disk.Charters, w.Charter)
+		case w.Block != nil:
+			disk.Pending = append(disk.Pending, w.Block)
+		case w.Commit != nil:
+			disk.Committed, top = append(disk.Committed, *w.Commit), w.Commit.Certificate.Tip.Height
+		}
+	}
+	disk.Pending = slices.DeleteFunc(disk.Pending, func(b *ledger.Block) bool { return b.Height <= top })
+	self := v.log.Nodes[1]
+	config := Config{Lineage: ledger.NewLineage(v.log.Genesis), Key: self.Private, Card: state.Card{Enrolment: self.Enrolment}, Life: life}
+	v.Core = New(config, disk, time.Unix(0, 0))
+}
+
+// hear gives the victim a message from n1, and keeps what it writes and signs.
+func (v *victim) hear(m Message) error {
+	m, err := Decode(Encode(m))
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	err = v.Step(v.log.Seat(0).Node, m)
+	effects := v.Effects()
+	v.writes = append(v.writes, effects.Write...)
+	for _, e := range effects.AfterSync {
+		switch m := e.Message.(type) {
+		case *Answer:
+			v.said = append(v.said, m.Statement)
+		case *Vote:
+			v.said = append(v.said, ledger.Statement{Kind: ledger.KindVote, By: m.Vote.By, Tip: m.Tip, Signature: m.Vote.Signature})
+		}
+	}
+	return err
+}
+
+func (v *victim) mustHear(m Message) {
+	v.t.Helper()
+	if err := v.hear(m); err != nil {
+		v.t.Fatal(err)
+	}
+}
+
+func (v *victim) mustRefuse(m Message, why string) {
+	v.t.Helper()
+	if err := v.hear(m); err == nil || !strings.Contains(err.Error(), why) {
+		v.t.Errorf("got %v, want a refusal that says %q", err, why)
+	}
+}
+
+// wantConsistent requires that the victim has signed the given kinds, and nothing that contradicts.
+func (v *victim) wantConsistent(kinds ...ledger.Kind) {
+	v.t.Helper()
+	for _, kind := range kinds {
+		if !slices.ContainsFunc(v.said, func(s ledger.Statement) bool { return s.Kind == kind }) {
+			v.t.Errorf("it signed no %v", kind)
+		}
+	}
+	for _, a := range v.said {
+		for _, b := range v.said {
+			if offence := ledger.Contradiction(&a, &b); offence != "" {
+				v.t.Fatalf("an honest node signed a %s (recalled: %v)", offence, a.Recalled || b.Recalled)
+			}
+		}
+	}
+}
+
+// committed and pending return the log from a height up, with and without a certificate.
+func committed(l *ledgertest.Log, from ledger.Height) *Blocks {
+	return &Blocks{Charters: l.Charters, Committed: l.Blocks[from-1:], Certificate: l.Certificate(l.Head().Height)}
+}
+
+func pending(l *ledgertest.Log, from ledger.Height) *Blocks {
+	return &Blocks{Charters: l.Charters, Pending: l.Blocks[from-1:]}
+}
+
+func changing(change state.Change) state.Controls {
+	return state.Controls{Changes: []state.Change{change}}
+}
+
+// succession names the next matchmakers, of whom the given seats are ready.
+func succession(l *ledgertest.Log, next ledger.Group, ready ...ledger.Seat) state.Controls {
+	change := state.Change{Kind: state.Succeed, Matchmakers: next}
+	for _, seat := range ready {
+		change.Ready = append(change.Ready, l.Sign(seat, ledger.Statement{Kind: ledger.KindReady, Round: ledger.Round{Generation: 1}}))
+	}
+	return changing(change)
+}
+
+func TestASkipToAnotherBranchBringsNoSecondStop(t *testing.T) {
+	one := ledgertest.New(1, 3, 2)
+	other, stop := one.Fork(), &Stop{Round: ledger.Round{Generation: 1}}
+	one.Add(succession(one, one.Group(0, 1, 3), one.Group(0, 1, 3)...))
+	other.Add(succession(other, other.Group(0, 1, 4), other.Group(0, 1, 4)...))
+	other.Append("a")
+	snapshot := other.Checkpoint()
+
+	v := newVictim(t, one)
+	v.mustHear(stop)
+	skip := committed(other, snapshot.Height)
+	skip.Snapshot = snapshot
+	_ = v.hear(skip)
+	_ = v.hear(stop)
+	v.wantConsistent(ledger.KindStop)
+}
+
+func TestAVoteIsRememberedWhenAnEarlierRoundTakesItsHeight(t *testing.T) {
+	for name, commit := range map[string]func(*victim, *ledgertest.Log){
+		"fetched": func(v *victim, l *ledgertest.Log) { _ = v.hear(committed(l, 2)) },
+		"announced": func(v *victim, l *ledgertest.Log) {
+			_ = v.hear(pending(l, 2))
+			_ = v.hear(&Certify{l.Certificate(2)})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			earlier := ledgertest.New(1, 3, 0)
+			v, later, group := newVictim(t, earlier), earlier.Fork(), earlier.Group(0, 1, 2)
+			later.Open(later.ByYield(later.Seat(0), group))
+			v.mustHear(pending(later, 2))
+			earlier.Append("after the yield")
+			commit(v, earlier)
+
+			v.start(2)
+			next := later.ByYield(later.Seat(0), group)
+			v.mustHear(&Prepare{Booking: next.Booking(), Matches: next.Matches, Promise: group})
+			v.wantConsistent(ledger.KindVote, ledger.KindPromise)
+		})
+	}
+}
+
+func TestMatchmakersThatAreNotReadyGetNoVote(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	ghosts := l.Group(0, 1, 2)
+	for i := range ghosts {
+		ghosts[i].Life = 99 // no disk knows these seats, so no round could ever be booked again
+	}
+	own, _ := ghosts.SeatOf(l.Seat(0).Node)
+	forged, stale := succession(l, ghosts, ghosts...), succession(l, l.Group(0, 1, 2))
+	forged.Changes[0].Ready[1].Signature[0]++
+	for _, seat := range l.Group(0, 1, 2) {
+		stale.Changes[0].Ready = append(stale.Changes[0].Ready, l.Sign(seat, ledger.Statement{Kind: ledger.KindReady}))
+	}
+	for why, controls := range map[string]state.Controls{"not ready": succession(l, ghosts, own), "bad signature": forged, "stray": stale} {
+		v, branch := newVictim(t, l), l.Fork()
+		branch.Add(controls)
+		v.mustRefuse(pending(branch, 2), why)
+	}
+}
+
+func TestATrimOfBlocksToComeGetsNoVote(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	l.Add(changing(state.Change{Kind: state.Trim, KeepFrom: math.MaxUint64}))
+	v.mustRefuse(pending(l, 2), "trims")
+}
+
+func TestUncertifiedBlocksAreBounded(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	for range maxPendingBlocks + 1 {
+		l.Add(state.Controls{})
+	}
+	v.mustRefuse(pending(l, 2), "await a certificate")
+
+	// A new round must still be able to open, and to commit them.
+	l.Blocks = l.Blocks[:len(l.Blocks)-1]
+	opening := l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
+	v.mustHear(pending(l, opening.Height))
+}
+
+// No one lies here. A node can be two checkpoints behind before it is given a snapshot.
+func TestALongSpanOfSmallBlocksIsTaken(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	for range maxPendingBlocks + 1 {
+		l.Append("a")
+	}
+	v.mustHear(committed(l, 2))
+}
+
+func TestAProposalCannotMultiplyABatch(t *testing.T) {
+	const n = 2000
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	b := l.Append(slices.Repeat([]string{"a"}, n)...)
+	submit := &Submit{ID: BatchID{l.Seat(0), 1}}
+	submit.Batch.Appends = []state.Appends{{Writer: ledgertest.Writer, First: 1, Entries: b.Entries}}
+	v.mustHear(submit)
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_ = v.hear(&Propose{Outline: b.Outline(), Batches: slices.Repeat([]BatchID{submit.ID}, n)})
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; spent > 16<<20 {
+		t.Errorf("two messages of 100 KB cost %d MB", spent>>20)
+	}
+}
+
+// Such a barrier would be in the log before the read that it ends had begun.
+func TestAGatewayCannotSendAnothersBarrier(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	submit := &Submit{ID: BatchID{l.Seat(0), 1}}
+	submit.Batch.Barriers = []state.Barrier{{Gateway: l.Seat(2), Number: math.MaxUint64}}
+	newVictim(t, l).mustRefuse(submit, "barrier")
+}
+
+// Nor here. Each bid that fails leaves a booking in every later list, and a list must fit in a message.
+func TestAWeekWithoutAQuorumLeavesFewBookings(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v, round := newVictim(t, l), l.Head().Round
+	for ; v.now < 7*24*time.Hour; v.now = v.view.patientUntil {
+		round.Number++
+		v.hearCandidate(round)
+	}
+	if round.Number > 200 {
+		t.Errorf("it made way for %d candidates", round.Number)
+	}
+}
