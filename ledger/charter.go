@@ -94,6 +94,26 @@ func (c *Charter) Code(codec *Codec) {
 	List(codec, &c.Enrolments)
 }
 
+// Named returns the charters that are new to the lineage and that their own
+// leaders have named, in one of the proposals or in another's base. Anyone can make
+// valid variants of a charter without end, so a node should keep no others.
+func (l *Lineage) Named(charters []*Charter, proposals ...*Proposal) (named []*Charter) {
+	naming := map[Hash]*Proposal{}
+	for _, p := range proposals {
+		naming[p.Charter] = p
+	}
+	for _, c := range charters {
+		naming[c.Base.Charter] = &c.Base
+	}
+	for _, c := range charters {
+		hash := c.Hash()
+		if p := naming[hash]; p != nil && p.Round == c.Round && l.Charter(hash) == nil && new(p.Statement()).Verify(l.id) == nil {
+			named = append(named, c)
+		}
+	}
+	return named
+}
+
 // checkCharter applies the rules of docs/formats.md, "Charters".
 func (l *Lineage) checkCharter(c *Charter) error {
 	if Size(c) > MaxCharterBytes {

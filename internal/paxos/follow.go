@@ -299,7 +299,7 @@ func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 	}
 	helped := c.chain.committed.Height > before || len(c.chain.pending) > grewAt
 	if f.known = (ledger.Round{}); len(m.Charters) == maxFetchCharters && err == nil {
-		f.known, helped = m.Charters[len(m.Charters)-1].Round, true
+		f.known, helped = m.Charters[len(m.Charters)-1].Base.Round, true // nothing has named the last yet
 	}
 	if from == f.source && helped {
 		f.source = ledger.Key{}
@@ -313,7 +313,11 @@ func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 }
 
 func (c *Core) takeBlocks(m *Blocks) error {
-	if err := c.chain.learn(m.Charters...); err != nil {
+	var proposals []*ledger.Proposal
+	for _, b := range slices.Concat(m.Committed, m.Pending) {
+		proposals = append(proposals, &b.Proposal)
+	}
+	if err := c.chain.learn(c.Lineage.Named(m.Charters, proposals...)...); err != nil {
 		return err
 	}
 	c.guardTip(m.Certificate.Tip)

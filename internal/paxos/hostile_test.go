@@ -253,3 +253,36 @@ func TestAWeekWithoutAQuorumLeavesFewBookings(t *testing.T) {
 		t.Errorf("it made way for %d candidates", round.Number)
 	}
 }
+
+// Anyone can make a valid charter from another, and a node keeps each that it learns for ever.
+func TestOnlyChartersThatTheirLeadersNamedAreKept(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	opening := l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
+	variant := *l.Charter()
+	variant.Yields = slices.Repeat(variant.Yields, 2)
+	forged, blocks := opening.Outline(), pending(l, 2)
+	forged.Charter, blocks.Charters = variant.Hash(), []*ledger.Charter{&variant, l.Charter()}
+	for i, m := range []Message{&Propose{Outline: opening.Outline(), Charter: &variant}, &Propose{Outline: forged, Charter: &variant}, blocks} {
+		if _ = v.hear(m); v.Lineage.Charter(variant.Hash()) != nil {
+			t.Fatalf("message %d put a variant in the lineage", i)
+		}
+	}
+	v.wantConsistent(ledger.KindVote)
+}
+
+func TestALongLineageComesInPages(t *testing.T) {
+	l := ledgertest.New(1, 1, 1)
+	v := newVictim(t, l)
+	for range maxFetchCharters + 1 {
+		l.Open(l.ByYield(l.Seat(0), l.Group(0)))
+	}
+	v.mustHear(&Blocks{Charters: l.Charters[1:][:maxFetchCharters]})
+	rest := committed(l, 2)
+	if rest.Charters = l.Lineage.Path(l.Head().Charter, v.follow.known); len(rest.Charters) > 2 {
+		t.Errorf("it asks for %d charters more", len(rest.Charters))
+	}
+	if v.mustHear(rest); v.chain.committed != l.Head() {
+		t.Errorf("it stopped at block %d", v.chain.committed.Height)
+	}
+}

@@ -71,7 +71,7 @@ func (c *Core) soundDebt(m *Book) (bool, error) {
 func readySeats(log ledger.Hash, statements []ledger.Statement, fits func(ledger.Round) bool) ([]ledger.Seat, error) {
 	var ready []ledger.Seat
 	for _, s := range statements {
-		if s.Kind != ledger.KindReady || !fits(s.Round) || s.Recalled {
+		if s.Kind != ledger.KindReady || !fits(s.Round) || s.Recalled || len(ready) == ledger.MaxGroupSeats {
 			return nil, fmt.Errorf("it holds a stray %v", s.Kind)
 		}
 		if err := s.Verify(log); err != nil {

@@ -173,7 +173,7 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 		return fmt.Errorf("block %d comes from a node that does not lead its round", m.Height)
 	}
 	if m.Charter != nil {
-		if err := c.chain.learn(m.Charter); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
+		if err := c.chain.learn(c.Lineage.Named([]*ledger.Charter{m.Charter}, &m.Proposal)...); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
 			return err
 		}
 		c.noteOpened(m.Round, m.Charter)
