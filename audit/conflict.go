@@ -100,5 +100,6 @@ func (c *Conflict) Verdict(lineage *ledger.Lineage) ledger.Verdict {
 }
 
 func (c *Conflict) String() string {
-	return fmt.Sprintf("%v and %v are both committed, and cannot be in one log", c[0].Proposals[0].Tip(), c[1].Proposals[0].Tip())
+	a, b := c[0].Proposals[0].Tip(), c[1].Proposals[0].Tip()
+	return fmt.Sprintf("%v (%v) and %v (%v) are both committed, and cannot be in one log", a, a.Hash, b, b.Hash)
 }

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/attack"
 	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/cli/noderun"
 	"example.com/kestrel/internal/dev"
 )
 
@@ -18,7 +18,7 @@ import (
 const asProgram = "KESTREL_TEST_AS_PROGRAM"
 
 func TestMain(m *testing.M) {
-	noderun.Divert()
+	attack.Divert()
 	if os.Getenv(asProgram) != "" {
 		main()
 	}

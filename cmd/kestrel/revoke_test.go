@@ -1,0 +1,106 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/ledger"
+)
+
+func TestRevokedClientGetsNothing(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	path, err := c.ProfileFor("south")
+	check(t, err)
+	profile, err := client.LoadProfile(path)
+	check(t, err)
+	south, err := client.Dial(deadline(t), profile, client.Options{})
+	check(t, err)
+	defer south.Close()
+	writer, err := south.NewWriter(deadline(t))
+	check(t, err)
+	_, err = writer.Append(deadline(t), "", []byte("before"))
+	check(t, err)
+
+	for entry, err := range south.Read(deadline(t), client.Query{Follow: true}) {
+		if err != nil || entry.Position > 0 {
+			if !errors.Is(err, client.ErrDenied) {
+				t.Fatalf("an open read got position %d, %v", entry.Position, err)
+			}
+			break
+		}
+		c.run("", "revoke "+filepath.Join(filepath.Dir(path), "certificate.pem")).exits(cli.ExitDone)
+		c.run("secret\n", "append").exits(cli.ExitDone)
+	}
+	c.run("", "read --fresh --node n1").exits(cli.ExitDone) // so that each has committed it
+	c.run("", "read --fresh --node n2").exits(cli.ExitDone)
+	c.run("", "read --fresh --node n3").exits(cli.ExitDone)
+	if _, err := writer.Append(deadline(t), "", []byte("after")); err == nil {
+		t.Error("an open stream took an append")
+	}
+	// The spare was idle, and has read nothing of the log.
+	kestrel(t, "after\n", "append", "--profile", path, "--node", "n4").exits(cli.ExitFailed, "revoked")
+	c.run("", "read --fresh --raw").prints("before\nsecret\n")
+	c.run("", "revoke "+filepath.Join(filepath.Dir(c.ProfilePath()), "certificate.pem")).exits(cli.ExitUsage, "your own key")
+}
+
+func TestRevokedLeaderIsCutOffAndReplaced(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	var before, after client.Status
+	c.run("", "status --json").decode(&before)
+	c.run("", "revoke "+before.Leader).exits(cli.ExitDone)
+	c.run("secret\n", "append").exits(cli.ExitDone)
+	other := before.Acceptors[(slices.Index(before.Acceptors, before.Leader)+1)%3]
+	c.run("", "revoke "+other).exits(cli.ExitUsage, "no quorum")
+
+	c.run("", "member replace "+before.Leader+"=n4").exits(cli.ExitDone)
+	c.run("", "member replace n4="+before.Leader).exits(cli.ExitUsage, "revoked")
+	check(t, c.WaitHealthy(deadline(t)))
+	c.run("", "status --json").decode(&after)
+	if slices.Contains(after.Acceptors, before.Leader) || after.NextPosition != 1 {
+		t.Errorf("the status is %+v", after)
+	}
+	node, err := c.Node(before.Leader)
+	check(t, err)
+	var held struct {
+		NextPosition int `json:"next_position"`
+	}
+	if kestrel(t, "", "audit", "--json", "--genesis", c.GenesisPath(), node.DataDir).decode(&held); held.NextPosition > 0 {
+		t.Errorf("the revoked node was sent an entry")
+	}
+}
+
+func TestLieWithoutAForkCutsOffTheLiarAndStopsNothing(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	var status client.Status
+	c.run("", "status --json").decode(&status)
+	liar := status.Leader
+	node, err := c.Node(liar)
+	check(t, err)
+	settings, err := config.Load(node.Config)
+	check(t, err)
+	vote := func(block byte) *ledger.Statement {
+		s := ledger.Statement{Kind: ledger.KindVote, By: ledger.Seat{Node: settings.Credentials.Key}, Tip: ledger.Tip{Height: 1, Hash: ledger.Hash{block}}}
+		return new(s.Sign(settings.Genesis.ID(), settings.Credentials.PrivateKey))
+	}
+	proof, err := json.Marshal(ledger.Verdict{ledger.ProveLie(*settings.Credentials.Enrolment, vote(1), vote(2))})
+	check(t, err)
+	path := filepath.Join(t.TempDir(), "proof.json")
+	check(t, os.WriteFile(path, proof, 0o600))
+
+	c.run("", "evidence report "+path).exits(cli.ExitDone)
+	await(t, "another node leads", func() bool {
+		c.run("", "status --json").decode(&status)
+		return status.Fresh && status.Leader != liar
+	})
+	if status.Fork || !slices.Equal(status.Convicted, []string{liar}) {
+		t.Errorf("the status is %+v", status)
+	}
+	c.run("order\n", "append").exits(cli.ExitDone)
+}

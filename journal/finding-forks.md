@@ -1,0 +1,42 @@
+# Finding forks, halting, and going on
+
+Figures are from one 32-core virtual machine, shared with other work. All else was reasoned about.
+
+**Where heads are compared.** Pulses already carry heights, but only between a leader and those that it feeds, and the
+other side of a fork is exactly the nodes that it does not feed. So the watch has a lane of its own, and no part in the core.
+A beacon is 251 bytes and takes 95 µs to answer, with no signature unless the blocks differ. The append path gains one
+look at the barred keys for each frame, 18 ns while there are none. On real processes, over ten attacks with up to seven
+nodes, every honest node knew 20 to 495 ms after the network healed. Nothing larger was run.
+
+**Whom to tell.** Random partners would in time connect all 1,000 nodes to each other. A ring with strides of 1, 2, 4, ...
+keeps ten connections each and ten hops. It misses two sides that can talk only by some other pair, so nodes with parts also
+talk to all of each other, and try released members and strangers in turn.
+
+**Two heads are not enough.** Lineages show every fork between rounds. Within one round, blocks at different heights show
+nothing, so the higher node looks up its own header at the lower height, which retention never drops. The same blindness lets a
+skip land on another branch. Sending the headers in between would close that, at 300 bytes a block: 540 MB for a node that is
+an hour behind, which is what skips are there to avoid. Instead an honest source refuses, backfill will not close a hole on the
+wrong block, and a node keeps showing the block that it skipped from. A lying source can still move a node for as long as that takes.
+
+**Halt, or go on.** Going on with an alarm keeps the wards working, but every later append may be orphaned, and readers act on
+orders that half the hospitals do not have. A majority's branch cannot be told from inside, either. Serving reads below the fork
+was dropped because partial evidence gives only an upper bound on where it is. So a fork halts appends and reads. That gives a
+liar no new power but one: keys that could once have forked the log can halt it years later, and are convicted for it. A proof
+alone halts nothing, as any node can make one against itself.
+
+**Recovery is offline.** A running node could take a recovery as a message, but it would have to cut back its disk, its
+gateway and its readers' streams, in code that never otherwise runs. Stopped, it needs only a folder that ends at the base and a new
+memory. The first idea was to empty the losers and let them fetch, but a node that was missed could then feed them the wrong
+branch. So the recovery file carries the blocks from the last checkpoint, and every node starts exactly at the base.
+
+**Whose lives.** Nodes drawing their own seats for the recovery takes a second trip to every machine. The root key's holder
+draws them instead. The danger in a life that comes from a file is that it is taken again after a disk is lost. So a node
+takes it only with a memory from before the era. Getting that twice takes a backup, or running the command on a node that was
+erased and has not caught up, and either is an old disk, which the margin allows for.
+
+**Orphans are compared by entry, not by block.** A liar may change one entry of a full batch, and sending the others again
+would double them. A wrong guess in the first test was that the kept branch stands still once the sides meet: a batch that was
+held up by the partition was committed there just before the alarm, so one append was on both branches. That is `moved`.
+
+**What a client remembers.** A hidden file beside the profile would have given every command a memory, and surprising errors to
+all who share the profile. The evidence file is that memory already, and whoever keeps one has asked for it.
