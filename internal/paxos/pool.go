@@ -31,6 +31,8 @@ const (
 type pool struct {
 	queues    []*queue
 	turn      int
+	news      bool
+	sayAt     time.Duration
 	bytes     int
 	proposals []*unfilled
 }
@@ -40,6 +42,8 @@ type pool struct {
 type queue struct {
 	gateway ledger.Seat
 	batches []pooled
+	have    map[ledger.Key]uint64
+	spread  uint64 // a majority has the batches up to this number
 	ordered uint64 // a block has named this number, or passed it by
 	bytes   int
 }
@@ -87,7 +91,7 @@ func (p *pool) add(m *Submit, now time.Duration) {
 	}
 	if q.gateway != m.ID.Gateway { // it has restarted
 		p.drop(q, len(q.batches))
-		q.gateway, q.ordered = m.ID.Gateway, 0
+		q.gateway, q.ordered, q.spread, q.have = m.ID.Gateway, 0, 0, map[ledger.Key]uint64{}
 	}
 	i, found := q.search(m.ID.Number)
 	if found {
@@ -119,7 +123,45 @@ func (p *pool) order(id BatchID, now time.Duration) {
 }
 
 func (q *queue) waiting() bool {
-	return len(q.batches) > 0 && q.batches[len(q.batches)-1].ID.Number > q.ordered
+	i, _ := q.search(q.ordered + 1)
+	return i < len(q.batches) && q.batches[i].ID.Number <= q.spread
+}
+
+// sayHave tells the leader of new batches, at most once a millisecond.
+func (c *Core) sayHave() {
+	p := &c.pool
+	if !p.news || c.now < p.sayAt {
+		return
+	}
+	p.news, p.sayAt = false, c.now+time.Millisecond
+	have := &Have{}
+	for _, q := range p.queues {
+		if n := len(q.batches); n > 0 {
+			have.Batches = append(have.Batches, q.batches[n-1].ID)
+		}
+	}
+	c.send(have, c.Leader().Node)
+}
+
+// onHave lets a batch be ordered once a majority of the acceptors have it.
+func (c *Core) onHave(from ledger.Key, m *Have) {
+	if c.lead == nil {
+		return
+	}
+	acceptors := c.lead.charter.Acceptors
+	for _, id := range m.Batches {
+		q := c.pool.queue(id.Gateway.Node)
+		if q == nil || q.gateway != id.Gateway {
+			continue
+		}
+		q.have[from] = max(q.have[from], id.Number)
+		var numbers []uint64
+		for _, seat := range acceptors {
+			numbers = append(numbers, q.have[seat.Node])
+		}
+		slices.Sort(numbers)
+		q.spread = numbers[len(numbers)-acceptors.Majority()]
+	}
 }
 
 func (p *pool) waiting() bool { return slices.ContainsFunc(p.queues, (*queue).waiting) }
@@ -160,6 +202,7 @@ func (c *Core) onSubmit(from ledger.Key, m *Submit) error {
 		return fmt.Errorf("batch %d of %v holds another gateway's barrier", m.ID.Number, m.ID.Gateway)
 	}
 	c.pool.add(m, c.now)
+	c.pool.news = true
 	if len(c.pool.proposals) == 0 {
 		return nil
 	}
@@ -244,6 +287,7 @@ func (c *Core) tendPool() {
 		}
 		return len(q.batches) == 0
 	})
+	p.news = p.news || slices.ContainsFunc(p.queues, func(q *queue) bool { return q.batches[len(q.batches)-1].ID.Number > q.ordered })
 	missing := &Missing{}
 	for _, u := range p.proposals {
 		if u.asked || c.now < u.since+missAfter || u.Round.Leader != c.Leader() {
