@@ -112,8 +112,6 @@ func (c *Core) Step(from ledger.Key, message Message) error {
 	switch m := message.(type) {
 	case *Submit:
 		return c.onSubmit(from, m)
-	case *Have:
-		c.onHave(from, m)
 	case *Missing:
 		c.onMissing(from, m)
 	case *Propose:
@@ -167,9 +165,6 @@ func (c *Core) Tick(now time.Time) {
 
 // Deadline returns how soon after the last tick the core wants another.
 func (c *Core) Deadline() time.Duration {
-	if c.pool.news {
-		return min(c.choresAt, c.pool.sayAt) - c.now
-	}
 	if c.canPropose() {
 		return min(c.choresAt, c.lead.proposeAt) - c.now
 	}
@@ -187,7 +182,6 @@ func (c *Core) Effects() Effects {
 	for c.lead != nil && c.now >= c.lead.proposeAt && c.canPropose() {
 		c.propose()
 	}
-	c.sayHave()
 	out := c.out
 	c.out = Effects{}
 	return out

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,14 +26,19 @@ const (
 	// that is this much later is asked of the leader.
 	missAfter    = 5 * time.Millisecond
 	maxProposals = 1024 // that wait for batches
+
+	// A gateway whose batch was late is likely to be late again, and every block
+	// would wait for it. So for a while the leader passes its batches on unasked,
+	// at a rate that leaves room for everything else.
+	carryFor       = 5 * time.Second
+	carryBytesEach = 32 // microsecond
+	carryBurst     = 100 * time.Millisecond
 )
 
 // A pool holds the batches that gateways have sent, and the proposals that wait for some.
 type pool struct {
 	queues    []*queue
 	turn      int
-	news      bool
-	sayAt     time.Duration
 	bytes     int
 	proposals []*unfilled
 }
@@ -42,8 +48,6 @@ type pool struct {
 type queue struct {
 	gateway ledger.Seat
 	batches []pooled
-	have    map[ledger.Key]uint64
-	spread  uint64 // a majority has the batches up to this number
 	ordered uint64 // a block has named this number, or passed it by
 	bytes   int
 }
@@ -91,7 +95,7 @@ func (p *pool) add(m *Submit, now time.Duration) {
 	}
 	if q.gateway != m.ID.Gateway { // it has restarted
 		p.drop(q, len(q.batches))
-		q.gateway, q.ordered, q.spread, q.have = m.ID.Gateway, 0, 0, map[ledger.Key]uint64{}
+		q.gateway, q.ordered = m.ID.Gateway, 0
 	}
 	i, found := q.search(m.ID.Number)
 	if found {
@@ -123,45 +127,7 @@ func (p *pool) order(id BatchID, now time.Duration) {
 }
 
 func (q *queue) waiting() bool {
-	i, _ := q.search(q.ordered + 1)
-	return i < len(q.batches) && q.batches[i].ID.Number <= q.spread
-}
-
-// sayHave tells the leader of new batches, at most once a millisecond.
-func (c *Core) sayHave() {
-	p := &c.pool
-	if !p.news || c.now < p.sayAt {
-		return
-	}
-	p.news, p.sayAt = false, c.now+time.Millisecond
-	have := &Have{}
-	for _, q := range p.queues {
-		if n := len(q.batches); n > 0 {
-			have.Batches = append(have.Batches, q.batches[n-1].ID)
-		}
-	}
-	c.send(have, c.Leader().Node)
-}
-
-// onHave lets a batch be ordered once a majority of the acceptors have it.
-func (c *Core) onHave(from ledger.Key, m *Have) {
-	if c.lead == nil {
-		return
-	}
-	acceptors := c.lead.charter.Acceptors
-	for _, id := range m.Batches {
-		q := c.pool.queue(id.Gateway.Node)
-		if q == nil || q.gateway != id.Gateway {
-			continue
-		}
-		q.have[from] = max(q.have[from], id.Number)
-		var numbers []uint64
-		for _, seat := range acceptors {
-			numbers = append(numbers, q.have[seat.Node])
-		}
-		slices.Sort(numbers)
-		q.spread = numbers[len(numbers)-acceptors.Majority()]
-	}
+	return len(q.batches) > 0 && q.batches[len(q.batches)-1].ID.Number > q.ordered
 }
 
 func (p *pool) waiting() bool { return slices.ContainsFunc(p.queues, (*queue).waiting) }
@@ -202,7 +168,6 @@ func (c *Core) onSubmit(from ledger.Key, m *Submit) error {
 		return fmt.Errorf("batch %d of %v holds another gateway's barrier", m.ID.Number, m.ID.Gateway)
 	}
 	c.pool.add(m, c.now)
-	c.pool.news = true
 	if len(c.pool.proposals) == 0 {
 		return nil
 	}
@@ -287,7 +252,9 @@ func (c *Core) tendPool() {
 		}
 		return len(q.batches) == 0
 	})
-	p.news = p.news || slices.ContainsFunc(p.queues, func(q *queue) bool { return q.batches[len(q.batches)-1].ID.Number > q.ordered })
+	if c.lead != nil {
+		maps.DeleteFunc(c.lead.late, func(_ route, until time.Duration) bool { return c.now >= until })
+	}
 	missing := &Missing{}
 	for _, u := range p.proposals {
 		if u.asked || c.now < u.since+missAfter || u.Round.Leader != c.Leader() {
@@ -309,6 +276,25 @@ func (c *Core) onMissing(from ledger.Key, m *Missing) {
 	for _, id := range m.Batches {
 		if b := c.pool.find(id); b != nil {
 			c.send(b.Submit, from)
+			if l := c.lead; l != nil && slices.Contains(c.audience(l.charter), from) {
+				l.late[route{id.Gateway.Node, from}] = c.now + carryFor
+			}
 		}
 	}
+}
+
+// A route is the way from a gateway to an acceptor.
+type route struct{ gateway, acceptor ledger.Key }
+
+// carry passes a batch on to those that its gateway has lately been slow to reach.
+func (c *Core) carry(b *pooled) {
+	l := c.lead
+	if len(l.late) == 0 || l.carriedUntil > c.now+carryBurst {
+		return
+	}
+	to := slices.DeleteFunc(l.charter.Acceptors.Nodes(), func(node ledger.Key) bool {
+		return c.now >= l.late[route{b.ID.Gateway.Node, node}]
+	})
+	l.carriedUntil = max(l.carriedUntil, c.now) + time.Duration(len(to)*b.bytes)*time.Microsecond/carryBytesEach
+	c.send(b.Submit, to...)
 }
