@@ -165,7 +165,7 @@ func anyNode(*node) bool { return true }
 func (d *directory) best(suits filter) []*node {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	only, scores := d.client.options.Node, map[*node]rank{}
+	only, scores, users := d.client.options.Node, map[*node]rank{}, map[*node]int{}
 	for _, n := range d.nodes {
 		if only != "" && n.name() != only || n.view.Load().GetBarred() || !suits(n) {
 			continue
@@ -173,9 +173,10 @@ func (d *directory) best(suits filter) []*node {
 		if scores[n] = d.rank(n); n.shunned() {
 			scores[n] += rankStray
 		}
+		users[n] = gateways.users(n.address)
 	}
 	return slices.SortedFunc(maps.Keys(scores), func(a, b *node) int {
-		return cmp.Or(cmp.Compare(scores[a], scores[b]), cmp.Compare(a.order, b.order))
+		return cmp.Or(cmp.Compare(scores[a], scores[b]), cmp.Compare(users[a], users[b]), cmp.Compare(a.order, b.order))
 	})
 }
 

@@ -53,6 +53,7 @@ type acknowledgement struct {
 // openStream succeeds only once the node has shown that it can get something
 // committed. So nothing is resent while the cluster as a whole is stalled.
 func (c *Client) openStream(ctx context.Context, n *node) (*stream, error) {
+	gateways.use(ctx, n.address)
 	s := &stream{
 		ctx: ctx, node: n, link: c.newLink(ctx, n.address, c.options.Node),
 		work: make(chan struct{}, 1), replies: make(chan reply, maxReplies),
