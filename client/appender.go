@@ -15,13 +15,14 @@ import (
 )
 
 const (
-	tickEvery = 50 * time.Millisecond
+	tickEvery = 20 * time.Millisecond
 
 	// Another gateway is sought when there has been no progress for as long as the
 	// appender's patience. So that resends do not swamp a thin link or an overloaded
 	// cluster, that doubles with each such move, and is at least twice what the last
-	// answer took. It shrinks again while there is progress.
-	minPatience = time.Second
+	// answer took. It shrinks again while there is progress. The least can be short,
+	// because nothing is resent unless another gateway answers before this one does.
+	minPatience = 60 * time.Millisecond
 	maxPatience = 8 * time.Second
 )
 
@@ -299,7 +300,7 @@ func (a *appender) onTick() {
 	a.mu.Unlock()
 	if a.moved || idle {
 		a.moved, a.lastMove, a.trouble = false, time.Now(), nil
-		a.patience = max(minPatience, a.patience-a.patience/32)
+		a.patience = max(minPatience, a.patience-a.patience/16)
 		return
 	}
 	waited, timeout := time.Since(a.lastMove), a.client.options.Timeout
