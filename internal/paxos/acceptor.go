@@ -76,7 +76,9 @@ func (c *Core) onCanvass(from ledger.Key, m *Canvass) {
 	case self == nil || self.Standing == state.Released:
 	case !m.Planned && from != c.seat.Node && c.spokenFor():
 	default:
-		if !m.Planned && from != c.seat.Node {
+		// Only once, for a candidate that cannot hear the answer would ask for ever.
+		if !m.Planned && from != c.seat.Node && c.view.madeWayFor.Less(m.Round) {
+			c.view.madeWayFor = m.Round
 			c.postponeElection(electionTimeout)
 		}
 		ready := c.sign(c.seat, ledger.Statement{Kind: ledger.KindReady, Round: m.Round})

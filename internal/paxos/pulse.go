@@ -49,9 +49,10 @@ type view struct {
 	patientUntil   time.Duration
 	patience       time.Duration
 
-	electAt time.Duration
-	pulseAt time.Duration
-	pulses  int
+	madeWayFor ledger.Round // the highest canvass that has put off its own
+	electAt    time.Duration
+	pulseAt    time.Duration
+	pulses     int
 
 	peers    map[ledger.Key]*peer
 	contacts []ledger.Key // every node heard of, in order
@@ -174,7 +175,7 @@ func (c *Core) pulse() {
 	switch {
 	case c.lead != nil:
 		c.pulseAsLeader()
-	case !c.leaderAlive() && (c.following() || v.pulses%slowPulses == 1):
+	case !c.leaderAlive() && (c.following() || c.roster().Member(c.seat.Node) == nil || v.pulses%slowPulses == 1):
 		c.send(c.ownPulse(), c.searchParty()...)
 	}
 }

@@ -44,6 +44,7 @@ func Explore(o Options) (counts map[string]int, err error) {
 		e.storm()
 		e.calm()
 	}
+	e.maim()
 	e.checkDurability()
 	return e.Counts, e.Err()
 }
@@ -216,6 +217,33 @@ func (e *explorer) calm() {
 		}
 	}
 	e.tidy()
+}
+
+// maim leaves a minority dead, deaf or mute for good, and demands progress of
+// the rest. A calm mends too much to show that the faulty cannot get in the way.
+func (e *explorer) maim() {
+	members := e.Members()
+	e.rng.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	if i := slices.Index(members, e.Leader()); i > 0 && e.chance(0.7) {
+		members[0], members[i] = members[i], members[0]
+	}
+	for _, m := range members[:e.Acceptors/2] {
+		harm := []string{"dead", "deaf", "mute"}[e.rng.IntN(3)]
+		e.note(harm, m)
+		for _, other := range e.machines {
+			switch harm {
+			case "dead":
+				m.PowerOff()
+			case "deaf":
+				e.Cut(other, m)
+			case "mute":
+				e.Cut(m, other)
+			}
+		}
+	}
+	if !e.Append(healWithin) {
+		e.fail("no progress in %v with a sound majority\n%s", healWithin, e.describe())
+	}
 }
 
 func (w *World) describe() string {

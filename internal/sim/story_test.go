@@ -258,3 +258,17 @@ func TestAPromiseWhoseBlockIsLostDoesNotHoldUpTheElection(t *testing.T) {
 	s.restart(all...)
 	s.append()
 }
+
+// Chaos seeds 21 and 27 found this: the deaf node's canvasses put off every other election.
+func TestADeafLeaderIsSucceeded(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	leader := s.Leader()
+	for _, m := range s.followers() {
+		s.Cut(m, leader)
+	}
+	s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
+		_, canvass := m.(*paxos.Canvass)
+		return !canvass || from == leader || s.Now() > 2*time.Second // it is the first to stand
+	}
+	s.append()
+}
