@@ -18,7 +18,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed to explore")
 	seeds     = flag.Uint64("seeds", 100, "how many seeds to explore")
-	trace     = flag.Bool("trace", false, "print what happens")
+	trace     = flag.Bool("narrate", false, "print what happens")
 )
 
 // explore plays the seeds on every core, and returns the sum of their counts.
@@ -35,7 +35,7 @@ func explore(t *testing.T, play func(Options) (map[string]int, error)) map[strin
 			}
 			counts, err := play(o)
 			if err != nil {
-				t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run %s -seed %d -seeds 1 -trace", seed, err, t.Name(), seed)
+				t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run %s -seed %d -seeds 1 -narrate", seed, err, t.Name(), seed)
 			}
 			mu.Lock()
 			defer mu.Unlock()
