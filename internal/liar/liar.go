@@ -181,10 +181,13 @@ func (l *liar) act(f *face) {
 		for _, fetch := range effects.Serve {
 			effects.Send = append(effects.Send, fetch.Complete(f.read))
 		}
-		if len(effects.Send)+len(effects.AfterSync) == 0 {
+		for _, pledge := range effects.AfterSync {
+			effects.Send = append(effects.Send, pledge.Sign())
+		}
+		if len(effects.Send) == 0 {
 			return
 		}
-		for _, e := range slices.Concat(effects.Send, effects.AfterSync) {
+		for _, e := range effects.Send {
 			l.send(f, e)
 		}
 	}

@@ -121,8 +121,8 @@ func (n *node) do(f func()) {
 func (n *node) act(effects paxos.Effects) {
 	if len(effects.AfterSync) > 0 {
 		n.store.Write(effects.Write, func() {
-			for _, e := range effects.AfterSync {
-				if n.send(e) {
+			for _, pledge := range effects.AfterSync {
+				if e := pledge.Sign(); n.send(e) {
 					n.do(func() { n.step(n.seat.Node, e.Message) })
 				}
 			}

@@ -30,10 +30,13 @@ func (c *Core) vote(p *ledger.Proposal) {
 	case p.Round.Less(c.memory.promised):
 	case !c.Lineage.Charter(p.Charter).Acceptors.Has(c.seat):
 	default:
-		s := c.sign(c.seat, ledger.Statement{Kind: ledger.KindVote, Tip: p.Tip()})
-		c.voted = &Vote{Tip: s.Tip, Vote: ledger.Vote{By: c.seat, Signature: s.Signature}}
-		c.sendAfterSync(c.voted, p.Round.Leader.Node)
+		c.voted = p.Tip()
+		c.sendVote()
 	}
+}
+
+func (c *Core) sendVote() {
+	c.pledge(c.seat, Answer{Statement: ledger.Statement{Kind: ledger.KindVote, Tip: c.voted}}, c.voted.Round.Leader.Node)
 }
 
 // onCertificate commits a block, now or when it arrives.
@@ -81,7 +84,7 @@ func (c *Core) onCanvass(from ledger.Key, m *Canvass) {
 			c.view.madeWayFor = m.Round
 			c.postponeElection(electionTimeout)
 		}
-		ready := c.sign(c.seat, ledger.Statement{Kind: ledger.KindReady, Round: m.Round})
+		ready := c.sign(ledger.Statement{Kind: ledger.KindReady, Round: m.Round})
 		c.send(&Answer{Round: m.Round, Statement: ready}, from)
 	}
 }
@@ -120,8 +123,8 @@ func (c *Core) promise(seat ledger.Seat, round ledger.Round) {
 		c.memory.promised = round
 		c.remember()
 	}
-	promise := c.sign(seat, ledger.Statement{Kind: ledger.KindPromise, Round: round, Tip: c.memory.tip.Tip()})
-	c.sendAfterSync(&Answer{Round: round, Statement: promise, Tip: c.memory.tip}, round.Leader.Node)
+	promise := ledger.Statement{Kind: ledger.KindPromise, Round: round, Tip: c.memory.tip.Tip()}
+	c.pledge(seat, Answer{Round: round, Statement: promise, Tip: c.memory.tip}, round.Leader.Node)
 }
 
 // yield needs no sync: only a present seat yields, and a seat never outlives its process.
@@ -133,6 +136,6 @@ func (c *Core) yield(round ledger.Round) {
 	if round.Leader != c.seat {
 		c.stepDown()
 	}
-	yield := c.sign(c.seat, ledger.Statement{Kind: ledger.KindYield, Round: round, Tip: c.proposed.Tip()})
+	yield := c.sign(ledger.Statement{Kind: ledger.KindYield, Round: round, Tip: c.proposed.Tip()})
 	c.send(&Answer{Round: round, Statement: yield, Tip: c.proposed}, round.Leader.Node)
 }

@@ -71,7 +71,7 @@ type Core struct {
 	// These need no disk, because a seat ends with its process.
 	yielded  ledger.Round    // it proposes in no round below this
 	proposed ledger.Proposal // its last
-	voted    *Vote           // its last
+	voted    ledger.Tip      // its last
 
 	pool   pool
 	view   view
@@ -199,14 +199,17 @@ func (c *Core) send(m Message, to ...ledger.Key) {
 	}
 }
 
-func (c *Core) sendAfterSync(m Message, to ledger.Key) {
-	c.out.AfterSync = append(c.out.AfterSync, Envelope{[]ledger.Key{to}, m})
+// sign signs, for the present seat, a statement that rests on no disk.
+func (c *Core) sign(s ledger.Statement) ledger.Statement {
+	s.By = c.seat
+	return s.Sign(c.Lineage.ID(), c.Key)
 }
 
-// sign signs for one of the node's seats. Any but the present one is recalled.
-func (c *Core) sign(by ledger.Seat, s ledger.Statement) ledger.Statement {
-	s.By, s.Recalled = by, by != c.seat
-	return s.Sign(c.Lineage.ID(), c.Key)
+// pledge answers for one of the node's seats once the disk bears the answer
+// out. Any seat but the present one is recalled.
+func (c *Core) pledge(by ledger.Seat, answer Answer, to ledger.Key) {
+	answer.Statement.By, answer.Statement.Recalled = by, by != c.seat
+	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, c.Lineage.ID(), c.Key})
 }
 
 // roster returns the committed roster.

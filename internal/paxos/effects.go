@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"crypto/ed25519"
+
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
@@ -9,10 +11,29 @@ import (
 type Effects struct {
 	Write     []Write    // to make durable, in order
 	Send      []Envelope // safe to send at once
-	AfterSync []Envelope // true only once Write, and every write before it, is durable
+	AfterSync []Pledge   // to sign and send once Write, and every write before it, is durable
 	Serve     []Serve    // replies that need committed blocks from the disk
 	Commits   []Commit   // newly committed blocks, in order
 	Resend    bool       // a new leader may lack batches that were sent before it led
+}
+
+// A Pledge is a vote, promise, match or stop that is not yet true, and so not
+// yet signed. A crash before the sync leaves nothing that the disk could contradict.
+type Pledge struct {
+	to     ledger.Key
+	answer Answer
+	log    ledger.Hash
+	key    ed25519.PrivateKey
+}
+
+// Sign returns the pledge's message. It does not touch the core, so it may run beside it.
+func (p Pledge) Sign() Envelope {
+	answer, s := p.answer, p.answer.Statement.Sign(p.log, p.key)
+	answer.Statement = s
+	if s.Kind == ledger.KindVote {
+		return Envelope{[]ledger.Key{p.to}, &Vote{Tip: s.Tip, Vote: ledger.Vote{By: s.By, Signature: s.Signature}}}
+	}
+	return Envelope{[]ledger.Key{p.to}, &answer}
 }
 
 // A Write is one step of the node's durable state. Exactly one field is set.

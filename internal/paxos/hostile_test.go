@@ -61,7 +61,7 @@ func (v *victim) hear(m Message) error {
 	effects := v.Effects()
 	v.writes = append(v.writes, effects.Write...)
 	for _, e := range effects.AfterSync {
-		switch m := e.Message.(type) {
+		switch m := e.Sign().Message.(type) {
 		case *Answer:
 			v.said = append(v.said, m.Statement)
 		case *Vote:

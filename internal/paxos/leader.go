@@ -155,7 +155,7 @@ func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) 
 		First: parent.End(), Count: uint64(len(d.entries)), Time: uint64(max(0, c.wall.UnixMilli())),
 		Root: ledger.Root(d.leaves), Control: sha256.Sum256(b.Records),
 	}
-	b.Signature = c.sign(c.seat, b.Statement()).Signature
+	b.Signature = c.sign(b.Statement()).Signature
 	block := &state.Block{Block: b, Controls: d.controls}
 
 	c.proposed = b.Proposal

@@ -132,7 +132,7 @@ func (c *Core) raiseFloor() {
 
 // answerWithList signs s with every booking of its generation below the round asked for.
 func (c *Core) answerWithList(seat ledger.Seat, s ledger.Statement, asked ledger.Round, to ledger.Key) {
-	answer := &Answer{Round: asked}
+	answer := Answer{Round: asked}
 	s.Floor = c.memory.floor
 	for _, b := range c.memory.bookings {
 		if b.round.Generation == s.Round.Generation && b.round.Less(asked) {
@@ -140,6 +140,6 @@ func (c *Core) answerWithList(seat ledger.Seat, s ledger.Statement, asked ledger
 			answer.Groups = append(answer.Groups, b.acceptors)
 		}
 	}
-	answer.Statement = c.sign(seat, s)
-	c.sendAfterSync(answer, to)
+	answer.Statement = s
+	c.pledge(seat, answer, to)
 }

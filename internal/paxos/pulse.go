@@ -256,7 +256,7 @@ func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
 	}
 	var err error
 	if m.Leading != nil {
-		err = c.onLeading(from, m)
+		err = c.onLeading(m)
 	} else if c.lead != nil {
 		err = c.admit(m.Card)
 	}
@@ -267,7 +267,7 @@ func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
 }
 
 // onLeading makes up for lost certificates and votes. Lost blocks are fetched.
-func (c *Core) onLeading(from ledger.Key, m *Pulse) error {
+func (c *Core) onLeading(m *Pulse) error {
 	leading := m.Leading
 	if c.hearLeader(leading.Tip.Round, m.Feeding); c.view.leader != leading.Tip.Round {
 		return nil
@@ -279,8 +279,8 @@ func (c *Core) onLeading(from ledger.Key, m *Pulse) error {
 	if self := c.roster().Member(c.seat.Node); self != nil && self.Matchmaker {
 		c.view.leaderUntil = c.now + aliveFor
 	}
-	if c.voted != nil && c.voted.Tip == leading.Tip && m.Committed < leading.Tip.Height {
-		c.sendAfterSync(c.voted, from)
+	if c.voted == leading.Tip && m.Committed < leading.Tip.Height {
+		c.sendVote()
 	}
 	if leading.Certificate == nil || !c.following() {
 		return nil

@@ -152,10 +152,11 @@ func (m *Machine) act(f func()) {
 		effects.Write = slices.DeleteFunc(effects.Write, func(write paxos.Write) bool { return write.Memory != nil })
 	}
 	if w.Bug == SendBeforeSync {
-		effects.Send, effects.AfterSync = append(effects.Send, effects.AfterSync...), nil
+		m.sendPledges(effects.AfterSync)
+		effects.AfterSync = nil
 	}
 	if len(effects.Write)+len(effects.AfterSync) > 0 {
-		m.write(effects.Write, func() { m.sendAll(effects.AfterSync) })
+		m.write(effects.Write, func() { m.sendPledges(effects.AfterSync) })
 	}
 	for _, serve := range effects.Serve {
 		effects.Send = append(effects.Send, serve.Complete(m.disk.read))
@@ -179,6 +180,12 @@ func (m *Machine) act(f func()) {
 func (m *Machine) sendAll(envelopes []paxos.Envelope) {
 	for _, e := range envelopes {
 		m.w.send(m, e)
+	}
+}
+
+func (m *Machine) sendPledges(pledges []paxos.Pledge) {
+	for _, pledge := range pledges {
+		m.w.send(m, pledge.Sign())
 	}
 }
 

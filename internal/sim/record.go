@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/paxos"
@@ -33,8 +32,7 @@ func newRecord(lineage *ledger.Lineage) *record {
 	}
 }
 
-// signed takes statements as the core hands them over, since a crash may come
-// before they are sent. It takes certificates whole, as a finding of lost state needs them.
+// signed takes what the core has signed without sending it. It takes certificates whole, as a finding of lost state needs them.
 func (r *record) signed(m *Machine, effects *paxos.Effects) {
 	for _, write := range effects.Write {
 		if write.Charter != nil && write.Charter.Round.Leader.Node == m.Key() {
@@ -42,11 +40,6 @@ func (r *record) signed(m *Machine, effects *paxos.Effects) {
 		}
 		if write.Block != nil && write.Block.Round.Leader.Node == m.Key() {
 			r.auditor.AddProposal(&write.Block.Proposal)
-		}
-	}
-	for _, e := range slices.Concat(effects.Send, effects.AfterSync) {
-		if s := statementIn(e.Message); s != nil {
-			r.auditor.AddStatement(s)
 		}
 	}
 	for i := range effects.Commits {
@@ -66,7 +59,11 @@ func statementIn(message paxos.Message) *ledger.Statement {
 }
 
 func (r *record) sent(from *Machine, message paxos.Message) {
-	if s := statementIn(message); s != nil && !r.liars[from.Key()] {
+	s := statementIn(message)
+	if s != nil {
+		r.auditor.AddStatement(s)
+	}
+	if s != nil && !r.liars[from.Key()] {
 		if r.said[s.By] = append(r.said[s.By], s); s.Recalled {
 			r.recalled = append(r.recalled, s)
 		}
