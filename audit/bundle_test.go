@@ -168,3 +168,19 @@ func TestEveryValidCharterFitsInABundle(t *testing.T) {
 		t.Errorf("a valid charter was left out of the evidence: %d bytes skipped, %v", skipped, err)
 	}
 }
+
+// Any client may show a node an exhibit, and anyone can make a valid charter from another.
+func TestAnExhibitAddsOnlyTheChartersOfItsCommits(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
+	variant := *l.Charter()
+	variant.Yields = slices.Repeat(variant.Yields, 2)
+	exhibit := audit.AppendRecord(audit.Exhibit(l.Lineage, l.Commit(2, 2)), audit.Record{Charter: &variant})
+	lineage := ledger.NewLineage(l.Genesis)
+	if commits, err := audit.ReadExhibit(lineage, exhibit); err != nil || len(commits) != 1 {
+		t.Fatalf("%d commits, %v", len(commits), err)
+	}
+	if lineage.Charter(variant.Hash()) != nil {
+		t.Error("the variant was kept")
+	}
+}

@@ -33,22 +33,31 @@ func exhibit(lineage *ledger.Lineage, after ledger.Round, commits []*ledger.Comm
 	return bundle
 }
 
-// ReadExhibit verifies an exhibit, adds its charters to the lineage, and returns its commits.
+// ReadExhibit verifies an exhibit, adds the charters of its commits to the lineage, and returns the commits.
 func ReadExhibit(lineage *ledger.Lineage, bundle []byte) ([]*ledger.Commit, error) {
+	var charters []*ledger.Charter
 	var commits []*ledger.Commit
+	var proposals []*ledger.Proposal
 	var bad error
-	blocks := 0
 	_, err := ReadBundle(bytes.NewReader(bundle), func(r Record) {
 		switch {
-		case bad != nil:
 		case r.Charter != nil:
-			bad = lineage.Add(r.Charter)
-		case r.Commit == nil || len(commits) == maxExhibitCommits || blocks+len(r.Commit.Proposals) > maxExhibitBlocks:
+			charters = append(charters, r.Charter)
+		case r.Commit == nil || len(commits) == maxExhibitCommits || len(proposals)+len(r.Commit.Proposals) > maxExhibitBlocks:
 			bad = errors.New("it holds more than a few commits and their charters")
 		default:
-			commits, blocks, bad = append(commits, r.Commit), blocks+len(r.Commit.Proposals), lineage.CheckCommit(r.Commit)
+			commits = append(commits, r.Commit)
+			for i := range r.Commit.Proposals {
+				proposals = append(proposals, &r.Commit.Proposals[i])
+			}
 		}
 	})
+	if bad == nil {
+		bad = lineage.Add(lineage.Named(charters, proposals...)...)
+	}
+	for i := 0; i < len(commits) && bad == nil; i++ {
+		bad = lineage.CheckCommit(commits[i])
+	}
 	if err := errors.Join(err, bad); err != nil {
 		return nil, fmt.Errorf("exhibit: %w", err)
 	}

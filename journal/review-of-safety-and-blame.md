@@ -36,6 +36,8 @@ now states them.
   than a frame can carry. As a matchmaker it can list a group that does not exist, which stalls bids until it is switched off.
 - It can claim to lead a round of a far generation, and its hearers then send it their requests until they restart.
 - It can grow honest nodes slowly: by a charter for each round that it opens or signs twice, and by an address for each leader that it invents.
+- The root key does not sign the roster changes that go with a recovery, so the leader of an era's first round could revoke keys
+  with no warrant. The consortium has just chosen that node.
 - A corrupt source can move a node to another branch of the same round by a snapshot. That is found afterwards, not prevented.
 
 ## The documents claimed too much

@@ -72,6 +72,7 @@ const (
 	kindEnrolment Kind = 16
 	kindVouch     Kind = 17
 	kindRecovery  Kind = 18
+	kindWarrant   Kind = 19
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

@@ -2640,8 +2640,8 @@ func (x *Action) GetDeed() string {
 
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An Ed25519 public key.
-	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// An encoded ledger.Warrant, signed with the caller's key.
+	Warrant       []byte `protobuf:"bytes,1,opt,name=warrant,proto3" json:"warrant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2676,9 +2676,9 @@ func (*RevokeRequest) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
-func (x *RevokeRequest) GetKey() []byte {
+func (x *RevokeRequest) GetWarrant() []byte {
 	if x != nil {
-		return x.Key
+		return x.Warrant
 	}
 	return nil
 }
@@ -2888,9 +2888,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06Action\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +
-	"\x04deed\x18\x03 \x01(\tR\x04deed\"!\n" +
-	"\rRevokeRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"\x10\n" +
+	"\x04deed\x18\x03 \x01(\tR\x04deed\")\n" +
+	"\rRevokeRequest\x12\x18\n" +
+	"\awarrant\x18\x01 \x01(\fR\awarrant\"\x10\n" +
 	"\x0eRevokeResponse*\xef\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +

@@ -167,7 +167,7 @@ func (ch *chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot
 		}
 	}
 	for i := range b.Changes {
-		if err := ch.checkChange(&b.Changes[i], s.Roster, b.Height); err != nil {
+		if err := ch.checkChange(&b.Changes[i], s.Roster, &b.Header); err != nil {
 			return nil, fmt.Errorf("block %d: %w", b.Height, err)
 		}
 	}
@@ -175,12 +175,14 @@ func (ch *chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot
 }
 
 // checkChange refuses what the roster would take, and no later leader could undo.
-func (ch *chain) checkChange(change *state.Change, roster *state.Roster, height ledger.Height) error {
-	switch {
+func (ch *chain) checkChange(change *state.Change, roster *state.Roster, in *ledger.Header) error {
+	switch charter := ch.lineage.Charter(in.Charter); {
 	case change.Kind == state.Admit:
 		return change.Card.Enrolment.Verify(ch.lineage.Genesis().Root, ledger.RoleNode)
-	case change.Kind == state.Trim && change.KeepFrom > height:
+	case change.Kind == state.Trim && change.KeepFrom > in.Height:
 		return errors.New("it trims blocks that are yet to come")
+	case change.Kind == state.Revoke && (charter.Recovery == nil || in.Height > charter.Base.Height+1):
+		return ch.lineage.CheckWarrant(change.Warrant, change.Node)
 	case change.Kind == state.Succeed:
 		ready, err := readySeats(ch.lineage.ID(), change.Ready, func(round ledger.Round) bool { return round.Generation == roster.Generation+1 })
 		if err == nil && !isReady(change.Matchmakers, ready, roster.Matchmakers) {

@@ -286,3 +286,33 @@ func TestALongLineageComesInPages(t *testing.T) {
 		t.Errorf("it stopped at block %d", v.chain.committed.Height)
 	}
 }
+
+func TestOnlyAnOperatorCanRevoke(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	key := l.Enrol(ledger.RoleOperator, "second").Seat.Node
+	revoke := func(key ledger.Key, as, signer *ledgertest.Member) state.Change {
+		return state.Change{Kind: state.Revoke, Node: key, Warrant: ledger.Warrant{Operator: as.Enrolment, Key: key}.Sign(l.ID, signer.Private)}
+	}
+	another := revoke(ledger.Key{1}, l.Operator, l.Operator)
+	another.Node = key
+	for _, c := range []struct {
+		why    string
+		change state.Change
+	}{
+		{"no operator", state.Change{Kind: state.Revoke, Node: key}},
+		{"no operator", another},
+		{"not enrolled", revoke(key, l.Nodes[0], l.Nodes[0])},
+		{"bad signature", revoke(key, l.Operator, l.Nodes[0])},
+	} {
+		v, branch := newVictim(t, l), l.Fork()
+		branch.Add(changing(c.change))
+		v.mustRefuse(&Request{c.change}, c.why)
+		v.mustRefuse(pending(branch, 2), c.why)
+	}
+
+	l.Add(changing(revoke(key, l.Operator, l.Operator)))
+	late := revoke(l.Operator.Seat.Node, l.Member(key), l.Member(key))
+	if _, err := newVictim(t, l).roster().With(&late, l.Head().Round); err == nil {
+		t.Error("a revoked operator revoked another")
+	}
+}

@@ -308,6 +308,11 @@ func (c *Core) onRequest(m *Request) error {
 	if m.Change.Kind != state.Replace && m.Change.Kind != state.Cancel && m.Change.Kind != state.Revoke {
 		return fmt.Errorf("a change of kind %d is the leader's to decide", m.Change.Kind)
 	}
+	if m.Change.Kind == state.Revoke {
+		if err := c.Lineage.CheckWarrant(m.Change.Warrant, m.Change.Node); err != nil {
+			return err
+		}
+	}
 	if c.lead == nil {
 		return nil
 	}

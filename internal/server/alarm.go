@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,10 +86,15 @@ func (s *server) addAlarm(res *api.StatusResponse, roster *state.Roster) {
 }
 
 func (s *server) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
-	var key ledger.Key
-	if err := ledger.Unmarshal(req.Key, &key); err != nil {
-		return nil, wire(invalid("key: %w", err))
-	} else if key == caller(ctx).Key {
+	warrant := new(ledger.Warrant)
+	err := ledger.Unmarshal(req.Warrant, warrant)
+	key := warrant.Key
+	switch err = cmp.Or(err, s.lineage.CheckWarrant(warrant, key)); {
+	case err != nil:
+		return nil, wire(invalid("warrant: %w", err))
+	case warrant.Operator.Key != caller(ctx).Key:
+		return nil, wire(invalid("the warrant is signed by %s, who must hand it in", warrant.Operator.Name))
+	case key == caller(ctx).Key:
 		return nil, wire(invalid("that is your own key: have another operator revoke it"))
 	}
 	return &api.RevokeResponse{}, s.outlast(func() error {
@@ -100,7 +106,7 @@ func (s *server) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revok
 		if r, c := status.Roster, status.Charter; !r.Outlasts(c.Acceptors.Nodes(), key) || !r.Outlasts(c.Matchmakers().Nodes(), key) {
 			return invalid("%w", state.ErrQuorumRevoked)
 		}
-		change := state.Change{Kind: state.Revoke, Node: key, Operator: caller(ctx).Name}
+		change := state.Change{Kind: state.Revoke, Node: key, Operator: caller(ctx).Name, Warrant: warrant}
 		return s.change(ctx, change, func(r *state.Roster) bool { return r.IsRevoked(key) })
 	})
 }

@@ -27,11 +27,13 @@ func (r *Roster) Outlasts(nodes []ledger.Key, key ledger.Key) bool {
 }
 
 // revoke leaves a member its parts. It is then like a dead one, and is replaced in the same way.
-func (r *Roster) revoke(key ledger.Key) error {
+func (r *Roster) revoke(key ledger.Key, warrant *ledger.Warrant) error {
 	i, found := slices.BinarySearchFunc(r.Revoked, key, ledger.Key.Compare)
 	switch {
 	case found:
 		return nil
+	case warrant != nil && r.IsRevoked(warrant.Operator.Key):
+		return fmt.Errorf("operator %s is revoked", warrant.Operator.Name)
 	case len(r.Revoked) >= maxRevoked:
 		return fmt.Errorf("%d keys are revoked already, which is the most", maxRevoked)
 	case !r.Outlasts(r.Keys(func(m *Member) bool { return m.Acceptor }), key),

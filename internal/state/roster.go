@@ -135,7 +135,8 @@ type Change struct {
 	Matchmakers ledger.Group  // Succeed, Recover
 	KeepFrom    ledger.Height // Trim
 
-	Ready []ledger.Statement // Succeed: the matchmakers' own word that they are there
+	Ready   []ledger.Statement // Succeed: the matchmakers' own word that they are there
+	Warrant *ledger.Warrant    // Revoke, unless a recovery makes it
 }
 
 // A ChangeKind says which of a change's fields count.
@@ -176,7 +177,7 @@ func (r *Roster) With(change *Change, round ledger.Round) (*Roster, error) {
 	case Trim:
 		next.KeepFrom = max(r.KeepFrom, change.KeepFrom)
 	case Revoke:
-		err = next.revoke(change.Node)
+		err = next.revoke(change.Node, change.Warrant)
 	case Recover:
 		err = next.recover(round.Generation, change.Matchmakers)
 	default:
@@ -318,8 +319,11 @@ func (change *Change) Code(c *ledger.Codec) {
 			s.Old.Code(c)
 			s.New.Code(c)
 		})
-	case Cancel, Release, Revoke:
+	case Cancel, Release:
 		change.Node.Code(c)
+	case Revoke:
+		change.Node.Code(c)
+		ledger.Optional(c, &change.Warrant)
 	case Succeed:
 		change.Matchmakers.Code(c)
 		ledger.List(c, &change.Ready)
