@@ -30,6 +30,9 @@ func (c *Client) discover(ctx context.Context) error {
 		if err == nil {
 			break
 		}
+		if errors.Is(err, ErrDenied) {
+			return err
+		}
 		if ctx.Err() == nil || last == nil {
 			last = err
 		}
@@ -74,7 +77,9 @@ func (c *Client) survey(ctx context.Context) error {
 		case a.err == nil && err != nil:
 			err = nil
 			time.AfterFunc(surveyGrace, cancel)
-		case err != nil && ctx.Err() == nil:
+		case err != nil && errors.Is(a.err, ErrDenied): // it stands unless another node answers
+			err = a.err
+		case err != nil && ctx.Err() == nil && !errors.Is(err, ErrDenied):
 			err = noting(errors.New("no node answered"), a.err)
 		}
 	}
