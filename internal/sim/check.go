@@ -111,11 +111,28 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 			w.fail("%v holds a change that cannot be made: %v", b.Tip(), err)
 			return
 		}
-		w.roster = roster
+		if w.roster = roster; b.Changes[i].Kind == state.Release {
+			w.checkRelease(m, b)
+		}
 		w.trace("%v changes the roster: kind %d", b.Tip(), b.Changes[i].Kind)
 	}
 	w.log = append(w.log, b.Block)
 	w.Counts["entry"] += len(b.Entries)
+}
+
+// checkRelease requires that a majority of the acceptors that stay have synced
+// all that a leaver could hold. Some may have lost it since, unknown to the leader.
+func (w *World) checkRelease(by *Machine, release *state.Block) {
+	charter := by.lineage.Charter(release.Charter)
+	for _, b := range w.log[:min(int(charter.Base.Height), len(w.log))] {
+		holders := slices.DeleteFunc(slices.Clone(w.syncedBy[b.Hash()]), func(m *Machine) bool {
+			return !slices.Contains(charter.Acceptors.Nodes(), m.Key())
+		})
+		if len(holders) < charter.Acceptors.Majority() {
+			w.fail("%v releases a node when only %d acceptors have ever had %v", release.Tip(), len(holders), b.Tip())
+			return
+		}
+	}
 }
 
 // checkDurability requires a copy of every committed block. Only losing a disk can break that.

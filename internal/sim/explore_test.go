@@ -95,7 +95,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range Bugs {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(3000) {
+			for seed := range uint64(400) {
 				if _, err := Explore(Options{Seed: seed, Bug: bug}); err != nil {
 					t.Logf("seed %d: %.200v", seed, err)
 					return
