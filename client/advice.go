@@ -13,11 +13,7 @@ func advise(s *Status, bid *api.Bid) []string {
 		return []string{`Erase nothing, and follow "A fork" in docs/runbook.md.`}
 	}
 	if !s.Fresh {
-		advice := []string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}
-		if recalled := bid.GetRecalled(); len(recalled) > 0 {
-			advice = append(advice, fmt.Sprintf("If no more can be started, and the disk of %s has surely not been restored: kestrel vouch %[1]s", recalled[0].GetName()))
-		}
-		return advice
+		return append([]string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}, adviseVouch(bid)...)
 	}
 	advice := []string{}
 	for _, name := range s.Convicted {
@@ -42,8 +38,16 @@ func advise(s *Status, bid *api.Bid) []string {
 			advice = append(advice, fmt.Sprintf("Start %s, or enrol and start a spare to replace it.", name))
 		}
 	}
-	if len(down) == 0 {
+	if advice = append(advice, adviseVouch(bid)...); len(advice) == 0 {
 		advice = append(advice, "Wait: the cluster is putting this right by itself. Stop no other node until it is healthy.")
 	}
 	return advice
+}
+
+func adviseVouch(bid *api.Bid) []string {
+	if len(bid.GetRecalled()) == 0 {
+		return nil
+	}
+	name := bid.GetRecalled()[0].GetName()
+	return []string{fmt.Sprintf("If no more can be started, and the disk of %s has surely not been restored: kestrel vouch %[1]s", name)}
 }

@@ -145,10 +145,14 @@ func newStatus(s *api.StatusResponse) *Status {
 		Fork: s.GetFork(), Convicted: list(s.GetConvicted()),
 		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
 	}
-	pulses := map[string]*Pulse{}
+	// Pulses are gathered now and then, so lags count from the highest of them.
+	pulses, top := map[string]*Pulse{s.GetNode(): {Alive: true, Current: true}}, uint64(0)
+	for _, p := range s.GetPeers() {
+		top = max(top, min(p.GetCommitted(), s.GetHeight()))
+	}
 	for _, p := range s.GetPeers() {
 		pulses[p.GetName()] = &Pulse{
-			Alive: p.GetAlive(), Current: p.GetCurrent(), Lag: s.GetHeight() - min(s.GetHeight(), p.GetCommitted()),
+			Alive: p.GetAlive(), Current: p.GetCurrent(), Lag: top - min(top, p.GetCommitted()),
 			HoldsFrom: p.GetHoldsFrom(), HoldsThrough: p.GetHoldsThrough(), Whole: p.GetWhole(),
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/bench"
 	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/console"
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/scratch"
 	"example.com/kestrel/ledger"
@@ -22,6 +23,10 @@ const (
 	demoDuration = 10 * time.Second
 	demoSwapAt   = 4200 * time.Millisecond // early in a second, so that one line of the chart shows it
 	demoTimeout  = 2 * time.Minute
+
+	// These bound the disk and the memory of a demo that stays up.
+	demoRetainBytes  = 512 << 20
+	stayLoadDuration = 10 * time.Minute
 
 	// Nine nodes and all the hospitals share the machine, which should not be what the demo measures.
 	demoRatePerCore, demoMaxRate = 500, 20_000
@@ -35,40 +40,85 @@ type demo struct {
 	*narrator
 	cluster *scratch.Cluster
 	result  *bench.Result
+	stay    bool
 }
 
 func demoCommand() *cobra.Command {
-	return &cobra.Command{
+	var stay bool
+	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "See it work: two of seven acceptors are replaced under load, and a fork is traced to its culprits",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			d := &demo{narrator: newNarrator(cmd)}
+			d := &demo{narrator: newNarrator(cmd), stay: stay}
 			if err := d.run(cmd.Context()); err != nil || !cli.JSON(cmd) {
 				return err
 			}
 			return cli.Print(cmd, d.result, "")
 		},
 	}
+	cmd.Flags().BoolVar(&stay, "stay", false, "in place of the fork, keep the cluster up with a console for your browser")
+	return cmd
 }
 
-func (d *demo) run(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
+func (d *demo) run(interrupted context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(interrupted, demoTimeout)
 	defer cancel()
 	d.chapter("Start a cluster")
 	d.say("Every node is a process with its own key and disk. TLS, signatures and syncs are on.")
-	if d.cluster, err = scratch.Start(ctx, dev.Options{Acceptors: 7, Spares: 2}); err != nil {
+	if d.cluster, err = scratch.Start(ctx, dev.Options{Acceptors: 7, Spares: 2, Retain: demoRetainBytes}); err != nil {
 		return err
 	}
 	defer func() {
 		if err = errors.Join(err, d.cluster.Remove()); err == nil {
 			d.chapter("Clean up")
-			d.good("The cluster has been removed. For one that stays up: kestrel dev up --dir ./cluster")
+			d.good("The cluster has been removed. For a console, add --stay. For a cluster to keep: kestrel dev up --dir ./cluster")
 		}
 	}()
-	for _, step := range []func(context.Context) error{d.showMembers, d.oneOrder, d.replaceUnderLoad, d.showMembers, d.forkAndAudit} {
+	if d.stay {
+		return d.tellAndStay(ctx, interrupted)
+	}
+	if err := d.tell(ctx); err != nil {
+		return err
+	}
+	return d.forkAndAudit(ctx)
+}
+
+// tell goes as far as the cluster is sound.
+func (d *demo) tell(ctx context.Context) error {
+	for _, step := range []func(context.Context) error{d.showMembers, d.oneOrder, d.replaceUnderLoad, d.showMembers} {
 		if err := step(ctx); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// tellAndStay opens the console first, so that its plots have the replacement.
+func (d *demo) tellAndStay(ctx, interrupted context.Context) error {
+	profile, err := client.LoadProfile(d.cluster.ProfilePath())
+	if err != nil {
+		return err
+	}
+	view, err := console.Start(ctx, anyLoopbackPort, profile, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	d.good("The console is at %s", view.URL)
+	if err := d.tell(ctx); err != nil {
+		return err
+	}
+	d.chapter("The cluster stays up, under a light load, until you press Ctrl-C")
+	d.good("The console is at %s", view.URL)
+	d.good("For the other commands: export KESTREL_PROFILE=%s", d.cluster.ProfilePath())
+	config := bench.Defaults()
+	config.Rate, config.Clients, config.Duration = demoRatePerCore, 1, stayLoadDuration
+	for interrupted.Err() == nil {
+		if load, err := d.cluster.Load(interrupted, config); err == nil {
+			load.Wait() // its figures mean little, since anyone may stop nodes now
+		} else {
+			time.Sleep(time.Second)
 		}
 	}
 	return nil

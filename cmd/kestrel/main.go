@@ -14,7 +14,7 @@ func main() { os.Exit(cli.Main(rootCommand())) }
 
 func rootCommand() *cobra.Command {
 	return cli.Root("kestrel", "A replicated order log that keeps going while its members are replaced",
-		demoCommand(), benchCommand(),
+		demoCommand(), benchCommand(), consoleCommand(),
 		devCommand(),
 		consortiumCommand(),
 		cli.Group("node", "Set up and run a node", nodeInitCommand(), noderun.Command(), applyRecoveryCommand()),

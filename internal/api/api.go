@@ -9,6 +9,7 @@ import (
 )
 
 //go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate --template ../../proto/buf.gen.yaml ../../proto
+//go:generate go test -run Reference -update
 
 const (
 	// MaxRequestBytes bounds one message to a node.

@@ -24,18 +24,20 @@ const (
 
 	publishEvery    = 5 * time.Millisecond
 	handoverTimeout = 2 * time.Second
+	aloneAfter      = 250 * time.Millisecond
 )
 
 // A loop is the one goroutine that touches the core, and the ways to reach it.
 type loop struct {
-	core        *paxos.Core
-	events      chan func()
-	bulk        chan func()
-	fetches     chan paxos.Serve
-	own         []paxos.Message // from the core to itself
-	leader      ledger.Seat     // when the receivers were worked out
-	publishedAt time.Time
-	complaints  *rate.Limiter
+	core          *paxos.Core
+	events        chan func()
+	bulk          chan func()
+	fetches       chan paxos.Serve
+	own           []paxos.Message // from the core to itself
+	leader        ledger.Seat     // when the receivers were worked out
+	publishedAt   time.Time
+	accompaniedAt time.Time // while stopping: when a majority of others last lived
+	complaints    *rate.Limiter
 }
 
 func newLoop() loop {
@@ -59,6 +61,7 @@ func (n *node) run(ctx, stop context.Context) error {
 		case <-timer.C:
 		case <-stopping:
 			stopping, giveUp, event = nil, time.After(handoverTimeout), n.core.Retire
+			defer n.logStop(n.Status().Leads())
 		case err := <-n.store.Failed():
 			return fmt.Errorf("%w: %w", errDisk, err)
 		case <-giveUp:
@@ -266,7 +269,8 @@ func (n *node) publish() {
 	}
 }
 
-// mayHandOver reports whether the node leads, and enough others are alive to go on without it.
+// mayHandOver reports whether the node leads, and enough others live to go on
+// without it. They may be stopping too, but a moment's silence does not show that.
 func (n *node) mayHandOver() bool {
 	status, others := n.Status(), 0
 	for _, node := range status.Charter.Acceptors.Nodes() {
@@ -274,5 +278,12 @@ func (n *node) mayHandOver() bool {
 			others++
 		}
 	}
-	return n.core.Leader() == n.seat && others >= status.Charter.Acceptors.Majority()
+	if others >= status.Charter.Acceptors.Majority() || n.accompaniedAt.IsZero() {
+		n.accompaniedAt = time.Now()
+	}
+	return n.core.Leader() == n.seat && time.Since(n.accompaniedAt) < aloneAfter
+}
+
+func (n *node) logStop(led bool) {
+	n.log.Info("stopped", "led", led, "handed_over", led && n.core.Leader() != n.seat)
 }

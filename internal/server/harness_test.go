@@ -40,6 +40,7 @@ type node struct {
 	idle      atomic.Bool
 	unhealthy atomic.Bool
 	requests  atomic.Int64
+	requested atomic.Pointer[state.Change] // the last replacement
 	vouches   atomic.Int64
 }
 
@@ -110,6 +111,9 @@ func (n *node) Status() *paxos.Status {
 
 // Request loses the first request, and commits the others if it can.
 func (n *node) Request(change state.Change) {
+	if change.Kind == state.Replace {
+		n.requested.Store(&change)
+	}
 	if n.requests.Add(1) > 1 && !n.cutOff.Load() {
 		n.change(change)
 	}

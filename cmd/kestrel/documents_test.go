@@ -1,0 +1,74 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/dev"
+)
+
+var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
+
+// runDocument runs a document's shell blocks as one script, in which cluster is a dev
+// cluster's folder. Lines that start with go or sudo are left out: kestrel is this program.
+func runDocument(t *testing.T, path, cluster string, shows ...string) {
+	t.Parallel()
+	text, err := os.ReadFile(filepath.Join("../..", path))
+	check(t, err)
+	script, dir := "set -euxo pipefail\n", t.TempDir()
+	for _, block := range shellBlock.FindAllStringSubmatch(string(text), -1) {
+		script += regexp.MustCompile(`(?m)^(go|sudo) .*`).ReplaceAllString(block[1], "")
+	}
+	for _, tool := range []string{"curl", "jq"} {
+		if _, err := exec.LookPath(tool); err != nil && strings.Contains(script, tool) {
+			t.Skip("needs", tool)
+		}
+	}
+	check(t, os.Mkdir(filepath.Join(dir, "bin"), 0o700))
+	check(t, os.Symlink(program(t), filepath.Join(dir, "bin", "kestrel")))
+	t.Cleanup(func() {
+		if c, err := dev.Open(filepath.Join(dir, filepath.Base(cluster))); err == nil {
+			check(t, c.Down())
+		}
+	})
+	cmd := exec.CommandContext(deadline(t), "bash", "-c", strings.ReplaceAll(script, cluster, filepath.Base(cluster)))
+	cmd.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0", "no_proxy=*", "PATH="+filepath.Join(dir, "bin")+":"+os.Getenv("PATH"))
+	cmd.Dir = dir
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", path, err, out[max(0, len(out)-4000):])
+	}
+	printed := regexp.MustCompile(`(?m)^\++ .*`).ReplaceAllString(string(out), "")
+	for _, want := range shows {
+		if !strings.Contains(printed, want) {
+			t.Errorf("%s never printed %q:\n%s", path, want, out)
+		}
+	}
+}
+
+func TestReadme(t *testing.T) {
+	runDocument(t, "README.md", "/tmp/log", "amoxicillin 500 mg", "You may switch off n1, n2.")
+}
+
+func TestCurlExamples(t *testing.T) {
+	runDocument(t, "docs/api.md", "demo", "\n0\n", "\namoxicillin 500 mg\n", "\nn1 127.0.0.1:", `"healthy"`)
+}
+
+func TestRunbook(t *testing.T) {
+	runDocument(t, "docs/runbook.md", "drill", "kestrel member replace n1=n", "kestrel vouch n", "Vouched for the disk of n2", "\nfirst\nsecond\nthird\n")
+}
+
+func TestCompletion(t *testing.T) {
+	for _, shell := range []string{"bash", "zsh", "fish"} {
+		if out := kestrel(t, "", "completion", shell).exits(0).stdout; !strings.Contains(out, "__complete") {
+			t.Errorf("the script for %s is %.200q", shell, out)
+		}
+	}
+	if out := kestrel(t, "", "__complete", "member", "re").exits(0).stdout; !strings.HasPrefix(out, "replace\t") {
+		t.Errorf("`member re` completes to %q", out)
+	}
+}

@@ -1,0 +1,126 @@
+// Draws view.json once a second. Text from nodes only ever becomes text nodes.
+import { plot } from "./plot.js";
+
+const inStepBlocks = 50; // a pulse can be this old
+
+const $ = (id) => document.getElementById(id);
+const count = (n) => Math.round(n).toLocaleString("en");
+const some = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
+
+function h(tag, className, ...children) {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.append(...children.flat().filter((child) => child || child === 0));
+  return element;
+}
+
+const list = (items) => items.length > 0 && h("ul", "", items.map((item) => h("li", "", item)));
+const table = (heads, rows) => h("table", "", h("tr", "", heads.map((head) => h("th", "", head))), rows);
+
+function verdict(s) {
+  const slack = s.tolerates > 0 ? `It can take ${some(s.tolerates, "more failure")}.`
+    : s.tolerates === 0 ? "One more failure may stop the log." : "";
+  if (s.fork) return ["bad", "The log has forked.", "Nodes that know of it serve no appends or reads."];
+  if (!s.fresh) return ["bad", "No quorum.", "Appends are waiting."];
+  if (!s.healthy) return ["warn", "Not healthy.", slack];
+  return [s.problems.length > 0 ? "warn" : "good", "Healthy.", slack];
+}
+
+function showHealth(tone, word, sentence, problems = [], advice = []) {
+  $("health").className = tone;
+  $("health").replaceChildren(h("h2", "", h("b", "", word), " ", h("span", "", sentence)), list(problems) || "",
+    ...advice.map((line) => h("p", "advice", line)));
+}
+
+function showFigures({ status: s, samples }) {
+  const last = samples.at(-1);
+  const ms = (wait) => (wait ? `${wait.toFixed(1)} ms` : "–");
+  $("figures").replaceChildren(...[
+    ["Entries", count(s.next_position)], ["Appends a second", last ? count(last.rate) : "–"],
+    ["Median wait", ms(last?.p50)], ["99th percentile", ms(last?.p99)], ["Leader", s.leader || "none"], ["Round", s.round],
+  ].map(([name, value]) => h("div", "", h("dt", "", name), h("dd", "", value))));
+}
+
+function partsOf(s, m) {
+  return Object.entries({
+    leader: m.name === s.leader, acceptor: s.acceptors.includes(m.name), matchmaker: s.matchmakers.includes(m.name),
+    replica: m.replica, spare: s.spares.includes(m.name), barred: m.barred, [m.standing]: m.standing !== "serving",
+  }).filter(([, has]) => has).map(([part]) => h("span", `part ${part}`, part));
+}
+
+function condition(s, m) {
+  if (m.standing === "released") return ["", `replaced by ${m.successor}`];
+  if (!m.pulse && (s.node !== s.leader || m.replica)) return ["", "unknown"];
+  if (!m.pulse?.alive) return ["bad", "down"];
+  if (s.spares.includes(m.name)) return ["good", "idle"];
+  if (!m.pulse.current) return ["warn", "restarted"];
+  return m.pulse.lag > inStepBlocks ? ["warn", some(m.pulse.lag, "block")] : ["good", "in step"];
+}
+
+function showMembers(s) {
+  const shownReleased = 4;
+  const released = s.members.filter((m) => m.standing === "released").slice(-shownReleased);
+  const sites = Map.groupBy(s.members.filter((m) => m.standing !== "released").concat(released), (m) => m.site || m.hospital);
+  const rows = [...sites].flatMap(([site, members]) => members.map((m, i) => {
+    const [tone, lag] = condition(s, m);
+    return h("tr", "", h("td", "faint", i === 0 && site), h("td", `name ${tone}`, m.name), h("td", "", partsOf(s, m)),
+      h("td", tone === "good" ? "" : tone, lag));
+  }));
+  $("members").replaceChildren(table(["Site", "Node", "Parts", "Lag"], rows));
+}
+
+function showCustody(s) {
+  const keepers = s.members.filter((m) => s.acceptors.includes(m.name) || m.standing === "leaving");
+  const known = s.node === s.leader;
+  const rows = keepers.map(({ name, pulse: p }) => {
+    const [tone, word] = !known ? ["", "unknown"] : !p?.alive ? ["bad", "down"] : p.whole ? ["good", "whole"] : ["warn", "copying"];
+    const bar = h("div", tone), percent = (blocks) => `${(100 * Math.max(0, blocks)) / Math.max(1, s.height)}%`;
+    bar.style.marginLeft = percent(known && p ? p.holds_from - 1 : 0);
+    bar.style.width = percent(known && p ? p.holds_through - p.holds_from + 1 : 0);
+    return h("tr", "", h("td", `name ${tone}`, name), h("td", "span", h("div", "track", bar)), h("td", tone, word));
+  });
+  const whole = keepers.filter((m) => s.acceptors.includes(m.name) && m.pulse?.whole).length;
+  const summary = known
+    ? `${whole} of ${s.acceptors.length} acceptors hold all the history that they should. A member is released only when a majority does.`
+    : "Only a leader hears what every acceptor holds.";
+  $("custody").replaceChildren(h("p", "faint", summary), table(["Node", `Blocks on its disk, of 1 to ${count(s.height)}`, "Copy"], rows));
+}
+
+function showFork(fork) {
+  if (($("fork").hidden = !fork)) return;
+  const named = new Set(fork.findings.map((f) => f.node));
+  const entries = (b) => (b.count === 0 ? `comes at position ${count(b.first)}` : b.count === 1 ? `holds position ${count(b.first)}` : `holds positions ${count(b.first)} to ${count(b.first + b.count - 1)}`);
+  const branch = (b, i) => h("div", "branch", h("h3", "", `Branch ${"AB"[i]}`),
+    h("p", "", `Block ${count(b.height)}, `, h("code", "", b.hash), `, ${entries(b)}.`),
+    h("p", "", `Proposed by ${b.leader} in round ${b.round}.`),
+    h("p", "", "Certified by ", b.signers.map((name) => h("span", named.has(name) ? "part barred" : "part", name))));
+  $("fork").replaceChildren(
+    h("p", "", "Both of these blocks are committed, and they cannot be in one log. This console has checked both against genesis."),
+    h("div", "pair", fork.branches.map(branch)),
+    h("h3", "", "What the signatures prove"),
+    list(fork.findings.map((f) => f.sentence)) || h("p", "", "These two blocks alone convict no one. Run kestrel audit on the nodes' evidence."));
+}
+
+function show(view) {
+  const s = view.status;
+  $("log").textContent = view.log.replace(/^Kestrel /, "");
+  if (view.trouble) showHealth("bad", "No node answers.", view.trouble);
+  if (!s) return;
+  if (!view.trouble) showHealth(...verdict(s), view.fork ? [] : s.problems, s.advice);
+  $("source").textContent = `Read-only · according to ${s.node}`;
+  view.samples ??= [];
+  showFork(view.fork);
+  showFigures(view);
+  $("rate").replaceChildren(plot(view.samples, ["rate"], view.marks ?? []));
+  $("wait").replaceChildren(plot(view.samples, ["p50", "p99"], view.marks ?? []));
+  showMembers(s);
+  showCustody(s);
+}
+
+async function refresh() {
+  setTimeout(refresh, 1000);
+  const view = await fetch("view.json").then((response) => response.json()).catch(() => null);
+  if (view) show(view);
+  else showHealth("bad", "The console has stopped.", "What is shown below is out of date.");
+}
+
+refresh();
