@@ -32,9 +32,9 @@ const (
 type rank int
 
 const (
-	rankOwn     rank = iota // follows the log, at the client's own hospital
+	rankOwn     rank = iota // follows the log or is a gateway only, at the client's own hospital
 	rankServing             // follows the log
-	rankSpare               // would have to be woken
+	rankSpare               // would have to be woken, or is another hospital's gateway
 	rankLeaving             // may be switched off at any moment
 	rankStray               // released, or in no list: a last resort
 )
@@ -141,6 +141,7 @@ func memberNamed(members []*api.Member, name string) *api.Member {
 
 func released(m *api.Member) bool { return m.GetStanding() == api.Standing_STANDING_RELEASED }
 func hasPart(m *api.Member) bool  { return m.GetAcceptor() || m.GetMatchmaker() }
+func holdsLog(m *api.Member) bool { return hasPart(m) || m.GetReplica() }
 
 func (d *directory) rank(n *node) rank {
 	switch m := n.view.Load(); {
@@ -148,10 +149,10 @@ func (d *directory) rank(n *node) rank {
 		return rankStray
 	case m.GetStanding() != api.Standing_STANDING_SERVING:
 		return rankLeaving
-	case !hasPart(m) && !m.GetReplica():
-		return rankSpare
-	case m.GetHospital() == d.client.credentials.Hospital:
+	case m.GetHospital() == d.client.credentials.Hospital && (holdsLog(m) || m.GetGatewayOnly()):
 		return rankOwn
+	case !holdsLog(m):
+		return rankSpare
 	}
 	return rankServing
 }

@@ -97,7 +97,7 @@ func (c *Client) askMembers(ctx context.Context, from link) (current bool, _ err
 	c.nodes.adopt(list)
 	signal(c.appender.reconsider)
 	self := memberNamed(list.GetMembers(), list.GetNode())
-	return list.GetLeader() != "" && (hasPart(self) || self.GetReplica()), nil
+	return list.GetLeader() != "" && (holdsLog(self) || self.GetGatewayOnly()), nil
 }
 
 // keepUp follows the members and the head until the client is closed. A new

@@ -39,6 +39,8 @@ type Status struct {
 	Matchmakers []string `json:"matchmakers"`
 	Spares      []string `json:"spares"`
 	Members     []Member `json:"members"`
+	// SilentReplicas have not lately been heard of as following the log. Only a leader knows.
+	SilentReplicas []string `json:"silent_replicas"`
 
 	NextPosition ledger.Position `json:"next_position"`
 	Height       ledger.Height   `json:"height"`
@@ -47,14 +49,15 @@ type Status struct {
 
 // A Member is a node that the log has admitted.
 type Member struct {
-	Name      string `json:"name"`
-	Hospital  string `json:"hospital"`
-	Address   string `json:"address"`
-	Replica   bool   `json:"replica"`
-	Barred    bool   `json:"barred"`              // its key is revoked or convicted
-	Standing  string `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
-	Successor string `json:"successor,omitempty"` // who took over its parts
-	Pulse     *Pulse `json:"pulse,omitempty"`     // nil if the node that answered does not hear from it
+	Name        string `json:"name"`
+	Hospital    string `json:"hospital"`
+	Address     string `json:"address"`
+	Replica     bool   `json:"replica"`
+	GatewayOnly bool   `json:"gateway_only"`
+	Barred      bool   `json:"barred"`              // its key is revoked or convicted
+	Standing    string `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
+	Successor   string `json:"successor,omitempty"` // who took over its parts
+	Pulse       *Pulse `json:"pulse,omitempty"`     // nil if the node that answered does not hear from it
 }
 
 // A Pulse is what a member last said of itself.
@@ -144,6 +147,7 @@ func newStatus(s *api.StatusResponse) *Status {
 		Leader: s.GetLeader(), Acceptors: list(s.GetAcceptors()), Matchmakers: list(s.GetMatchmakers()), Spares: list(s.GetSpares()),
 		Fork: s.GetFork(), Convicted: list(s.GetConvicted()),
 		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
+		SilentReplicas: list(s.GetSilentReplicas()),
 	}
 	// Pulses are gathered now and then, so lags count from the highest of them.
 	pulses, top := map[string]*Pulse{s.GetNode(): {Alive: true, Current: true}}, uint64(0)
@@ -159,8 +163,9 @@ func newStatus(s *api.StatusResponse) *Status {
 	for _, m := range s.GetMembers() {
 		status.Members = append(status.Members, Member{
 			Name: m.GetName(), Hospital: m.GetHospital(), Address: m.GetClientAddress(), Replica: m.GetReplica(), Barred: m.GetBarred(),
-			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
-			Successor: m.GetSuccessor(), Pulse: pulses[m.GetName()],
+			GatewayOnly: m.GetGatewayOnly(),
+			Standing:    strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
+			Successor:   m.GetSuccessor(), Pulse: pulses[m.GetName()],
 		})
 	}
 	if s.Tolerates != nil {

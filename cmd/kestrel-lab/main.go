@@ -21,6 +21,7 @@ func main() {
 func rootCommand() *cobra.Command {
 	return cli.Root("kestrel-lab", "Test Kestrel's promises on throwaway clusters of real processes",
 		swapCommand(),
+		scaleCommand(),
 		chaosCommand(),
 		forkCommand(),
 		checkCommand(),

@@ -35,7 +35,7 @@ func (d *demo) forkAndAudit(ctx context.Context) error {
 	others := slices.DeleteFunc(s.Acceptors, func(name string) bool { return name == s.Leader })
 	culprits, first, second := others[:2], []string{s.Leader, others[2]}, others[3:]
 	d.say("Someone who controls %s copies their disks, and waits until %s are down.", listed(culprits), listed(second))
-	if err := errors.Join(forEach(culprits, d.copyDisk), forEach(second, d.cluster.Kill)); err != nil {
+	if err := errors.Join(forEach(culprits, d.copyDisk), d.cluster.Kill(second...)); err != nil {
 		return err
 	}
 	left, err := d.prescribe(ctx, first[0], "warfarin 5 mg")
@@ -44,7 +44,7 @@ func (d *demo) forkAndAudit(ctx context.Context) error {
 	}
 	d.say("Then %s go down and the others return. %s go back to the copies, and so deny that order.", listed(first), listed(culprits))
 	start := func(name string) error { return d.cluster.Start(ctx, name) }
-	err = errors.Join(forEach(slices.Concat(first, culprits), d.cluster.Kill), forEach(culprits, d.restoreDisk), forEach(slices.Concat(culprits, second), start))
+	err = errors.Join(d.cluster.Kill(slices.Concat(first, culprits)...), forEach(culprits, d.restoreDisk), forEach(slices.Concat(culprits, second), start))
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,11 @@ import (
 	"example.com/kestrel/internal/cli"
 )
 
-// maxStatusRows keeps the table of members to one screen. --json has them all.
-const maxStatusRows = 24
+// These keep the status to one screen. --json has everything.
+const (
+	maxStatusRows = 24
+	maxNamed      = 8
+)
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -62,8 +65,29 @@ func describeHealth(s *client.Status) string {
 		}
 		text += "  - " + advice + "\n"
 	}
-	return text + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
+	return text + describeReplicas(s) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
+}
+
+func describeReplicas(s *client.Status) string {
+	replicas := 0
+	for _, m := range s.Members {
+		if m.Replica && m.Standing == "serving" {
+			replicas++
+		}
+	}
+	silent := s.SilentReplicas
+	if replicas == 0 || s.Tolerates < 0 { // only a leader knows
+		return ""
+	}
+	text := fmt.Sprintf("%d of %d replicas are following", replicas-len(silent), replicas)
+	if len(silent) > 0 {
+		text += "; not " + strings.Join(silent[:min(len(silent), maxNamed)], ", ")
+	}
+	if len(silent) > maxNamed {
+		text += fmt.Sprintf(" and %d more", len(silent)-maxNamed)
+	}
+	return text + ".\n"
 }
 
 func describeMembers(s *client.Status) string {
@@ -102,6 +126,7 @@ func describeParts(s *client.Status, m client.Member) string {
 	add("matchmaker", slices.Contains(s.Matchmakers, m.Name))
 	add("BARRED", m.Barred)
 	add("replica", m.Replica)
+	add("gateway only", m.GatewayOnly)
 	add("spare", slices.Contains(s.Spares, m.Name))
 	add(m.Standing+" for "+m.Successor, m.Standing != "serving")
 	add("joining", len(parts) == 0)
@@ -110,6 +135,10 @@ func describeParts(s *client.Status, m client.Member) string {
 
 func describeLag(s *client.Status, m client.Member) string {
 	switch {
+	case slices.Contains(s.SilentReplicas, m.Name):
+		return "NOT FOLLOWING"
+	case m.Pulse == nil && m.Replica && s.Tolerates >= 0:
+		return "following"
 	case m.Pulse == nil:
 		return "-"
 	case !m.Pulse.Alive:

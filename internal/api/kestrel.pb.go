@@ -1576,7 +1576,9 @@ type Member struct {
 	// The name of the member that took over its parts.
 	Successor string `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Its key is revoked or convicted. Send it nothing.
-	Barred        bool `protobuf:"varint,12,opt,name=barred,proto3" json:"barred,omitempty"`
+	Barred bool `protobuf:"varint,12,opt,name=barred,proto3" json:"barred,omitempty"`
+	// It holds no log, and passes its clients' calls on to an acceptor.
+	GatewayOnly   bool `protobuf:"varint,13,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1681,6 +1683,13 @@ func (x *Member) GetBarred() bool {
 	return false
 }
 
+func (x *Member) GetGatewayOnly() bool {
+	if x != nil {
+		return x.GatewayOnly
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1735,6 +1744,9 @@ type StatusResponse struct {
 	Fork bool `protobuf:"varint,17,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The names of those that it has proof against, and that operators have yet to deal with.
 	Convicted []string `protobuf:"bytes,18,rep,name=convicted,proto3" json:"convicted,omitempty"`
+	// The replicas that have not lately been heard of as following the log. Word of
+	// them comes up through their parents, and takes some seconds. Only a leader knows.
+	SilentReplicas []string `protobuf:"bytes,24,rep,name=silent_replicas,json=silentReplicas,proto3" json:"silent_replicas,omitempty"`
 	// Names. The leader is empty if the node has not heard from one lately. The
 	// acceptors and matchmakers are the certified ones.
 	Leader       string   `protobuf:"bytes,5,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -1832,6 +1844,13 @@ func (x *StatusResponse) GetFork() bool {
 func (x *StatusResponse) GetConvicted() []string {
 	if x != nil {
 		return x.Convicted
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetSilentReplicas() []string {
+	if x != nil {
+		return x.SilentReplicas
 	}
 	return nil
 }
@@ -2806,7 +2825,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
-	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\xaf\x02\n" +
+	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\xd2\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -2819,8 +2838,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\areplica\x18\a \x01(\bR\areplica\x120\n" +
 	"\bstanding\x18\b \x01(\x0e2\x14.kestrel.v1.StandingR\bstanding\x12\x1c\n" +
 	"\tsuccessor\x18\t \x01(\tR\tsuccessor\x12\x16\n" +
-	"\x06barred\x18\f \x01(\bR\x06barred\"\x0f\n" +
-	"\rStatusRequest\"\xa7\x04\n" +
+	"\x06barred\x18\f \x01(\bR\x06barred\x12!\n" +
+	"\fgateway_only\x18\r \x01(\bR\vgatewayOnly\"\x0f\n" +
+	"\rStatusRequest\"\xd0\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -2828,7 +2848,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bproblems\x18\x04 \x03(\tR\bproblems\x12!\n" +
 	"\ttolerates\x18\x10 \x01(\rH\x00R\ttolerates\x88\x01\x01\x12\x12\n" +
 	"\x04fork\x18\x11 \x01(\bR\x04fork\x12\x1c\n" +
-	"\tconvicted\x18\x12 \x03(\tR\tconvicted\x12\x16\n" +
+	"\tconvicted\x18\x12 \x03(\tR\tconvicted\x12'\n" +
+	"\x0fsilent_replicas\x18\x18 \x03(\tR\x0esilentReplicas\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12\x1c\n" +
 	"\tacceptors\x18\x06 \x03(\tR\tacceptors\x12 \n" +
 	"\vmatchmakers\x18\a \x03(\tR\vmatchmakers\x12\x16\n" +

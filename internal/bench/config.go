@@ -31,7 +31,9 @@ type Config struct {
 
 	// Profile returns the profile of the client whose busiest hospital is the one named.
 	Profile func(hospital string) (*client.Profile, error)
-	Node    string // if set, the only node to use
+	Node    string   // if set, the only node to use
+	Via     []string // if set, the writers' clients are tied to these nodes in turn
+	Watch   []string // nodes at which to time delivery; by default, the reader's
 
 	History  io.Writer    // if set, gets the record that docs/bench.md specifies
 	OnSecond func(Second) // if set, hears of each second soon after it ends
@@ -52,6 +54,19 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar((*string)(&c.Payload), "payload", string(c.Payload), "orders (JSON) or random (incompressible)")
 	flags.IntVar(&c.Writers, "writers", c.Writers, "ordered sequences of appends, shared out among the hospitals")
 	flags.IntVar(&c.Clients, "clients", c.Clients, "connections to the cluster, among which the hospitals are shared out")
+	flags.StringSliceVar(&c.Via, "via", c.Via, "tie the writers' clients to these `NODES` in turn")
+	flags.StringSliceVar(&c.Watch, "watch", c.Watch, "time delivery with a further reader at each of these `NODES`")
+}
+
+// nodeOf returns the only node that a connection may use, if any: the writers' come first, then the reader's, then the watchers'.
+func (c *Config) nodeOf(connection int) string {
+	switch {
+	case connection > c.Clients:
+		return c.Watch[connection-c.Clients-1]
+	case connection < c.Clients && len(c.Via) > 0:
+		return c.Via[connection%len(c.Via)]
+	}
+	return c.Node
 }
 
 // Check says, in the flags' terms, what is wrong with the configuration.

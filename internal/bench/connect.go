@@ -34,10 +34,10 @@ func (d dialled) newWriter(ctx context.Context) (writerName, sendFunc, error) {
 	return writerName{d.origin, w.ID()}, w.Send, nil
 }
 
-// connect dials the writers' clients and, last, the reader's. They have no
-// timeout: an append waits for as long as the run lasts, and its wait is counted.
+// connect dials the writers' clients, the reader's and the watchers'. They have
+// no timeout: an append waits for as long as the run lasts, and its wait is counted.
 func connect(ctx context.Context, config *Config) (_ []connection, log ledger.Hash, _ error) {
-	connections := make([]connection, config.Clients+1)
+	connections := make([]connection, config.Clients+1+len(config.Watch))
 	profiles, origins := make([]*client.Profile, len(connections)), make([]string, len(connections))
 	for i := range profiles {
 		profile, err := config.Profile(HospitalName(i % config.Clients))
@@ -53,7 +53,7 @@ func connect(ctx context.Context, config *Config) (_ []connection, log ledger.Ha
 	group, ctx := errgroup.WithContext(ctx)
 	for i, profile := range profiles {
 		group.Go(func() error {
-			c, err := client.Dial(ctx, profile, client.Options{Node: config.Node})
+			c, err := client.Dial(ctx, profile, client.Options{Node: config.nodeOf(i)})
 			if err == nil {
 				connections[i] = dialled{c, origins[i]}
 			}

@@ -23,15 +23,16 @@ const pollInterval = 5 * time.Millisecond
 // A Load is a run in progress.
 type Load struct {
 	config      Config
-	connections []connection // the lanes', then the reader's
+	connections []connection // the lanes', the reader's, and the watchers'
 	start       time.Time
 	end         atomic.Int64 // nothing is due from this time on
 
 	offered, acked, failed atomic.Uint64
 
-	meter   meter
-	checker *checker
-	history *history
+	meter    meter
+	checker  *checker
+	history  *history
+	delivery *delivery
 
 	mu         sync.Mutex
 	freshWaits histogram
@@ -62,7 +63,7 @@ func start(ctx context.Context, config Config, connections []connection, log led
 	var lanes []*lane
 	from, err := l.findEnd(preparing)
 	if err == nil {
-		l.checker = newChecker(from)
+		l.checker, l.delivery = newChecker(from), newDelivery(&config, from)
 		lanes, err = l.newLanes(preparing)
 	}
 	if err != nil {
@@ -115,9 +116,15 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 		defer close(followed)
 		l.follow(reading, from)
 	}()
+	var watchers sync.WaitGroup
+	for i := range l.config.Watch {
+		watchers.Go(func() { l.watch(reading, i, from) })
+	}
 	l.write(ctx, lanes)
 	whole := l.catchUp(ctx, followed)
+	l.awaitWatchers(ctx)
 	stopReading()
+	watchers.Wait()
 	<-followed
 	disconnect(l.connections[len(lanes):])
 	if err := l.history.close(whole); err != nil {
@@ -130,6 +137,7 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 	r := &Result{Verdict: l.checker.finish(whole), failure: l.failure}
 	r.Figures, r.Series = l.meter.figures(l.duration(), l.deadline())
 	r.FreshReads, r.FreshP99MS = l.freshWaits.count, Milliseconds(l.freshWaits.percentile(99))
+	r.DeliveryP50MS, r.DeliveryP99MS, r.DeliveryMaxMS = l.delivery.figures(l.Elapsed())
 	return r
 }
 

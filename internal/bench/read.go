@@ -29,7 +29,9 @@ func (l *Load) follow(ctx context.Context, from ledger.Position) {
 			break
 		}
 		l.history.read(&e)
-		l.checker.see(&e)
+		if l.checker.see(&e); len(l.config.Watch) == 0 {
+			l.delivery.read(0, e.Position, l.Elapsed)
+		}
 	}
 	if ctx.Err() == nil {
 		l.fail(fmt.Errorf("the reader failed: %w", cause))

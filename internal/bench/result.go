@@ -11,9 +11,12 @@ import (
 type Result struct {
 	Figures
 	Verdict
-	FreshReads uint64   `json:"fresh_reads"`
-	FreshP99MS float64  `json:"fresh_p99_ms"`
-	Series     []Second `json:"series"`
+	FreshReads    uint64   `json:"fresh_reads"`
+	FreshP99MS    float64  `json:"fresh_p99_ms"`
+	DeliveryP50MS float64  `json:"delivery_p50_ms"`
+	DeliveryP99MS float64  `json:"delivery_p99_ms"`
+	DeliveryMaxMS float64  `json:"delivery_max_ms"`
+	Series        []Second `json:"series"`
 
 	failure error
 }
@@ -50,6 +53,7 @@ func (r *Result) String() string {
 	fmt.Fprintf(w, "  worst window   %.1f%% of what was offered\n", 100*r.WorstWindowRatio)
 	fmt.Fprintf(w, "  longest gap    %.1f ms\n", r.LongestGapMS)
 	fmt.Fprintf(w, "  fresh reads    %s, p99 %.1f ms, %s stale\n", Count(r.FreshReads), r.FreshP99MS, Count(r.StaleReads))
+	fmt.Fprintf(w, "  delivery       median %.1f ms, p99 %.1f ms, longest %.1f ms\n", r.DeliveryP50MS, r.DeliveryP99MS, r.DeliveryMaxMS)
 	fmt.Fprintf(w, "  read back      %s wrong, %s unchecked", Count(r.Wrong), Count(r.Unchecked))
 	return w.String()
 }

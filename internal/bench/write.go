@@ -144,6 +144,7 @@ func (l *Load) send(ctx context.Context, lane *lane) {
 			}
 			l.checker.ack(w.track, sequence, receipt.Position)
 			l.meter.ack(j.due, at)
+			l.delivery.ack(receipt.Position, j.due)
 			l.acked.Add(1)
 		})
 		if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
 )
 
 // leastDuration catches a number without a unit, which would be nanoseconds.
@@ -30,6 +31,8 @@ type File struct {
 	DataDir     string `toml:"data_dir"`
 
 	Replica      bool          `toml:"replica"`
+	Gateway      bool          `toml:"gateway_only"`
+	Site         string        `toml:"site"`
 	ReplaceAfter time.Duration `toml:"replace_after"`
 
 	Peer struct {
@@ -104,6 +107,12 @@ func (f *File) Check() error {
 		report("client.listen", errors.New("it is the same as peer.listen: give each a port of its own"))
 	}
 	report("metrics.listen", checkMetrics(f.Metrics.Listen))
+	if f.Replica && f.Gateway {
+		report("gateway_only", errors.New("a replica is a gateway already, and holds the log too: choose one"))
+	}
+	if len(f.Site) > ledger.MaxStringBytes {
+		report("site", fmt.Errorf("it may have %d bytes", ledger.MaxStringBytes))
+	}
 	report("replace_after", checkDuration(f.ReplaceAfter))
 	report("history.retain_age", checkDuration(f.History.RetainAge))
 	report("history.archive", checkArchive(f.History.Archive))

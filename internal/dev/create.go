@@ -156,7 +156,7 @@ func (c *Cluster) enrolClient(dir, name, hospital string, rights ...string) erro
 	return setup.Deliver(c.consortium.Issued(name), dir)
 }
 
-func (c *Cluster) addNode(replica bool) (string, error) {
+func (c *Cluster) addNode(k kind) (string, error) {
 	unlock, err := c.lock()
 	if err != nil {
 		return "", err
@@ -172,7 +172,7 @@ func (c *Cluster) addNode(replica bool) (string, error) {
 	}
 	name := nodeName(len(taken))
 	f := c.settings.config(addresses)
-	f.Replica = replica
+	f.Replica, f.Gateway = k == replica, k == gatewayOnly
 	if err := c.enrolNode(len(taken), f); err != nil {
 		return "", err
 	}
@@ -196,7 +196,7 @@ func (c *Cluster) writeSeeds() error {
 		if err != nil {
 			return err
 		}
-		if files[name] = f; !f.Replica {
+		if files[name] = f; !f.Replica && !f.Gateway {
 			seeds = append(seeds, f.Peer.Advertise)
 		}
 	}

@@ -185,12 +185,14 @@ func (c *Cluster) Stop(name string) error {
 	return c.stop(name)
 }
 
-// Kill ends a node as a crash would, and returns once it is gone.
-func (c *Cluster) Kill(name string) error {
-	if err := c.checkName(name); err != nil {
-		return err
+// Kill ends nodes as a crash would, and returns once they are gone.
+func (c *Cluster) Kill(names ...string) error {
+	for _, name := range names {
+		if err := c.checkName(name); err != nil {
+			return err
+		}
 	}
-	return c.kill(name)
+	return c.kill(names...)
 }
 
 // Down stops every node. The folder stays, for Up to start again.
@@ -203,13 +205,25 @@ func (c *Cluster) Down() error {
 }
 
 // Add enrols and starts a new, empty node, and returns once the cluster shows it as a spare.
-func (c *Cluster) Add(ctx context.Context) (Node, error) { return c.add(ctx, false) }
+func (c *Cluster) Add(ctx context.Context) (Node, error) { return c.add(ctx, spare) }
 
 // AddReplica is Add for a node that follows the log and takes no part.
-func (c *Cluster) AddReplica(ctx context.Context) (Node, error) { return c.add(ctx, true) }
+func (c *Cluster) AddReplica(ctx context.Context) (Node, error) { return c.add(ctx, replica) }
 
-func (c *Cluster) add(ctx context.Context, replica bool) (Node, error) {
-	name, err := c.addNode(replica)
+// AddGateway is Add for a node that is a gateway only.
+func (c *Cluster) AddGateway(ctx context.Context) (Node, error) { return c.add(ctx, gatewayOnly) }
+
+// A kind is what an added node is for.
+type kind int
+
+const (
+	spare kind = iota
+	replica
+	gatewayOnly
+)
+
+func (c *Cluster) add(ctx context.Context, k kind) (Node, error) {
+	name, err := c.addNode(k)
 	if err != nil {
 		return Node{}, err
 	}

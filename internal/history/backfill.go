@@ -33,7 +33,7 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 	self := b.self()
 	if self == nil || !self.HasPart() && !self.Replica {
 		b.report(holes, nil)
-		return backfillPoll
+		return b.unhurried(backfillPoll)
 	}
 	if b.store.Backlog() > maxLiveBacklogBytes {
 		return backfillPoll
@@ -45,7 +45,7 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 		if b.report(holes, nil); filled {
 			return min(time.Since(began), maxRest)
 		}
-		return backfillPoll
+		return b.unhurried(backfillPoll)
 	}
 	if b.stuckSince.IsZero() {
 		b.stuckSince = began

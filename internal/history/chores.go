@@ -10,6 +10,7 @@ import (
 const (
 	checkInterval  = 500 * time.Millisecond
 	retainInterval = 100 * time.Millisecond
+	replicaRest    = time.Second
 
 	// These chores take longer on a larger disk, and then rest this many times as long as they worked.
 	restFactor = 20
@@ -21,7 +22,7 @@ func (h *History) check(context.Context) time.Duration {
 	err := h.store.Check()
 	h.checked.Store(err == nil)
 	h.report(diskCheck, err)
-	return max(checkInterval, restFactor*time.Since(began))
+	return h.unhurried(max(checkInterval, restFactor*time.Since(began)))
 }
 
 // retain drops the entries that are both beyond this node's window and below
@@ -40,7 +41,7 @@ func (h *History) retain(context.Context) time.Duration {
 	if below := min(window, h.keepFrom()); below > 1 {
 		_ = h.store.Drop(below) // the store reports its own failure
 	}
-	return rest
+	return h.unhurried(rest)
 }
 
 const (
@@ -75,7 +76,7 @@ func (s *scrub) step(context.Context) time.Duration {
 		return minScrubPause
 	case next == 0:
 		return min(max(scrubPauseFactor*time.Since(s.began), minScrubPause), maxScrubPause)
-	case idle:
+	case idle && !s.config.Status().Relayed:
 		return scrubIdleFactor * time.Since(began)
 	default:
 		return time.Duration(bytes) * time.Second / scrubBytesPerSecond

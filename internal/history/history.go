@@ -26,6 +26,7 @@ type Config struct {
 	Lineage *ledger.Lineage
 	Self    ledger.Key
 	Status  func() *paxos.Status
+	Parents func() []ledger.Key               // a replica's, which are asked first; may be nil
 	Send    func(to ledger.Key, frame []byte) // never blocks, and may lose the frame
 
 	// The node's own window ends at whichever of these comes first. Zero is no limit.
@@ -102,6 +103,15 @@ func (c chore) repeat(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// unhurried stretches a rest on a replica. No vote or release waits for its
+// chores, and one that is idle should cost next to nothing.
+func (h *History) unhurried(rest time.Duration) time.Duration {
+	if h.config.Status().Relayed {
+		return max(rest, replicaRest)
+	}
+	return rest
 }
 
 // Holding says what this node can be counted on for. It is cheap, and never

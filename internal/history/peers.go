@@ -74,12 +74,19 @@ func (p *peers) demote(node ledger.Key) {
 func (h *History) candidates() []ledger.Key {
 	status := h.config.Status()
 	ranks := map[ledger.Key]int{}
-	var nodes []ledger.Key
+	var nodes, parents []ledger.Key
+	if h.config.Parents != nil {
+		parents = h.config.Parents()
+	}
 	h.peers.mu.Lock()
 	for i := range status.Roster.Members {
 		m := &status.Roster.Members[i]
 		switch node := m.Key(); {
 		case node == h.config.Self || m.Standing == state.Released:
+			continue
+		case m.Relayed() && slices.Contains(parents, node) && time.Since(h.peers.silent[node]) >= silenceTime:
+			ranks[node] = -1 // that spares the acceptors
+		case m.Gateway, m.Relayed() && i >= maxPeersAsked: // the rest would make connections without bound
 			continue
 		case time.Since(h.peers.silent[node]) < silenceTime && (m.HasPart() || m.Departing()):
 			ranks[node] = 2

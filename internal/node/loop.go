@@ -191,11 +191,15 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 	case <-n.done:
 		return nil
 	}
-	if lane == peer.History {
+	switch {
+	case lane == peer.History:
 		return n.history.Receive(from, frame)
-	}
-	if lane == peer.Watch {
+	case lane == peer.Watch:
 		return n.watch.Receive(from, frame)
+	case lane == peer.Relay && n.halted():
+		return nil
+	case lane == peer.Relay:
+		return n.relay.Receive(from, frame)
 	}
 	m, err := paxos.Decode(frame)
 	if err != nil {
@@ -232,6 +236,10 @@ func (n *node) serveFetches(ctx context.Context) {
 // publish shows the core's status to the other parts, and logs what has changed in it.
 func (n *node) publish() {
 	status := n.core.Status()
+	if status.Relayed {
+		addNews(status, n.relay.News())
+	}
+	n.relay.Publish(status)
 	old := n.status.Swap(status)
 	n.publishedAt = time.Now()
 	roster := status.Roster
@@ -240,11 +248,7 @@ func (n *node) publish() {
 		n.receivers.Store(new(n.core.Receivers()))
 	}
 	if old == nil || old.Roster != roster {
-		for _, m := range roster.Members {
-			if m.Standing != state.Released {
-				n.network.Learn(m.Key(), m.PeerAddress)
-			}
-		}
+		n.learnAddresses(old, roster)
 	}
 	if old == nil {
 		return
@@ -266,6 +270,16 @@ func (n *node) publish() {
 	}
 	if status.Released() && !old.Released() {
 		n.log.Info("released: this machine may be switched off")
+	}
+}
+
+// learnAddresses tells the network of the members that have changed since the old status, if there is one.
+func (n *node) learnAddresses(old *paxos.Status, roster *state.Roster) {
+	for i := range roster.Members {
+		m := &roster.Members[i]
+		if m.Standing != state.Released && (old == nil || i >= len(old.Roster.Members) || old.Roster.Members[i] != *m) {
+			n.network.Learn(m.Key(), m.PeerAddress)
+		}
 	}
 }
 

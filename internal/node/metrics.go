@@ -52,6 +52,8 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 	s.gauge("next_position", "Entries that this node knows to be committed.", float64(status.Committed.End()))
 	s.gauge("committed_height", "Blocks that this node knows to be committed.", float64(status.Committed.Height))
 	s.gauge("lag_blocks", "How far this node is behind the leader. 0 while it idles as a spare.", float64(lag(status)))
+	s.counter("peer_sent_bytes_total", "What this node has sent to the peer ports of others.", n.network.SentBytes())
+	s.gauge("relay_children", "Replicas that take the log from this node.", float64(len(n.relay.Children())))
 
 	s.gauge("round", "Number of the last certified round.", float64(status.Charter.Round.Number))
 	s.gauge("generation", "Generation of the last certified round.", float64(status.Charter.Round.Generation))

@@ -22,6 +22,7 @@ import (
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/relay"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/internal/store"
@@ -51,6 +52,7 @@ type node struct {
 	history *history.History
 	gateway *gateway.Gateway
 	watch   *watch.Watch
+	relay   *relay.Relay
 	loop
 
 	status    atomic.Pointer[paxos.Status]
@@ -118,6 +120,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	}
 	parts.Go(func() error { defer cancel(); return n.run(ctx, stop) })
 	parts.Go(func() error { n.gateway.Run(ctx); return nil })
+	parts.Go(func() error { n.relay.Run(ctx); return nil })
 	parts.Go(func() error { n.history.Run(ctx); return nil })
 	parts.Go(func() error { n.watch.Run(ctx); return nil })
 	parts.Go(func() error { n.checkSelf(ctx); return nil })
@@ -126,6 +129,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	parts.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
 			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Watch: n.watch, Monitor: monitor, Logger: log,
+			GatewayOnly: c.Gateway, Dial: m.Dial,
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.watch.Compare(nil)); err != nil { // the other side of any fork
 					return err
@@ -152,15 +156,19 @@ func drawLife() ledger.Life {
 // begin starts the core from the disk, and waits until the disk knows the new seat.
 func (n *node) begin(disk *paxos.Disk) (err error) {
 	c := n.config
-	card := state.Card{Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise, Replica: c.Replica}
+	card := state.Card{
+		Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise,
+		Site: c.Site, Replica: c.Replica, Gateway: c.Gateway,
+	}
 	n.core = paxos.New(paxos.Config{
 		Lineage: n.lineage, Key: c.Credentials.PrivateKey, Card: card, Life: n.seat.Life,
 		CheckpointBytes: int(c.RetainBytes / 4), ReplaceAfter: c.ReplaceAfter,
 	}, disk, n.machine.Now())
+	n.relay = n.newRelay(card)
 	n.publish()
 
 	n.history, err = history.New(history.Config{
-		Store: n.store, Lineage: n.lineage, Self: n.seat.Node, Status: n.status.Load, Logger: n.log,
+		Store: n.store, Lineage: n.lineage, Self: n.seat.Node, Status: n.status.Load, Parents: n.relay.Parents, Logger: n.log,
 		Send:        func(to ledger.Key, frame []byte) { n.network.Send(to, peer.History, frame) },
 		RetainBytes: c.RetainBytes, RetainAge: c.RetainAge, Discard: c.Discard, Archive: c.Archive,
 	})
@@ -188,8 +196,9 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 // greet asks who is at a seed address whenever the node knows of no leader.
 func (n *node) greet(ctx context.Context, address string) {
 	for {
-		if n.Status().Leader == (ledger.Seat{}) {
+		if n.Status().Leader == (ledger.Seat{}) && !n.relay.News().InTouch {
 			if key, err := n.network.Greet(ctx, address); err == nil {
+				n.relay.Introduce(key)
 				n.do(func() { n.core.Introduce(key) })
 			}
 		}
@@ -205,7 +214,11 @@ func (n *node) greet(ctx context.Context, address string) {
 func (n *node) Status() *paxos.Status { return n.status.Load() }
 
 // Wake makes an idle node follow the log.
-func (n *node) Wake() { n.wanted.Store(true) }
+func (n *node) Wake() {
+	if !n.config.Replica && !n.config.Gateway { // they never idle
+		n.wanted.Store(true)
+	}
+}
 
 // Request passes an operator's change to the leader.
 func (n *node) Request(change state.Change) {

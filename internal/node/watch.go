@@ -14,7 +14,7 @@ const haltPoll = 100 * time.Millisecond
 
 func (n *node) newWatch() (*watch.Watch, error) {
 	return watch.New(watch.Config{
-		Store: n.store, Lineage: n.lineage, Status: n.Status, Wake: n.Wake,
+		Store: n.store, Lineage: n.lineage, Status: n.Status, Wake: n.Wake, Parents: n.relay.Parents, Neighbours: n.relay.Neighbours,
 		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.Watch, frame) }, Learn: n.network.Learn,
 		FS: n.machine.FS, DataDir: n.config.DataDir, Logger: n.log,
 	})

@@ -26,6 +26,7 @@ import (
 const (
 	choreEvery = 10 * time.Millisecond
 	retryEvery = 50 * time.Millisecond
+	restFor    = 500 * time.Millisecond // between the ticks of a core that is relayed to
 
 	// maxClockStep makes the core's clock stand still while its process does,
 	// so that a node that was starved or paused does not blame the others.
@@ -153,7 +154,10 @@ func (c *Core) Tick(now time.Time) {
 	if c.now < c.choresAt {
 		return
 	}
-	c.choresAt = c.now + choreEvery
+	if c.choresAt = c.now + choreEvery; c.relayed() {
+		c.review()
+		return
+	}
 	c.pulse()
 	c.steward()
 	c.campaign()
@@ -165,8 +169,11 @@ func (c *Core) Tick(now time.Time) {
 
 // Deadline returns how soon after the last tick the core wants another.
 func (c *Core) Deadline() time.Duration {
-	if c.canPropose() {
+	switch {
+	case c.canPropose():
 		return min(c.choresAt, c.lead.proposeAt) - c.now
+	case c.relayed():
+		return restFor
 	}
 	return c.choresAt - c.now
 }

@@ -111,11 +111,13 @@ func (h Holding) Covers(roster *state.Roster, height ledger.Height) bool {
 type Status struct {
 	Seat      ledger.Seat
 	Following bool            // false while it idles as a spare or a released node
+	Relayed   bool            // it neither fetches nor hears the leader: the relay does both for it
 	Dismissed bool            // the leader says that it is released, though its roster may not
 	Leader    ledger.Seat     // zero if none has been heard lately
 	Committed ledger.Header   // the last committed block
 	Charter   *ledger.Charter // that block's: the certified acceptors and matchmakers
 	Roster    *state.Roster   // as of that block
+	Snapshot  *state.Snapshot // of the last committed checkpoint, if there is one
 
 	// HealthyThrough is 0 unless the leader found every seat current, the groups
 	// as the roster wants them, and every copy whole. It is then the height that

@@ -29,7 +29,7 @@ const (
 )
 
 // A follower keeps a node's chain up with the log. The leader feeds its
-// audience, which fetches only to fill gaps; every other node polls.
+// audience, which fetches only to fill gaps; a spare polls, and a replica is relayed to.
 type follower struct {
 	wantedUntil time.Duration
 	fedUntil    time.Duration
@@ -57,6 +57,17 @@ type poll struct {
 
 // Wake makes the node follow the log for a while, even if it has no part.
 func (c *Core) Wake() { c.follow.wantedUntil = c.now + wakeFor }
+
+// relayed reports whether the node leaves it to its caller to find the log, and
+// to step it with Blocks. Such a core sends nothing unless it is spoken to, so
+// any number of them cost the acceptors nothing.
+func (c *Core) relayed() bool {
+	if !c.Card.Replica && !c.Card.Gateway || c.now < c.follow.wantedUntil || c.dismissed() {
+		return false
+	}
+	self := c.roster().Member(c.seat.Node)
+	return self == nil || self.Standing == state.Serving && !self.HasPart()
+}
 
 func (c *Core) following() bool {
 	if c.dismissed() {
@@ -116,7 +127,7 @@ func (c *Core) fetch() {
 		}
 		c.fetchFailed()
 	}
-	if c.now < f.askAt || c.congested || !c.following() {
+	if c.now < f.askAt || c.congested || !c.following() || c.relayed() {
 		return
 	}
 	m := &Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: higher(f.known, c.chain.committed.Round)}

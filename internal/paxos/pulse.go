@@ -188,7 +188,7 @@ func (c *Core) pulseAsLeader() {
 	c.send(feeding, audience...)
 
 	rest := c.others(c.roster().Keys(func(m *state.Member) bool {
-		return m.Matchmaker || m.Standing == state.Serving && c.view.pulses%slowPulses == 0
+		return m.Matchmaker || m.Spare() && c.view.pulses%slowPulses == 0
 	}))
 	c.send(c.ownPulse(), slices.DeleteFunc(rest, func(node ledger.Key) bool { return slices.Contains(audience, node) })...)
 }
@@ -196,7 +196,7 @@ func (c *Core) pulseAsLeader() {
 // searchParty lists the nodes most likely to know the way, and a few others in turn.
 func (c *Core) searchParty() []ledger.Key {
 	certified, roster := c.chain.charter(), c.roster()
-	far := c.others(c.view.contacts, roster.Keys(func(m *state.Member) bool { return m.Standing != state.Released }))
+	far := c.others(c.view.contacts, roster.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !m.Relayed() }))
 	var some []ledger.Key
 	for i := range min(searchContacts, len(far)) {
 		some = append(some, far[(c.view.pulses*searchContacts+i)%len(far)])

@@ -23,8 +23,8 @@ type report struct {
 // Status returns the node's view of the cluster.
 func (c *Core) Status() *Status {
 	s := &Status{
-		Seat: c.seat, Following: c.following(), Dismissed: c.dismissed(),
-		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Roster: c.roster(),
+		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed(),
+		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Roster: c.roster(), Snapshot: c.chain.snapshot,
 		HealthyThrough: c.report.healthyThrough, Problems: c.report.problems, Peers: c.report.peers,
 		Bid: c.report.bid, Recalled: c.report.recalled,
 	}
@@ -38,7 +38,9 @@ func (c *Core) Status() *Status {
 
 func (c *Core) review() {
 	r := report{peers: map[ledger.Key]PeerStatus{}}
-	for _, node := range c.roster().Keys(func(m *state.Member) bool { return m.Standing != state.Released }) {
+	for _, node := range c.roster().Keys(func(m *state.Member) bool {
+		return m.Standing != state.Released && !m.Relayed() || m.Key() == c.seat.Node
+	}) {
 		if p := c.peer(node); p != nil {
 			r.peers[node] = PeerStatus{true, p.Seat(), p.Committed, p.Holding, p.Problems}
 		} else if p := c.view.peers[node]; p != nil {

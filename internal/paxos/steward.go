@@ -285,9 +285,17 @@ func (c *Core) heal() {
 	}
 }
 
+// Admit takes a card that its own node has shown to this one, which may not be leading.
+func (c *Core) Admit(card state.Card) error {
+	if c.lead == nil {
+		return nil
+	}
+	return c.admit(card)
+}
+
 // admit adds a node that shows its enrolment to the roster, or updates its card.
 func (c *Core) admit(card state.Card) error {
-	if member := c.head().Member(card.Enrolment.Key); member != nil && member.Card == card {
+	if c.head().Has(card) {
 		return nil
 	}
 	if err := card.Enrolment.Verify(c.Lineage.Genesis().Root, ledger.RoleNode); err != nil {

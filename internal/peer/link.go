@@ -12,7 +12,6 @@ const (
 	// staleAfter is how long a frame waits for a connection. By then the protocol
 	// has sent a newer one, or has moved on.
 	staleAfter = time.Second
-	idleAfter  = 5 * time.Minute
 
 	leastRedialWait = 10 * time.Millisecond
 	mostRedialWait  = 250 * time.Millisecond
@@ -123,7 +122,7 @@ func (l *link) pump(ctx context.Context, c *conn) {
 
 	l.setOpen(true)
 	defer l.setOpen(false)
-	idle := time.NewTicker(idleAfter / 4)
+	idle := time.NewTicker(l.lane.idleAfter() / 4)
 	defer idle.Stop()
 	var frames []waiting
 	for ctx.Err() == nil {
@@ -163,6 +162,7 @@ func (l *link) release(frames []waiting) {
 	l.remote.mu.Lock()
 	defer l.remote.mu.Unlock()
 	l.bytes -= weigh(frames...)
+	l.remote.network.sent.Add(uint64(weigh(frames...) - len(frames)*frameOverheadBytes))
 	clear(frames)
 }
 
@@ -182,7 +182,7 @@ func (l *link) dropStale() bool {
 func (l *link) idle() bool {
 	l.remote.mu.Lock()
 	defer l.remote.mu.Unlock()
-	return time.Since(l.used) > idleAfter
+	return time.Since(l.used) > l.lane.idleAfter()
 }
 
 // retire reports whether the goroutine should end, for want of a reason to dial.

@@ -23,6 +23,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,12 +42,13 @@ const (
 	Batches Lane = 2 // entries on their way into a block
 	History Lane = 3 // backfill and reads of old blocks
 	Watch   Lane = 4 // heads to compare, and evidence of forks
+	Relay   Lane = 5 // the committed log, on its way to replicas
 
-	laneCount = 5
+	laneCount = 6
 )
 
 func (l Lane) String() string {
-	return [laneCount]string{"control", "blocks", "batches", "history", "watch"}[l]
+	return [laneCount]string{"control", "blocks", "batches", "history", "watch", "relay"}[l]
 }
 
 // MaxFrameBytes bounds one frame on the lane.
@@ -67,7 +69,16 @@ func (l Lane) maxQueueBytes() int {
 
 // live reports whether appends wait on the lane. Live lanes are dialled together,
 // so that no handshake falls in the middle of a change of leader.
-func (l Lane) live() bool { return l != History && l != Watch }
+func (l Lane) live() bool { return l < History }
+
+// idleAfter is how long a connection outlasts its use. A replica may try many
+// nodes before it settles on a few.
+func (l Lane) idleAfter() time.Duration {
+	if l.live() {
+		return 5 * time.Minute
+	}
+	return 8 * time.Second
+}
 
 const (
 	warnEvery  = 30 * time.Second // between log lines about one peer, or about strangers
@@ -102,6 +113,7 @@ type Network struct {
 	listener             net.Listener
 	lobby                lobby
 	strangers            rate.Sometimes
+	sent                 atomic.Uint64
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -153,6 +165,9 @@ func (n *Network) Send(to ledger.Key, lane Lane, frame []byte) {
 	}
 	r.send(lane, frame)
 }
+
+// SentBytes returns the size of all the frames that have been written.
+func (n *Network) SentBytes() uint64 { return n.sent.Load() }
 
 // Learn says where a node may be found. The address that the node itself gave
 // when it last dialled is tried as well, so an outdated one does no harm.

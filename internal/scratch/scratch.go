@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	startTimeout = time.Minute
-	logTailBytes = 2 << 10
+	startTimeout   = time.Minute
+	replicaTimeout = 300 * time.Millisecond // more for each
+	logTailBytes   = 2 << 10
 )
 
 // A Cluster is a dev cluster that leaves nothing behind.
@@ -45,7 +46,7 @@ func Start(ctx context.Context, options dev.Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context, options dev.Options) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout+time.Duration(options.Replicas)*replicaTimeout)
 	defer cancel()
 	if c.Cluster, err = dev.Up(ctx, options); err != nil {
 		return fmt.Errorf("starting a throwaway cluster (`kestrel dev up` makes one whose logs stay): %w", err)
@@ -66,10 +67,11 @@ func (c *Cluster) Remove() error {
 	}
 	if c.Cluster != nil {
 		nodes, err := c.Nodes()
+		var names []string
 		for _, node := range nodes {
-			errs = append(errs, c.Kill(node.Name))
+			names = append(names, node.Name)
 		}
-		errs = append(errs, err)
+		errs = append(errs, err, c.Kill(names...))
 	}
 	return errors.Join(append(errs, os.RemoveAll(c.dir))...)
 }

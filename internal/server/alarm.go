@@ -28,7 +28,7 @@ func (s *server) halted() bool { return s.watcher.Alarm().Fork != nil }
 
 // checkKey is asked at each call and each write, so that a revocation reaches calls that are open.
 func (s *server) checkKey(ctx context.Context) error {
-	if id := caller(ctx); s.watcher.Barred(id.Key) {
+	if id := caller(ctx); s.watcher.Barred(id.Key) || s.watcher.Barred(sender(ctx).Key) {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", id.Name))
 	}
 	return nil

@@ -39,6 +39,7 @@ func rule(procedure string, id enrol.Identity) (uses resource, right string, has
 
 type (
 	identityKey struct{}
+	senderKey   struct{}
 	connKey     struct{}
 )
 
@@ -49,6 +50,9 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 // caller returns who made the call that ctx belongs to.
 func caller(ctx context.Context) enrol.Identity { return ctx.Value(identityKey{}).(enrol.Identity) }
 
+// sender is the caller, or the node that passed its call on.
+func sender(ctx context.Context) enrol.Identity { return ctx.Value(senderKey{}).(enrol.Identity) }
+
 // guard checks rights and limits before any of a request's body is read.
 func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -58,7 +62,14 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 			refuse(connect.NewError(connect.CodeUnauthenticated, err))
 			return
 		}
-		r = r.WithContext(context.WithValue(r.Context(), identityKey{}, id))
+		sender := id // whose limits count
+		if id.Node && r.Header.Get(hospitalHeader) != "" {
+			if id, err = s.onBehalf(id, r.Header); err != nil {
+				refuse(err)
+				return
+			}
+		}
+		r = r.WithContext(context.WithValue(context.WithValue(r.Context(), identityKey{}, id), senderKey{}, sender))
 		check := func() error { return s.checkKey(r.Context()) }
 		if err := check(); err != nil {
 			refuse(err)
@@ -74,7 +85,7 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 			refuse(invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes))
 			return
 		}
-		limit := s.usages.allowance(id, uses)
+		limit := s.usages.allowance(sender, uses)
 		if !s.door.admitted(r.Context().Value(connKey{}).(net.Conn)) || !limit.try(1) {
 			refuse(errBusy)
 			return
@@ -83,7 +94,7 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 
 		control := http.NewResponseController(w)
 		if r.URL.Path != api.LogAppendStreamProcedure && r.ContentLength != 0 {
-			body := &meteredBody{ReadCloser: r.Body, limit: s.usages.allowance(id, bodyBytes)}
+			body := &meteredBody{ReadCloser: r.Body, limit: s.usages.allowance(sender, bodyBytes)}
 			defer func() { body.limit.release(body.bytes) }()
 			r.Body = body
 			_ = control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines

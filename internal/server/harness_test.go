@@ -21,6 +21,7 @@ import (
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/internal/gateway/gatewaytest"
 	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/relay"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/internal/watch"
@@ -127,8 +128,10 @@ func (n *node) change(change state.Change) {
 	}
 }
 
-func (n *node) key(i int) ledger.Key { return n.leader.Seat(i).Node }
-func (n *node) Wake()                {}
+func (n *node) key(i int) ledger.Key       { return n.leader.Seat(i).Node }
+func (n *node) Wake()                      {}
+func (n *node) Heard() func(int) bool      { return func(int) bool { return false } }
+func (n *node) Acceptors() []relay.Contact { return nil }
 
 // Vouch has a use for only the first.
 func (n *node) Vouch(context.Context, ledger.Vouch) error {

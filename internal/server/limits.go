@@ -60,6 +60,9 @@ func (us *usages) of(holder any, share int64) *usage {
 type allowance struct{ own, hospital *semaphore.Weighted }
 
 func (us *usages) allowance(id enrol.Identity, r resource) allowance {
+	if id.Node { // it speaks for a whole hospital, which it has held to these limits
+		return allowance{us.of(id.Key, 1)[r], us.of(id.Hospital, 1)[r]}
+	}
 	return allowance{us.of(id.Key, 2)[r], us.of(id.Hospital, 1)[r]}
 }
 

@@ -22,6 +22,7 @@ import (
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/gateway"
 	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/relay"
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
@@ -52,6 +53,9 @@ type Config struct {
 	Monitor     http.Handler          // serves metrics and health checks
 	Logger      *slog.Logger
 
+	GatewayOnly bool                                                        // the node holds no log
+	Dial        func(ctx context.Context, address string) (net.Conn, error) // to an acceptor's client port
+
 	stallTimeout time.Duration // for tests
 }
 
@@ -60,7 +64,9 @@ type Node interface {
 	Status() *paxos.Status
 	Request(state.Change) // to the leader; may be lost
 	Vouch(context.Context, ledger.Vouch) error
-	Wake() // makes an idle node follow the log for some seconds
+	Wake()                        // makes an idle node follow the log for some seconds
+	Heard() func(member int) bool // which replicas are following, by their places in the roster
+	Acceptors() []relay.Contact   // to pass calls on to
 }
 
 type server struct {
@@ -70,6 +76,8 @@ type server struct {
 	node        Node
 	watcher     Watch
 	evidence    func(io.Writer) error
+	upstream    *upstream
+	gatewayOnly bool
 
 	stallTimeout time.Duration
 	usages       usages
@@ -87,8 +95,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
 		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway,
 		node: config.Node, watcher: config.Watch, evidence: config.Evidence,
+		upstream: newUpstream(&config), gatewayOnly: config.GatewayOnly,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}
+	defer s.upstream.transport.CloseIdleConnections()
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
 	s.door = door{usages: &s.usages, inside: map[net.Conn]func(){}}
 	s.service.Store(newService())
@@ -146,7 +156,7 @@ func (s *server) handler(monitor http.Handler) http.Handler {
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
 	mux := http.NewServeMux()
-	mux.Handle(api.NewLogHandler(s, options))
+	mux.Handle(api.NewLogHandler(forwarder{s}, options))
 	mux.Handle(api.NewAdminHandler(s, options))
 	mux.Handle("/", monitor)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)

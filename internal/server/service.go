@@ -113,7 +113,7 @@ func (s *server) head(ctx context.Context, fresh bool) (*gateway.Head, error) {
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
 	defer cancel()
-	head, err := s.gateway.Barrier(ctx)
+	head, err := s.barrier(ctx)
 	if err == nil {
 		s.caughtUp.Store(true)
 	}

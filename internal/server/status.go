@@ -37,6 +37,7 @@ func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.Sta
 		res.Fresh, res.Healthy = fresh, healthy
 		if fresh && status.Leads() {
 			res.Tolerates = new(uint32(status.Tolerates()))
+			res.SilentReplicas = s.silentReplicas(status.Roster)
 		}
 		switch {
 		case !fresh:
@@ -108,6 +109,16 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 	return res
 }
 
+func (s *server) silentReplicas(roster *state.Roster) (names []string) {
+	heard := s.node.Heard()
+	for i := range roster.Members {
+		if m := &roster.Members[i]; m.Replica && m.Relayed() && !heard(i) {
+			names = append(names, m.Name())
+		}
+	}
+	return names
+}
+
 // ownProblems gathers what members say of themselves. It is each one's word, so
 // it is put under its name and cannot steer a terminal.
 func ownProblems(status *paxos.Status) (problems []string) {
@@ -153,7 +164,7 @@ func (s *server) members(roster *state.Roster) []*api.Member {
 		list[i] = &api.Member{
 			Name: m.Name(), Hospital: m.Enrolment.Hospital, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
 			Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
-			Barred: s.watcher.Barred(m.Key()),
+			GatewayOnly: m.Gateway, Barred: s.watcher.Barred(m.Key()),
 		}
 		if m.Successor != (ledger.Key{}) {
 			list[i].Successor = roster.NameOf(m.Successor)

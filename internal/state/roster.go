@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,8 +31,13 @@ type Card struct {
 	Enrolment     ledger.Enrolment
 	PeerAddress   string
 	ClientAddress string
-	Replica       bool // it follows the log even when it has no part
+	Site          string // where it runs, if that is shared with other hospitals' nodes
+	Replica       bool   // it follows the log even when it has no part
+	Gateway       bool   // it is a gateway only: it holds no log, and takes no part
 }
+
+// Location names the nodes that are near this one.
+func (card *Card) Location() string { return cmp.Or(card.Site, card.Enrolment.Hospital) }
 
 // A Member is a node that the log has admitted.
 type Member struct {
@@ -62,7 +68,12 @@ func (m *Member) Name() string { return m.Enrolment.Name }
 func (m *Member) HasPart() bool { return m.Acceptor || m.Matchmaker }
 
 // Spare reports whether the member stands by to replace another.
-func (m *Member) Spare() bool { return m.Standing == Serving && !m.HasPart() && !m.Replica }
+func (m *Member) Spare() bool { return m.Standing == Serving && !m.HasPart() && !m.Relayed() }
+
+// Relayed reports whether the member hears of the log through others, and never from the leader.
+func (m *Member) Relayed() bool {
+	return (m.Replica || m.Gateway) && m.Standing == Serving && !m.HasPart()
+}
 
 // Departing reports whether the member has lost its parts and awaits release.
 func (m *Member) Departing() bool { return m.Standing == Leaving || m.Standing == Withdrawing }
@@ -79,12 +90,36 @@ func newRoster(genesis *ledger.Genesis) *Roster {
 
 // Member returns the member with the given key, or nil.
 func (r *Roster) Member(key ledger.Key) *Member {
-	return r.find(func(m *Member) bool { return m.Key() == key })
+	if i := r.Index(key); i >= 0 {
+		return &r.Members[i]
+	}
+	return nil
+}
+
+// Index returns the member's place, which never changes, or -1.
+func (r *Roster) Index(key ledger.Key) int {
+	for i := range r.Members {
+		if k := &r.Members[i].Enrolment.Key; k[0] == key[0] && *k == key { // the first byte nearly always decides
+			return i
+		}
+	}
+	return -1
+}
+
+// Has reports whether the card is a member's present one.
+func (r *Roster) Has(card Card) bool {
+	m := r.Member(card.Enrolment.Key)
+	return m != nil && m.Card == card
 }
 
 // Named returns the member with the given name, or nil.
 func (r *Roster) Named(name string) *Member {
-	return r.find(func(m *Member) bool { return m.Name() == name })
+	for i := range r.Members {
+		if r.Members[i].Name() == name {
+			return &r.Members[i]
+		}
+	}
+	return nil
 }
 
 // Released reports whether the key is that of a member that has been let go.
@@ -99,15 +134,6 @@ func (r *Roster) NameOf(key ledger.Key) string {
 		return m.Name()
 	}
 	return key.String()
-}
-
-func (r *Roster) find(want func(*Member) bool) *Member {
-	for i := range r.Members {
-		if want(&r.Members[i]) {
-			return &r.Members[i]
-		}
-	}
-	return nil
 }
 
 // Keys lists, in key order, the members that want accepts.
@@ -160,36 +186,48 @@ type Swap struct{ Old, New ledger.Key }
 // With returns the roster after a change made in the given round, or says why
 // the change cannot be made.
 func (r *Roster) With(change *Change, round ledger.Round) (*Roster, error) {
+	return r.withAll([]Change{*change}, round)
+}
+
+// withAll copies the members once at most, for there may be thousands.
+func (r *Roster) withAll(changes []Change, round ledger.Round) (*Roster, error) {
 	next := *r
-	next.Members = slices.Clone(r.Members)
-	var err error
+	if slices.ContainsFunc(changes, func(change Change) bool { return change.Kind != Trim }) {
+		next.Members = append(make([]Member, 0, len(r.Members)+len(changes)), r.Members...)
+	}
+	for i := range changes {
+		if err := next.make(&changes[i], round); err != nil {
+			return nil, err
+		}
+	}
+	return &next, nil
+}
+
+func (r *Roster) make(change *Change, round ledger.Round) (err error) {
 	switch change.Kind {
 	case Admit:
-		err = next.admit(change.Card)
+		err = r.admit(change.Card)
 	case Replace:
-		err = next.replace(change.Swaps)
+		err = r.replace(change.Swaps)
 	case Cancel:
-		err = next.cancel(change.Node)
+		err = r.cancel(change.Node)
 	case Release:
-		err = next.release(change.Node)
+		err = r.release(change.Node)
 	case Succeed:
-		err = next.succeed(round.Generation, change.Matchmakers)
+		err = r.succeed(round.Generation, change.Matchmakers)
 	case Trim:
-		next.KeepFrom = max(r.KeepFrom, change.KeepFrom)
+		r.KeepFrom = max(r.KeepFrom, change.KeepFrom)
 	case Revoke:
-		err = next.revoke(change.Node, change.Warrant)
+		err = r.revoke(change.Node, change.Warrant)
 	case Recover:
-		err = next.recover(round.Generation, change.Matchmakers)
+		err = r.recover(round.Generation, change.Matchmakers)
 	default:
 		err = fmt.Errorf("unknown kind of change %d", change.Kind)
 	}
-	if err == nil {
-		err = next.Actions.add(change)
-	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return &next, nil
+	return r.Actions.add(change)
 }
 
 func (r *Roster) admit(card Card) error {
@@ -227,6 +265,8 @@ func (r *Roster) replace(swaps []Swap) error {
 			return fmt.Errorf("%s is neither an acceptor nor a matchmaker", old.Name())
 		case r.IsRevoked(s.New):
 			return fmt.Errorf("the key of %s is revoked", heir.Name())
+		case heir.Gateway:
+			return fmt.Errorf("%s is a gateway only", heir.Name())
 		case heir.HasPart():
 			return fmt.Errorf("%s is already an acceptor or a matchmaker", heir.Name())
 		default:
@@ -303,7 +343,9 @@ func (card *Card) Code(c *ledger.Codec) {
 	card.Enrolment.Code(c)
 	c.String(&card.PeerAddress)
 	c.String(&card.ClientAddress)
+	c.String(&card.Site)
 	c.Bool(&card.Replica)
+	c.Bool(&card.Gateway)
 }
 
 func (change *Change) Code(c *ledger.Codec) {

@@ -30,8 +30,8 @@ func (s *State) Apply(b *Block) error {
 	if err := s.Sessions.Apply(b); err != nil {
 		return err
 	}
-	for i := range b.Changes {
-		roster, err := s.Roster.With(&b.Changes[i], b.Round)
+	if len(b.Changes) > 0 {
+		roster, err := s.Roster.withAll(b.Changes, b.Round)
 		if err != nil {
 			return fmt.Errorf("block %d: %w", b.Height, err)
 		}

@@ -11,6 +11,8 @@ import (
 const (
 	// fewNodes is how many may each talk to every other.
 	fewNodes = 16
+	// replicaTurns is how many turns go by between a replica's beacons.
+	replicaTurns = 4
 	// strayContacts is how many nodes outside the cluster are tried at each turn.
 	strayContacts = 2
 	// strangerLife is how long a node that is in no roster is tried after its last word.
@@ -19,11 +21,23 @@ const (
 
 // contacts returns the nodes to send this turn's beacon to. Most are the same at
 // each turn, since a new one costs a connection.
-func (w *Watch) contacts(turn int) []ledger.Key {
+//
+// Replicas, of which there may be thousands, keep to the relay's tree: each
+// compares heads with its guide, and news goes to parents and children alike.
+func (w *Watch) contacts(turn int, news bool) (nodes []ledger.Key) {
 	status := w.config.Status()
 	self, roster := status.Seat.Node, status.Roster
-	ring := roster.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !w.Barred(m.Key()) })
-	nodes := neighbours(ring, self)
+	if news {
+		nodes = w.config.Neighbours()
+	} else if status.Relayed && turn%replicaTurns == 0 {
+		nodes = w.config.Parents()
+		nodes = nodes[:min(len(nodes), 1)]
+	}
+	if status.Relayed {
+		return nodes
+	}
+	ring := roster.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !m.Relayed() && !w.Barred(m.Key()) })
+	nodes = append(nodes, neighbours(ring, self)...)
 
 	// A fork begins among the nodes with parts, and may leave its other side with
 	// nodes that have since been released, and know none of the present ones.

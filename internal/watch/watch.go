@@ -36,6 +36,8 @@ type Config struct {
 	Status  func() *paxos.Status
 	Wake    func() // makes an idle node follow the log for a while
 
+	Parents, Neighbours func() []ledger.Key // the relay's
+
 	Send  func(to ledger.Key, frame []byte) // never blocks, and may lose the frame
 	Learn func(node ledger.Key, address string)
 
@@ -78,15 +80,19 @@ func (w *Watch) Run(ctx context.Context) {
 	ticker := time.NewTicker(beaconEvery)
 	defer ticker.Stop()
 	for turn := 0; ; turn++ {
+		news := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		case <-w.news:
+			news = true
 		}
-		frame := ledger.Marshal(&message{Beacon: w.beacon()})
-		for _, node := range w.contacts(turn) {
-			w.config.Send(node, frame)
+		if contacts := w.contacts(turn, news); len(contacts) > 0 {
+			frame := ledger.Marshal(&message{Beacon: w.beacon()})
+			for _, node := range contacts {
+				w.config.Send(node, frame)
+			}
 		}
 		w.judging.Lock()
 		w.save() // in case the disk was full

@@ -43,6 +43,7 @@ func emptyNode(t *testing.T, l *ledgertest.Log) *node {
 		Store: s, Lineage: lineage, Status: func() *paxos.Status { return &n.status }, Wake: func() {},
 		Send: func(_ ledger.Key, frame []byte) { n.outbox = append(n.outbox, frame) }, Learn: func(ledger.Key, string) {},
 		FS: vfs.OS{}, DataDir: dir, Logger: logger,
+		Parents: func() []ledger.Key { return nil }, Neighbours: func() []ledger.Key { return nil },
 	})
 	n.must(err)
 	return n

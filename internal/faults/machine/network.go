@@ -25,7 +25,7 @@ type network struct {
 	clusterDir string
 	conditions func() *Conditions
 
-	names    sync.Map // by peer address
+	names    sync.Map // by address
 	limiters sync.Map // by Route, so that its connections share a thin link
 }
 
@@ -52,6 +52,7 @@ func (n *network) nameAt(address string) string {
 		for _, path := range paths {
 			if f, err := config.Read(path); err == nil {
 				n.names.Store(f.Peer.Advertise, filepath.Base(filepath.Dir(path)))
+				n.names.Store(f.Client.Advertise, filepath.Base(filepath.Dir(path))) // replicas pass calls on
 			}
 		}
 	}

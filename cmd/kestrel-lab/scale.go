@@ -1,0 +1,296 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/bench"
+	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/relay"
+	"example.com/kestrel/internal/scratch"
+)
+
+const (
+	scaleAcceptors, scaleSpares = 7, 2
+
+	scaleDiskBytes = 12 << 30 // shared out among the nodes
+	leastRetain    = 8 << 20
+
+	watchedReplicas = 4
+	lostShare       = 10 // one replica in this many is killed
+	settleTimeout   = time.Minute
+	pollEvery       = 100 * time.Millisecond
+)
+
+// A scale is one run of the scale command.
+type scale struct {
+	config  bench.Config
+	nodes   int
+	retain  config.Size
+	idle    time.Duration
+	control bool
+
+	cmd      *cobra.Command
+	cluster  *scratch.Cluster
+	all      []dev.Node
+	replicas []dev.Node // that are never killed
+	doomed   []dev.Node
+	killed   []string
+	result   scaleResult
+}
+
+// A scaleResult's figures for acceptors are means over those that stay, from the start of the load to its end.
+type scaleResult struct {
+	*bench.Result
+	Nodes       int     `json:"nodes"`
+	StartS      float64 `json:"start_s"` // until every replica was admitted and following
+	StatusMS    float64 `json:"status_ms"`
+	LoadAverage float64 `json:"load_average"` // the machine's, as the load ended
+
+	IdleCPUPercent float64 `json:"idle_replica_cpu_percent"` // the mean
+	IdleMB         float64 `json:"idle_replica_mb"`          // the most
+
+	AcceptorCPUPercent  float64 `json:"acceptor_cpu_percent"`
+	AcceptorSentMBPerS  float64 `json:"acceptor_sent_mb_per_s"`
+	AcceptorConnections float64 `json:"acceptor_connections"`
+	ReplicaConnections  int     `json:"replica_connections"` // the most
+}
+
+func scaleCommand() *cobra.Command {
+	s := &scale{config: bench.Defaults()}
+	s.config.Rate, s.config.Duration, s.config.Drain = 100, 20*time.Second, 30*time.Second
+	cmd := &cobra.Command{
+		Use:   "scale --nodes N --rate N --duration D",
+		Short: "Have many replicas follow the log, through a replacement and the loss of a tenth of them",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { s.cmd = cmd; return s.run(cmd.Context()) },
+	}
+	flags := cmd.Flags()
+	s.config.AddFlags(flags)
+	flags.IntVar(&s.nodes, "nodes", 60, "processes in all: seven acceptors, two spares, and the rest replicas")
+	flags.Var(&s.retain, "retain", "how much of the log each node keeps (default: about 12 GiB in all)")
+	flags.DurationVar(&s.idle, "idle", 3*time.Second, "how long to measure idle replicas before the load")
+	flags.BoolVar(&s.control, "control", false, "replace and kill nothing, for comparison")
+	return cmd
+}
+
+func (s *scale) run(ctx context.Context) (err error) {
+	founders := scaleAcceptors + scaleSpares
+	if err := s.config.Check(); err != nil {
+		return cli.Exit(cli.ExitUsage, err)
+	} else if s.nodes < founders {
+		return cli.Usagef("--nodes is %d, and must be at least %d", s.nodes, founders)
+	}
+	if s.retain == 0 {
+		s.retain = config.Size(min(max(scaleDiskBytes/s.nodes, leastRetain), defaultRetain))
+	}
+	cli.Progress(s.cmd, "starting %d nodes", s.nodes)
+	began := time.Now()
+	options := dev.Options{Acceptors: scaleAcceptors, Spares: scaleSpares, Replicas: s.nodes - founders, Retain: int64(s.retain)}
+	if s.cluster, err = scratch.Start(ctx, options); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.cluster.Remove()) }()
+	if s.all, err = s.cluster.Nodes(); err != nil {
+		return err
+	}
+	s.cast(s.all[founders:])
+	if err := s.awaitCensus(ctx); err != nil {
+		return err
+	}
+	s.result.Nodes, s.result.StartS = s.nodes, round(time.Since(began).Seconds())
+	s.measureIdle(ctx)
+
+	cli.Progress(s.cmd, bench.SecondsHeading)
+	s.config.OnSecond = func(second bench.Second) { cli.Progress(s.cmd, "%v", second) }
+	load, err := s.cluster.Load(ctx, s.config)
+	if err != nil {
+		return err
+	}
+	measure := s.measureLoad(ctx)
+	disturbed := s.disturb(ctx, load)
+	load.SleepUntil(ctx, s.config.Duration)
+	measure()
+	if s.result.Result = load.Wait(); ctx.Err() != nil {
+		return conclude(s.cmd, s.result, s.result.Err())
+	}
+	cli.Progress(s.cmd, "%v", s.result.Result)
+	verdict := errors.Join(s.result.Err(), disturbed, s.checkReplicas(ctx), s.awaitCensus(ctx), s.cluster.CheckRunning(s.killed...))
+	return conclude(s.cmd, s.result, verdict)
+}
+
+// cast chooses the replicas to kill, and from the rest those that clients write through and read at.
+func (s *scale) cast(replicas []dev.Node) {
+	for i, node := range replicas {
+		if i%lostShare == 0 && len(replicas) > 1 && !s.control {
+			s.doomed = append(s.doomed, node)
+		} else {
+			s.replicas = append(s.replicas, node)
+		}
+	}
+	spread := func(count int) (names []string) { // the last is the likeliest to be far from the acceptors
+		for i := range min(count, len(s.replicas)) {
+			names = append(names, s.replicas[len(s.replicas)-1-i*len(s.replicas)/min(count, len(s.replicas))].Name)
+		}
+		return names
+	}
+	if s.config.Via == nil && len(s.replicas) >= s.config.Clients {
+		s.config.Via = spread(s.config.Clients)
+	}
+	if s.config.Watch == nil {
+		s.config.Watch = spread(watchedReplicas)
+	}
+}
+
+func (s *scale) measureIdle(ctx context.Context) {
+	var used time.Duration
+	began := time.Now()
+	for _, node := range s.replicas {
+		used -= scratch.UsageOf(node).CPU
+	}
+	select {
+	case <-time.After(s.idle - time.Since(began)):
+	case <-ctx.Done():
+	}
+	elapsed := time.Since(began)
+	for _, node := range s.replicas {
+		usage := scratch.UsageOf(node)
+		used, s.result.IdleMB = used+usage.CPU, max(s.result.IdleMB, round(float64(usage.ResidentBytes)/1e6))
+	}
+	s.result.IdleCPUPercent = round(100 * used.Seconds() / elapsed.Seconds() / float64(max(1, len(s.replicas))))
+	cli.Progress(s.cmd, "started in %.1f s; an idle replica takes %.2f%% of a core and at most %.0f MB", s.result.StartS, s.result.IdleCPUPercent, s.result.IdleMB)
+}
+
+// measureLoad begins to measure the nodes, and returns the way to finish.
+func (s *scale) measureLoad(ctx context.Context) (finish func()) {
+	type sample struct{ cpu, sent, connections float64 }
+	take := func() map[string]sample {
+		samples := map[string]sample{}
+		for _, node := range s.all[:scaleAcceptors] {
+			if metrics, err := scratch.Metrics(ctx, node); err == nil { // leavers have been killed
+				usage := scratch.UsageOf(node)
+				samples[node.Name] = sample{usage.CPU.Seconds(), metrics["kestrel_peer_sent_bytes_total"], float64(usage.Connections)}
+			}
+		}
+		return samples
+	}
+	began, before := time.Now(), take()
+	return func() {
+		var sum sample
+		after := take()
+		for name, a := range after {
+			sum = sample{sum.cpu + a.cpu - before[name].cpu, sum.sent + a.sent - before[name].sent, sum.connections + a.connections}
+		}
+		r, count, seconds := &s.result, float64(max(1, len(after))), time.Since(began).Seconds()
+		r.AcceptorCPUPercent, r.AcceptorSentMBPerS = round(100*sum.cpu/seconds/count), round(sum.sent/1e6/seconds/count)
+		r.AcceptorConnections = round(sum.connections / count)
+		for _, node := range s.replicas {
+			r.ReplicaConnections = max(r.ReplicaConnections, scratch.UsageOf(node).Connections)
+		}
+		text, _ := os.ReadFile("/proc/loadavg")
+		_, _ = fmt.Sscan(string(text), &r.LoadAverage) // it stays 0 on other systems
+	}
+}
+
+// disturb replaces two acceptors a third of the way through, and kills replicas at two thirds.
+func (s *scale) disturb(ctx context.Context, load *bench.Load) error {
+	if s.control {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.config.Duration+releaseTimeout)
+	defer cancel()
+	load.SleepUntil(ctx, s.config.Duration/3)
+	swaps, err := s.cluster.LeaderAndAnother(ctx)
+	if err != nil {
+		return err
+	}
+	cli.Progress(s.cmd, "replacing %s, the leader, and %s", swaps[0].Old, swaps[1].Old)
+	if _, err := s.cluster.Operator.Replace(ctx, swaps, nil); err != nil {
+		return fmt.Errorf("the replacement did not finish: %w", err)
+	}
+	err = errors.Join(s.kill(swaps[0].Old, swaps[1].Old), s.cluster.CheckSwapped(ctx, swaps))
+	load.SleepUntil(ctx, 2*s.config.Duration/3)
+	var names []string
+	for _, node := range s.doomed {
+		names = append(names, node.Name)
+	}
+	cli.Progress(s.cmd, "killing %d replicas", len(names))
+	return errors.Join(err, s.kill(names...))
+}
+
+func (s *scale) kill(names ...string) error {
+	s.killed = append(s.killed, names...)
+	return s.cluster.Kill(names...)
+}
+
+// awaitCensus waits until the status shows just the killed replicas as not following.
+func (s *scale) awaitCensus(ctx context.Context) error {
+	return settle(ctx, func(ctx context.Context) error {
+		began := time.Now()
+		status, err := s.cluster.Operator.Status(ctx)
+		if err != nil {
+			return err
+		}
+		s.result.StatusMS = bench.Milliseconds(time.Since(began))
+		dead := slices.DeleteFunc(slices.Clone(s.doomed), func(node dev.Node) bool { return !slices.Contains(s.killed, node.Name) })
+		unnoticed := slices.ContainsFunc(dead, func(node dev.Node) bool { return !slices.Contains(status.SilentReplicas, node.Name) })
+		if status.Tolerates < 0 || unnoticed || len(status.SilentReplicas) != len(dead) {
+			return fmt.Errorf("%d replicas are dead, but by %s's status these are not following: %v", len(dead), status.Node, status.SilentReplicas)
+		}
+		return nil
+	})
+}
+
+// checkReplicas requires that every replica that lives has the whole log, and that no node feeds too many.
+func (s *scale) checkReplicas(ctx context.Context) error {
+	status, err := s.cluster.Operator.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, node := range s.all {
+		if slices.Contains(s.killed, node.Name) || slices.Contains(status.Spares, node.Name) {
+			continue
+		}
+		err := settle(ctx, func(ctx context.Context) error {
+			switch metrics, err := scratch.Metrics(ctx, node); {
+			case err != nil:
+				return err
+			case metrics["kestrel_next_position"] < float64(status.NextPosition):
+				return fmt.Errorf("%s has stopped at position %.0f of %d", node.Name, metrics["kestrel_next_position"], status.NextPosition)
+			case metrics["kestrel_relay_children"] > float64(relay.MaxChildren):
+				return fmt.Errorf("%s feeds %.0f replicas", node.Name, metrics["kestrel_relay_children"])
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settle repeats a check until it passes. If time runs out, it says what was last in the way.
+func settle(ctx context.Context, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	for last := check(ctx); last != nil; {
+		time.Sleep(pollEvery)
+		err := check(ctx)
+		if err != nil && ctx.Err() != nil {
+			return last
+		}
+		last = err
+	}
+	return nil
+}
+
+func round(x float64) float64 { return math.Round(100*x) / 100 }

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/relay"
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// A replica takes no more from its parents while this much waits for its disk.
+	maxRelayBacklogBytes = 64 << 20
+	retakeAfter          = time.Second
+	backlogPoll          = 5 * time.Millisecond
+)
+
+func (n *node) newRelay(card state.Card) *relay.Relay {
+	return relay.New(relay.Config{
+		Card: card, Lineage: n.lineage, Read: n.store.Read, Learn: n.network.Learn, Wake: n.Wake, Logger: n.log,
+		Send: func(to ledger.Key, frame []byte) {
+			if !n.halted() {
+				n.network.Send(to, peer.Relay, frame)
+			}
+		},
+		Differs: func(height ledger.Height, hash ledger.Hash) bool { return n.watch.Differs(height, hash) },
+		Changed: func() { n.do(n.publish) },
+		Admit:   n.admit, Take: n.take,
+	}, n.core.Status())
+}
+
+func (n *node) admit(cards []state.Card) {
+	n.do(func() {
+		for _, card := range cards {
+			if err := n.core.Admit(card); err != nil && n.complaints.Allow() {
+				n.log.Warn("node not admitted", "node", card.Enrolment.Name, "err", err)
+			}
+		}
+	})
+}
+
+// take steps the core with blocks from the relay, and returns its last committed block.
+func (n *node) take(ctx context.Context, from ledger.Key, blocks *paxos.Blocks) (tip ledger.Tip, err error) {
+	for n.store.Backlog() > maxRelayBacklogBytes && ctx.Err() == nil {
+		time.Sleep(backlogPoll)
+	}
+	type outcome struct {
+		committed ledger.Header
+		err       error
+	}
+	stepped := make(chan outcome, 1)
+	step := func() {
+		err := n.core.Step(from, blocks)
+		select {
+		case stepped <- outcome{n.core.Status().Committed, err}:
+		default:
+		}
+	}
+	for { // a halted loop drops what it is given
+		n.do(step)
+		select {
+		case o := <-stepped:
+			return o.committed.Tip(), o.err
+		case <-time.After(retakeAfter):
+		case <-ctx.Done():
+			return tip, ctx.Err()
+		}
+	}
+}
+
+// addNews puts in a new status what the core would have had from the leader's pulses.
+func addNews(status *paxos.Status, news *relay.News) {
+	if status.Leader, status.HealthyThrough = news.Leader, news.HealthyThrough; news.Leader == (ledger.Seat{}) {
+		return
+	}
+	peers := map[ledger.Key]paxos.PeerStatus{}
+	maps.Copy(peers, status.Peers)
+	peers[news.Leader.Node] = paxos.PeerStatus{Alive: true, Seat: news.Leader, Committed: news.Committed}
+	status.Problems, status.Peers = nil, peers
+}
+
+// Heard says which replicas are following, if this node leads.
+func (n *node) Heard() func(member int) bool { return n.relay.Heard() }
+
+// Acceptors lists the nodes that should be acceptors, as far as this one knows.
+func (n *node) Acceptors() []relay.Contact {
+	roster := n.Status().Roster
+	if named := n.relay.News().Acceptors; len(named) > 0 && (n.config.Gateway || roster.Member(n.seat.Node) == nil) {
+		return named
+	}
+	return relay.Contacts(roster)
+}

@@ -1,0 +1,233 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// Every replica pays for each span: a certificate, some frames and a sync. So
+	// those that acceptors guide ask only this often, and the rest get the same spans.
+	busyEvery  = 20 * time.Millisecond
+	quietEvery = 80 * time.Millisecond
+
+	maxSpans = 8 // being gathered
+
+	// Spans grow from this size while they come quickly. On a thin link they stay
+	// small, so that a slow one does not pass for a guide that holds blocks back.
+	leastSpanBytes = 4 * wholeBytes
+
+	// A span with this many blocks is as full as one with half the bytes asked for.
+	fullSpanBlocks = 256
+)
+
+// A gathering is the spans that the guide has named and the core has yet to take.
+type gathering struct {
+	taken    ledger.Tip
+	takenAt  time.Duration
+	maxBytes int // to ask for
+	spans    []*span
+	asked    ask // of the guide, for the next span; zero if there is none on its way
+	askedAt  time.Duration
+	askAt    time.Duration
+	spanAt   time.Duration // when the last was named
+}
+
+// A span is the guide's parcel, and the blocks that have come.
+type span struct {
+	*parcel
+	from     ledger.Key
+	maxBytes int
+	blocks   []*state.Block // one for each of the commit's proposals; nil if it is missing
+	stripes  []stripe       // that are missing
+	namedAt  time.Duration
+}
+
+// A stripe is an ask for some of a span's blocks.
+type stripe struct {
+	ask
+	of      *parent // nil until it is asked
+	askedAt time.Duration
+}
+
+// since returns when the stripe's turn came, for a parent sends one thing at a time.
+func (st *stripe) since() time.Duration { return max(st.askedAt, st.of.usefulAt) }
+
+// reached returns the last block that has been named.
+func (f *follower) reached() ledger.Tip {
+	if n := len(f.spans); n > 0 {
+		return f.spans[n-1].Commit.Certificate.Tip
+	}
+	if committed := &f.status.Committed; committed.Height > f.taken.Height {
+		f.taken = committed.Tip()
+	}
+	return f.taken
+}
+
+// helpers lists the parents, other than the guide, that can be asked for stripes.
+func (f *follower) helpers() []*parent {
+	return slices.DeleteFunc(slices.Clone(f.parents[1:]), func(p *parent) bool { return !p.proven })
+}
+
+// askGuide asks for the next span, or says how long it is too early to.
+func (f *follower) askGuide() time.Duration {
+	switch {
+	case f.asked.ID != 0 || len(f.spans) == maxSpans:
+	case f.now < f.askAt:
+		return f.askAt - f.now
+	default:
+		reached := f.reached()
+		a := ask{
+			From: reached.Height + 1, After: reached.Hash, MaxBytes: uint64(min(max(f.maxBytes, leastSpanBytes), spanBytes)),
+			Stripes: uint8(1 + len(f.helpers())), Heard: f.census.total(),
+		}
+		if !f.guest() {
+			a.Heard = a.Heard.with(f.rank)
+		}
+		f.asked, f.askedAt = f.ask(f.parents[0], a), f.now
+	}
+	return tickEvery
+}
+
+func (f *follower) onSpan(a *arrival) {
+	asked, guide, proposals := f.asked, f.parents[0], a.Commit.Proposals
+	if f.asked = (ask{}); len(proposals) == 0 {
+		f.expect(f.patience * 7 / 8)
+		f.askAt = f.askedAt + quietEvery // in case it does not wait
+		return
+	}
+	first, last := proposals[0].Height, a.Commit.Certificate.Tip.Height
+	if first < asked.From || first > asked.From && a.Snapshot == nil || last-first != ledger.Height(len(proposals)-1) {
+		f.leave(guide, "it sent other blocks than were asked for")
+		return
+	}
+	s := &span{parcel: a.parcel, from: a.from, namedAt: f.now, maxBytes: int(asked.MaxBytes), blocks: make([]*state.Block, len(proposals))}
+	s.add(a.Blocks)
+	for i := range asked.Stripes {
+		st := stripe{ask: ask{From: first, Through: last, Stripe: i, Stripes: asked.Stripes, MaxBytes: asked.MaxBytes}}
+		if i == 0 { // the guide's own follows unasked
+			st.of, st.askedAt = guide, f.now
+		}
+		if s.lacks(&st.ask) {
+			s.stripes = append(s.stripes, st)
+		}
+	}
+	f.spans, f.spanAt = append(f.spans, s), f.now
+
+	switch m := f.status.Roster.Member(guide.key); {
+	case a.Committed > last, m != nil && m.Relayed():
+	case len(s.stripes) > 0 || a.bytes > int(wholeBytes*busyEvery/quietEvery): // at the quiet pace it would be striped
+		f.askAt = f.now + busyEvery
+	default:
+		f.askAt = f.now + quietEvery
+	}
+}
+
+// add keeps the blocks that the guide named, and reports whether any was new. Their bodies
+// have been checked against their headers, so whatever the core then refuses is the guide's fault.
+func (s *span) add(blocks []*state.Block) (useful bool) {
+	proposals := s.Commit.Proposals
+	for _, b := range blocks {
+		if i := b.Height - proposals[0].Height; i < ledger.Height(len(proposals)) && s.blocks[i] == nil && b.Proposal == proposals[i] {
+			s.blocks[i], useful = b, true
+		}
+	}
+	return useful
+}
+
+func (s *span) lacks(part *ask) bool {
+	for i, b := range s.blocks {
+		if b == nil && part.wants(part.From+ledger.Height(i)) {
+			return true
+		}
+	}
+	return false
+}
+
+// askStripes asks the helpers for their stripes, and the guide for any that are late.
+func (f *follower) askStripes() {
+	guide, helpers := f.parents[0], f.helpers()
+	for _, s := range f.spans {
+		for i := range s.stripes {
+			st, of := &s.stripes[i], guide
+			switch {
+			case st.of == nil && len(helpers) > 0:
+				of = helpers[int(st.Stripe)%len(helpers)]
+			case st.of == nil || !slices.Contains(f.parents, st.of):
+			case st.of == guide && f.now > st.since()+f.patience:
+				f.leave(guide, "it does not send the blocks that it named")
+				f.expect(f.patience * 3 / 2)
+				return
+			case st.of == guide || f.now < st.since()+f.patience/4:
+				continue
+			case st.of.lateSince == 0:
+				st.of.lateSince = f.now
+			}
+			st.ask, st.of, st.askedAt = f.ask(of, st.ask), of, f.now
+		}
+	}
+}
+
+// onStripe takes blocks from any parent, even one that was given up on.
+func (f *follower) onStripe(from *parent, blocks []*state.Block) {
+	for _, s := range f.spans {
+		if !s.add(blocks) {
+			continue
+		}
+		s.stripes = slices.DeleteFunc(s.stripes, func(st stripe) bool {
+			if s.lacks(&st.ask) {
+				return false
+			}
+			if st.of == from {
+				from.lateSince = 0
+			}
+			return true
+		})
+		from.usefulAt = f.now
+	}
+}
+
+// learnFrom adjusts what the follower expects to how a span came.
+func (f *follower) learnFrom(s *span) {
+	bytes := 0
+	for _, b := range s.blocks {
+		bytes += ledger.Size(b)
+	}
+	if bytes >= s.maxBytes/2 || len(s.blocks) >= fullSpanBlocks {
+		f.forgive() // it is not the guide that holds this node back
+	}
+	if f.maxBytes = 4 * bytes; f.now > max(s.namedAt, f.takenAt)+leastPatience/8 {
+		f.maxBytes = bytes
+	}
+	f.takenAt = f.now
+	f.expect(f.patience * 7 / 8)
+}
+
+// deliver hands the core each span that is whole, in order.
+func (f *follower) deliver(ctx context.Context) {
+	for len(f.spans) > 0 && len(f.spans[0].stripes) == 0 {
+		s := f.spans[0]
+		f.spans = slices.Delete(f.spans, 0, 1)
+		f.learnFrom(s)
+		taken, err := f.config.Take(ctx, s.from, &paxos.Blocks{Charters: s.Charters, Snapshot: s.Snapshot, Committed: s.blocks, Certificate: s.Commit.Certificate})
+		f.wall = time.Now() // this node's time is not its parents'
+		if ctx.Err() != nil {
+			return
+		}
+		if f.taken = taken; err == nil && taken.Height < s.Commit.Certificate.Tip.Height {
+			err = errors.New("its blocks do not follow this node's")
+		}
+		if err != nil {
+			f.spans, f.asked = nil, ask{}
+			if p := f.parent(s.from); p != nil {
+				f.leave(p, "it sent something wrong", "err", err)
+			}
+		}
+	}
+}

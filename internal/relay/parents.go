@@ -1,0 +1,219 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// A parent is left when it has owed an answer for as long as the follower's
+	// patience. That grows with each guide left, in case it is the link that is thin.
+	leastPatience = 2 * pollFor
+	mostPatience  = 32 * time.Second
+
+	shunFor = 10 * time.Second
+
+	// A follower that has lost all its parents tries this many times as many at once.
+	searchFactor = 3
+)
+
+// A parentage is the parents that a follower has, and those that it might.
+type parentage struct {
+	parents  []*parent // the guide first
+	patience time.Duration
+	orphaned bool // it has left a parent, and none of the others has answered since it was asked
+	judgedAt time.Duration
+	shunned  map[ledger.Key]time.Duration // until when
+
+	// These follow from the roster and the seeds.
+	candidates []ledger.Key // nil when they must be worked out again
+	rank       int          // this node's place in the roster, or -1 if that lacks its card
+	roster     *state.Roster
+	seedCount  int
+}
+
+// A parent's times are 0 while there is nothing to time.
+type parent struct {
+	key    ledger.Key
+	proven bool // it has answered
+
+	owesSince  time.Duration // an answer
+	lateSince  time.Duration // with its stripes
+	unledSince time.Duration
+
+	usefulAt time.Duration // when it last sent a block that was missing
+
+	claim     ledger.Height // that it has committed, and this node has yet to be sent
+	claimedAt time.Duration
+	outrunAt  time.Duration // as the guide
+}
+
+func (f *follower) parent(key ledger.Key) *parent {
+	if i := slices.IndexFunc(f.parents, func(p *parent) bool { return p.key == key }); i >= 0 {
+		return f.parents[i]
+	}
+	return nil
+}
+
+// hear notes a parent's news, and makes it the guide if it would be a better one.
+func (f *follower) hear(p *parent, news *parcel) {
+	p.proven, p.owesSince, f.orphaned = true, 0, false
+	if news.Leader != (ledger.Seat{}) {
+		p.unledSince = 0
+	} else if p.unledSince == 0 {
+		p.unledSince = f.now
+	}
+	reached := f.reached().Height
+	if p.claim <= reached && !f.config.Card.Gateway {
+		p.claim, p.claimedAt = news.Committed, f.now
+	}
+	guide := f.parents[0]
+	planned := slices.Index(f.candidates, p.key) < slices.Index(f.candidates, guide.key) && f.now > p.outrunAt+shunFor
+	if p.unledSince == 0 && news.Committed >= reached && p.lateSince == 0 && (planned || guide.unledSince > 0 || !guide.proven) {
+		f.promote(p)
+	}
+}
+
+func (f *follower) promote(p *parent) {
+	if i := slices.Index(f.parents, p); i > 0 {
+		f.parents[0], f.parents[i], f.asked = p, f.parents[0], ask{}
+		f.forgive()
+	}
+}
+
+// forgive gives the guide its full time to bring what the parents have claimed.
+func (f *follower) forgive() {
+	for _, p := range f.parents {
+		p.claimedAt = f.now
+	}
+}
+
+func (f *follower) expect(patience time.Duration) {
+	f.patience = min(max(patience, leastPatience), mostPatience)
+}
+
+// judge leaves the parents that have failed.
+func (f *follower) judge() {
+	f.judgedAt = f.now
+	over := func(since, limit time.Duration) bool { return since > 0 && f.now > since+limit }
+	// A guide that has nothing on its way has no excuse for being behind the others.
+	outrunAfter := f.patience / 6
+	if len(f.spans) > 0 {
+		outrunAfter = f.patience
+	}
+	for _, p := range slices.Clone(f.parents) {
+		guide := p == f.parents[0]
+		switch ahead := p.claim > f.reached().Height; {
+		case !p.proven && !guide && over(p.owesSince, f.patience/2):
+			f.leave(p, "it does not answer")
+		case over(p.owesSince, f.patience), guide && f.asked.ID != 0 && over(max(f.askedAt, p.usefulAt), f.patience):
+			if f.leave(p, "it has fallen silent"); guide && p.proven {
+				f.expect(f.patience * 3 / 2)
+			}
+		case over(p.lateSince, f.patience):
+			f.leave(p, "its stripes are late")
+		case guide && over(p.unledSince, leastPatience):
+			f.leave(p, "it hears no leader")
+		case guide && ahead && over(p.claimedAt, outrunAfter+f.patience/3):
+			f.leave(p, "it holds back blocks")
+			f.expect(f.patience * 3 / 2)
+		case !guide && ahead && over(p.claimedAt, outrunAfter):
+			// The guide may only be waiting for its own, so it stays a parent.
+			f.parents[0].outrunAt = f.now
+			f.promote(p)
+		}
+	}
+}
+
+func (f *follower) leave(p *parent, why string, args ...any) {
+	if p.proven && f.latest.Leader != (ledger.Seat{}) {
+		f.config.Logger.Info("left a parent", append([]any{"parent", f.status.Roster.NameOf(p.key), "why", why}, args...)...)
+	}
+	f.shunned[p.key] = f.now + shunFor
+	f.drop(p)
+	f.orphaned = !slices.ContainsFunc(f.parents, func(p *parent) bool { return p.proven && p.owesSince == 0 })
+}
+
+func (f *follower) drop(p *parent) {
+	i := slices.Index(f.parents, p)
+	if f.parents = slices.Delete(f.parents, i, i+1); i > 0 {
+		return
+	}
+	f.asked, f.spans = ask{}, nil // only the guide answers for its headers
+	if best := slices.IndexFunc(f.parents, func(p *parent) bool { return p.proven && p.unledSince == 0 }); best > 0 {
+		f.promote(f.parents[best])
+	}
+	if f.forgive(); len(f.parents) > 0 && f.parents[0].unledSince > 0 {
+		f.parents[0].unledSince = f.now // with no leader anywhere, one parent a second is tried
+	}
+}
+
+// choose makes the parents the guide and the best other candidates.
+func (f *follower) choose() {
+	f.plan()
+	width := stripes
+	if f.guest() {
+		width = 1
+	}
+	if f.orphaned {
+		width *= searchFactor
+	}
+	var best []ledger.Key
+	if len(f.parents) > 0 && (stripes > 1 || f.guest()) && slices.Contains(f.candidates, f.parents[0].key) {
+		best = append(best, f.parents[0].key)
+	}
+	for _, key := range f.candidates {
+		if len(best) < width && f.now >= f.shunned[key] && !slices.Contains(best, key) {
+			best = append(best, key)
+		}
+	}
+	if len(best) == 0 { // try them all again, but not at once
+		for key := range f.shunned {
+			f.shunned[key] = min(f.shunned[key], f.now+tickEvery)
+		}
+	}
+	for _, p := range slices.Backward(slices.Clone(f.parents)) {
+		if !slices.Contains(best, p.key) {
+			f.drop(p)
+		}
+	}
+	for _, key := range best {
+		if f.parent(key) == nil {
+			delete(f.shunned, key)
+			f.parents = append(f.parents, &parent{key: key})
+		}
+	}
+}
+
+// plan works out the candidates, if they may have changed.
+func (f *follower) plan() {
+	roster, seeds := f.status.Roster, f.introduced()
+	if f.candidates != nil && sameMembers(f.roster, roster) && f.seedCount == len(seeds) {
+		return
+	}
+	f.roster, f.seedCount, f.rank = roster, len(seeds), -1
+	if roster.Has(f.config.Card) {
+		f.rank = roster.Index(f.self)
+	}
+	var named []ledger.Key
+	for _, contact := range f.latest.Acceptors {
+		named = append(named, contact.Key)
+	}
+	named = rotate(named, int(f.self[0]))
+	spares := roster.Keys((*state.Member).Spare) // they may be acceptors by now
+	switch {
+	case !f.guest():
+		f.candidates = slices.Concat(candidates(roster, f.self), named, seeds, spares)
+	case len(named) > 0:
+		f.candidates = slices.Concat(named, seeds)
+	default:
+		f.candidates = slices.Concat(seeds, rotate(acceptors(roster), int(f.self[0])), spares)
+	}
+	f.candidates = slices.DeleteFunc(f.candidates, func(key ledger.Key) bool {
+		m := roster.Member(key)
+		return key == f.self || m != nil && (m.Standing == state.Released || m.Departing())
+	})
+}

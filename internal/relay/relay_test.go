@@ -1,0 +1,173 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/ledgertest"
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+const smallPayload, largePayload = 10, 50 << 10
+
+func TestAParentThatFailsIsLeftWithinTwoSeconds(t *testing.T) {
+	lie := func(edit func(*parcel)) func(*member) {
+		return func(m *member) { m.twist = func(p *parcel) []byte { edit(p); return p.frame() } }
+	}
+	eachBlock := func(edit func(*state.Block)) func(*member) {
+		return lie(func(p *parcel) {
+			for _, b := range p.Blocks {
+				edit(b)
+			}
+		})
+	}
+	failures := map[string]func(*member){
+		"dies":          func(m *member) { m.twist = func(*parcel) []byte { return nil } },
+		"babbles":       func(m *member) { m.twist = func(*parcel) []byte { return []byte("nonsense") } },
+		"stalls":        func(m *member) { m.frozen = true },
+		"refuses":       lie(func(p *parcel) { *p = parcel{ID: p.ID, Refused: true} }),
+		"holds back":    lie(func(p *parcel) { p.Commit, p.Blocks = ledger.Commit{}, nil }),
+		"only names":    lie(func(p *parcel) { p.Blocks = nil }),
+		"boasts":        lie(func(p *parcel) { p.Committed, p.Commit, p.Blocks = 1<<40, ledger.Commit{}, nil }),
+		"alters a dose": eachBlock(func(b *state.Block) { b.Entries[0][len(b.Entries[0])-5] ^= 1 }),
+		"forges blocks": eachBlock(func(b *state.Block) { b.Time++ }),
+		"forges votes":  lie(func(p *parcel) { p.Commit.Certificate.Votes = nil }),
+	}
+	for name, fail := range failures {
+		for _, bytes := range []int{smallPayload, largePayload} {
+			t.Run(fmt.Sprint(name, "/", bytes), func(t *testing.T) {
+				t.Parallel()
+				play(t, 12, bytes, func(w *world) {
+					// The first replica guides some others, and sends stripes to more.
+					w.locked(func() { fail(w.nodes[worldAcceptors]) })
+					w.pass(4 * time.Second)
+					w.wantAll(2 * time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestNoLinkCarriesTheWholeLog(t *testing.T) {
+	play(t, 21, largePayload, func(w *world) {
+		w.locked(func() { clear(w.sent) })
+		w.pass(2 * time.Second)
+		w.wantAll(commitEvery)
+		whole, sent := int(2*time.Second/commitEvery)*stripes*largePayload, map[*member]int{}
+		w.locked(func() {
+			for link, bytes := range w.sent {
+				if sent[link[0]] += bytes; bytes > whole*4/10 {
+					t.Errorf("%s sent %s %d bytes of a log of %d", link[0].card.Enrolment.Name, link[1].card.Enrolment.Name, bytes, whole)
+				}
+			}
+		})
+		for m, bytes := range sent {
+			if times := float64(bytes) / float64(whole); times > 2.1 || !m.card.Replica && times > 1.1 {
+				t.Errorf("%s sent the log %.1f times", m.card.Enrolment.Name, times)
+			}
+		}
+	})
+}
+
+// Each link carries two thirds of the log's rate. Slow answers once passed for
+// failures, and the replicas went from parent to parent for good.
+func TestReplicasCatchUpOverThinLinks(t *testing.T) {
+	play(t, 6, largePayload, func(w *world) {
+		w.locked(func() { w.bytesPerSecond = 1 << 20 })
+		for _, frozen := range []bool{true, false} {
+			w.locked(func() {
+				for _, m := range w.nodes[:worldAcceptors] {
+					m.frozen = frozen
+				}
+			})
+			w.pass(8 * time.Second)
+		}
+		w.pass(15 * time.Second)
+		w.locked(func() {
+			for _, m := range w.nodes {
+				m.worstLag = 0
+			}
+		})
+		w.pass(2 * time.Second)
+		w.wantAll(time.Second)
+	})
+}
+
+func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
+	play(t, 90, smallPayload, func(w *world) {
+		first := w.nodes[worldAcceptors:][:9] // the acceptors' children and grandchildren
+		w.locked(func() {
+			for _, m := range first {
+				m.twist = func(*parcel) []byte { return nil }
+			}
+		})
+		w.pass(8 * time.Second)
+		w.wantAll(6 * time.Second)
+		for _, m := range w.nodes {
+			if n := len(m.Children()); n > MaxChildren {
+				t.Errorf("%s has %d children", m.card.Enrolment.Name, n)
+			}
+		}
+		w.locked(func() {
+			for _, m := range first {
+				m.twist = nil
+			}
+		})
+		w.pass(shunFor + childLife + 4*time.Second)
+		for _, m := range w.nodes[:worldAcceptors] {
+			if n := len(m.Children()); n != acceptorRoom {
+				t.Errorf("%s has %d children, long after the plan's parents came back", m.card.Enrolment.Name, n)
+			}
+		}
+		heard := w.nodes[0].Heard()
+		for i := worldAcceptors; i < len(w.nodes); i++ {
+			if !heard(i) {
+				t.Errorf("the leader has not heard of %s", w.nodes[i].card.Enrolment.Name)
+			}
+		}
+	})
+}
+
+func TestPlanIsBoundedShallowAndLocal(t *testing.T) {
+	for _, sites := range []int{1, 4, 60, 1000} {
+		site := func(i int) string { return fmt.Sprint("site-", i%sites) }
+		roster := withReplicas(ledgertest.New(1, 7, 2), 1000, site)
+		children, depth, deepest, foreign := map[ledger.Key]int{}, map[ledger.Key]int{}, 0, 0
+		Plan(roster, func(replica ledger.Key, parents []ledger.Key) bool {
+			if distinct := slices.Compact(slices.SortedFunc(slices.Values(parents), ledger.Key.Compare)); len(distinct) != stripes {
+				t.Fatalf("%s has parents %v", roster.NameOf(replica), parents)
+			}
+			for _, p := range parents {
+				m := roster.Member(p)
+				if children[p]++; children[p] > replicaRoom || m.Acceptor && children[p] > acceptorRoom || roster.Index(p) >= roster.Index(replica) {
+					t.Fatalf("%s is child %d of %s", roster.NameOf(replica), children[p], m.Name())
+				}
+				if depth[replica] = max(depth[replica], depth[p]+1); m.Site != roster.Member(replica).Site {
+					foreign++
+				}
+			}
+			deepest = max(deepest, depth[replica])
+			return true
+		})
+		t.Logf("%d sites: %d hops at most, %d links between sites", sites, deepest, foreign)
+		if deepest > 14 || foreign > 4*stripes*sites { // the log enters a site a few times, however large it is
+			t.Errorf("%d sites: that is too many", sites)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	log := ledgertest.New(1, 3, 0)
+	block := log.Append("5 mg")
+	f.Add((&ask{ID: 1, From: 2, Stripes: 3, Card: &state.Card{}, Heard: bitmap{7}}).frame())
+	f.Add((&parcel{Charters: log.Charters, Commit: *log.Commit(2, 2), Blocks: []*state.Block{block}, Acceptors: Contacts(log.State.Roster)}).frame())
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		a, p, _ := decode(frame)
+		if a != nil && !slices.Equal(a.frame(), frame) || p != nil && !slices.Equal(p.frame(), frame) {
+			t.Error("a frame has two encodings")
+		}
+	})
+}

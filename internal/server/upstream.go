@@ -1,0 +1,154 @@
+package server
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/relay"
+	"example.com/kestrel/ledger"
+)
+
+// A node that is relayed to passes appends and barriers on to one acceptor, its
+// upstream. So its writers never wait for the relay, it sends each entry once,
+// and the acceptors make as few batches as if it were not there. These headers
+// say whose call it is. A member's word on that is taken, as it is for a batch.
+const (
+	hospitalHeader = "Kestrel-Hospital"
+	clientHeader   = "Kestrel-Client"
+)
+
+const (
+	// An upstream is left when it has not answered for this long, which doubles with each one tried.
+	upstreamPatience = time.Second
+	upstreamPause    = 25 * time.Millisecond // after one that failed
+)
+
+// An upstream is the way to one acceptor at a time.
+type upstream struct {
+	acceptors func() []relay.Contact
+	transport *http.Transport
+
+	mu      sync.Mutex
+	current *acceptor
+	left    string // the last address that failed
+}
+
+type acceptor struct {
+	api.LogClient
+	address string
+}
+
+func newUpstream(config *Config) *upstream {
+	transport := &http.Transport{
+		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) },
+		TLSClientConfig:     config.Credentials.ClientTLS(),
+		TLSHandshakeTimeout: handshakeTimeout,
+		IdleConnTimeout:     pingAfter,
+		Protocols:           new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: streamWindowBytes - 1,
+			SendPingTimeout: leaderlessTimeout, PingTimeout: leaderlessTimeout,
+		},
+	}
+	transport.TLSClientConfig.DynamicRecordSizingDisabled = true
+	transport.Protocols.SetHTTP2(true)
+	return &upstream{acceptors: config.Node.Acceptors, transport: transport}
+}
+
+// Do sends a request in the name of the client whose call led to it.
+func (u *upstream) Do(r *http.Request) (*http.Response, error) {
+	id := caller(r.Context())
+	r.Header.Set(hospitalHeader, id.Hospital)
+	r.Header.Set(clientHeader, hex.EncodeToString(id.Key[:]))
+	return u.transport.RoundTrip(r)
+}
+
+// onBehalf returns the client for whom a node has passed a call on.
+func (s *server) onBehalf(node enrol.Identity, header http.Header) (enrol.Identity, error) {
+	status := s.node.Status()
+	if m := status.Roster.Member(node.Key); m == nil || !m.Relayed() || status.Relayed {
+		return node, fmt.Errorf("%s does not take calls from %s: one of the two is behind", s.credentials.Name, node.Name)
+	}
+	id := enrol.Identity{Name: "a client of " + node.Name, Hospital: header.Get(hospitalHeader), Writer: true, Reader: true}
+	key, err := hex.DecodeString(header.Get(clientHeader))
+	if err != nil || len(key) != len(id.Key) || len(id.Hospital) > ledger.MaxStringBytes {
+		return node, invalid("the headers %s and %s name no client", hospitalHeader, clientHeader)
+	}
+	id.Key = ledger.Key(key)
+	return id, nil
+}
+
+// pick keeps to one acceptor until it fails or is replaced.
+func (u *upstream) pick() *acceptor {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	all := u.acceptors()
+	if u.current == nil || !slices.ContainsFunc(all, func(c relay.Contact) bool { return c.ClientAddress == u.current.address }) {
+		i := rand.IntN(len(all)) //nolint:gosec // no secret
+		if all[i].ClientAddress == u.left {
+			i = (i + 1) % len(all)
+		}
+		address := all[i].ClientAddress
+		u.current = &acceptor{api.NewLogClient(u, "https://"+address,
+			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes)), address}
+	}
+	return u.current
+}
+
+func (u *upstream) leave(a *acceptor) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.current == a {
+		u.current, u.left = nil, a.address
+	}
+}
+
+// judge returns an acceptor's error if it is the call's outcome. Otherwise it
+// leaves that acceptor, and returns one that makes the outcome unknown.
+func (u *upstream) judge(a *acceptor, err error) (_ error, outcome bool) { //nolint:staticcheck // the error is the result
+	reason := api.FailureOf(err).GetReason()
+	switch {
+	case reason != api.Reason_REASON_UNSPECIFIED && reason != api.Reason_REASON_OUTCOME_UNKNOWN && reason != api.Reason_REASON_RELEASED,
+		connect.IsWireError(err) && (connect.CodeOf(err) == connect.CodeOutOfRange || connect.CodeOf(err) == connect.CodePermissionDenied):
+		return err, true
+	default:
+		u.leave(a)
+		return fmt.Errorf("the acceptor at %s: %v", a.address, err), false //nolint:errorlint // its code is not this node's
+	}
+}
+
+// forward tries one acceptor after another, so the call must be safe to repeat.
+// The context of the try that succeeds lasts as long as ctx.
+func forward[T any](ctx context.Context, u *upstream, patience time.Duration, call func(context.Context, *acceptor) (T, error)) (none T, _ error) {
+	for giveUp := time.Now().Add(max(quorumTimeout, patience)); ; {
+		a := u.pick()
+		try, cancel := context.WithCancel(ctx)
+		timer := time.AfterFunc(min(patience, time.Until(giveUp)), cancel)
+		value, err := call(try, a)
+		if inTime := timer.Stop(); inTime && err == nil {
+			context.AfterFunc(ctx, cancel)
+			return value, nil
+		} else if !inTime {
+			err, patience = errors.New("it did not answer"), 2*patience
+		}
+		if cancel(); ctx.Err() != nil {
+			return none, context.Cause(ctx)
+		}
+		if err, outcome := u.judge(a, err); outcome || time.Now().After(giveUp) {
+			return none, err
+		}
+		time.Sleep(upstreamPause)
+	}
+}
