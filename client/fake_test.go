@@ -54,8 +54,9 @@ type fakeNode struct {
 	received int             // entries
 	view     *ledgertest.Log // what it serves to readers, if not the cluster's log
 	// A hook alters a response, withholds it by emptying it, or ends the stream.
-	onAnswer func(*api.AppendStreamResponse) error
-	onSpan   func(*ledger.Span) error
+	onAnswer    func(*api.AppendStreamResponse) error
+	onSpan      func(*ledger.Span) error
+	onSelection func(*api.Selection) // alters that of block 4
 }
 
 func newFakeCluster(t testing.TB, nodes int) *fakeCluster {
@@ -260,7 +261,9 @@ func (n *fakeNode) Read(ctx context.Context, request *api.ReadRequest, stream *c
 		response := new(api.ReadResponse)
 		if !idle {
 			started = started || uint64(n.readable().Block(height).End()) > request.GetFrom()
-			if started {
+			if started && request.GetOrigin() != "" {
+				response.Selection = n.selection(height, ledger.Position(request.GetFrom()))
+			} else if started {
 				response.Span, err = n.span(height)
 			}
 			height++
@@ -273,6 +276,23 @@ func (n *fakeNode) Read(ctx context.Context, request *api.ReadRequest, stream *c
 			return err
 		}
 	}
+}
+
+// selection selects every entry of a block, from a position on.
+func (n *fakeNode) selection(height ledger.Height, from ledger.Position) *api.Selection {
+	b, s := n.readable().Block(height), &api.Selection{Commit: ledger.Marshal(n.readable().Commit(height, height))}
+	for position := max(from, b.First); position < b.End(); position++ {
+		var path []byte
+		for _, hash := range ledger.NewTree(b.Leaves).Path(int(position - b.First)) {
+			path = append(path, hash[:]...)
+		}
+		s.Positions, s.Paths = append(s.Positions, uint64(position)), append(s.Paths, path)
+		s.Entries = append(s.Entries, append([]byte{}, b.Entries[position-b.First]...))
+	}
+	if n.onSelection != nil && height == 4 {
+		n.onSelection(s)
+	}
+	return s
 }
 
 func (n *fakeNode) span(height ledger.Height) ([]byte, error) {

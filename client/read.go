@@ -34,6 +34,13 @@ type Query struct {
 	Limit  uint64 // if not 0, stop after this many entries
 	Fresh  bool   // include every append that was acknowledged before the read began
 	Follow bool   // wait for new entries instead of stopping at the end
+
+	// Origin and Key, if set, have the node send only the entries from one hospital
+	// or with one key. Each comes with its receipt, so none can be made up, altered,
+	// moved or repeated. But a node could leave some out, and nothing would show it:
+	// only a read of every entry proves that there are no others. Last still counts
+	// every entry, and Limit those that are yielded.
+	Origin, Key string
 }
 
 // An Entry is a verified entry and its position. Its payload shares memory with
@@ -41,6 +48,7 @@ type Query struct {
 type Entry struct {
 	Position ledger.Position `json:"position"`
 	ledger.Entry
+	Receipt *ledger.Receipt `json:"-"` // only in a filtered read; see [Client.WithLineage]
 }
 
 // Read yields verified entries, in order and with no gaps. The read begins when
@@ -50,8 +58,8 @@ func (c *Client) Read(ctx context.Context, query Query) iter.Seq2[Entry, error] 
 	return func(yield func(Entry, error) bool) {
 		ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 		defer cancel()
-		r := &reader{client: c, dog: dog, yield: yield, silence: minReadSilence}
-		if err := r.run(ctx, query); err != nil {
+		r := &reader{client: c, query: query, dog: dog, yield: yield, silence: minReadSilence}
+		if err := r.run(ctx); err != nil {
 			yield(Entry{}, err)
 		}
 	}
@@ -60,17 +68,22 @@ func (c *Client) Read(ctx context.Context, query Query) iter.Seq2[Entry, error] 
 // A reader is one read, which may take several nodes to finish.
 type reader struct {
 	client  *Client
+	query   Query
 	dog     *watchdog
 	yield   func(Entry, error) bool
 	silence time.Duration
+	yielded uint64 // by a filtered read
 
 	next, stop ledger.Position
 	anchor     *ledger.Header // of the block that held the last entry yielded
 	proof      ledger.Commit  // that begins with the anchor
 }
 
-func (r *reader) run(ctx context.Context, query Query) error {
-	c := r.client
+func (r *reader) run(ctx context.Context) error {
+	c, query, read := r.client, r.query, r.readFrom
+	if query.filtered() {
+		query.Limit, read = 0, r.selectFrom
+	}
 	if !c.credentials.Reader {
 		return fmt.Errorf("%w: %s is not enrolled as a reader", ErrDenied, c.credentials.Name)
 	}
@@ -83,7 +96,7 @@ func (r *reader) run(ctx context.Context, query Query) error {
 	r.next, r.stop = query.bounds(head.End())
 	for r.dog.feed(); r.next < r.stop; {
 		from := r.next
-		err := r.readFrom(ctx, source.node.link())
+		err := read(ctx, source.node.link())
 		switch {
 		case err == nil || final(err):
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/ledgertest"
 	"example.com/kestrel/ledger"
 )
 
@@ -174,5 +175,36 @@ func BenchmarkRead(b *testing.B) {
 				b.Fatal(err)
 			}
 		}
+	}
+}
+
+func TestFilteredReadProvesEachEntryButNotThatThereAreNoOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*api.Selection)
+		want  string
+	}{
+		"altered": {func(s *api.Selection) { e := s.Entries[1]; e[len(e)-1] = 'x' }, "abcdefgh"},
+		"moved":   {func(s *api.Selection) { s.Positions[2]++ }, "abcdefgh"},
+		"repeated": {func(s *api.Selection) {
+			s.Positions[1], s.Entries[1], s.Paths[1] = s.Positions[0], s.Entries[0], s.Paths[0]
+		}, "abcdefgh"},
+		"unproved": {func(s *api.Selection) { s.Paths = nil }, "abcdefgh"},
+		"left out": {func(s *api.Selection) { s.Positions, s.Entries, s.Paths = s.Positions[1:], s.Entries[1:], s.Paths[1:] }, "abdefgh"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, lied := newLetters(t, 1), false
+			f.do(func() {
+				f.nodes[0].onSelection = func(s *api.Selection) {
+					if !lied {
+						lied = true
+						c.fault(s)
+					}
+				}
+			})
+			if got, err := read(t, f.dial(client.Options{}), client.Query{Origin: ledgertest.Writer.Origin}); got != c.want || err != nil {
+				t.Errorf("got %q, %v; want %q", got, err, c.want)
+			}
+		})
 	}
 }

@@ -129,7 +129,10 @@ func (s *stream) next(c *Client) reply {
 	r := reply{refusals: response.GetRefusals()}
 	for _, encoded := range response.GetAcknowledgements() {
 		ack := acknowledgement{Acknowledgement: encoded}
-		if ack.paths, err = decodePaths(encoded); err != nil {
+		if n := len(encoded.GetIndexes()); len(encoded.GetPositions()) != n || len(encoded.GetPaths()) != n {
+			return reply{err: errors.New("it sent an acknowledgement whose lists differ in length")}
+		}
+		if ack.paths, err = decodePaths(encoded.GetPaths()); err != nil {
 			return reply{err: err}
 		}
 		if ack.commit, err = c.verifier.decode(s.ctx, s.link, encoded.GetCommit()); err != nil {
@@ -140,13 +143,10 @@ func (s *stream) next(c *Client) reply {
 	return r
 }
 
-func decodePaths(ack *api.Acknowledgement) ([][]ledger.Hash, error) {
+func decodePaths(all [][]byte) ([][]ledger.Hash, error) {
 	const hashBytes = len(ledger.Hash{})
-	if n := len(ack.GetIndexes()); len(ack.GetPositions()) != n || len(ack.GetPaths()) != n {
-		return nil, errors.New("it sent an acknowledgement whose lists differ in length")
-	}
-	paths := make([][]ledger.Hash, len(ack.GetPaths()))
-	for i, encoded := range ack.GetPaths() {
+	paths := make([][]ledger.Hash, len(all))
+	for i, encoded := range all {
 		if len(encoded)%hashBytes != 0 {
 			return nil, errors.New("it sent a path that is not whole hashes")
 		}

@@ -123,11 +123,7 @@ func (a *appending) onResult(receipt *ledger.Receipt, err error) {
 // record saves a receipt before it prints the position, so that a script that sees one finds the other.
 func (a *appending) record(receipt *ledger.Receipt) error {
 	if a.receipts != "" {
-		data, err := json.Marshal(a.client.WithLineage(receipt))
-		if err == nil {
-			err = os.WriteFile(filepath.Join(a.receipts, fmt.Sprintf("%d.json", receipt.Position)), append(data, '\n'), 0o600)
-		}
-		if err != nil {
+		if err := saveReceipt(a.receipts, a.client.WithLineage(receipt)); err != nil {
 			return fmt.Errorf("entry %d holds position %d, but its receipt was not saved: %w", a.next, receipt.Position, err)
 		}
 	}
@@ -140,6 +136,14 @@ func (a *appending) record(receipt *ledger.Receipt) error {
 		Writer   string          `json:"writer"`
 		Sequence uint64          `json:"sequence"`
 	}{receipt.Position, receipt.Entry.Writer, receipt.Entry.Sequence})
+}
+
+func saveReceipt(dir string, receipt *ledger.Receipt) error {
+	data, err := json.Marshal(receipt)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), append(data, '\n'), 0o600)
 }
 
 // eachLine keeps every byte of a line but the newline, even a carriage return.

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -149,4 +150,29 @@ func TestRunningCommandsOutliveEveryOriginalNode(t *testing.T) {
 	}
 	check(t, os.WriteFile(c.ProfilePath(), profile, 0o600))
 	c.run("", "read --fresh --raw").exits(0).prints(numbered("order %d", 0, 4))
+}
+
+func TestFilteredRead(t *testing.T) {
+	t.Parallel()
+	c, proofs := startCluster(t, 3, 0), t.TempDir()
+	for _, hospital := range []string{"north", "south"} {
+		path, err := c.ProfileFor(hospital)
+		check(t, err)
+		profile, err := client.LoadProfile(path)
+		check(t, err)
+		conn, err := client.Dial(deadline(t), profile, client.Options{})
+		check(t, err)
+		writer, err := conn.NewWriter(deadline(t))
+		check(t, err)
+		for i, key := range []string{"ann", "bob", "", "ann"} {
+			check(t, writer.Send(deadline(t), key, fmt.Append(nil, hospital, i), func(*ledger.Receipt, error) {}))
+		}
+		check(t, errors.Join(writer.Flush(deadline(t)), conn.Close()))
+	}
+	c.run("", "read --fresh --raw --hospital south").exits(0).prints("south0\nsouth1\nsouth2\nsouth3\n")
+	c.run("", "read --fresh --raw --key ann --from 1").exits(0).prints("north3\nsouth0\nsouth3\n")
+	c.run("", "read --fresh --raw --key bob --follow --limit 2").exits(0).prints("north1\nsouth1\n")
+	c.run("", "read --fresh --raw --key eve").exits(0).prints("")
+	c.run("", "read --fresh --raw --key ann --hospital south --receipts "+proofs).exits(0).prints("south0\nsouth3\n")
+	kestrel(t, "", "verify", "--json", "--genesis", c.GenesisPath(), filepath.Join(proofs, "7.json")).exits(0).prints(`{"position":7,"valid":true}` + "\n")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -16,14 +17,21 @@ import (
 func readCommand() *cobra.Command {
 	var query client.Query
 	var raw bool
+	var receipts string
 	cmd := &cobra.Command{
-		Use:     "read",
-		Short:   "Print verified entries, in order and with no gaps",
-		Example: "  kestrel read --fresh --last 10\n  kestrel read --from 5000 --follow --raw",
+		Use:   "read",
+		Short: "Print verified entries, in order and with no gaps",
+		Long: "Print verified entries, in order and with no gaps.\n\n" +
+			"With --hospital or --key, the node picks the entries. Each is still proved to hold its position, but nothing\n" +
+			"proves that the node left none out. To be sure that there are no others, read without them.",
+		Example: "  kestrel read --fresh --last 10\n  kestrel read --key patient-17 --receipts proofs\n  kestrel read --from 5000 --follow --raw",
 		Args:    cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
 			if raw && cli.JSON(cmd) {
 				return errors.New("choose one of --raw and --json")
+			}
+			if receipts != "" && query.Origin+query.Key == "" {
+				return errors.New("--receipts needs --hospital or --key")
 			}
 			if flags := cmd.Flags(); flags.Changed("last") && query.Last == 0 {
 				return errors.New("--last must be at least 1")
@@ -37,6 +45,9 @@ func readCommand() *cobra.Command {
 	flags.Uint64Var(&query.Limit, "limit", 0, "stop after `N` entries; 0 is no limit")
 	flags.BoolVar(&query.Fresh, "fresh", false, "include every append acknowledged before now")
 	flags.BoolVar(&query.Follow, "follow", false, "wait for new entries, until interrupted")
+	flags.StringVar(&query.Origin, "hospital", "", "only the entries from this hospital")
+	flags.StringVar(&query.Key, "key", "", "only the entries with this key")
+	flags.StringVar(&receipts, "receipts", "", "with --hospital or --key, save each entry's proof as `DIR`/POSITION.json")
 	flags.BoolVar(&raw, "raw", false, "print only payloads, one a line")
 	cmd.MarkFlagsMutuallyExclusive("from", "last")
 	return withClient(cmd, func(c *client.Client, _ []string) error {
@@ -46,7 +57,15 @@ func readCommand() *cobra.Command {
 		} else if cli.JSON(cmd) {
 			show = func(w io.Writer, e *client.Entry) error { return json.NewEncoder(w).Encode(e) }
 		}
+		if receipts != "" {
+			if err := os.MkdirAll(receipts, 0o700); err != nil {
+				return cli.Exit(cli.ExitUsage, err)
+			}
+		}
 		for entry, err := range c.Read(cmd.Context(), query) {
+			if err == nil && receipts != "" {
+				err = saveReceipt(receipts, c.WithLineage(entry.Receipt))
+			}
 			if err == nil {
 				err = show(out, &entry)
 			} else if query.Follow && cmd.Context().Err() != nil {

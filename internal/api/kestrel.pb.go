@@ -697,7 +697,12 @@ type ReadRequest struct {
 	// Do not stop at the end of the log.
 	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
 	// Send whole spans, which the client can verify, in place of decoded entries.
-	Spans         bool `protobuf:"varint,6,opt,name=spans,proto3" json:"spans,omitempty"`
+	Spans bool `protobuf:"varint,6,opt,name=spans,proto3" json:"spans,omitempty"`
+	// If set, send only the entries from this hospital, or with this key, or both.
+	// From, last and limit still count positions. With spans, a selection comes in
+	// place of each span. Nothing proves that the node has left no entry out.
+	Origin        string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +779,20 @@ func (x *ReadRequest) GetSpans() bool {
 	return false
 }
 
+func (x *ReadRequest) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *ReadRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 // A ReadResponse delivers the positions from `from` up to, but not, `next`.
 // Each response of a stream starts where the one before it stopped.
 type ReadResponse struct {
@@ -787,7 +806,9 @@ type ReadResponse struct {
 	// If spans were asked for: an encoded ledger.Span, usually of a few MiB. It
 	// may hold entries on either side of those delivered. A stream's spans follow
 	// each other with no gap, so some deliver nothing. Empty if there is no span.
-	Span          []byte `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
+	Span []byte `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
+	// If spans were asked for with a filter. Unset if there is no span.
+	Selection     *Selection `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +878,86 @@ func (x *ReadResponse) GetSpan() []byte {
 	return nil
 }
 
+func (x *ReadResponse) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+// A Selection is the entries of a span that a filter picked, in order, each with
+// its proof. Its three lists go together.
+type Selection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encoded ledger.Commit of the span.
+	Commit    []byte   `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	Positions []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// Each an encoded ledger.Entry.
+	Entries [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Each entry's Merkle path in its own block: hashes of 32 bytes, from the leaf up.
+	Paths         [][]byte `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Selection) GetCommit() []byte {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *Selection) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Selection) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Selection) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 // An Entry is a decoded entry. Unlike a span or a receipt it proves nothing.
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -873,7 +974,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +986,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +999,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -961,7 +1062,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1074,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1087,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -1013,7 +1114,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1126,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1139,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -1060,7 +1161,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1173,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1186,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -1117,7 +1218,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1230,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1243,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -1178,7 +1279,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1291,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1304,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -1228,7 +1329,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1341,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1354,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
 }
 
 type LineageRequest struct {
@@ -1268,7 +1369,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1381,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1394,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -1322,7 +1423,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1435,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1448,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -1372,7 +1473,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1485,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1498,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
 }
 
 type EvidenceResponse struct {
@@ -1410,7 +1511,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1523,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1536,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -1453,7 +1554,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1566,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1579,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
 }
 
 type MembersResponse struct {
@@ -1498,7 +1599,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1611,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1624,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -1585,7 +1686,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1698,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1711,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetName() string {
@@ -1698,7 +1799,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1811,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1824,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
 }
 
 type StatusResponse struct {
@@ -1771,7 +1872,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1884,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1897,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -1950,7 +2051,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2063,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2076,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Peer) GetName() string {
@@ -2040,7 +2141,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2153,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2166,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Bid) GetRound() []byte {
@@ -2093,7 +2194,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2206,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2219,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Seat) GetName() string {
@@ -2148,7 +2249,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2261,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2274,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplaceRequest) GetSwaps() []*Swap {
@@ -2201,7 +2302,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2314,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2327,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Swap) GetOld() string {
@@ -2259,7 +2360,7 @@ type ReplaceResponse struct {
 
 func (x *ReplaceResponse) Reset() {
 	*x = ReplaceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2372,7 @@ func (x *ReplaceResponse) String() string {
 func (*ReplaceResponse) ProtoMessage() {}
 
 func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2385,7 @@ func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplaceResponse) GetStage() Stage {
@@ -2327,7 +2428,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2440,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2453,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelRequest) GetNode() string {
@@ -2377,7 +2478,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2490,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2503,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 type VouchRequest struct {
@@ -2415,7 +2516,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2528,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2541,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -2458,7 +2559,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2571,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2584,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 type ActionsRequest struct {
@@ -2496,7 +2597,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2609,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2622,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ActionsRequest) GetOnlyCount() bool {
@@ -2545,7 +2646,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2658,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2671,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -2608,7 +2709,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2721,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2734,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -2667,7 +2768,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2780,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2793,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeRequest) GetWarrant() []byte {
@@ -2710,7 +2811,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2823,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2836,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
@@ -2772,20 +2873,28 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05paths\x18\x04 \x03(\fR\x05paths\"N\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12-\n" +
-	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\"\x8f\x01\n" +
+	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\"\xb9\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x04R\x05limit\x12\x14\n" +
 	"\x05fresh\x18\x04 \x01(\bR\x05fresh\x12\x16\n" +
 	"\x06follow\x18\x05 \x01(\bR\x06follow\x12\x14\n" +
-	"\x05spans\x18\x06 \x01(\bR\x05spans\"\x89\x01\n" +
+	"\x05spans\x18\x06 \x01(\bR\x05spans\x12\x16\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
+	"\x03key\x18\b \x01(\tR\x03key\"\xbe\x01\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12+\n" +
 	"\aentries\x18\x04 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x12\n" +
-	"\x04span\x18\x05 \x01(\fR\x04span\"\xb9\x01\n" +
+	"\x04span\x18\x05 \x01(\fR\x04span\x123\n" +
+	"\tselection\x18\x06 \x01(\v2\x15.kestrel.v1.SelectionR\tselection\"q\n" +
+	"\tSelection\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x18\n" +
+	"\aentries\x18\x03 \x03(\fR\aentries\x12\x14\n" +
+	"\x05paths\x18\x04 \x03(\fR\x05paths\"\xb9\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
@@ -2970,7 +3079,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Standing)(0),                // 1: kestrel.v1.Standing
@@ -2984,90 +3093,92 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*Refusal)(nil),              // 9: kestrel.v1.Refusal
 	(*ReadRequest)(nil),          // 10: kestrel.v1.ReadRequest
 	(*ReadResponse)(nil),         // 11: kestrel.v1.ReadResponse
-	(*Entry)(nil),                // 12: kestrel.v1.Entry
-	(*ReceiptRequest)(nil),       // 13: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 14: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 15: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 16: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 17: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 18: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 19: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 20: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 21: kestrel.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),     // 22: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 23: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 24: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 25: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 26: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 27: kestrel.v1.StatusResponse
-	(*Peer)(nil),                 // 28: kestrel.v1.Peer
-	(*Bid)(nil),                  // 29: kestrel.v1.Bid
-	(*Seat)(nil),                 // 30: kestrel.v1.Seat
-	(*ReplaceRequest)(nil),       // 31: kestrel.v1.ReplaceRequest
-	(*Swap)(nil),                 // 32: kestrel.v1.Swap
-	(*ReplaceResponse)(nil),      // 33: kestrel.v1.ReplaceResponse
-	(*CancelRequest)(nil),        // 34: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),       // 35: kestrel.v1.CancelResponse
-	(*VouchRequest)(nil),         // 36: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 37: kestrel.v1.VouchResponse
-	(*ActionsRequest)(nil),       // 38: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 39: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 40: kestrel.v1.Action
-	(*RevokeRequest)(nil),        // 41: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 42: kestrel.v1.RevokeResponse
+	(*Selection)(nil),            // 12: kestrel.v1.Selection
+	(*Entry)(nil),                // 13: kestrel.v1.Entry
+	(*ReceiptRequest)(nil),       // 14: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 15: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 16: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 17: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 18: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 19: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 20: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 21: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 22: kestrel.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 23: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 24: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 25: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 26: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 27: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 28: kestrel.v1.StatusResponse
+	(*Peer)(nil),                 // 29: kestrel.v1.Peer
+	(*Bid)(nil),                  // 30: kestrel.v1.Bid
+	(*Seat)(nil),                 // 31: kestrel.v1.Seat
+	(*ReplaceRequest)(nil),       // 32: kestrel.v1.ReplaceRequest
+	(*Swap)(nil),                 // 33: kestrel.v1.Swap
+	(*ReplaceResponse)(nil),      // 34: kestrel.v1.ReplaceResponse
+	(*CancelRequest)(nil),        // 35: kestrel.v1.CancelRequest
+	(*CancelResponse)(nil),       // 36: kestrel.v1.CancelResponse
+	(*VouchRequest)(nil),         // 37: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 38: kestrel.v1.VouchResponse
+	(*ActionsRequest)(nil),       // 39: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 40: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 41: kestrel.v1.Action
+	(*RevokeRequest)(nil),        // 42: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 43: kestrel.v1.RevokeResponse
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
 	8,  // 1: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
 	9,  // 2: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
 	3,  // 3: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
-	12, // 4: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	25, // 5: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	1,  // 6: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	25, // 7: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	28, // 8: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	29, // 9: kestrel.v1.StatusResponse.bid:type_name -> kestrel.v1.Bid
-	30, // 10: kestrel.v1.Bid.recalled:type_name -> kestrel.v1.Seat
-	32, // 11: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
-	2,  // 12: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
-	40, // 13: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	4,  // 14: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	6,  // 15: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	10, // 16: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	10, // 17: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	13, // 18: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	15, // 19: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	17, // 20: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	19, // 21: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	21, // 22: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	23, // 23: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	26, // 24: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	31, // 25: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
-	34, // 26: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
-	36, // 27: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	41, // 28: kestrel.v1.Admin.Revoke:input_type -> kestrel.v1.RevokeRequest
-	38, // 29: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	5,  // 30: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	7,  // 31: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	11, // 32: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	11, // 33: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	14, // 34: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	16, // 35: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	18, // 36: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	20, // 37: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	22, // 38: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	24, // 39: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	27, // 40: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	33, // 41: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
-	35, // 42: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
-	37, // 43: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	42, // 44: kestrel.v1.Admin.Revoke:output_type -> kestrel.v1.RevokeResponse
-	39, // 45: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	30, // [30:46] is the sub-list for method output_type
-	14, // [14:30] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 4: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	12, // 5: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
+	26, // 6: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	1,  // 7: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	26, // 8: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	29, // 9: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	30, // 10: kestrel.v1.StatusResponse.bid:type_name -> kestrel.v1.Bid
+	31, // 11: kestrel.v1.Bid.recalled:type_name -> kestrel.v1.Seat
+	33, // 12: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
+	2,  // 13: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
+	41, // 14: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	4,  // 15: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	6,  // 16: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	10, // 17: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	10, // 18: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	14, // 19: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	16, // 20: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	18, // 21: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	20, // 22: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	22, // 23: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	24, // 24: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	27, // 25: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	32, // 26: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
+	35, // 27: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
+	37, // 28: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	42, // 29: kestrel.v1.Admin.Revoke:input_type -> kestrel.v1.RevokeRequest
+	39, // 30: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	5,  // 31: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	7,  // 32: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	11, // 33: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	11, // 34: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	15, // 35: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	17, // 36: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	19, // 37: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	21, // 38: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	23, // 39: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	25, // 40: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	28, // 41: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	34, // 42: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
+	36, // 43: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
+	38, // 44: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	43, // 45: kestrel.v1.Admin.Revoke:output_type -> kestrel.v1.RevokeResponse
+	40, // 46: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	31, // [31:47] is the sub-list for method output_type
+	15, // [15:31] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -3075,14 +3186,14 @@ func file_kestrel_v1_kestrel_proto_init() {
 	if File_kestrel_v1_kestrel_proto != nil {
 		return
 	}
-	file_kestrel_v1_kestrel_proto_msgTypes[24].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -30,6 +30,7 @@ const (
 type cursor struct {
 	gateway    *gateway.Gateway
 	spans      bool
+	filter     filter
 	next, stop ledger.Position
 	height     ledger.Height // of the block to read next; 0 until the first entry exists
 
@@ -45,7 +46,7 @@ func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor,
 	if err != nil {
 		return nil, err
 	}
-	c := &cursor{gateway: s.gateway, spans: req.Spans, next: ledger.Position(req.From), stop: head.End()}
+	c := &cursor{gateway: s.gateway, spans: req.Spans, filter: filter{req.Origin, req.Key}, next: ledger.Position(req.From), stop: head.End()}
 	c.pages = s.usages.allowance(sender(ctx), heldPages)
 	if req.Last > 0 {
 		c.next = head.End() - min(head.End(), ledger.Position(req.Last))
@@ -94,9 +95,12 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 	res, from, last := c.empty(), c.next, span.Blocks[len(span.Blocks)-1]
 	c.next, c.height = min(last.End(), c.stop), last.Height+1
 	res.Next, res.End = uint64(c.next), max(res.End, uint64(last.End()))
-	if c.spans {
+	switch {
+	case c.filter != filter{}:
+		err = c.filter.fill(res, span, c.spans)
+	case c.spans:
 		res.Span = ledger.Marshal(span)
-	} else {
+	default:
 		res.Entries, err = decodeEntries(span, from, c.next)
 	}
 	return res, err
@@ -118,13 +122,17 @@ func decodeEntries(span *ledger.Span, from, stop ledger.Position) ([]*api.Entry,
 			if err := ledger.Unmarshal(b.Entries[position-b.First], &e); err != nil {
 				return nil, fmt.Errorf("entry at position %d: %w", position, err)
 			}
-			entries = append(entries, &api.Entry{
-				Position: uint64(position), Origin: e.Origin, Writer: e.Writer, Sequence: e.Sequence,
-				Key: e.Key, Payload: e.Payload, Signature: e.Signature,
-			})
+			entries = append(entries, apiEntry(position, &e))
 		}
 	}
 	return entries, nil
+}
+
+func apiEntry(position ledger.Position, e *ledger.Entry) *api.Entry {
+	return &api.Entry{
+		Position: uint64(position), Origin: e.Origin, Writer: e.Writer, Sequence: e.Sequence,
+		Key: e.Key, Payload: e.Payload, Signature: e.Signature,
+	}
 }
 
 // step returns the next span, or an empty response if the heartbeat comes first.
