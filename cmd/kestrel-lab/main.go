@@ -22,6 +22,7 @@ func rootCommand() *cobra.Command {
 	return cli.Root("kestrel-lab", "Test Kestrel's promises on throwaway clusters of real processes",
 		swapCommand(),
 		scaleCommand(),
+		plotCommand(),
 		chaosCommand(),
 		forkCommand(),
 		checkCommand(),
