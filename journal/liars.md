@@ -25,6 +25,9 @@ Run four at a time on 2 cores of one 32-core virtual machine, shared with other 
 In the 120 that left both branches on honest nodes, every one of those had raised the alarm a median of 130 ms after the sides
 could talk, and 590 ms at most.
 
+Under the race detector one attack then failed: a slow gateway resent the batches that the liar held, and the repeats split
+the full block. The liar now merges them into one batch.
+
 A liar can take the lead at will: nothing shows that the leader consented to a planned bid. It can also ask for any replacement.
 Neither is an offence, and both are among the disruptions that are not promised against.
 

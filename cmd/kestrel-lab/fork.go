@@ -14,6 +14,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/attack"
+	"example.com/kestrel/internal/bench"
 	"example.com/kestrel/internal/cli"
 	"example.com/kestrel/ledger"
 )
@@ -28,6 +29,7 @@ type forkResult struct {
 	Liars    []string         `json:"liars"`
 	Named    []string         `json:"named"`
 	Offences []ledger.Offence `json:"offences"`
+	AlarmMS  float64          `json:"alarm_ms,omitempty"` // from when the sides could talk until every honest node knew
 }
 
 func forkCommand() *cobra.Command {
@@ -94,5 +96,14 @@ func runAttack(cmd *cobra.Command, a attack.Attack, keep string, result *forkRes
 	}
 	slices.Sort(result.Offences)
 	result.Named, result.Offences = slices.Compact(result.Named), slices.Compact(result.Offences)
-	return a.Check(report.Fork != nil, findings)
+	if err := a.Check(report.Fork != nil, findings); err != nil || !fork.Survives() {
+		return err
+	}
+	took, err := fork.Reunite(ctx)
+	if err != nil {
+		return err
+	}
+	result.AlarmMS = bench.Milliseconds(took)
+	cli.Progress(cmd, "%.0f ms after the sides could talk again, every honest node had raised the alarm", result.AlarmMS)
+	return nil
 }

@@ -27,7 +27,7 @@ func Divert() {
 }
 
 // A Fork is a cluster whose log has forked. Its two sides are still cut off from
-// each other, and its liars still serve both. HealNetwork lets the sides meet.
+// each other, and its liars still serve both. Reunite lets the sides meet.
 type Fork struct {
 	*faults.Cluster
 	Attack

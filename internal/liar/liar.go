@@ -33,7 +33,7 @@ type Orders struct {
 	Forgery *Forgery
 }
 
-// A Forgery holds back the first side's appends up to the one that contains
+// A Forgery holds back the appends of the first side's one writer up to the one that contains
 // Last, so that they make one block. The second side gets that block too, with
 // New in the place of Old, which must be as long.
 type Forgery struct{ Old, New, Last string }
@@ -43,7 +43,7 @@ type liar struct {
 	seat    ledger.Seat
 	faces   [2]*face
 	orders  Orders
-	held    []frame // for the forgery
+	held    state.Appends // for the forgery
 	steerAt time.Time
 }
 
@@ -108,7 +108,7 @@ func (l *liar) turn(now time.Time, in *frame) {
 func (l *liar) route(in frame) {
 	for _, f := range l.faces {
 		switch {
-		case l.split() && !l.onSide(f.index, in.from):
+		case in.lane == peer.Watch, l.split() && !l.onSide(f.index, in.from):
 		case in.lane != peer.History:
 			l.hear(f, in.from, in.bytes)
 		case l.onSide(1-f.index, in.from) && len(in.bytes) > 0 && int(in.bytes[0]) == f.index:
@@ -135,14 +135,29 @@ func (l *liar) forge(in frame) bool {
 	if forgery == nil || in.lane != peer.Batches || !l.onSide(0, in.from) {
 		return false
 	}
-	if l.held = append(l.held, in); bytes.Contains(in.bytes, []byte(forgery.Last)) {
-		for _, batch := range l.held {
-			l.hear(l.faces[0], batch.from, batch.bytes)
-			l.hear(l.faces[1], batch.from, bytes.ReplaceAll(batch.bytes, []byte(forgery.Old), []byte(forgery.New)))
+	m, _ := paxos.Decode(in.bytes)
+	if submit, ok := m.(*paxos.Submit); ok {
+		for _, appends := range submit.Batch.Appends {
+			l.hold(appends)
 		}
-		l.held, l.orders.Forgery = nil, nil
+	}
+	if n := len(l.held.Entries); n > 0 && bytes.Contains(l.held.Entries[n-1], []byte(forgery.Last)) {
+		batch := paxos.Encode(&paxos.Submit{ID: paxos.BatchID{Gateway: l.seat, Number: 1}, Batch: state.Batch{Appends: []state.Appends{l.held}}})
+		l.hear(l.faces[0], l.seat.Node, batch)
+		l.hear(l.faces[1], l.seat.Node, bytes.ReplaceAll(batch, []byte(forgery.Old), []byte(forgery.New)))
+		l.orders.Forgery = nil
 	}
 	return true
+}
+
+// hold keeps whatever part of the appends is next, for a gateway resends what is held.
+func (l *liar) hold(a state.Appends) {
+	if l.held.Entries == nil {
+		l.held = state.Appends{Writer: a.Writer, First: a.First}
+	}
+	if next := l.held.First + uint64(len(l.held.Entries)); a.First <= next && next-a.First < uint64(len(a.Entries)) {
+		l.held.Entries = append(l.held.Entries, a.Entries[next-a.First:]...)
+	}
 }
 
 // wanted returns the node that the face wants to lead: the present one, if it has no orders.
@@ -161,7 +176,7 @@ func (l *liar) steer(f *face) {
 	s, wanted := f.Status(), l.wanted(f)
 	handover := &paxos.Handover{Certified: s.Committed.Charter, Generation: s.Roster.Generation, Acceptors: s.Charter.Acceptors.Nodes()}
 	switch {
-	case s.Leader.Node == wanted || !s.Charter.Acceptors.Has(l.seat):
+	case s.Leader.Node == wanted || !s.Charter.Acceptors.Has(l.seat) || !s.Charter.Matchmakers().Has(l.seat):
 	case s.Leader == l.seat:
 		l.send(f, paxos.Envelope{To: []ledger.Key{wanted}, Message: handover})
 	default:
@@ -195,8 +210,11 @@ func (l *liar) act(f *face) {
 
 func (l *liar) send(f *face, e paxos.Envelope) {
 	bytes := paxos.Encode(e.Message)
+	_, booking := e.Message.(*paxos.Book)
 	for _, to := range e.To {
 		switch {
+		case booking && !l.split() && to != l.seat.Node && to == f.Status().Leader.Node:
+			// A leader that hears of the booking before it is asked to yield outbids it.
 		case to == l.seat.Node:
 			l.hear(f, to, bytes)
 		case l.onSide(0, to) && l.onSide(1, to):
