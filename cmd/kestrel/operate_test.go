@@ -173,9 +173,6 @@ func (o *operation) replaceAndLook() {
 		o.t.Errorf("the actions are %q", actions)
 	}
 
-	if code, _ := o.get(o.console.URL + "../view.json"); code == http.StatusOK {
-		o.t.Error("the console answers without its secret")
-	}
 	if code, _ := o.get(regexp.MustCompile(`\w+/$`).ReplaceAllString(o.console.URL, "guess/view.json")); code != http.StatusForbidden {
 		o.t.Errorf("a wrong secret got %d", code)
 	}

@@ -3,7 +3,9 @@ package server_test
 import (
 	"bufio"
 	"bytes"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -224,4 +226,44 @@ func TestALateReplacementDoesNotUndoItsCancelling(t *testing.T) {
 	}
 	c.post("Admin/Actions", `{}`, 200, `"next":"3"`, `"deed":"replace n2=n4","operator":"pharmacy"`, `"deed":"cancel the replacement of n2"`)
 	c.wantStage(c.replace("n2", "n4"), api.Stage_STAGE_COMMITTED)
+}
+
+func TestAConnectionEndsWithItsCertificate(t *testing.T) {
+	n := start(t)
+	credentials := enroltest.Credentials(t, n.authority, enrol.Identity{Name: "system", Hospital: "north", Reader: true})
+	template := *credentials.Certificate
+	template.NotAfter = time.Now().Add(4 * time.Second)
+	der, err := x509.CreateCertificate(rand.Reader, &template, n.authority.Root, template.PublicKey, n.authority.PrivateKey)
+	n.must(err)
+	c := n.with(credentials, true)
+	c.http.Transport.(*http.Transport).TLSClientConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: credentials.PrivateKey}, nil
+	}
+	follow, err := c.log.Read(t.Context(), &api.ReadRequest{Follow: true})
+	for err == nil && follow.Receive() {
+		if time.Since(template.NotAfter) > 30*time.Second {
+			t.Fatal("the read outlives its certificate")
+		}
+	}
+	if time.Until(template.NotAfter) > time.Second { // a certificate has whole seconds
+		t.Errorf("the read ended early: %v", err)
+	}
+}
+
+func TestReadsGiveTheirPagesBack(t *testing.T) {
+	n := start(t)
+	n.fill("a")
+	for _, c := range []*caller{n.curl(), n.grpc()} {
+		for range server.HospitalPages {
+			c.post("Log/ReadPage", `{}`, 200)
+		}
+	}
+	c := n.grpc()
+	for range server.HospitalPages {
+		read, err := c.log.Read(t.Context(), &api.ReadRequest{})
+		for n.must(err); read.Receive(); {
+			continue
+		}
+		n.must(read.Err())
+	}
 }

@@ -4,8 +4,13 @@ import "time"
 
 const MaxLobby = maxLobby
 
+// The limits of one hospital.
+var (
+	HospitalConnections = hospitalLimits[connections]
+	HospitalStreams     = hospitalLimits[appendStreams]
+	HospitalBodyBytes   = hospitalLimits[bodyBytes]
+	HospitalPages       = hospitalLimits[heldPages]
+)
+
 // SetStallTimeout lets a test outwait it.
 func (c *Config) SetStallTimeout(d time.Duration) { c.stallTimeout = d }
-
-// The limits of one hospital.
-var HospitalConnections, HospitalStreams, HospitalBodyBytes = hospitalLimits[connections], hospitalLimits[appendStreams], hospitalLimits[bodyBytes]

@@ -176,7 +176,7 @@ func (s *server) ReadPage(request context.Context, req *api.ReadRequest) (res *a
 		if err != nil {
 			return err
 		}
-		defer context.AfterFunc(request, c.letGo) // the page is held until it has been written
+		defer func() { context.AfterFunc(request, c.letGo) }() // the page is held until it has been written
 		beat, start := s.newHeartbeat(), time.Now()
 		defer beat.Stop()
 		for res = c.empty(); err == nil && res.From == res.Next && !c.done() && time.Since(start) < longPoll; {
