@@ -158,8 +158,7 @@ func (c *Client) Cancel(ctx context.Context, name string) error {
 // Vouch gives the operator's signed word that the named node's disk is not an
 // old one, to a cluster that is short of a quorum after most of it restarted.
 // It reports whether a vouch was needed. If one was, it returns only when the log
-// goes on and every live member has a new seat: a vouch is for one round, and that
-// can take several.
+// goes on and the node has new seats: a vouch is for one round, and that can take several.
 //
 // If the disk is an old one, acknowledged appends can be lost, and the operator
 // answers for it. It needs an operator's credentials, with their enrolment.
@@ -183,12 +182,10 @@ func (c *Client) Vouch(ctx context.Context, name string) (vouched bool, _ error)
 			return vouched, err
 		}
 		if err == nil && views[0].value.GetFresh() {
-			status := views[0].value
-			unseated := slices.IndexFunc(status.GetPeers(), func(p *api.Peer) bool { return p.GetAlive() && !p.GetCurrent() })
-			if unseated < 0 || !vouched && len(c.vouchesFor(member.GetKey(), status.GetBid())) == 0 {
+			if !needsVouch(views[0].value, name, vouched) {
 				return vouched, nil
 			}
-			why = fmt.Errorf("the log is going on, but %s still waits for its seat", status.GetPeers()[unseated].GetName())
+			why = fmt.Errorf("the log is going on, but %s still waits for its seat", name)
 		}
 		for _, v := range views {
 			for _, vouch := range c.vouchesFor(member.GetKey(), v.value.GetBid()) {
@@ -204,6 +201,17 @@ func (c *Client) Vouch(ctx context.Context, name string) (vouched bool, _ error)
 			return vouched, ended(ctx, why)
 		}
 	}
+}
+
+// needsVouch reports whether a round may yet wait on one of the node's old seats. Once the
+// node has been vouched for, silence does not count: a view can miss a node that is up.
+func needsVouch(fresh *api.StatusResponse, name string, vouched bool) bool {
+	for _, p := range fresh.GetPeers() {
+		if p.GetName() == name && p.GetAlive() {
+			return !p.GetCurrent()
+		}
+	}
+	return vouched && !released(memberNamed(fresh.GetMembers(), name))
 }
 
 // vouchesFor signs a vouch for each of a node's seats that a candidate waits on.

@@ -1,0 +1,46 @@
+# Bugs found by fault runs
+
+Each was found on real processes, by `kestrel-lab chaos` unless it says otherwise. "The disk run" was a throwaway loop
+over `internal/faults`, about 30 runs of 40 s, that harmed one disk again and again and demanded health within 6 s.
+Each named test fails without its fix.
+
+## A vouch left the cluster with no slack
+
+Three of seven disks were erased and a fourth node restarted. `vouch` returned once a leader was elected. The next round,
+which renews the matchmakers, needs the old ones' stops, so it was short of the same quorum, for good. Seeds 2, 6, 8, 10, 15.
+
+*Fix:* `Vouch` goes on until its node is seen in new seats. (The first fix waited until no live peer lacked one, and failed
+once on an overloaded machine. Probably a follower answered, and a follower hears few peers.) *Missed because* the simulator's operator vouches over and
+over, and the other tests asked only that appends go on. *Test:* `TestOneVouchBringsBackHealthAfterThreeDisksAreLost`.
+
+## A node that started on a full disk exited
+
+One that was already running waited for room. Seeds 16 and 17, where a loss of power fell inside a full disk.
+
+*Fix:* a full or failing disk is waited out at start too. *Missed because* no test combined the two faults.
+*Test:* `TestANodeThatStartsOnAFullDiskWaits`.
+
+## A deaf leader stopped the log for good
+
+It could send and not hear, so it stepped down and then canvassed for ever. Each canvass put off every other node's
+election, though four of five were sound and connected. Seeds 15, 16, 21, 26, 27.
+
+*Fix:* a canvass puts off an election only once. *Missed because* the simulator healed everything before it demanded progress;
+it now leaves a minority dead, deaf or mute. *Test:* `TestADeafLeaderIsSucceeded`.
+
+## A promise whose block was lost stopped every election
+
+After a loss of power on all five, one damaged disk remembered a tip that it could not supply. The candidate dropped that
+promise, asked again, and counted each repeat as a new answer. So the second of quiet that recalled answers need never came,
+though the other four were a quorum. The disk run.
+
+*Fix:* a dropped node gets one more grace, and its repeats are not new. *Missed because* the simulator's disks are whole,
+old or empty, never partly rotten. *Test:* `TestAPromiseWhoseBlockIsLostDoesNotHoldUpTheElection`.
+
+## Rotten evidence was mended at two blocks a second
+
+Repair starts from the proposal above a hole. In a run of damage it found that one bad too, rested half a second, and moved up
+by one, until the scrub got there. That took 6 to 10 s on a small disk, and would take hours on a large one. The disk run.
+
+*Fix:* a bad proposal has the next 2,048 read at once. *Missed because* tests damaged single records, on logs that the scrub
+covers in a moment. *Test:* `TestARunOfDamagedProposalsIsFoundAtOnce`.
