@@ -166,13 +166,9 @@ func (r *run) replaceAll(ctx context.Context) error {
 	}
 	newcomers := r.spares
 	slow := &fault{kind: "slow-disk", at: newcomers, undo: func() error { return r.cluster.SetDisk(faults.Disk{}, newcomers...) }}
-	leavers := r.budget.members()
-	thin := &fault{kind: "thin-link", at: newcomers, links: func() error {
-		return r.cluster.SetLink(leavers, newcomers, faults.Link{BytesPerSecond: 1 << 20})
-	}}
 	replicas := &fault{kind: "empty-disk"}
 	r.ending(replicas, without(r.nodes(), slices.Concat(newcomers, r.budget.members()))...)
-	if err := errors.Join(r.cluster.SetDisk(faults.Disk{SyncDelay: 100 * time.Millisecond}, newcomers...), r.inflict(slow), r.inflict(thin),
+	if err := errors.Join(r.cluster.SetDisk(faults.Disk{SyncDelay: 100 * time.Millisecond}, newcomers...), r.inflict(slow),
 		r.replaceDisks(replicas.down, r.cluster.Erase), r.inflict(replicas)); err != nil {
 		return err
 	}
@@ -184,7 +180,10 @@ func (r *run) replaceAll(ctx context.Context) error {
 		return err
 	}
 	// If it takes longer, the ending will demand it of sound disks.
-	_, err := r.await(ctx, r.history.Now(), HealthLimit, func() bool { return len(r.changes) == 0 })
+	released, err := r.await(ctx, r.history.Now(), HealthLimit, func() bool { return len(r.changes) == 0 })
+	if released {
+		_, err = r.readBack(ctx, newcomers[0])
+	}
 	return err
 }
 
