@@ -95,7 +95,10 @@ var bugs = []Bug{
 	{
 		Name:     "no-quorum-is-final",
 		Breaks:   "an error that is not retryable, for want of a quorum",
-		Exposure: "leave a node that is in use without a quorum for 5 s",
-		edits:    []edit{{"internal/server/errors.go", "case errors.Is(err, errInvalid),", "case errors.Is(err, errNoQuorum), errors.Is(err, errInvalid),"}},
+		Exposure: "leave a node that is in use without a quorum for a second",
+		edits: []edit{
+			{"internal/server/errors.go", "case errors.Is(err, errInvalid),", "case errors.Is(err, errNoQuorum), errors.Is(err, errInvalid),"},
+			{"internal/server/service.go", "quorumTimeout = 10 * time.Second", "quorumTimeout = 500 * time.Millisecond"},
+		},
 	},
 }

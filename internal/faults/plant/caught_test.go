@@ -1,0 +1,68 @@
+package plant_test
+
+import (
+	"flag"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/chaos"
+	"example.com/kestrel/internal/check"
+	"example.com/kestrel/internal/faults/plant"
+)
+
+var long = flag.Bool("long", false, "also run a cluster with each bug, and require the checker to catch it")
+
+// maxSeeds allows for timing, which a seed does not fix.
+const maxSeeds = 4
+
+// hunts says how each bug is looked for, and which rules must show it. A run that only
+// ends badly, as when a node crashes, does not count.
+var hunts = map[string]struct {
+	story string
+	only  []string
+	rules []check.Rule
+}{
+	"ack-before-sync":           {only: []string{"blackout"}, rules: []check.Rule{check.OnePosition, check.Kept}},
+	"no-sync":                   {only: []string{"blackout"}, rules: []check.Rule{check.OnePosition, check.Kept, check.Progress}},
+	"no-barrier":                {rules: []check.Rule{check.Fresh}},
+	"foreign-barrier":           {only: []string{"delay", "partition", "pause"}, rules: []check.Rule{check.Fresh}},
+	"old-seat":                  {story: "split-old-disk", rules: []check.Rule{check.OnePosition}},
+	"empty-disk-promises":       {story: "split-empty-disks", rules: []check.Rule{check.OnePosition}},
+	"resend-applied-twice":      {rules: []check.Rule{check.Once}},
+	"gap-ignored":               {rules: []check.Rule{check.WriterOrder}},
+	"early-release":             {story: "replace-all", rules: []check.Rule{check.Kept}},
+	"outage-counts-as-archived": {story: "long-outage", rules: []check.Rule{check.Kept}},
+	"no-election":               {only: []string{"kill"}, rules: []check.Rule{check.Progress}},
+	"no-quorum-is-final":        {story: "bare-majority", rules: []check.Rule{check.Errors}},
+}
+
+func TestEveryBugIsCaught(t *testing.T) {
+	for _, bug := range plant.All() {
+		t.Run(bug.Name, func(t *testing.T) {
+			hunt, ok := hunts[bug.Name]
+			if !ok {
+				t.Fatal("nothing looks for this bug")
+			} else if !*long {
+				t.Skip("needs -long")
+			}
+			t.Parallel()
+			for seed := uint64(1); seed <= maxSeeds; seed++ {
+				options := chaos.Options{Seed: seed, Duration: 15 * time.Second, Story: hunt.story, Only: hunt.only, Plant: bug.Name}
+				result, err := chaos.Run(t.Context(), options)
+				if result == nil {
+					t.Fatal(err)
+				}
+				t.Logf("seed %d: %d acknowledged; broken: %v", seed, result.Acked, result.Broken)
+				if err := os.RemoveAll(result.Kept); err != nil {
+					t.Error(err)
+				}
+				if slices.ContainsFunc(hunt.rules, func(rule check.Rule) bool { return result.Broken[rule] > 0 }) {
+					return
+				}
+			}
+			t.Errorf("no run broke %v", hunt.rules)
+		})
+	}
+}
