@@ -24,6 +24,9 @@ was dropped because partial evidence gives only an upper bound on where it is. S
 liar no new power but one: keys that could once have forked the log can halt it years later, and are convicted for it. A proof
 alone halts nothing, as any node can make one against itself.
 
+**Save, then show.** At first a node halted and then saved, to halt sooner. A test that killed it the moment its metric rose
+brought it back with the proof but not the fork, and so running. Now the alarm is shown after its few syncs, or after they fail.
+
 **Recovery is offline.** A running node could take a recovery as a message, but it would have to cut back its disk, its
 gateway and its readers' streams, in code that never otherwise runs. Stopped, it needs only a folder that ends at the base and a new
 memory. The first idea was to empty the losers and let them fetch, but a node that was missed could then feed them the wrong

@@ -101,9 +101,10 @@ func (w *Watch) Report(exhibit []byte, proofs ledger.Verdict) error {
 	} else if next.heardEra > next.Fork.Era() && w.config.Status().Committed.Height == 0 {
 		next.Fork, next.exhibit = nil, nil // with no block, it has no branch to leave
 	}
-	if w.alarm.Store(&next); next.Fork != old.Fork || len(next.Verdict) > len(old.Verdict) {
-		w.unsaved = true
-		w.save()
+	news := next.Fork != old.Fork || len(next.Verdict) > len(old.Verdict)
+	w.unsaved = w.unsaved || news
+	w.save(&next) // first, so that an alarm which anyone has seen outlasts a crash
+	if w.alarm.Store(&next); news {
 		w.announce()
 	}
 	return nil

@@ -50,14 +50,13 @@ func (w *Watch) load() error {
 }
 
 // save needs w.judging. A node that cannot save an alarm acts on it all the same.
-func (w *Watch) save() {
+func (w *Watch) save(alarm *Alarm) {
 	if !w.unsaved {
 		return
 	}
-	alarm := w.Alarm()
 	proofs, err := json.Marshal(alarm.Verdict)
 	if err == nil {
-		err = errors.Join(w.write(ProofFile, proofs), w.write(forkFile(w.era()), alarm.exhibit))
+		err = errors.Join(w.write(forkFile(w.era()), alarm.exhibit), w.write(ProofFile, proofs))
 	}
 	if w.unsaved = err != nil; w.unsaved {
 		w.config.Logger.Error("the alarm is not saved yet", "err", err)

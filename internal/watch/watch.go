@@ -95,7 +95,7 @@ func (w *Watch) Run(ctx context.Context) {
 			}
 		}
 		w.judging.Lock()
-		w.save() // in case the disk was full
+		w.save(w.Alarm()) // in case the disk was full
 		w.judging.Unlock()
 	}
 }
