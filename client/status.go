@@ -51,6 +51,7 @@ type Status struct {
 type Member struct {
 	Name        string `json:"name"`
 	Hospital    string `json:"hospital"`
+	Site        string `json:"site,omitempty"`
 	Address     string `json:"address"`
 	Replica     bool   `json:"replica"`
 	GatewayOnly bool   `json:"gateway_only"`
@@ -163,9 +164,9 @@ func newStatus(s *api.StatusResponse) *Status {
 	for _, m := range s.GetMembers() {
 		status.Members = append(status.Members, Member{
 			Name: m.GetName(), Hospital: m.GetHospital(), Address: m.GetClientAddress(), Replica: m.GetReplica(), Barred: m.GetBarred(),
-			GatewayOnly: m.GetGatewayOnly(),
-			Standing:    strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
-			Successor:   m.GetSuccessor(), Pulse: pulses[m.GetName()],
+			Site: m.GetSite(), GatewayOnly: m.GetGatewayOnly(),
+			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
+			Successor: m.GetSuccessor(), Pulse: pulses[m.GetName()],
 		})
 	}
 	if s.Tolerates != nil {

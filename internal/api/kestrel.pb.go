@@ -1679,7 +1679,9 @@ type Member struct {
 	// Its key is revoked or convicted. Send it nothing.
 	Barred bool `protobuf:"varint,12,opt,name=barred,proto3" json:"barred,omitempty"`
 	// It holds no log, and passes its clients' calls on to an acceptor.
-	GatewayOnly   bool `protobuf:"varint,13,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	GatewayOnly bool `protobuf:"varint,13,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	// Where it says that it is. May be empty.
+	Site          string `protobuf:"bytes,14,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,6 +1791,13 @@ func (x *Member) GetGatewayOnly() bool {
 		return x.GatewayOnly
 	}
 	return false
+}
+
+func (x *Member) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type StatusRequest struct {
@@ -2934,7 +2943,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
-	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\xd2\x02\n" +
+	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\xe6\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -2948,7 +2957,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bstanding\x18\b \x01(\x0e2\x14.kestrel.v1.StandingR\bstanding\x12\x1c\n" +
 	"\tsuccessor\x18\t \x01(\tR\tsuccessor\x12\x16\n" +
 	"\x06barred\x18\f \x01(\bR\x06barred\x12!\n" +
-	"\fgateway_only\x18\r \x01(\bR\vgatewayOnly\"\x0f\n" +
+	"\fgateway_only\x18\r \x01(\bR\vgatewayOnly\x12\x12\n" +
+	"\x04site\x18\x0e \x01(\tR\x04site\"\x0f\n" +
 	"\rStatusRequest\"\xd0\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +

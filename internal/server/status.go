@@ -162,7 +162,7 @@ func (s *server) members(roster *state.Roster) []*api.Member {
 	for i := range roster.Members {
 		m := &roster.Members[i]
 		list[i] = &api.Member{
-			Name: m.Name(), Hospital: m.Enrolment.Hospital, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
+			Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
 			Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
 			GatewayOnly: m.Gateway, Barred: s.watcher.Barred(m.Key()),
 		}

@@ -43,13 +43,16 @@ function showFigures({ status: s, samples }) {
 function partsOf(s, m) {
   return Object.entries({
     leader: m.name === s.leader, acceptor: s.acceptors.includes(m.name), matchmaker: s.matchmakers.includes(m.name),
-    replica: m.replica, spare: s.spares.includes(m.name), barred: m.barred, [m.standing]: m.standing !== "serving",
+    replica: m.replica, gateway: m.gateway_only, spare: s.spares.includes(m.name), barred: m.barred, [m.standing]: m.standing !== "serving",
   }).filter(([, has]) => has).map(([part]) => h("span", `part ${part}`, part));
 }
 
 function condition(s, m) {
   if (m.standing === "released") return ["", `replaced by ${m.successor}`];
-  if (!m.pulse && (s.node !== s.leader || m.replica)) return ["", "unknown"];
+  if (!m.pulse && (s.node !== s.leader || m.gateway_only)) return ["", "unknown"];
+  if (m.replica && !s.acceptors.includes(m.name) && !s.matchmakers.includes(m.name)) {
+    return s.silent_replicas.includes(m.name) ? ["bad", "not following"] : ["good", "following"];
+  }
   if (!m.pulse?.alive) return ["bad", "down"];
   if (s.spares.includes(m.name)) return ["good", "idle"];
   if (!m.pulse.current) return ["warn", "restarted"];
