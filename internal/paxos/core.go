@@ -113,6 +113,8 @@ func (c *Core) Step(from ledger.Key, message Message) error {
 	switch m := message.(type) {
 	case *Submit:
 		return c.onSubmit(from, m)
+	case *Have:
+		c.onHave(from, m)
 	case *Missing:
 		c.onMissing(from, m)
 	case *Propose:
@@ -169,13 +171,14 @@ func (c *Core) Tick(now time.Time) {
 
 // Deadline returns how soon after the last tick the core wants another.
 func (c *Core) Deadline() time.Duration {
-	switch {
-	case c.canPropose():
-		return min(c.choresAt, c.lead.proposeAt) - c.now
-	case c.relayed():
-		return restFor
+	at := c.choresAt
+	if c.pool.news {
+		at = min(at, c.pool.sayAt)
 	}
-	return c.choresAt - c.now
+	if c.canPropose() {
+		at = min(at, c.lead.proposeAt)
+	}
+	return at - c.now
 }
 
 // Observe tells the core what the disk holds, and how many bytes it has yet to sync.
@@ -189,6 +192,7 @@ func (c *Core) Effects() Effects {
 	for c.lead != nil && c.now >= c.lead.proposeAt && c.canPropose() {
 		c.propose()
 	}
+	c.sayHave()
 	out := c.out
 	c.out = Effects{}
 	return out

@@ -13,7 +13,7 @@ const (
 	wakeFor = 10 * time.Second // a spare follows the log this long after it was last wanted
 
 	// A block may simply be on its way, behind the pulse that named it.
-	stuckAfter = 2 * pulseEvery
+	stuckAfter = 3 * pulseEvery
 
 	fetchTimeout = time.Second
 	pollFor      = fetchTimeout / 2 // how long a fetch waits at its source for a commit

@@ -36,9 +36,6 @@ type leader struct {
 
 	changes []state.Change // waiting for a block
 
-	late         map[route]time.Duration // until when the leader carries their batches
-	carriedUntil time.Duration           // how far it has used its allowance for that
-
 	proposeAt       time.Duration
 	checkpoint      ledger.Height // the last one proposed
 	sinceCheckpoint int           // bytes
@@ -58,7 +55,7 @@ type draft struct {
 }
 
 func newLeader(now time.Duration) *leader {
-	return &leader{late: map[route]time.Duration{}, stewardship: stewardship{since: now, soundAt: map[ledger.Key]time.Duration{}}}
+	return &leader{stewardship: stewardship{since: now, soundAt: map[ledger.Key]time.Duration{}}}
 }
 
 func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
@@ -110,7 +107,6 @@ func (c *Core) propose() {
 		}
 		if len(d.entries) > before {
 			d.batches, d.bytes = append(d.batches, b.ID), d.bytes+b.bytes
-			c.carry(b)
 		}
 		d.controls.Barriers = append(d.controls.Barriers, b.Batch.Barriers...)
 	}

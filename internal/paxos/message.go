@@ -28,6 +28,9 @@ type Propose struct {
 	Charter *ledger.Charter
 }
 
+// Have tells the leader the newest batch that has come from each gateway.
+type Have struct{ Batches []BatchID }
+
 // Missing asks the leader for batches that have not come from their gateways.
 type Missing struct{ Batches []BatchID }
 

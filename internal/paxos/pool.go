@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,26 +12,24 @@ import (
 )
 
 // Payloads do not pass through the leader. A gateway sends each batch to every
-// acceptor, where it waits in the pool, and a proposal names its batches. Only
-// whole blocks, checked against their headers, leave this file, so nothing in
-// it bears on safety. Whatever it loses is sent again or fetched.
+// acceptor, where it waits in the pool. Once a majority has it, a proposal names
+// it, so a slow gateway delays only its own entries. Only whole blocks, checked
+// against their headers, leave this file, so nothing in it bears on safety.
+// Whatever it loses is sent again or fetched.
 
 const (
 	maxPoolBytes = 256 << 20
 	keepWaiting  = 3 * time.Second        // by then its gateway has sent a batch again
-	keepOrdered  = 150 * time.Millisecond // for those that it did not reach
+	keepOrdered  = 200 * time.Millisecond // for those that it did not reach
+	maxProposals = 1024                   // that wait for batches
+	haveEvery    = time.Millisecond
 
-	// A batch has a shorter way to go than the proposal that names it, so one
-	// that is this much later is asked of the leader.
-	missAfter    = 5 * time.Millisecond
-	maxProposals = 1024 // that wait for batches
-
-	// A gateway whose batch was late is likely to be late again, and every block
-	// would wait for it. So for a while the leader passes its batches on unasked,
-	// at a rate that leaves room for everything else.
-	carryFor       = 5 * time.Second
-	carryBytesEach = 32 // microsecond
-	carryBurst     = 100 * time.Millisecond
+	// A batch that is this much later than its proposal is asked of the leader. Most
+	// late ones are only queued on a busy link, and second copies would make every
+	// link busier, so the leader passes on no more than it can spare.
+	missAfter    = 50 * time.Millisecond
+	passByteTime = 60 * time.Nanosecond // 16 MB/s
+	passBurst    = 100 * time.Millisecond
 )
 
 // A pool holds the batches that gateways have sent, and the proposals that wait for some.
@@ -41,6 +38,10 @@ type pool struct {
 	turn      int
 	bytes     int
 	proposals []*unfilled
+
+	news        bool // for the leader
+	sayAt       time.Duration
+	passedUntil time.Duration // how far the allowance for passing batches on is used
 }
 
 // A queue is one gateway's batches, by number. Each gateway has its own, so
@@ -48,8 +49,12 @@ type pool struct {
 type queue struct {
 	gateway ledger.Seat
 	batches []pooled
-	ordered uint64 // a block has named this number, or passed it by
 	bytes   int
+	ordered uint64 // a block has named this number, or passed it by
+
+	// At the leader: the newest number that each acceptor has, and that a majority has.
+	have   map[ledger.Key]uint64
+	spread uint64
 }
 
 type pooled struct {
@@ -87,16 +92,22 @@ func (p *pool) find(id BatchID) *pooled {
 	return nil
 }
 
-func (p *pool) add(m *Submit, now time.Duration) {
-	q := p.queue(m.ID.Gateway.Node)
+// open returns the gateway's queue, afresh if the gateway has restarted.
+func (p *pool) open(gateway ledger.Seat) *queue {
+	q := p.queue(gateway.Node)
 	if q == nil {
 		q = &queue{}
 		p.queues = append(p.queues, q)
 	}
-	if q.gateway != m.ID.Gateway { // it has restarted
+	if q.gateway != gateway || q.have == nil {
 		p.drop(q, len(q.batches))
-		q.gateway, q.ordered = m.ID.Gateway, 0
+		*q = queue{gateway: gateway, have: map[ledger.Key]uint64{}}
 	}
+	return q
+}
+
+func (p *pool) add(m *Submit, now time.Duration) {
+	q := p.open(m.ID.Gateway)
 	i, found := q.search(m.ID.Number)
 	if found {
 		return
@@ -126,8 +137,21 @@ func (p *pool) order(id BatchID, now time.Duration) {
 	q.ordered = max(q.ordered, id.Number)
 }
 
+// newest returns the number of the queue's last batch, or 0.
+func (q *queue) newest() uint64 {
+	if len(q.batches) == 0 {
+		return 0
+	}
+	return q.batches[len(q.batches)-1].ID.Number
+}
+
+// waiting reports whether the next batch may be ordered.
 func (q *queue) waiting() bool {
-	return len(q.batches) > 0 && q.batches[len(q.batches)-1].ID.Number > q.ordered
+	if min(q.spread, q.newest()) <= q.ordered {
+		return false
+	}
+	i, _ := q.search(q.ordered + 1)
+	return q.batches[i].ID.Number <= q.spread
 }
 
 func (p *pool) waiting() bool { return slices.ContainsFunc(p.queues, (*queue).waiting) }
@@ -168,10 +192,62 @@ func (c *Core) onSubmit(from ledger.Key, m *Submit) error {
 		return fmt.Errorf("batch %d of %v holds another gateway's barrier", m.ID.Number, m.ID.Gateway)
 	}
 	c.pool.add(m, c.now)
+	c.pool.news = true
 	if len(c.pool.proposals) == 0 {
 		return nil
 	}
 	return c.fillProposals()
+}
+
+// sayHave tells the leader of the batches that are not yet ordered.
+func (c *Core) sayHave() {
+	p := &c.pool
+	if !p.news || c.now < p.sayAt {
+		return
+	}
+	have := &Have{}
+	for _, q := range p.queues {
+		if q.newest() > q.ordered {
+			have.Batches = append(have.Batches, BatchID{q.gateway, q.newest()})
+		}
+	}
+	if p.news = false; len(have.Batches) > 0 && c.Leader() != (ledger.Seat{}) {
+		p.sayAt = c.now + haveEvery
+		c.send(have, c.Leader().Node)
+	}
+}
+
+func (c *Core) onHave(from ledger.Key, m *Have) {
+	if c.lead == nil {
+		return
+	}
+	acceptors := c.lead.charter.Acceptors
+	if _, ok := acceptors.SeatOf(from); !ok {
+		return
+	}
+	numbers := make([]uint64, len(acceptors))
+	for _, id := range m.Batches {
+		q := c.pool.queue(id.Gateway.Node)
+		if q == nil && c.roster().Member(id.Gateway.Node) != nil {
+			q = c.pool.open(id.Gateway) // the batch itself is about to come
+		}
+		if q == nil || q.gateway != id.Gateway {
+			continue
+		}
+		q.have[from] = max(q.have[from], id.Number)
+		for i, seat := range acceptors {
+			numbers[i] = q.have[seat.Node]
+		}
+		slices.Sort(numbers)
+		q.spread = max(q.spread, numbers[len(numbers)-acceptors.Majority()])
+	}
+}
+
+// assumeSpread lets a new leader order what it holds without waiting a round trip to be told.
+func (p *pool) assumeSpread() {
+	for _, q := range p.queues {
+		q.spread = q.newest()
+	}
 }
 
 // onPropose takes the leader's next block. A newcomer is sent blocks before it
@@ -250,11 +326,9 @@ func (c *Core) tendPool() {
 		for len(q.batches) > 0 && c.now > q.batches[0].until {
 			p.drop(q, 1)
 		}
+		p.news = p.news || q.newest() > q.ordered // in case it was lost, or the leader is new
 		return len(q.batches) == 0
 	})
-	if c.lead != nil {
-		maps.DeleteFunc(c.lead.late, func(_ route, until time.Duration) bool { return c.now >= until })
-	}
 	missing := &Missing{}
 	for _, u := range p.proposals {
 		if u.asked || c.now < u.since+missAfter || u.Round.Leader != c.Leader() {
@@ -273,28 +347,11 @@ func (c *Core) tendPool() {
 }
 
 func (c *Core) onMissing(from ledger.Key, m *Missing) {
+	p := &c.pool
 	for _, id := range m.Batches {
-		if b := c.pool.find(id); b != nil {
+		if b := p.find(id); b != nil && p.passedUntil < c.now+passBurst {
+			p.passedUntil = max(p.passedUntil, c.now) + time.Duration(b.bytes)*passByteTime
 			c.send(b.Submit, from)
-			if l := c.lead; l != nil && slices.Contains(c.audience(l.charter), from) {
-				l.late[route{id.Gateway.Node, from}] = c.now + carryFor
-			}
 		}
 	}
-}
-
-// A route is the way from a gateway to an acceptor.
-type route struct{ gateway, acceptor ledger.Key }
-
-// carry passes a batch on to those that its gateway has lately been slow to reach.
-func (c *Core) carry(b *pooled) {
-	l := c.lead
-	if len(l.late) == 0 || l.carriedUntil > c.now+carryBurst {
-		return
-	}
-	to := slices.DeleteFunc(l.charter.Acceptors.Nodes(), func(node ledger.Key) bool {
-		return c.now >= l.late[route{b.ID.Gateway.Node, node}]
-	})
-	l.carriedUntil = max(l.carriedUntil, c.now) + time.Duration(len(to)*b.bytes)*time.Microsecond/carryBytesEach
-	c.send(b.Submit, to...)
 }

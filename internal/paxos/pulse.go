@@ -111,7 +111,7 @@ func (c *Core) noteOpened(round ledger.Round, charter *ledger.Charter) {
 	if c.view.opened.Less(round) && !c.wild(round) {
 		// After a yield every block stands, and the next leader holds every batch that waits.
 		c.out.Resend = c.out.Resend || charter == nil || len(charter.Promises) > 0 || c.view.opened == ledger.Round{}
-		c.view.opened = round
+		c.view.opened, c.pool.news = round, true
 	}
 	if c.lead != nil && c.lead.charter.Round.Less(round) {
 		c.stepDown()

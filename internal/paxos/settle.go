@@ -119,6 +119,7 @@ func (c *Core) open(charter *ledger.Charter) {
 	}
 	if c.lead == nil {
 		c.lead = newLeader(c.now)
+		c.pool.assumeSpread()
 	}
 	c.lead.begin(charter, c.now)
 	c.noteOpened(charter.Round, charter)

@@ -13,7 +13,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Pulse](), reflect.TypeFor[Fetch](), reflect.TypeFor[Blocks](),
 	reflect.TypeFor[Request](), reflect.TypeFor[Handover](), reflect.TypeFor[Canvass](),
 	reflect.TypeFor[Book](), reflect.TypeFor[Stop](), reflect.TypeFor[Prepare](), reflect.TypeFor[Answer](),
-	reflect.TypeFor[Missing](),
+	reflect.TypeFor[Missing](), reflect.TypeFor[Have](),
 }
 
 // Encode returns the frame that carries m.
@@ -39,6 +39,7 @@ func Decode(frame []byte) (Message, error) {
 	return m, nil
 }
 
+func (m *Have) Code(c *ledger.Codec)    { ledger.List(c, &m.Batches) }
 func (m *Missing) Code(c *ledger.Codec) { ledger.List(c, &m.Batches) }
 func (m *Certify) Code(c *ledger.Codec) { m.Certificate.Code(c) }
 func (m *Request) Code(c *ledger.Codec) { m.Change.Code(c) }

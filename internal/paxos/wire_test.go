@@ -20,6 +20,7 @@ func FuzzStep(f *testing.F) {
 	for _, m := range []Message{
 		&Propose{Outline: blocks[0].Outline(), Charter: charter},
 		&Missing{},
+		&Have{Batches: []BatchID{{Gateway: log.Seat(0), Number: 1}}},
 		&Blocks{Charters: log.Charters, Committed: blocks, Certificate: certificate},
 		&Blocks{Charters: log.Charters, Snapshot: &state.Snapshot{Height: 2}, Committed: blocks[1:], Certificate: certificate},
 		&Vote{Tip: certificate.Tip, Vote: certificate.Votes[0]},

@@ -60,6 +60,14 @@ func (s story) restart(machines ...*Machine) {
 	}
 }
 
+// onlyBatchesFrom lets a leader order its own batch into a block that no one else gets.
+func onlyBatchesFrom(leader *Machine) func(from, to *Machine, m paxos.Message) bool {
+	return func(from, to *Machine, m paxos.Message) bool {
+		_, batch := m.(*paxos.Submit)
+		return batch || from != leader || to == leader
+	}
+}
+
 func TestReplacingTheLeaderNeedsNoPromise(t *testing.T) {
 	s := tell(t, Options{Acceptors: 7})
 	s.Intercept = func(_, _ *Machine, m paxos.Message) bool {
@@ -146,12 +154,12 @@ func TestALeaderThatDiesAfterYieldingIsSettledByPromises(t *testing.T) {
 		case *paxos.Prepare: // it proposes one last block, which no one gets
 			s.writers[0].gateway = leader
 			s.writers[0].append(1)
-			s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
+			s.Intercept = func(from, to *Machine, m paxos.Message) bool {
 				if a, ok := m.(*paxos.Answer); ok && from == leader && a.Statement.Kind == ledger.KindYield {
 					s.after(0, leader.Destroy)
 					return true
 				}
-				return from != leader
+				return onlyBatchesFrom(leader)(from, to, m)
 			}
 			return !slices.Contains(m.Yield, leader.Status().Seat)
 		}
@@ -239,7 +247,7 @@ func TestLostProposalsAreFetchedFromTheLeader(t *testing.T) {
 func TestAPromiseWhoseBlockIsLostDoesNotHoldUpTheElection(t *testing.T) {
 	s := tell(t, Options{Acceptors: 5})
 	leader, all := s.Leader(), s.Members()
-	s.Isolate(leader)
+	s.Intercept = onlyBatchesFrom(leader)
 	s.writers[0].gateway = leader
 	s.writers[0].append(1)
 	s.Run(100 * time.Millisecond)
@@ -254,7 +262,7 @@ func TestAPromiseWhoseBlockIsLostDoesNotHoldUpTheElection(t *testing.T) {
 		t.Fatal("the leader had no block of its own to lose")
 	}
 	leader.disk = newDisk(kept)
-	s.Heal()
+	s.Intercept = nil
 	s.restart(all...)
 	s.append()
 }
