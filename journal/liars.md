@@ -38,7 +38,8 @@ world and liars in both. In over half of the histories messages also cross betwe
 honest nodes meet both branches. A history counts as one fork if two honest nodes committed different entries at one position.
 Three such pairs of receipts are each audited alone, and then everything that was ever signed.
 
-`go test ./internal/sim -run TestForks -seeds 15000 -v` takes about 15 CPU-minutes on that machine:
+`go test ./internal/sim -run TestForks -seeds 15000 -v` takes about 15 CPU-minutes on that machine. These counts are
+from before the alarms and pledges were added:
 
 | Histories | Forks | Double proposal | Double vote | Hidden vote | Broken yield | Hidden round | Double succession | Lost state | Wrong vouch |
 |---|---|---|---|---|---|---|---|---|---|
@@ -70,4 +71,5 @@ the enrolments of spares that were in no charter. It now takes every statement t
 enrolment. It also requires that each recalled statement is true unless that disk was rolled back, which no audit can, since one such falsehood convicts no one.
 
 That failed at once, in 8 of 100 histories: statements were signed before their sync, and one that a crash kept from being sent
-contradicted what the node later recalled. With a vouch, the pair convicted a blameless operator.
+contradicted what the node later recalled. With a vouch, the pair convicted a blameless operator. The core now hands over
+a pledge, which is signed only after the sync.
