@@ -44,3 +44,23 @@ by one, until the scrub got there. That took 6 to 10 s on a small disk, and woul
 
 *Fix:* a bad proposal has the next 2,048 read at once. *Missed because* tests damaged single records, on logs that the scrub
 covers in a moment. *Test:* `TestARunOfDamagedProposalsIsFoundAtOnce`.
+
+## Open: a quorum behind a thin link stops instead of slowing
+
+Seed 68: three acceptors, one mute, and the leader's links held to 680 KB/s under a load of several times that. Receipts
+took 1.5 s, then 6 s, and then stopped. No answer was wrong. The same set-up with 2,500 appends a second repeats it: in two
+runs of two, nothing was acknowledged from the 15th second to the 60th.
+
+The likely cause, from reading the code: a fetch is repeated every second and each reply may take six; gateways resend
+everything every second; the copies fill the link; and the leader steps down after 3 s without a commit.
+
+| Tried, each on top of the last | Longest time with no receipt, in two runs of 60 s |
+|---|---|
+| nothing | 45 s and 45 s, to the end of the run |
+| drop frames that have queued for a second | 25 s and 35 s |
+| double the fetch timeout, up to 16 s | 30 s and 45 s |
+| let resends back off to 8 s | 30 s and 35 s |
+
+None is a cure, and none was kept. The last two rows come from a badly overloaded machine. The lab's links also buffer up to
+4 MiB a connection, which hides a backlog from the sender for longer than most real links would. Not tried: limiting what a gateway
+has in flight, and a fetch's size, by what has lately been committed.
