@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -22,6 +23,10 @@ const (
 	minRest  = 25 * time.Millisecond
 	maxRest  = time.Second
 	shunTime = 5 * time.Second
+
+	// A newcomer is still catching up, and its links have yet to carry anything. For
+	// this long, writers that must move are better off at a node that was there before.
+	warmUpTime = 10 * time.Second
 
 	// listLife is how long a list of members outranks those of lower heights.
 	// Lists are not signed, so one false height must not count for ever.
@@ -47,6 +52,7 @@ type node struct {
 	view    atomic.Pointer[api.Member] // nil if the latest list does not have it
 
 	// Guarded by the directory's lock.
+	idleAt   time.Time // when it was last listed as not following the log
 	failures int
 	failedAt time.Time
 }
@@ -99,6 +105,7 @@ func (d *directory) adopt(list *api.MembersResponse) {
 	if list.GetHeight() < d.list.GetHeight() && time.Since(d.listedAt) < listLife {
 		return
 	}
+	wasListed := d.list != nil
 	d.list, d.listedAt = list, time.Now()
 	members := map[string]*api.Member{}
 	for _, m := range list.GetMembers() {
@@ -113,6 +120,9 @@ func (d *directory) adopt(list *api.MembersResponse) {
 		}
 	}
 	for address, n := range d.nodes {
+		if wasListed && !d.following(n) {
+			n.idleAt = time.Now()
+		}
 		n.view.Store(members[address])
 	}
 }
@@ -174,7 +184,9 @@ func (d *directory) best(suits filter) []*node {
 		if scores[n] = d.rank(n); n.shunned() {
 			scores[n] += rankStray
 		}
-		users[n] = gateways.users(n.address)
+		if users[n] = gateways.users(n.address); time.Since(n.idleAt) < warmUpTime {
+			users[n] = math.MaxInt
+		}
 	}
 	return slices.SortedFunc(maps.Keys(scores), func(a, b *node) int {
 		return cmp.Or(cmp.Compare(scores[a], scores[b]), cmp.Compare(users[a], users[b]), cmp.Compare(a.order, b.order))
