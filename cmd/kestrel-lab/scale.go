@@ -266,7 +266,7 @@ func (s *scale) checkReplicas(ctx context.Context) error {
 				return err
 			case metrics["kestrel_next_position"] < float64(status.NextPosition):
 				return fmt.Errorf("%s has stopped at position %.0f of %d", node.Name, metrics["kestrel_next_position"], status.NextPosition)
-			case metrics["kestrel_relay_children"] > float64(relay.MaxChildren):
+			case metrics["kestrel_relay_children"] > relay.MaxChildren:
 				return fmt.Errorf("%s feeds %.0f replicas", node.Name, metrics["kestrel_relay_children"])
 			}
 			return nil

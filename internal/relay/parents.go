@@ -162,7 +162,7 @@ func (f *follower) choose() {
 		width *= searchFactor
 	}
 	var best []ledger.Key
-	if len(f.parents) > 0 && (stripes > 1 || f.guest()) && slices.Contains(f.candidates, f.parents[0].key) {
+	if len(f.parents) > 0 && slices.Contains(f.candidates, f.parents[0].key) {
 		best = append(best, f.parents[0].key)
 	}
 	for _, key := range f.candidates {

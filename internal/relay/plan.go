@@ -3,17 +3,15 @@ package relay
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"os"
 	"slices"
 
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
 
-var (
+const (
 	// stripes is how many parents a replica has. Each sends it that share of the log.
-	// Until one way is chosen, KESTREL_RELAY=tree gives every replica one parent.
-	stripes = map[bool]int{false: 3, true: 1}[os.Getenv("KESTREL_RELAY") == "tree"]
+	stripes = 3
 
 	// The plan has an acceptor send out the log once, and a replica twice.
 	acceptorRoom = stripes
@@ -21,10 +19,10 @@ var (
 
 	// MaxChildren bounds the replicas that one node feeds. It leaves room for orphans.
 	MaxChildren = 2 * replicaRoom
-)
 
-// standbys is how many replicas stand between the planned parents and the acceptors.
-const standbys = 12
+	// standbys is how many replicas stand between the planned parents and the acceptors.
+	standbys = 12
+)
 
 // A place is a node with room for children.
 type place struct {
