@@ -57,7 +57,8 @@ type scaleResult struct {
 	LoadAverage float64 `json:"load_average"` // the machine's, as the load ended
 
 	IdleCPUPercent float64 `json:"idle_replica_cpu_percent"` // the mean
-	IdleMB         float64 `json:"idle_replica_mb"`          // the most
+	IdleMB         float64 `json:"idle_replica_mb"`          // the mean, resident
+	IdleMostMB     float64 `json:"idle_replica_most_mb"`
 
 	AcceptorCPUPercent  float64 `json:"acceptor_cpu_percent"`
 	AcceptorSentMBPerS  float64 `json:"acceptor_sent_mb_per_s"`
@@ -78,7 +79,7 @@ func scaleCommand() *cobra.Command {
 	s.config.AddFlags(flags)
 	flags.IntVar(&s.nodes, "nodes", 60, "processes in all: seven acceptors, two spares, and the rest replicas")
 	flags.Var(&s.retain, "retain", "how much of the log each node keeps (default: about 12 GiB in all)")
-	flags.DurationVar(&s.idle, "idle", 3*time.Second, "how long to measure idle replicas before the load")
+	flags.DurationVar(&s.idle, "idle", 5*time.Second, "how long replicas rest after the load, and are then measured; 0 skips it")
 	flags.BoolVar(&s.control, "control", false, "replace and kill nothing, for comparison")
 	return cmd
 }
@@ -108,7 +109,7 @@ func (s *scale) run(ctx context.Context) (err error) {
 		return err
 	}
 	s.result.Nodes, s.result.StartS = s.nodes, round(time.Since(began).Seconds())
-	s.measureIdle(ctx)
+	cli.Progress(s.cmd, "started in %.1f s", s.result.StartS)
 
 	cli.Progress(s.cmd, bench.SecondsHeading)
 	s.config.OnSecond = func(second bench.Second) { cli.Progress(s.cmd, "%v", second) }
@@ -125,6 +126,7 @@ func (s *scale) run(ctx context.Context) (err error) {
 	}
 	cli.Progress(s.cmd, "%v", s.result.Result)
 	verdict := errors.Join(s.result.Err(), disturbed, s.checkReplicas(ctx), s.awaitCensus(ctx), s.cluster.CheckRunning(s.killed...))
+	s.measureIdle(ctx)
 	return conclude(s.cmd, s.result, verdict)
 }
 
@@ -151,23 +153,26 @@ func (s *scale) cast(replicas []dev.Node) {
 	}
 }
 
+// measureIdle lets the replicas rest for as long as it then measures them.
 func (s *scale) measureIdle(ctx context.Context) {
+	if len(s.replicas) == 0 || !sleep(ctx, s.idle) {
+		return
+	}
 	var used time.Duration
 	began := time.Now()
 	for _, node := range s.replicas {
 		used -= scratch.UsageOf(node).CPU
 	}
-	select {
-	case <-time.After(s.idle - time.Since(began)):
-	case <-ctx.Done():
-	}
-	elapsed := time.Since(began)
+	sleep(ctx, s.idle-time.Since(began))
+	elapsed, totalMB := time.Since(began), 0.0
 	for _, node := range s.replicas {
 		usage := scratch.UsageOf(node)
-		used, s.result.IdleMB = used+usage.CPU, max(s.result.IdleMB, round(float64(usage.ResidentBytes)/1e6))
+		mb := float64(usage.ResidentBytes) / 1e6
+		used, totalMB, s.result.IdleMostMB = used+usage.CPU, totalMB+mb, max(s.result.IdleMostMB, round(mb))
 	}
-	s.result.IdleCPUPercent = round(100 * used.Seconds() / elapsed.Seconds() / float64(max(1, len(s.replicas))))
-	cli.Progress(s.cmd, "started in %.1f s; an idle replica takes %.2f%% of a core and at most %.0f MB", s.result.StartS, s.result.IdleCPUPercent, s.result.IdleMB)
+	s.result.IdleMB = round(totalMB / float64(len(s.replicas)))
+	s.result.IdleCPUPercent = round(100 * used.Seconds() / elapsed.Seconds() / float64(len(s.replicas)))
+	cli.Progress(s.cmd, "an idle replica takes %.2f%% of a core and %.0f MB; the largest, %.0f MB", s.result.IdleCPUPercent, s.result.IdleMB, s.result.IdleMostMB)
 }
 
 // measureLoad begins to measure the nodes, and returns the way to finish.
@@ -291,6 +296,16 @@ func settle(ctx context.Context, check func(context.Context) error) error {
 		last = err
 	}
 	return nil
+}
+
+// sleep reports whether ctx outlasted a time that was not zero.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return d > 0
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func round(x float64) float64 { return math.Round(100*x) / 100 }

@@ -46,8 +46,9 @@ func (h *History) retain(context.Context) time.Duration {
 
 const (
 	scrubStepBytes      = 1 << 20
-	scrubBytesPerSecond = 4 << 20 // while the log grows
-	scrubIdleFactor     = 3       // while it does not, a step's rest over its work
+	scrubBytesPerSecond = 4 << 20         // while the log grows
+	scrubIdleFactor     = 3               // while it does not, a step's rest over its work
+	replicaScrubRest    = 4 * time.Second // but an idle replica should cost next to nothing
 	minScrubPause       = 3 * time.Second
 	maxScrubPause       = time.Hour
 	scrubPauseFactor    = 10 // the pause after a pass over the time that it took
@@ -76,7 +77,9 @@ func (s *scrub) step(context.Context) time.Duration {
 		return minScrubPause
 	case next == 0:
 		return min(max(scrubPauseFactor*time.Since(s.began), minScrubPause), maxScrubPause)
-	case idle && !s.config.Status().Relayed:
+	case idle && s.config.Status().Relayed:
+		return replicaScrubRest
+	case idle:
 		return scrubIdleFactor * time.Since(began)
 	default:
 		return time.Duration(bytes) * time.Second / scrubBytesPerSecond

@@ -121,6 +121,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	parts.Go(func() error { defer cancel(); return n.run(ctx, stop) })
 	parts.Go(func() error { n.gateway.Run(ctx); return nil })
 	parts.Go(func() error { n.relay.Run(ctx); return nil })
+	parts.Go(func() error { n.shrink(ctx); return nil })
 	parts.Go(func() error { n.history.Run(ctx); return nil })
 	parts.Go(func() error { n.watch.Run(ctx); return nil })
 	parts.Go(func() error { n.checkSelf(ctx); return nil })

@@ -26,7 +26,7 @@ import (
 const (
 	choreEvery = 10 * time.Millisecond
 	retryEvery = 50 * time.Millisecond
-	restFor    = 500 * time.Millisecond // between the ticks of a core that is relayed to
+	restFor    = time.Second // between the ticks of a core that is relayed to
 
 	// maxClockStep makes the core's clock stand still while its process does,
 	// so that a node that was starved or paused does not blame the others.

@@ -122,7 +122,7 @@ func (l *link) pump(ctx context.Context, c *conn) {
 
 	l.setOpen(true)
 	defer l.setOpen(false)
-	idle := time.NewTicker(l.lane.idleAfter() / 4)
+	idle := time.NewTicker(l.lane.idleAfter() / 2)
 	defer idle.Stop()
 	var frames []waiting
 	for ctx.Err() == nil {

@@ -77,7 +77,7 @@ func (l Lane) idleAfter() time.Duration {
 	if l.live() {
 		return 5 * time.Minute
 	}
-	return 8 * time.Second
+	return 10 * time.Second
 }
 
 const (
@@ -121,6 +121,7 @@ type Network struct {
 
 	mu      sync.Mutex
 	remotes map[ledger.Key]*remote
+	unmet   map[ledger.Key]string // addresses; a replica meets few of the members
 }
 
 // Listen binds the node's address and begins to receive.
@@ -142,6 +143,7 @@ func Listen(config Config) (*Network, error) {
 		listener:  listener,
 		strangers: rate.Sometimes{Interval: warnEvery},
 		remotes:   map[ledger.Key]*remote{},
+		unmet:     map[ledger.Key]string{},
 	}
 	n.serverTLS, n.clientTLS = newTLS(config.Credentials)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -171,7 +173,17 @@ func (n *Network) SentBytes() uint64 { return n.sent.Load() }
 
 // Learn says where a node may be found. The address that the node itself gave
 // when it last dialled is tried as well, so an outdated one does no harm.
-func (n *Network) Learn(key ledger.Key, address string) { n.remote(key).setAddress(told, address) }
+func (n *Network) Learn(key ledger.Key, address string) {
+	n.mu.Lock()
+	r := n.remotes[key]
+	if r == nil {
+		n.unmet[key] = address
+	}
+	n.mu.Unlock()
+	if r != nil {
+		r.setAddress(told, address)
+	}
+}
 
 // Greet finds out which node is at an address. Each side learns the other's address.
 func (n *Network) Greet(ctx context.Context, address string) (ledger.Key, error) {
@@ -211,7 +223,8 @@ func (n *Network) remote(key ledger.Key) *remote {
 	r := n.remotes[key]
 	if r == nil {
 		r = newRemote(n, key)
-		n.remotes[key] = r
+		n.remotes[key], r.addresses[told] = r, n.unmet[key]
+		delete(n.unmet, key)
 	}
 	return r
 }

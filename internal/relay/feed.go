@@ -13,7 +13,7 @@ import (
 
 const (
 	pollFor   = 500 * time.Millisecond // how long an ask waits for its blocks
-	childLife = 3 * time.Second        // after its last ask
+	childLife = 4 * time.Second        // after its last ask
 
 	spanBytes  = 8 << 20   // about the most in one span
 	wholeBytes = 128 << 10 // a smaller span is not worth a second round trip

@@ -10,14 +10,10 @@ import (
 )
 
 const (
-	tickEvery = 250 * time.Millisecond
+	tickEvery = pollFor + busyTick    // so that an idle guide's answers leave the timer nothing to do
 	busyTick  = 50 * time.Millisecond // while the log is moving
 
-	// maxClockStep makes the follower's clock stand still while its process does,
-	// so that a node that was starved or paused does not blame its parents.
-	maxClockStep = tickEvery + 50*time.Millisecond
-
-	glanceEvery  = 500 * time.Millisecond
+	glanceEvery  = time.Second
 	suspectAfter = 150 * time.Millisecond // a guide that has been sending spans, and then sends none
 	newsLife     = 2 * time.Second
 )
@@ -61,7 +57,7 @@ func newFollower(r *Relay) *follower {
 func (f *follower) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for wait := time.Duration(0); ; {
 		var next *arrival
 		select {
 		case <-ctx.Done():
@@ -70,12 +66,15 @@ func (f *follower) run(ctx context.Context) {
 		case a := <-f.parcels:
 			next = &a
 		}
-		f.now, f.wall, f.status = f.now+min(time.Since(f.wall), maxClockStep), time.Now(), f.view.Load()
+		// The clock stands still while the process does, so that a node that was
+		// starved or paused does not blame its parents.
+		f.now, f.wall, f.status = f.now+min(time.Since(f.wall), wait+busyTick), time.Now(), f.view.Load()
 		if next != nil {
 			f.onArrival(next)
 		}
 		if len(f.parcels) == 0 || f.now > f.judgedAt+tickEvery { // no parent is late whose answer is here
-			timer.Reset(f.step(ctx))
+			wait = f.step(ctx)
+			timer.Reset(wait)
 		}
 	}
 }
@@ -92,14 +91,14 @@ func (f *follower) step(ctx context.Context) time.Duration {
 	f.judge()
 	f.choose()
 	if len(f.parents) == 0 {
-		return tickEvery
+		return busyTick
 	}
 	f.glance()
 	if f.config.Card.Gateway {
 		return tickEvery
 	}
 	wait := f.askGuide()
-	if f.askStripes(); f.now < f.spanAt+pollFor || len(f.spans) > 0 {
+	if f.askStripes(); f.now < f.spanAt+pollFor || len(f.spans) > 0 || f.outrun() {
 		return min(wait, busyTick)
 	}
 	return wait

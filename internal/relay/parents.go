@@ -14,7 +14,8 @@ const (
 	leastPatience = 2 * pollFor
 	mostPatience  = 32 * time.Second
 
-	shunFor = 10 * time.Second
+	shunFor    = 10 * time.Second
+	retryAfter = 250 * time.Millisecond // when all are shunned
 
 	// A follower that has lost all its parents tries this many times as many at once.
 	searchFactor = 3
@@ -95,6 +96,11 @@ func (f *follower) expect(patience time.Duration) {
 	f.patience = min(max(patience, leastPatience), mostPatience)
 }
 
+// outrun reports whether a parent has claimed blocks that the guide has yet to name.
+func (f *follower) outrun() bool {
+	return slices.ContainsFunc(f.parents, func(p *parent) bool { return p.claim > f.reached().Height })
+}
+
 // judge leaves the parents that have failed.
 func (f *follower) judge() {
 	f.judgedAt = f.now
@@ -172,7 +178,7 @@ func (f *follower) choose() {
 	}
 	if len(best) == 0 { // try them all again, but not at once
 		for key := range f.shunned {
-			f.shunned[key] = min(f.shunned[key], f.now+tickEvery)
+			f.shunned[key] = min(f.shunned[key], f.now+retryAfter)
 		}
 	}
 	for _, p := range slices.Backward(slices.Clone(f.parents)) {

@@ -9,7 +9,8 @@ import (
 )
 
 // filingInterval bounds how much of the journals a start has to replay.
-const filingInterval = 250 * time.Millisecond
+// A store that had nothing to file looks less often.
+const filingInterval, idleFilingInterval = 250 * time.Millisecond, time.Second
 
 func (s *Store) keepFiling() {
 	ticker := time.NewTicker(filingInterval)
@@ -20,7 +21,13 @@ func (s *Store) keepFiling() {
 		case <-s.closing:
 			return
 		}
-		if s.withFiles(s.file) != nil || s.fail(s.saveSnapshot()) != nil {
+		s.mu.Lock()
+		interval := idleFilingInterval
+		if s.changed {
+			interval = filingInterval
+		}
+		s.mu.Unlock()
+		if ticker.Reset(interval); s.withFiles(s.file) != nil || s.fail(s.saveSnapshot()) != nil {
 			return
 		}
 	}

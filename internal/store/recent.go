@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"sort"
 
 	"example.com/kestrel/ledger"
@@ -43,6 +44,13 @@ func (r *recent) trim(dropped ledger.Height) {
 		r.bytes -= r.spans[0].bytes
 		r.spans[0], r.spans = sizedSpan{}, r.spans[1:]
 	}
+}
+
+// Forget lets go of the commits that are in memory only to save reading them.
+func (s *Store) Forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recent.trim(math.MaxUint64)
 }
 
 func (r *recent) read(from ledger.Height, maxBytes int) *ledger.Span {
