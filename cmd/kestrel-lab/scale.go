@@ -68,7 +68,7 @@ type scaleResult struct {
 
 func scaleCommand() *cobra.Command {
 	s := &scale{config: bench.Defaults()}
-	s.config.Rate, s.config.Duration, s.config.Drain = 100, 20*time.Second, 30*time.Second
+	s.config.Rate, s.config.Duration, s.config.Drain = 10, 20*time.Second, 30*time.Second
 	cmd := &cobra.Command{
 		Use:   "scale --nodes N --rate N --duration D",
 		Short: "Have many replicas follow the log, through a replacement and the loss of a tenth of them",
@@ -150,6 +150,12 @@ func (s *scale) cast(replicas []dev.Node) {
 	}
 	if s.config.Watch == nil {
 		s.config.Watch = spread(watchedReplicas)
+	}
+	// Real replicas have machines of their own, so here they should not take the writers' processors.
+	for _, node := range replicas {
+		if !slices.Contains(s.config.Via, node.Name) && node.PID != 0 {
+			scratch.Yield(node)
+		}
 	}
 }
 

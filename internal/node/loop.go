@@ -240,6 +240,7 @@ func (n *node) publish() {
 		addNews(status, n.relay.News())
 	}
 	n.relay.Publish(status)
+	n.store.SetUnhurried(status.Relayed)
 	old := n.status.Swap(status)
 	n.publishedAt = time.Now()
 	roster := status.Roster

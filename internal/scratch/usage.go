@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"example.com/kestrel/internal/dev"
@@ -63,4 +64,12 @@ func UsageOf(node dev.Node) (u Usage) {
 	}
 	u.Connections = max(0, u.Connections-listeners)
 	return u
+}
+
+// Yield has a node give way to other processes, as far as the system lets it.
+func Yield(node dev.Node) {
+	const lowestPriority = 19
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, node.PID, lowestPriority)
+	// Linux may share the processors among sessions first, and each node has its own.
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", node.PID), []byte(strconv.Itoa(lowestPriority)), 0)
 }

@@ -9,8 +9,7 @@ import (
 )
 
 // filingInterval bounds how much of the journals a start has to replay.
-// A store that had nothing to file looks less often.
-const filingInterval, idleFilingInterval = 250 * time.Millisecond, time.Second
+const filingInterval = 250 * time.Millisecond
 
 func (s *Store) keepFiling() {
 	ticker := time.NewTicker(filingInterval)
@@ -21,15 +20,10 @@ func (s *Store) keepFiling() {
 		case <-s.closing:
 			return
 		}
-		s.mu.Lock()
-		interval := idleFilingInterval
-		if s.changed {
-			interval = filingInterval
-		}
-		s.mu.Unlock()
-		if ticker.Reset(interval); s.withFiles(s.file) != nil || s.fail(s.saveSnapshot()) != nil {
+		if s.withFiles(s.file) != nil || s.fail(s.saveSnapshot()) != nil {
 			return
 		}
+		ticker.Reset(s.stretch(filingInterval))
 	}
 }
 

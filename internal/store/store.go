@@ -69,6 +69,7 @@ type Store struct {
 	failure  error
 
 	backlog       atomic.Int64
+	unhurried     atomic.Bool
 	reading       chan struct{} // one token for each read of a segment
 	queued, hurry chan struct{}
 	spare         chan *segmentFile

@@ -13,6 +13,9 @@ import (
 const (
 	lingerTime  = 20 * time.Millisecond
 	lingerBytes = 1 << 20
+
+	unhurriedFactor = 50
+	maxUnhurried    = 3 * time.Second
 )
 
 // A group is the writes that share one sync.
@@ -61,6 +64,17 @@ func signal(c chan<- struct{}) {
 	}
 }
 
+// SetUnhurried says whether no other node counts on this disk, as with a replica.
+// Writes that nobody waits for are then synced and filed less often.
+func (s *Store) SetUnhurried(unhurried bool) { s.unhurried.Store(unhurried) }
+
+func (s *Store) stretch(wait time.Duration) time.Duration {
+	if s.unhurried.Load() {
+		return min(unhurriedFactor*wait, maxUnhurried)
+	}
+	return wait
+}
+
 // Backlog returns the bytes that have been written and are not yet durable.
 func (s *Store) Backlog() int { return int(s.backlog.Load()) }
 
@@ -96,7 +110,7 @@ func (s *Store) awaitWrites() (closing bool) {
 	for queued := s.queued; ; {
 		select {
 		case <-queued:
-			queued, lingered = nil, time.After(lingerTime)
+			queued, lingered = nil, time.After(s.stretch(lingerTime))
 		case <-lingered:
 			return false
 		case <-s.hurry:
