@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/dev"
@@ -203,5 +205,52 @@ func TestAGatewayOnlyNodeServesWithoutTheLog(t *testing.T) {
 	s.end(gateway)
 	if held := s.metric(gateway, "committed_height"); held > 0 {
 		s.Errorf("the gateway took %v blocks", held)
+	}
+}
+
+// The evidence enters at the far end of the relay, so the alarm must climb it and come down again.
+func TestAForkAlarmReachesEveryReplica(t *testing.T) {
+	s := beginWith(t, dev.Options{Replicas: 10}, 100)
+	s.load.Stop()
+	s.must(s.load.Wait().Err())
+	replicas := s.replicas()
+	last := client.Options{Node: replicas[len(replicas)-1]}
+	c := s.dial(last)
+	writer, err := c.NewWriter(s.ctx)
+	s.must(err)
+	receipt, err := writer.Append(s.ctx, "", []byte("5 mg"))
+	s.must(err)
+
+	// The leader and the voters sign a second block at that height.
+	keys := map[ledger.Key]*config.Node{}
+	for _, name := range s.acceptors() {
+		node, err := config.Load(s.node(name).Config)
+		s.must(err)
+		keys[node.Credentials.Key] = node
+	}
+	proposals := receipt.Commit.Proposals
+	rival, votes := proposals[len(proposals)-1], slices.Clone(receipt.Commit.Certificate.Votes)
+	lineage := ledger.NewLineage(keys[rival.Round.Leader.Node].Genesis)
+	s.must(lineage.Add(c.WithLineage(receipt).Lineage...))
+	sign := func(statement ledger.Statement) ledger.Signature {
+		return statement.Sign(lineage.ID(), keys[statement.By.Node].Credentials.PrivateKey).Signature
+	}
+	rival.Time++
+	rival.Signature = sign(rival.Statement())
+	for i, vote := range votes {
+		votes[i].Signature = sign(ledger.Statement{Kind: ledger.KindVote, By: vote.By, Tip: rival.Tip()})
+	}
+	last.Seen = bytes.NewReader(audit.Exhibit(lineage, &ledger.Commit{
+		Proposals: []ledger.Proposal{rival}, Certificate: ledger.Certificate{Tip: rival.Tip(), Votes: votes},
+	}))
+	for range s.dial(last).Read(s.ctx, client.Query{Fresh: true}) { // it shows the replica what it has seen
+	}
+	for _, name := range replicas {
+		s.await(func() error {
+			if s.metric(name, "fork") == 0 {
+				return fmt.Errorf("%s has not raised the alarm", name)
+			}
+			return nil
+		})
 	}
 }
