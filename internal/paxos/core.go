@@ -171,6 +171,9 @@ func (c *Core) Tick(now time.Time) {
 
 // Deadline returns how soon after the last tick the core wants another.
 func (c *Core) Deadline() time.Duration {
+	if c.relayed() {
+		return restFor
+	}
 	at := c.choresAt
 	if c.pool.news {
 		at = min(at, c.pool.sayAt)

@@ -57,6 +57,9 @@ func TestReplicaIsSilentUntilItIsGivenAPart(t *testing.T) {
 		return true
 	}
 	s.awaitFollowing(replica)
+	if rest := replica.core.Deadline(); rest < time.Second/2 {
+		t.Errorf("a replica's core wants to be woken after %v", rest)
+	}
 	s.restart(s.Leader(), replica)
 	s.awaitHealth()
 	s.Replace(s.Leader())
