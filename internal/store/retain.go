@@ -36,6 +36,9 @@ func (s *Store) Drop(below ledger.Height) error {
 				return err
 			}
 		}
+		if err := s.makeUpForOverrun(); err != nil {
+			return err
+		}
 		for p := pageOf(heights.Low); p.heights().High <= heights.High; p++ {
 			if err := s.folder.remove(s.index.file(p)); err != nil {
 				return err
@@ -59,6 +62,24 @@ func (s *Store) release(dropped segment) error {
 		}
 	}
 	return s.folder.remove(dropped.ID.file())
+}
+
+// makeUpForOverrun deletes the files that are kept for reuse while some segment takes their room.
+func (s *Store) makeUpForOverrun() error {
+	s.mu.Lock()
+	overran := slices.ContainsFunc(s.Segments, func(held segment) bool { return int(held.Bytes) > maxFreeSegments*s.segmentBytes })
+	s.mu.Unlock()
+	for overran {
+		select {
+		case id := <-s.free:
+			if err := s.folder.remove(id.file()); err != nil {
+				return err
+			}
+		default:
+			return nil
+		}
+	}
+	return nil
 }
 
 // forgetSegments returns the segments that it took out of the catalog, and the heights that they span.

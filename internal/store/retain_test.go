@@ -35,16 +35,17 @@ func segmentBytes(fs vfs.FS) (total int64) {
 	return total
 }
 
+// The bound must hold however late the next segment is, so this does not wait for it.
 func TestRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
-	synctest.Test(t, testRetentionBoundsTheDiskAndKeepsTheEvidence)
-}
-
-func testRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
 	const window = 16 * testSegmentBytes
 	r := openRig(t, newLog(1), vfs.NewMem())
 	r.sync(memory("seat"), paxos.Write{Charter: r.log.Charters[0]})
 	for range 100 {
-		r.advance(5)
+		low := r.Inventory().Top.Height + 1
+		snapshot := grow(r.log, len(r.log.Blocks)+5).Checkpoint()
+		r.commit(low, snapshot.Height)
+		r.sync(paxos.Write{Snapshot: snapshot})
+		r.settle()
 		check(t, r.Drop(r.Window(window, time.Time{})))
 	}
 	top := r.Inventory().Top.Height
@@ -109,6 +110,26 @@ func TestSegmentThatOverranIsNotReused(t *testing.T) {
 				t.Errorf("%s still takes %d bytes", name, size)
 			}
 		}
+	})
+}
+
+// A segment used to grow for as long as the next was late, and to take the disk past any window.
+func TestWritesWaitForTheNextSegmentBeforeOneOutgrowsTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blocks = 200
+		r := openRig(t, newLog(blocks), vfs.NewMem())
+		synctest.Wait()
+		release := stall(t, r.fs, func(name string) bool { return strings.HasSuffix(name, segmentsDir) })
+		for h := ledger.Height(1); h <= blocks; h++ {
+			r.Write(committed(r.log, h, h), func() {})
+			synctest.Wait()
+		}
+		if used := segmentBytes(r.fs); used > 16*testSegmentBytes || r.Backlog() == 0 {
+			t.Errorf("segments take %d bytes, and %d wait", used, r.Backlog())
+		}
+		release()
+		r.sync()
+		r.wantHeld(Range{1, blocks})
 	})
 }
 

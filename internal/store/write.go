@@ -176,15 +176,24 @@ func (w *writer) sync(snapshot *state.Snapshot) error {
 	return nil
 }
 
-// rollIfReady lets a segment run over its size rather than wait for the next.
+// maxOverrun is how many times its size a segment may grow before writes wait for
+// the next. Retention drops only whole segments, so this keeps the disk within twice its window.
+const maxOverrun = 13
+
+// rollIfReady lets a segment run over its size, up to a point, rather than wait for the next.
 func (w *writer) rollIfReady() {
-	if w.journal.offset < w.store.segmentBytes {
-		return
+	var next *segmentFile // stays nil if the store has failed or is closing
+	switch s := w.store; {
+	case w.journal.offset >= maxOverrun*s.segmentBytes:
+		next = <-s.spare
+	case w.journal.offset >= s.segmentBytes:
+		select {
+		case next = <-s.spare:
+		default:
+		}
 	}
-	select {
-	case next := <-w.store.spare:
+	if next != nil {
 		w.begin(next)
-	default:
 	}
 }
 
@@ -196,6 +205,7 @@ func (w *writer) begin(next *segmentFile) {
 
 // prepareSpares keeps the live journal's next segment ready.
 func (s *Store) prepareSpares(number uint64) {
+	defer close(s.spare)
 	for ; ; number++ {
 		next, err := s.newSegment(liveJournal, number)
 		if s.fail(err) != nil {
