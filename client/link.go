@@ -44,7 +44,8 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 	}
 	transport := &http.Transport{
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
-			conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, address)
+			dialer := net.Dialer{Timeout: connectTimeout, Resolver: &net.Resolver{Dial: dialNameServer}}
+			conn, err := dialer.DialContext(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}
@@ -67,6 +68,16 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 		connect.WithAcceptCompression("gzip", nil, nil), // it would cost more than all the checking
 		connect.WithReadMaxBytes(api.MaxResponseBytes))
 	return link{api.NewLogClient(client, url, options), api.NewAdminClient(client, url, options)}
+}
+
+// dialNameServer ends a query with its lookup. The resolver would wait out its
+// own timeout for a server that is silent, long after the client is closed.
+func dialNameServer(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+	}
+	return conn, err
 }
 
 // A socket is a connection that some context will close, unless it is closed first.
