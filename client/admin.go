@@ -182,7 +182,10 @@ func (c *Client) Vouch(ctx context.Context, name string) (vouched bool, _ error)
 			return vouched, err
 		}
 		if err == nil && views[0].value.GetFresh() {
-			if !needsVouch(views[0].value, name, vouched) {
+			// Only the leader hears every node, so another's view cannot say that a silent one is down.
+			partial := !leads(views[0].value) && c.options.Node == ""
+			awaited := slices.ContainsFunc(views, func(v view) bool { return len(c.vouchesFor(member.GetKey(), v.value.GetBid())) > 0 })
+			if !awaited && !needsVouch(views[0].value, name, vouched || partial) {
 				return vouched, nil
 			}
 			why = fmt.Errorf("the log is going on, but %s still waits for its seat", name)
