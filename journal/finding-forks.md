@@ -36,7 +36,9 @@ branch. So the recovery file carries the blocks from the last checkpoint, and ev
 **Whose lives.** Nodes drawing their own seats for the recovery takes a second trip to every machine. The root key's holder
 draws them instead. The danger in a life that comes from a file is that it is taken again after a disk is lost. So a node
 takes it only with a memory from before the era. Getting that twice takes a backup, or running the command on a node that was
-erased and has not caught up, and either is an old disk, which the margin allows for.
+erased and has not caught up, and either is an old disk, which the margin allows for. A review found that the second
+needs no backup, which the threat model did not say. Seating only folders that hold blocks would leave out the new node in the liar's
+place, and still seat one that is half caught up. So the runbook forbids it, and the threat model counts it as a rollback.
 
 **Orphans are compared by entry, not by block.** A liar may change one entry of a full batch, and sending the others again
 would double them. A wrong guess in the first test was that the kept branch stands still once the sides meet: a batch that was

@@ -110,6 +110,12 @@ func (p *Plan) Era() uint64 { return p.Restart.Recovery.Generation.Era() }
 
 // check requires a plan from which a node would start in the recovery's era.
 func (p *Plan) check(genesis *ledger.Genesis) error {
+	// The root key does not sign the changes, so none may be of a kind that discards entries.
+	for _, change := range p.Restart.Changes {
+		if change.Kind != state.Admit && change.Kind != state.Recover && change.Kind != state.Revoke {
+			return fmt.Errorf("it holds a change of kind %d, which no recovery makes", change.Kind)
+		}
+	}
 	lineage, recovery := ledger.NewLineage(genesis), &p.Restart.Recovery
 	if err := errors.Join(lineage.CheckRecovery(recovery), recovery.Matchmakers.Check(genesis.Policy.LeastAcceptors)); err != nil {
 		return err
