@@ -173,8 +173,10 @@ func (o *operation) replaceAndLook() {
 		o.t.Errorf("the actions are %q", actions)
 	}
 
-	if code, _ := o.get(regexp.MustCompile(`\w+/$`).ReplaceAllString(o.console.URL, "guess/view.json")); code != http.StatusForbidden {
-		o.t.Errorf("a wrong secret got %d", code)
+	for _, path := range []string{"view.json", "guess/view.json"} {
+		if code, _ := o.get(regexp.MustCompile(`\w+/$`).ReplaceAllString(o.console.URL, path)); code != http.StatusForbidden {
+			o.t.Errorf("/%s, without the secret, got %d", path, code)
+		}
 	}
 	o.until("the console marks the replacement", func() bool {
 		_, view := o.get(o.console.URL + "view.json")

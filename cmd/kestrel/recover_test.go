@@ -134,6 +134,7 @@ func TestRecovery(t *testing.T) {
 			seen := filepath.Join(dir, "loser.evidence")
 			f.run("", "read", "--node", loser.Node, "--evidence", seen).exits(cli.ExitDone)
 			before := f.run("", "read", "--raw", "--node", winner.Node).exits(cli.ExitDone).stdout
+			other := f.run("", "read", "--raw", "--node", loser.Node).exits(cli.ExitDone).stdout
 			check(t, f.HealNetwork())
 			f.awaitAlarm(winner.Node)
 			f.run("refused\n", "append", "--node", winner.Node).exits(cli.ExitFork)
@@ -145,6 +146,7 @@ func TestRecovery(t *testing.T) {
 			if !strings.HasPrefix(kept, before) || strings.Count(kept, "\n") != length || strings.Contains(kept, "refused") {
 				t.Fatalf("the log holds %q, and should have %d entries that begin %q", kept, length, before)
 			}
+			wantOnlyMoved(t, kept, before, other)
 			f.run("after\n", "append").exits(cli.ExitDone)
 			for _, name := range honest {
 				f.run("", "read", "--raw", "--fresh", "--node", name).prints(kept + "after\n")
@@ -161,6 +163,18 @@ func TestRecovery(t *testing.T) {
 			f.wantOnlyLiarsNamed(append(honest, spare), aside)
 			check(t, f.CheckRunning())
 		})
+	}
+}
+
+// wantOnlyMoved requires that all that the kept branch has gained is of the other branch, and that it has none of it twice.
+func wantOnlyMoved(t *testing.T, kept, before, other string) {
+	t.Helper()
+	had, others := slices.Collect(strings.Lines(before)), slices.Collect(strings.Lines(other))
+	for line := range strings.Lines(kept[len(before):]) {
+		if slices.Contains(had, line) || !slices.Contains(others, line) {
+			t.Errorf("the kept branch gained %q; it had %q, and the other %q", line, had, others)
+		}
+		had = append(had, line)
 	}
 }
 

@@ -63,13 +63,10 @@ func TestExplore(t *testing.T) {
 
 func TestForks(t *testing.T) {
 	total := explore(t, ExploreFork)
-	if total["fork"] == 0 && *seeds >= 100 {
-		t.Error("no history forked")
+	if *seeds < 100 {
+		return // a replay
 	}
-	if *seeds < 1000 {
-		return // too few to be sure of the rarer offences
-	}
-	if 3*total["fork"] < 2*total["history"] {
+	if 2*total["fork"] < total["history"] || *seeds >= 1000 && 3*total["fork"] < 2*total["history"] {
 		t.Errorf("only %d of %d histories forked", total["fork"], total["history"])
 	}
 	for _, offence := range []ledger.Offence{
