@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -243,7 +244,10 @@ func TestAForkAlarmReachesEveryReplica(t *testing.T) {
 	last.Seen = bytes.NewReader(audit.Exhibit(lineage, &ledger.Commit{
 		Proposals: []ledger.Proposal{rival}, Certificate: ledger.Certificate{Tip: rival.Tip(), Votes: votes},
 	}))
-	for range s.dial(last).Read(s.ctx, client.Query{Fresh: true}) { // it shows the replica what it has seen
+	for _, err := range s.dial(last).Read(s.ctx, client.Query{Fresh: true}) { // it shows the replica what it has seen
+		if !errors.Is(err, client.ErrForked) {
+			s.Fatalf("the read gave %v", err)
+		}
 	}
 	for _, name := range replicas {
 		s.await(func() error {
