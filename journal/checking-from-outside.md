@@ -1,0 +1,67 @@
+# Checking from outside
+
+## The problem
+
+The simulator and the package tests were written by those who wrote the code, and share their blind spots. The promises
+needed a check that knows only the documents and the public client, on real processes, under load and faults.
+[docs/promises.md](../docs/promises.md) is the list, and [docs/chaos.md](../docs/chaos.md) the method.
+
+## Choices
+
+**Direct rules, and Porcupine second.** Receipts carry positions, so there is no order to search for: sorting the record
+gives the one candidate log, and each promise is a pass over it. Porcupine's memory grows with the square of a history
+(reasoned, not measured), so it gets an even sample with the positions renumbered. Windows of consecutive operations were
+the other option, but miss an append that is overtaken across a window's edge. Each hand-made history that breaks
+real-time order or freshness must be caught by both.
+
+**A range is one line.** A reader adds up a hash of each entry with its position, and the checker compares that with a
+prefix sum. So reading the whole log back from ten nodes adds ten lines, and not two million.
+
+**The budget counts places.** From outside one cannot tell which group is in office half way through a replacement, so a
+leaver and its newcomer count as one. That demands a little less progress than is promised, and never more. Asking the
+cluster for its groups would have been sharper, but would let the system say when it is to be excused.
+
+**Limits were fixed before the first run**: 45 s for progress and 90 s for health, from the longest timer in the protocol
+and a shared machine. They find stalls, not slowness, so each result also gives the longest wait.
+
+**Load comes in rushes.** A node's cost follows blocks, not entries, and 1,000 evenly spaced appends a second fill two
+cores. So clients rest for about 120 ms between bursts, and for 6 ms around each fault. A run then takes about three cores.
+
+## A wrong guess
+
+A reader pinned to every node looked like pure gain. But a read wakes a spare, which then follows the log, so newcomers
+had no history to copy, and the planted bug `early-release` went unnoticed. Newcomers are now emptied first, half the time.
+All twelve planted bugs are caught.
+
+## What it found
+
+No run of unplanted code gave a wrong answer: nothing was lost, repeated, reordered or stale, and no audit named anyone.
+Every violation was a stall or a crash. All runs were on one 32-core virtual machine, shared with other work.
+
+| | Seeds | What the record showed | Why other tests missed it (a guess, from outside) | State |
+|---|---|---|---|---|
+| 1 | 2, 6, 8, 10, 15, 26, 1004 | After a vouch the log went on, but the round that reseats the others lacked the same quorum, so the cluster never got healthy | they stopped once the log went on | fixed in 222537e |
+| 2 | 16, 17 | A node that opened its data folder on a full disk exited | it takes two faults at once | fixed in 222537e |
+| 3 | 21, 27; later 15, 16, 26 | A leader that could send but not hear stopped the log for good | it takes a one-way cut that is not healed | fixed in 20a3089 |
+| 4 | 68 | Three acceptors, one mute and the leader on a 680 KB/s link: receipts slowed, and then there were none for 36 s | it takes more load than the link carries | open at 68ba12e |
+
+| Commit | Seeds of 60 s | Failed | Acknowledged | Faults |
+|---|---|---|---|---|
+| 8b69d52 | 1 to 30 | 10 (1, 2 and 3 above) | 4,756,154 | 686 |
+| 20072ec, without `one-way` and `full-disk` | 1001 to 1014 | 1 (1) | 2,204,538 | 379 |
+| 33b6242, stopped when 3 was fixed | 1 to 28 | 3 (3) | 3,495,278 | 693 |
+| 68ba12e | 1 to 100 | 4: seeds 68, 87, 88 and 89 | 14,093,799 | 2,661 |
+
+Seeds 87 to 89 were not healthy within 90 s. They failed in the same second, with leaders changing all the while, when
+another experiment had taken the machine's load average to about 2,400. That is the likely cause, but they count as
+failures and were not run again. The median of each run's longest stall was 1.3 s, and the longest that passed was 43 s.
+
+The last row also holds 20,095,706 attempts, 2,544,382 resends with receipts, 111,764 fresh reads, 3,131 spells of demanded
+progress or standstill, and 12 times that it vouched. Its faults, by kind:
+
+| | | | | | |
+|---|---|---|---|---|---|
+| kill 165 | stop 63 | pause 167 | power 180 | blackout 168 | clock 64 |
+| empty-disk 166 | old-disk 175 | bit-flips 55 | cut-files 45 | slow-disk 73 | full-disk 68 |
+| partition 205 | one-way 113 | partial 145 | delay 62 | loss 76 | thin-link 62 |
+| reset 58 | lost-replies 93 | garbage 29 | archive 50 | replace 322 | cancel 57 |
