@@ -45,7 +45,7 @@ by one, until the scrub got there. That took 6 to 10 s on a small disk, and woul
 *Fix:* a bad proposal has the next 2,048 read at once. *Missed because* tests damaged single records, on logs that the scrub
 covers in a moment. *Test:* `TestARunOfDamagedProposalsIsFoundAtOnce`.
 
-## Open: a quorum behind a thin link stops instead of slowing
+## A quorum behind a thin link stopped instead of slowing
 
 Seed 68: three acceptors, one mute, and the leader's links held to 680 KB/s under a load of several times that. Receipts
 took 1.5 s, then 6 s, and then stopped. No answer was wrong. The same set-up with 2,500 appends a second repeats it: in two
@@ -61,6 +61,8 @@ everything every second; the copies fill the link; and the leader steps down aft
 | double the fetch timeout, up to 16 s | 30 s and 45 s |
 | let resends back off to 8 s | 30 s and 35 s |
 
-None is a cure, and none was kept. The last two rows come from a badly overloaded machine. The lab's links also buffer up to
-4 MiB a connection, which hides a backlog from the sender for longer than most real links would. Not tried: limiting what a gateway
-has in flight, and a fetch's size, by what has lately been committed.
+None was a cure: they spaced the copies out, but the first copy alone, up to 24 MB, was half a minute of the link.
+
+*Fix:* a gateway has a window, which halves when entries queue for 250 ms and doubles when they do not; the longer fetch timeout was kept
+too. The same set-up then acknowledged a steady 1,150 a second, in two runs of 36 s. *Missed because* the simulator's links have
+delay and loss, but no width. *Test:* `TestAStalledLogIsSentLittleAndAQuickOneMuch`.

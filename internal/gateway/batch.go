@@ -16,20 +16,20 @@ const (
 
 	// What seems lost is sent again after firstPatience, doubling up to maxPatience.
 	firstPatience = 300 * time.Millisecond
-	maxPatience   = time.Second
+	maxPatience   = 2 * time.Second
 )
 
 // A pace decides when batches go, and when they are taken for lost.
 type pace struct {
 	nextBatch  time.Time
 	progressed time.Time // when an entry from here was last committed
-	newest     time.Time // the latest arrival among those entries
+	newest     time.Time // when the latest of those was sent
 }
 
-func (p *pace) progress(now, arrived time.Time) {
+func (p *pace) progress(now, sent time.Time) {
 	p.progressed = now
-	if arrived.After(p.newest) {
-		p.newest = arrived
+	if sent.After(p.newest) {
+		p.newest = sent
 	}
 }
 
@@ -52,20 +52,21 @@ func (g *Gateway) resendAll() {
 
 // flush sends all that can be sent, or says how long it is too early to.
 func (g *Gateway) flush() (wait time.Duration) {
-	if len(g.due) == 0 && !g.barrierDue() {
+	if (len(g.due) == 0 || !g.window.hasRoom()) && !g.barrierDue() {
 		return 0
 	}
 	if wait := g.pace.nextBatch.Sub(g.now); wait > 0 {
 		return wait
 	}
-	b := batcher{submit: g.submit, entries: make([][]byte, 0, len(g.due))}
-	for _, w := range g.due {
-		if w.due = false; len(w.queue) > 0 && !g.early(w) {
-			b.addUnsent(w, g.now)
+	b := batcher{submit: g.submit, window: &g.window, entries: make([][]byte, 0, len(g.due))}
+	// A writer that the window cuts short goes to the back, so that all get their turn.
+	for len(g.due) > 0 && g.window.hasRoom() {
+		w := g.due[0]
+		g.due[0], g.due, w.due = nil, g.due[1:], false
+		if len(w.queue) > 0 && !g.early(w) && !b.addUnsent(w, g.now) {
+			g.markDue(w)
 		}
 	}
-	clear(g.due)
-	g.due = g.due[:0]
 	b.batch.Barriers = g.takeBarrier()
 	b.send()
 	return 0
@@ -83,23 +84,30 @@ func (g *Gateway) submit(batch *state.Batch) {
 // A batcher cuts entries into batches.
 type batcher struct {
 	submit  func(*state.Batch)
+	window  *window
 	batch   state.Batch
 	bytes   int
 	entries [][]byte // shared by the appends, to save an allocation each
 }
 
-// addUnsent adds w's unsent entries as far as the first gap, one of each number.
-func (b *batcher) addUnsent(w *writer, now time.Time) {
+// addUnsent adds w's unsent entries as far as the first gap, one of each
+// number. It reports whether the window had room for them all.
+func (b *batcher) addUnsent(w *writer, now time.Time) bool {
 	if w.sent == w.next {
 		w.since = now
 	}
 	_, unsent := w.queue.split(w.sent)
 	for i := 0; i < len(unsent) && unsent[i].sequence <= w.sent; i++ {
 		if p := &unsent[i]; p.sequence == w.sent {
+			if !b.window.hasRoom() {
+				return false
+			}
 			b.add(w.id, p)
-			w.sent++
+			b.window.send(cost(p.entry), now)
+			w.sent, p.sentAt = w.sent+1, now
 		}
 	}
+	return true
 }
 
 func (b *batcher) add(w state.Writer, p *pending) {

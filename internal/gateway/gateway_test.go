@@ -166,13 +166,32 @@ func TestEntriesCommittedInSkippedBlocksAreFound(t *testing.T) {
 func TestResendBeyondReach(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.send(entries("a", 1, gateway.ResendWindow+1)...)
-		w.commit()
+		w.run(time.Second)
 		w.send(entries("a", 1, 2)...).want(gateway.ErrAlreadyApplied, 1)
 
 		w.leader.ReadError = errors.New("no peer answers")
 		w.send(entries("a", 2, 2)...).want(w.leader.ReadError)
 		w.leader.ReadError, w.leader.Discarded = nil, w.leader.Head().Height
 		w.send(entries("a", 2, 2)...).want(gateway.ErrAlreadyApplied)
+	})
+}
+
+// Chaos seed 68 found this: behind a thin link, second copies of all that waited left no room for the first.
+func TestAStalledLogIsSentLittleAndAQuickOneMuch(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c := w.send(entries("a", 1, 30_000)...)
+		wait(5 * time.Second)
+		w.sent()
+		wait(4 * time.Second)
+		again := 0
+		for _, batch := range w.sent() {
+			again += len(batch.Appends[0].Entries)
+		}
+		if again == 0 || again > 2000 {
+			t.Errorf("%d of 30,000 entries were sent again in 4 s of stall", again)
+		}
+		w.run(3 * time.Second)
+		c.wantAllAcknowledged()
 	})
 }
 

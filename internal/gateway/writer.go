@@ -22,6 +22,7 @@ type pending struct {
 	stream   *Stream
 	index    uint64 // on its stream
 	arrived  time.Time
+	sentAt   time.Time // zero unless it takes room in the window
 }
 
 // An arrival is an entry that has passed its checks.
@@ -100,10 +101,14 @@ func (g *Gateway) onBlock(b *state.Block, commit ledger.Commit) {
 			var used queue
 			w.next = run.First + run.Count
 			used, w.queue = w.queue.split(w.next)
-			g.settle(used, b.Block, proof, offset-run.First)
-			if len(used) > 0 {
-				g.pace.progress(g.now, used[0].arrived)
+			for i := range used {
+				if p := &used[i]; !p.sentAt.IsZero() {
+					g.window.committed(cost(p.entry), g.now.Sub(p.sentAt), g.now)
+					g.pace.progress(g.now, p.sentAt)
+					p.sentAt = time.Time{}
+				}
 			}
+			g.settle(used, b.Block, proof, offset-run.First)
 			clear(used) // the rest of the queue would keep their payloads alive
 			w.sent, w.since, w.patience = max(w.sent, w.next), g.now, firstPatience
 			g.review(w)
@@ -137,6 +142,9 @@ func (g *Gateway) onSkip(sessions *state.Sessions) {
 
 // rewind starts w again from its session, so that all its entries are sent again.
 func (g *Gateway) rewind(w *writer) {
+	for i := range w.queue {
+		g.recall(&w.queue[i])
+	}
 	session, err := g.sessions.Lookup(w.id)
 	if err != nil {
 		g.refuse(w.queue, err)
@@ -149,6 +157,13 @@ func (g *Gateway) rewind(w *writer) {
 		w.next, w.sent = session.Next, session.Next
 	}
 	g.review(w)
+}
+
+// recall frees the entry's room in the window, if it has any.
+func (g *Gateway) recall(p *pending) {
+	if !p.sentAt.IsZero() {
+		g.window.used, p.sentAt = g.window.used-cost(p.entry), time.Time{}
+	}
 }
 
 // review forgets w if it has no entries, and otherwise sees that any unsent ones go.

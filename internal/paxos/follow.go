@@ -17,6 +17,7 @@ const (
 
 	fetchTimeout = time.Second
 	pollFor      = fetchTimeout / 2 // how long a fetch waits at its source for a commit
+	maxSlowness  = 4
 	maxPolls     = 1024
 
 	// FetchBytes is about how much of the committed log one reply should carry.
@@ -42,6 +43,7 @@ type follower struct {
 
 	source   ledger.Key // of the fetch in flight, or zero
 	askedAt  time.Duration
+	slowness int // doubles the timeout, so that a thin link is not filled with copies of one reply
 	askAt    time.Duration
 	failures int          // picks the source
 	known    ledger.Round // how far a long lineage has come
@@ -122,8 +124,10 @@ func (c *Core) retryEarly() error {
 func (c *Core) fetch() {
 	f := &c.follow
 	if f.source != (ledger.Key{}) {
-		if c.now < f.askedAt+fetchTimeout && !c.needsBaseElsewhere() {
+		if late := c.now >= f.askedAt+fetchTimeout<<f.slowness; !late && !c.needsBaseElsewhere() {
 			return
+		} else if late {
+			f.slowness = min(f.slowness+1, maxSlowness)
 		}
 		c.fetchFailed()
 	}
@@ -313,6 +317,9 @@ func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 		f.known, helped = m.Charters[len(m.Charters)-1].Base.Round, true // nothing has named the last yet
 	}
 	if from == f.source && helped {
+		if c.now < f.askedAt+fetchTimeout/2 {
+			f.slowness = max(f.slowness-1, 0)
+		}
 		f.source = ledger.Key{}
 	} else if from == f.source {
 		f.askAt = f.askedAt + retryEvery

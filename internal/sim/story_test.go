@@ -150,8 +150,7 @@ func TestALeaderThatDiesAfterYieldingIsSettledByPromises(t *testing.T) {
 	s := tell(t, Options{Acceptors: 5})
 	leader := s.Leader()
 	s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
-		switch m := m.(type) {
-		case *paxos.Prepare: // it proposes one last block, which no one gets
+		if m, ok := m.(*paxos.Prepare); ok { // it proposes one last block, which no one gets
 			s.writers[0].gateway = leader
 			s.writers[0].append(1)
 			s.Intercept = func(from, to *Machine, m paxos.Message) bool {
