@@ -192,6 +192,8 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 		return nil
 	}
 	switch {
+	case n.barred(from): // the network asked before the disk had been read
+		return nil
 	case lane == peer.History:
 		return n.history.Receive(from, frame)
 	case lane == peer.Watch:

@@ -30,7 +30,7 @@ func (n *node) barred(key ledger.Key) bool {
 	case <-n.started:
 		return n.watch.Barred(key)
 	default:
-		return false // nothing is sent or handled yet
+		return false // nothing is sent yet, and receive asks again
 	}
 }
 

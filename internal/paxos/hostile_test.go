@@ -316,3 +316,18 @@ func TestOnlyAnOperatorCanRevoke(t *testing.T) {
 		t.Error("a revoked operator revoked another")
 	}
 }
+
+func TestAReleasedKeyThatClaimsToLeadIsSentNoBatches(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	thief := l.Seat(2)
+	l.Add(state.Controls{Changes: []state.Change{
+		{Kind: state.Replace, Swaps: []state.Swap{{Old: thief.Node, New: l.Seat(3).Node}}}, {Kind: state.Release, Node: thief.Node},
+	}})
+	l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 3)))
+	v := newVictim(t, l)
+	round := ledger.Round{Number: l.Head().Round.Number + 1, Leader: thief}
+	pulse := &Pulse{Card: state.Card{Enrolment: l.Nodes[2].Enrolment}, Life: thief.Life, Leading: &Leading{Tip: ledger.Tip{Round: round}}}
+	if err := v.Step(thief.Node, pulse); err != nil || slices.Contains(v.Receivers(), thief.Node) {
+		t.Errorf("it is sent every batch: %v", err)
+	}
+}

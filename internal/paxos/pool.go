@@ -172,7 +172,7 @@ func (p *pool) next(now time.Duration) *pooled {
 // Receivers returns the nodes that a gateway should send its batches to, perhaps including this one.
 func (c *Core) Receivers() []ledger.Key {
 	nodes := append(c.chain.charter().Acceptors.Nodes(), c.roster().Keys(fed)...)
-	if leader := c.Leader().Node; leader != (ledger.Key{}) {
+	if leader := c.Leader().Node; leader != (ledger.Key{}) && !c.released(leader) { // any node can claim to lead
 		nodes = append(nodes, leader)
 	}
 	slices.SortFunc(nodes, ledger.Key.Compare)

@@ -48,7 +48,7 @@ func (n *Network) serve(raw net.Conn) {
 	}
 	r, lane := n.remote(c.peer.Key), theirs.lane
 	r.setAddress(heard, theirs.address)
-	if lane == greeting {
+	if lane == greeting || n.config.Barred(r.key) {
 		return
 	}
 

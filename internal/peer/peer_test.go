@@ -438,3 +438,19 @@ func BenchmarkLane(b *testing.B) {
 		})
 	}
 }
+
+func TestABarredNodeIsHungUpOnBeforeItSendsAnything(t *testing.T) {
+	authority := enroltest.Authority(t)
+	config := nodeConfig(t, authority, "south")
+	config.Barred = func(ledger.Key) bool { return true }
+	north, south := start(t, nodeConfig(t, authority, "north")), start(t, config)
+	c, err := north.dial(t.Context(), south.Address(), Blocks)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.close()
+	timeout := time.AfterFunc(patience, c.close)
+	if c.awaitHangUp(); !timeout.Stop() {
+		t.Error("it was left to send a frame of 128 MiB")
+	}
+}

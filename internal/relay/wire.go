@@ -55,11 +55,11 @@ type Contact struct {
 	PeerAddress, ClientAddress string
 }
 
-// Contacts lists the acceptors that the roster wants.
+// Contacts lists the acceptors that the roster wants, and that may be spoken to.
 func Contacts(roster *state.Roster) []Contact {
 	var contacts []Contact
 	for i := range roster.Members {
-		if m := &roster.Members[i]; m.Acceptor {
+		if m := &roster.Members[i]; m.Acceptor && !roster.IsRevoked(m.Key()) {
 			contacts = append(contacts, Contact{m.Key(), m.PeerAddress, m.ClientAddress})
 		}
 	}

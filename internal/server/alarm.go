@@ -58,7 +58,12 @@ func (s *server) compare(seen [][]byte) ([]byte, error) {
 	return s.watcher.Compare(headers), nil
 }
 
-func (s *server) Report(_ context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
+func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
+	turn := s.allowance(ctx, reports) // the watch judges one at a time, and word of a fork waits behind them
+	if err := turn.await(ctx); err != nil {
+		return nil, wire(err)
+	}
+	defer turn.release(1)
 	proofs := make(ledger.Verdict, len(req.Proofs))
 	for i := range proofs {
 		proofs[i] = new(ledger.Proof)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
 )
 
 // maxLobby bounds the connections that have yet to say who they are.
@@ -19,6 +20,7 @@ const maxLobby = 1 << 11
 // strangers who connect and wait cannot keep anyone out.
 type door struct {
 	usages *usages
+	barred func(ledger.Key) bool
 
 	mu     sync.Mutex
 	lobby  []net.Conn
@@ -55,6 +57,9 @@ func (d *door) admit(conn net.Conn) bool {
 	id, err := enrol.IdentityOf(certificate)
 	if err != nil {
 		return false
+	}
+	if d.barred(id.Key) { // it is let in to be told so, but not at its hospital's cost
+		id = enrol.Identity{}
 	}
 	allowed := d.usages.allowance(id, connections)
 	if !allowed.try(1) {

@@ -13,11 +13,17 @@ import (
 
 const (
 	// maxExports bounds the Evidence calls that read the disk at once. Others wait.
-	maxExports       = 2
+	// It is more than a hospital may have, since a client can read as slowly as it likes.
+	maxExports       = 8
 	exportChunkBytes = 256 << 10
 )
 
 func (s *server) Evidence(ctx context.Context, _ *api.EvidenceRequest, client *connect.ServerStream[api.EvidenceResponse]) error {
+	turn := s.allowance(ctx, exports)
+	if err := turn.await(ctx); err != nil {
+		return wire(err)
+	}
+	defer turn.release(1)
 	select {
 	case s.exports <- struct{}{}:
 		defer func() { <-s.exports }()

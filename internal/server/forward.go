@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"sync"
 	"time"
 
@@ -30,6 +31,19 @@ func pass[Req, Res any](ctx context.Context, s *server, patience time.Duration, 
 		return err
 	})
 	return res, err
+}
+
+// confirmed has an acceptor judge the caller's key first, if this node has no roster to do it by.
+func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if s.gatewayOnly {
+			if _, err := pass(r.Context(), s, upstreamPatience, api.LogClient.Members, &api.MembersRequest{}); err != nil {
+				_ = connect.NewErrorWriter().Write(w, r, err) // it fails only if the client has gone
+				return
+			}
+		}
+		handler(w, r)
+	}
 }
 
 // barrier is the gateway's Barrier, by way of the upstream's if there is one.
@@ -108,7 +122,9 @@ func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.Sta
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	res, err := pass(asking, f.server, patience, api.LogClient.Status, req)
-	if err != nil {
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return nil, err
+	} else if err != nil {
 		return f.server.Status(ctx, req)
 	}
 	res.Node, res.Bid = f.credentials.Name, nil
@@ -270,6 +286,9 @@ func (c *conduit) send(ctx context.Context, client *appendStream) {
 		c.mu.Lock()
 		if c.closed = err != nil; c.closed {
 			_ = c.leg.CloseRequest() // receive learns of any failure
+		} else if c.upstream.barred(c.leg.to.key) {
+			err = errBarred
+			c.post(ctx, reply{from: c.leg.to, err: err})
 		} else {
 			c.sent += uint64(len(req.Entries))
 			err = c.leg.Send(req)

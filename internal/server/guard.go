@@ -56,13 +56,19 @@ func sender(ctx context.Context) enrol.Identity { return ctx.Value(senderKey{}).
 // guard checks rights and limits before any of a request's body is read.
 func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		refuse := func(err error) { _ = failures.Write(w, r, wire(err)) } // it fails only if the client has gone
+		control := http.NewResponseController(w)
+		refuse := func(err error) {
+			// No limit counts a refused call, so it must not be left to linger. These fail only if the client has gone.
+			_ = control.SetReadDeadline(time.Now().Add(s.stallTimeout))
+			_ = control.SetWriteDeadline(time.Now().Add(2 * s.stallTimeout)) // HTTP/1.1 waits for the body first
+			_ = failures.Write(w, r, wire(err))
+		}
 		id, err := enrol.IdentityOf(r.TLS.PeerCertificates[0])
 		if err != nil {
 			refuse(connect.NewError(connect.CodeUnauthenticated, err))
 			return
 		}
-		sender := id // whose limits count
+		sender := id
 		if id.Node && r.Header.Get(hospitalHeader) != "" {
 			if id, err = s.onBehalf(id, r.Header); err != nil {
 				refuse(err)
@@ -72,6 +78,9 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 		r = r.WithContext(context.WithValue(context.WithValue(r.Context(), identityKey{}, id), senderKey{}, sender))
 		check := func() error { return s.checkKey(r.Context()) }
 		if err := check(); err != nil {
+			if s.watcher.Barred(sender.Key) {
+				w.Header().Set("Connection", "close") // it may date from when the key was its hospital's
+			}
 			refuse(err)
 			return
 		}
@@ -85,16 +94,15 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 			refuse(invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes))
 			return
 		}
-		limit := s.usages.allowance(sender, uses)
+		limit := s.allowance(r.Context(), uses)
 		if !s.door.admitted(r.Context().Value(connKey{}).(net.Conn)) || !limit.try(1) {
 			refuse(errBusy)
 			return
 		}
 		defer limit.release(1)
 
-		control := http.NewResponseController(w)
 		if r.URL.Path != api.LogAppendStreamProcedure && r.ContentLength != 0 {
-			body := &meteredBody{ReadCloser: r.Body, limit: s.usages.allowance(sender, bodyBytes)}
+			body := &meteredBody{ReadCloser: r.Body, limit: s.allowance(r.Context(), bodyBytes)}
 			defer func() { body.limit.release(body.bytes) }()
 			r.Body = body
 			_ = control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines

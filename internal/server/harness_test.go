@@ -38,6 +38,8 @@ type node struct {
 	stop      context.CancelFunc
 
 	cutOff    atomic.Bool // batches and requests are lost
+	losing    atomic.Bool // batches are lost, though a leader is heard
+	onWake    atomic.Pointer[func()]
 	idle      atomic.Bool
 	unhealthy atomic.Bool
 	requests  atomic.Int64
@@ -79,7 +81,7 @@ func (n *node) order(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-n.gateway.Sent:
-			if batches := n.gateway.Batches(); !n.cutOff.Load() {
+			if batches := n.gateway.Batches(); !n.cutOff.Load() && !n.losing.Load() {
 				n.leader.Order(batches...)
 				n.gateway.Hear()
 			}
@@ -129,9 +131,14 @@ func (n *node) change(change state.Change) {
 }
 
 func (n *node) key(i int) ledger.Key       { return n.leader.Seat(i).Node }
-func (n *node) Wake()                      {}
 func (n *node) Heard() func(int) bool      { return func(int) bool { return false } }
 func (n *node) Acceptors() []relay.Contact { return nil }
+
+func (n *node) Wake() {
+	if f := n.onWake.Load(); f != nil {
+		(*f)()
+	}
+}
 
 // Vouch has a use for only the first.
 func (n *node) Vouch(context.Context, ledger.Vouch) error {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
 
@@ -27,6 +28,9 @@ func (jsonCodec) Marshal(message any) ([]byte, error) {
 func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if len(data) == 0 {
 		return nil
+	}
+	if bytes.Count(data, []byte{','}) > maxFields {
+		return errFields
 	}
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
 		return fmt.Errorf("want a JSON object of the request's fields, with bytes in base64 %s", jsonFault.FindString(err.Error()))

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
 )
 
 // A resource is something of which a hospital may use only so much at one node.
@@ -21,6 +22,8 @@ const (
 	otherCalls
 	bodyBytes // of calls in progress, append streams aside
 	heldPages // read from the log, and not yet taken by their client
+	exports   // Evidence calls that read the disk, or are about to
+	reports   // that are being judged, or are about to be
 	resources
 )
 
@@ -36,21 +39,29 @@ var hospitalLimits = [resources]int64{
 	// Each of these can hold some megabytes for as long as its client stalls.
 	appendStreams: 64,
 	heldPages:     128,
+
+	// Each of these takes a turn at something that the whole node shares.
+	exports: 2,
+	reports: 2,
 }
+
+// relayShares is how many hospitals' limits one node may use for the calls that it passes on.
+const relayShares = 4
 
 // A usage is what is left of the limits of one hospital, or of one key.
 type usage [resources]*semaphore.Weighted
 
-// usages holds a usage for each hospital and each key. Only the root key makes either.
+// usages holds a usage for each hospital and each key, which only the root key
+// makes, and for each hospital that a node has passed calls on for.
 type usages struct{ sync.Map }
 
-func (us *usages) of(holder any, share int64) *usage {
+func (us *usages) of(holder any, halves int64) *usage {
 	if u, ok := us.Load(holder); ok {
 		return u.(*usage)
 	}
 	fresh := new(usage)
 	for r, limit := range hospitalLimits {
-		fresh[r] = semaphore.NewWeighted(limit / share)
+		fresh[r] = semaphore.NewWeighted(limit * halves / 2)
 	}
 	u, _ := us.LoadOrStore(holder, fresh)
 	return u.(*usage)
@@ -60,10 +71,24 @@ func (us *usages) of(holder any, share int64) *usage {
 type allowance struct{ own, hospital *semaphore.Weighted }
 
 func (us *usages) allowance(id enrol.Identity, r resource) allowance {
-	if id.Node { // it speaks for a whole hospital, which it has held to these limits
-		return allowance{us.of(id.Key, 1)[r], us.of(id.Hospital, 1)[r]}
+	return allowance{us.of(id.Key, 1)[r], us.of(id.Hospital, 2)[r]}
+}
+
+// A guest is a hospital whose calls a node passes on, or with no name, all of them.
+type guest struct {
+	node     ledger.Key
+	hospital string
+}
+
+// allowance is that of the call that ctx belongs to. One that was passed on counts
+// neither against its node's hospital, which any client could then shut out, nor
+// against the one that the node names, which any node could.
+func (s *server) allowance(ctx context.Context, r resource) allowance {
+	id, via := caller(ctx), sender(ctx)
+	if id == via {
+		return s.usages.allowance(id, r)
 	}
-	return allowance{us.of(id.Key, 2)[r], us.of(id.Hospital, 1)[r]}
+	return allowance{s.usages.of(guest{via.Key, id.Hospital}, 2)[r], s.usages.of(guest{node: via.Key}, 2*relayShares)[r]}
 }
 
 // try takes n if both the client and its hospital have that much left.

@@ -47,7 +47,7 @@ func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor,
 		return nil, err
 	}
 	c := &cursor{gateway: s.gateway, spans: req.Spans, filter: filter{req.Origin, req.Key}, next: ledger.Position(req.From), stop: head.End()}
-	c.pages = s.usages.allowance(sender(ctx), heldPages)
+	c.pages = s.allowance(ctx, heldPages)
 	if req.Last > 0 {
 		c.next = head.End() - min(head.End(), ledger.Position(req.Last))
 	}

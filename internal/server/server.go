@@ -98,9 +98,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		upstream: newUpstream(&config), gatewayOnly: config.GatewayOnly,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}
-	defer s.upstream.transport.CloseIdleConnections()
+	defer s.upstream.close()
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
-	s.door = door{usages: &s.usages, inside: map[net.Conn]func(){}}
+	s.door = door{usages: &s.usages, barred: s.watcher.Barred, inside: map[net.Conn]func(){}}
 	s.service.Store(newService())
 	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	web := &http.Server{
@@ -152,6 +152,7 @@ func (s *server) handler(monitor http.Handler) http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(api.MaxRequestBytes),
 		connect.WithCompression("gzip", nil, nil), // it would cost more than all the rest
+		connect.WithCodec(protoCodec{}),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
@@ -159,8 +160,8 @@ func (s *server) handler(monitor http.Handler) http.Handler {
 	mux.Handle(api.NewLogHandler(forwarder{s}, options))
 	mux.Handle(api.NewAdminHandler(s, options))
 	mux.Handle("/", monitor)
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("GET /debug/pprof/", s.confirmed(pprof.Index))
+	mux.HandleFunc("GET /debug/pprof/profile", s.confirmed(pprof.Profile))
+	mux.HandleFunc("GET /debug/pprof/trace", s.confirmed(pprof.Trace))
 	return s.guard(mux, connect.NewErrorWriter(options))
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -138,12 +139,14 @@ func (s *server) await(ctx context.Context, done func(*paxos.Status) bool) (*pax
 }
 
 // freshStatus returns a status that holds every change made before the call.
+// One of them may be the caller's revocation, which this node had not heard of.
 func (s *server) freshStatus(ctx context.Context) (*paxos.Status, error) {
 	head, err := s.head(ctx, true)
 	if err != nil {
 		return nil, err
 	}
-	return s.await(ctx, func(status *paxos.Status) bool { return status.Committed.Height >= head.Height })
+	status, err := s.await(ctx, func(status *paxos.Status) bool { return status.Committed.Height >= head.Height })
+	return status, cmp.Or(err, s.checkKey(ctx))
 }
 
 // A heartbeat times a stream's signs of life.

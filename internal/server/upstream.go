@@ -35,10 +35,17 @@ const (
 	upstreamPause    = 25 * time.Millisecond // after one that failed
 )
 
+var errBarred = errors.New("its key is revoked or convicted")
+
 // An upstream is the way to one acceptor at a time.
 type upstream struct {
 	acceptors func() []relay.Contact
-	transport *http.Transport
+	barred    func(ledger.Key) bool
+
+	// Each hospital has a copy of template, and so a connection of its own. Streams
+	// that are pushed back use up their connection's window, and hold up all the others.
+	template   *http.Transport
+	transports sync.Map
 
 	mu      sync.Mutex
 	current *acceptor
@@ -48,6 +55,7 @@ type upstream struct {
 type acceptor struct {
 	api.LogClient
 	address string
+	key     ledger.Key
 }
 
 func newUpstream(config *Config) *upstream {
@@ -64,7 +72,13 @@ func newUpstream(config *Config) *upstream {
 	}
 	transport.TLSClientConfig.DynamicRecordSizingDisabled = true
 	transport.Protocols.SetHTTP2(true)
-	return &upstream{acceptors: config.Node.Acceptors, transport: transport}
+	return &upstream{acceptors: config.Node.Acceptors, barred: config.Watch.Barred, template: transport}
+}
+
+func (u *upstream) close() {
+	for _, transport := range u.transports.Range {
+		transport.(*http.Transport).CloseIdleConnections()
+	}
 }
 
 // Do sends a request in the name of the client whose call led to it.
@@ -72,7 +86,11 @@ func (u *upstream) Do(r *http.Request) (*http.Response, error) {
 	id := caller(r.Context())
 	r.Header.Set(hospitalHeader, id.Hospital)
 	r.Header.Set(clientHeader, hex.EncodeToString(id.Key[:]))
-	return u.transport.RoundTrip(r)
+	transport, ok := u.transports.Load(id.Hospital)
+	if !ok {
+		transport, _ = u.transports.LoadOrStore(id.Hospital, u.template.Clone())
+	}
+	return transport.(*http.Transport).RoundTrip(r)
 }
 
 // onBehalf returns the client for whom a node has passed a call on.
@@ -83,7 +101,7 @@ func (s *server) onBehalf(node enrol.Identity, header http.Header) (enrol.Identi
 	}
 	id := enrol.Identity{Name: "a client of " + node.Name, Hospital: header.Get(hospitalHeader), Writer: true, Reader: true}
 	key, err := hex.DecodeString(header.Get(clientHeader))
-	if err != nil || len(key) != len(id.Key) || len(id.Hospital) > ledger.MaxStringBytes {
+	if err != nil || len(key) != len(id.Key) || enrol.CheckName("hospital", id.Hospital) != nil {
 		return node, invalid("the headers %s and %s name no client", hospitalHeader, clientHeader)
 	}
 	id.Key = ledger.Key(key)
@@ -102,7 +120,7 @@ func (u *upstream) pick() *acceptor {
 		}
 		address := all[i].ClientAddress
 		u.current = &acceptor{api.NewLogClient(u, "https://"+address,
-			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes)), address}
+			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes)), address, all[i].Key}
 	}
 	return u.current
 }
@@ -136,7 +154,10 @@ func forward[T any](ctx context.Context, u *upstream, patience time.Duration, ca
 		a := u.pick()
 		try, cancel := context.WithCancel(ctx)
 		timer := time.AfterFunc(min(patience, time.Until(giveUp)), cancel)
-		value, err := call(try, a)
+		value, err := none, errBarred
+		if !u.barred(a.key) {
+			value, err = call(try, a)
+		}
 		if inTime := timer.Stop(); inTime && err == nil {
 			context.AfterFunc(ctx, cancel)
 			return value, nil
