@@ -72,7 +72,7 @@ func (c *Client) survey(ctx context.Context) error {
 		a := <-answers
 		waiting--
 		switch {
-		case a.value:
+		case a.value && (c.options.Node == "" || c.nodes.member(c.options.Node) != nil): // a replica may lag an admission
 			return nil
 		case a.err == nil && err != nil:
 			err = nil
