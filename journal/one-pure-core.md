@@ -18,6 +18,14 @@ sent nothing, never failed again, and never turned back. It needed a lost propos
 no hand-written test of ours would have combined. `TestLostProposalsAreFetchedFromTheLeader` keeps it.
 
 **Planted bugs** stay outside the core, in the simulated caller: sending before the sync, keeping a seat across a restart,
-dropping the memory, an empty disk that speaks for old seats, a false holding, and lost stops. The first seeds to catch
-them were 0, 0, 0, 70, 9 and 0. Three of the six are caught by the audit of all statements before they cause any fork, which
-makes blame a sharper test of the protocol than agreement is.
+dropping the memory, an empty disk that speaks for old seats, a false holding, and lost stops. At the baseline the first seeds
+to catch them were 0, 0, 0, 70, 9 and 0. Three of the six were caught by the audit of all statements, before they caused any fork, which
+makes blame a sharper test of the protocol than agreement is. The 9 was luck: after the data path changed, a thousand or so seeds missed the
+false holding, so the simulator now checks every release as it is committed.
+
+**The baseline** is commit `200d9d4`. 10,000 seeds passed on its core: 1.55 million entries, 99,000 rounds, 390,000 losses of power, 58,000
+erased disks and 12,000 old ones.
+
+**Signing after the sync.** We signed a vote at once and only held back the sending. An audit of everything ever signed, sent or not, then
+blamed an operator who had rightly vouched for a disk: the vote was lost in a crash, and the node's later promise contradicted it.
+The core now returns an unsigned `Pledge`.

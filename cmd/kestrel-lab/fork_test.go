@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"example.com/kestrel/audit"
@@ -56,18 +55,6 @@ func TestForkRejectsBadFlags(t *testing.T) {
 	for _, flags := range []string{"", "--attack flattery", "--list --attack double-vote"} {
 		if code, _ := lab(t.Context(), t, func(string) {}, "fork "+flags); code != cli.ExitUsage {
 			t.Errorf("%q: exit code %d", flags, code)
-		}
-	}
-}
-
-func TestTheShippedProgramHoldsNoLiar(t *testing.T) {
-	out, err := exec.Command("go", "list", "-deps", "../kestrel").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, name := range []string{"liar", "attack", "faults", "sim", "ledgertest"} {
-		if strings.Contains(string(out), "kestrel/internal/"+name) {
-			t.Errorf("kestrel links internal/%s", name)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package gateway takes clients' entries to the leader and answers them from
+// Package gateway takes clients' entries to the acceptors and answers them from
 // the committed log.
 //
 // Nothing replies to a gateway. The leader drops whatever is not next for its
@@ -34,7 +34,7 @@ type Config struct {
 	Seat    ledger.Seat
 	Lineage *ledger.Lineage
 	Log     Log
-	Submit  func(*state.Batch) // to the leader; never blocks, and may lose the batch
+	Submit  func(*state.Batch) // to the acceptors; never blocks, and may lose the batch
 	Wake    func()             // makes an idle node follow the log
 	Logger  *slog.Logger
 }

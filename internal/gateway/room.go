@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxHeldBytes bounds the unanswered entries. It is less than a leader queues
-	// for one gateway, so all of them can be on their way at once.
+	// maxHeldBytes bounds the unanswered entries. An acceptor's pool has room
+	// for this much from ten gateways at once.
 	maxHeldBytes = 24 << 20
 	// maxOriginBytes is one hospital's share of that, however many streams it opens.
 	maxOriginBytes = maxHeldBytes / 2

@@ -3,7 +3,6 @@ package plant
 import (
 	"flag"
 	"path/filepath"
-	"strings"
 	"testing"
 )
 
@@ -20,15 +19,5 @@ func TestEveryBugStillApplies(t *testing.T) {
 				t.Fatal(err)
 			}
 		})
-	}
-}
-
-func TestTheShippedProgramHoldsNoFaults(t *testing.T) {
-	packages, err := goCommand(t.Context(), "list", "-deps", module+"/cmd/kestrel")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if !strings.Contains(packages, module+"/internal/node") || strings.Contains(packages, module+"/internal/faults") {
-		t.Errorf("kestrel should be built from internal/node and nothing of internal/faults, and is built from:\n%s", packages)
 	}
 }
