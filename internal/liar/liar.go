@@ -142,9 +142,15 @@ func (l *liar) forge(in frame) bool {
 		}
 	}
 	if n := len(l.held.Entries); n > 0 && bytes.Contains(l.held.Entries[n-1], []byte(forgery.Last)) {
-		batch := paxos.Encode(&paxos.Submit{ID: paxos.BatchID{Gateway: l.seat, Number: 1}, Batch: state.Batch{Appends: []state.Appends{l.held}}})
+		id := paxos.BatchID{Gateway: l.seat, Number: 1}
+		batch := paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: []state.Appends{l.held}}})
 		l.hear(l.faces[0], l.seat.Node, batch)
 		l.hear(l.faces[1], l.seat.Node, bytes.ReplaceAll(batch, []byte(forgery.Old), []byte(forgery.New)))
+		for _, f := range l.faces { // an honest core orders only what a majority has
+			for _, acceptor := range f.Status().Charter.Acceptors.Nodes() {
+				_ = f.Step(acceptor, &paxos.Have{Batches: []paxos.BatchID{id}})
+			}
+		}
 		l.orders.Forgery = nil
 	}
 	return true
