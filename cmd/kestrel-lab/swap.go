@@ -30,6 +30,7 @@ type swap struct {
 	config                          bench.Config
 	retain                          config.Size
 	control, killLeader, deadLeaver bool
+	killOther, pauseOther, flooded  bool
 
 	cmd     *cobra.Command
 	cluster *scratch.Cluster
@@ -44,6 +45,8 @@ type swapResult struct {
 	SwitchedMS    float64 `json:"switched_ms,omitempty"`
 	ReleasedMS    float64 `json:"released_ms,omitempty"`
 	CPUPerMillion float64 `json:"server_cpu_s_per_million,omitempty"`
+	FloodPerS     float64 `json:"flood_acked_per_s,omitempty"`
+	ResidentMiB   []int64 `json:"resident_mib,omitempty"` // of the largest node, each second
 }
 
 func swapCommand() *cobra.Command {
@@ -61,7 +64,10 @@ func swapCommand() *cobra.Command {
 	flags.BoolVar(&s.control, "control", false, "replace nothing, for comparison")
 	flags.BoolVar(&s.killLeader, "kill-leader", false, "kill the leader instead of replacing anything")
 	flags.BoolVar(&s.deadLeaver, "dead-leaver", false, "kill the other leaver a quarter of the way through")
-	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver")
+	flags.BoolVar(&s.killOther, "kill-other", false, "kill an acceptor that does not lead, instead of replacing anything")
+	flags.BoolVar(&s.pauseOther, "pause-other", false, "freeze an acceptor that does not lead, instead of replacing anything")
+	flags.BoolVar(&s.flooded, "flood", false, "have one more hospital append as fast as it can, instead of replacing anything")
+	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver", "kill-other", "pause-other", "flood")
 	return cmd
 }
 
@@ -80,8 +86,10 @@ func (s *swap) run(ctx context.Context) (err error) {
 	if s.load, err = s.cluster.Load(ctx, s.config); err != nil {
 		return err
 	}
+	memory := watchMemory(s.cluster)
 	disturbed := s.disturb(ctx)
 	s.result.Result = s.load.Wait()
+	s.result.ResidentMiB = memory()
 	if ctx.Err() != nil {
 		return conclude(s.cmd, s.result, s.result.Err())
 	}
@@ -116,8 +124,15 @@ func (s *swap) disturb(ctx context.Context) error {
 		s.load.SleepUntil(ctx, s.config.Duration/2)
 	}
 	s.result.EventS = s.load.Elapsed().Round(time.Millisecond).Seconds()
-	if s.killLeader {
+	switch {
+	case s.killLeader:
 		return s.kill(leader.Old)
+	case s.killOther:
+		return s.kill(other.Old)
+	case s.pauseOther:
+		return s.pause(other.Old)
+	case s.flooded:
+		return s.flood(ctx)
 	}
 	cli.Progress(s.cmd, "replacing %s, the leader, by %s, and %s by %s", leader.Old, leader.New, other.Old, other.New)
 	progress, err := s.cluster.Operator.Replace(ctx, swaps, nil)
