@@ -135,13 +135,11 @@ func filler(entries int) []string {
 
 func (f *Fork) alterEntry(ctx context.Context) error {
 	const last = "the end of the batch"
-	batch := filler(fullBatch)
-	batch[fullBatch/2], batch[fullBatch-1] = prescribed, last
-	forgery := &liar.Forgery{Old: prescribed, New: forged, Last: last}
+	forgery := &liar.Forgery{Old: prescribed, New: forged, Last: last, Entries: fullBatch, EntryBytes: entryBytes}
 	return steps(
 		func() error { return f.corrupt(ctx, f.Liars[0]) },
 		func() error { return f.split(liar.Orders{Forgery: forgery}) },
-		func() error { return f.Readers[0].append(ctx, batch...) },
+		func() error { return f.Readers[0].append(ctx, prescribed, last) },
 		func() error { return f.compare(ctx, f.Readers[0].Receipt.Position+1) },
 		func() error {
 			if count := f.Readers[0].Receipt.Commit.Proposals[0].Count; count != fullBatch {

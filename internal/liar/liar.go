@@ -34,9 +34,12 @@ type Orders struct {
 }
 
 // A Forgery holds back the appends of the first side's one writer up to the one that contains
-// Last, so that they make one block. The second side gets that block too, with
+// Last, and sets them in the middle of one block of Entries. The second side gets that block too, with
 // New in the place of Old, which must be as long.
-type Forgery struct{ Old, New, Last string }
+type Forgery struct {
+	Old, New, Last      string
+	Entries, EntryBytes int // it fills the block itself, for a gateway sends little to a leader that commits nothing
+}
 
 type liar struct {
 	network *peer.Network
@@ -143,7 +146,8 @@ func (l *liar) forge(in frame) bool {
 	}
 	if n := len(l.held.Entries); n > 0 && bytes.Contains(l.held.Entries[n-1], []byte(forgery.Last)) {
 		id := paxos.BatchID{Gateway: l.seat, Number: 1}
-		batch := paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: []state.Appends{l.held}}})
+		appends := []state.Appends{forgery.fill("before", forgery.Entries/2), l.held, forgery.fill("after", forgery.Entries-forgery.Entries/2-n)}
+		batch := paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: appends}})
 		l.hear(l.faces[0], l.seat.Node, batch)
 		l.hear(l.faces[1], l.seat.Node, bytes.ReplaceAll(batch, []byte(forgery.Old), []byte(forgery.New)))
 		for _, f := range l.faces { // an honest core orders only what a majority has
@@ -154,6 +158,16 @@ func (l *liar) forge(in frame) bool {
 		l.orders.Forgery = nil
 	}
 	return true
+}
+
+func (f *Forgery) fill(writer string, entries int) state.Appends {
+	a := state.Appends{Writer: state.Writer{Origin: "filler", ID: writer}, First: 1}
+	e := ledger.Entry{Origin: a.Writer.Origin, Writer: writer, Payload: bytes.Repeat([]byte("."), f.EntryBytes)}
+	for range entries {
+		e.Sequence++
+		a.Entries = append(a.Entries, ledger.Marshal(&e))
+	}
+	return a
 }
 
 // hold keeps whatever part of the appends is next, for a gateway resends what is held.
