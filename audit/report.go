@@ -20,7 +20,7 @@ type Report struct {
 	Head      ledger.Header // the highest committed block
 	Committed int           // blocks
 	Unproven  int           // blocks that nothing shows to be committed
-	Orphans   int           // charters whose lineage is incomplete
+	Orphans   int           // charters whose lineage is incomplete; not the appends that a recovery orphans
 	Rejected  int           // forged or foreign charters, and statements of those that are checked on sight
 }
 

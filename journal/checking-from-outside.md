@@ -43,7 +43,7 @@ Every violation was a stall or a crash. All runs were on one 32-core virtual mac
 | 1 | 2, 6, 8, 10, 15, 26, 1004 | After a vouch the log went on, but the round that reseats the others lacked the same quorum, so the cluster never got healthy | they stopped once the log went on | fixed in 222537e |
 | 2 | 16, 17 | A node that opened its data folder on a full disk exited | it takes two faults at once | fixed in 222537e |
 | 3 | 21, 27; later 15, 16, 26 | A leader that could send but not hear stopped the log for good | it takes a one-way cut that is not healed | fixed in 20a3089 |
-| 4 | 68 | Three acceptors, one mute and the leader on a 680 KB/s link: receipts slowed, and then there were none for 36 s | it takes more load than the link carries | open at 68ba12e |
+| 4 | 68 | Three acceptors, one mute and the leader on a 680 KB/s link: receipts slowed, and then there were none for 36 s | it takes more load than the link carries | open at 68ba12e; fixed in f390f89 |
 
 | Commit | Seeds of 60 s | Failed | Acknowledged | Faults |
 |---|---|---|---|---|

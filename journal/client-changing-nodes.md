@@ -17,7 +17,7 @@ other work (load average 30 to 45). They are single runs: believe the counts, an
 | Move when the gateway's heartbeats stop | Reasoned: misses a gateway that is alive but cut off, or that holds one entry back. |
 | After a second without progress, ask another node for a fresh head, and move only if that comes first | Chosen. A fresh head goes through the log, so it comes only if that node can commit now. Without a quorum nothing is resent (`TestStalledClusterGetsNoResends`). |
 
-Progress means that the *oldest* entry was answered.
+Progress means that the *oldest* entry was answered. The second was later [cut to 60 ms](data-path.md).
 
 We guessed that the fresh head alone would prevent a storm. It did not. With the whole lab on 2 cores and 100,000 appends
 a second offered, waits were over ten seconds and pauses of one second were ordinary. Clients made 7 moves for silence,

@@ -11,7 +11,7 @@ nodes, every honest node knew 20 to 495 ms after the network healed. Nothing lar
 **Whom to tell.** Random partners would in time connect all 1,000 nodes to each other. A ring with strides of 1, 2, 4, ...
 keeps ten connections each and ten hops. It misses two sides that can talk only by some other pair, so nodes with parts also
 talk to all of each other, and try released members and strangers in turn. Replicas have since left the ring for the
-relay's tree, which costs an idle one far less: see [relay.md](relay.md).
+relay's links, which cost an idle one far less: see [relay.md](relay.md).
 
 **Two heads are not enough.** Lineages show every fork between rounds. Within one round, blocks at different heights show
 nothing, so the higher node looks up its own header at the lower height, which retention never drops. The same blindness lets a

@@ -5,8 +5,8 @@
 // Trust starts at a [Genesis]. A [Lineage] extends it with each [Charter], the
 // proof that a round may continue the log. Against a lineage one can check a
 // [Commit], which shows that a block is in the log for good, and a [Receipt],
-// which shows the same of one [Entry]. A [Proof] shows that a node lied, and
-// needs genesis alone.
+// which shows the same of one [Entry]. A [Proof] shows who committed an offence,
+// and needs genesis alone.
 //
 // docs/formats.md specifies the bytes.
 package ledger

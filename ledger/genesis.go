@@ -99,7 +99,7 @@ func (g *Genesis) Code(c *Codec) {
 // A Role is what an enrolled key may sign.
 type Role string
 
-// Nodes sign statements, and operators vouches.
+// Nodes sign statements, and operators vouches and warrants.
 const (
 	RoleNode     Role = "node"
 	RoleOperator Role = "operator"

@@ -10,7 +10,7 @@ import (
 // A Life is a random number that a node draws when it is set up and at every start.
 type Life uint64
 
-// A Seat is one run of one node. Votes are cast by seats, not nodes, because a
+// A Seat is one life of one node. Votes are cast by seats, not nodes, because a
 // process cannot tell that its disk is last week's backup.
 type Seat struct {
 	Node Key

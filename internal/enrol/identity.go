@@ -30,7 +30,7 @@ type Identity struct {
 	Node     bool // may join the cluster and serve clients
 	Writer   bool // may append, with its hospital as the origin
 	Reader   bool // may read
-	Operator bool // may change membership and vouch for disks
+	Operator bool // may change the members, revoke keys and vouch for disks
 }
 
 // IdentityOf reads a certificate that the caller has verified against the root.

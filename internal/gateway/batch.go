@@ -34,7 +34,7 @@ func (p *pace) progress(now, sent time.Time) {
 }
 
 // lost reports whether to send w's entries again. Age alone will not do: a long
-// queue at the leader would be answered with a second copy of itself. But the
+// queue in the pools would be answered with a second copy of itself. But the
 // queue is in order, so they are lost if later entries have overtaken them, or
 // if nothing is moving at all.
 func (p *pace) lost(w *writer, now time.Time) bool {

@@ -104,7 +104,7 @@ func (g *Gateway) Commit(c paxos.Commit) {
 	g.post(func(in *inbox) { in.commits = append(in.commits, c) })
 }
 
-// Resend sends again all that is not committed, because the leader has changed.
+// Resend sends again all that is not committed, because a new leader may lack it.
 func (g *Gateway) Resend() {
 	g.post(func(in *inbox) { in.resend = true })
 }

@@ -12,7 +12,7 @@ import (
 // A Machine is what a node runs on. Fault runs supply one that misbehaves.
 type Machine struct {
 	FS     vfs.FS
-	Dial   func(ctx context.Context, address string) (net.Conn, error) // to peers
+	Dial   func(ctx context.Context, address string) (net.Conn, error) // to peers, and to an upstream
 	Listen func(network, address string) (net.Listener, error)         // for clients
 	Now    func() time.Time                                            // for the core's timers
 }

@@ -1,6 +1,6 @@
 // Package node wires one member together: it gives the consensus core a clock,
-// a disk and a network, and puts the gateway, the history and the server around
-// it. It decides nothing about safety.
+// a disk and a network, and puts the gateway, the history, the relay, the watch
+// and the server around it. It decides nothing about safety.
 package node
 
 import (
@@ -245,8 +245,8 @@ func (n *node) Vouch(ctx context.Context, v ledger.Vouch) error {
 	}
 }
 
-// submit sends a batch to every acceptor. This node's own core gets it by way of
-// the frame too, so that every batch is checked and hashed alike.
+// submit sends a batch to every acceptor, newcomer and leaver. This node's own core
+// gets it by way of the frame too, so that every batch is checked and hashed alike.
 func (n *node) submit(batch *state.Batch) {
 	n.batches++
 	frame := paxos.Encode(&paxos.Submit{ID: paxos.BatchID{Gateway: n.seat, Number: n.batches}, Batch: *batch})

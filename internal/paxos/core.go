@@ -7,10 +7,11 @@
 //
 // Safety rests on four files. chain.go holds the blocks, acceptor.go and
 // matchmaker.go say when a statement may be signed, and memory.go is what they
-// must not forget. The rest only makes progress, since everything that it
-// produces is checked by package ledger: bid.go and settle.go open rounds,
-// leader.go fills them from the batches in pool.go, steward.go changes the
-// members, follow.go catches up, and pulse.go decides who is alive.
+// must not forget. bid.go and settle.go open rounds, with charters that package
+// ledger checks, and leader.go fills them from the batches in pool.go. follow.go
+// catches up, pulse.go decides who is alive, and restart.go goes on after a fork.
+// steward.go changes the members. No other node checks when it releases one or
+// lets entries go, so that no entry is lost rests on it too.
 package paxos
 
 import (

@@ -125,7 +125,8 @@ type Status struct {
 	HealthyThrough ledger.Height
 	// Problems says, in sentences, what stands in the way. Only a leader or a candidate knows.
 	Problems []string
-	// Peers is what members last said of themselves. Only a leader hears from all.
+	// Peers is what members last said of themselves. Only a leader hears from all,
+	// and not even it from those that are relayed to.
 	Peers map[ledger.Key]PeerStatus
 
 	// A candidate that is short of a quorum names its round and the seats that

@@ -15,7 +15,7 @@ func (c *Core) Complain(problems []string) {
 	c.complaints = own.problems
 }
 
-// Leads reports whether the node is the leader, which alone hears from every member.
+// Leads reports whether the node is the leader, which alone hears from every member with a part.
 func (s *Status) Leads() bool { return s.Leader == s.Seat }
 
 // Current reports whether a member is alive, and every certified seat that it

@@ -141,8 +141,8 @@ func (d *draft) admit(a state.Appends, sessions *state.Sessions, place *ledger.H
 	d.entries, d.leaves = append(d.entries, a.Entries[applied:]...), append(d.leaves, a.Leaves[applied:]...)
 }
 
-// extend signs and sends the block after parent. The draft has been applied to
-// the head state. The block goes out while this node's own disk is still writing it.
+// extend signs and proposes the block after parent. The draft has been applied to
+// the head state. The proposal goes out while this node's own disk is still writing the block.
 func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) {
 	l := c.lead
 	b := &ledger.Block{Records: ledger.Marshal(&d.controls), Entries: d.entries, Leaves: d.leaves}

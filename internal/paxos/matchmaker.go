@@ -122,7 +122,7 @@ func (c *Core) onStop(from ledger.Key, m *Stop) {
 	c.answerWithList(seat, stop, m.Round, from)
 }
 
-// raiseFloor forgets the bookings that a certificate has retired. It needs no
+// raiseFloor forgets the bookings that a certificate has settled. It needs no
 // write of its own: a floor that falls back in a crash brings them back with it.
 func (c *Core) raiseFloor() {
 	floor := higher(c.memory.floor, c.chain.committed.Round)

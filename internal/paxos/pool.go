@@ -11,11 +11,11 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// Payloads do not pass through the leader. A gateway sends each batch to every
-// acceptor, where it waits in the pool. Once a majority has it, a proposal names
-// it, so a slow gateway delays only its own entries. Only whole blocks, checked
-// against their headers, leave this file, so nothing in it bears on safety.
-// Whatever it loses is sent again or fetched.
+// A gateway sends each batch to every acceptor, where it waits in the pool, so
+// the leader need hand out no payloads but late ones. Once a majority has a batch,
+// a proposal names it, so a slow gateway delays only its own entries. Only whole
+// blocks, checked against their headers, leave this file, so nothing in it bears
+// on safety. Whatever it loses is sent again or fetched.
 
 const (
 	maxPoolBytes = 256 << 20
@@ -250,7 +250,7 @@ func (p *pool) assumeSpread() {
 	}
 }
 
-// onPropose takes the leader's next block. A newcomer is sent blocks before it
+// onPropose takes the leader's next proposal. A newcomer is sent them before it
 // has a seat, so that it can vote from the first block of its round.
 func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 	if from != m.Round.Leader.Node {

@@ -38,8 +38,8 @@ type Lane uint8
 // The numbers are part of the format.
 const (
 	Control Lane = 0 // small messages of the protocol
-	Blocks  Lane = 1 // blocks with their entries
-	Batches Lane = 2 // entries on their way into a block
+	Blocks  Lane = 1 // proposals, and blocks that were fetched
+	Batches Lane = 2 // entries, from a gateway to the acceptors
 	History Lane = 3 // backfill and reads of old blocks
 	Watch   Lane = 4 // heads to compare, and evidence of forks
 	Relay   Lane = 5 // the committed log, on its way to replicas

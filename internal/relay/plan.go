@@ -17,7 +17,7 @@ const (
 	acceptorRoom = stripes
 	replicaRoom  = 2 * stripes
 
-	// MaxChildren bounds the replicas that one node feeds. It leaves room for orphans.
+	// MaxChildren bounds the replicas that one node feeds. It leaves room for those whose parents fail.
 	MaxChildren = 2 * replicaRoom
 
 	// standbys is how many replicas stand between the planned parents and the acceptors.

@@ -1,6 +1,7 @@
 // Package server serves the API of proto/kestrel/v1 to clients and operators,
 // as gRPC and as plain HTTP and JSON. It checks who is asking and how much, and
-// leaves the outcome of appends and barriers to the gateway.
+// leaves the outcome of appends and barriers to a gateway: this node's, or on a
+// replica or a gateway-only node, an acceptor's (forward.go).
 package server
 
 import (

@@ -111,9 +111,9 @@ func (b *Barrier) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &b.Number)
 }
 
-// A Batch is what a gateway asks the leader to order. The leader drops, without
-// a word, whatever is not next for its writer: a gateway learns outcomes only
-// from the committed log, and resends until it has.
+// A Batch is what a gateway sends to every acceptor, for the leader to order. The
+// leader drops, without a word, whatever is not next for its writer: a gateway
+// learns outcomes only from the committed log, and resends until it has.
 type Batch struct {
 	Appends  []Appends
 	Barriers []Barrier

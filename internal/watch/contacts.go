@@ -22,7 +22,7 @@ const (
 // contacts returns the nodes to send this turn's beacon to. Most are the same at
 // each turn, since a new one costs a connection.
 //
-// Replicas, of which there may be thousands, keep to the relay's tree: each
+// Replicas, of which there may be thousands, keep to the relay's links: each
 // compares heads with its guide, and news goes to parents and children alike.
 func (w *Watch) contacts(turn int, news bool) (nodes []ledger.Key) {
 	status := w.config.Status()

@@ -1,0 +1,46 @@
+# The design journal
+
+Each page gives a problem, the options, what was measured and what only reasoned about, and the wrong guesses.
+A page tells of the time when it was written. For how things are now, start with [the architecture](../docs/architecture.md).
+
+## Consensus
+
+- [one-pure-core.md](one-pure-core.md): why catching up and membership are in the core, and why it signs only after the sync.
+- [data-path.md](data-path.md): payloads go straight to the acceptors, and are ordered once a majority has them.
+- [roster-and-bids.md](roster-and-bids.md): a replacement is a wish in the log, which any leader works towards.
+- [sessions.md](sessions.md): exactly once, with a bounded table that keeps no positions.
+
+## Clients and the network
+
+- [gateway.md](gateway.md): a gateway learns outcomes only from the log; when it resends, and what it costs.
+- [client-changing-nodes.md](client-changing-nodes.md): when a client leaves its gateway, without causing a storm.
+- [peer-transport.md](peer-transport.md): a connection for each lane and direction, and noticing dead ones.
+- [relay.md](relay.md): replicas take stripes from three parents, and not everything from one.
+
+## Storage
+
+- [storage-layout.md](storage-layout.md): one journal, tables by height, direct writes, and telling rot from a torn tail.
+- [history-and-archive.md](history-and-archive.md): how fast to backfill, whom to ask, and who uploads.
+
+## Blame
+
+- [auditor.md](auditor.md): auditing a million blocks while checking few signatures.
+- [lists-in-proofs.md](lists-in-proofs.md): keeping a proof small when a liar pads its list.
+- [finding-forks.md](finding-forks.md): comparing heads, why a fork halts the log, and why recovery is offline.
+- [recovery.md](recovery.md): the rules that keep a recovery from being used twice.
+
+## Operating
+
+- [enrolment.md](enrolment.md): keys, certificates and rights, and clusters on one machine.
+- [operating.md](operating.md): limits, late requests, released keys and the console.
+
+## Testing and review
+
+- [load-figures.md](load-figures.md): measuring waits and checking every answer without becoming the bottleneck.
+- [fault-machine.md](fault-machine.md): cutting links and losing power without privileges.
+- [checking-from-outside.md](checking-from-outside.md): a checker written from the documents alone, and its runs.
+- [bugs-found-by-chaos.md](bugs-found-by-chaos.md): each bug that fault runs found, and why other tests missed it.
+- [planted-bugs.md](planted-bugs.md): showing that the checker can fail.
+- [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
+- [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
+- [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
