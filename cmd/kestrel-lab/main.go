@@ -23,6 +23,7 @@ func rootCommand() *cobra.Command {
 		swapCommand(),
 		scaleCommand(),
 		plotCommand(),
+		chartCommand(),
 		chaosCommand(),
 		forkCommand(),
 		checkCommand(),
