@@ -115,7 +115,8 @@ func TestReadNeverCrossesToAnotherBranch(t *testing.T) {
 			wantError(t, err, client.ErrForked, false, false)
 			break
 		}
-		f.nodes[0].kill()
+		// Either node may have been the quicker to answer.
+		f.nodes[map[string]int{"i": 0, "X": 1}[string(entry.Payload)]].kill()
 	}
 }
 

@@ -22,12 +22,13 @@ const (
 // A pace decides when batches go, and when they are taken for lost.
 type pace struct {
 	nextBatch  time.Time
-	progressed time.Time // when an entry from here was last committed
-	newest     time.Time // when the latest of those was sent
+	progressed time.Time     // when an entry from here was last committed
+	took       time.Duration // and how long it had been on its way
+	newest     time.Time     // when the latest of those was sent
 }
 
 func (p *pace) progress(now, sent time.Time) {
-	p.progressed = now
+	p.progressed, p.took = now, now.Sub(sent)
 	if sent.After(p.newest) {
 		p.newest = sent
 	}
@@ -38,7 +39,8 @@ func (p *pace) progress(now, sent time.Time) {
 // queue is in order, so they are lost if later entries have overtaken them, or
 // if nothing is moving at all.
 func (p *pace) lost(w *writer, now time.Time) bool {
-	return now.Sub(w.since) > w.patience && (p.newest.After(w.since) || now.Sub(p.progressed) > w.patience)
+	stalled := now.Sub(p.progressed) > max(w.patience, min(3*p.took, 2*maxPatience))
+	return now.Sub(w.since) > w.patience && (p.newest.After(w.since) || stalled)
 }
 
 // resendAll sends everything again, as if for the first time.
