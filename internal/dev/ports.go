@@ -12,12 +12,24 @@ import (
 	"strconv"
 )
 
-// Ports are taken from below the range that Linux and macOS give to outgoing
+// Ports are taken from outside the range that the system gives to outgoing
 // connections, one of which could otherwise take a stopped node's port.
 const (
 	firstPort = 10000
-	portCount = 22000
+	portCount = 1<<16 - firstPort
 )
+
+// outgoingPorts returns that range, or where it is not on record, one that covers the usual ones.
+func outgoingPorts() (low, high int) {
+	data, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(data), &low, &high); err != nil {
+		return 1 << 15, 1 << 16
+	}
+	if low <= firstPort+1000 && high >= 1<<16-1000 {
+		return 0, 0 // it leaves none, so the risk must be run
+	}
+	return low, high
+}
 
 // ReserveAddresses finds free loopback ports. A free port may belong to a node
 // that is stopped or about to start, so this user's clusters also keep a list of
@@ -43,6 +55,9 @@ func ReserveAddresses(clusterDir string, count int) ([]string, error) {
 func pickAddresses(reserved map[string][]int, clusterDir string, count int) ([]string, error) {
 	taken := map[int]bool{}
 	for _, port := range slices.Concat(slices.Collect(maps.Values(reserved))...) {
+		taken[port] = true
+	}
+	for port, high := outgoingPorts(); port <= high; port++ {
 		taken[port] = true
 	}
 	// The random start keeps apart clusters that do not share the list.
