@@ -29,3 +29,7 @@ erased disks and 12,000 old ones.
 **Signing after the sync.** We signed a vote at once and only held back the sending. An audit of everything ever signed, sent or not, then
 blamed an operator who had rightly vouched for a disk: the vote was lost in a crash, and the node's later promise contradicted it.
 The core now returns an unsigned `Pledge`.
+
+**One stall in 10,000 new seeds** (101103), near the end. An idle leader was cut off while another came, committed and died. It then heard a majority again, had
+nothing pending to stall on, and could not be told that it was behind, since leaders fetch nothing. A leader now steps down when an acceptor has
+committed more than it has proposed. `TestALeaderThatMissedARoundStepsDown` keeps it.

@@ -119,10 +119,11 @@ func (c *Core) noteOpened(round ledger.Round, charter *ledger.Charter) {
 }
 
 // hearLeader notes a live leader, and whether this node is in its audience.
-func (c *Core) hearLeader(round ledger.Round, inAudience bool) {
+// It reports false for one that has been superseded.
+func (c *Core) hearLeader(round ledger.Round, inAudience bool) bool {
 	v := &c.view
 	if round.Less(c.chain.charter().Round) || round.Less(v.leader) && c.now < v.leaderUntil || c.wild(round) {
-		return
+		return false
 	}
 	c.noteOpened(round, nil)
 	if round != v.leader {
@@ -134,6 +135,7 @@ func (c *Core) hearLeader(round ledger.Round, inAudience bool) {
 		c.Wake()
 	}
 	c.postponeElection(electionTimeout)
+	return true
 }
 
 func (c *Core) hearCandidate(round ledger.Round) {
@@ -254,6 +256,10 @@ func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
 	if m.Bidding.Leader == m.Seat() {
 		c.hearCandidate(m.Bidding)
 	}
+	// Another leader has come and perhaps gone. This one may have nothing pending to stall on.
+	if c.lead != nil && m.Committed > c.proposed.Height && slices.Contains(c.lead.charter.Acceptors.Nodes(), from) {
+		c.stepDown()
+	}
 	var err error
 	if m.Leading != nil {
 		err = c.onLeading(m)
@@ -269,7 +275,7 @@ func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
 // onLeading makes up for lost certificates and votes. Lost blocks are fetched.
 func (c *Core) onLeading(m *Pulse) error {
 	leading := m.Leading
-	if c.hearLeader(leading.Tip.Round, m.Feeding); c.view.leader != leading.Tip.Round {
+	if !c.hearLeader(leading.Tip.Round, m.Feeding) {
 		return nil
 	}
 	c.view.healthyThrough, c.view.problems = leading.HealthyThrough, leading.Problems

@@ -279,3 +279,20 @@ func TestADeafLeaderIsSucceeded(t *testing.T) {
 	}
 	s.append()
 }
+
+// Seed 101103 found this: an idle leader that had missed a whole round led on, and those that heard it held no election.
+func TestALeaderThatMissedARoundStepsDown(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	old, faithful := s.Leader(), s.followers()[0]
+	s.writers[0].gateway = s.followers()[1]
+	s.Run(time.Second)
+	old.Pause(2 * time.Second)
+	faithful.Pause(2 * time.Second)
+	s.Isolate(old, faithful)
+	s.append()
+	s.await("another leader", func() bool { return s.Leader() != nil && s.Leader() != old })
+	s.Run(old.resumeAt - s.Now() - 10*time.Millisecond)
+	s.Leader().Destroy()
+	s.Heal()
+	s.await("a third round", func() bool { return s.Leader() != nil })
+}
