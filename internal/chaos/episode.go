@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -171,7 +172,15 @@ func (r *run) recover(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !wentOn {
+		// The acceptors may have kept their quorum when the matchmakers have not. The cluster must then say so itself.
+		asks := false
+		if wentOn {
+			asks, err = r.await(ctx, since, vouchAfter, func() bool { return strings.Contains(r.explain(ctx), "vouch") })
+		}
+		if err != nil {
+			return err
+		}
+		if !wentOn || asks {
 			dismiss := r.vouch(ctx)
 			defer dismiss()
 		}
