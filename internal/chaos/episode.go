@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -172,15 +171,7 @@ func (r *run) recover(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// The acceptors may have kept their quorum when the matchmakers have not. The cluster must then say so itself.
-		asks := false
-		if wentOn {
-			asks, err = r.await(ctx, since, vouchAfter, func() bool { return strings.Contains(r.explain(ctx), "vouch") })
-		}
-		if err != nil {
-			return err
-		}
-		if !wentOn || asks {
+		if !wentOn {
 			dismiss := r.vouch(ctx)
 			defer dismiss()
 		}

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/kestrel/client"
@@ -14,9 +15,19 @@ func (r *run) awaitHealth(ctx context.Context) error {
 	since := r.history.Now()
 	var first *client.Status // of an unbroken series of healthy ones
 	var firstAt int64
+	// The acceptors may have kept their quorum when the matchmakers have not. Then appends
+	// go on, and the run vouches only if the budget allows it and the status keeps asking.
+	asksSince, dismiss := since, func() {}
+	mayVouch := !r.budget.survives(nil)
+	defer func() { dismiss() }()
 	healthy, err := r.await(ctx, since, HealthLimit+settling, func() bool {
 		asked, idle := r.history.Now(), len(r.changes) == 0
 		status, err := r.ask(ctx)
+		if err != nil || !strings.Contains(strings.Join(status.Problems, ""), "vouch") {
+			asksSince = asked
+		} else if mayVouch && asked-asksSince > vouchAfter.Microseconds() {
+			mayVouch, dismiss = false, r.vouch(ctx)
+		}
 		switch {
 		case err != nil || !status.Healthy || !idle:
 			first = nil
