@@ -32,3 +32,10 @@ that, so that "two of seven" is always one change.
 **The grace** before counting recalled answers is one second from the last new answer. Our first thought was to count from
 the start of the bid. But after a power cut the bid has often been waiting for minutes when the fifth node returns, and the
 sixth and seventh, just behind it, may hold the only good copy.
+
+**A debt that could never be paid** (measured: 5 of 50,000 simulator seeds, after the first 10,000 had passed). A rival booked the old
+acceptors on one matchmaker, just above the round that replaced them. That matchmaker was cut off, the leavers were released and erased, and
+the next election was told of a group that no longer existed. We had foreseen this and thought that raised floors on a majority covered it. They stop new bookings, not
+old ones. Waiting for every matchmaker would block a release whenever one is down. Ignoring the answer that lists the debt fails when that
+answer is needed for a quorum. So when any matchmaker is silent, the leader first opens a round 1,000 numbers higher, below which nothing is owed.
+A rival that learns that number and still has not learned the round before it could do the same again; no seed has.

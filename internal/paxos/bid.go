@@ -90,8 +90,15 @@ func (c *Core) awaited(v *canvass) bool {
 	return c.now < v.startedAt+planTimeout/2 && slices.ContainsFunc(v.silent(), c.alive)
 }
 
+func (c *Core) nextRound() ledger.Round {
+	return ledger.Round{Generation: c.roster().Generation, Number: c.view.highest.Number + 1, Leader: c.seat}
+}
+
 func (c *Core) startBid(nodes []ledger.Key, consenting ledger.Seat) {
-	round := ledger.Round{Generation: c.roster().Generation, Number: c.view.highest.Number + 1, Leader: c.seat}
+	c.bidFor(c.nextRound(), nodes, consenting)
+}
+
+func (c *Core) bidFor(round ledger.Round, nodes []ledger.Key, consenting ledger.Seat) {
 	c.bid = &bid{
 		canvass:   canvass{round: round, nodes: nodes, startedAt: c.now},
 		certified: c.chain.committed.Charter, consenting: consenting,

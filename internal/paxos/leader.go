@@ -60,7 +60,7 @@ func newLeader(now time.Duration) *leader {
 
 func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
 	l.charter, l.hash, l.movedAt = charter, charter.Hash(), now
-	l.succession, l.handover = nil, nil
+	l.beganAt, l.succession, l.handover = now, nil, nil
 }
 
 func (c *Core) stepDown() {

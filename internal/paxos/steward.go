@@ -13,6 +13,7 @@ import (
 const (
 	stallTimeout    = 3 * grace // a leader that commits nothing for this long makes way
 	handoverTimeout = 2 * planTimeout
+	leapRounds      = 1000 // far more than rivals can have tried
 	trimEvery       = 250 * time.Millisecond
 )
 
@@ -20,7 +21,9 @@ const (
 // roster says what is wanted, and any leader takes up the work from there.
 type stewardship struct {
 	since      time.Duration
-	succession *canvass // for the next generation
+	beganAt    time.Duration // its present round
+	leap       ledger.Round  // the last that it has tried to open far above all others
+	succession *canvass      // for the next generation
 	handover   *handover
 	handovers  int // picks another successor after a failure
 	askAt      time.Duration
@@ -210,6 +213,16 @@ func (c *Core) release() {
 	// These have raised their floors, and so will book no group with a departing seat carried over.
 	informed := c.count(certified.Matchmakers(), func(p *Pulse) bool { return p.Committed > certified.Base.Height })
 	if holders < certified.Acceptors.Majority() || informed < certified.Matchmakers().Majority() || c.queued(state.Release) {
+		return
+	}
+	// One that is not heard from may hold a rival's booking of the old group, just above this round,
+	// which no election could settle once that group is gone. So first the log leaps over any such round.
+	if l := c.lead; informed < len(certified.Matchmakers()) && l.leap != certified.Round {
+		if c.now > l.beganAt+planTimeout {
+			l.leap = c.nextRound()
+			l.leap.Number += leapRounds
+			c.bidFor(l.leap, certified.Acceptors.Nodes(), c.seat)
+		}
 		return
 	}
 	for _, node := range departing {

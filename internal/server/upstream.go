@@ -42,10 +42,10 @@ type upstream struct {
 	acceptors func() []relay.Contact
 	barred    func(ledger.Key) bool
 
-	// Each hospital has a copy of template, and so a connection of its own. Streams
+	// Each hospital has a transport, and so a connection of its own. Streams
 	// that are pushed back use up their connection's window, and hold up all the others.
-	template   *http.Transport
-	transports sync.Map
+	newTransport func() *http.Transport
+	transports   sync.Map
 
 	mu      sync.Mutex
 	current *acceptor
@@ -59,6 +59,14 @@ type acceptor struct {
 }
 
 func newUpstream(config *Config) *upstream {
+	return &upstream{
+		acceptors: config.Node.Acceptors, barred: config.Watch.Barred,
+		newTransport: func() *http.Transport { return newTransport(config) },
+	}
+}
+
+// newTransport builds each afresh, because clones share a list that each one's first call writes to.
+func newTransport(config *Config) *http.Transport {
 	transport := &http.Transport{
 		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) },
 		TLSClientConfig:     config.Credentials.ClientTLS(),
@@ -72,7 +80,7 @@ func newUpstream(config *Config) *upstream {
 	}
 	transport.TLSClientConfig.DynamicRecordSizingDisabled = true
 	transport.Protocols.SetHTTP2(true)
-	return &upstream{acceptors: config.Node.Acceptors, barred: config.Watch.Barred, template: transport}
+	return transport
 }
 
 func (u *upstream) close() {
@@ -88,7 +96,7 @@ func (u *upstream) Do(r *http.Request) (*http.Response, error) {
 	r.Header.Set(clientHeader, hex.EncodeToString(id.Key[:]))
 	transport, ok := u.transports.Load(id.Hospital)
 	if !ok {
-		transport, _ = u.transports.LoadOrStore(id.Hospital, u.template.Clone())
+		transport, _ = u.transports.LoadOrStore(id.Hospital, u.newTransport())
 	}
 	return transport.(*http.Transport).RoundTrip(r)
 }
