@@ -207,6 +207,12 @@ func (c *Core) release() {
 	if len(departing) == 0 || c.head() != roster && !slices.Equal(departing, roster.Keys((*state.Member).Departing)) {
 		return
 	}
+	departing = slices.DeleteFunc(departing, func(node ledger.Key) bool {
+		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
+	})
+	if len(departing) == 0 {
+		return
+	}
 	holders := c.count(certified.Acceptors, func(p *Pulse) bool {
 		return c.head().Member(p.Seat().Node).Acceptor && p.Holding.Covers(roster, certified.Base.Height+1)
 	})
@@ -226,9 +232,7 @@ func (c *Core) release() {
 		return
 	}
 	for _, node := range departing {
-		if !slices.Contains(certified.Acceptors.Nodes(), node) && !slices.Contains(certified.Matchmakers().Nodes(), node) {
-			c.change(state.Change{Kind: state.Release, Node: node})
-		}
+		c.change(state.Change{Kind: state.Release, Node: node})
 	}
 }
 
