@@ -70,3 +70,17 @@ delay and loss, but no width. *Test:* `TestAStalledLogIsSentLittleAndAQuickOneMu
 An independent review then saw that a log which is simply slow, at over 250 ms a commit, would hold the window at its least for good. Letting the window
 learn the log's pace brought the collapse back in five runs of five, until gateways also waited three times their last commit's wait before they resent: eight
 steady runs of eight. A log slower than 650 ms a commit still gets only the least window, of 128 KiB a gateway.
+
+## A released node reported on another replacement for ever
+
+Seed 3055: two replacements overlapped, and both finished, but the operator's call for the second never returned. We infer, from the logs and the code, that
+it was watching through the first one's leaver. A released node is sent no more of the log, but still hears pulses, so it seemed alive and its report kept changing.
+
+*Fix:* it ends the call, and the client asks elsewhere. *Missed because* the other tests of overlapping replacements ask through a node that stays.
+*Test:* `TestAReleasedNodeStopsReportingAnotherReplacement`.
+
+## Not the system's fault
+
+Seed 1087 erased three of seven disks just after a fourth node restarted. Appends went on but the matchmakers had no quorum, and the status rightly asked for a vouch, which the run
+never gave. It now does, if its own budget allows one and the status has asked for 5 s. An independent check rejected our first version of that as looser.
+Before that, about thirty runs failed because local clusters took ports from a range that those machines give to outgoing connections.

@@ -106,6 +106,10 @@ func (s *server) report(ctx context.Context, swaps []state.Swap, start time.Time
 			if stage, res.Detail, ended = progress(status, swaps); ended != nil || stage > res.Stage {
 				return true
 			}
+			if status.Released() { // it hears no more of the log, and would report this stage for ever
+				ended = errReleased
+				return true
+			}
 			select {
 			case <-beat.C:
 				ended = beat.check()

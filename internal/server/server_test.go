@@ -374,3 +374,18 @@ func TestTooManyReadersDoNotKeepAWriterOut(t *testing.T) {
 	c.post("Log/ReadPage", `{}`, 429, "REASON_BUSY")
 	c.post("Log/Append", order(1, "one"), 200)
 }
+
+// Chaos seed 3055 hung an operator's call; this is the likely cause.
+func TestAReleasedNodeStopsReportingAnotherReplacement(t *testing.T) {
+	c := start(t).grpc()
+	c.wantStage(c.replace("n1", "n4"), api.Stage_STAGE_COMMITTED)
+	other := c.replace("n2", "n5")
+	c.wantStage(other, api.Stage_STAGE_COMMITTED)
+	c.change(state.Change{Kind: state.Release, Node: c.key(0)})
+	for beats := 0; other.Receive(); beats++ {
+		if beats == 3 {
+			t.Fatal("it reports on, though it will never hear how that replacement ends")
+		}
+	}
+	c.wantReason(other.Err(), api.Reason_REASON_RELEASED)
+}
