@@ -37,6 +37,8 @@ type fakeCluster struct {
 	held    map[string][]held // by writer
 	nodes   []*fakeNode
 	stalled bool // there is no quorum
+
+	firstMatters bool // though it has no hook
 }
 
 type held struct {
@@ -51,7 +53,8 @@ type fakeNode struct {
 	member *api.Member
 	server *http.Server
 
-	received int             // entries
+	received int // entries
+	read     bool
 	view     *ledgertest.Log // what it serves to readers, if not the cluster's log
 	// A hook alters a response, withholds it by emptying it, or ends the stream.
 	onAnswer    func(*api.AppendStreamResponse) error
@@ -145,8 +148,16 @@ func (n *fakeNode) Members(context.Context, *api.MembersRequest) (*api.MembersRe
 	return list, nil
 }
 
+// holdsBack keeps the other nodes from answering until the first has been used, if the test
+// is about the first. On a busy machine the client would otherwise, and rightly, pass it over.
+func (n *fakeNode) holdsBack() bool {
+	first := n.nodes[0]
+	tested := n.firstMatters || first.onAnswer != nil || first.onSpan != nil || first.onSelection != nil
+	return tested && n != first && first.received == 0 && !first.read
+}
+
 func (n *fakeNode) Head(ctx context.Context, request *api.HeadRequest) (*api.HeadResponse, error) {
-	err := n.await(ctx, func() bool { return !n.stalled || !request.GetFresh() })
+	err := n.await(ctx, func() bool { return (!n.stalled || !request.GetFresh()) && !n.holdsBack() })
 	defer n.mu.Unlock()
 	height := n.readable().Head().Height
 	return &api.HeadResponse{Commit: ledger.Marshal(n.readable().Commit(height, height))}, err
@@ -253,6 +264,7 @@ func refusal(index uint64, reason api.Reason) *api.Refusal {
 
 // Read sends one block at a time, and a heartbeat while there is none.
 func (n *fakeNode) Read(ctx context.Context, request *api.ReadRequest, stream *connect.ServerStream[api.ReadResponse]) error {
+	n.do(func() { n.read = true })
 	for height, started := ledger.Height(1), false; ; {
 		beat, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
 		idle := n.await(beat, func() bool { return height <= n.readable().Head().Height }) != nil

@@ -117,6 +117,7 @@ func TestStalledClusterGetsNoResends(t *testing.T) {
 	t.Parallel()
 	f, payloads := newFakeCluster(t, 3), orders(10)
 	c := f.dial(client.Options{Timeout: 3 * time.Second})
+	f.do(func() { f.firstMatters = true })
 	w := resume(t, c, "w", 1)
 	f.wantReceipts(c, send(t, w, payloads[0])(), 0, payloads)
 	f.do(func() { f.stalled = true })
