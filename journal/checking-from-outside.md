@@ -65,3 +65,35 @@ progress or standstill, and 12 times that it vouched. Its faults, by kind:
 | empty-disk 166 | old-disk 175 | bit-flips 55 | cut-files 45 | slow-disk 73 | full-disk 68 |
 | partition 205 | one-way 113 | partial 145 | delay 62 | loss 76 | thin-link 62 |
 | reset 58 | lost-replies 93 | garbage 29 | archive 50 | replace 322 | cancel 57 |
+
+## The last runs
+
+On eight-core virtual machines, two runs at a time on each, with seeds of 60 s not used before. [The bugs](bugs-found-by-chaos.md) have the failures.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| e8837ce | 1001 to 1100 | 1087, through the run's own fault |
+| 62eddc7 | 2001 to 2100; and 68, 87 to 89 and 1087 again | none |
+| b265857 | 3001 to 3100 | 3055: an operator's call hung |
+| 69040c2 | 4001 to 4100 | none |
+
+The last row holds 15,853,354 acknowledged appends, 3,287,808 resends, 132,466 fresh reads, 13 vouchings and a longest stall of 5.9 s, under 2,915 faults:
+
+| | | | | | |
+|---|---|---|---|---|---|
+| kill 184 | stop 66 | pause 175 | power 166 | blackout 164 | clock 78 |
+| empty-disk 199 | old-disk 233 | bit-flips 56 | cut-files 45 | slow-disk 73 | full-disk 75 |
+| partition 236 | one-way 141 | partial 174 | delay 75 | loss 68 | thin-link 55 |
+| reset 66 | lost-replies 112 | garbage 38 | archive 53 | replace 321 | cancel 62 |
+
+The simulator passed 35,000 seeds on that commit, and attributed all 11,068 forks of 15,000 histories with liars.
+
+**With a node to each of nine machines, and real losses of power**, `kestrel-lab check --read-back` found no violation in the history of `kestrel bench`:
+
+| Commit | Load | Faults | Appends |
+|---|---|---|---|
+| b9a1375 | 10,000/s for 62 s, across seven sites | power lost on one, on two, and twice on all; a partition and a one-way cut; two replaced | 620,000 |
+| b265857 | 120,000/s for 32 s | power lost on one, and then on four acceptors; a partition; two replaced | 3,840,000 |
+
+**CI runs few clusters at once under the race detector.** With two dozen, on a machine that was also busy otherwise, nearly all timed out, one in connecting to
+loopback. One or two at a time on eight cores, all 21 passed, twice. Their limits and workloads are unchanged.
