@@ -12,6 +12,8 @@ A page tells of the time when it was written. For how things are now, start with
 
 ## Clients and the network
 
+- [signing-blocks.md](signing-blocks.md): a signature for each block, and how many blocks a second.
+- [compression.md](compression.md): why batches are not compressed.
 - [gateway.md](gateway.md): a gateway learns outcomes only from the log; when it resends, and what it costs.
 - [client-changing-nodes.md](client-changing-nodes.md): when a client leaves its gateway, without causing a storm.
 - [peer-transport.md](peer-transport.md): a connection for each lane and direction, and noticing dead ones.

@@ -121,10 +121,10 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 }
 
 // checkRelease requires that a majority of the acceptors that stay have synced
-// all that a leaver could hold. Some may have lost it since, unknown to the leader.
+// all that a leaver could hold and that must be kept. Some may have lost it since, unknown to the leader.
 func (w *World) checkRelease(by *Machine, release *state.Block) {
 	charter := by.lineage.Charter(release.Charter)
-	for _, b := range w.log[:min(int(charter.Base.Height), len(w.log))] {
+	for _, b := range w.log[w.roster.KeepFrom-1 : max(w.roster.KeepFrom-1, min(charter.Base.Height, ledger.Height(len(w.log))))] {
 		holders := slices.DeleteFunc(slices.Clone(w.syncedBy[b.Hash()]), func(m *Machine) bool {
 			return !slices.Contains(charter.Acceptors.Nodes(), m.Key())
 		})

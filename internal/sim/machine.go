@@ -32,7 +32,8 @@ type Machine struct {
 	tickAt   time.Duration
 	skew     time.Duration // of its clock
 
-	crashAtWrite int // if above 0, counts down the writes until it loses power
+	dispensable  ledger.Height // what it has verified in an archive, which is not simulated
+	crashAtWrite int           // if above 0, counts down the writes until it loses power
 	destroyed    bool
 	elsewhere    bool // it lives on in the other world of a fork
 }
@@ -139,6 +140,7 @@ func (m *Machine) act(f func()) {
 		return
 	}
 	holding := m.disk.holding()
+	holding.Dispensable = m.dispensable
 	if w.Bug == OverstateHolding {
 		holding.From = 1
 	}
