@@ -114,6 +114,10 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 		if w.roster = roster; b.Changes[i].Kind == state.Release {
 			w.checkRelease(m, b)
 		}
+		agree := slices.DeleteFunc(slices.Clone(w.machines), func(m *Machine) bool { return max(m.dispensable, 1) < roster.KeepFrom })
+		if len(agree) <= w.Acceptors/2 {
+			w.fail("%v trims to %d, which only %d nodes can do without", b.Tip(), roster.KeepFrom, len(agree))
+		}
 		w.trace("%v changes the roster: kind %d", b.Tip(), b.Changes[i].Kind)
 	}
 	w.log = append(w.log, b.Block)
