@@ -54,7 +54,7 @@ Every violation was a stall or a crash. All runs were on one 32-core virtual mac
 
 Seeds 87 to 89 were not healthy within 90 s. They failed in the same second, with leaders changing all the while, when
 another experiment had taken the machine's load average to about 2,400. That is the likely cause, but they count as
-failures and were not run again. The median of each run's longest stall was 1.3 s, and the longest that passed was 43 s.
+failures. They later passed on another commit and a quiet machine, which does not prove that cause. The median of each run's longest stall was 1.3 s, and the longest that passed was 43 s.
 
 The last row also holds 20,095,706 attempts, 2,544,382 resends with receipts, 111,764 fresh reads, 3,131 spells of demanded
 progress or standstill, and 12 times that it vouched. Its faults, by kind:
