@@ -45,7 +45,7 @@ func nodeInitCommand() *cobra.Command {
 	flags.StringVar(&dataDir, "data-dir", "", "the folder for the log (default DIR/data)")
 	flags.StringSliceVar(&f.Peer.Seeds, "seeds", nil, "peer addresses of running nodes, needed once the founders are gone")
 	flags.BoolVar(&f.Replica, "replica", false, "follow and serve the log, instead of waiting as a spare")
-	flags.BoolVar(&f.Gateway, "gateway-only", false, "hold no log: only pass clients' calls on to an acceptor")
+	flags.BoolVar(&f.GatewayOnly, "gateway-only", false, "hold no log: only pass clients' calls on to an acceptor")
 	flags.StringVar(&f.Site, "site", "", "where the node runs; replicas prefer parents of their own site (default: its hospital)")
 	cli.Require(cmd, "dir", "name", "peer", "client")
 	return cmd

@@ -1868,7 +1868,7 @@ type StatusResponse struct {
 	// The round of the last committed block, as "generation.number".
 	Round   string    `protobuf:"bytes,11,opt,name=round,proto3" json:"round,omitempty"`
 	Members []*Member `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
-	// What members last said of themselves. Only the leader hears from all.
+	// What members last said of themselves. Replicas and gateway-only nodes are left out, and only the leader hears from all the rest.
 	Peers []*Peer `protobuf:"bytes,13,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Set if this node is a candidate that is short of a quorum.
 	Bid *Bid `protobuf:"bytes,14,opt,name=bid,proto3" json:"bid,omitempty"`

@@ -25,7 +25,7 @@ func (r *run) finish(ctx context.Context) (settled int64, err error) {
 	r.traffic.clients.Wait()
 	settled = r.history.Now()
 	r.note("the load has ended; reading back")
-	for _, name := range without(r.nodes(), r.retired) {
+	for _, name := range without(r.nodes(), r.released) {
 		end, err := r.readBack(ctx, name)
 		if err != nil {
 			return 0, err

@@ -59,7 +59,7 @@ func (r *run) awaitHealth(ctx context.Context) error {
 	r.status.Store(first)
 	r.budget.reset(first.Acceptors)
 	r.round, r.unseated, r.unsound = first.Round, nil, map[string]bool{}
-	r.spares = without(first.Spares, r.retired)
+	r.spares = without(first.Spares, r.released)
 	return nil
 }
 

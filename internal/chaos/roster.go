@@ -21,7 +21,7 @@ const (
 // A roster is what the lab knows of the nodes that have no place.
 type roster struct {
 	spares   []string
-	retired  []string // released, in order
+	released []string // in order
 	scrapped []string
 	changes  []*change // under way
 	finished chan *change
@@ -150,7 +150,7 @@ func (r *run) conclude(ctx context.Context, c *change) error {
 		r.budget.release(swap.Old)
 		leavers = append(leavers, swap.Old)
 	}
-	r.retired = append(r.retired, leavers...)
+	r.released = append(r.released, leavers...)
 	if c.scrap {
 		return r.scrap(ctx, leavers...)
 	}
@@ -174,11 +174,11 @@ func (r *run) nodes() []string { return without(r.cluster.Names(), r.scrapped) }
 // restock brings a healthy cluster back to its number of spares, and of released nodes.
 func (r *run) restock(ctx context.Context) error {
 	for _, member := range r.status.Load().Members {
-		if member.Standing == "released" && !slices.Contains(r.retired, member.Name) {
-			r.retired = append(r.retired, member.Name)
+		if member.Standing == "released" && !slices.Contains(r.released, member.Name) {
+			r.released = append(r.released, member.Name)
 		}
 	}
-	lingering := without(r.retired, r.scrapped)
+	lingering := without(r.released, r.scrapped)
 	if err := r.scrap(ctx, lingering[:max(0, len(lingering)-maxLingering)]...); err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ type Node struct {
 	Seeds                         []string // peer addresses to try besides the founders'
 
 	Replica      bool          // follow the log even without a part
-	Gateway      bool          // serve clients through the acceptors, and hold no log
+	GatewayOnly  bool          // serve clients through the acceptors, and hold no log
 	Site         string        // replicas prefer parents of their own; empty means the hospital
 	ReplaceAfter time.Duration // how long a member may be dead before a spare takes over; 0 is never
 
@@ -79,7 +79,7 @@ func (f *File) load(dir string) (*Node, error) {
 		PeerListen: f.Peer.Listen, PeerAdvertise: f.Peer.Advertise,
 		ClientListen: f.Client.Listen, ClientAdvertise: f.Client.Advertise,
 		MetricsListen: f.Metrics.Listen, Seeds: f.Peer.Seeds,
-		Replica: f.Replica, Gateway: f.Gateway, Site: f.Site, ReplaceAfter: f.ReplaceAfter,
+		Replica: f.Replica, GatewayOnly: f.GatewayOnly, Site: f.Site, ReplaceAfter: f.ReplaceAfter,
 		RetainBytes: int64(f.History.RetainBytes), RetainAge: f.History.RetainAge,
 		Discard: f.History.Discard, Archive: f.History.Archive,
 	}, nil

@@ -31,7 +31,7 @@ type File struct {
 	DataDir     string `toml:"data_dir"`
 
 	Replica      bool          `toml:"replica"`
-	Gateway      bool          `toml:"gateway_only"`
+	GatewayOnly  bool          `toml:"gateway_only"`
 	Site         string        `toml:"site"`
 	ReplaceAfter time.Duration `toml:"replace_after"`
 
@@ -107,7 +107,7 @@ func (f *File) Check() error {
 		report("client.listen", errors.New("it is the same as peer.listen: give each a port of its own"))
 	}
 	report("metrics.listen", checkMetrics(f.Metrics.Listen))
-	if f.Replica && f.Gateway {
+	if f.Replica && f.GatewayOnly {
 		report("gateway_only", errors.New("a replica is a gateway already, and holds the log too: choose one"))
 	}
 	if len(f.Site) > ledger.MaxStringBytes {

@@ -172,7 +172,7 @@ func (c *Cluster) addNode(k kind) (string, error) {
 	}
 	name := nodeName(len(taken))
 	f := c.settings.config(addresses)
-	f.Replica, f.Gateway = k == replica, k == gatewayOnly
+	f.Replica, f.GatewayOnly = k == replica, k == gatewayOnly
 	if err := c.enrolNode(len(taken), f); err != nil {
 		return "", err
 	}
@@ -196,7 +196,7 @@ func (c *Cluster) writeSeeds() error {
 		if err != nil {
 			return err
 		}
-		if files[name] = f; !f.Replica && !f.Gateway {
+		if files[name] = f; !f.Replica && !f.GatewayOnly {
 			seeds = append(seeds, f.Peer.Advertise)
 		}
 	}

@@ -86,7 +86,7 @@ func (h *History) candidates() []ledger.Key {
 			continue
 		case m.Relayed() && slices.Contains(parents, node) && time.Since(h.peers.silent[node]) >= silenceTime:
 			ranks[node] = -1 // that spares the acceptors
-		case m.Gateway, m.Relayed() && i >= maxPeersAsked: // the rest would make connections without bound
+		case m.GatewayOnly, m.Relayed() && i >= maxPeersAsked: // the rest would make connections without bound
 			continue
 		case time.Since(h.peers.silent[node]) < silenceTime && (m.HasPart() || m.Departing()):
 			ranks[node] = 2

@@ -130,7 +130,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	parts.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
 			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Watch: n.watch, Monitor: monitor, Logger: log,
-			GatewayOnly: c.Gateway, Dial: m.Dial,
+			GatewayOnly: c.GatewayOnly, Dial: m.Dial,
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.watch.Compare(nil)); err != nil { // the other side of any fork
 					return err
@@ -159,7 +159,7 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 	c := n.config
 	card := state.Card{
 		Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise,
-		Site: c.Site, Replica: c.Replica, Gateway: c.Gateway,
+		Site: c.Site, Replica: c.Replica, GatewayOnly: c.GatewayOnly,
 	}
 	n.core = paxos.New(paxos.Config{
 		Lineage: n.lineage, Key: c.Credentials.PrivateKey, Card: card, Life: n.seat.Life,
@@ -216,7 +216,7 @@ func (n *node) Status() *paxos.Status { return n.status.Load() }
 
 // Wake makes an idle node follow the log.
 func (n *node) Wake() {
-	if !n.config.Replica && !n.config.Gateway { // they never idle
+	if !n.config.Replica && !n.config.GatewayOnly { // they never idle
 		n.wanted.Store(true)
 	}
 }

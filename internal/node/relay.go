@@ -113,7 +113,7 @@ func (n *node) Heard() func(member int) bool { return n.relay.Heard() }
 // Acceptors lists the nodes that should be acceptors, as far as this one knows.
 func (n *node) Acceptors() []relay.Contact {
 	roster := n.Status().Roster
-	if named := n.relay.News().Acceptors; len(named) > 0 && (n.config.Gateway || roster.Member(n.seat.Node) == nil) {
+	if named := n.relay.News().Acceptors; len(named) > 0 && (n.config.GatewayOnly || roster.Member(n.seat.Node) == nil) {
 		return named
 	}
 	return relay.Contacts(roster)

@@ -31,7 +31,7 @@ type chain struct {
 	certificate *ledger.Certificate // of committed, or nil at genesis
 	state       *state.State        // after committed
 	announced   bool                // the caller has been given the session table
-	founding    *ledger.Charter     // stands for committed's, from a restart until the next commit
+	founding    *ledger.Charter     // stands for committed's, from a recovery until the next commit
 
 	pending map[ledger.Hash]*link
 
@@ -302,7 +302,7 @@ func (ch *chain) take(snapshot *state.Snapshot, blocks []*state.Block, certifica
 
 // replay rebuilds the chain from the disk, with the checks that a peer's blocks
 // get. What fails them is left out, and is fetched again like anything missing.
-func (ch *chain) replay(disk *Disk, restart *Restart) {
+func (ch *chain) replay(disk *Disk, recovery *Recovery) {
 	for _, charter := range disk.Charters {
 		_ = ch.learn(charter)
 	}
@@ -311,7 +311,7 @@ func (ch *chain) replay(disk *Disk, restart *Restart) {
 			break
 		}
 	}
-	ch.restart(restart)
+	ch.beginEra(recovery)
 	for _, b := range openAll(disk.Pending) {
 		_, _ = ch.add(b)
 	}

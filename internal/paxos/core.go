@@ -9,9 +9,8 @@
 // matchmaker.go say when a statement may be signed, and memory.go is what they
 // must not forget. bid.go and settle.go open rounds, with charters that package
 // ledger checks, and leader.go fills them from the batches in pool.go. follow.go
-// catches up, pulse.go decides who is alive, and restart.go goes on after a fork.
-// steward.go changes the members. No other node checks when it releases one or
-// lets entries go, so that no entry is lost rests on it too.
+// catches up, pulse.go decides who is alive, and recovery.go goes on after a fork.
+// steward.go changes the members, and custody.go decides when a copy may go.
 package paxos
 
 import (
@@ -93,9 +92,9 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 	c.proposed = c.Lineage.Start()
 	c.memory = recall(disk, c.Lineage.Start())
 	c.chain = newChain(c.Lineage, &c.out)
-	c.chain.replay(disk, c.memory.restart)
-	if r := c.memory.restart; r != nil && c.chain.committed.Round.Generation >= r.Recovery.Generation {
-		c.memory.restart = nil
+	c.chain.replay(disk, c.memory.recovery)
+	if r := c.memory.recovery; r != nil && c.chain.committed.Round.Generation >= r.Signed.Generation {
+		c.memory.recovery = nil
 	}
 	c.memory.begin(c.seat, c.chain.charter())
 	c.view = newView()
@@ -108,7 +107,7 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 // Step handles a message from an authenticated node. An error means that the
 // message was wrong, not merely late, and changed nothing that matters.
 func (c *Core) Step(from ledger.Key, message Message) error {
-	if c.barred(from, message) {
+	if c.deniedToReleased(from, message) {
 		return nil
 	}
 	switch m := message.(type) {

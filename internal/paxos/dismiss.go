@@ -17,9 +17,9 @@ func (c *Core) released(node ledger.Key) bool { return c.roster().Released(node)
 
 func (c *Core) dismissed() bool { return c.now < c.view.dismissedUntil }
 
-// barred reports whether the message asks for something that a released sender may no longer have.
+// deniedToReleased reports whether a released node is asking to read or write the log.
 // Revoked and convicted keys are turned away before they reach the core.
-func (c *Core) barred(from ledger.Key, message Message) bool {
+func (c *Core) deniedToReleased(from ledger.Key, message Message) bool {
 	switch message.(type) {
 	case *Submit, *Missing, *Fetch, *Request:
 		return c.released(from)

@@ -64,7 +64,7 @@ func (c *Core) Wake() { c.follow.wantedUntil = c.now + wakeFor }
 // to step it with Blocks. Such a core sends nothing unless it is spoken to, so
 // any number of them cost the acceptors nothing.
 func (c *Core) relayed() bool {
-	if !c.Card.Replica && !c.Card.Gateway || c.now < c.follow.wantedUntil || c.dismissed() {
+	if !c.Card.Replica && !c.Card.GatewayOnly || c.now < c.follow.wantedUntil || c.dismissed() {
 		return false
 	}
 	self := c.roster().Member(c.seat.Node)

@@ -22,7 +22,7 @@ type memory struct {
 	successor ledger.Hash       // the group that it has named for generation stopped
 	bookings  []booked          // all from the floor up, in order
 
-	restart *Restart // from a recovery until a start that finds its era begun
+	recovery *Recovery // from a recovery until a start that finds its era begun
 }
 
 // booked is a booking with its group spelled out.
@@ -51,7 +51,7 @@ func recall(disk *Disk, start ledger.Proposal) memory {
 		m.raiseTip(&span.Blocks[len(span.Blocks)-1].Proposal)
 	}
 	for _, b := range disk.Pending {
-		if !m.restart.writesOff(b) {
+		if !m.recovery.writesOff(b) {
 			m.raiseTip(&b.Proposal)
 		}
 	}
@@ -123,7 +123,7 @@ func (m *memory) Code(c *ledger.Codec) {
 	ledger.Each(c, &m.lives, func(life *ledger.Life) { ledger.Uint64(c, life) })
 	m.promised.Code(c)
 	m.tip.Code(c)
-	ledger.Optional(c, &m.restart)
+	ledger.Optional(c, &m.recovery)
 	m.floor.Code(c)
 	ledger.Uint64(c, &m.stopped)
 	m.successor.Code(c)

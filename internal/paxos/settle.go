@@ -13,7 +13,7 @@ func (c *Core) settled() bool {
 	charter := *b.charter
 	charter.Base, _ = c.bestTip()
 	if c.chain.founding != nil && charter.Base == c.chain.committed {
-		charter.Recovery = &c.memory.restart.Recovery
+		charter.Recovery = &c.memory.recovery.Signed
 	}
 	charter.Vouches = slices.Clone(b.vouches)
 	base := c.Lineage.Charter(charter.Base.Charter)

@@ -2,7 +2,6 @@ package paxos
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,8 +12,6 @@ import (
 const (
 	stallTimeout    = 3 * grace // a leader that commits nothing for this long makes way
 	handoverTimeout = 2 * planTimeout
-	leapRounds      = 1000 // far more than rivals can have tried
-	trimEvery       = 250 * time.Millisecond
 )
 
 // stewardship is the leader's work on the members. None of it is durable: the
@@ -198,74 +195,6 @@ func (c *Core) onHandover(from ledger.Key, m *Handover) {
 	}
 }
 
-// release lets departing members go once nothing can need them: they are in no
-// certified group and no later booking, and a majority of the acceptors that
-// stay hold the whole log up to their last block.
-func (c *Core) release() {
-	certified, roster := c.chain.charter(), c.roster()
-	departing := c.head().Keys((*state.Member).Departing)
-	if len(departing) == 0 || c.head() != roster && !slices.Equal(departing, roster.Keys((*state.Member).Departing)) {
-		return
-	}
-	departing = slices.DeleteFunc(departing, func(node ledger.Key) bool {
-		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
-	})
-	if len(departing) == 0 {
-		return
-	}
-	holders := c.count(certified.Acceptors, func(p *Pulse) bool {
-		return c.head().Member(p.Seat().Node).Acceptor && p.Holding.Covers(roster, certified.Base.Height+1)
-	})
-	// These have raised their floors, and so will book no group with a departing seat carried over.
-	informed := c.count(certified.Matchmakers(), func(p *Pulse) bool { return p.Committed > certified.Base.Height })
-	if holders < certified.Acceptors.Majority() || informed < certified.Matchmakers().Majority() || c.queued(state.Release) {
-		return
-	}
-	// One that is not heard from may hold a rival's booking of the old group, just above this round,
-	// which no election could settle once that group is gone. So first the log leaps over any such round.
-	if l := c.lead; informed < len(certified.Matchmakers()) && l.leap != certified.Round {
-		if c.now > l.beganAt+planTimeout {
-			l.leap = c.nextRound()
-			l.leap.Number += leapRounds
-			c.bidFor(l.leap, certified.Acceptors.Nodes(), c.seat)
-		}
-		return
-	}
-	for _, node := range departing {
-		c.change(state.Change{Kind: state.Release, Node: node})
-	}
-}
-
-// count counts the group's live, present seats whose pulse passes the test.
-func (c *Core) count(group ledger.Group, test func(*Pulse) bool) int {
-	n := 0
-	for _, seat := range group {
-		if p := c.peer(seat.Node); p != nil && p.Seat() == seat && test(p) {
-			n++
-		}
-	}
-	return n
-}
-
-// trim raises KeepFrom to what a majority of acceptors can do without, so that
-// no one node's clock, setting or lie discards anything.
-func (c *Core) trim() {
-	l, keepFrom := c.lead, c.head().KeepFrom
-	if c.now < l.trimAt {
-		return
-	}
-	l.trimAt = c.now + trimEvery
-	var heights []ledger.Height
-	c.count(l.charter.Acceptors, func(p *Pulse) bool {
-		heights = append(heights, min(p.Holding.Dispensable, c.chain.committed.Height))
-		return true
-	})
-	slices.Sort(heights)
-	if i := len(heights) - l.charter.Acceptors.Majority(); i >= 0 && heights[i] > keepFrom {
-		c.change(state.Change{Kind: state.Trim, KeepFrom: heights[i]})
-	}
-}
-
 // heal gives the parts of a member that stays dead or behind to a spare. The
 // member ends up released, and is not used again unless an operator asks.
 func (c *Core) heal() {
@@ -300,62 +229,4 @@ func (c *Core) heal() {
 		delete(l.soundAt, failed.Key())
 		c.change(state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: failed.Key(), New: spare}}})
 	}
-}
-
-// Admit takes a card that its own node has shown to this one, which may not be leading.
-func (c *Core) Admit(card state.Card) error {
-	if c.lead == nil {
-		return nil
-	}
-	return c.admit(card)
-}
-
-// admit adds a node that shows its enrolment to the roster, or updates its card.
-func (c *Core) admit(card state.Card) error {
-	if c.head().Has(card) {
-		return nil
-	}
-	if err := card.Enrolment.Verify(c.Lineage.Genesis().Root, ledger.RoleNode); err != nil {
-		return err
-	}
-	change := state.Change{Kind: state.Admit, Card: card}
-	if _, err := c.head().With(&change, c.lead.charter.Round); err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Card == card }) {
-		c.change(change)
-	}
-	return nil
-}
-
-// onRequest takes an operator's change. Its sender watches the log for the outcome.
-func (c *Core) onRequest(m *Request) error {
-	if m.Change.Kind != state.Replace && m.Change.Kind != state.Cancel && m.Change.Kind != state.Revoke {
-		return fmt.Errorf("a change of kind %d is the leader's to decide", m.Change.Kind)
-	}
-	if m.Change.Kind == state.Revoke {
-		if err := c.Lineage.CheckWarrant(m.Change.Warrant, m.Change.Node); err != nil {
-			return err
-		}
-	}
-	if c.lead == nil {
-		return nil
-	}
-	unmade := func(s state.Swap) bool { return !c.head().Made(s) }
-	if m.Change.Kind == state.Cancel || m.Change.Kind == state.Revoke && !c.head().IsRevoked(m.Change.Node) ||
-		slices.ContainsFunc(m.Change.Swaps, unmade) {
-		c.change(m.Change)
-	}
-	return nil
-}
-
-func (c *Core) change(change state.Change) {
-	if l := c.lead; len(l.changes) < maxQueueChanges {
-		change.Time = uint64(max(0, c.wall.UnixMilli()))
-		l.changes = append(l.changes, change)
-	}
-}
-
-func (c *Core) queued(kind state.ChangeKind) bool {
-	return slices.ContainsFunc(c.lead.changes, func(change state.Change) bool { return change.Kind == kind })
 }

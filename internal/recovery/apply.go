@@ -33,7 +33,7 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir string) (Outc
 		return Outcome{Already: true}, s.Close()
 	}
 	// A disk with no memory may be one that has had this seat, and has lost what it signed from it.
-	_, named := p.Restart.Recovery.Matchmakers.SeatOf(node)
+	_, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
 	outcome := Outcome{Seated: named && disk.Memory != nil}
 	if !p.extends(s.Inventory()) {
 		if err := s.Close(); err != nil {
@@ -47,7 +47,7 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir string) (Outc
 		}
 	}
 	// The memory comes last, so the old seats are given up in the step that takes the new one.
-	writes := append(p.writesAbove(s.Inventory().Top.Height), paxos.Write{Memory: p.Restart.Memory(node, outcome.Seated)})
+	writes := append(p.writesAbove(s.Inventory().Top.Height), paxos.Write{Memory: p.Recovery.Memory(node, outcome.Seated)})
 	synced := make(chan struct{})
 	s.Write(writes, func() { close(synced) })
 	select {

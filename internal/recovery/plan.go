@@ -26,7 +26,7 @@ import (
 // A Plan is a signed recovery, and all that a node needs to stand at its base.
 // It holds the entries since the last checkpoint, so it is patient data.
 type Plan struct {
-	Restart  paxos.Restart
+	Recovery paxos.Recovery
 	Charters []*ledger.Charter
 	Snapshot *state.Snapshot // nil means genesis
 	Spans    []ledger.Span   // from there to the base
@@ -67,15 +67,15 @@ func Make(genesis *ledger.Genesis, root ed25519.PrivateKey, choice Choice) (*Pla
 		generation = generation.NextEra()
 	}
 	p.Charters = lineage.Path(base.Committed.Charter, ledger.Round{})
-	if p.Restart, err = choice.restart(base.Committed.Tip(), generation); err != nil {
+	if p.Recovery, err = choice.recovery(base.Committed.Tip(), generation); err != nil {
 		return nil, err
 	}
-	p.Restart.Recovery = *p.Restart.Recovery.Sign(lineage.ID(), root)
+	p.Recovery.Signed = *p.Recovery.Signed.Sign(lineage.ID(), root)
 	return p, p.check(genesis)
 }
 
-func (c *Choice) restart(base ledger.Tip, generation ledger.Generation) (paxos.Restart, error) {
-	r := paxos.Restart{Recovery: ledger.Recovery{Base: base, Generation: generation, Proof: *c.Verdict[0]}}
+func (c *Choice) recovery(base ledger.Tip, generation ledger.Generation) (paxos.Recovery, error) {
+	r := paxos.Recovery{Signed: ledger.Recovery{Base: base, Generation: generation, Proof: *c.Verdict[0]}}
 	var seats []ledger.Seat
 	for _, card := range c.Nodes {
 		var life [8]byte
@@ -83,17 +83,17 @@ func (c *Choice) restart(base ledger.Tip, generation ledger.Generation) (paxos.R
 		seats = append(seats, ledger.Seat{Node: card.Enrolment.Key, Life: ledger.Life(binary.BigEndian.Uint64(life[:]))})
 		r.Changes = append(r.Changes, state.Change{Kind: state.Admit, Card: card})
 	}
-	r.Recovery.Matchmakers = ledger.NewGroup(seats...)
-	r.Changes = append(r.Changes, state.Change{Kind: state.Recover, Matchmakers: r.Recovery.Matchmakers})
+	r.Signed.Matchmakers = ledger.NewGroup(seats...)
+	r.Changes = append(r.Changes, state.Change{Kind: state.Recover, Matchmakers: r.Signed.Matchmakers})
 	for _, proof := range c.Verdict {
 		if !proof.Offence.Lie() {
 			continue
 		}
 		liar := proof.Accused[0]
-		if _, seated := r.Recovery.Matchmakers.SeatOf(liar.Key); seated {
+		if _, seated := r.Signed.Matchmakers.SeatOf(liar.Key); seated {
 			return r, fmt.Errorf("%s is convicted of a %s: name another node in its place", liar.Name, proof.Offence)
 		}
-		r.Recovery.Proof = *proof
+		r.Signed.Proof = *proof
 		r.Changes = append(r.Changes, state.Change{Kind: state.Revoke, Node: liar.Key})
 	}
 	return r, nil
@@ -106,17 +106,17 @@ func (p *Plan) Base() *ledger.Header {
 }
 
 // Era returns the era that the plan begins.
-func (p *Plan) Era() uint64 { return p.Restart.Recovery.Generation.Era() }
+func (p *Plan) Era() uint64 { return p.Recovery.Signed.Generation.Era() }
 
 // check requires a plan from which a node would start in the recovery's era.
 func (p *Plan) check(genesis *ledger.Genesis) error {
 	// The root key does not sign the changes, so none may be of a kind that discards entries.
-	for _, change := range p.Restart.Changes {
+	for _, change := range p.Recovery.Changes {
 		if change.Kind != state.Admit && change.Kind != state.Recover && change.Kind != state.Revoke {
 			return fmt.Errorf("it holds a change of kind %d, which no recovery makes", change.Kind)
 		}
 	}
-	lineage, recovery := ledger.NewLineage(genesis), &p.Restart.Recovery
+	lineage, recovery := ledger.NewLineage(genesis), &p.Recovery.Signed
 	if err := errors.Join(lineage.CheckRecovery(recovery), recovery.Matchmakers.Check(genesis.Policy.LeastAcceptors)); err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (p *Plan) check(genesis *ledger.Genesis) error {
 	if base.Committed.Tip() != recovery.Base || base.Committed.Height == 0 || *p.Base() != base.Committed {
 		return errors.New("its blocks do not lead to the recovery's base")
 	}
-	roster, err := p.Restart.Roster(base.Roster)
+	roster, err := p.Recovery.Roster(base.Roster)
 	if err == nil && !slices.Equal(roster.Matchmakers, recovery.Matchmakers) {
 		return errors.New("its changes seat other nodes than the recovery does")
 	}
@@ -160,7 +160,7 @@ func readFolder(dir string, log ledger.Hash) (*paxos.Disk, store.Inventory, erro
 }
 
 func (p *Plan) Code(c *ledger.Codec) {
-	p.Restart.Code(c)
+	p.Recovery.Code(c)
 	ledger.Pointers(c, &p.Charters)
 	ledger.Optional(c, &p.Snapshot)
 	ledger.List(c, &p.Spans)

@@ -111,7 +111,7 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 	if a.ID == 0 || r.closed || r.asks[from] >= maxAsks {
 		return nil
 	}
-	refused := r.config.Card.Gateway || v.Released() || a.Card == nil && !r.adopt(from, v.Roster)
+	refused := r.config.Card.GatewayOnly || v.Released() || a.Card == nil && !r.adopt(from, v.Roster)
 	if !refused {
 		r.config.Wake()
 	}

@@ -94,7 +94,7 @@ func (f *follower) step(ctx context.Context) time.Duration {
 		return busyTick
 	}
 	f.glance()
-	if f.config.Card.Gateway {
+	if f.config.Card.GatewayOnly {
 		return tickEvery
 	}
 	wait := f.askGuide()
@@ -139,7 +139,7 @@ func (f *follower) onArrival(a *arrival) {
 }
 
 // guest reports whether the plan has no place for this node, as far as it knows.
-func (f *follower) guest() bool { return f.config.Card.Gateway || f.rank < 0 }
+func (f *follower) guest() bool { return f.config.Card.GatewayOnly || f.rank < 0 }
 
 // ask completes an ask, and sends it.
 func (f *follower) ask(p *parent, a ask) ask {
@@ -159,7 +159,7 @@ func (f *follower) ask(p *parent, a ask) ask {
 // guide that holds blocks back, and a dead parent before it is needed.
 func (f *follower) glance() {
 	others := f.parents[1:]
-	if f.config.Card.Gateway {
+	if f.config.Card.GatewayOnly {
 		others = f.parents
 	}
 	due := f.now >= f.glanceAt

@@ -68,7 +68,7 @@ func (f *follower) hear(p *parent, news *parcel) {
 		p.unledSince = f.now
 	}
 	reached := f.reached().Height
-	if p.claim <= reached && !f.config.Card.Gateway {
+	if p.claim <= reached && !f.config.Card.GatewayOnly {
 		p.claim, p.claimedAt = news.Committed, f.now
 	}
 	guide := f.parents[0]

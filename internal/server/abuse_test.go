@@ -38,7 +38,7 @@ func (f *front) Barred(key ledger.Key) bool { return key == f.key(0) && f.convic
 
 func (n *node) front() *front {
 	credentials := enroltest.Credentials(n, n.authority, enrol.Identity{Name: "front", Hospital: "north", Node: true})
-	n.change(state.Change{Kind: state.Admit, Card: state.Card{Enrolment: *credentials.Enrolment, Gateway: true}})
+	n.change(state.Change{Kind: state.Admit, Card: state.Card{Enrolment: *credentials.Enrolment, GatewayOnly: true}})
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
 	f := &front{node: n, address: "https://" + listener.Addr().String()}

@@ -164,7 +164,7 @@ func (s *server) members(roster *state.Roster) []*api.Member {
 		list[i] = &api.Member{
 			Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
 			Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
-			GatewayOnly: m.Gateway, Barred: s.watcher.Barred(m.Key()),
+			GatewayOnly: m.GatewayOnly, Barred: s.watcher.Barred(m.Key()),
 		}
 		if m.Successor != (ledger.Key{}) {
 			list[i].Successor = roster.NameOf(m.Successor)

@@ -33,7 +33,7 @@ type Card struct {
 	ClientAddress string
 	Site          string // where it runs, if that is shared with other hospitals' nodes
 	Replica       bool   // it follows the log even when it has no part
-	Gateway       bool   // it is a gateway only: it holds no log, and takes no part
+	GatewayOnly   bool   // it holds no log, and takes no part
 }
 
 // Location names the nodes that are near this one.
@@ -72,7 +72,7 @@ func (m *Member) Spare() bool { return m.Standing == Serving && !m.HasPart() && 
 
 // Relayed reports whether the member hears of the log through others, and never from the leader.
 func (m *Member) Relayed() bool {
-	return (m.Replica || m.Gateway) && m.Standing == Serving && !m.HasPart()
+	return (m.Replica || m.GatewayOnly) && m.Standing == Serving && !m.HasPart()
 }
 
 // Departing reports whether the member has lost its parts and awaits release.
@@ -265,7 +265,7 @@ func (r *Roster) replace(swaps []Swap) error {
 			return fmt.Errorf("%s is neither an acceptor nor a matchmaker", old.Name())
 		case r.IsRevoked(s.New):
 			return fmt.Errorf("the key of %s is revoked", heir.Name())
-		case heir.Gateway:
+		case heir.GatewayOnly:
 			return fmt.Errorf("%s is a gateway only", heir.Name())
 		case heir.HasPart():
 			return fmt.Errorf("%s is already an acceptor or a matchmaker", heir.Name())
@@ -345,7 +345,7 @@ func (card *Card) Code(c *ledger.Codec) {
 	c.String(&card.ClientAddress)
 	c.String(&card.Site)
 	c.Bool(&card.Replica)
-	c.Bool(&card.Gateway)
+	c.Bool(&card.GatewayOnly)
 }
 
 func (change *Change) Code(c *ledger.Codec) {

@@ -77,7 +77,7 @@ var bugs = []Bug{
 		Breaks: "acknowledged appends can never be read again",
 		Exposure: "with no archive and some seconds of log, slow the disks of as many spares as there are acceptors by 100 ms, " +
 			"replace all the acceptors in one request, and erase them the moment that it returns",
-		edits: []edit{{"internal/paxos/steward.go", " && p.Holding.Covers(roster, certified.Base.Height+1)", ""}},
+		edits: []edit{{"internal/paxos/custody.go", " && p.Holding.Covers(roster, certified.Base.Height+1)", ""}},
 	},
 	{
 		Name:     "outage-counts-as-archived",

@@ -7,11 +7,11 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A Restart is a recovery from a fork, as a node holds it until the new era has
-// a commit. It stands to that era as genesis does to the first: it names seats
-// that have never signed, and an ordinary election among them opens a round.
-type Restart struct {
-	Recovery ledger.Recovery
+// A Recovery is how the log goes on after a fork. A node holds it until the new
+// era has a commit. It stands to that era as genesis does to the first: it names
+// seats that have never signed, and an ordinary election among them opens a round.
+type Recovery struct {
+	Signed ledger.Recovery // by the root key
 	// Changes bring the roster into the era. The node acts on them at once, and its
 	// first block repeats them for those who only follow the log.
 	Changes []state.Change
@@ -21,10 +21,10 @@ type Restart struct {
 // recovery's base. It knows none of the node's old seats, so leaving a branch
 // contradicts nothing that they signed. It has the node's seat in the recovery
 // only if seated is set, which must be so at most once.
-func (r *Restart) Memory(node ledger.Key, seated bool) []byte {
-	generation := r.Recovery.Generation
-	m := memory{restart: r, promised: ledger.Round{Generation: generation}, stopped: generation}
-	if seat, ok := r.Recovery.Matchmakers.SeatOf(node); ok && seated {
+func (r *Recovery) Memory(node ledger.Key, seated bool) []byte {
+	generation := r.Signed.Generation
+	m := memory{recovery: r, promised: ledger.Round{Generation: generation}, stopped: generation}
+	if seat, ok := r.Signed.Matchmakers.SeatOf(node); ok && seated {
 		m.lives = []ledger.Life{seat.Life}
 	}
 	return ledger.Marshal(&m)
@@ -36,34 +36,34 @@ func (d *Disk) Era() uint64 {
 	return m.highest().Generation.Era()
 }
 
-// writesOff reports whether a pending block is one that the restart, if there is one, gives up.
-func (r *Restart) writesOff(b *ledger.Block) bool {
-	return r != nil && b.Round.Generation < r.Recovery.Generation
+// writesOff reports whether a pending block is one that the recovery, if there is one, gives up.
+func (r *Recovery) writesOff(b *ledger.Block) bool {
+	return r != nil && b.Round.Generation < r.Signed.Generation
 }
 
 // Roster returns the roster with which the era begins, given that of the base.
-func (r *Restart) Roster(roster *state.Roster) (_ *state.Roster, err error) {
+func (r *Recovery) Roster(roster *state.Roster) (_ *state.Roster, err error) {
 	for i := range r.Changes {
-		if roster, err = roster.With(&r.Changes[i], ledger.Round{Generation: r.Recovery.Generation}); err != nil {
+		if roster, err = roster.With(&r.Changes[i], ledger.Round{Generation: r.Signed.Generation}); err != nil {
 			return nil, err
 		}
 	}
-	if roster.Generation != r.Recovery.Generation {
+	if roster.Generation != r.Signed.Generation {
 		return nil, errors.New("the changes do not begin the recovery's era")
 	}
 	return roster, nil
 }
 
-// restart puts the chain in the new era, if it stands at the base.
-func (ch *chain) restart(r *Restart) {
-	if r == nil || ch.hash != r.Recovery.Base.Hash {
+// beginEra puts the chain in the new era, if it stands at the base.
+func (ch *chain) beginEra(r *Recovery) {
+	if r == nil || ch.hash != r.Signed.Base.Hash {
 		return
 	}
 	if roster, err := r.Roster(ch.state.Roster); err == nil {
-		seats := r.Recovery.Matchmakers
+		seats := r.Signed.Matchmakers
 		ch.state.Roster, ch.head = roster, ledger.Hash{}
 		ch.founding = &ledger.Charter{
-			Round: ledger.Round{Generation: r.Recovery.Generation}, Acceptors: seats, Base: ch.committed, Matches: ledger.Quorum{Of: seats},
+			Round: ledger.Round{Generation: r.Signed.Generation}, Acceptors: seats, Base: ch.committed, Matches: ledger.Quorum{Of: seats},
 		}
 	}
 }
@@ -78,10 +78,10 @@ func (c *Core) opening(charter *ledger.Charter) *draft {
 	if charter.Recovery == nil {
 		return &draft{}
 	}
-	return &draft{controls: state.Controls{Changes: c.memory.restart.Changes}}
+	return &draft{controls: state.Controls{Changes: c.memory.recovery.Changes}}
 }
 
-func (r *Restart) Code(c *ledger.Codec) {
-	r.Recovery.Code(c)
+func (r *Recovery) Code(c *ledger.Codec) {
+	r.Signed.Code(c)
 	ledger.List(c, &r.Changes)
 }

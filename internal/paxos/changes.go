@@ -1,0 +1,70 @@
+package paxos
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+// A change to the roster comes from a node's card, an operator's request or the
+// steward. It waits in the leader's queue for the next block.
+
+// Admit takes a card that its own node has shown to this one, which may not be leading.
+func (c *Core) Admit(card state.Card) error {
+	if c.lead == nil {
+		return nil
+	}
+	return c.admit(card)
+}
+
+// admit adds a node that shows its enrolment to the roster, or updates its card.
+func (c *Core) admit(card state.Card) error {
+	if c.head().Has(card) {
+		return nil
+	}
+	if err := card.Enrolment.Verify(c.Lineage.Genesis().Root, ledger.RoleNode); err != nil {
+		return err
+	}
+	change := state.Change{Kind: state.Admit, Card: card}
+	if _, err := c.head().With(&change, c.lead.charter.Round); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Card == card }) {
+		c.change(change)
+	}
+	return nil
+}
+
+// onRequest takes an operator's change. Its sender watches the log for the outcome.
+func (c *Core) onRequest(m *Request) error {
+	if m.Change.Kind != state.Replace && m.Change.Kind != state.Cancel && m.Change.Kind != state.Revoke {
+		return fmt.Errorf("a change of kind %d is the leader's to decide", m.Change.Kind)
+	}
+	if m.Change.Kind == state.Revoke {
+		if err := c.Lineage.CheckWarrant(m.Change.Warrant, m.Change.Node); err != nil {
+			return err
+		}
+	}
+	if c.lead == nil {
+		return nil
+	}
+	unmade := func(s state.Swap) bool { return !c.head().Made(s) }
+	if m.Change.Kind == state.Cancel || m.Change.Kind == state.Revoke && !c.head().IsRevoked(m.Change.Node) ||
+		slices.ContainsFunc(m.Change.Swaps, unmade) {
+		c.change(m.Change)
+	}
+	return nil
+}
+
+func (c *Core) change(change state.Change) {
+	if l := c.lead; len(l.changes) < maxQueueChanges {
+		change.Time = uint64(max(0, c.wall.UnixMilli()))
+		l.changes = append(l.changes, change)
+	}
+}
+
+func (c *Core) queued(kind state.ChangeKind) bool {
+	return slices.ContainsFunc(c.lead.changes, func(change state.Change) bool { return change.Kind == kind })
+}

@@ -1,0 +1,207 @@
+package paxos
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/state"
+	"example.com/kestrel/ledger"
+)
+
+// A gateway sends each batch to every acceptor, where it waits in the pool, so
+// the leader need hand out no payloads but late ones. Once a majority has a batch,
+// a proposal names it, so a slow gateway delays only its own entries. Only whole
+// blocks, checked against their headers, leave this file, so nothing in it bears
+// on safety. Whatever it loses is sent again or fetched.
+
+const (
+	maxProposals = 1024 // that wait for batches
+	haveEvery    = time.Millisecond
+
+	// A batch that is this much later than its proposal is asked of the leader. Most
+	// late ones are only queued on a busy link, and second copies would make every
+	// link busier, so the leader passes on no more than it can spare.
+	missAfter    = 50 * time.Millisecond
+	passByteTime = 60 * time.Nanosecond // 16 MB/s
+	passBurst    = 100 * time.Millisecond
+)
+
+// Receivers returns the nodes that a gateway should send its batches to, perhaps including this one.
+func (c *Core) Receivers() []ledger.Key {
+	nodes := append(c.chain.charter().Acceptors.Nodes(), c.roster().Keys(fed)...)
+	if leader := c.Leader().Node; leader != (ledger.Key{}) && !c.released(leader) { // any node can claim to lead
+		nodes = append(nodes, leader)
+	}
+	slices.SortFunc(nodes, ledger.Key.Compare)
+	return slices.Compact(nodes)
+}
+
+// fed reports whether a member takes the whole stream as it is ordered: it is
+// an acceptor, is about to be, or was until just now.
+func fed(m *state.Member) bool { return m.Acceptor || m.Departing() }
+
+// onSubmit takes a batch from its gateway, or from a leader that passes it on.
+func (c *Core) onSubmit(from ledger.Key, m *Submit) error {
+	if from != m.ID.Gateway.Node && from != c.Leader().Node {
+		return nil
+	}
+	if slices.ContainsFunc(m.Batch.Barriers, func(b state.Barrier) bool { return b.Gateway != m.ID.Gateway }) {
+		return fmt.Errorf("batch %d of %v holds another gateway's barrier", m.ID.Number, m.ID.Gateway)
+	}
+	c.pool.add(m, c.now)
+	c.pool.news = true
+	if len(c.pool.proposals) == 0 {
+		return nil
+	}
+	return c.fillProposals()
+}
+
+// sayHave tells the leader of the batches that are not yet ordered.
+func (c *Core) sayHave() {
+	p := &c.pool
+	if !p.news || c.now < p.sayAt {
+		return
+	}
+	have := &Have{}
+	for _, q := range p.queues {
+		if q.newest() > q.ordered {
+			have.Batches = append(have.Batches, BatchID{q.gateway, q.newest()})
+		}
+	}
+	if p.news = false; len(have.Batches) > 0 && c.Leader() != (ledger.Seat{}) {
+		p.sayAt = c.now + haveEvery
+		c.send(have, c.Leader().Node)
+	}
+}
+
+func (c *Core) onHave(from ledger.Key, m *Have) {
+	if c.lead == nil {
+		return
+	}
+	acceptors := c.lead.charter.Acceptors
+	if _, ok := acceptors.SeatOf(from); !ok {
+		return
+	}
+	numbers := make([]uint64, len(acceptors))
+	for _, id := range m.Batches {
+		q := c.pool.queue(id.Gateway.Node)
+		if q == nil && c.roster().Member(id.Gateway.Node) != nil {
+			q = c.pool.open(id.Gateway) // the batch itself is about to come
+		}
+		if q == nil || q.gateway != id.Gateway {
+			continue
+		}
+		q.have[from] = max(q.have[from], id.Number)
+		for i, seat := range acceptors {
+			numbers[i] = q.have[seat.Node]
+		}
+		slices.Sort(numbers)
+		q.spread = max(q.spread, numbers[len(numbers)-acceptors.Majority()])
+	}
+}
+
+// onPropose takes the leader's next proposal. A newcomer is sent them before it
+// has a seat, so that it can vote from the first block of its round.
+func (c *Core) onPropose(from ledger.Key, m *Propose) error {
+	if from != m.Round.Leader.Node {
+		return fmt.Errorf("block %d comes from a node that does not lead its round", m.Height)
+	}
+	if m.Charter != nil {
+		if err := c.chain.learn(c.Lineage.Named([]*ledger.Charter{m.Charter}, &m.Proposal)...); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
+			return err
+		}
+		c.noteOpened(m.Round, m.Charter)
+	}
+	c.hearLeader(m.Round, true)
+	if c.congested {
+		return nil // it catches up when the disk has
+	}
+	p := &c.pool
+	if p.proposals = append(p.proposals, &unfilled{Propose: m, hash: m.Hash(), since: c.now}); len(p.proposals) > maxProposals {
+		p.proposals = slices.Delete(p.proposals, 0, 1)
+	}
+	return c.fillProposals()
+}
+
+// fillProposals hands on the proposals whose batches have all come, parents first.
+func (c *Core) fillProposals() error {
+	p := &c.pool
+	var errs []error
+	var held ledger.Hash
+	waiting := len(p.proposals)
+	p.proposals = slices.DeleteFunc(p.proposals, func(u *unfilled) bool {
+		if u.Height <= c.chain.committed.Height || c.chain.pending[u.hash] != nil || c.now > u.since+keepWaiting {
+			return true
+		}
+		if u.Parent == held || slices.ContainsFunc(u.Batches, p.lacks) {
+			held = u.hash
+			return false
+		}
+		errs = append(errs, c.fill(u.Propose))
+		return true
+	})
+	if len(p.proposals) < waiting {
+		errs = append(errs, c.retryEarly())
+	}
+	return errors.Join(errs...)
+}
+
+func (c *Core) fill(m *Propose) error {
+	batches := make([]*state.Batch, len(m.Batches))
+	named := map[BatchID]bool{}
+	for i, id := range m.Batches {
+		if named[id] { // or a short proposal could make a block of any size
+			return fmt.Errorf("block %d names a batch twice", m.Height)
+		}
+		batches[i], named[id] = &c.pool.find(id).Batch, true
+		c.pool.order(id, c.now)
+	}
+	b, err := m.Fill(batches)
+	if err != nil {
+		return err // the block itself will be fetched
+	}
+	if err = c.accept(b); errors.Is(err, errEarly) {
+		c.follow.keepEarly(b)
+		return nil
+	}
+	return err
+}
+
+// tendPool drops what has had its time, and asks for the batches that are late.
+func (c *Core) tendPool() {
+	p := &c.pool
+	p.queues = slices.DeleteFunc(p.queues, func(q *queue) bool {
+		for len(q.batches) > 0 && c.now > q.batches[0].until {
+			p.drop(q, 1)
+		}
+		p.news = p.news || q.newest() > q.ordered // in case it was lost, or the leader is new
+		return len(q.batches) == 0
+	})
+	missing := &Missing{}
+	for _, u := range p.proposals {
+		if u.asked || c.now < u.since+missAfter || u.Round.Leader != c.Leader() {
+			continue
+		}
+		u.asked = true
+		for _, id := range u.Batches {
+			if p.lacks(id) {
+				missing.Batches = append(missing.Batches, id)
+			}
+		}
+	}
+	if len(missing.Batches) > 0 {
+		c.send(missing, c.Leader().Node)
+	}
+}
+
+func (c *Core) onMissing(from ledger.Key, m *Missing) {
+	p := &c.pool
+	for _, id := range m.Batches {
+		if b := p.find(id); b != nil && p.passedUntil < c.now+passBurst {
+			p.passedUntil = max(p.passedUntil, c.now) + time.Duration(b.bytes)*passByteTime
+			c.send(b.Submit, from)
+		}
+	}
+}
