@@ -39,7 +39,7 @@ func (p *pending) cost() int64 { return int64(len(p.receipt.Entry.Payload) + pen
 
 func (p *pending) release() {
 	p.writer.client.appender.room.Release(p.cost())
-	p.writer.window.Release(1)
+	p.writer.inFlight.Release(1)
 }
 
 // refuse records a node's refusal. A node speaks only for the copy that it was

@@ -34,9 +34,9 @@ const (
 // receipts if these have come, and otherwise in [ErrOutcomeUnknown]. The rest,
 // and all later calls, get the error that stopped the writer, and add nothing.
 type Writer struct {
-	client *Client
-	id     string
-	window *semaphore.Weighted // a unit for each entry whose result has not been handed over
+	client   *Client
+	id       string
+	inFlight *semaphore.Weighted // a unit for each entry whose result has not been handed over
 
 	mu   sync.Mutex // held from numbering an entry to queueing it
 	next uint64
@@ -92,7 +92,7 @@ func (c *Client) ResumeWriter(id string, next uint64) (*Writer, error) {
 		return nil, fmt.Errorf("%w: the sequence number must be below 2^63", ErrInvalid)
 	}
 	signal(c.appender.wanted)
-	return &Writer{client: c, id: id, window: semaphore.NewWeighted(MaxInFlight), next: next, joined: next == 1}, nil
+	return &Writer{client: c, id: id, inFlight: semaphore.NewWeighted(MaxInFlight), next: next, joined: next == 1}, nil
 }
 
 func (c *Client) mayWrite() error {
@@ -139,11 +139,11 @@ func (w *Writer) Send(ctx context.Context, key string, payload []byte, done func
 		return refusal{ErrInvalid, err.Error()}
 	}
 	p := &pending{writer: w, done: done, receipt: ledger.Receipt{Entry: entry}}
-	if w.window.Acquire(ctx, 1) != nil {
+	if w.inFlight.Acquire(ctx, 1) != nil {
 		return ended(ctx, nil)
 	}
 	if w.client.appender.room.Acquire(ctx, p.cost()) != nil {
-		w.window.Release(1)
+		w.inFlight.Release(1)
 		return ended(ctx, nil)
 	}
 	w.mu.Lock()
@@ -160,10 +160,10 @@ func (w *Writer) Send(ctx context.Context, key string, payload []byte, done func
 // Flush waits until every entry accepted so far has had its result. It returns
 // the error that stopped the writer, if one has.
 func (w *Writer) Flush(ctx context.Context) error {
-	if w.window.Acquire(ctx, MaxInFlight) != nil {
+	if w.inFlight.Acquire(ctx, MaxInFlight) != nil {
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx))
 	}
-	w.window.Release(MaxInFlight)
+	w.inFlight.Release(MaxInFlight)
 	a := w.client.appender
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -50,8 +50,8 @@ var (
 	inflight  = flag.Int("inflight", 1024, "most requests in flight")
 	rate      = flag.Float64("rate", 0, "open loop at this many records/s; 0 is closed loop")
 	timeout   = flag.Duration("timeout", 10*time.Second, "limit per request; failures are counted, not retried")
-	warmup    = flag.Duration("warmup", time.Second, "unmeasured load before the window")
-	duration  = flag.Duration("dur", 8*time.Second, "measured window")
+	warmup    = flag.Duration("warmup", time.Second, "unmeasured load before the measured time")
+	duration  = flag.Duration("dur", 8*time.Second, "measured time")
 	runs      = flag.Int("runs", 1, "runs, each on a fresh cluster")
 )
 

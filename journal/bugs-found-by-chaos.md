@@ -63,13 +63,13 @@ everything every second; the copies fill the link; and the leader steps down aft
 
 None was a cure: they spaced the copies out, but the first copy alone, up to 24 MB, was half a minute of the link.
 
-*Fix:* a gateway has a window, which halves when entries queue for 250 ms and doubles when they do not; the longer fetch timeout was kept
+*Fix:* a gateway has a throttle, whose limit halves when entries queue for 250 ms and doubles when they do not; the longer fetch timeout was kept
 too. The same set-up then acknowledged a steady 1,150 a second, in two runs of 36 s. *Missed because* the simulator's links have
 delay and loss, but no width. *Test:* `TestAStalledLogIsSentLittleAndAQuickOneMuch`.
 
-An independent review then saw that a log which is simply slow, at over 250 ms a commit, would hold the window at its least for good. Letting the window
+An independent review then saw that a log which is simply slow, at over 250 ms a commit, would hold the limit at its least for good. Letting the limit
 learn the log's pace brought the collapse back in five runs of five, until gateways also waited three times their last commit's wait before they resent: eight
-steady runs of eight. A log slower than 650 ms a commit still gets only the least window, of 128 KiB a gateway.
+steady runs of eight. A log slower than 650 ms a commit still gets only the least limit, of 128 KiB a gateway.
 
 ## A released node reported on another replacement for ever
 

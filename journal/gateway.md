@@ -3,7 +3,7 @@
 **The problem.** A gateway must tell each client where its entry is, exactly once, while leaders change, batches are
 lost, and the same entry arrives through other gateways. Except where it says so, what follows was reasoned about.
 It dates from when batches queued at the leader. They now wait [at every acceptor](data-path.md), in the same order, and a gateway
-no longer sends all that it holds at once: it has [a window](bugs-found-by-chaos.md#a-quorum-behind-a-thin-link-stopped-instead-of-slowing).
+no longer sends all that it holds at once: it has [a throttle](bugs-found-by-chaos.md#a-quorum-behind-a-thin-link-stopped-instead-of-slowing).
 
 **Replies, or the log.** The leader could reply to each batch. But a reply can be lost, or come from a leader that is
 then deposed, so the gateway would need the log as well, and two sources would have to agree. Every gateway follows the

@@ -30,7 +30,7 @@ after 250 ms while the first is still listened to, and a silent or lying peer go
   quiet log would never fill one.
 - Volumes cut by size and named by their heights, uploaded by turns. Chosen. Two uploaders at once cost only duplicates.
   At 60,000 appends a second, through a replacement, the archive held 1.55 GB for 1.44 million entries, and a disk with a
-  256 MiB window levelled off at 325 MiB.
+  256 MiB retention levelled off at 325 MiB.
 
 Every acceptor reads each volume back, which costs seven downloads. Taking the uploader's word would let one node lose data for good.
 

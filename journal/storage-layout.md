@@ -51,9 +51,9 @@ than 32 MiB behind reads from the disk. Reuse was kept because it is a dozen lin
 files with zeros in advance would give a growing log the same, for twice the writes, and was not tried.
 
 Reuse hid a bug. A segment runs over its size when the next is late, and a reused file never shrinks, so on a busy machine the
-test's disk crept to 3.5 times its window. Files that overran are now deleted.
+test's disk crept to 3.5 times its retention. Files that overran are now deleted.
 
 That was half of it. The test was then made to wait for each next segment, which hid the rest: as first written, it still
-failed 23 or more of 80 runs on a loaded machine, with up to 4 times the window on disk, because nothing bounded one segment.
-Writes now wait for the next segment once the last has 13 times its size, which fits in twice the window and still rides out
+failed 23 or more of 80 runs on a loaded machine, with up to 4 times the retention on disk, because nothing bounded one segment.
+Writes now wait for the next segment once the last has 13 times its size, which fits in twice the retention and still rides out
 a long stall of the folder, and the test no longer waits.

@@ -80,7 +80,7 @@ func TestBadInputGetsAClearErrorAndLosesNothing(t *testing.T) {
 	c.run("", "read --fresh --raw").exits(0).prints("a\nb\nc\n")
 }
 
-func TestResendGetsItsFirstPositionWithinTheWindow(t *testing.T) {
+func TestResendGetsItsFirstPositionWithinTheResendDepth(t *testing.T) {
 	t.Parallel()
 	const beyond, all = 100, client.MaxInFlight + 100
 	c := startCluster(t, 3, 1)

@@ -6,8 +6,8 @@ import (
 	"sort"
 )
 
-// resendWindow is how far behind a writer's latest entry a resend still gets its position.
-const resendWindow = 1 << 14
+// resendDepth is how far behind a writer's latest entry a resend still gets its position.
+const resendDepth = 1 << 14
 
 // A judge holds the one log that the sightings add up to.
 type judge struct {
@@ -133,7 +133,7 @@ func (j *judge) explains(h *history, a attempt) bool {
 	case "conflict":
 		return held && j.log[i].digest != a.digest
 	case "already_applied":
-		return held && (!h.sole || j.latest[a.writer]-a.sequence >= resendWindow)
+		return held && (!h.sole || j.latest[a.writer]-a.sequence >= resendDepth)
 	}
 	return harmless(a.err)
 }

@@ -103,19 +103,19 @@ func (s *story) ackedAtLeast(want int) error {
 	return nil
 }
 
-func TestTwentyWindowsGoThroughTheArchive(t *testing.T) {
+func TestTwentyTimesTheRetentionGoesThroughTheArchive(t *testing.T) {
 	// The slack is that of docs/storage.md. It covers the archive's delay, the spare segments and the evidence.
-	const window, entryBytes, slack = 1 << 20, 1000, 24 << 20
-	s := beginWith(t, dev.Options{Retain: window, Archive: "file://" + t.TempDir()}, 2000)
+	const retention, entryBytes, slack = 1 << 20, 1000, 24 << 20
+	s := beginWith(t, dev.Options{Retain: retention, Archive: "file://" + t.TempDir()}, 2000)
 	acceptors, most := s.acceptors(), int64(0)
 	s.await(func() error {
 		used := int64(0)
 		s.eachFile(acceptors[0], func(_ string, size int64) { used += size })
 		most = max(most, used)
-		return s.ackedAtLeast(20 * window / entryBytes)
+		return s.ackedAtLeast(20 * retention / entryBytes)
 	})
-	if t.Logf("at most %d KiB on a disk", most>>10); most > window+slack {
-		t.Errorf("that is over a window of %d KiB and a slack of %d KiB", window>>10, slack>>10)
+	if t.Logf("at most %d KiB on a disk", most>>10); most > retention+slack {
+		t.Errorf("that is over a retention of %d KiB and a slack of %d KiB", retention>>10, slack>>10)
 	}
 	s.replaceWithNew(acceptors[1])
 	s.end(slices.Max(s.acceptors()))

@@ -38,7 +38,7 @@ func Divert() { noderun.DivertOn(machine.For) }
 type Options struct {
 	Acceptors, Spares, Replicas int
 
-	// Retain is each node's window in bytes; 0 keeps everything. Without Archive,
+	// Retain is each node's retention in bytes; 0 keeps everything. Without Archive,
 	// what falls out of it is discarded for good.
 	Retain int64
 	// Archive gives the cluster a folder to archive to.

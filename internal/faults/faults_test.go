@@ -242,14 +242,14 @@ func TestGarbageAndClockJumpsStopNothing(t *testing.T) {
 }
 
 func TestAnArchiveOutageIsReportedAndLosesNothing(t *testing.T) {
-	const window = 1 << 20
-	r := begin(t, faults.Options{Acceptors: 3, Archive: true, Retain: window})
+	const retention = 1 << 20
+	r := begin(t, faults.Options{Acceptors: 3, Archive: true, Retain: retention})
 	r.must(r.SetArchiveDown(true))
-	r.append(100, window/10)
+	r.append(100, retention/10)
 	r.awaitStatus("the outage is reported", func(s *client.Status) bool { return strings.Contains(strings.Join(s.Problems, " "), "archive") })
 	full := r.DiskUse("n1")
 	r.must(r.Heal())
-	r.await("space is freed", func() bool { return r.DiskUse("n1") < full-2*window })
+	r.await("space is freed", func() bool { return r.DiskUse("n1") < full-2*retention })
 	r.end()
 }
 

@@ -54,15 +54,15 @@ func (g *Gateway) resendAll() {
 
 // flush sends all that can be sent, or says how long it is too early to.
 func (g *Gateway) flush() (wait time.Duration) {
-	if (len(g.due) == 0 || !g.window.hasRoom()) && !g.barrierDue() {
+	if (len(g.due) == 0 || !g.throttle.hasRoom()) && !g.barrierDue() {
 		return 0
 	}
 	if wait := g.pace.nextBatch.Sub(g.now); wait > 0 {
 		return wait
 	}
-	b := batcher{submit: g.submit, window: &g.window, entries: make([][]byte, 0, len(g.due))}
-	// A writer that the window cuts short goes to the back, so that all get their turn.
-	for len(g.due) > 0 && g.window.hasRoom() {
+	b := batcher{submit: g.submit, throttle: &g.throttle, entries: make([][]byte, 0, len(g.due))}
+	// A writer that the throttle cuts short goes to the back, so that all get their turn.
+	for len(g.due) > 0 && g.throttle.hasRoom() {
 		w := g.due[0]
 		g.due[0], g.due, w.due = nil, g.due[1:], false
 		if len(w.queue) > 0 && !g.early(w) && !b.addUnsent(w, g.now) {
@@ -85,15 +85,15 @@ func (g *Gateway) submit(batch *state.Batch) {
 
 // A batcher cuts entries into batches.
 type batcher struct {
-	submit  func(*state.Batch)
-	window  *window
-	batch   state.Batch
-	bytes   int
-	entries [][]byte // shared by the appends, to save an allocation each
+	submit   func(*state.Batch)
+	throttle *throttle
+	batch    state.Batch
+	bytes    int
+	entries  [][]byte // shared by the appends, to save an allocation each
 }
 
 // addUnsent adds w's unsent entries as far as the first gap, one of each
-// number. It reports whether the window had room for them all.
+// number. It reports whether the throttle had room for them all.
 func (b *batcher) addUnsent(w *writer, now time.Time) bool {
 	if w.sent == w.next {
 		w.since = now
@@ -101,11 +101,11 @@ func (b *batcher) addUnsent(w *writer, now time.Time) bool {
 	_, unsent := w.queue.split(w.sent)
 	for i := 0; i < len(unsent) && unsent[i].sequence <= w.sent; i++ {
 		if p := &unsent[i]; p.sequence == w.sent {
-			if !b.window.hasRoom() {
+			if !b.throttle.hasRoom() {
 				return false
 			}
 			b.add(w.id, p)
-			b.window.send(cost(p.entry), now)
+			b.throttle.send(cost(p.entry), now)
 			w.sent, p.sentAt = w.sent+1, now
 		}
 	}

@@ -10,7 +10,7 @@ import (
 var (
 	// ErrConflict reports a sequence number that the log holds with other bytes.
 	ErrConflict = errors.New("the log holds a different entry under this sequence number")
-	// ErrAlreadyApplied reports a resend from beyond ResendWindow, or of a discarded entry.
+	// ErrAlreadyApplied reports a resend from beyond ResendDepth, or of a discarded entry.
 	ErrAlreadyApplied = errors.New("the log holds an entry under this sequence number, too far back to find")
 )
 

@@ -68,7 +68,7 @@ type Gateway struct {
 	due      []*writer // may have something to send
 	answered []*Stream // have answers to hand over
 	pace     pace
-	window   window
+	throttle throttle
 	barriers barriers
 	searches searches
 }
@@ -88,7 +88,7 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config:   config,
 		room:     newRoom(),
-		window:   window{bytes: firstWindowBytes},
+		throttle: throttle{bytes: firstThrottleBytes},
 		poked:    make(chan struct{}, 1),
 		stopped:  make(chan struct{}),
 		sessions: &state.Sessions{},
@@ -144,7 +144,7 @@ func (g *Gateway) Run(ctx context.Context) {
 			g.takeInbox()
 		case <-tick:
 			g.takeInbox()
-			g.window.review(g.now)
+			g.throttle.review(g.now)
 			g.checkWriters()
 			g.checkBarriers()
 		}

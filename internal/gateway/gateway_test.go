@@ -165,7 +165,7 @@ func TestEntriesCommittedInSkippedBlocksAreFound(t *testing.T) {
 
 func TestResendBeyondReach(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.send(entries("a", 1, gateway.ResendWindow+1)...)
+		w.send(entries("a", 1, gateway.ResendDepth+1)...)
 		w.run(time.Second)
 		w.send(entries("a", 1, 2)...).want(gateway.ErrAlreadyApplied, 1)
 

@@ -13,9 +13,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// ResendWindow is how many of a writer's latest entries get their first
+// ResendDepth is how many of a writer's latest entries get their first
 // position when they are sent again.
-const ResendWindow = 1 << 14
+const ResendDepth = 1 << 14
 
 const (
 	maxSearchReads    = 4
@@ -46,7 +46,7 @@ type found struct {
 
 // search takes entries whose sequence numbers are below session.Next.
 func (g *Gateway) search(w state.Writer, session state.Session, entries queue) {
-	old, recent := entries.split(session.Next - min(session.Next, ResendWindow))
+	old, recent := entries.split(session.Next - min(session.Next, ResendDepth))
 	g.refuse(old, ErrAlreadyApplied)
 	g.searches.add(session.Last, w, recent)
 }

@@ -31,13 +31,13 @@ type Answer struct {
 // goroutine may send while another takes answers. Answers that are not taken
 // hold up this stream alone.
 type Stream struct {
-	gateway *Gateway
-	origin  string
-	share   share
-	window  *semaphore.Weighted
-	sent    atomic.Uint64
-	closed  atomic.Bool
-	ready   chan struct{}
+	gateway  *Gateway
+	origin   string
+	share    share
+	inFlight *semaphore.Weighted
+	sent     atomic.Uint64
+	closed   atomic.Bool
+	ready    chan struct{}
 
 	mu      sync.Mutex
 	answers []Answer
@@ -52,7 +52,7 @@ type Stream struct {
 func (g *Gateway) Open(origin string) *Stream {
 	return &Stream{
 		gateway: g, origin: origin, share: g.room.share(origin),
-		window: semaphore.NewWeighted(maxStreamEntries), ready: make(chan struct{}, 1),
+		inFlight: semaphore.NewWeighted(maxStreamEntries), ready: make(chan struct{}, 1),
 	}
 }
 
@@ -88,7 +88,7 @@ func (s *Stream) Send(ctx context.Context, entries [][]byte) error {
 		for bytes := 0; n < len(entries) && bytes < stepBytes; n++ {
 			bytes += cost(entries[n])
 		}
-		if s.window.Acquire(ctx, int64(n)) != nil || s.admit(ctx, entries[:n]) != nil {
+		if s.inFlight.Acquire(ctx, int64(n)) != nil || s.admit(ctx, entries[:n]) != nil {
 			return context.Cause(ctx)
 		}
 		entries = entries[n:]
@@ -148,7 +148,7 @@ func (s *Stream) Take() []Answer {
 	answers := s.answers
 	s.answers = nil
 	s.taken += uint64(len(answers))
-	s.window.Release(int64(len(answers)))
+	s.inFlight.Release(int64(len(answers)))
 	return answers
 }
 

@@ -22,7 +22,7 @@ type pending struct {
 	stream   *Stream
 	index    uint64 // on its stream
 	arrived  time.Time
-	sentAt   time.Time // zero unless it takes room in the window
+	sentAt   time.Time // zero unless it takes room in the throttle
 }
 
 // An arrival is an entry that has passed its checks.
@@ -103,7 +103,7 @@ func (g *Gateway) onBlock(b *state.Block, commit ledger.Commit) {
 			used, w.queue = w.queue.split(w.next)
 			for i := range used {
 				if p := &used[i]; !p.sentAt.IsZero() {
-					g.window.committed(cost(p.entry), g.now.Sub(p.sentAt), g.now)
+					g.throttle.committed(cost(p.entry), g.now.Sub(p.sentAt), g.now)
 					g.pace.progress(g.now, p.sentAt)
 					p.sentAt = time.Time{}
 				}
@@ -159,10 +159,10 @@ func (g *Gateway) rewind(w *writer) {
 	g.review(w)
 }
 
-// recall frees the entry's room in the window, if it has any.
+// recall frees the entry's room in the throttle, if it has any.
 func (g *Gateway) recall(p *pending) {
 	if !p.sentAt.IsZero() {
-		g.window.used, p.sentAt = g.window.used-cost(p.entry), time.Time{}
+		g.throttle.used, p.sentAt = g.throttle.used-cost(p.entry), time.Time{}
 	}
 }
 

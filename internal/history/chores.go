@@ -25,7 +25,7 @@ func (h *History) check(context.Context) time.Duration {
 	return h.unhurried(max(checkInterval, restFactor*time.Since(began)))
 }
 
-// retain drops the entries that are both beyond this node's window and below
+// retain drops the entries that are both beyond this node's retention and below
 // KeepFrom. Only the log can raise that, so no two nodes count on each other's copy.
 func (h *History) retain(context.Context) time.Duration {
 	began := time.Now()
@@ -33,12 +33,12 @@ func (h *History) retain(context.Context) time.Duration {
 	if h.config.RetainAge > 0 {
 		since = began.Add(-h.config.RetainAge)
 	}
-	window := h.store.Window(h.config.RetainBytes, since)
+	retainFrom := h.store.RetainFrom(h.config.RetainBytes, since)
 	rest := max(retainInterval, restFactor*time.Since(began))
 	if h.config.Discard {
-		h.discardable.Store(uint64(window))
+		h.discardable.Store(uint64(retainFrom))
 	}
-	if below := min(window, h.keepFrom()); below > 1 {
+	if below := min(retainFrom, h.keepFrom()); below > 1 {
 		_ = h.store.Drop(below) // the store reports its own failure
 	}
 	return h.unhurried(rest)

@@ -29,10 +29,10 @@ type Config struct {
 	Parents func() []ledger.Key               // a replica's, which are asked first; may be nil
 	Send    func(to ledger.Key, frame []byte) // never blocks, and may lose the frame
 
-	// The node's own window ends at whichever of these comes first. Zero is no limit.
+	// The node's own retention ends at whichever of these comes first. Zero is no limit.
 	RetainBytes int64
 	RetainAge   time.Duration
-	Discard     bool   // entries beyond the window may be lost for good
+	Discard     bool   // entries beyond the retention may be lost for good
 	Archive     string // a URL, or empty
 
 	Logger *slog.Logger

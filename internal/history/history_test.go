@@ -162,11 +162,11 @@ func TestHoldingDropsWhenAFileVanishes(t *testing.T) {
 	})
 }
 
-func TestEntriesGoOnlyBeyondBothWindowAndKeepFrom(t *testing.T) {
+func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 	simulate(t, 100, func(c *cluster) {
-		const window = 128 << 10
-		discarding := c.start(0, Config{RetainBytes: window, Discard: true}).follow(1, 100)
-		careful := c.start(1, Config{RetainBytes: window}).follow(1, 100)
+		const retention = 128 << 10
+		discarding := c.start(0, Config{RetainBytes: retention, Discard: true}).follow(1, 100)
+		careful := c.start(1, Config{RetainBytes: retention}).follow(1, 100)
 		time.Sleep(patience)
 		offer := discarding.Holding()
 		if offer.From != 1 || offer.Dispensable < 50 || offer.Dispensable > 95 || careful.Holding().Dispensable > 1 {
@@ -176,7 +176,7 @@ func TestEntriesGoOnlyBeyondBothWindowAndKeepFrom(t *testing.T) {
 		c.await("both have dropped", func() bool { return discarding.Holding().From > 1 && careful.Holding().From > 1 })
 		first := discarding.Holding().From
 		if first > offer.Dispensable || !discarding.covers(100) {
-			c.Fatalf("its window began at %d, and it holds %+v", offer.Dispensable, discarding.Holding())
+			c.Fatalf("its retention began at %d, and it holds %+v", offer.Dispensable, discarding.Holding())
 		}
 		discarding.wantLog(first, 100)
 
@@ -193,7 +193,7 @@ func TestEntriesGoOnlyBeyondBothWindowAndKeepFrom(t *testing.T) {
 	})
 }
 
-func TestWindowByAge(t *testing.T) {
+func TestRetentionByAge(t *testing.T) {
 	simulate(t, 60, func(c *cluster) {
 		n := c.start(0, Config{RetainAge: time.Minute, Discard: true}).follow(1, 30)
 		time.Sleep(50 * time.Second)

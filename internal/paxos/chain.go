@@ -12,8 +12,8 @@ import (
 
 // These bound what a corrupt leader can make a node hold. An honest one stays far below them.
 const (
-	maxPendingBlocks = 16 * maxWindowBlocks
-	maxPendingBytes  = 16 * maxWindowBytes
+	maxPendingBlocks = 16 * maxUncertifiedBlocks
+	maxPendingBytes  = 16 * maxUncertifiedBytes
 )
 
 // errEarly reports a block that may be sound, but whose parent or charter has not come.

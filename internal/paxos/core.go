@@ -44,7 +44,7 @@ type Config struct {
 	Life    ledger.Life // drawn at random for this start
 
 	// CheckpointBytes asks for checkpoints more often than the most, unless it is 0.
-	// A disk must keep all that follows the last one, however small its window.
+	// A disk must keep all that follows the last one, however small its retention.
 	CheckpointBytes int
 	// ReplaceAfter is how long a member may stay dead or behind before a spare
 	// takes its place. 0 means for ever.

@@ -24,9 +24,9 @@ const (
 	FetchBytes       = 4 << 20
 	maxFetchCharters = 1024
 
-	maxEarlyBytes        = 2 * maxWindowBytes
+	maxEarlyBytes        = 2 * maxUncertifiedBytes
 	maxEarlyBlocks       = 1024
-	maxEarlyCertificates = maxWindowBlocks
+	maxEarlyCertificates = maxUncertifiedBlocks
 )
 
 // A follower keeps a node's chain up with the log. The leader feeds its
@@ -186,7 +186,7 @@ func (c *Core) chooseSource(m *Fetch) ledger.Key {
 		m.Poll = true
 	case len(f.early) == 0 && (c.now < f.grewAt+stuckAfter || c.reached(leader)):
 		return ledger.Key{}
-	case leader.Committed <= committed+maxWindowBlocks:
+	case leader.Committed <= committed+maxUncertifiedBlocks:
 		m.Want = leader.Leading.Tip.Hash // only the leader is sure to have the pending blocks
 		return leading
 	}

@@ -19,9 +19,9 @@ const (
 	fullBlockBytes  = 4 << 20 // a block takes no further batch beyond this
 	maxQueueChanges = 64
 
-	// The window is what may await a certificate.
-	maxWindowBlocks = 64
-	maxWindowBytes  = 32 << 20
+	// How much the leader may propose ahead of the last certificate.
+	maxUncertifiedBlocks = 64
+	maxUncertifiedBytes  = 32 << 20
 
 	// Checkpoints bound what a newcomer must fetch, and a start must replay.
 	maxCheckpointBlocks = 1024
@@ -75,12 +75,12 @@ func (c *Core) canPropose() bool {
 	if l == nil || len(l.changes) == 0 && !c.pool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
 		return false
 	}
-	window, ok := c.chain.path(c.proposed.Hash())
+	uncertified, ok := c.chain.path(c.proposed.Hash())
 	bytes := 0
-	for _, block := range window {
+	for _, block := range uncertified {
 		bytes += block.bytes
 	}
-	return ok && len(window) < maxWindowBlocks && bytes < maxWindowBytes
+	return ok && len(uncertified) < maxUncertifiedBlocks && bytes < maxUncertifiedBytes
 }
 
 // propose orders what is waiting into the next block.

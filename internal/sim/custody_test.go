@@ -42,12 +42,12 @@ func TestThreeDamagedDisksHeal(t *testing.T) {
 }
 
 func TestOnlyAMajorityTrimsAndNewcomersNeedNothingTrimmed(t *testing.T) {
-	const window = 20
+	const retention = 20
 	s := tell(t, Options{Acceptors: 5})
-	for range 20 * window {
+	for range 20 * retention {
 		s.append()
 	}
-	members, keepFrom := s.Members(), ledger.Height(len(s.log)-window)
+	members, keepFrom := s.Members(), ledger.Height(len(s.log)-retention)
 	members[0].dispensable, members[1].dispensable = keepFrom, keepFrom
 	if s.Run(time.Second); s.roster.KeepFrom != 1 {
 		t.Fatalf("two of five trimmed the log to %d", s.roster.KeepFrom)

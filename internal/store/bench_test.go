@@ -79,7 +79,7 @@ func benchmarkWrite(b *testing.B, fs vfs.FS, reuse bool) {
 					began := time.Now()
 					f.next()
 					if waits[i*blocks+n] = time.Since(began); reuse && n%64 == 0 {
-						wg.Go(func() { _ = f.Drop(f.Window(maxSegmentBytes, time.Time{})) })
+						wg.Go(func() { _ = f.Drop(f.RetainFrom(maxSegmentBytes, time.Time{})) })
 					}
 				}
 			})

@@ -8,10 +8,10 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// Window returns the lowest height that the node must keep in order to have the
+// RetainFrom returns the lowest height that the node must keep in order to have the
 // newest retainBytes, or else all that it wrote since the given time, and to start
 // from its snapshot. A zero limit is no limit.
-func (s *Store) Window(retainBytes int64, since time.Time) ledger.Height {
+func (s *Store) RetainFrom(retainBytes int64, since time.Time) ledger.Height {
 	s.mu.Lock()
 	segments, start := slices.Clone(s.Segments), s.start
 	s.mu.Unlock()

@@ -37,7 +37,7 @@ func segmentBytes(fs vfs.FS) (total int64) {
 
 // The bound must hold however late the next segment is, so this does not wait for it.
 func TestRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
-	const window = 16 * testSegmentBytes
+	const retention = 16 * testSegmentBytes
 	r := openRig(t, newLog(1), vfs.NewMem())
 	r.sync(memory("seat"), paxos.Write{Charter: r.log.Charters[0]})
 	for range 100 {
@@ -46,11 +46,11 @@ func TestRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
 		r.commit(low, snapshot.Height)
 		r.sync(paxos.Write{Snapshot: snapshot})
 		r.settle()
-		check(t, r.Drop(r.Window(window, time.Time{})))
+		check(t, r.Drop(r.RetainFrom(retention, time.Time{})))
 	}
 	top := r.Inventory().Top.Height
-	if used := segmentBytes(r.fs); used > 2*window {
-		t.Errorf("segments take %d bytes for a window of %d", used, window)
+	if used := segmentBytes(r.fs); used > 2*retention {
+		t.Errorf("segments take %d bytes for a retention of %d", used, retention)
 	}
 	if _, err := r.Read(top-1, 1); err != nil || r.Inventory().Held.Has(top/2) {
 		t.Fatalf("holds %v: %v", r.Inventory().Held, err)
@@ -79,11 +79,11 @@ func testRetentionKeepsWhatTheStartNeeds(t *testing.T) {
 	r = r.reopen()
 	r.commit(start+1, 60)
 	r.settle()
-	if got := r.Window(0, time.Now().Add(-time.Hour)); got != 1 {
-		t.Errorf("a window of an hour begins at block %d", got)
+	if got := r.RetainFrom(0, time.Now().Add(-time.Hour)); got != 1 {
+		t.Errorf("a retention of an hour begins at block %d", got)
 	}
-	if bySize, byAge := r.Window(1, time.Time{}), r.Window(0, time.Now().Add(time.Hour)); bySize != start || byAge != start {
-		t.Errorf("empty windows begin at %d and %d, want the checkpoint %d", bySize, byAge, start)
+	if bySize, byAge := r.RetainFrom(1, time.Time{}), r.RetainFrom(0, time.Now().Add(time.Hour)); bySize != start || byAge != start {
+		t.Errorf("empty retentions begin at %d and %d, want the checkpoint %d", bySize, byAge, start)
 	}
 	check(t, r.Drop(60))
 	if _, err := r.Read(2, 1); !errors.Is(err, ErrMissing) {
@@ -103,7 +103,7 @@ func TestSegmentThatOverranIsNotReused(t *testing.T) {
 		release()
 		for range 4 {
 			r.advance(5)
-			check(t, r.Drop(r.Window(1, time.Time{})))
+			check(t, r.Drop(r.RetainFrom(1, time.Time{})))
 		}
 		for name, size := range must(r.fs.List(testDir + "/" + segmentsDir)) {
 			if size > 2*testSegmentBytes {
@@ -113,8 +113,8 @@ func TestSegmentThatOverranIsNotReused(t *testing.T) {
 	})
 }
 
-// A segment used to grow for as long as the next was late, and to take the disk past any window.
-func TestWritesWaitForTheNextSegmentBeforeOneOutgrowsTheWindow(t *testing.T) {
+// A segment used to grow for as long as the next was late, and to take the disk past any retention.
+func TestWritesWaitForTheNextSegmentBeforeOneOutgrowsTheRetention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blocks = 200
 		r := openRig(t, newLog(blocks), vfs.NewMem())

@@ -34,10 +34,10 @@ type Options struct {
 }
 
 const (
-	minSegmentBytes   = 256 << 10
-	maxSegmentBytes   = 64 << 20
-	segmentsPerWindow = 16
-	maxFreeSegments   = 4 // kept for reuse when retention drops them
+	minSegmentBytes      = 256 << 10
+	maxSegmentBytes      = 64 << 20
+	segmentsPerRetention = 16
+	maxFreeSegments      = 4 // kept for reuse when retention drops them
 )
 
 // SegmentBytesFor returns the size of segment that suits a node which keeps
@@ -46,7 +46,7 @@ func SegmentBytesFor(retainBytes int64) int {
 	if retainBytes == 0 {
 		return maxSegmentBytes
 	}
-	return int(min(max(retainBytes/segmentsPerWindow, minSegmentBytes), maxSegmentBytes))
+	return int(min(max(retainBytes/segmentsPerRetention, minSegmentBytes), maxSegmentBytes))
 }
 
 // A Store is an open data folder. It is safe for concurrent use.

@@ -177,7 +177,7 @@ func (w *writer) sync(snapshot *state.Snapshot) error {
 }
 
 // maxOverrun is how many times its size a segment may grow before writes wait for
-// the next. Retention drops only whole segments, so this keeps the disk within twice its window.
+// the next. Retention drops only whole segments, so this keeps the disk within twice its retention.
 const maxOverrun = 13
 
 // rollIfReady lets a segment run over its size, up to a point, rather than wait for the next.

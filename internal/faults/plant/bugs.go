@@ -82,7 +82,7 @@ var bugs = []Bug{
 	{
 		Name:     "outage-counts-as-archived",
 		Breaks:   "acknowledged appends can never be read again",
-		Exposure: "with an archive and a small window, write several windows during an outage of the archive",
+		Exposure: "with an archive and a small retention, write several times as much during an outage of the archive",
 		edits: []edit{{"internal/history/archiver.go", "\t\treturn archiveRetry\n\tcase progress:",
 			"a.archived.Store(uint64(a.store.Inventory().Top.Height)); return archiveRetry\n\tcase progress:"}},
 	},

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-func TestWindowReopensWhenTheLogStaysSlow(t *testing.T) {
-	w, now := window{bytes: firstWindowBytes}, time.Now()
+func TestThrottleReopensWhenTheLogStaysSlow(t *testing.T) {
+	w, now := throttle{bytes: firstThrottleBytes}, time.Now()
 	roundTrip := func(took time.Duration) {
 		sent := 0
 		for ; w.hasRoom(); sent++ {
@@ -24,7 +24,7 @@ func TestWindowReopensWhenTheLogStaysSlow(t *testing.T) {
 	for range 20 {
 		roundTrip(600 * time.Millisecond) // however much is sent
 	}
-	if w.bytes < firstWindowBytes {
-		t.Errorf("the window stays at %d bytes, though nothing queues", w.bytes)
+	if w.bytes < firstThrottleBytes {
+		t.Errorf("the throttle stays at %d bytes, though nothing queues", w.bytes)
 	}
 }

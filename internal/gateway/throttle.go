@@ -1,0 +1,66 @@
+package gateway
+
+import "time"
+
+const (
+	minThrottleBytes   = 128 << 10
+	firstThrottleBytes = 2 << 20
+
+	// queueTime is how much longer than the quickest an entry may take before it
+	// counts as having queued.
+	queueTime = 250 * time.Millisecond
+	// maxQuickest keeps a thin link's own queue from being taken for the log's pace.
+	maxQuickest = 200 * time.Millisecond
+)
+
+// A throttle bounds the entries that are on their way, by what the log has lately
+// shown that it can take. Without it a thin link would queue for longer than
+// any timeout, and then carry nothing but second copies.
+type throttle struct {
+	bytes, used int
+	full        bool // it has held entries back since it last grew
+	quickest    time.Duration
+	leastAt     time.Time // when it was cut to its least
+	soundAt     time.Time // when an entry last came through in time, or nothing was on its way, or the limit was cut
+}
+
+func (t *throttle) hasRoom() bool {
+	if t.used < t.bytes {
+		return true
+	}
+	t.full = true
+	return false
+}
+
+func (t *throttle) send(bytes int, now time.Time) {
+	if t.used == 0 {
+		t.soundAt = now
+	}
+	t.used += bytes
+}
+
+// committed frees room. While entries are held back and none queue, the limit doubles with each round trip.
+func (t *throttle) committed(bytes int, took time.Duration, now time.Time) {
+	t.used -= bytes
+	// An entry that was sent under the least limit shows how slow the log has become, not a queue.
+	unqueued := t.bytes == minThrottleBytes && now.Add(-took).After(t.leastAt)
+	if t.quickest == 0 || took < t.quickest || unqueued {
+		t.quickest = min(took, maxQuickest)
+	}
+	if took > t.patience() {
+		return
+	}
+	if t.soundAt = now; t.full {
+		t.bytes = min(t.bytes+bytes, maxHeldBytes)
+		t.full = t.used > t.bytes/2
+	}
+}
+
+// review halves the limit for each spell in which nothing came through in time.
+func (t *throttle) review(now time.Time) {
+	if t.used > 0 && t.bytes > minThrottleBytes && now.Sub(t.soundAt) > t.patience() {
+		t.bytes, t.soundAt, t.leastAt = max(t.bytes/2, minThrottleBytes), now, now
+	}
+}
+
+func (t *throttle) patience() time.Duration { return queueTime + 2*t.quickest }
