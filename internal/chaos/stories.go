@@ -13,8 +13,12 @@ import (
 	"example.com/kestrel/internal/faults"
 )
 
-// stalemate is how long a story watches a cluster that must not go on.
-const stalemate = 6 * time.Second
+const (
+	// stalemate is how long a story watches a cluster that must not go on.
+	stalemate = 6 * time.Second
+	// lateReads is how many fresh reads a story makes through a node that lags.
+	lateReads = 10
+)
 
 // A story is a fixed order of faults that random draws would hardly reach. It
 // has seven acceptors, and the same load, ending and checks as any other run.
@@ -27,6 +31,8 @@ type story struct {
 var stories = map[string]story{
 	"split-old-disk":    {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 1, r.cluster.RollBack) }},
 	"split-empty-disks": {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 2, r.cluster.Erase) }},
+	"lost-power":        {tell: (*run).lostPower},
+	"late-node":         {tell: (*run).lateNode},
 	"replace-all":       {tell: (*run).replaceAll},
 	"rolling-restart":   {tell: (*run).rollingRestart},
 	"long-outage":       {tell: (*run).longOutage, retain: 1 << 20},
@@ -84,11 +90,12 @@ func (r *run) demandStandstill(ctx context.Context, why string) error {
 // split brings nodes that have forgotten their votes over to those that never saw
 // the blocks. Together they are a majority, and must not take themselves for a quorum.
 func (r *run) split(ctx context.Context, count int, forget func(string) error) error {
+	const why = "neither side had a quorum"
 	turncoats, behind, cut, err := r.leaveBehind(ctx, count)
 	if err != nil {
 		return err
 	}
-	amnesia := &fault{kind: "amnesia"}
+	amnesia, side := &fault{kind: "amnesia"}, slices.Concat(turncoats, behind)
 	r.ending(amnesia, turncoats...)
 	for _, name := range turncoats {
 		r.budget.lose(name, false)
@@ -98,12 +105,83 @@ func (r *run) split(ctx context.Context, count int, forget func(string) error) e
 		func() error {
 			// The old cut gives way to the new one without a moment's contact.
 			r.active = slices.DeleteFunc(r.active, func(f *fault) bool { return f == cut })
-			return errors.Join(r.inflict(r.parting(slices.Concat(turncoats, behind))),
+			return errors.Join(r.inflict(r.parting(side)),
 				r.cluster.SetLink(turncoats, behind, faults.Link{}), r.cluster.SetLink(behind, turncoats, faults.Link{}))
 		},
-		func() error { return r.end(ctx, amnesia) },
-		func() error { return r.demandStandstill(ctx, "neither side had a quorum") },
+		func() error {
+			return r.withoutClients(side, func() error {
+				if err := r.end(ctx, amnesia); err != nil {
+					return err
+				}
+				since := r.history.Now()
+				_, err := r.appendAsStranger(ctx, behind[0], stalemate)
+				r.history.Write(check.Line{Op: "standstill", Start: since, End: r.history.Now(), Text: why})
+				return err
+			})
+		},
+		func() error { return r.demandStandstill(ctx, why) },
 	)
+}
+
+// lostPower cuts the power of every node while the disks lag far behind the appends.
+func (r *run) lostPower(ctx context.Context) error {
+	all := r.nodes()
+	off := &fault{kind: "blackout"}
+	return inOrder(
+		func() error { return r.cluster.SetDisk(faults.Disk{SyncDelay: 300 * time.Millisecond}, all...) },
+		func() error { return r.hurry(ctx, time.Second) },
+		func() error { return r.demandProgress(ctx, r.history.Now()) },
+		func() error {
+			r.ending(off, all...)
+			_, err := r.cluster.PowerOff(r.rand.Uint64(), all...)
+			return errors.Join(err, r.cluster.SetDisk(faults.Disk{}, all...), r.inflict(off))
+		},
+		func() error {
+			return r.withoutClients(all, func() error {
+				if err := r.end(ctx, off); err != nil {
+					return err
+				}
+				acked, err := r.appendAsStranger(ctx, r.budget.members()[0], ProgressLimit)
+				if err == nil && !acked {
+					return r.breach(check.Progress, "the log stood still for %v after a power cut", ProgressLimit)
+				}
+				return err
+			})
+		},
+	)
+}
+
+// lateNode reads fresh through an acceptor that hears everything late. It has just
+// restarted, so whatever it counts, the others have counted further.
+func (r *run) lateNode(ctx context.Context) error {
+	restart := &fault{kind: "kill"}
+	r.ending(restart, r.aim(without(r.budget.members(), []string{r.status.Load().Leader}), 1)...)
+	late := &fault{kind: "delay", at: restart.at, links: func() error {
+		return r.cluster.SetLink(r.nodes(), restart.at, faults.Link{Delay: 200 * time.Millisecond})
+	}}
+	if err := inOrder(
+		func() error { return errors.Join(r.cluster.Kill(restart.down...), r.inflict(restart)) },
+		func() error { return r.hurry(ctx, time.Second) },
+		func() error { return r.recover(ctx) },
+		func() error { return r.inflict(late) },
+	); err != nil {
+		return err
+	}
+	answered := 0
+	done, err := r.await(ctx, r.history.Now(), ProgressLimit, func() bool {
+		r.traffic.rush(time.Second)
+		if rd := r.traffic.newReader(r.rand, late.at[0]); rd != nil {
+			defer rd.client.Close()
+			if rd.read(ctx, client.Query{Last: 1, Fresh: true}, nil).Error == "" {
+				answered++
+			}
+		}
+		return answered == lateReads
+	})
+	if err == nil && !done {
+		return r.breach(check.Progress, "%s answered only %d fresh reads in %v", late.at[0], answered, ProgressLimit)
+	}
+	return err
 }
 
 // threeOldDisks leaves acknowledged appends on one disk in seven, whose node is a little slow to answer.

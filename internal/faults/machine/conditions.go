@@ -21,8 +21,12 @@ type Conditions struct {
 	Clocks map[string]time.Duration
 }
 
-// Clients is the name of the other end of every client's connection.
-const Clients = "clients"
+// The other end of a client's connection is named Clients, or Strangers if it comes from StrangerIP.
+const (
+	Clients    = "clients"
+	Strangers  = "strangers"
+	StrangerIP = "127.0.0.2"
+)
 
 // A Route is one direction between two names.
 type Route string

@@ -84,6 +84,9 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	self := l.network.self
-	return l.network.shape(raw, RouteOf(self, Clients), RouteOf(Clients, self)), nil
+	self, caller := l.network.self, Clients
+	if host, _, _ := net.SplitHostPort(raw.RemoteAddr().String()); host == StrangerIP {
+		caller = Strangers
+	}
+	return l.network.shape(raw, RouteOf(self, caller), RouteOf(caller, self)), nil
 }

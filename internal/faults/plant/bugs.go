@@ -29,7 +29,7 @@ var bugs = []Bug{
 		Name:   "old-seat",
 		Breaks: "two appends are acknowledged at one position",
 		Exposure: "back up one acceptor; cut off as many others as may fail; append; then roll the first back, " +
-			"restart it on their side of the partition, and append there",
+			"restart it on their side of the partition, and append there from a client that has seen nothing",
 		edits: []edit{
 			{"internal/paxos/memory.go", "func (m *memory) begin(", `
 				func LastLife(disk *Disk, life ledger.Life) ledger.Life {
@@ -46,7 +46,7 @@ var bugs = []Bug{
 		Name:   "empty-disk-promises",
 		Breaks: "two appends are acknowledged at one position",
 		Exposure: "cut off as many acceptors as may fail; append; then erase two of the others, " +
-			"restart those on the far side of the partition, and append there",
+			"restart those on the far side of the partition, and append there from a client that has seen nothing",
 		edits: []edit{{"internal/paxos/memory.go", "ok && slices.Contains(c.memory.lives, seat.Life)", "ok"}},
 	},
 	{

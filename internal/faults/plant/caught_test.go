@@ -24,12 +24,12 @@ var hunts = map[string]struct {
 	only  []string
 	rules []check.Rule
 }{
-	"ack-before-sync":           {only: []string{"blackout"}, rules: []check.Rule{check.OnePosition, check.Kept}},
+	"ack-before-sync":           {story: "lost-power", rules: []check.Rule{check.OnePosition}},
 	"no-sync":                   {only: []string{"blackout"}, rules: []check.Rule{check.OnePosition, check.Kept, check.Progress}},
 	"no-barrier":                {rules: []check.Rule{check.Fresh}},
-	"foreign-barrier":           {only: []string{"delay", "partition", "pause"}, rules: []check.Rule{check.Fresh}},
-	"old-seat":                  {story: "split-old-disk", rules: []check.Rule{check.OnePosition, check.Fresh}},
-	"empty-disk-promises":       {story: "split-empty-disks", rules: []check.Rule{check.OnePosition, check.Fresh}},
+	"foreign-barrier":           {story: "late-node", rules: []check.Rule{check.Fresh}},
+	"old-seat":                  {story: "split-old-disk", rules: []check.Rule{check.OnePosition}},
+	"empty-disk-promises":       {story: "split-empty-disks", rules: []check.Rule{check.OnePosition}},
 	"resend-applied-twice":      {rules: []check.Rule{check.Once}},
 	"gap-ignored":               {rules: []check.Rule{check.WriterOrder}},
 	"early-release":             {story: "replace-all", rules: []check.Rule{check.Kept}},
