@@ -3,8 +3,10 @@ package bench
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -244,3 +246,6 @@ func TestHistory(t *testing.T) {
 		t.Errorf("the hash of abc is %s", got)
 	}
 }
+
+// payloadHash is the "hash" of docs/bench.md.
+func payloadHash(payload []byte) string { return fmt.Sprintf("%.8x", sha256.Sum256(payload)) }

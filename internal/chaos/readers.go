@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/check"
+	"example.com/kestrel/internal/historyfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -40,7 +41,7 @@ func (rd *reader) read(ctx context.Context, query client.Query, each func()) che
 	count := uint64(0)
 	for e, err := range rd.client.Read(ctx, query) {
 		if err != nil {
-			line.Error, line.Text = check.Word(err), err.Error()
+			line.Error, line.Text = historyfile.Word(err), err.Error()
 			if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 				line.Error = "closed"
 			}
@@ -49,8 +50,8 @@ func (rd *reader) read(ctx context.Context, query client.Query, each func()) che
 		if count++; count == 1 && query.Last > 0 {
 			line.From, line.Next = uint64(e.Position), uint64(e.Position)
 		}
-		name := check.Name(&e.Entry)
-		line.Sum += name.At(uint64(e.Position))
+		name := historyfile.Name(&e.Entry)
+		line.Sum += check.Term(name, uint64(e.Position))
 		line.Next, line.Last = line.Next+1, &name
 		if each != nil {
 			each()
@@ -141,7 +142,7 @@ func (t *traffic) follow(ctx context.Context, next *atomic.Uint64) {
 				next.Store(uint64(e.Position) + 1)
 			} else if ctx.Err() == nil {
 				now := t.history.Now()
-				t.history.Write(check.Line{Op: "range", Start: now, End: now, Error: check.Word(err), Text: "the live reader: " + err.Error()})
+				t.history.Write(check.Line{Op: "range", Start: now, End: now, Error: historyfile.Word(err), Text: "the live reader: " + err.Error()})
 			}
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/check"
 	"example.com/kestrel/internal/faults"
+	"example.com/kestrel/internal/historyfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -72,7 +73,7 @@ type run struct {
 	genesis *ledger.Genesis
 	result  Result
 
-	history  *check.Recorder
+	history  *historyfile.Recorder
 	timeline *os.File
 	began    int64
 	traffic  *traffic
@@ -142,7 +143,7 @@ func (r *run) record(ctx context.Context) error {
 		return err
 	}
 	defer r.timeline.Close()
-	r.history = check.NewRecorder(file)
+	r.history = historyfile.NewRecorder(file, time.Now())
 	r.began = r.history.Now()
 	r.note("seed %d: %d acceptors, each retaining %d bytes (0 is all)", r.Seed, r.Acceptors, r.Retain)
 
@@ -173,7 +174,7 @@ func (r *run) record(ctx context.Context) error {
 	if errors.Is(err, errBreach) {
 		err = nil
 	}
-	return errors.Join(err, r.history.End(settled))
+	return errors.Join(err, r.history.End(settled != 0, settled))
 }
 
 // connect starts the load, the live reader and the operator's watch.

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/check"
 	"example.com/kestrel/internal/faults"
+	"example.com/kestrel/internal/historyfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -34,7 +35,7 @@ func (r *run) appendAsStranger(ctx context.Context, node string, limit time.Dura
 	}
 	e, known := s.entry(1), s.known.Load()
 	request := &api.AppendRequest{Writer: e.Writer, Sequence: e.Sequence, Key: e.Key, Payload: e.Payload, WithLineage: true}
-	line := check.Line{Op: "append", Entry: check.Name(e), Node: node, Start: r.history.Now(), Error: "unknown"}
+	line := check.Line{Op: "append", Entry: historyfile.Name(e), Node: node, Start: r.history.Now(), Error: "unknown"}
 	defer func() { line.End = r.history.Now(); r.history.Write(line) }()
 
 	limited, cancel := context.WithTimeout(ctx, limit)
@@ -50,7 +51,7 @@ func (r *run) appendAsStranger(ctx context.Context, node string, limit time.Dura
 	if err = json.Unmarshal([]byte(answer.GetReceipt()), receipt); err == nil {
 		err = ledger.NewLineage(r.genesis).CheckReceipt(receipt)
 	}
-	if err != nil || check.Name(&receipt.Entry) != line.Entry {
+	if err != nil || historyfile.Name(&receipt.Entry) != line.Entry {
 		return false, r.breach(check.Errors, "%s gave a stranger a false receipt: %v", node, err)
 	}
 	position := uint64(receipt.Position)

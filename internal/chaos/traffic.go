@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/check"
+	"example.com/kestrel/internal/historyfile"
 )
 
 const (
@@ -27,7 +27,7 @@ var hospitals = []string{"mercy", "riverside", "st-luke"}
 
 // traffic is all of a run's clients. They record what they send and get, and judge none of it.
 type traffic struct {
-	history  *check.Recorder
+	history  *historyfile.Recorder
 	profiles map[string]*client.Profile
 	dir      string // for the receipts that the audit gets
 	seed     uint64

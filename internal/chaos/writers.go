@@ -14,6 +14,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/check"
+	"example.com/kestrel/internal/historyfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -55,11 +56,11 @@ func (s *script) entry(sequence uint64) *ledger.Entry {
 
 // send hands an entry to a writer that is at its number, and records the answer when it comes.
 func (s *script) send(ctx context.Context, w *client.Writer, e *ledger.Entry, node string) error {
-	line := check.Line{Op: "append", Entry: check.Name(e), Node: node, Start: s.history.Now()}
+	line := check.Line{Op: "append", Entry: historyfile.Name(e), Node: node, Start: s.history.Now()}
 	first := e.Sequence > s.sent.Load() && node == ""
 	raise(&s.sent, e.Sequence)
 	return w.Send(ctx, e.Key, e.Payload, func(receipt *ledger.Receipt, err error) {
-		line.End, line.Error = s.history.Now(), check.Word(err)
+		line.End, line.Error = s.history.Now(), historyfile.Word(err)
 		if err == nil {
 			position := uint64(receipt.Position)
 			line.Position = &position

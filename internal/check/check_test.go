@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/kestrel/internal/historyfile"
 )
 
 // named turns "a2" into writer a's second entry, and "a2'" into other bytes under that number.
-func named(name string) Entry {
-	return Entry{Origin: "north", Writer: name[:1], Sequence: uint64(name[1] - '0'), Hash: name}
+func named(name string) historyfile.Entry {
+	return historyfile.Entry{Origin: "north", Writer: name[:1], Sequence: uint64(name[1] - '0'), Hash: name}
 }
 
 func acked(name string, start, end int64, position uint64) Line {
@@ -30,7 +32,7 @@ func fresh(start, end int64, next uint64) Line {
 func ranged(from uint64, names string) Line {
 	line := Line{Op: "range", Start: 900, End: 901, From: from, Next: from}
 	for name := range strings.FieldsSeq(names) {
-		line.Sum += named(name).At(line.Next)
+		line.Sum += Term(named(name), line.Next)
 		line.Next++
 	}
 	return line
@@ -40,7 +42,7 @@ func spell(op string, start, end int64) Line { return Line{Op: op, Start: start,
 
 // file returns a whole history in which the live reader, late in the day, saw the named entries.
 func file(log string, lines ...Line) []byte {
-	lines = append([]Line{{Op: "begin", Format: Format, Sole: true}}, lines...)
+	lines = append([]Line{{Op: "begin", Format: historyfile.Format, Sole: true}}, lines...)
 	for i, name := range strings.Fields(log) {
 		position := uint64(i)
 		lines = append(lines, Line{Op: "read", Entry: named(name), Position: &position, Time: 1000})

@@ -11,15 +11,9 @@ package check
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
-	"errors"
 
-	"example.com/kestrel/client"
-	"example.com/kestrel/ledger"
+	"example.com/kestrel/internal/historyfile"
 )
-
-// Format is what a history's first line says that it is.
-const Format = "kestrel-history-1"
 
 // A Line is one line of a history. Op says which fields count.
 type Line struct {
@@ -31,14 +25,14 @@ type Line struct {
 	Sole  bool `json:"sole,omitempty"`
 	Whole bool `json:"whole,omitempty"`
 
-	Entry
-	Position *uint64 `json:"position,omitempty"`
-	From     uint64  `json:"from,omitempty"`
-	Next     uint64  `json:"next,omitempty"`
-	Last     *Entry  `json:"last,omitempty"`
-	Sum      uint64  `json:"sum,omitempty,string"` // of Entry.At over a range
-	Least    uint64  `json:"least,omitempty"`      // the range had to reach this far
-	Fresh    bool    `json:"fresh,omitempty"`      // the range had to reach the log's end
+	historyfile.Entry
+	Position *uint64            `json:"position,omitempty"`
+	From     uint64             `json:"from,omitempty"`
+	Next     uint64             `json:"next,omitempty"`
+	Last     *historyfile.Entry `json:"last,omitempty"`
+	Sum      uint64             `json:"sum,omitempty,string"` // of Term over a range
+	Least    uint64             `json:"least,omitempty"`      // the range had to reach this far
+	Fresh    bool               `json:"fresh,omitempty"`      // the range had to reach the log's end
 
 	// Times are Unix microseconds.
 	Time  int64 `json:"time,omitempty"`
@@ -51,26 +45,11 @@ type Line struct {
 	Text  string `json:"text,omitempty"`
 }
 
-// An Entry names an entry without its payload.
-type Entry struct {
-	Origin   string `json:"origin,omitempty"`
-	Writer   string `json:"writer,omitempty"`
-	Sequence uint64 `json:"sequence,omitempty"`
-	Key      string `json:"key,omitempty"`
-	Hash     string `json:"hash,omitempty"`
-}
-
-// Name returns the name of an entry.
-func Name(e *ledger.Entry) Entry {
-	hash := sha256.Sum256(e.Payload)
-	return Entry{Origin: e.Origin, Writer: e.Writer, Sequence: e.Sequence, Key: e.Key, Hash: hex.EncodeToString(hash[:8])}
-}
-
-// At returns what the entry adds to the sum of a range that has it at position.
+// Term returns what the entry adds to the sum of a range that has it at position.
 // Sums let a long read take one line, and be checked in constant time.
-func (e Entry) At(position uint64) uint64 { return term(e.digest(), position) }
+func Term(e historyfile.Entry, position uint64) uint64 { return term(digestOf(e), position) }
 
-func (e Entry) digest() uint64 {
+func digestOf(e historyfile.Entry) uint64 {
 	buf := binary.BigEndian.AppendUint64(make([]byte, 0, 256), e.Sequence)
 	for _, field := range [...]string{e.Origin, e.Writer, e.Key, e.Hash} {
 		buf = append(append(buf, byte(len(field))), field...)
@@ -85,38 +64,6 @@ func term(digest, position uint64) uint64 {
 	binary.BigEndian.PutUint64(buf[8:], position)
 	hash := sha256.Sum256(buf[:])
 	return binary.BigEndian.Uint64(hash[:])
-}
-
-// Word returns a history's word for one of the client's errors, or "" for nil.
-func Word(err error) string {
-	var gone *client.GoneError
-	switch {
-	case err == nil:
-		return ""
-	case errors.Is(err, client.ErrForked):
-		return "forked"
-	case errors.Is(err, client.ErrOutcomeUnknown):
-		return "unknown"
-	case errors.Is(err, client.ErrGap):
-		return "gap"
-	case errors.Is(err, client.ErrUnavailable):
-		return "unavailable"
-	case errors.Is(err, client.ErrClosed):
-		return "closed"
-	case errors.Is(err, client.ErrInvalid):
-		return "invalid"
-	case errors.Is(err, client.ErrConflict):
-		return "conflict"
-	case errors.Is(err, client.ErrDenied):
-		return "denied"
-	case errors.Is(err, client.ErrAlreadyApplied):
-		return "already_applied"
-	case errors.Is(err, client.ErrExpired):
-		return "expired"
-	case errors.As(err, &gone):
-		return "gone"
-	}
-	return "other"
 }
 
 // harmless reports whether a call may end in the error for no reason but faults.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"example.com/kestrel/internal/historyfile"
 )
 
 // maxLineBytes is far more than any line needs.
@@ -101,8 +103,8 @@ func (r *Record) Add(name string, file io.Reader) error {
 
 func (r *Record) begin(h *history, line *Line) error {
 	switch {
-	case line.Op != "begin" || line.Format != Format:
-		return fmt.Errorf("this is not the start of a %s file", Format)
+	case line.Op != "begin" || line.Format != historyfile.Format:
+		return fmt.Errorf("this is not the start of a %s file", historyfile.Format)
 	case len(r.histories) > 0 && line.Log != r.log:
 		return fmt.Errorf("it is of another log than %s: check each log's histories separately", r.histories[0].name)
 	}
@@ -155,7 +157,7 @@ func (r *Record) sight(h *history, s sighting, time int64) {
 	h.lengths = append(h.lengths, length{time, s.position + 1})
 }
 
-func (r *Record) entry(e Entry) entry {
+func (r *Record) entry(e historyfile.Entry) entry {
 	name := writerName{e.Origin, e.Writer}
 	id, known := r.writers[name]
 	if !known {
@@ -165,7 +167,7 @@ func (r *Record) entry(e Entry) entry {
 		id = writerID(len(r.names))
 		r.writers[name], r.names = id, append(r.names, name)
 	}
-	return entry{slot{id, e.Sequence}, e.digest()}
+	return entry{slot{id, e.Sequence}, digestOf(e)}
 }
 
 func (r *Record) describe(e entry) string {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"time"
 )
@@ -27,7 +26,7 @@ func (n *Network) accept() {
 			n.warnOfStranger("cannot accept a peer's connection", "error", err)
 			time.Sleep(acceptRetryWait)
 		default:
-			n.lobby.enter(raw)
+			n.lobby.Enter(raw)
 			if !n.spawn(func() { n.serve(raw) }) {
 				_ = raw.Close()
 			}
@@ -41,7 +40,7 @@ func (n *Network) serve(raw net.Conn) {
 	defer context.AfterFunc(n.ctx, c.close)()
 
 	theirs, err := c.shakeHands(n.hello(greeting))
-	n.lobby.leave(raw)
+	n.lobby.Leave(raw)
 	if err != nil {
 		n.warnOfStranger("refused a connection to the peer port", "from", raw.RemoteAddr().String(), "error", err)
 		return
@@ -102,27 +101,4 @@ func (in *inlet) holds(c *conn) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return in.newest == c
-}
-
-// The lobby holds connections during their handshakes. When it is full the oldest
-// is closed, so that strangers who connect and wait cannot keep peers out.
-type lobby struct {
-	mu    sync.Mutex
-	conns []net.Conn
-}
-
-func (l *lobby) enter(c net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.conns) == maxHandshakes {
-		_ = l.conns[0].Close()
-		l.conns = slices.Delete(l.conns, 0, 1)
-	}
-	l.conns = append(l.conns, c)
-}
-
-func (l *lobby) leave(c net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.conns = slices.DeleteFunc(l.conns, func(o net.Conn) bool { return o == c })
 }

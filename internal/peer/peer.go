@@ -29,6 +29,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/lobby"
 	"example.com/kestrel/ledger"
 )
 
@@ -111,7 +112,7 @@ type Network struct {
 	config               Config
 	serverTLS, clientTLS *tls.Config
 	listener             net.Listener
-	lobby                lobby
+	lobby                *lobby.Lobby
 	strangers            rate.Sometimes
 	sent                 atomic.Uint64
 
@@ -141,6 +142,7 @@ func Listen(config Config) (*Network, error) {
 	n := &Network{
 		config:    config,
 		listener:  listener,
+		lobby:     lobby.New(maxHandshakes, func(c net.Conn) { _ = c.Close() }),
 		strangers: rate.Sometimes{Interval: warnEvery},
 		remotes:   map[ledger.Key]*remote{},
 		unmet:     map[ledger.Key]string{},

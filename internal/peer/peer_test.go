@@ -354,9 +354,7 @@ func TestStrangersCannotKeepPeersOut(t *testing.T) {
 		}
 	}
 	north.reach(t, south, Control, "ping")
-	south.lobby.mu.Lock()
-	defer south.lobby.mu.Unlock()
-	if held := len(south.lobby.conns); held > maxHandshakes {
+	if held := south.lobby.Len(); held > maxHandshakes {
 		t.Errorf("%d strangers are held", held)
 	}
 	if lines := south.logged("\n"); lines != 1 {

@@ -4,11 +4,11 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/lobby"
 	"example.com/kestrel/ledger"
 )
 
@@ -16,14 +16,13 @@ import (
 const maxLobby = 1 << 11
 
 // A door counts each connection against its client, from its first request.
-// Until then it waits in a lobby that drops its oldest when full, so that
-// strangers who connect and wait cannot keep anyone out.
+// Until then it waits in the lobby.
 type door struct {
 	usages *usages
 	barred func(ledger.Key) bool
+	lobby  *lobby.Lobby
 
 	mu     sync.Mutex
-	lobby  []net.Conn
 	inside map[net.Conn]func() // what to do when each has closed
 }
 
@@ -39,15 +38,9 @@ func (d *door) onState(conn net.Conn, state http.ConnState) {
 		return
 	}
 	if state == http.StateNew {
-		if d.lobby = append(d.lobby, conn); len(d.lobby) > maxLobby {
-			hangUp(d.lobby[0])
-			d.lobby = slices.Delete(d.lobby, 0, 1)
-		}
-	} else if i := slices.Index(d.lobby, conn); i >= 0 {
-		d.lobby = slices.Delete(d.lobby, i, i+1)
-		if state != http.StateClosed && !d.admit(conn) {
-			hangUp(conn)
-		}
+		d.lobby.Enter(conn)
+	} else if d.lobby.Leave(conn) && state != http.StateClosed && !d.admit(conn) {
+		hangUp(conn)
 	}
 }
 

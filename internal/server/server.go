@@ -22,6 +22,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/gateway"
+	"example.com/kestrel/internal/lobby"
 	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/relay"
 	"example.com/kestrel/internal/state"
@@ -101,7 +102,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	defer s.upstream.close()
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
-	s.door = door{usages: &s.usages, barred: s.watcher.Barred, inside: map[net.Conn]func(){}}
+	s.door = door{usages: &s.usages, barred: s.watcher.Barred, lobby: lobby.New(maxLobby, hangUp), inside: map[net.Conn]func(){}}
 	s.service.Store(newService())
 	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	web := &http.Server{

@@ -93,9 +93,6 @@ func (w *World) Append(limit time.Duration) bool {
 	return w.Await(limit, func() bool { return wr.acked == wr.sent })
 }
 
-// Entries returns how many entries are committed.
-func (w *World) Entries() int { return w.Counts["entry"] }
-
 // request sends an operator's change through a live member.
 func (w *World) request(change state.Change) {
 	live := slices.DeleteFunc(w.Members(), func(m *Machine) bool { return m.core == nil })
