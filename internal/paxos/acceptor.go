@@ -37,9 +37,6 @@ func (c *Core) vote(p *ledger.Proposal) {
 
 func (c *Core) sendVote() {
 	c.pledge(c.seat, Answer{Statement: ledger.Statement{Kind: ledger.KindVote, Tip: c.voted}}, c.voted.Round.Leader.Node)
-	if l := c.chain.pending[c.voted.Hash]; l != nil {
-		c.out.AfterSync[len(c.out.AfterSync)-1].block = l.Block.Block
-	}
 }
 
 // onCertificate commits a block, now or when it arrives.

@@ -223,7 +223,7 @@ func (c *Core) sign(s ledger.Statement) ledger.Statement {
 // out. Any seat but the present one is recalled.
 func (c *Core) pledge(by ledger.Seat, answer Answer, to ledger.Key) {
 	answer.Statement.By, answer.Statement.Recalled = by, by != c.seat
-	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, c.Lineage.ID(), c.Key, nil})
+	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, c.Lineage.ID(), c.Key})
 }
 
 // roster returns the committed roster.

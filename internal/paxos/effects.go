@@ -24,7 +24,6 @@ type Pledge struct {
 	answer Answer
 	log    ledger.Hash
 	key    ed25519.PrivateKey
-	block  *ledger.Block // that a vote is for
 }
 
 // Sign returns the pledge's message. It does not touch the core, so it may run beside it.
@@ -32,11 +31,7 @@ func (p Pledge) Sign() Envelope {
 	answer, s := p.answer, p.answer.Statement.Sign(p.log, p.key)
 	answer.Statement = s
 	if s.Kind == ledger.KindVote {
-		vote := &Vote{Tip: s.Tip, Vote: ledger.Vote{By: s.By, Signature: s.Signature}}
-		if p.block != nil {
-			vote.Entries = signEntries(ledger.KindVote, p.log, p.block, p.key)
-		}
-		return Envelope{[]ledger.Key{p.to}, vote}
+		return Envelope{[]ledger.Key{p.to}, &Vote{Tip: s.Tip, Vote: ledger.Vote{By: s.By, Signature: s.Signature}}}
 	}
 	return Envelope{[]ledger.Key{p.to}, &answer}
 }

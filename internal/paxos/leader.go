@@ -156,8 +156,7 @@ func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) 
 
 	c.proposed = b.Proposal
 	c.chain.extend(block, d.snapshot)
-	entries := signEntries(ledger.KindProposal, c.Lineage.ID(), b, c.Key)
-	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening, Entries: entries}, c.audience(l.charter)...)
+	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening}, c.audience(l.charter)...)
 	c.vote(&b.Proposal)
 }
 
@@ -189,11 +188,6 @@ func (c *Core) onVote(m *Vote) error {
 	vote := ledger.Statement{Kind: ledger.KindVote, By: m.Vote.By, Tip: m.Tip, Signature: m.Vote.Signature}
 	if err := vote.Verify(c.Lineage.ID()); err != nil {
 		return err
-	}
-	if m.Vote.By != c.seat {
-		if err := verifyEntries(ledger.KindVote, c.Lineage.ID(), block.Block.Block, m.Vote.By.Node, m.Entries); err != nil {
-			return err
-		}
 	}
 	if block.votes = append(block.votes, m.Vote); len(block.votes) != charter.Acceptors.Majority() {
 		return nil

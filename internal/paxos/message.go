@@ -26,7 +26,6 @@ type Propose struct {
 	state.Outline
 	Batches []BatchID
 	Charter *ledger.Charter
-	Entries []ledger.Signature // the leader's, one for each
 }
 
 // Have tells the leader the newest batch that has come from each gateway.
@@ -37,9 +36,8 @@ type Missing struct{ Batches []BatchID }
 
 // Vote carries an acceptor's vote to the leader.
 type Vote struct {
-	Tip     ledger.Tip
-	Vote    ledger.Vote
-	Entries []ledger.Signature // one for each
+	Tip  ledger.Tip
+	Vote ledger.Vote
 }
 
 // Certify announces a commit.

@@ -162,9 +162,6 @@ func (c *Core) fill(m *Propose) error {
 	if err != nil {
 		return err // the block itself will be fetched
 	}
-	if err := verifyEntries(ledger.KindProposal, c.Lineage.ID(), b.Block, b.Round.Leader.Node, m.Entries); err != nil {
-		return err
-	}
 	if err = c.accept(b); errors.Is(err, errEarly) {
 		c.follow.keepEarly(b)
 		return nil

@@ -59,13 +59,11 @@ func (m *Propose) Code(c *ledger.Codec) {
 	m.Outline.Code(c)
 	ledger.List(c, &m.Batches)
 	ledger.Optional(c, &m.Charter)
-	ledger.List(c, &m.Entries)
 }
 
 func (m *Vote) Code(c *ledger.Codec) {
 	m.Tip.Code(c)
 	m.Vote.Code(c)
-	ledger.List(c, &m.Entries)
 }
 
 func (p *Pulse) Code(c *ledger.Codec) {
