@@ -71,12 +71,15 @@ func (c *Client) survey(ctx context.Context) error {
 		}
 		a := <-answers
 		waiting--
+		// Some nodes lag an admission, so a list that lacks the client's only node is no reason to stop.
+		usable := c.options.Node == "" || c.nodes.member(c.options.Node) != nil
 		switch {
-		case a.value && (c.options.Node == "" || c.nodes.member(c.options.Node) != nil): // a replica may lag an admission
+		case a.value && usable:
 			return nil
-		case a.err == nil && err != nil:
-			err = nil
-			time.AfterFunc(surveyGrace, cancel)
+		case a.err == nil:
+			if err = nil; usable {
+				time.AfterFunc(surveyGrace, cancel) // the first to fire counts
+			}
 		case err != nil && errors.Is(a.err, ErrDenied): // it stands unless another node answers
 			err = a.err
 		case err != nil && ctx.Err() == nil && !errors.Is(err, ErrDenied):

@@ -59,7 +59,8 @@ type fakeNode struct {
 	// A hook alters a response, withholds it by emptying it, or ends the stream.
 	onAnswer    func(*api.AppendStreamResponse) error
 	onSpan      func(*ledger.Span) error
-	onSelection func(*api.Selection) // alters that of block 4
+	onSelection func(*api.Selection)       // alters that of block 4
+	onMembers   func(*api.MembersResponse) // called without the lock
 }
 
 func newFakeCluster(t testing.TB, nodes int) *fakeCluster {
@@ -140,10 +141,13 @@ func (n *fakeNode) readable() *ledgertest.Log {
 
 func (n *fakeNode) Members(context.Context, *api.MembersRequest) (*api.MembersResponse, error) {
 	n.mu.Lock()
-	defer n.mu.Unlock()
 	list := &api.MembersResponse{Node: n.member.GetName(), Log: n.log.ID[:], Height: uint64(n.log.Head().Height), Leader: "n1"}
 	for _, other := range n.nodes {
 		list.Members = append(list.Members, other.member)
+	}
+	hook := n.onMembers
+	if n.mu.Unlock(); hook != nil {
+		hook(list)
 	}
 	return list, nil
 }
