@@ -29,6 +29,7 @@ type chaosTotals struct {
 	Linearized       int            `json:"linearized"`
 	Spells           int            `json:"spells"`
 	Vouches          int            `json:"vouches"`
+	HalfSent         int            `json:"half_sent"`
 	Faults           int            `json:"faults"`
 	FaultsByKind     map[string]int `json:"faults_by_kind"`
 	LongestStallMS   int64          `json:"longest_stall_ms"`
@@ -133,6 +134,7 @@ func (t *chaosTotals) add(r *chaos.Result) {
 	t.Linearized += r.Linearized
 	t.Spells += r.Spells
 	t.Vouches += r.Vouches
+	t.HalfSent += r.HalfSent
 	t.Faults += r.Faults
 	for kind, count := range r.FaultsByKind {
 		t.FaultsByKind[kind] += count

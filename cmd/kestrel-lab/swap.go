@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/cli"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/faults"
 	"example.com/kestrel/internal/scratch"
 )
 
@@ -31,12 +32,15 @@ type swap struct {
 	retain                          config.Size
 	control, killLeader, deadLeaver bool
 	killOther, pauseOther, flooded  bool
+	slowOther, thinOther            bool
 
-	cmd     *cobra.Command
-	cluster *scratch.Cluster
-	load    *bench.Load
-	killed  []string
-	result  swapResult
+	cmd      *cobra.Command
+	cluster  *scratch.Cluster
+	machines *faults.Cluster // the same nodes, if their disks and links are simulated
+	thinNode string
+	load     *bench.Load
+	killed   []string
+	result   swapResult
 }
 
 type swapResult struct {
@@ -67,7 +71,10 @@ func swapCommand() *cobra.Command {
 	flags.BoolVar(&s.killOther, "kill-other", false, "kill an acceptor that does not lead, instead of replacing anything")
 	flags.BoolVar(&s.pauseOther, "pause-other", false, "freeze an acceptor that does not lead, instead of replacing anything")
 	flags.BoolVar(&s.flooded, "flood", false, "have one more hospital append as fast as it can, instead of replacing anything")
-	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver", "kill-other", "pause-other", "flood")
+	flags.BoolVar(&s.slowOther, "slow-other", false, "give an acceptor that does not lead a very slow disk, instead of replacing anything")
+	flags.BoolVar(&s.thinOther, "thin-other", false, "have one more hospital flood through a gateway with thin links, instead of replacing anything")
+	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver", "kill-other", "pause-other", "flood", "slow-other", "thin-other")
+	cmd.MarkFlagsMutuallyExclusive("thin-other", "via")
 	return cmd
 }
 
@@ -75,10 +82,25 @@ func (s *swap) run(ctx context.Context) (err error) {
 	if err := s.config.Check(); err != nil {
 		return cli.Exit(cli.ExitUsage, err)
 	}
-	if s.cluster, err = scratch.Start(ctx, dev.Options{Acceptors: 7, Spares: 2, Retain: int64(s.retain)}); err != nil {
+	const acceptors, spares = 7, 2
+	if s.slowOther || s.thinOther {
+		if s.machines, err = faults.Start(ctx, faults.Options{Acceptors: acceptors, Spares: spares, Retain: int64(s.retain)}); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, s.machines.Remove()) }()
+		s.cluster, err = scratch.Adopt(ctx, s.machines.Dir())
+	} else {
+		s.cluster, err = scratch.Start(ctx, dev.Options{Acceptors: acceptors, Spares: spares, Retain: int64(s.retain)})
+	}
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.cluster.Remove()) }()
+	if s.thinOther {
+		if err := s.setAsideGateway(ctx); err != nil {
+			return err
+		}
+	}
 
 	cli.Progress(s.cmd, bench.SecondsHeading)
 	s.config.OnSecond = func(second bench.Second) { cli.Progress(s.cmd, "%v", second) }
@@ -133,6 +155,10 @@ func (s *swap) disturb(ctx context.Context) error {
 		return s.pause(other.Old)
 	case s.flooded:
 		return s.flood(ctx)
+	case s.slowOther:
+		return s.machines.SetDisk(faults.Disk{SyncDelay: slowSync}, other.Old)
+	case s.thinOther:
+		return s.floodThinLinks(ctx)
 	}
 	cli.Progress(s.cmd, "replacing %s, the leader, by %s, and %s by %s", leader.Old, leader.New, other.Old, other.New)
 	progress, err := s.cluster.Operator.Replace(ctx, swaps, nil)

@@ -46,7 +46,9 @@ func (f lineFunc) Write(line []byte) (int, error) {
 }
 
 func TestSwap(t *testing.T) {
-	for flag, replaces := range map[string]bool{"--payload=random": true, "--dead-leaver": true, "--kill-leader": false, "--pause-other": false} {
+	for flag, replaces := range map[string]bool{
+		"--payload=random": true, "--dead-leaver": true, "--kill-leader": false, "--pause-other": false, "--slow-other": false,
+	} {
 		t.Run(flag, func(t *testing.T) {
 			code, last := lab(t.Context(), t, func(string) {}, "swap --rate 200 --duration 2s --clients 2 "+flag)
 			if code != cli.ExitDone || last["acked"] != 400.0 || last["unacked"] != 0.0 || last["wrong"] != 0.0 {

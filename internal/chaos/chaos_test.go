@@ -47,8 +47,12 @@ func TestStories(t *testing.T) {
 			if !*long && story != "three-old-disks" && story != "bare-majority" {
 				t.Skip("needs -long")
 			}
-			if result := holds(t, Options{Seed: 1, Story: story}); (result.Vouches > 0) != (story == "bare-majority") {
+			result := holds(t, Options{Seed: 1, Story: story})
+			if (result.Vouches > 0) != (story == "bare-majority") {
 				t.Errorf("it took %d vouches", result.Vouches)
+			}
+			if story == "half-sent" && result.HalfSent == 0 {
+				t.Error("nothing shows that a batch reached only some acceptors")
 			}
 		})
 	}

@@ -62,6 +62,7 @@ var kinds = map[string]kind{
 	"thin-link":    {2, (*run).thinLink},
 	"reset":        {2, (*run).reset},
 	"lost-replies": {3, (*run).loseReplies},
+	"half-sent":    {4, (*run).halfSent},
 
 	"replace": {12, func(r *run, ctx context.Context, f *fault) error { return r.replace(ctx, f, false) }},
 	"cancel":  {2, func(r *run, ctx context.Context, f *fault) error { return r.replace(ctx, f, true) }},

@@ -53,7 +53,8 @@ type Result struct {
 	Faults       int            `json:"faults"`
 	FaultsByKind map[string]int `json:"faults_by_kind"`
 	Vouches      int            `json:"vouches"`
-	Audited      int            `json:"audited"` // committed blocks
+	HalfSent     int            `json:"half_sent"` // entries that were committed, though their gateway reached only some acceptors
+	Audited      int            `json:"audited"`   // committed blocks
 
 	LongestStallMS    int64    `json:"longest_stall_ms"`              // while progress was demanded
 	LongestStallUnder []string `json:"longest_stall_under,omitempty"` // the faults at that time

@@ -32,6 +32,7 @@ var stories = map[string]story{
 	"split-old-disk":    {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 1, r.cluster.RollBack) }},
 	"split-empty-disks": {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 2, r.cluster.Erase) }},
 	"lost-power":        {tell: (*run).lostPower},
+	"half-sent":         {tell: (*run).halfSentTwice},
 	"late-node":         {tell: (*run).lateNode},
 	"replace-all":       {tell: (*run).replaceAll},
 	"rolling-restart":   {tell: (*run).rollingRestart},

@@ -149,6 +149,9 @@ func (c *Cluster) nodes() []dev.Node {
 // Node says where a node's log, data folder and ports are. Its PID is 0 unless it is running or paused.
 func (c *Cluster) Node(name string) (dev.Node, error) { return c.dev.Node(name) }
 
+// Dir returns the cluster's folder, which is also that of a dev cluster.
+func (c *Cluster) Dir() string { return c.dir }
+
 // GenesisPath returns the log's genesis file.
 func (c *Cluster) GenesisPath() string { return c.dev.GenesisPath() }
 

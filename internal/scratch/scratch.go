@@ -51,6 +51,19 @@ func (c *Cluster) start(ctx context.Context, options dev.Options) (err error) {
 	if c.Cluster, err = dev.Up(ctx, options); err != nil {
 		return fmt.Errorf("starting a throwaway cluster (`kestrel dev up` makes one whose logs stay): %w", err)
 	}
+	return c.dial(ctx)
+}
+
+// Adopt takes over the cluster that is running in dir. Remove deletes that folder.
+func Adopt(ctx context.Context, dir string) (c *Cluster, err error) {
+	c = &Cluster{dir: dir, cpu: map[int]time.Duration{}}
+	if c.Cluster, err = dev.Open(dir); err != nil {
+		return nil, err
+	}
+	return c, c.dial(ctx)
+}
+
+func (c *Cluster) dial(ctx context.Context) error {
 	profile, err := client.LoadProfile(c.ProfilePath())
 	if err != nil {
 		return err
