@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
 )
 
 // An Action is something that an operator did, as the log records it.
@@ -37,9 +40,33 @@ func (c *Client) actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 	return got.value, got.err
 }
 
-// unseen returns the number of the next action. A change that carries it is
-// void once another has overtaken it, however often and however late it is sent.
-func (c *Client) unseen(ctx context.Context) (uint64, error) {
+// warrant signs for a deed. It holds the number of the next action, and so
+// is void once another has overtaken it, however often and however late it is sent.
+func (c *Client) warrant(ctx context.Context, deed ledger.Deed) ([]byte, error) {
 	res, err := c.actions(ctx, &api.ActionsRequest{OnlyCount: true})
-	return res.GetNext(), err
+	if err != nil {
+		return nil, err
+	} else if c.credentials.Enrolment == nil {
+		return nil, fmt.Errorf("%w: the profile must name the operator's enrolment", ErrInvalid)
+	}
+	w := ledger.Warrant{Operator: *c.credentials.Enrolment, Unseen: res.GetNext()}
+	return ledger.Marshal(w.Sign(c.verifier.lineage.ID(), deed, c.credentials.PrivateKey)), nil
+}
+
+// Revoke has every node refuse a key for good, on open connections too. A revoked node keeps
+// its parts, like a dead one, until it is replaced. An operator's key is refused only once the
+// revocation is seconded, by an operator of another hospital. It needs an operator's credentials.
+func (c *Client) Revoke(ctx context.Context, key ledger.Key) (seconded bool, _ error) {
+	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	warrant, err := c.warrant(ctx, ledger.Revoking(key))
+	if err != nil {
+		return false, err
+	}
+	other := func(n *node) bool { return !slices.Equal(n.view.Load().GetKey(), key[:]) }
+	got := pick(ctx, c.nodes, other, func(ctx context.Context, n *node) (*api.RevokeResponse, error) {
+		res, err := n.link().admin.Revoke(ctx, &api.RevokeRequest{Key: key[:], Warrant: warrant})
+		return res, callError(err)
+	})
+	return got.value.GetSeconded(), got.err
 }

@@ -39,13 +39,14 @@ type Progress struct {
 func (c *Client) Replace(ctx context.Context, swaps []Swap, report func(Progress)) (Progress, error) {
 	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	unseen, err := c.unseen(ctx)
-	if err != nil {
-		return Progress{}, err
-	}
-	r := &replacement{client: c, dog: dog, report: report, request: &api.ReplaceRequest{Unseen: unseen}}
+	r := &replacement{client: c, dog: dog, report: report, request: new(api.ReplaceRequest)}
+	var named []string
 	for _, s := range swaps {
-		r.request.Swaps = append(r.request.Swaps, &api.Swap{Old: s.Old, New: s.New})
+		r.request.Swaps, named = append(r.request.Swaps, &api.Swap{Old: s.Old, New: s.New}), append(named, s.Old+"="+s.New)
+	}
+	var err error
+	if r.request.Warrant, err = c.warrant(ctx, ledger.Replacing(named...)); err != nil {
+		return Progress{}, err
 	}
 	go r.watchCopies(ctx, swaps)
 	stays := func(n *node) bool {
@@ -140,7 +141,7 @@ func (r *replacement) watch(ctx context.Context, via link) error {
 func (c *Client) Cancel(ctx context.Context, name string) error {
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	unseen, err := c.unseen(ctx)
+	warrant, err := c.warrant(ctx, ledger.Cancelling(name))
 	if err != nil {
 		return err
 	}
@@ -148,7 +149,7 @@ func (c *Client) Cancel(ctx context.Context, name string) error {
 	if via.err != nil {
 		return via.err
 	}
-	_, err = via.node.link().admin.Cancel(ctx, &api.CancelRequest{Node: name, Unseen: unseen})
+	_, err = via.node.link().admin.Cancel(ctx, &api.CancelRequest{Node: name, Warrant: warrant})
 	if err = callError(err); err == nil || final(err) {
 		return err
 	}

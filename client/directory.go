@@ -134,10 +134,19 @@ func (d *directory) member(name string) *api.Member {
 	return memberNamed(d.list.GetMembers(), name)
 }
 
-// KeyOf returns the named member's key, as a node last listed it.
-func (c *Client) KeyOf(name string) (key ledger.Key, ok bool) {
-	err := ledger.Unmarshal(c.nodes.member(name).GetKey(), &key)
-	return key, err == nil
+// Enrolments returns the root key's word on each member that a node last listed.
+// Only operators are given them.
+func (c *Client) Enrolments() (enrolments []ledger.Enrolment) {
+	c.nodes.mu.Lock()
+	members := c.nodes.list.GetMembers()
+	c.nodes.mu.Unlock()
+	for _, m := range members {
+		var e ledger.Enrolment
+		if ledger.Unmarshal(m.GetEnrolment(), &e) == nil && e.Verify(c.credentials.RootKey, ledger.RoleNode) == nil {
+			enrolments = append(enrolments, e)
+		}
+	}
+	return enrolments
 }
 
 func memberNamed(members []*api.Member, name string) *api.Member {

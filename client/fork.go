@@ -202,22 +202,3 @@ func (v *verifier) recall(bundle io.Reader) error {
 	v.advance(highest)
 	return nil
 }
-
-// Revoke has every node refuse a node's or a client's key for good, on open
-// connections too. A revoked node keeps its parts, like a dead one, until it is
-// replaced. It needs an operator's credentials.
-func (c *Client) Revoke(ctx context.Context, key ledger.Key) error {
-	if err := c.mayOperate(); err != nil {
-		return err
-	} else if c.credentials.Enrolment == nil {
-		return fmt.Errorf("%w: the profile must name the operator's enrolment", ErrInvalid)
-	}
-	warrant := ledger.Warrant{Operator: *c.credentials.Enrolment, Key: key}.Sign(c.verifier.lineage.ID(), c.credentials.PrivateKey)
-	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
-	defer cancel()
-	other := func(n *node) bool { return !slices.Equal(n.view.Load().GetKey(), key[:]) }
-	return pick(ctx, c.nodes, other, func(ctx context.Context, n *node) (*api.RevokeResponse, error) {
-		res, err := n.link().admin.Revoke(ctx, &api.RevokeRequest{Warrant: ledger.Marshal(warrant)})
-		return res, callError(err)
-	}).err
-}

@@ -24,7 +24,7 @@ type Profile struct {
 	Root        *x509.Certificate // of the root key in Genesis
 	Certificate *x509.Certificate // the client's own, which names its hospital and rights
 	Key         ed25519.PrivateKey
-	Enrolment   *ledger.Enrolment // only operators have one; [Client.Vouch] needs it
+	Enrolment   *ledger.Enrolment // only operators have one, and sign with it
 
 	// Addresses are "host:port" of some nodes. One that answers is enough.
 	Addresses []string

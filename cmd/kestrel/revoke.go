@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -21,35 +22,52 @@ connections too. It cannot be undone: the holder needs a new key and a new name.
 
 Name a member, or give the key's certificate (the consortium keeps each one in
 issued/NAME), or the key in hexadecimal. A revoked node keeps its parts, like a
-dead one, until it is replaced.`,
+dead one, until it is replaced. An operator's key is refused only once operators
+of two hospitals have revoked it.`,
 		Example: "  kestrel revoke n3\n  kestrel revoke consortium/issued/pharmacy/certificate.pem",
 		Args:    cobra.ExactArgs(1),
 	}
 	return withClient(cmd, func(c *client.Client, args []string) error {
-		key, err := keyOf(c, args[0])
+		id, err := identify(c, args[0])
 		if err != nil {
 			return err
 		}
-		if err := c.Revoke(cmd.Context(), key); err != nil {
+		seconded, err := c.Revoke(cmd.Context(), id.Key)
+		if err != nil {
 			return err
 		}
-		return cli.Print(cmd, map[string]any{"revoked": key}, "Revoked the key %x.", key[:])
+		const unseconded = "is refused once an operator of another hospital revokes it too."
+		said := fmt.Sprintf("Revoked the key of %s at %s (%v).", id.Name, id.Hospital, id.Key)
+		switch {
+		case id.Name == "" && seconded:
+			said = fmt.Sprintf("Revoked the key %x.", id.Key[:])
+		case id.Name == "":
+			said = fmt.Sprintf("Revoked the key %x, which is no member's. If it is an operator's, it %s", id.Key[:], unseconded)
+		case id.Operator && !seconded:
+			said = fmt.Sprintf("Not yet revoked: the key of the operator %s at %s (%v) %s", id.Name, id.Hospital, id.Key, unseconded)
+		}
+		return cli.Print(cmd, map[string]any{"revoked": id.Key, "name": id.Name, "hospital": id.Hospital, "seconded": seconded}, "%s", said)
 	})
 }
 
-func keyOf(c *client.Client, who string) (key ledger.Key, _ error) {
-	if key, ok := c.KeyOf(who); ok {
-		return key, nil
+// identify leaves the name empty if all that is known is a key.
+func identify(c *client.Client, who string) (enrol.Identity, error) {
+	var key ledger.Key
+	isKey := key.UnmarshalText([]byte(who)) == nil
+	for _, e := range c.Enrolments() {
+		if e.Name == who || isKey && e.Key == key {
+			return enrol.Identity{Name: e.Name, Hospital: e.Hospital, Key: e.Key}, nil
+		}
 	}
-	if key.UnmarshalText([]byte(who)) == nil {
-		return key, nil
+	if isKey {
+		return enrol.Identity{Key: key}, nil
 	}
 	certificate, err := enrol.ReadCertificate(who)
 	if err != nil {
-		return key, cli.Usagef("%q is not a member, a key or a certificate: %v", who, err)
+		return enrol.Identity{}, cli.Usagef("%q is not a member, a key or a certificate: %v", who, err)
 	}
 	id, err := enrol.IdentityOf(certificate)
-	return id.Key, cli.Exit(cli.ExitUsage, err)
+	return id, cli.Exit(cli.ExitUsage, err)
 }
 
 func reportCommand() *cobra.Command {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/client"
@@ -55,7 +56,9 @@ func TestRevokedLeaderIsCutOffAndReplaced(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	var before, after client.Status
 	c.run("", "status --json").decode(&before)
-	c.run("", "revoke "+before.Leader).exits(cli.ExitDone)
+	if said := c.run("", "revoke "+before.Leader).exits(cli.ExitDone).stdout; !strings.Contains(said, "the key of "+before.Leader+" at ") {
+		t.Errorf("it does not say whose key it revoked: %s", said)
+	}
 	c.run("secret\n", "append").exits(cli.ExitDone)
 	other := before.Acceptors[(slices.Index(before.Acceptors, before.Leader)+1)%3]
 	c.run("", "revoke "+other).exits(cli.ExitUsage, "no quorum")

@@ -1681,7 +1681,9 @@ type Member struct {
 	// It holds no log, and passes its clients' calls on to an acceptor.
 	GatewayOnly bool `protobuf:"varint,13,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
 	// Where it says that it is. May be empty.
-	Site          string `protobuf:"bytes,14,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,14,opt,name=site,proto3" json:"site,omitempty"`
+	// An encoded ledger.Enrolment, which proves its name and key. Members gives it to operators only.
+	Enrolment     []byte `protobuf:"bytes,15,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1798,6 +1800,13 @@ func (x *Member) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Member) GetEnrolment() []byte {
+	if x != nil {
+		return x.Enrolment
+	}
+	return nil
 }
 
 type StatusRequest struct {
@@ -2248,10 +2257,11 @@ func (x *Seat) GetSeat() []byte {
 type ReplaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Swaps []*Swap                `protobuf:"bytes,1,rep,name=swaps,proto3" json:"swaps,omitempty"`
-	// ActionsResponse.next, from before the request was first sent. The request is
-	// void if an action from there on concerns one of its nodes, so a late copy
-	// cannot undo a later decision. 0 stands for the moment that it arrives.
-	Unseen        uint64 `protobuf:"varint,2,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	// An encoded ledger.Warrant for these swaps, signed with the caller's key. It
+	// holds ActionsResponse.next, from before the request was first sent, and is void
+	// if an action from there on concerns one of its nodes. So it serves once, and a
+	// late copy cannot undo a later decision.
+	Warrant       []byte `protobuf:"bytes,2,opt,name=warrant,proto3" json:"warrant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2293,11 +2303,11 @@ func (x *ReplaceRequest) GetSwaps() []*Swap {
 	return nil
 }
 
-func (x *ReplaceRequest) GetUnseen() uint64 {
+func (x *ReplaceRequest) GetWarrant() []byte {
 	if x != nil {
-		return x.Unseen
+		return x.Warrant
 	}
-	return 0
+	return nil
 }
 
 // A Swap names two members.
@@ -2430,7 +2440,7 @@ type CancelRequest struct {
 	// The name of the member that is leaving.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// As in ReplaceRequest.
-	Unseen        uint64 `protobuf:"varint,2,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	Warrant       []byte `protobuf:"bytes,2,opt,name=warrant,proto3" json:"warrant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2472,11 +2482,11 @@ func (x *CancelRequest) GetNode() string {
 	return ""
 }
 
-func (x *CancelRequest) GetUnseen() uint64 {
+func (x *CancelRequest) GetWarrant() []byte {
 	if x != nil {
-		return x.Unseen
+		return x.Warrant
 	}
-	return 0
+	return nil
 }
 
 type CancelResponse struct {
@@ -2769,8 +2779,9 @@ func (x *Action) GetDeed() string {
 
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded ledger.Warrant, signed with the caller's key.
+	// An encoded ledger.Warrant for revoking it, signed with the caller's key.
 	Warrant       []byte `protobuf:"bytes,1,opt,name=warrant,proto3" json:"warrant,omitempty"`
+	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2812,8 +2823,17 @@ func (x *RevokeRequest) GetWarrant() []byte {
 	return nil
 }
 
+func (x *RevokeRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type RevokeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Operators of two hospitals have revoked the key. An operator's is refused only then.
+	Seconded      bool `protobuf:"varint,1,opt,name=seconded,proto3" json:"seconded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2846,6 +2866,13 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *RevokeResponse) GetSeconded() bool {
+	if x != nil {
+		return x.Seconded
+	}
+	return false
 }
 
 var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
@@ -2943,7 +2970,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
-	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\xe6\x02\n" +
+	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\x84\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -2958,7 +2985,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tsuccessor\x18\t \x01(\tR\tsuccessor\x12\x16\n" +
 	"\x06barred\x18\f \x01(\bR\x06barred\x12!\n" +
 	"\fgateway_only\x18\r \x01(\bR\vgatewayOnly\x12\x12\n" +
-	"\x04site\x18\x0e \x01(\tR\x04site\"\x0f\n" +
+	"\x04site\x18\x0e \x01(\tR\x04site\x12\x1c\n" +
+	"\tenrolment\x18\x0f \x01(\fR\tenrolment\"\x0f\n" +
 	"\rStatusRequest\"\xd0\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
@@ -2997,10 +3025,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\brecalled\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\brecalled\".\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04seat\x18\x02 \x01(\fR\x04seat\"P\n" +
+	"\x04seat\x18\x02 \x01(\fR\x04seat\"R\n" +
 	"\x0eReplaceRequest\x12&\n" +
-	"\x05swaps\x18\x01 \x03(\v2\x10.kestrel.v1.SwapR\x05swaps\x12\x16\n" +
-	"\x06unseen\x18\x02 \x01(\x04R\x06unseen\"*\n" +
+	"\x05swaps\x18\x01 \x03(\v2\x10.kestrel.v1.SwapR\x05swaps\x12\x18\n" +
+	"\awarrant\x18\x02 \x01(\fR\awarrant\"*\n" +
 	"\x04Swap\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\tR\x03old\x12\x10\n" +
 	"\x03new\x18\x02 \x01(\tR\x03new\"\x94\x01\n" +
@@ -3010,10 +3038,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vswitched_ms\x18\x03 \x01(\x01R\n" +
 	"switchedMs\x12\x1f\n" +
 	"\vreleased_ms\x18\x04 \x01(\x01R\n" +
-	"releasedMs\";\n" +
+	"releasedMs\"=\n" +
 	"\rCancelRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06unseen\x18\x02 \x01(\x04R\x06unseen\"\x10\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\awarrant\x18\x02 \x01(\fR\awarrant\"\x10\n" +
 	"\x0eCancelResponse\"$\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05vouch\x18\x01 \x01(\fR\x05vouch\"\x0f\n" +
@@ -3028,10 +3056,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06Action\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +
-	"\x04deed\x18\x03 \x01(\tR\x04deed\")\n" +
+	"\x04deed\x18\x03 \x01(\tR\x04deed\";\n" +
 	"\rRevokeRequest\x12\x18\n" +
-	"\awarrant\x18\x01 \x01(\fR\awarrant\"\x10\n" +
-	"\x0eRevokeResponse*\xef\x01\n" +
+	"\awarrant\x18\x01 \x01(\fR\awarrant\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\",\n" +
+	"\x0eRevokeResponse\x12\x1a\n" +
+	"\bseconded\x18\x01 \x01(\bR\bseconded*\xef\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +

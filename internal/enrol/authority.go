@@ -41,9 +41,8 @@ func NewKey() ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed)
 }
 
-// NewAuthority draws the root key of a new consortium.
-func NewAuthority(name string) (*Authority, error) {
-	key := NewKey()
+// NewAuthority founds a consortium on a root key.
+func NewAuthority(name string, key ed25519.PrivateKey) (*Authority, error) {
 	template := newTemplate(pkix.Name{CommonName: name}, rootLifetime)
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign

@@ -160,3 +160,10 @@ func must(err error) {
 		panic("ledgertest: " + err.Error())
 	}
 }
+
+// Warranted returns an action with an operator's warrant, as of the log's head.
+func (l *Log) Warranted(by *Member, action state.Change) state.Change {
+	roster := l.State.Roster
+	action.Warrant = ledger.Warrant{Operator: by.Enrolment, Unseen: roster.Actions.Next()}.Sign(l.ID, roster.Deed(&action), by.Private)
+	return action
+}

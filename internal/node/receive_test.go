@@ -20,7 +20,7 @@ func TestARevokedKeysFrameThatCameDuringTheStartIsDropped(t *testing.T) {
 	}
 
 	var err error
-	n.status.Store(&paxos.Status{Roster: &state.Roster{Revoked: []ledger.Key{thief}}})
+	n.status.Store(&paxos.Status{Roster: &state.Roster{Revoked: []state.Revocation{{Key: thief}}}})
 	if n.watch, err = watch.New(watch.Config{Lineage: log.Lineage, Status: n.Status, FS: vfs.NewMem(), DataDir: "/data"}); err != nil {
 		t.Fatal(err)
 	}

@@ -174,15 +174,16 @@ func (ch *chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot
 	return snapshot, s.Apply(b)
 }
 
-// checkChange refuses what the roster would take, and no later leader could undo.
+// checkChange refuses what the roster would take, but is not the leader's to say.
 func (ch *chain) checkChange(change *state.Change, roster *state.Roster, in *ledger.Header) error {
 	switch charter := ch.lineage.Charter(in.Charter); {
 	case change.Kind == state.Admit:
 		return change.Card.Enrolment.Verify(ch.lineage.Genesis().Root, ledger.RoleNode)
 	case change.Kind == state.Trim && change.KeepFrom > in.Height:
 		return errors.New("it trims blocks that are yet to come")
-	case change.Kind == state.Revoke && (charter.Recovery == nil || in.Height > charter.Base.Height+1):
-		return ch.lineage.CheckWarrant(change.Warrant, change.Node)
+	case change.Warrant != nil, change.Kind == state.Cancel,
+		change.Kind == state.Revoke && (charter.Recovery == nil || in.Height > charter.Base.Height+1):
+		return ch.lineage.CheckWarrant(change.Warrant, roster.Deed(change))
 	case change.Kind == state.Succeed:
 		ready, err := readySeats(ch.lineage.ID(), change.Ready, func(round ledger.Round) bool { return round.Generation == roster.Generation+1 })
 		if err == nil && !isReady(change.Matchmakers, ready, roster.Matchmakers) {

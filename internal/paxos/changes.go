@@ -31,29 +31,27 @@ func (c *Core) admit(card state.Card) error {
 	if _, err := c.head().With(&change, c.lead.charter.Round); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Card == card }) {
-		c.change(change)
+	if !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Card.Enrolment.Key == card.Enrolment.Key }) {
+		c.change(change) // one at a time, so that no node fills the queue
 	}
 	return nil
 }
 
 // onRequest takes an operator's change. Its sender watches the log for the outcome.
 func (c *Core) onRequest(m *Request) error {
-	if m.Change.Kind != state.Replace && m.Change.Kind != state.Cancel && m.Change.Kind != state.Revoke {
-		return fmt.Errorf("a change of kind %d is the leader's to decide", m.Change.Kind)
+	change, roster := &m.Change, c.head()
+	if change.Warrant == nil {
+		return fmt.Errorf("no operator has asked for this change of kind %d", change.Kind)
 	}
-	if m.Change.Kind == state.Revoke {
-		if err := c.Lineage.CheckWarrant(m.Change.Warrant, m.Change.Node); err != nil {
-			return err
-		}
+	if _, refused := roster.With(change, c.chain.committed.Round); refused != nil {
+		return nil //nolint:nilerr // it may only be early or late
 	}
-	if c.lead == nil {
-		return nil
+	if err := c.Lineage.CheckWarrant(change.Warrant, roster.Deed(change)); err != nil || c.lead == nil {
+		return err
 	}
-	unmade := func(s state.Swap) bool { return !c.head().Made(s) }
-	if m.Change.Kind == state.Cancel || m.Change.Kind == state.Revoke && !c.head().IsRevoked(m.Change.Node) ||
-		slices.ContainsFunc(m.Change.Swaps, unmade) {
-		c.change(m.Change)
+	unmade := change.Kind != state.Replace || slices.ContainsFunc(change.Swaps, func(s state.Swap) bool { return !roster.Made(s) })
+	if unmade && !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Warrant != nil && *o.Warrant == *change.Warrant }) {
+		c.change(*change)
 	}
 	return nil
 }

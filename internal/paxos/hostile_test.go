@@ -287,33 +287,46 @@ func TestALongLineageComesInPages(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOperatorCanRevoke(t *testing.T) {
-	l := ledgertest.New(1, 3, 0)
-	key := l.Enrol(ledger.RoleOperator, "second").Seat.Node
-	revoke := func(key ledger.Key, as, signer *ledgertest.Member) state.Change {
-		return state.Change{Kind: state.Revoke, Node: key, Warrant: ledger.Warrant{Operator: as.Enrolment, Key: key}.Sign(l.ID, signer.Private)}
+func TestEveryActionNeedsAnOperatorsWarrant(t *testing.T) {
+	l := ledgertest.New(1, 3, 3)
+	swap := func(old, heir int) state.Swap { return state.Swap{Old: l.Seat(old).Node, New: l.Seat(heir).Node} }
+	l.Add(changing(l.Warranted(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{swap(2, 3)}})))
+	actions := []state.Change{
+		{Kind: state.Replace, Swaps: []state.Swap{swap(0, 4), swap(1, 5)}},
+		{Kind: state.Replace, Swaps: []state.Swap{swap(0, 5), swap(1, 4)}},
+		{Kind: state.Cancel, Node: l.Seat(2).Node},
+		{Kind: state.Revoke, Node: ledger.Key{1}},
+		{Kind: state.Revoke, Node: ledger.Key{2}},
 	}
-	another := revoke(ledger.Key{1}, l.Operator, l.Operator)
-	another.Node = key
-	for _, c := range []struct {
-		why    string
-		change state.Change
-	}{
-		{"no operator", state.Change{Kind: state.Revoke, Node: key}},
-		{"no operator", another},
-		{"not enrolled", revoke(key, l.Nodes[0], l.Nodes[0])},
-		{"bad signature", revoke(key, l.Operator, l.Nodes[0])},
-	} {
+	impostor := &ledgertest.Member{Enrolment: l.Operator.Enrolment, Private: l.Nodes[0].Private}
+	for i, action := range actions {
+		borrowed, redated := action, l.Warranted(l.Operator, action)
+		borrowed.Warrant = l.Warranted(l.Operator, actions[(i+1)%len(actions)]).Warrant
+		redated.Warrant.Unseen--
+		newVictim(t, l).mustRefuse(&Request{action}, "no operator")
+		if action.Kind == state.Cancel {
+			redated = borrowed // the roster refuses that one first
+		}
+		for _, c := range []struct {
+			why    string
+			change state.Change
+		}{
+			{"bad signature", borrowed}, {"bad signature", redated},
+			{"bad signature", l.Warranted(impostor, action)}, {"not enrolled", l.Warranted(l.Nodes[0], action)},
+		} {
+			v, branch := newVictim(t, l), l.Fork()
+			branch.Add(changing(c.change))
+			v.mustRefuse(&Request{c.change}, c.why)
+			v.mustRefuse(pending(branch, 3), c.why)
+		}
+		if action.Kind != state.Replace { // no roster takes that one, so no test can put it in a block
+			v, branch := newVictim(t, l), l.Fork()
+			branch.Add(changing(action))
+			v.mustRefuse(pending(branch, 3), "no operator")
+		}
 		v, branch := newVictim(t, l), l.Fork()
-		branch.Add(changing(c.change))
-		v.mustRefuse(&Request{c.change}, c.why)
-		v.mustRefuse(pending(branch, 2), c.why)
-	}
-
-	l.Add(changing(revoke(key, l.Operator, l.Operator)))
-	late := revoke(l.Operator.Seat.Node, l.Member(key), l.Member(key))
-	if _, err := newVictim(t, l).roster().With(&late, l.Head().Round); err == nil {
-		t.Error("a revoked operator revoked another")
+		branch.Add(changing(l.Warranted(l.Operator, action)))
+		v.mustHear(pending(branch, 3))
 	}
 }
 

@@ -202,31 +202,31 @@ func (c *Core) heal() {
 	if c.ReplaceAfter == 0 || c.queued(state.Replace) {
 		return
 	}
-	seats := map[string]int{} // by hospital
-	var failed *state.Member
+	var failed ledger.Key
 	for _, node := range roster.Keys((*state.Member).HasPart) {
-		member := roster.Member(node)
 		if _, known := l.soundAt[node]; !known || c.keepsUp(node) {
 			l.soundAt[node] = c.now
 		}
-		if failed == nil && c.now > l.soundAt[node]+c.ReplaceAfter {
-			failed = member
-		} else {
-			seats[member.Enrolment.Hospital]++
+		if failed == (ledger.Key{}) && c.now > l.soundAt[node]+c.ReplaceAfter {
+			failed = node
 		}
 	}
-	if failed == nil {
+	if failed == (ledger.Key{}) {
 		return
 	}
-	hospital := func(node ledger.Key) string { return roster.Member(node).Enrolment.Hospital }
+	seats := func(spare ledger.Key) int { // of its hospital, once the failed member has gone
+		at := roster.Member(spare).Enrolment.Hospital
+		if at == roster.Member(failed).Enrolment.Hospital {
+			return roster.Seats(at) - 1
+		}
+		return roster.Seats(at)
+	}
 	spares := roster.Keys(func(m *state.Member) bool {
-		// Losing one hospital must not come to cost a quorum where it did not before.
-		at := m.Enrolment.Hospital
-		return m.Spare() && c.alive(m.Key()) && (at == failed.Enrolment.Hospital || seats[at]+1 < l.charter.Acceptors.Majority())
+		return c.alive(m.Key()) && roster.Heals(state.Swap{Old: failed, New: m.Key()})
 	})
 	if len(spares) > 0 {
-		spare := slices.MinFunc(spares, func(a, b ledger.Key) int { return cmp.Compare(seats[hospital(a)], seats[hospital(b)]) })
-		delete(l.soundAt, failed.Key())
-		c.change(state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: failed.Key(), New: spare}}})
+		spare := slices.MinFunc(spares, func(a, b ledger.Key) int { return cmp.Compare(seats(a), seats(b)) })
+		delete(l.soundAt, failed)
+		c.change(state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: failed, New: spare}}})
 	}
 }

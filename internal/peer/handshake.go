@@ -11,7 +11,7 @@ import (
 )
 
 // WireVersion covers all that nodes send each other, on every lane.
-const WireVersion = 1
+const WireVersion = 2
 
 const (
 	handshakeTimeout = 5 * time.Second

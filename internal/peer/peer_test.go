@@ -378,11 +378,11 @@ func TestGreetEndsWithItsContext(t *testing.T) {
 
 func TestHelloIsPinnedAndNamesAnUnknownVersion(t *testing.T) {
 	h := hello{version: WireVersion, log: ledger.Hash{0xab}, lane: Batches, address: "a:1"}
-	want := "01ab" + strings.Repeat("00", 31) + "0203613a31"
+	want := "02ab" + strings.Repeat("00", 31) + "0203613a31"
 	if got := fmt.Sprintf("%x", ledger.Marshal(&h)); got != want {
 		t.Errorf("a hello is %s, want %s", got, want)
 	}
-	if _, err := parseHello([]byte{WireVersion + 1, 7}, h.log); err == nil || !strings.Contains(err.Error(), "wire version 2") {
+	if _, err := parseHello([]byte{WireVersion + 1, 7}, h.log); err == nil || !strings.Contains(err.Error(), "wire version 3") {
 		t.Errorf("got %v, want the version named", err)
 	}
 }

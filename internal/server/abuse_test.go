@@ -62,7 +62,12 @@ func (f *front) client(hospital string) (*caller, ledger.Key) {
 	return (&node{T: f.T, url: f.address}).with(credentials, true), credentials.Key
 }
 
-func (n *node) revoke(key ledger.Key) { n.change(state.Change{Kind: state.Revoke, Node: key}) }
+// revoke has operators of two hospitals revoke a key.
+func (n *node) revoke(key ledger.Key) {
+	for _, hospital := range []string{"east", "west"} {
+		n.change(state.Change{Kind: state.Revoke, Node: key, Warrant: &ledger.Warrant{Operator: ledger.Enrolment{Hospital: hospital}}})
+	}
+}
 
 // open returns an append stream that has been let in.
 func (c *caller) open() interface {
@@ -81,13 +86,31 @@ func TestARevokedOperatorChangesNothingAtANodeThatWasBehind(t *testing.T) {
 	n := start(t)
 	credentials := enroltest.Credentials(t, n.authority, enrol.Identity{Name: "thief", Hospital: "south", Operator: true})
 	n.onWake.Store(new(sync.OnceFunc(func() { n.revoke(credentials.Key) }))) // it hears only once the call has woken it
-	stream, err := n.with(credentials, true).admin.Replace(t.Context(), &api.ReplaceRequest{Swaps: []*api.Swap{{Old: "n2", New: "n4"}}})
-	if err == nil && stream.Receive() {
+	if n.with(credentials, true).replace("n2", "n4").Receive() {
 		t.Error("the replacement was reported")
 	}
 	if n.requested.Load() != nil {
 		t.Error("the leader was asked for the replacement")
 	}
+}
+
+func TestOneOperatorCannotShutOutTheOthers(t *testing.T) {
+	n := start(t)
+	operator := func(hospital string) *caller {
+		return n.with(enroltest.Credentials(t, n.authority, enrol.Identity{Name: "operator", Hospital: hospital, Operator: true}), true)
+	}
+	revoke := func(by, whom *caller) (seconded bool) {
+		key := whom.credentials.Key
+		res, err := by.admin.Revoke(t.Context(), &api.RevokeRequest{Key: key[:], Warrant: by.warrant(ledger.Revoking(key))})
+		n.must(err)
+		return res.Seconded
+	}
+	thief, south, east := operator("north"), operator("south"), operator("east")
+	if revoke(thief, south) || revoke(thief, east) || revoke(operator("north"), east) || revoke(south, thief) || !revoke(east, thief) {
+		t.Error("a revocation is seconded by another hospital, and only so")
+	}
+	thief.post("Admin/Actions", `{}`, 403, "revoked")
+	south.post("Admin/Actions", `{}`, 200)
 }
 
 func TestRevokedKeysTakeNothingFromTheirHospital(t *testing.T) {

@@ -214,13 +214,11 @@ func TestStalledClientsAreCutOff(t *testing.T) {
 func TestALateReplacementDoesNotUndoItsCancelling(t *testing.T) {
 	c := start(t).grpc()
 	c.wantStage(c.replace("n2", "n4"), api.Stage_STAGE_COMMITTED)
-	c.post("Admin/Cancel", `{"node":"n2"}`, 200)
+	c.post("Admin/Cancel", c.cancelling("n2"), 200)
 
 	// One copy was held up on its way to the leader, and another on its way to this node.
 	c.change(*c.requested.Load())
-	late, err := c.admin.Replace(t.Context(), &api.ReplaceRequest{Swaps: []*api.Swap{{Old: "n2", New: "n4"}}, Unseen: 1})
-	c.must(err)
-	c.wantRefusal(late)
+	c.wantRefusal(c.replaceBy(ledger.Marshal(c.requested.Load().Warrant), "n2", "n4"))
 	if m := c.Status().Roster.Named("n2"); m.Standing != state.Serving {
 		t.Fatalf("n2 is %+v", m)
 	}

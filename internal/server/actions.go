@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/state"
@@ -26,7 +25,7 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 		}
 		for i := range roster.Actions.Latest {
 			change := &roster.Actions.Latest[i]
-			res.Actions = append(res.Actions, &api.Action{UnixMs: change.Time, Operator: change.Operator, Deed: deed(change, roster)})
+			res.Actions = append(res.Actions, &api.Action{UnixMs: change.Time, Operator: change.Operator(), Deed: deed(change, roster)})
 		}
 		// A vouch counts only if a round was opened with it, and is then in that round's charter.
 		for _, charter := range s.lineage.Path(status.Committed.Charter, ledger.Round{}) {
@@ -43,18 +42,8 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 }
 
 func deed(change *state.Change, roster *state.Roster) string {
-	switch change.Kind {
-	case state.Replace:
-		var swaps []string
-		for _, swap := range change.Swaps {
-			swaps = append(swaps, roster.NameOf(swap.Old)+"="+roster.NameOf(swap.New))
-		}
-		return "replace " + strings.Join(swaps, " ")
-	case state.Cancel:
-		return "cancel the replacement of " + roster.NameOf(change.Node)
-	case state.Revoke:
+	if change.Kind == state.Revoke {
 		return "revoke the key of " + roster.NameOf(change.Node)
-	default:
-		return fmt.Sprintf("make a change of kind %d", change.Kind)
 	}
+	return string(roster.Deed(change))
 }

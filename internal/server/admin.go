@@ -21,16 +21,29 @@ const (
 	admissionTimeout = 3 * time.Second
 	// requestInterval is how often a change is sent to the leader until it is in the log.
 	requestInterval = 200 * time.Millisecond
+
+	maxSwaps = 2 * ledger.MaxGroupSeats
 )
 
 func (s *server) Replace(ctx context.Context, req *api.ReplaceRequest, client *connect.ServerStream[api.ReplaceResponse]) error {
 	start := time.Now()
+	var named []string
+	for _, swap := range req.Swaps[:min(len(req.Swaps), maxSwaps)] {
+		named = append(named, swap.Old+"="+swap.New)
+	}
+	if len(named) == 0 || len(req.Swaps) > maxSwaps {
+		return wire(invalid("give 1 to %d swaps", maxSwaps))
+	}
+	warrant, err := s.warrant(ctx, req.Warrant, ledger.Replacing(named...))
+	if err != nil {
+		return err
+	}
 	return s.outlast(func() error {
 		swaps, err := s.resolve(ctx, req.Swaps)
 		if err != nil {
 			return err
 		}
-		change := state.Change{Kind: state.Replace, Swaps: swaps, Operator: caller(ctx).Name, Unseen: req.Unseen}
+		change := state.Change{Kind: state.Replace, Swaps: swaps, Warrant: warrant}
 		err = s.change(ctx, change, func(r *state.Roster) bool {
 			return !slices.ContainsFunc(swaps, func(swap state.Swap) bool { return !r.Made(swap) })
 		})
@@ -41,11 +54,20 @@ func (s *server) Replace(ctx context.Context, req *api.ReplaceRequest, client *c
 	})
 }
 
+// warrant decodes one that the caller has signed for the deed.
+func (s *server) warrant(ctx context.Context, encoded []byte, deed ledger.Deed) (*ledger.Warrant, error) {
+	w := new(ledger.Warrant)
+	switch err := cmp.Or(ledger.Unmarshal(encoded, w), s.lineage.CheckWarrant(w, deed)); {
+	case err != nil:
+		return nil, wire(invalid("warrant: %w", err))
+	case w.Operator.Key != caller(ctx).Key:
+		return nil, wire(invalid("the warrant is signed by %s, who must hand it in", w.Operator.Name))
+	}
+	return w, nil
+}
+
 // resolve turns names into keys, by a fresh roster.
 func (s *server) resolve(ctx context.Context, named []*api.Swap) ([]state.Swap, error) {
-	if len(named) == 0 || len(named) > 2*ledger.MaxGroupSeats {
-		return nil, invalid("give 1 to %d swaps", 2*ledger.MaxGroupSeats)
-	}
 	if _, err := s.freshStatus(ctx); err != nil {
 		return nil, err
 	}
@@ -73,7 +95,6 @@ func (s *server) resolve(ctx context.Context, named []*api.Swap) ([]state.Swap, 
 func (s *server) change(ctx context.Context, change state.Change, made func(*state.Roster) bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
 	defer cancel()
-	change.Unseen = cmp.Or(change.Unseen, s.node.Status().Roster.Actions.Next())
 	var asked time.Time
 	var refused error
 	_, err := s.await(ctx, func(status *paxos.Status) bool {
@@ -165,6 +186,10 @@ func progress(status *paxos.Status, swaps []state.Swap) (api.Stage, string, erro
 }
 
 func (s *server) Cancel(ctx context.Context, req *api.CancelRequest) (*api.CancelResponse, error) {
+	warrant, err := s.warrant(ctx, req.Warrant, ledger.Cancelling(req.Node))
+	if err != nil {
+		return nil, err
+	}
 	return &api.CancelResponse{}, s.outlast(func() error {
 		status, err := s.freshStatus(ctx)
 		if err != nil {
@@ -175,7 +200,7 @@ func (s *server) Cancel(ctx context.Context, req *api.CancelRequest) (*api.Cance
 			return invalid("no member is named %.255q", req.Node)
 		}
 		// A member that has its parts is what was asked for, so the request can be repeated.
-		change := state.Change{Kind: state.Cancel, Node: m.Key(), Operator: caller(ctx).Name, Unseen: req.Unseen}
+		change := state.Change{Kind: state.Cancel, Node: m.Key(), Warrant: warrant}
 		return s.change(ctx, change, func(r *state.Roster) bool { return r.Member(m.Key()).HasPart() })
 	})
 }

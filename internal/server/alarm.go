@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/internal/watch"
 	"example.com/kestrel/ledger"
@@ -26,9 +26,14 @@ var errForked = errors.New("the log has forked, and this node serves no appends 
 
 func (s *server) halted() bool { return s.watcher.Alarm().Fork != nil }
 
+// barred reports whether a key is refused. One hospital's revocation does not hold against an operator.
+func (s *server) barred(id enrol.Identity) bool {
+	return s.watcher.Barred(id.Key) && (!id.Operator || s.node.Status().Roster.Deposed(id.Key))
+}
+
 // checkKey is asked at each call and each write, so that a revocation reaches calls that are open.
 func (s *server) checkKey(ctx context.Context) error {
-	if id := caller(ctx); s.watcher.Barred(id.Key) || s.watcher.Barred(sender(ctx).Key) {
+	if id := caller(ctx); s.barred(id) || s.barred(sender(ctx)) {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", id.Name))
 	}
 	return nil
@@ -91,18 +96,16 @@ func (s *server) addAlarm(res *api.StatusResponse, roster *state.Roster) {
 }
 
 func (s *server) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
-	warrant := new(ledger.Warrant)
-	err := ledger.Unmarshal(req.Warrant, warrant)
-	key := warrant.Key
-	switch err = cmp.Or(err, s.lineage.CheckWarrant(warrant, key)); {
-	case err != nil:
-		return nil, wire(invalid("warrant: %w", err))
-	case warrant.Operator.Key != caller(ctx).Key:
-		return nil, wire(invalid("the warrant is signed by %s, who must hand it in", warrant.Operator.Name))
-	case key == caller(ctx).Key:
-		return nil, wire(invalid("that is your own key: have another operator revoke it"))
+	var key ledger.Key
+	if err := ledger.Unmarshal(req.Key, &key); err != nil {
+		return nil, wire(invalid("key: %w", err))
 	}
-	return &api.RevokeResponse{}, s.outlast(func() error {
+	warrant, err := s.warrant(ctx, req.Warrant, ledger.Revoking(key))
+	if err != nil {
+		return nil, err
+	}
+	res := new(api.RevokeResponse)
+	return res, s.outlast(func() error {
 		status, err := s.freshStatus(ctx)
 		if err != nil {
 			return err
@@ -111,7 +114,9 @@ func (s *server) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revok
 		if r, c := status.Roster, status.Charter; !r.Outlasts(c.Acceptors.Nodes(), key) || !r.Outlasts(c.Matchmakers().Nodes(), key) {
 			return invalid("%w", state.ErrQuorumRevoked)
 		}
-		change := state.Change{Kind: state.Revoke, Node: key, Operator: caller(ctx).Name, Warrant: warrant}
-		return s.change(ctx, change, func(r *state.Roster) bool { return r.IsRevoked(key) })
+		return s.change(ctx, state.Change{Kind: state.Revoke, Node: key, Warrant: warrant}, func(r *state.Roster) bool {
+			res.Seconded = r.Deposed(key)
+			return r.RevokedBy(key, warrant.Operator.Hospital)
+		})
 	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lobby"
-	"example.com/kestrel/ledger"
 )
 
 // maxLobby bounds the connections that have yet to say who they are.
@@ -19,7 +18,7 @@ const maxLobby = 1 << 11
 // Until then it waits in the lobby.
 type door struct {
 	usages *usages
-	barred func(ledger.Key) bool
+	barred func(enrol.Identity) bool
 	lobby  *lobby.Lobby
 
 	mu     sync.Mutex
@@ -51,7 +50,7 @@ func (d *door) admit(conn net.Conn) bool {
 	if err != nil {
 		return false
 	}
-	if d.barred(id.Key) { // it is let in to be told so, but not at its hospital's cost
+	if d.barred(id) { // it is let in to be told so, but not at its hospital's cost
 		id = enrol.Identity{}
 	}
 	allowed := d.usages.allowance(id, connections)

@@ -78,7 +78,7 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 		r = r.WithContext(context.WithValue(context.WithValue(r.Context(), identityKey{}, id), senderKey{}, sender))
 		check := func() error { return s.checkKey(r.Context()) }
 		if err := check(); err != nil {
-			if s.watcher.Barred(sender.Key) {
+			if s.barred(sender) {
 				w.Header().Set("Connection", "close") // it may date from when the key was its hospital's
 			}
 			refuse(err)

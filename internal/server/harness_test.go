@@ -2,8 +2,10 @@ package server_test
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -49,7 +51,8 @@ type node struct {
 
 func start(t *testing.T, adjust ...func(*server.Config)) *node {
 	t.Parallel()
-	n := &node{T: t, leader: gatewaytest.NewLeader(), authority: enroltest.Authority(t)}
+	n := &node{T: t, leader: gatewaytest.NewLeader()}
+	n.authority = enroltest.AuthorityOf(t, n.leader.Root)
 	n.gateway = n.leader.Follow(t, 0)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
@@ -154,6 +157,8 @@ type caller struct {
 	http  *http.Client
 	log   api.LogClient
 	admin api.AdminClient
+
+	credentials *enrol.Credentials
 }
 
 // curl speaks HTTP/1.1 and JSON, with every right.
@@ -177,7 +182,18 @@ func (n *node) with(credentials *enrol.Credentials, http2 bool) *caller {
 	transport.Protocols.SetHTTP2(http2)
 	n.Cleanup(transport.CloseIdleConnections)
 	client := &http.Client{Transport: transport, Timeout: time.Minute}
-	return &caller{n, client, api.NewLogClient(client, n.url, connect.WithGRPC()), api.NewAdminClient(client, n.url, connect.WithGRPC())}
+	return &caller{n, client, api.NewLogClient(client, n.url, connect.WithGRPC()), api.NewAdminClient(client, n.url, connect.WithGRPC()), credentials}
+}
+
+// warrant signs for a deed, as of now.
+func (c *caller) warrant(deed ledger.Deed) []byte {
+	w := ledger.Warrant{Operator: *c.credentials.Enrolment, Unseen: c.Status().Roster.Actions.Next()}
+	return ledger.Marshal(w.Sign(c.leader.ID, deed, c.credentials.PrivateKey))
+}
+
+// cancelling returns a request in JSON.
+func (c *caller) cancelling(name string) string {
+	return fmt.Sprintf(`{"node":%q,"warrant":%q}`, name, base64.StdEncoding.EncodeToString(c.warrant(ledger.Cancelling(name))))
 }
 
 // A reply is the answer to a JSON request.

@@ -102,7 +102,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	defer s.upstream.close()
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
-	s.door = door{usages: &s.usages, barred: s.watcher.Barred, lobby: lobby.New(maxLobby, hangUp), inside: map[net.Conn]func(){}}
+	s.door = door{usages: &s.usages, barred: s.barred, lobby: lobby.New(maxLobby, hangUp), inside: map[net.Conn]func(){}}
 	s.service.Store(newService())
 	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	web := &http.Server{

@@ -67,8 +67,10 @@ func TestBadRequestsAreRefusedWithoutQuotingThem(t *testing.T) {
 		{"Log/ReadPage", `{"fesh":true}`, "fesh"},
 		{"Log/ReadPage", `{"from":1,"last":1}`, "not both"},
 		{"Log/Lineage", `{"charter":"AAAA"}`, "charter"},
-		{"Admin/Cancel", `{"node":"nobody"}`, "no member"},
-		{"Admin/Cancel", `{"node":"n4"}`, "not being replaced"},
+		{"Admin/Cancel", c.cancelling("nobody"), "no member"},
+		{"Admin/Cancel", c.cancelling("n4"), "not being replaced"},
+		{"Admin/Cancel", `{"node":"n4"}`, "warrant"},
+		{"Admin/Cancel", c.curl().cancelling("n4"), "must hand it in"},
 		{"Admin/Vouch", `{"vouch":"AAAA"}`, "malformed"},
 	} {
 		if r := c.post(bad.method, bad.body, 400, bad.says); strings.Contains(r.text, "SECRET") {
@@ -258,7 +260,11 @@ func TestStreamsEndAtShutdown(t *testing.T) {
 }
 
 func (c *caller) replace(old, heir string) *connect.ServerStreamForClient[api.ReplaceResponse] {
-	stream, err := c.admin.Replace(c.Context(), &api.ReplaceRequest{Swaps: []*api.Swap{{Old: old, New: heir}}})
+	return c.replaceBy(c.warrant(ledger.Replacing(old+"="+heir)), old, heir)
+}
+
+func (c *caller) replaceBy(warrant []byte, old, heir string) *connect.ServerStreamForClient[api.ReplaceResponse] {
+	stream, err := c.admin.Replace(c.Context(), &api.ReplaceRequest{Swaps: []*api.Swap{{Old: old, New: heir}}, Warrant: warrant})
 	c.must(err)
 	return stream
 }
@@ -310,7 +316,9 @@ func TestReplacedNodeFinishesItsReplacementAndSendsClientsAway(t *testing.T) {
 		t.Error(lineage.text)
 	}
 
-	c.change(state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: c.key(1), New: c.key(0)}}})
+	l.Lock()
+	l.Add(state.Controls{Changes: []state.Change{l.Warranted(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: c.key(1), New: c.key(0)}}})}})
+	l.Unlock()
 	c.post("Log/Append", order(1, "one"), 200)
 }
 
@@ -318,8 +326,8 @@ func TestCancelEndsTheReplacement(t *testing.T) {
 	c := start(t).grpc()
 	stream := c.replace("n2", "n4")
 	c.wantStage(stream, api.Stage_STAGE_COMMITTED)
-	c.post("Admin/Cancel", `{"node":"n2"}`, 200)
-	c.post("Admin/Cancel", `{"node":"n2"}`, 200)
+	c.post("Admin/Cancel", c.cancelling("n2"), 200)
+	c.post("Admin/Cancel", c.cancelling("n2"), 200)
 	c.wantRefusal(stream)
 }
 

@@ -22,12 +22,18 @@ const (
 	verdictTimeout = 500 * time.Millisecond
 )
 
-func (s *server) Members(context.Context, *api.MembersRequest) (*api.MembersResponse, error) {
+func (s *server) Members(ctx context.Context, _ *api.MembersRequest) (*api.MembersResponse, error) {
 	status, log := s.node.Status(), s.lineage.ID()
-	return &api.MembersResponse{
+	res := &api.MembersResponse{
 		Node: s.credentials.Name, Log: log[:], Height: uint64(status.Committed.Height),
 		Leader: s.leaderName(status), Members: s.members(status.Roster),
-	}, nil
+	}
+	if caller(ctx).Operator {
+		for i, m := range res.Members {
+			m.Enrolment = ledger.Marshal(&status.Roster.Members[i].Enrolment)
+		}
+	}
+	return res, nil
 }
 
 func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.StatusResponse, err error) {

@@ -33,7 +33,7 @@ func Found(dir, name string) (*Consortium, error) {
 	if err := refuseToOverwrite(filepath.Join(dir, rootKeyFile)); err != nil {
 		return nil, err
 	}
-	authority, err := enrol.NewAuthority(name)
+	authority, err := enrol.NewAuthority(name, enrol.NewKey())
 	if err != nil {
 		return nil, err
 	}

@@ -97,14 +97,27 @@ func (w *World) Append(limit time.Duration) bool {
 func (w *World) request(change state.Change) {
 	live := slices.DeleteFunc(w.Members(), func(m *Machine) bool { return m.core == nil })
 	if len(live) > 0 {
+		change.Warrant = w.warrant(&change)
 		m := live[w.rng.IntN(len(live))]
 		m.act(func() { m.toLeader(&paxos.Request{Change: change}) })
 	}
 }
 
+func (w *World) warrant(change *state.Change) *ledger.Warrant {
+	var names state.Roster // a newcomer may not be in the log's yet
+	for _, m := range w.machines {
+		names.Members = append(names.Members, state.Member{Card: m.card})
+	}
+	return ledger.Warrant{Operator: w.operatorEnrolment(), Unseen: w.roster.Actions.Next()}.Sign(w.lineage.ID(), names.Deed(change), w.operator)
+}
+
+func (w *World) operatorEnrolment() ledger.Enrolment {
+	return ledger.Enrolment{Role: ledger.RoleOperator, Name: "operator", Key: ledger.KeyOf(w.operator)}.Sign(w.root)
+}
+
 // Replace asks, and for a while keeps asking, for each machine to be replaced by a new one.
 func (w *World) Replace(old ...*Machine) (heirs []*Machine) {
-	change := state.Change{Kind: state.Replace, Operator: "operator"}
+	change := state.Change{Kind: state.Replace}
 	for _, m := range old {
 		heir := w.AddSpare()
 		w.note("replace", m)
@@ -129,7 +142,7 @@ func (w *World) Released(m *Machine) bool {
 
 // Vouch vouches for the given machines' disks to every candidate that waits on them.
 func (w *World) Vouch(sound ...*Machine) {
-	operator := ledger.Enrolment{Role: ledger.RoleOperator, Name: "operator", Key: ledger.KeyOf(w.operator)}.Sign(w.root)
+	operator := w.operatorEnrolment()
 	for _, m := range w.machines {
 		m.act(func() {
 			status := m.Status()

@@ -21,19 +21,20 @@ type Actions struct {
 // Next returns the number of the next action.
 func (a *Actions) Next() uint64 { return a.Forgotten + uint64(len(a.Latest)) + 1 }
 
-// add records a change, unless another that concerns the same nodes has
-// overtaken it: a replacement that was held up must not undo its own cancelling.
+// add records a change, unless another that concerns the same nodes has overtaken it. So a
+// warrant serves once, and a replacement that was held up does not undo its own cancelling.
 func (a *Actions) add(change *Change) error {
-	if change.Operator == "" && change.Kind != Replace {
+	w := change.Warrant
+	if w == nil && change.Kind != Replace {
 		return nil
 	}
-	if change.Unseen > 0 {
-		if change.Unseen <= a.Forgotten || change.Unseen > a.Next() {
+	if w != nil && change.Kind != Revoke {
+		if w.Unseen <= a.Forgotten || w.Unseen > a.Next() {
 			return errors.New("the request is of another time: make it again")
 		}
-		for _, later := range a.Latest[change.Unseen-a.Forgotten-1:] {
+		for _, later := range a.Latest[w.Unseen-a.Forgotten-1:] {
 			if slices.ContainsFunc(later.nodes(), func(node ledger.Key) bool { return slices.Contains(change.nodes(), node) }) {
-				return fmt.Errorf("one of its nodes has been changed since it was asked for (by %q): look at the status, and ask again", later.Operator)
+				return fmt.Errorf("one of its nodes has been changed since it was asked for (by %q): look at the status, and ask again", later.Operator())
 			}
 		}
 	}
@@ -41,6 +42,30 @@ func (a *Actions) add(change *Change) error {
 		a.Forgotten, a.Latest = a.Forgotten+1, a.Latest[1:]
 	}
 	return nil
+}
+
+// Operator names who asked for an action, or is empty if the cluster acted by itself.
+func (change *Change) Operator() string {
+	if change.Warrant == nil {
+		return ""
+	}
+	return change.Warrant.Operator.Name
+}
+
+// Deed returns what the warrant of an action must be signed for.
+func (r *Roster) Deed(action *Change) ledger.Deed {
+	switch action.Kind {
+	case Cancel:
+		return ledger.Cancelling(r.NameOf(action.Node))
+	case Revoke:
+		return ledger.Revoking(action.Node)
+	default:
+		var swaps []string
+		for _, s := range action.Swaps {
+			swaps = append(swaps, r.NameOf(s.Old)+"="+r.NameOf(s.New))
+		}
+		return ledger.Replacing(swaps...)
+	}
 }
 
 // nodes lists those that an action names.

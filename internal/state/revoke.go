@@ -14,10 +14,38 @@ const maxRevoked = 1 << 16
 // ErrQuorumRevoked reports a revocation after which nothing could be committed, not even a remedy.
 var ErrQuorumRevoked = errors.New("without that node there would be no quorum: replace it, or those revoked before it, first")
 
-// IsRevoked reports whether the log has revoked a key.
+// A Revocation is one hospital's word that a key is to be refused, for good. A key has two at most.
+type Revocation struct {
+	Key ledger.Key
+	By  string // the hospital of the warrant's operator, or empty in a recovery
+}
+
+// revocations returns a key's, and the place for one more.
+func (r *Roster) revocations(key ledger.Key) (of []Revocation, end int) {
+	i, _ := slices.BinarySearchFunc(r.Revoked, key, func(v Revocation, key ledger.Key) int { return v.Key.Compare(key) })
+	for end = i; end < len(r.Revoked) && r.Revoked[end].Key == key; {
+		end++
+	}
+	return r.Revoked[i:end], end
+}
+
+// IsRevoked reports whether the log has revoked the key of a node, a writer or a reader.
 func (r *Roster) IsRevoked(key ledger.Key) bool {
-	_, found := slices.BinarySearchFunc(r.Revoked, key, ledger.Key.Compare)
-	return found
+	of, _ := r.revocations(key)
+	return len(of) > 0
+}
+
+// Deposed reports whether the log has revoked an operator's key. That takes operators
+// of two hospitals, so that none can rid itself of those who could revoke it.
+func (r *Roster) Deposed(key ledger.Key) bool {
+	of, _ := r.revocations(key)
+	return len(of) > 1
+}
+
+// RevokedBy reports whether a revocation by the hospital would add nothing.
+func (r *Roster) RevokedBy(key ledger.Key, hospital string) bool {
+	of, _ := r.revocations(key)
+	return len(of) > 1 || slices.Contains(of, Revocation{key, hospital})
 }
 
 // Outlasts reports whether a majority of the nodes is left if key is revoked too.
@@ -28,19 +56,25 @@ func (r *Roster) Outlasts(nodes []ledger.Key, key ledger.Key) bool {
 
 // revoke leaves a member its parts. It is then like a dead one, and is replaced in the same way.
 func (r *Roster) revoke(key ledger.Key, warrant *ledger.Warrant) error {
-	i, found := slices.BinarySearchFunc(r.Revoked, key, ledger.Key.Compare)
+	revocation := Revocation{Key: key}
+	if warrant != nil {
+		revocation.By = warrant.Operator.Hospital
+	}
+	of, end := r.revocations(key)
 	switch {
-	case found:
+	case warrant == nil && len(of) > 0:
 		return nil
-	case warrant != nil && r.IsRevoked(warrant.Operator.Key):
-		return fmt.Errorf("operator %s is revoked", warrant.Operator.Name)
+	case r.RevokedBy(key, revocation.By):
+		return errors.New("the key is revoked already")
+	case warrant != nil && warrant.Operator.Key == key: // so one operator is always left
+		return errors.New("that is your own key: have other operators revoke it")
 	case len(r.Revoked) >= maxRevoked:
 		return fmt.Errorf("%d keys are revoked already, which is the most", maxRevoked)
 	case !r.Outlasts(r.Keys(func(m *Member) bool { return m.Acceptor }), key),
 		!r.Outlasts(r.Keys(func(m *Member) bool { return m.Matchmaker }), key):
 		return ErrQuorumRevoked
 	}
-	r.Revoked = slices.Insert(slices.Clone(r.Revoked), i, key)
+	r.Revoked = slices.Insert(slices.Clone(r.Revoked), end, revocation)
 	if m := r.Member(key); m != nil && m.Standing == Serving && !m.HasPart() {
 		m.Standing = Released
 	}
@@ -69,4 +103,9 @@ func (r *Roster) recover(generation ledger.Generation, seats ledger.Group) error
 	}
 	r.Generation, r.Matchmakers = generation, seats
 	return seats.Check(1)
+}
+
+func (v *Revocation) Code(c *ledger.Codec) {
+	v.Key.Code(c)
+	c.String(&v.By)
 }

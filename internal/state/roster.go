@@ -22,7 +22,7 @@ type Roster struct {
 	// below are in the archive, or discarded by the operators' choice.
 	KeepFrom ledger.Height
 
-	Revoked []ledger.Key // of nodes and clients, for good; in order
+	Revoked []Revocation // in order of keys
 	Actions Actions
 }
 
@@ -155,14 +155,12 @@ type Change struct {
 	Card        Card          // Admit
 	Swaps       []Swap        // Replace
 	Node        ledger.Key    // Cancel, Release, Revoke
-	Operator    string        // Replace, Cancel, Revoke: who asked, or empty for the cluster itself
-	Unseen      uint64        // Replace, Cancel: the first action that the operator had not seen, or 0
 	Time        uint64        // by the leader's clock, as in a header
 	Matchmakers ledger.Group  // Succeed, Recover
 	KeepFrom    ledger.Height // Trim
 
 	Ready   []ledger.Statement // Succeed: the matchmakers' own word that they are there
-	Warrant *ledger.Warrant    // Revoke, unless a recovery makes it
+	Warrant *ledger.Warrant    // Replace, Cancel, Revoke: nil only for self-healing and in a recovery
 }
 
 // A ChangeKind says which of a change's fields count.
@@ -204,10 +202,16 @@ func (r *Roster) withAll(changes []Change, round ledger.Round) (*Roster, error) 
 }
 
 func (r *Roster) make(change *Change, round ledger.Round) (err error) {
+	if w := change.Warrant; w != nil && r.Deposed(w.Operator.Key) {
+		return fmt.Errorf("operator %s is revoked", w.Operator.Name)
+	}
 	switch change.Kind {
 	case Admit:
 		err = r.admit(change.Card)
 	case Replace:
+		if change.Warrant == nil && !r.Heals(change.Swaps...) {
+			return errors.New("no operator has asked for the replacement, and self-healing may not make it")
+		}
 		err = r.replace(change.Swaps)
 	case Cancel:
 		err = r.cancel(change.Node)
@@ -249,6 +253,25 @@ func (r *Roster) admit(card Card) error {
 func (r *Roster) Made(s Swap) bool {
 	old := r.Member(s.Old)
 	return old != nil && !old.HasPart() && old.Successor == s.New
+}
+
+// Heals reports whether a leader may make the swaps unasked: one, to a spare. Losing
+// one hospital must not come to cost a quorum where it did not before.
+func (r *Roster) Heals(swaps ...Swap) bool {
+	if len(swaps) != 1 {
+		return false
+	}
+	old, heir := r.Member(swaps[0].Old), r.Member(swaps[0].New)
+	if old == nil || heir == nil || !heir.Spare() {
+		return false
+	}
+	at, acceptors := heir.Enrolment.Hospital, r.Keys(func(m *Member) bool { return m.Acceptor })
+	return at == old.Enrolment.Hospital || r.Seats(at) < len(acceptors)/2
+}
+
+// Seats counts a hospital's members that have parts.
+func (r *Roster) Seats(hospital string) int {
+	return len(r.Keys(func(m *Member) bool { return m.HasPart() && m.Enrolment.Hospital == hospital }))
 }
 
 func (r *Roster) replace(swaps []Swap) error {
@@ -350,8 +373,6 @@ func (card *Card) Code(c *ledger.Codec) {
 
 func (change *Change) Code(c *ledger.Codec) {
 	ledger.Byte(c, &change.Kind)
-	c.String(&change.Operator)
-	ledger.Uint64(c, &change.Unseen)
 	ledger.Uint64(c, &change.Time)
 	switch change.Kind {
 	case Admit:
@@ -361,9 +382,10 @@ func (change *Change) Code(c *ledger.Codec) {
 			s.Old.Code(c)
 			s.New.Code(c)
 		})
-	case Cancel, Release:
+		ledger.Optional(c, &change.Warrant)
+	case Release:
 		change.Node.Code(c)
-	case Revoke:
+	case Cancel, Revoke:
 		change.Node.Code(c)
 		ledger.Optional(c, &change.Warrant)
 	case Succeed:

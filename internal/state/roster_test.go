@@ -30,7 +30,7 @@ func (c clerk) cancel(n int) state.Change { return state.Change{Kind: state.Canc
 func (c clerk) release(n int) state.Change { return state.Change{Kind: state.Release, Node: c.key(n)} }
 
 func (c clerk) replace(pairs ...int) state.Change {
-	change := state.Change{Kind: state.Replace, Operator: "operator"}
+	change := state.Change{Kind: state.Replace, Warrant: &ledger.Warrant{Operator: c.Operator.Enrolment, Unseen: 1}}
 	for ; len(pairs) > 0; pairs = pairs[2:] {
 		change.Swaps = append(change.Swaps, state.Swap{Old: c.key(pairs[0]), New: c.key(pairs[1])})
 	}
@@ -43,6 +43,14 @@ func (c clerk) succeed(nodes ...int) state.Change {
 		seats = append(seats, ledger.Seat{Node: c.key(n), Life: 2})
 	}
 	return state.Change{Kind: state.Succeed, Matchmakers: ledger.NewGroup(seats...)}
+}
+
+// with makes a change whose operator, if it has one, has seen every action.
+func with(r *state.Roster, change state.Change) (*state.Roster, error) {
+	if change.Warrant != nil {
+		change.Warrant.Unseen = r.Actions.Next()
+	}
+	return r.With(&change, ledger.Round{})
 }
 
 // sketch has a letter for each member: P has parts, s is a spare, and l, w and r are the standings.
@@ -95,7 +103,7 @@ func TestRosterChanges(t *testing.T) {
 		roster, got := state.New(c.Genesis).Roster, ""
 		for i, change := range story.changes {
 			before := ledger.Marshal(roster)
-			next, err := roster.With(&change, ledger.Round{})
+			next, err := with(roster, change)
 			if !bytes.Equal(before, ledger.Marshal(roster)) {
 				t.Errorf("%s: a roster that may be shared was changed", name)
 			}
@@ -136,7 +144,7 @@ func TestNoChangesLoseOrAddAPart(t *testing.T) {
 	}
 	roster := state.New(c.Genesis).Roster
 	for range 20_000 {
-		if next, err := roster.With(&changes[rng.IntN(len(changes))], ledger.Round{}); err == nil {
+		if next, err := with(roster, changes[rng.IntN(len(changes))]); err == nil {
 			roster = next
 		}
 		if len(roster.Keys((*state.Member).HasPart)) != 3 || strings.Count(sketch(roster), "P") != 3 {

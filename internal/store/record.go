@@ -16,7 +16,7 @@ var ErrForeign = errors.New("foreign data")
 
 const (
 	magic         = "kestrel"
-	formatVersion = 1
+	formatVersion = 2
 	checksumBytes = 4
 	labelBytes    = len(magic) + 1 + len(ledger.Hash{}) + checksumBytes
 )

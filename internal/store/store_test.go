@@ -64,7 +64,7 @@ func TestForeignFolderIsRefusedUntouched(t *testing.T) {
 	data[len(magic)] = formatVersion + 1
 	seal(data[:labelBytes-checksumBytes], 0, 0)
 	setFile(t, newer, catalogFile, data)
-	refused(newer, r.log.ID, "format version 2")
+	refused(newer, r.log.ID, "format version 3")
 
 	check(t, r.fs.Remove(testDir+"/"+catalogFile))
 	refused(r.fs, ledger.Hash{1}, "belongs to log")
@@ -72,7 +72,7 @@ func TestForeignFolderIsRefusedUntouched(t *testing.T) {
 
 func TestFormatIsPinned(t *testing.T) {
 	got := appendRecord(label(ledger.Hash{0xaa}), head{salt{1, 2}, tally{3, 4, 5, 6}, 7, kindMemory, 0}, raw("hi"))
-	const want = "6b65737472656c01" + "aa00000000000000000000000000000000000000000000000000000000000000" + "41c95594" +
+	const want = "6b65737472656c02" + "aa00000000000000000000000000000000000000000000000000000000000000" + "af8228e5" +
 		"0102000000000000" + "0000000000000003000000000000000400000000000000050000000000000006" +
 		"0000000000000007" + "01" + "0000000000000002" + "6869" + "b5164f50"
 	if hex.EncodeToString(got) != want {

@@ -2,6 +2,7 @@
 package enroltest
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -14,7 +15,13 @@ import (
 // Authority founds a consortium.
 func Authority(t testing.TB) *enrol.Authority {
 	t.Helper()
-	authority, err := enrol.NewAuthority("test")
+	return AuthorityOf(t, enrol.NewKey())
+}
+
+// AuthorityOf founds a consortium on a given root key.
+func AuthorityOf(t testing.TB, root ed25519.PrivateKey) *enrol.Authority {
+	t.Helper()
+	authority, err := enrol.NewAuthority("test", root)
 	if err != nil {
 		t.Fatal(err)
 	}
