@@ -22,13 +22,14 @@ func (c *Core) accept(b *state.Block) error {
 	return err
 }
 
-// vote is called once for each new pending block. The chain has written every
-// block from a certified one up to it, so they are all synced when the vote goes.
+// vote votes for a block if the rules allow. It is called once for each new pending
+// block. The chain has written every block from a certified one up to this one, so
+// they are all synced by the time that the vote is signed.
 func (c *Core) vote(p *ledger.Proposal) {
 	switch {
-	case !c.memory.raiseTip(p):
-	case p.Round.Less(c.memory.promised):
-	case !c.Lineage.Charter(p.Charter).Acceptors.Has(c.seat):
+	case !c.memory.raiseTip(p): // it has held a higher block
+	case p.Round.Less(c.memory.promised): // it has promised a higher round
+	case !c.Lineage.Charter(p.Charter).Acceptors.Has(c.seat): // it has no seat in this round
 	default:
 		c.voted = p.Tip()
 		c.sendVote()
@@ -115,6 +116,7 @@ func (c *Core) onPrepare(from ledger.Key, m *Prepare) error {
 	return nil
 }
 
+// promise binds the node to vote in no lower round, and tells the candidate its tip.
 func (c *Core) promise(seat ledger.Seat, round ledger.Round) {
 	if round.Less(c.memory.promised) || !c.memory.tip.Round.Less(round) {
 		return
@@ -127,7 +129,8 @@ func (c *Core) promise(seat ledger.Seat, round ledger.Round) {
 	c.pledge(seat, Answer{Round: round, Statement: promise, Tip: c.memory.tip}, round.Leader.Node)
 }
 
-// yield needs no sync: only a present seat yields, and a seat never outlives its process.
+// yield binds the seat to propose in no lower round, and tells the candidate its last
+// proposal. It needs no sync: only a present seat yields, and a seat ends with its process.
 func (c *Core) yield(round ledger.Round) {
 	if round.Less(c.yielded) || !c.proposed.Round.Less(round) {
 		return

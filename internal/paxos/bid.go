@@ -16,11 +16,15 @@ const (
 
 	// planTimeout is how long a planned change waits for a live leader or member.
 	planTimeout = 500 * time.Millisecond
+
+	// maxAnswers is far above what the seats of all owed groups can give.
+	maxAnswers = 4096
 )
 
 // A bid is an attempt to open a round. Replacing acceptors, handing over the
 // lead and electing a leader are all bids, and differ only in who consents.
 //
+//	step     asks                  is answered by  which
 //	canvass  are you up?           Ready           gives the acceptors' seats
 //	book     record my round       Match, Stop     gives the rounds that are owed
 //	prepare  settle those rounds   Promise, Yield  gives the base
@@ -34,66 +38,22 @@ type bid struct {
 
 	book     *Book            // once the canvass is done
 	charter  *ledger.Charter  // once it is booked; lacks the base and what settles it
-	answers  []*Answer        // the latest of each kind from each seat
+	answers  []*Answer        // the first of each kind from each seat
 	answerAt time.Duration    // when the last new one came
-	dropped  []ledger.Key     // nodes whose tips could not be fetched; their answers are never new again
+	dropped  []ledger.Key     // nodes whose tips could not be fetched; their answers no longer move answerAt
 	askAt    time.Duration    // when to repeat the questions
 	vouches  []ledger.Vouch   // from operators
-	short    []*ledger.Quorum // what it is waiting for
+	short    []*ledger.Quorum // the quorums that it still lacks, for the status
 
-	groups map[ledger.Hash]ledger.Group // that the lists name
+	groups map[ledger.Hash]ledger.Group // those that the matchmakers' lists name by hash
 }
 
-// A canvass finds the present seats of the nodes that are to form a group.
-type canvass struct {
-	round     ledger.Round
-	nodes     []ledger.Key
-	ready     []ledger.Statement
-	startedAt time.Duration
-}
-
-func (v *canvass) add(s *ledger.Statement) {
-	if s.Round == v.round && !s.Recalled && slices.Contains(v.silent(), s.By.Node) {
-		v.ready = append(v.ready, *s)
-	}
-}
-
-func (v *canvass) silent() []ledger.Key {
-	return slices.DeleteFunc(slices.Clone(v.nodes), func(node ledger.Key) bool {
-		return slices.ContainsFunc(v.ready, func(s ledger.Statement) bool { return s.By.Node == node })
-	})
-}
-
-// group seats those that are ready and carries over the rest, dead or alive.
-// It returns nil if that group is not ready.
-func (v *canvass) group(certified ledger.Group) ledger.Group {
-	var ready, carried []ledger.Seat
-	for _, s := range v.ready {
-		ready = append(ready, s.By)
-	}
-	for _, node := range v.silent() {
-		seat, ok := certified.SeatOf(node)
-		if !ok {
-			return nil
-		}
-		carried = append(carried, seat)
-	}
-	if group := ledger.NewGroup(slices.Concat(ready, carried)...); isReady(group, ready, certified) {
-		return group
-	}
-	return nil
-}
-
-// awaited reports whether a planned change should wait for a live node that has
-// yet to answer, so as not to need a second change for it.
-func (c *Core) awaited(v *canvass) bool {
-	return c.now < v.startedAt+planTimeout/2 && slices.ContainsFunc(v.silent(), c.alive)
-}
-
+// nextRound returns a round of this seat that outbids all that it has heard of.
 func (c *Core) nextRound() ledger.Round {
 	return ledger.Round{Generation: c.roster().Generation, Number: c.view.highest.Number + 1, Leader: c.seat}
 }
 
+// startBid tries to open the next round, with the given nodes as its acceptors.
 func (c *Core) startBid(nodes []ledger.Key, consenting ledger.Seat) {
 	c.bidFor(c.nextRound(), nodes, consenting)
 }
@@ -107,119 +67,11 @@ func (c *Core) bidFor(round ledger.Round, nodes []ledger.Key, consenting ledger.
 	c.pursueBid()
 }
 
+// planned reports whether a leader consents to the bid. If none does, it is an election.
 func (b *bid) planned() bool { return b.consenting != ledger.Seat{} }
 
-func (c *Core) onAnswer(m *Answer) error {
-	s, b := &m.Statement, c.bid
-	if err := s.Verify(c.Lineage.ID()); err != nil {
-		return err
-	}
-	if s.Kind == ledger.KindReady && c.lead != nil && c.lead.succession != nil {
-		c.lead.succession.add(s)
-	}
-	if b == nil || m.Round != b.round {
-		return nil
-	}
-	switch s.Kind {
-	case ledger.KindReady:
-		b.add(s)
-	case ledger.KindMatch, ledger.KindStop:
-		if c.chain.committed.Round.Less(s.Floor) {
-			return nil // it has seen a certificate that this node will fetch
-		}
-		if err := c.checkList(m); err != nil {
-			return err
-		}
-		c.keepAnswer(m)
-	case ledger.KindPromise, ledger.KindYield:
-		if s.Round != b.round || s.Tip != m.Tip.Tip() || !s.Tip.Round.Less(b.round) {
-			return fmt.Errorf("the %v of %v does not fit round %v", s.Kind, s.By, b.round)
-		}
-		c.keepAnswer(m)
-	default:
-		return fmt.Errorf("a %v answers no question", s.Kind)
-	}
-	c.pursueBid()
-	return nil
-}
-
-// checkList requires a match or a stop that was asked for, with its groups spelled out.
-func (c *Core) checkList(m *Answer) error {
-	s, b := &m.Statement, c.bid
-	fits := b.book != nil && s.Round == b.round && s.Group == b.book.Acceptors.Hash()
-	if s.Kind == ledger.KindStop {
-		fits = s.Round.Generation+1 == b.round.Generation && s.Group == c.roster().Matchmakers.Hash()
-	}
-	spelled := func(l ledger.Booking, g ledger.Group) bool { return l.Acceptors == g.Hash() }
-	if !fits || !slices.EqualFunc(s.Listed, m.Groups, spelled) {
-		return fmt.Errorf("the %v of %v does not fit round %v", s.Kind, s.By, b.round)
-	}
-	for i, listed := range s.Listed {
-		b.groups[listed.Acceptors] = m.Groups[i]
-	}
-	return nil
-}
-
-func (c *Core) keepAnswer(m *Answer) {
-	if b := c.bid; b.answer(m.Statement.Kind, m.Statement.By) == nil && len(b.answers) < maxAnswers {
-		if b.answers = append(b.answers, m); !slices.Contains(b.dropped, m.Statement.By.Node) {
-			b.answerAt = c.now
-		}
-	}
-}
-
-// maxAnswers is far above what the seats of all owed groups can give.
-const maxAnswers = 4096
-
-func (b *bid) answer(kind ledger.Kind, by ledger.Seat) *Answer {
-	for _, a := range b.answers {
-		if a.Statement.Kind == kind && a.Statement.By == by {
-			return a
-		}
-	}
-	return nil
-}
-
-// gather returns the group's answers of one kind, and the seats that have given none.
-func (b *bid) gather(kind ledger.Kind, group ledger.Group) (q ledger.Quorum, silent ledger.Group) {
-	q.Of = group
-	for _, seat := range group {
-		if a := b.answer(kind, seat); a != nil {
-			q.Statements = append(q.Statements, a.Statement)
-		} else {
-			silent = append(silent, seat)
-		}
-	}
-	return q, silent
-}
-
-// enough reports whether the bid may go on with q, and notes it if not.
-func (c *Core) enough(q *ledger.Quorum) bool {
-	b := c.bid
-	firm := q.Holds(ledger.MaxGroupSeats, nil) && len(q.Of) > 2
-	patient := len(q.Statements) == len(q.Of) || c.now >= b.answerAt+grace
-	if firm || patient && q.Holds(c.Lineage.Genesis().Policy.Margin, b.vouches) {
-		return true
-	}
-	b.short = append(b.short, q)
-	return false
-}
-
-// Vouch gives the bid an operator's word for a seat's disk.
-func (c *Core) Vouch(v ledger.Vouch) error {
-	if c.bid == nil {
-		return errors.New("this node is not trying to open a round")
-	}
-	if err := c.Lineage.CheckVouch(&v, c.bid.round); err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(c.bid.vouches, func(o ledger.Vouch) bool { return o.Seat == v.Seat }) {
-		c.bid.vouches = append(c.bid.vouches, v)
-	}
-	return nil
-}
-
-// pursueBid takes the bid as far as its answers allow, and asks for the rest.
+// pursueBid takes the bid as far as its answers allow, and asks for the rest. It gives
+// up if events have overtaken the bid, or if a planned change cannot find its nodes.
 func (c *Core) pursueBid() {
 	b := c.bid
 	if b == nil {
@@ -243,15 +95,8 @@ func (c *Core) pursueBid() {
 	}
 }
 
-// due reports whether it is time to ask, and if so sets the time to ask again.
-func (c *Core) due(at *time.Duration) bool {
-	if c.now < *at {
-		return false
-	}
-	*at = c.now + retryEvery
-	return true
-}
-
+// canvassed is the first step. It reports whether the next acceptors' seats are known,
+// and otherwise asks the nodes that have not answered.
 func (c *Core) canvassed() bool {
 	b := c.bid
 	if b.book != nil {
@@ -270,6 +115,9 @@ func (c *Core) canvassed() bool {
 	return true
 }
 
+// booked is the second step. It reports whether a quorum of matchmakers has recorded the
+// round, and otherwise asks again. The first round of a generation also needs a quorum
+// of the old matchmakers to stop.
 func (c *Core) booked() bool {
 	b, certified := c.bid, c.chain.charter()
 	if b.charter != nil {
@@ -292,4 +140,129 @@ func (c *Core) booked() bool {
 		c.send(&Stop{Round: b.round}, unstopped.Nodes()...)
 	}
 	return done
+}
+
+// onAnswer checks an answer to any step of the bid, keeps it, and goes on.
+func (c *Core) onAnswer(m *Answer) error {
+	s, b := &m.Statement, c.bid
+	if err := s.Verify(c.Lineage.ID()); err != nil {
+		return err
+	}
+	if s.Kind == ledger.KindReady && c.lead != nil && c.lead.succession != nil {
+		c.lead.succession.add(s)
+	}
+	if b == nil || m.Round != b.round {
+		return nil
+	}
+	switch s.Kind {
+	case ledger.KindReady:
+		b.add(s)
+	case ledger.KindMatch, ledger.KindStop:
+		if c.chain.committed.Round.Less(s.Floor) {
+			return nil // the matchmaker has seen a later certificate, which this node must fetch first
+		}
+		if err := c.checkList(m); err != nil {
+			return err
+		}
+		c.keepAnswer(m)
+	case ledger.KindPromise, ledger.KindYield:
+		if s.Round != b.round || s.Tip != m.Tip.Tip() || !s.Tip.Round.Less(b.round) {
+			return fmt.Errorf("the %v of %v does not fit round %v", s.Kind, s.By, b.round)
+		}
+		c.keepAnswer(m)
+	default:
+		return fmt.Errorf("a %v answers no question", s.Kind)
+	}
+	c.pursueBid()
+	return nil
+}
+
+// checkList requires a match or a stop that was asked for, and that comes with each
+// group that its list names by hash.
+func (c *Core) checkList(m *Answer) error {
+	s, b := &m.Statement, c.bid
+	fits := b.book != nil && s.Round == b.round && s.Group == b.book.Acceptors.Hash()
+	if s.Kind == ledger.KindStop {
+		fits = s.Round.Generation+1 == b.round.Generation && s.Group == c.roster().Matchmakers.Hash()
+	}
+	spelled := func(l ledger.Booking, g ledger.Group) bool { return l.Acceptors == g.Hash() }
+	if !fits || !slices.EqualFunc(s.Listed, m.Groups, spelled) {
+		return fmt.Errorf("the %v of %v does not fit round %v", s.Kind, s.By, b.round)
+	}
+	for i, listed := range s.Listed {
+		b.groups[listed.Acceptors] = m.Groups[i]
+	}
+	return nil
+}
+
+// keepAnswer keeps a seat's first answer of each kind.
+func (c *Core) keepAnswer(m *Answer) {
+	b, by := c.bid, m.Statement.By
+	if b.answer(m.Statement.Kind, by) != nil || len(b.answers) >= maxAnswers {
+		return
+	}
+	b.answers = append(b.answers, m)
+	if !slices.Contains(b.dropped, by.Node) {
+		b.answerAt = c.now
+	}
+}
+
+func (b *bid) answer(kind ledger.Kind, by ledger.Seat) *Answer {
+	for _, a := range b.answers {
+		if a.Statement.Kind == kind && a.Statement.By == by {
+			return a
+		}
+	}
+	return nil
+}
+
+// gather returns the group's answers of one kind, and the seats that have given none.
+func (b *bid) gather(kind ledger.Kind, group ledger.Group) (q ledger.Quorum, silent ledger.Group) {
+	q.Of = group
+	for _, seat := range group {
+		if a := b.answer(kind, seat); a != nil {
+			q.Statements = append(q.Statements, a.Statement)
+		} else {
+			silent = append(silent, seat)
+		}
+	}
+	return q, silent
+}
+
+// enough reports whether the bid may go on with q, and notes the shortfall if not. A
+// majority of firm answers is enough at once. Recalled answers count only when every
+// seat has answered, or the grace has passed.
+func (c *Core) enough(q *ledger.Quorum) bool {
+	b := c.bid
+	// The widest margin discounts every recalled answer, except in a group too small to have a margin.
+	firm := q.Holds(ledger.MaxGroupSeats, nil) && len(q.Of) > 2
+	waited := len(q.Statements) == len(q.Of) || c.now >= b.answerAt+grace
+	if firm || waited && q.Holds(c.Lineage.Genesis().Policy.Margin, b.vouches) {
+		return true
+	}
+	b.short = append(b.short, q)
+	return false
+}
+
+// Vouch gives the bid an operator's word for a seat's disk.
+func (c *Core) Vouch(v ledger.Vouch) error {
+	if c.bid == nil {
+		return errors.New("this node is not trying to open a round")
+	}
+	if err := c.Lineage.CheckVouch(&v, c.bid.round); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(c.bid.vouches, func(o ledger.Vouch) bool { return o.Seat == v.Seat }) {
+		c.bid.vouches = append(c.bid.vouches, v)
+	}
+	return nil
+}
+
+// due reports whether it is time to ask, and if so sets the time to ask again.
+func (c *Core) due(at *time.Duration) bool {
+	if c.now < *at {
+		return false
+	}
+	*at = c.now + retryEvery
+	return true
 }

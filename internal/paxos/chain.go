@@ -31,13 +31,14 @@ type chain struct {
 	certificate *ledger.Certificate // of committed, or nil at genesis
 	state       *state.State        // after committed
 	announced   bool                // the caller has been given the session table
-	founding    *ledger.Charter     // stands for committed's, from a recovery until the next commit
+	founding    *ledger.Charter     // after a recovery, stands in for committed's charter until the next commit
 
 	pending map[ledger.Hash]*link
 
-	// The state after one block, usually the newest, to check or build the next on.
-	head      ledger.Hash
-	headState *state.State
+	// The working state is that after one block, usually the newest. The next block is
+	// checked or built on it, which saves applying all the pending ones each time.
+	working   *state.State
+	workingAt ledger.Hash // that block, or zero
 
 	snapshot  *state.Snapshot // of the last committed checkpoint
 	skipBelow ledger.Height   // a node that lacks blocks below this is given the snapshot
@@ -49,7 +50,7 @@ type link struct {
 	hash     ledger.Hash
 	bytes    int
 	snapshot *state.Snapshot // if it is a checkpoint
-	votes    []ledger.Vote   // at its leader
+	votes    []ledger.Vote   // gathered only by its leader
 }
 
 func newChain(lineage *ledger.Lineage, out *Effects) chain {
@@ -104,17 +105,17 @@ func (ch *chain) holds(hash ledger.Hash) bool {
 	return ok
 }
 
-// stateAfter returns the state after a block that the chain holds. A caller
-// that changes it must then call extend.
+// stateAfter returns the state after a block that the chain holds. That is the working
+// state, so a caller that changes it must then call extend.
 func (ch *chain) stateAfter(hash ledger.Hash) *state.State {
-	if ch.head != hash {
+	if ch.workingAt != hash {
 		path, _ := ch.path(hash)
-		ch.head, ch.headState = hash, ch.state.Clone()
+		ch.workingAt, ch.working = hash, ch.state.Clone()
 		for _, l := range path {
-			mustApply(ch.headState, l.Block)
+			mustApply(ch.working, l.Block)
 		}
 	}
-	return ch.headState
+	return ch.working
 }
 
 func mustApply(s *state.State, b *state.Block) {
@@ -123,8 +124,8 @@ func mustApply(s *state.State, b *state.Block) {
 	}
 }
 
-// overflows reports whether b is one uncertified block too many. There is always
-// room for the first of a round, since its certificate is what clears the others.
+// overflows reports whether b would be one pending block too many. There is always room
+// for the first block of a round, because its certificate is what clears the others.
 func (ch *chain) overflows(b *state.Block) bool {
 	bytes, begun := 0, false
 	for _, l := range ch.pending {
@@ -152,17 +153,19 @@ func (ch *chain) add(b *state.Block) (bool, error) {
 	}
 	snapshot, err := ch.apply(ch.stateAfter(b.Parent), b)
 	if err != nil {
-		ch.head = ledger.Hash{} // half applied
+		ch.workingAt = ledger.Hash{} // the working state is half changed
 		return false, err
 	}
 	ch.extend(b, snapshot)
 	return true, nil
 }
 
-// apply checks b's control records as it moves s past them.
+// apply checks b's control records, and moves s past them. It returns the snapshot if b
+// is a checkpoint.
 func (ch *chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot, err error) {
 	if b.Checkpoint != nil {
-		if snapshot = s.Snapshot(b.Height); snapshot.Hash() != *b.Checkpoint {
+		snapshot = s.Snapshot(b.Height)
+		if snapshot.Hash() != *b.Checkpoint {
 			return nil, fmt.Errorf("block %d: its checkpoint names another state", b.Height)
 		}
 	}
@@ -174,7 +177,8 @@ func (ch *chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot
 	return snapshot, s.Apply(b)
 }
 
-// checkChange refuses what the roster would take, but is not the leader's to say.
+// checkChange makes the checks that need the lineage or the header, which the roster
+// lacks. They keep a corrupt leader from making a change that is not its to make.
 func (ch *chain) checkChange(change *state.Change, roster *state.Roster, in *ledger.Header) error {
 	switch charter := ch.lineage.Charter(in.Charter); {
 	case change.Kind == state.Admit:
@@ -194,10 +198,10 @@ func (ch *chain) checkChange(change *state.Change, roster *state.Roster, in *led
 	return nil
 }
 
-// extend makes pending a block that has been applied to the head state.
+// extend makes pending a block that has been applied to the working state.
 func (ch *chain) extend(b *state.Block, snapshot *state.Snapshot) {
-	ch.head = b.Hash()
-	ch.pending[ch.head] = &link{Block: b, hash: ch.head, bytes: ledger.Size(b), snapshot: snapshot}
+	ch.workingAt = b.Hash()
+	ch.pending[ch.workingAt] = &link{Block: b, hash: ch.workingAt, bytes: ledger.Size(b), snapshot: snapshot}
 	ch.out.Write = append(ch.out.Write, Write{Block: b.Block})
 }
 
@@ -260,8 +264,9 @@ func (ch *chain) leadsTo(h *ledger.Header) bool {
 
 // advance records a commit that has been applied to the state.
 func (ch *chain) advance(commit Commit, snapshot *state.Snapshot) {
-	ch.committed, ch.hash = commit.Blocks[len(commit.Blocks)-1].Proposal, commit.Certificate.Tip.Hash
-	ch.certificate, ch.announced, ch.founding = &commit.Certificate, true, nil
+	ch.committed = commit.Blocks[len(commit.Blocks)-1].Proposal
+	ch.hash, ch.certificate = commit.Certificate.Tip.Hash, &commit.Certificate
+	ch.announced, ch.founding = true, nil
 	maps.DeleteFunc(ch.pending, func(_ ledger.Hash, l *link) bool { return l.Height <= ch.committed.Height })
 
 	ch.out.Commits = append(ch.out.Commits, commit)
@@ -285,7 +290,7 @@ func (ch *chain) take(snapshot *state.Snapshot, blocks []*state.Block, certifica
 	if len(blocks) == 0 || certificate.Tip.Height <= ch.committed.Height {
 		return nil
 	}
-	// The certificate comes first, for these blocks are let past the bounds on pending ones.
+	// Check the certificate first, because these blocks are not held to the bounds on pending ones.
 	proof := (&Commit{Blocks: blocks, Certificate: *certificate}).Span().Commit(0)
 	if err := ch.lineage.CheckCommit(&proof); err != nil {
 		return err
@@ -319,6 +324,7 @@ func (ch *chain) replay(disk *Disk, recovery *Recovery) {
 	ch.out.Write = nil // it came from the disk
 }
 
+// openAll decodes the blocks, and leaves out any that are damaged.
 func openAll(blocks []*ledger.Block) []*state.Block {
 	var opened []*state.Block
 	for _, b := range blocks {

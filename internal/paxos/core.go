@@ -1,16 +1,3 @@
-// Package paxos is Kestrel's consensus: signed Matchmaker MultiPaxos over a
-// chain of blocks, as docs/protocol.md describes it.
-//
-// A [Core] is one node's whole part in it. It does no I/O, reads no clock and
-// never looks into a payload: messages and time go in, [Effects] come out. The
-// server and the simulator run the same code.
-//
-// Safety rests on four files. chain.go holds the blocks, acceptor.go and
-// matchmaker.go say when a statement may be signed, and memory.go is what they
-// must not forget. bid.go and settle.go open rounds, with charters that package
-// ledger checks, and leader.go fills them from the batches in pool.go. follow.go
-// catches up, pulse.go decides who is alive, and recovery.go goes on after a fork.
-// steward.go changes the members, and custody.go decides when a copy may go.
 package paxos
 
 import (

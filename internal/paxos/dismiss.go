@@ -10,11 +10,14 @@ import (
 // longer reads or writes the log. A node that was down when it was released
 // therefore cannot read of that, and is told by the leader's pulses instead.
 
-// dismissedFor is how long it takes the leader's word, for it may be given parts again.
+// dismissedFor is how long a node believes the leader that it is released. The belief
+// lapses because the node may be given parts again.
 const dismissedFor = 5 * time.Second
 
+// released reports whether the committed roster has released the node.
 func (c *Core) released(node ledger.Key) bool { return c.roster().Released(node) }
 
+// dismissed reports whether the leader has lately said that this node is released.
 func (c *Core) dismissed() bool { return c.now < c.view.dismissedUntil }
 
 // deniedToReleased reports whether a released node is asking to read or write the log.
@@ -26,9 +29,4 @@ func (c *Core) deniedToReleased(from ledger.Key, message Message) bool {
 	default:
 		return false
 	}
-}
-
-// Released reports whether the node may be switched off, as far as it knows.
-func (s *Status) Released() bool {
-	return s.Dismissed || s.Roster.Released(s.Seat.Node)
 }

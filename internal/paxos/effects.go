@@ -107,43 +107,6 @@ func (h Holding) Covers(roster *state.Roster, height ledger.Height) bool {
 	return h.Evidence && h.From <= roster.KeepFrom && h.Through >= height
 }
 
-// Status is a node's view of the cluster. Nothing in it is changed afterwards.
-type Status struct {
-	Seat      ledger.Seat
-	Following bool            // false while it idles as a spare or a released node
-	Relayed   bool            // it neither fetches nor hears the leader: the relay does both for it
-	Dismissed bool            // the leader says that it is released, though its roster may not
-	Leader    ledger.Seat     // zero if none has been heard lately
-	Committed ledger.Header   // the last committed block
-	Charter   *ledger.Charter // that block's: the certified acceptors and matchmakers
-	Roster    *state.Roster   // as of that block
-	Snapshot  *state.Snapshot // of the last committed checkpoint, if there is one
-
-	// HealthyThrough is 0 unless the leader found every seat current, the groups
-	// as the roster wants them, and every copy whole. It is then the height that
-	// all of those seats had synced, so that a stale verdict can be told from a fresh one.
-	HealthyThrough ledger.Height
-	// Problems says, in sentences, what stands in the way. Only a leader or a candidate knows.
-	Problems []string
-	// Peers is what members last said of themselves. Only a leader hears from all,
-	// and not even it from those that are relayed to.
-	Peers map[ledger.Key]PeerStatus
-
-	// A candidate that is short of a quorum names its round and the seats that
-	// answered only from their disks, for an operator to vouch for.
-	Bid      ledger.Round
-	Recalled []ledger.Seat
-}
-
-// PeerStatus is a member's last pulse.
-type PeerStatus struct {
-	Alive     bool
-	Seat      ledger.Seat
-	Committed ledger.Height
-	Holding   Holding
-	Problems  []string // its own
-}
-
 // An Envelope addresses a message. It may be addressed to its own sender.
 type Envelope struct {
 	To      []ledger.Key

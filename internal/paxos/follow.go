@@ -12,49 +12,40 @@ import (
 const (
 	wakeFor = 10 * time.Second // a spare follows the log this long after it was last wanted
 
-	// A block may simply be on its way, behind the pulse that named it.
+	// stuckAfter is how long a node waits for a block that a pulse has named before it
+	// fetches it. The block may simply be on its way, behind the pulse.
 	stuckAfter = 3 * pulseEvery
 
 	fetchTimeout = time.Second
-	pollFor      = fetchTimeout / 2 // how long a fetch waits at its source for a commit
-	maxSlowness  = 4
-	maxPolls     = 1024
+	maxSlowness  = 4 // how often that timeout may double
 
-	// FetchBytes is about how much of the committed log one reply should carry.
-	FetchBytes       = 4 << 20
-	maxFetchCharters = 1024
-
+	// These bound what is kept because it came before the block that it needs.
 	maxEarlyBytes        = 2 * maxUncertifiedBytes
 	maxEarlyBlocks       = 1024
 	maxEarlyCertificates = maxUncertifiedBlocks
 )
 
-// A follower keeps a node's chain up with the log. The leader feeds its
-// audience, which fetches only to fill gaps; a spare polls, and a replica is relayed to.
+// A follower keeps a node's chain up with the log. There are three ways to get blocks.
+// The leader sends its proposals to its audience, who fetch only to fill gaps. Other
+// nodes poll for commits. A replica leaves it all to the relay.
 type follower struct {
-	wantedUntil time.Duration
-	fedUntil    time.Duration
-	grewAt      time.Duration
+	wantedUntil time.Duration // it follows until then, even if it has no part
+	fedUntil    time.Duration // until then it counts on the leader's proposals
+	grewAt      time.Duration // when the chain last took a block or a commit
 
-	// What came before its parent, or before its block.
+	// Blocks that came before their parents, and certificates that came before their blocks.
 	early        []*state.Block
 	earlyBytes   int
 	certificates []*ledger.Certificate
 
 	source   ledger.Key // of the fetch in flight, or zero
 	askedAt  time.Duration
-	slowness int // doubles the timeout, so that a thin link is not filled with copies of one reply
-	askAt    time.Duration
-	failures int          // picks the source
-	known    ledger.Round // how far a long lineage has come
+	slowness int           // doubles the timeout, so that a thin link is not filled with copies of one reply
+	askAt    time.Duration // no fetch is sent before this
+	failures int           // each moves it on to the next source
+	known    ledger.Round  // the last round of a lineage that takes several replies, or zero
 
 	polls []poll // other nodes', waiting for a commit
-}
-
-type poll struct {
-	from  ledger.Key
-	fetch *Fetch
-	until time.Duration
 }
 
 // Wake makes the node follow the log for a while, even if it has no part.
@@ -71,6 +62,8 @@ func (c *Core) relayed() bool {
 	return self == nil || self.Standing == state.Serving && !self.HasPart()
 }
 
+// following reports whether the node should keep up with the log. An idle spare and a
+// released node do not.
 func (c *Core) following() bool {
 	if c.dismissed() {
 		return false
@@ -82,6 +75,7 @@ func (c *Core) following() bool {
 	return c.Card.Replica && (self == nil || self.Standing != state.Released)
 }
 
+// keepEarly keeps a block whose parent or charter has not come, at the cost of the oldest such.
 func (f *follower) keepEarly(b *state.Block) {
 	f.early, f.earlyBytes = append(f.early, b), f.earlyBytes+ledger.Size(b)
 	for f.earlyBytes > maxEarlyBytes || len(f.early) > maxEarlyBlocks {
@@ -90,13 +84,14 @@ func (f *follower) keepEarly(b *state.Block) {
 	}
 }
 
+// keepCertificate keeps a certificate whose block has not come, at the cost of the oldest such.
 func (f *follower) keepCertificate(certificate *ledger.Certificate) {
 	if f.certificates = append(f.certificates, certificate); len(f.certificates) > maxEarlyCertificates {
 		f.certificates = slices.Delete(f.certificates, 0, 1)
 	}
 }
 
-// retryEarly takes in whatever the chain has now reached.
+// retryEarly tries the early blocks and certificates again, now that the chain has grown.
 func (c *Core) retryEarly() error {
 	f := &c.follow
 	var errs []error
@@ -124,9 +119,11 @@ func (c *Core) retryEarly() error {
 func (c *Core) fetch() {
 	f := &c.follow
 	if f.source != (ledger.Key{}) {
-		if late := c.now >= f.askedAt+fetchTimeout<<f.slowness; !late && !c.needsBaseElsewhere() {
+		late := c.now >= f.askedAt+fetchTimeout<<f.slowness
+		if !late && !c.needsBaseElsewhere() {
 			return
-		} else if late {
+		}
+		if late {
 			f.slowness = min(f.slowness+1, maxSlowness)
 		}
 		c.fetchFailed()
@@ -152,6 +149,8 @@ func (c *Core) needsBaseElsewhere() bool {
 	return missing && holder != c.follow.source
 }
 
+// missingBase returns the block that a bid must build on, a node that has it, and
+// whether this node lacks it.
 func (c *Core) missingBase() (base ledger.Hash, holder ledger.Key, missing bool) {
 	if c.bid == nil {
 		return base, holder, false
@@ -160,6 +159,7 @@ func (c *Core) missingBase() (base ledger.Hash, holder ledger.Key, missing bool)
 	return best.Hash(), holder, !c.chain.holds(best.Hash())
 }
 
+// fetchFailed gives up on the present source.
 func (c *Core) fetchFailed() {
 	f := &c.follow
 	if c.bid != nil {
@@ -180,17 +180,18 @@ func (c *Core) chooseSource(m *Fetch) ledger.Key {
 	switch {
 	case c.lead != nil:
 		return ledger.Key{}
-	case leader == nil || leader.Leading == nil:
+	case leader == nil || leader.Leading == nil: // no leader is heard
 		return c.inTurn(c.ahead())
-	case c.now >= f.fedUntil:
+	case c.now >= f.fedUntil: // the leader sends this node no proposals
 		m.Poll = true
-	case len(f.early) == 0 && (c.now < f.grewAt+stuckAfter || c.reached(leader)):
+	case len(f.early) == 0 && (c.now < f.grewAt+stuckAfter || c.reached(leader)): // nothing is missing, or not for long
 		return ledger.Key{}
 	case leader.Committed <= committed+maxUncertifiedBlocks:
 		m.Want = leader.Leading.Tip.Hash // only the leader is sure to have the pending blocks
 		return leading
 	}
-	// Spare the leader, unless the acceptors that this node knows of may be long gone.
+	// Ask another acceptor, to save the leader the work. But if the round has changed,
+	// the acceptors that this node knows of may be long gone.
 	acceptors := slices.DeleteFunc(c.others(c.chain.charter().Acceptors.Nodes()), func(node ledger.Key) bool { return node == leading })
 	if len(acceptors) == 0 || leader.Leading.Tip.Round != c.chain.committed.Round {
 		return leading
@@ -223,98 +224,23 @@ func (c *Core) reached(leader *Pulse) bool {
 	return committed >= leader.Committed && (committed >= tip.Height || c.chain.holds(tip.Hash))
 }
 
-func (c *Core) onFetch(from ledger.Key, m *Fetch) {
-	f := &c.follow
-	f.polls = slices.DeleteFunc(f.polls, func(p poll) bool { return p.from == from })
-	if m.Poll && m.From > c.chain.committed.Height && len(f.polls) < maxPolls {
-		f.polls = append(f.polls, poll{from, m, c.now + pollFor})
-		return
-	}
-	c.serve(from, m)
-}
-
-func (c *Core) answerPolls() {
-	c.follow.polls = slices.DeleteFunc(c.follow.polls, func(p poll) bool {
-		due := p.fetch.From <= c.chain.committed.Height || c.now >= p.until
-		if due {
-			c.serve(p.from, p.fetch)
-		}
-		return due
-	})
-}
-
-// serve replies with committed blocks if the asker lacks any, and otherwise
-// with the pending ones up to the block that it wants.
-func (c *Core) serve(to ledger.Key, m *Fetch) {
-	ch := &c.chain
-	pending, _ := ch.path(m.Want)
-	newest := ch.committed.Charter
-	if len(pending) > 0 {
-		newest = pending[len(pending)-1].Charter
-	}
-	reply := &Blocks{Charters: c.Lineage.Path(newest, m.Known)}
-	switch {
-	case len(reply.Charters) >= maxFetchCharters:
-		reply.Charters = reply.Charters[:maxFetchCharters]
-	case m.From <= ch.committed.Height:
-		c.out.Serve = append(c.out.Serve, Serve{to, m.From, m.After, m.From < ch.skipBelow, ch.snapshot, reply})
-		return
-	default:
-		held := slices.IndexFunc(pending, func(l *link) bool { return l.hash == m.Have })
-		for _, l := range pending[held+1:] {
-			reply.Pending = append(reply.Pending, l.Block)
-		}
-	}
-	c.send(reply, to)
-}
-
-// A Serve is a reply that still lacks its committed blocks.
-type Serve struct {
-	to       ledger.Key
-	from     ledger.Height
-	after    ledger.Hash
-	far      bool // the asker had better skip
-	snapshot *state.Snapshot
-	reply    *Blocks
-}
-
-// Asker returns the asker's committed block.
-func (s Serve) Asker() (ledger.Height, ledger.Hash) { return s.from - 1, s.after }
-
-// Complete finishes the reply, given a way to read about FetchBytes of the
-// committed log. It does not touch the core, so it may run beside it.
-func (s Serve) Complete(read func(from ledger.Height) (*ledger.Span, error)) Envelope {
-	var span *ledger.Span
-	if !s.far {
-		span, _ = read(s.from)
-	}
-	if span == nil && s.snapshot != nil && s.snapshot.Height > s.from {
-		span, _ = read(s.snapshot.Height)
-		s.reply.Snapshot = s.snapshot
-	}
-	if span == nil {
-		s.reply.Snapshot = nil // an empty reply sends the asker elsewhere
-	} else {
-		s.reply.Certificate = span.Certificate
-		for _, b := range span.Blocks {
-			s.reply.Committed = append(s.reply.Committed, &state.Block{Block: b})
-		}
-	}
-	return Envelope{[]ledger.Key{s.to}, s.reply}
-}
-
+// onBlocks takes the reply to a fetch. It asks the same source for more if the reply
+// helped, and another if it did not.
 func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
-	f, before, grewAt := &c.follow, c.chain.committed.Height, len(c.chain.pending)
+	f := &c.follow
+	heightBefore, pendingBefore := c.chain.committed.Height, len(c.chain.pending)
 	err := c.takeBlocks(m)
 	if errors.Is(err, errEarly) || errors.Is(err, ledger.ErrUnknownCharter) {
 		err = nil // it answers an earlier fetch
 	}
-	if c.chain.committed.Height > before {
+	if c.chain.committed.Height > heightBefore {
 		c.afterCommit()
 	}
-	helped := c.chain.committed.Height > before || len(c.chain.pending) > grewAt
-	if f.known = (ledger.Round{}); len(m.Charters) == maxFetchCharters && err == nil {
-		f.known, helped = m.Charters[len(m.Charters)-1].Base.Round, true // nothing has named the last yet
+	helped := c.chain.committed.Height > heightBefore || len(c.chain.pending) > pendingBefore
+	f.known = ledger.Round{}
+	if len(m.Charters) == maxFetchCharters && err == nil {
+		// More charters follow. The last one was not kept, since no block has named it yet, so it is asked for again.
+		f.known, helped = m.Charters[len(m.Charters)-1].Base.Round, true
 	}
 	if from == f.source && helped {
 		if c.now < f.askedAt+fetchTimeout/2 {
@@ -330,6 +256,7 @@ func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 	return err
 }
 
+// takeBlocks adds the charters, then the committed blocks, then the pending ones.
 func (c *Core) takeBlocks(m *Blocks) error {
 	var proposals []*ledger.Proposal
 	for _, b := range slices.Concat(m.Committed, m.Pending) {

@@ -8,9 +8,10 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A matchmaker follows the log like any member. So it needs to be shown no
-// proof of who is admitted, which generation is next or which round is
-// certified: it waits until it has committed that itself.
+// A matchmaker records which acceptors own each round, so that a later round can find
+// every earlier one that may have committed something. It follows the log like any
+// member. So nobody has to prove to it who is admitted, which generation is next or
+// which round is certified: it waits until it has committed that itself.
 
 // onBook records a booking, and answers with those before it.
 func (c *Core) onBook(from ledger.Key, m *Book) error {
@@ -28,16 +29,16 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 	switch {
 	case m.Round.Generation != c.roster().Generation, m.Round.Generation < memory.stopped,
 		m.Round.Less(last.round), !memory.floor.Less(m.Round):
-		c.sendPulse(from, false)
+		c.sendPulse(from, false) // one of the two is behind, and learns so
 		return nil
 	case !seated:
 		return nil
-	case m.Round == last.round:
+	case m.Round == last.round: // asked again
 		if !slices.Equal(m.Acceptors, last.acceptors) {
 			return fmt.Errorf("round %v is booked already, for other acceptors", m.Round)
 		}
 	default:
-		if sound, err := c.soundDebt(m); !sound {
+		if ok, err := c.mayBook(m); !ok {
 			return err
 		}
 		memory.bookings = append(memory.bookings, booked{m.Round, m.Acceptors})
@@ -49,9 +50,10 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 	return nil
 }
 
-// soundDebt reports whether the booked group is one that later elections can
-// count on finding, since each of them will need a quorum of it.
-func (c *Core) soundDebt(m *Book) (bool, error) {
+// mayBook reports whether later elections can count on finding the acceptors. Until a
+// higher round has a certificate, each election will need a quorum of them, so a
+// booking of absent nodes could stall the log for good.
+func (c *Core) mayBook(m *Book) (bool, error) {
 	if err := m.Acceptors.Check(c.Lineage.Genesis().Policy.LeastAcceptors); err != nil {
 		return false, err
 	}
@@ -65,35 +67,6 @@ func (c *Core) soundDebt(m *Book) (bool, error) {
 		}
 	}
 	return isReady(m.Acceptors, ready, c.chain.charter().Acceptors), nil
-}
-
-// readySeats returns who signed the statements, which must all say that they are ready for a round that fits.
-func readySeats(log ledger.Hash, statements []ledger.Statement, fits func(ledger.Round) bool) ([]ledger.Seat, error) {
-	var ready []ledger.Seat
-	for _, s := range statements {
-		if s.Kind != ledger.KindReady || !fits(s.Round) || s.Recalled || len(ready) == ledger.MaxGroupSeats {
-			return nil, fmt.Errorf("it holds a stray %v", s.Kind)
-		}
-		if err := s.Verify(log); err != nil {
-			return nil, err
-		}
-		ready = append(ready, s.By)
-	}
-	return ready, nil
-}
-
-// isReady reports whether a majority of the group is ready, and every other
-// seat is carried over from the certified group.
-func isReady(group ledger.Group, ready []ledger.Seat, certified ledger.Group) bool {
-	count := 0
-	for _, seat := range group {
-		if slices.Contains(ready, seat) {
-			count++
-		} else if !certified.Has(seat) {
-			return false
-		}
-	}
-	return count >= group.Majority()
 }
 
 // onStop ends a generation whose successor the log has decided on.
@@ -114,7 +87,8 @@ func (c *Core) onStop(from ledger.Key, m *Stop) {
 		c.memory.stopped, c.memory.successor = roster.Generation, successor
 		c.remember()
 	}
-	// The roster is not enough to go by: in a forked log, a skip can land on a branch with another successor.
+	// The memory decides, not the roster. In a forked log a skip can land on a branch with
+	// another successor, and to name both would convict this node.
 	if c.memory.stopped != roster.Generation || c.memory.successor != successor {
 		return
 	}
@@ -122,15 +96,16 @@ func (c *Core) onStop(from ledger.Key, m *Stop) {
 	c.answerWithList(seat, stop, m.Round, from)
 }
 
-// raiseFloor forgets the bookings that a certificate has settled. It needs no
-// write of its own: a floor that falls back in a crash brings them back with it.
+// raiseFloor forgets the bookings below the last certified round, which has settled them.
+// This needs no write: if a crash brings back the old floor, it brings back its bookings too.
 func (c *Core) raiseFloor() {
 	floor := higher(c.memory.floor, c.chain.committed.Round)
 	c.memory.floor = floor
 	c.memory.bookings = slices.DeleteFunc(c.memory.bookings, func(b booked) bool { return b.round.Less(floor) })
 }
 
-// answerWithList signs s with every booking of its generation below the round asked for.
+// answerWithList completes a match or a stop with the floor, and with every booking of its
+// generation below the round asked for. It pledges that as the answer.
 func (c *Core) answerWithList(seat ledger.Seat, s ledger.Statement, asked ledger.Round, to ledger.Key) {
 	answer := Answer{Round: asked}
 	s.Floor = c.memory.floor

@@ -18,11 +18,11 @@ type memory struct {
 	tip      ledger.Proposal // the highest block that it has held; never goes down
 
 	floor     ledger.Round      // it books nothing below this
-	stopped   ledger.Generation // nor in any generation below this
+	stopped   ledger.Generation // it books nothing in a generation below this
 	successor ledger.Hash       // the group that it has named for generation stopped
 	bookings  []booked          // all from the floor up, in order
 
-	recovery *Recovery // from a recovery until a start that finds its era begun
+	recovery *Recovery // after a fork, until a start finds that the new era has a commit
 }
 
 // booked is a booking with its group spelled out.
@@ -58,6 +58,8 @@ func recall(disk *Disk, start ledger.Proposal) memory {
 	return m
 }
 
+// begin records a new seat. If there are too many, it forgets the oldest that is in no
+// certified group.
 func (m *memory) begin(seat ledger.Seat, certified *ledger.Charter) {
 	if len(m.lives) >= maxLives {
 		oldest := slices.IndexFunc(m.lives, func(life ledger.Life) bool {
@@ -78,12 +80,12 @@ func (m *memory) raiseTip(p *ledger.Proposal) bool {
 	return true
 }
 
-// above is Tip.Above without the hashing.
+// above reports whether a is the higher tip. It is Tip.Above without the cost of hashing.
 func above(a, b *ledger.Header) bool {
 	return ledger.Tip{Round: a.Round, Height: a.Height}.Above(ledger.Tip{Round: b.Round, Height: b.Height})
 }
 
-// highest returns the highest round that the memory has had a part in.
+// highest returns the highest round that the node has promised, held a block of, or booked.
 func (m *memory) highest() ledger.Round {
 	highest := higher(m.promised, m.tip.Round)
 	if n := len(m.bookings); n > 0 {
@@ -105,9 +107,10 @@ func (c *Core) speaksFor(group ledger.Group) (ledger.Seat, bool) {
 	return seat, ok && slices.Contains(c.memory.lives, seat.Life)
 }
 
-// guardTip comes before a commit. A vote's only record is its block, which a
-// commit at or above its height discards. The commit is then the higher tip,
-// unless the log has forked and it is of an earlier round.
+// guardTip keeps the tip from going down, and must be called before each commit. A vote's
+// only record on disk is its block, which a commit at or above its height discards.
+// Normally that commit is then the higher tip. But in a forked log it may be of an
+// earlier round, and then the old tip must be saved first.
 func (c *Core) guardTip(certified ledger.Tip) {
 	tip := &c.memory.tip
 	if certified.Round.Less(tip.Round) && c.chain.committed.Height < tip.Height && tip.Height <= certified.Height {
@@ -115,6 +118,7 @@ func (c *Core) guardTip(certified ledger.Tip) {
 	}
 }
 
+// remember writes the memory. Pledges made afterwards wait for that write.
 func (c *Core) remember() {
 	c.out.Write = append(c.out.Write, Write{Memory: ledger.Marshal(&c.memory)})
 }

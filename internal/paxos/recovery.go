@@ -17,10 +17,10 @@ type Recovery struct {
 	Changes []state.Change
 }
 
-// Memory returns what is to replace the memory of a node whose disk ends at the
-// recovery's base. It knows none of the node's old seats, so leaving a branch
-// contradicts nothing that they signed. It has the node's seat in the recovery
-// only if seated is set, which must be so at most once.
+// Memory returns the new memory for a node whose disk ends at the recovery's base. It
+// knows none of the node's old seats, so leaving a branch contradicts nothing that they
+// signed. If seated is set, it holds the node's seat in the recovery. The caller must
+// set that at most once for a node, or the seat could forget what it has signed.
 func (r *Recovery) Memory(node ledger.Key, seated bool) []byte {
 	generation := r.Signed.Generation
 	m := memory{recovery: r, promised: ledger.Round{Generation: generation}, stopped: generation}
@@ -36,7 +36,7 @@ func (d *Disk) Era() uint64 {
 	return m.highest().Generation.Era()
 }
 
-// writesOff reports whether a pending block is one that the recovery, if there is one, gives up.
+// writesOff reports whether the recovery, which may be nil, gives up a pending block.
 func (r *Recovery) writesOff(b *ledger.Block) bool {
 	return r != nil && b.Round.Generation < r.Signed.Generation
 }
@@ -61,7 +61,7 @@ func (ch *chain) beginEra(r *Recovery) {
 	}
 	if roster, err := r.Roster(ch.state.Roster); err == nil {
 		seats := r.Signed.Matchmakers
-		ch.state.Roster, ch.head = roster, ledger.Hash{}
+		ch.state.Roster, ch.workingAt = roster, ledger.Hash{}
 		ch.founding = &ledger.Charter{
 			Round: ledger.Round{Generation: r.Signed.Generation}, Acceptors: seats, Base: ch.committed, Matches: ledger.Quorum{Of: seats},
 		}

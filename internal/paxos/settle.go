@@ -6,13 +6,14 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// settled is the last stage of a bid. It opens the round once every owed
-// round is settled and the node holds the base, and reports whether the bid is over.
+// settled is the last step of a bid. It opens the round once every owed round is settled
+// and the node holds the base, and reports whether the bid is over. Each call starts
+// from the booked charter again, because a new answer may name a higher base.
 func (c *Core) settled() bool {
 	b := c.bid
 	charter := *b.charter
 	charter.Base, _ = c.bestTip()
-	if c.chain.founding != nil && charter.Base == c.chain.committed {
+	if c.chain.founding != nil && charter.Base == c.chain.committed { // the first round after a fork
 		charter.Recovery = &c.memory.recovery.Signed
 	}
 	charter.Vouches = slices.Clone(b.vouches)
@@ -24,7 +25,7 @@ func (c *Core) settled() bool {
 		}
 	}
 	if base.Round.Generation == b.round.Generation {
-		charter.Stops = nil
+		charter.Stops = nil // the base's own lineage holds them
 	}
 	b.groups[base.Acceptors.Hash()] = base.Acceptors
 
@@ -42,7 +43,8 @@ func (c *Core) settled() bool {
 	return done
 }
 
-// settle adds to the charter what settles one owed round, or to prepare the seats to ask.
+// settle reports whether one owed round is settled. If it is, the yield or the promises
+// that settle it go into the charter. If not, the seats to ask go into prepare.
 func (c *Core) settle(owed ledger.Booking, charter *ledger.Charter, prepare *Prepare) bool {
 	b, leader := c.bid, owed.Round.Leader
 	if yield := b.answer(ledger.KindYield, leader); yield != nil && !yield.Statement.Recalled {
@@ -53,7 +55,7 @@ func (c *Core) settle(owed ledger.Booking, charter *ledger.Charter, prepare *Pre
 	}
 	prepare.Yield = addSeats(prepare.Yield, leader)
 	if leader == b.consenting || leader == c.seat {
-		return false
+		return false // its yield will come, and promises would stop its round sooner than need be
 	}
 	promises, silent := b.gather(ledger.KindPromise, b.groups[owed.Acceptors])
 	if !c.enough(&promises) {
@@ -66,6 +68,7 @@ func (c *Core) settle(owed ledger.Booking, charter *ledger.Charter, prepare *Pre
 	return true
 }
 
+// addSeats appends the seats that are not there yet.
 func addSeats(to []ledger.Seat, seats ...ledger.Seat) []ledger.Seat {
 	for _, seat := range seats {
 		if !slices.Contains(to, seat) {
@@ -95,7 +98,7 @@ func (c *Core) dropHolder(node ledger.Key) {
 		return
 	}
 	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return a.Statement.By.Node == node && a.Tip.Height > 0 })
-	if !slices.Contains(b.dropped, node) { // it has one more grace in which to be asked again
+	if !slices.Contains(b.dropped, node) { // the first time, the grace begins again so that it can answer anew
 		b.dropped, b.answerAt = append(b.dropped, node), c.now
 	}
 	if b.consenting.Node == node {

@@ -1,23 +1,45 @@
 package paxos
 
 import (
-	"fmt"
-	"slices"
-	"strings"
-
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
 
-const maxProblems = 16
+// Status is a node's view of the cluster. Nothing in it is changed afterwards.
+type Status struct {
+	Seat      ledger.Seat
+	Following bool            // false while it idles as a spare or a released node
+	Relayed   bool            // it gets blocks and news of the leader from the relay, not from the acceptors
+	Dismissed bool            // the leader says that it is released, though its roster may not
+	Leader    ledger.Seat     // zero if none has been heard lately
+	Committed ledger.Header   // the last committed block
+	Charter   *ledger.Charter // that block's: the certified acceptors and matchmakers
+	Roster    *state.Roster   // as of that block
+	Snapshot  *state.Snapshot // of the last committed checkpoint, if there is one
 
-// A report is the part of the status that is worked out once a pulse, not at each call.
-type report struct {
-	healthyThrough ledger.Height
-	problems       []string
-	peers          map[ledger.Key]PeerStatus
-	bid            ledger.Round
-	recalled       []ledger.Seat
+	// HealthyThrough is 0 unless the leader found every seat current, the groups
+	// as the roster wants them, and every copy whole. It is then the height that
+	// all of those seats had synced, so that a stale verdict can be told from a fresh one.
+	HealthyThrough ledger.Height
+	// Problems says, in sentences, what stands in the way. Only a leader or a candidate knows.
+	Problems []string
+	// Peers is what members last said of themselves. Replicas and gateway-only nodes
+	// are left out, and only the leader hears from all the rest.
+	Peers map[ledger.Key]PeerStatus
+
+	// A candidate that is short of a quorum names its round and the seats that
+	// answered only from their disks, for an operator to vouch for.
+	Bid      ledger.Round
+	Recalled []ledger.Seat
+}
+
+// PeerStatus is a member's last pulse.
+type PeerStatus struct {
+	Alive     bool
+	Seat      ledger.Seat
+	Committed ledger.Height
+	Holding   Holding
+	Problems  []string // its own
 }
 
 // Status returns the node's view of the cluster.
@@ -36,95 +58,41 @@ func (c *Core) Status() *Status {
 	return s
 }
 
-func (c *Core) review() {
-	r := report{peers: map[ledger.Key]PeerStatus{}}
-	for _, node := range c.roster().Keys(func(m *state.Member) bool {
-		return m.Standing != state.Released && !m.Relayed() || m.Key() == c.seat.Node
-	}) {
-		if p := c.peer(node); p != nil {
-			r.peers[node] = PeerStatus{true, p.Seat(), p.Committed, p.Holding, p.Problems}
-		} else if p := c.view.peers[node]; p != nil {
-			r.peers[node] = PeerStatus{false, p.Seat(), p.Committed, p.Holding, nil}
+// Leads reports whether the node is the leader, which alone hears from every member with a part.
+func (s *Status) Leads() bool { return s.Leader == s.Seat }
+
+// Current reports whether a member is alive, and every certified seat that it
+// has is its present one. One that has restarted is alive, but cannot vote yet.
+func (s *Status) Current(node ledger.Key) bool {
+	p := s.Peers[node]
+	for _, group := range []ledger.Group{s.Charter.Acceptors, s.Charter.Matchmakers()} {
+		if seat, seated := group.SeatOf(node); seated && seat != p.Seat {
+			return false
 		}
 	}
-	switch {
-	case c.lead != nil:
-		c.reviewMembers(&r)
-	case c.leaderAlive():
-		r.healthyThrough, r.problems = c.view.healthyThrough, c.view.problems
-	default:
-		r.say("there is no leader")
-	}
-	if c.bid != nil && (c.lead == nil || c.now > c.bid.startedAt+planTimeout) {
-		c.reviewBid(&r)
-	}
-	c.report = r
+	return p.Alive
 }
 
-func (r *report) say(format string, args ...any) {
-	problem := fmt.Sprintf(format, args...)
-	problem = strings.ToValidUTF8(problem[:min(len(problem), ledger.MaxStringBytes)], "")
-	if r.healthyThrough = 0; len(r.problems) < maxProblems && !slices.Contains(r.problems, problem) {
-		r.problems = append(slices.Clip(r.problems), problem)
-	}
-}
-
-func (c *Core) reviewMembers(r *report) {
-	certified, roster := c.chain.charter(), c.roster()
-	through := c.chain.committed.Height
-	for i := range roster.Members {
-		m := &roster.Members[i]
-		if !m.HasPart() {
-			if m.Departing() {
-				r.say("%s is leaving, and is not yet released", m.Name())
-			}
-			continue
-		}
-		switch p := c.peer(m.Key()); {
-		case p == nil:
-			r.say("%s is not answering", m.Name())
-		case m.Acceptor && !certified.Acceptors.Has(p.Seat()), m.Matchmaker && !certified.Matchmakers().Has(p.Seat()):
-			r.say("%s is catching up, and waits for its seat", m.Name())
-		case m.Acceptor && !p.Holding.Covers(roster, 0):
-			r.say("%s is copying history", m.Name())
-		case m.Acceptor:
-			through = min(through, p.Holding.Through)
-		default:
-			through = min(through, p.Committed)
-		}
-	}
-	if certified.Round != c.view.highest || certified.Round.Generation != roster.Generation {
-		r.say("a new round is being opened")
-	}
-	if len(r.problems) == 0 {
-		r.healthyThrough = through
-	}
-}
-
-func (c *Core) reviewBid(r *report) {
-	b := c.bid
-	names := func(nodes []ledger.Key) string {
-		var names []string
-		for _, node := range nodes {
-			names = append(names, c.roster().NameOf(node))
-		}
-		slices.Sort(names)
-		return strings.Join(names, ", ")
-	}
-	if b.book == nil {
-		r.say("too few acceptors are ready for an election: waiting for %s", names(b.silent()))
-	}
-	for _, q := range b.short {
-		silent, recalled := slices.Clone(q.Of), ledger.Group{}
-		for _, s := range q.Statements {
-			if silent = slices.DeleteFunc(silent, func(seat ledger.Seat) bool { return seat == s.By }); s.Recalled {
-				recalled = append(recalled, s.By)
+// Tolerates is how many more members may fail before a group lacks a majority of current seats.
+func (s *Status) Tolerates() int {
+	slack := func(group ledger.Group) int {
+		current := 0
+		for _, seat := range group {
+			if p := s.Peers[seat.Node]; p.Alive && p.Seat == seat {
+				current++
 			}
 		}
-		r.say("round %v is short of a quorum: no answer from %s", b.round, names(silent.Nodes()))
-		if len(recalled) > 0 {
-			r.say("these have restarted, and their disks could be old: %s; start another node, or vouch for a disk", names(recalled.Nodes()))
-			r.bid, r.recalled = b.round, addSeats(r.recalled, recalled...)
-		}
+		return max(0, current-group.Majority())
 	}
+	return min(slack(s.Charter.Acceptors), slack(s.Charter.Matchmakers()))
+}
+
+// Whole reports whether a member is alive, and holds all the history that it should.
+func (s *Status) Whole(node ledger.Key) bool {
+	return s.Peers[node].Alive && s.Peers[node].Holding.Covers(s.Roster, 0)
+}
+
+// Released reports whether the node may be switched off, as far as it knows.
+func (s *Status) Released() bool {
+	return s.Dismissed || s.Roster.Released(s.Seat.Node)
 }

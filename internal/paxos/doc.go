@@ -1,0 +1,80 @@
+// Package paxos is Kestrel's consensus: signed Matchmaker MultiPaxos over a chain
+// of blocks. docs/protocol.md describes the protocol, and docs/glossary.md its words.
+//
+// A [Core] is one node's whole part in it. It does no I/O, reads no clock and never
+// looks into a payload. Its caller gives it messages ([Core.Step]) and the time
+// ([Core.Tick]), and carries out the [Effects] that come back: what to write, what
+// to send now, and what to send once the writes are synced. The server and the
+// simulator run the same code.
+//
+// # The protocol in brief
+//
+// The log grows in rounds. A round has one leader and one group of acceptors. The
+// leader proposes blocks, and votes from a majority of the acceptors are a
+// certificate, which commits a block and all before it.
+//
+// To change the leader or the acceptors, a node bids for a higher round. It books
+// the round with the matchmakers, who answer with the earlier rounds that they have
+// booked. It settles each of those, by a yield from that round's leader or by
+// promises from its acceptors, and builds on the highest block that their answers
+// name. The signed answers make up the round's charter, which anyone can check.
+//
+// Groups are made of seats, not nodes. A seat is one run of one node's process, so
+// a node that restarts has no vote until a new round seats it again.
+//
+// # Invariants
+//
+//  1. A committed block is never abandoned. The chain takes only blocks that descend
+//     from the committed one, and whose charter package ledger has found valid (chain.go).
+//  2. A node's tip, the highest block that it has held, never goes down, even across
+//     a crash (memory.go). It votes only for a block that raises its tip, and never
+//     in a round below its promise (acceptor.go).
+//  3. A vote, promise, match or stop is signed only after the disk bears it out.
+//     Until then it is a [Pledge], which has no signature to leak.
+//  4. A leader proposes one chain in each round, and nothing below a round to which
+//     it has yielded (leader.go).
+//  5. A matchmaker books rounds in rising order, lists every earlier booking from its
+//     floor up, and names one successor for a generation (matchmaker.go).
+//  6. Only the present seat votes, proposes or yields. A node speaks for an old seat
+//     only if its disk records that seat, and marks what it says as recalled, because
+//     the disk may be an old one (memory.go).
+//  7. A member is released, or entries are let go, only when a majority of the
+//     acceptors say that they can do without them (custody.go).
+//
+// None of these depends on a timer.
+//
+// # Reading order
+//
+// The frame:
+//
+//	core.go        the Core, and the calls that drive it
+//	effects.go     what it asks of its caller, and what it expects of a disk
+//	message.go     what nodes say to each other; wire.go has the encoding
+//
+// Safety:
+//
+//	chain.go       the committed block, and the pending blocks above it
+//	memory.go      what a node must not forget
+//	acceptor.go    when to vote, promise and yield
+//	matchmaker.go  when to book a round, and to end a generation
+//	leader.go      making blocks and counting votes
+//	bid.go         opening a round: canvass.go is its first step, and settle.go its last
+//
+// Changing the members:
+//
+//	changes.go     how a change gets into the roster
+//	steward.go     how the leader makes the groups match the roster
+//	custody.go     when a copy of the log may go
+//	dismiss.go     what becomes of a released node
+//
+// Progress. The files on safety check every block that these hand them:
+//
+//	spread.go      how batches reach the acceptors; pool.go is where they wait
+//	pulse.go       who is alive, who leads, and when to stand for election
+//	follow.go      fetching the blocks that a node lacks; serve.go answers
+//
+// The rest:
+//
+//	status.go      what a node tells its operators; review.go works it out
+//	recovery.go    going on after a fork
+package paxos
