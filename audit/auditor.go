@@ -12,15 +12,15 @@ import (
 // An Auditor gathers evidence. It keeps what it is given, which must not be
 // changed afterwards, and is not safe for concurrent use.
 //
-// Charters, and statements other than proposals and votes, are few, and are
-// verified as they come. Proposals and votes are verified only when a finding
-// would rest on them, and until then none displaces another, so a forgery can
+// Charters, promises, yields, matches and stops are few, and are verified as they
+// come. Proposals and votes come by the million, so each is verified only when a
+// finding would rest on it. Until then none displaces another, so a forgery can
 // neither hide nor invent anything.
 type Auditor struct {
 	lineage *ledger.Lineage
 
 	charters   map[ledger.Hash]*ledger.Charter   // every one seen, valid or not
-	waiting    map[ledger.Hash][]*ledger.Charter // for their base's charter
+	waiting    map[ledger.Hash][]*ledger.Charter // by the charter of their base, which has not come yet
 	valid      []*ledger.Charter
 	enrolments map[ledger.Key]ledger.Enrolment
 
@@ -29,22 +29,23 @@ type Auditor struct {
 	certificates []*ledger.Certificate
 
 	statements []*statement
-	heard      map[ledger.Hash]*statement
+	heard      map[ledger.Hash]*statement // by the hash of its encoding; nil for a forgery
 	rejected   int
 }
 
+// A block is a proposal, which may be forged, with what has been found out about it.
 type block struct {
 	*ledger.Proposal
 	hash        ledger.Hash
-	certificate *ledger.Certificate // the first seen, to tell repeats by
-	checked     bool
-	forged      bool // meaningful once checked
-	committed   bool
+	certificate *ledger.Certificate // the first seen, so that repeats of it can be dropped
+	checked     bool                // its signature has been verified
+	forged      bool                // meaningful once checked
+	committed   bool                // set by terms
 }
 
 func (b *block) tip() ledger.Tip { return ledger.Tip{Round: b.Round, Height: b.Height, Hash: b.hash} }
 
-// A statement is a verified promise, yield, match or stop.
+// A statement is one whose signature has been verified.
 type statement struct {
 	*ledger.Statement
 	vouches []ledger.Vouch // of the valid charters that hold it
@@ -115,6 +116,8 @@ func (a *Auditor) AddCharter(c *ledger.Charter) {
 	a.validate(c)
 }
 
+// validate adds a charter to the lineage, and then any that were waiting for it. If its
+// base's charter is missing, it waits in turn.
 func (a *Auditor) validate(c *ledger.Charter) {
 	switch err := a.lineage.Add(c); {
 	case errors.Is(err, ledger.ErrUnknownCharter):
@@ -127,7 +130,7 @@ func (a *Auditor) validate(c *ledger.Charter) {
 	a.valid = append(a.valid, c)
 	for _, q := range c.Quorums() {
 		for i := range q.Statements {
-			if len(c.Vouches) > 0 {
+			if len(c.Vouches) > 0 { // remember who answers for the statement, if it proves false
 				s := a.hear(&q.Statements[i])
 				s.vouches = append(s.vouches, c.Vouches...)
 			}
@@ -155,9 +158,10 @@ func (a *Auditor) AddProposal(p *ledger.Proposal) {
 	case held == nil:
 		b := &block{Proposal: p, hash: hash}
 		a.byHash[hash], a.blocks = b, append(a.blocks, b)
-	case held.Signature != p.Signature && !a.genuine(held):
+	case held.Signature != p.Signature && !a.genuine(held): // a forgery must not keep the real one out
 		held.Proposal, held.checked = p, false
 	}
+	// The lineage may have come with the charter that the evidence lacks.
 	if a.charters[p.Charter] == nil && p.Charter != a.lineage.ID() {
 		if c := a.lineage.Charter(p.Charter); c != nil {
 			a.AddCharter(c)
@@ -165,6 +169,7 @@ func (a *Auditor) AddProposal(p *ledger.Proposal) {
 	}
 }
 
+// genuine reports whether the block's leader signed it. It verifies each block only once.
 func (a *Auditor) genuine(b *block) bool {
 	if !b.checked {
 		s := b.Statement()

@@ -7,8 +7,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// An inquiry is one search for contradictions. Each search only picks the pairs
-// worth trying: whether they are an offence is for ledger to say.
+// An inquiry is one search for contradictions. Its methods only pick the pairs of statements
+// that are worth trying: whether a pair is an offence is for package ledger to say.
 type inquiry struct {
 	*Auditor
 	proofs  ledger.Verdict
@@ -16,6 +16,7 @@ type inquiry struct {
 	excused map[ledger.Key]bool // nodes for whose disk an operator answers
 }
 
+// A charge is one offence of one key. One proof of each is enough.
 type charge struct {
 	ledger.Key
 	ledger.Offence
@@ -72,8 +73,9 @@ func proposal(b *block) *statement {
 	return &statement{Statement: &s}
 }
 
-// doubleProposals keeps a chain in which no neighbours, and so no two blocks,
-// exclude each other. Of two that do, a forged one is dropped and the search goes on.
+// doubleProposals walks the blocks in order. It is enough to compare neighbours: if no two
+// of them exclude each other, no two blocks do. A forged block could stand between two
+// that conflict, so when a pair conflicts any forgery in it is dropped, and the next compared.
 func (q *inquiry) doubleProposals() {
 	var chain []*block
 	for _, b := range q.blocks {
@@ -90,6 +92,7 @@ func (q *inquiry) doubleProposals() {
 	}
 }
 
+// doubleVotes looks for certificates of different blocks at one round and height.
 func (q *inquiry) doubleVotes() {
 	for rest := q.certificates; len(rest) > 0; {
 		n, rivals := 1, false
@@ -103,6 +106,7 @@ func (q *inquiry) doubleVotes() {
 	}
 }
 
+// compareVotes looks for a seat that voted in two of the rival certificates.
 func (q *inquiry) compareVotes(rivals []*ledger.Certificate) {
 	first := map[ledger.Seat]*statement{}
 	for _, c := range rivals {
@@ -118,7 +122,8 @@ func (q *inquiry) compareVotes(rivals []*ledger.Certificate) {
 	}
 }
 
-// between returns the items, of a list in the order of tips, that lie above a tip and in rounds before another.
+// between returns the part of a list whose tips are above the given tip, and of rounds before
+// the given round. The list must be in the order of tips.
 func between[T any](list []T, tip func(T) ledger.Tip, above ledger.Tip, before ledger.Round) []T {
 	list = list[sort.Search(len(list), func(i int) bool { return tip(list[i]).Above(above) }):]
 	return list[:sort.Search(len(list), func(i int) bool { return !tip(list[i]).Round.Less(before) })]
@@ -126,6 +131,7 @@ func between[T any](list []T, tip func(T) ledger.Tip, above ledger.Tip, before l
 
 func certified(c *ledger.Certificate) ledger.Tip { return c.Tip }
 
+// hiddenVote looks for a vote of the promise's seat that the promise should have owned up to.
 func (q *inquiry) hiddenVote(promise *statement) {
 	for _, c := range between(q.certificates, certified, promise.Tip, promise.Round) {
 		for _, v := range c.Votes {
@@ -141,6 +147,7 @@ func (q *inquiry) hiddenVote(promise *statement) {
 	}
 }
 
+// brokenYield looks for a proposal of the yield's seat that the yield should have owned up to.
 func (q *inquiry) brokenYield(yield *statement) {
 	for _, b := range between(q.blocks, (*block).tip, yield.Tip, yield.Round) {
 		if b.Round.Leader == yield.By && q.genuine(b) {
@@ -150,15 +157,17 @@ func (q *inquiry) brokenYield(yield *statement) {
 	}
 }
 
-// matchmakers looks for hidden rounds and double successions.
+// matchmakers looks for hidden rounds and double successions. It tries each match or stop against
+// the same seat's matches that it should list, and each stop against that seat's other stops.
 func (q *inquiry) matchmakers() {
-	type book struct {
+	// A tenure is one seat in one generation.
+	type tenure struct {
 		ledger.Seat
 		ledger.Generation
 	}
-	matches, stops := map[book][]*statement{}, map[book][]*statement{}
+	matches, stops := map[tenure][]*statement{}, map[tenure][]*statement{}
 	for _, s := range q.statements {
-		if b := (book{s.By, s.Round.Generation}); s.Kind == ledger.KindMatch {
+		if b := (tenure{s.By, s.Round.Generation}); s.Kind == ledger.KindMatch {
 			matches[b] = append(matches[b], s)
 		}
 	}
@@ -169,7 +178,7 @@ func (q *inquiry) matchmakers() {
 		if s.Kind != ledger.KindMatch && s.Kind != ledger.KindStop {
 			continue
 		}
-		b := book{s.By, s.Round.Generation}
+		b := tenure{s.By, s.Round.Generation}
 		list := matches[b]
 		for _, match := range list[sort.Search(len(list), func(i int) bool { return !list[i].Round.Less(s.Floor) }):] {
 			if s.Kind == ledger.KindMatch && !match.Round.Less(s.Round) {

@@ -162,6 +162,7 @@ func following(parent *ledger.Proposal, h ledger.Header) ledger.Header {
 	return h
 }
 
+// codeShort codes the fields of a proposal that its parent does not fix.
 func codeShort(c *ledger.Codec, p, parent *ledger.Proposal) {
 	if c.Decoding() {
 		p.Header = following(parent, p.Header)

@@ -6,4 +6,16 @@
 // Evidence is kept and carried in bundles: see [AppendRecord] and [ReadBundle].
 //
 // docs/threat-model.md has the argument, and docs/formats.md the bytes.
+//
+// This package only searches. Every proof must pass [ledger.Lineage.CheckProof], so
+// a mistake here could miss a culprit, but could not name an honest node.
+//
+// # Reading order
+//
+//	auditor.go               taking evidence in
+//	report.go, finding.go    what comes out, and the same in words
+//	fork.go                  what is committed, and where it parts
+//	blame.go, lost.go        the search for statements that contradict each other
+//	bundle.go                evidence as a file
+//	exhibit.go, conflict.go  how running nodes and clients show each other a fork
 package audit

@@ -59,7 +59,7 @@ func (a *Auditor) terms() []*term {
 	return terms
 }
 
-// commit marks b and its ancestors, as far as a reader would follow them.
+// commit marks b as committed, and its ancestors for as long as they pass the checks that a reader makes.
 func (a *Auditor) commit(b *block) {
 	for ; b != nil && !b.committed && a.lineage.CheckPlace(&b.Header) == nil; b = a.parent(b) {
 		b.committed = true
@@ -75,9 +75,9 @@ func (a *Auditor) parent(b *block) *block {
 	return p
 }
 
-// fork returns the earliest fork that is not recovered from, or else the
-// earliest that is. There is none exactly when the blocks of each term can be on
-// one chain, and each term begins at the top of the one before.
+// fork returns the earliest fork that the log has not recovered from, or else the earliest
+// that it has. There is no fork exactly when the blocks of each term can be on one chain,
+// and each term begins at the top of the one before.
 func (a *Auditor) fork(terms []*term) (first *Fork) {
 	found := func(in *term, height ledger.Height, position ledger.Position) {
 		recovered := in.Round.Generation.Era() < terms[len(terms)-1].Round.Generation.Era()

@@ -25,13 +25,13 @@ func (q *inquiry) lostState() {
 		for _, promises := range c.Promises {
 			q.lostVotes(c, &quorum{promises, c.Vouches})
 		}
-		for _, answers := range append(slices.Clip(c.Stops), c.Matches) {
+		for _, answers := range c.Lists() {
 			group := answers.Of.Hash()
 			byGroup[group] = append(byGroup[group], &quorum{answers, c.Vouches})
 		}
 	}
 	for _, c := range q.valid {
-		for _, answers := range append(slices.Clip(c.Stops), c.Matches) {
+		for _, answers := range c.Lists() {
 			if x := (&quorum{answers, c.Vouches}); x.recalled() {
 				for _, y := range byGroup[x.Of.Hash()] {
 					q.tryQuorums(x, y)
@@ -42,7 +42,8 @@ func (q *inquiry) lostState() {
 	}
 }
 
-// lostVotes compares promises with the certificates that their charter passes over.
+// lostVotes compares promises with the certificates that they should have owned up to: those
+// of the same group, above the base of their charter.
 func (q *inquiry) lostVotes(charter *ledger.Charter, promises *quorum) {
 	if !promises.recalled() {
 		return
@@ -54,6 +55,8 @@ func (q *inquiry) lostVotes(charter *ledger.Charter, promises *quorum) {
 	}
 }
 
+// tryQuorums keeps the proof of lost state, if any, that two quorums make. It names no one
+// if an operator already answers for one of the nodes.
 func (q *inquiry) tryQuorums(first, second *quorum) {
 	p := &ledger.Proof{Offence: ledger.LostState}
 	for _, node := range ledger.Lost(&first.Quorum, &second.Quorum) {

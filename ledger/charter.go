@@ -18,11 +18,11 @@ type Charter struct {
 	Base      Proposal
 	Recovery  *Recovery // only after a proven fork
 
-	Stops    []Quorum // one for each generation from Since's up to, but not, the round's
-	Matches  Quorum
-	Promises []Quorum
-	Yields   []Statement
-	Vouches  []Vouch
+	Stops    []Quorum    // one for each generation that has ended since the base (see Since)
+	Matches  Quorum      // the round's own booking, with lists of the earlier ones
+	Promises []Quorum    // each settles the earlier rounds of one group of acceptors
+	Yields   []Statement // each settles the earlier rounds of one leader
+	Vouches  []Vouch     // make some recalled statements count as firm
 
 	Enrolments []Enrolment // of Nodes(), in that order
 }
@@ -36,9 +36,13 @@ func (c *Charter) Booking() Booking { return Booking{c.Round, c.Acceptors.Hash()
 // Matchmakers returns the group of the round's generation.
 func (c *Charter) Matchmakers() Group { return c.Matches.Of }
 
+// Lists returns the quorums in which matchmakers list their bookings: the stops,
+// oldest first, and then the matches.
+func (c *Charter) Lists() []Quorum { return append(slices.Clip(c.Stops), c.Matches) }
+
 // Quorums returns the stops, the matches and the promises.
 func (c *Charter) Quorums() []Quorum {
-	return slices.Concat(c.Stops, []Quorum{c.Matches}, c.Promises)
+	return slices.Concat(c.Lists(), c.Promises)
 }
 
 // Nodes lists, in order, every node that the charter names.
@@ -54,8 +58,8 @@ func (c *Charter) Nodes() []Key {
 	return slices.Compact(nodes)
 }
 
-// Since returns the lowest round that the charter must account for: its base's,
-// unless a recovery has written off all before a new generation.
+// Since returns the lowest round that the charter must account for. That is its base's
+// round, unless a recovery has written off all the rounds before its new generation.
 func (c *Charter) Since() Round {
 	if c.Recovery != nil {
 		return Round{Generation: c.Recovery.Generation}
@@ -63,13 +67,14 @@ func (c *Charter) Since() Round {
 	return c.Base.Round
 }
 
-// Owed lists the bookings that must be settled, given the base's own charter.
+// Owed lists the bookings that must be settled: that of the base's own charter, which the
+// caller supplies, and every one that the matchmakers list from Since up.
 func (c *Charter) Owed(base *Charter) []Booking {
 	var owed []Booking
 	if c.Base.Height > 0 && c.Recovery == nil {
 		owed = append(owed, base.Booking())
 	}
-	for _, q := range append(slices.Clip(c.Stops), c.Matches) {
+	for _, q := range c.Lists() {
 		for _, s := range q.Statements {
 			for _, b := range s.Listed {
 				if !b.Round.Less(c.Since()) && !slices.Contains(owed, b) {
@@ -94,27 +99,7 @@ func (c *Charter) Code(codec *Codec) {
 	List(codec, &c.Enrolments)
 }
 
-// Named returns the charters that are new to the lineage and that their own
-// leaders have named, in one of the proposals or in another's base. Anyone can make
-// valid variants of a charter without end, so a node should keep no others.
-func (l *Lineage) Named(charters []*Charter, proposals ...*Proposal) (named []*Charter) {
-	naming := map[Hash]*Proposal{}
-	for _, p := range proposals {
-		naming[p.Charter] = p
-	}
-	for _, c := range charters {
-		naming[c.Base.Charter] = &c.Base
-	}
-	for _, c := range charters {
-		hash := c.Hash()
-		if p := naming[hash]; p != nil && p.Round == c.Round && l.Charter(hash) == nil && new(p.Statement()).Verify(l.id) == nil {
-			named = append(named, c)
-		}
-	}
-	return named
-}
-
-// checkCharter applies the rules of docs/formats.md, "Charters".
+// checkCharter applies rules C1 to C7.
 func (l *Lineage) checkCharter(c *Charter) error {
 	if Size(c) > MaxCharterBytes {
 		return fmt.Errorf("it has over %d bytes", MaxCharterBytes)
@@ -150,14 +135,14 @@ func (l *Lineage) checkCharter(c *Charter) error {
 	return l.checkEnrolled(c)
 }
 
-// checkLists requires that the matchmakers' lists miss no round from Since up.
-// The first group is that of Since's generation.
+// checkLists requires that the matchmakers' lists can miss no round from Since up (C4).
+// Each generation must name the next, starting with first, the matchmakers of Since.
 func (l *Lineage) checkLists(c *Charter, first Group) error {
 	since := c.Since()
 	if c.Round.Less(since) || uint64(len(c.Stops)) != uint64(c.Round.Generation-since.Generation) {
 		return errors.New("it lacks the stops of one generation each, from its base's to its own")
 	}
-	quorums := append(slices.Clip(c.Stops), c.Matches)
+	quorums := c.Lists()
 	if !slices.Equal(quorums[0].Of, first) {
 		return errors.New("its first matchmakers are not its base's")
 	}
@@ -183,7 +168,7 @@ func (l *Lineage) checkLists(c *Charter, first Group) error {
 	return nil
 }
 
-// checkSettled requires that no owed round can commit anything above the base.
+// checkSettled requires that no owed round can commit anything above the base (C5).
 func (l *Lineage) checkSettled(c, base *Charter) error {
 	baseTip := c.Base.Tip()
 	settles := func(s *Statement, kind Kind) bool {
@@ -217,6 +202,8 @@ func (l *Lineage) checkSettled(c, base *Charter) error {
 	return nil
 }
 
+// checkEnrolled requires an enrolment for each node that the charter names, so that any
+// of them can be accused by name, and enough acceptors for the policy (C6).
 func (l *Lineage) checkEnrolled(c *Charter) error {
 	if !slices.EqualFunc(c.Enrolments, c.Nodes(), func(e Enrolment, node Key) bool { return e.Key == node }) {
 		return errors.New("its enrolments are not those of the nodes that it names")
@@ -229,8 +216,8 @@ func (l *Lineage) checkEnrolled(c *Charter) error {
 	return c.Acceptors.Check(l.genesis.Policy.LeastAcceptors)
 }
 
-// CheckBooked requires a quorum of matches for the booking. Whether the
-// quorum's group is the generation's is for the caller to know.
+// CheckBooked requires valid vouches, and a quorum of matches for the booking. The caller
+// must check that the quorum's group is the matchmakers of the booking's generation.
 func (l *Lineage) CheckBooked(booking Booking, matches *Quorum, vouches []Vouch) error {
 	for i := range vouches {
 		if err := l.CheckVouch(&vouches[i], booking.Round); err != nil {
@@ -242,42 +229,6 @@ func (l *Lineage) CheckBooked(booking Booking, matches *Quorum, vouches []Vouch)
 	})
 	if err != nil {
 		return fmt.Errorf("matches: %w", err)
-	}
-	return nil
-}
-
-// CheckVouch requires an enrolled operator's vouch for the given round.
-func (l *Lineage) CheckVouch(v *Vouch, round Round) error {
-	if v.Round != round {
-		return fmt.Errorf("the vouch is for round %v, not %v", v.Round, round)
-	}
-	if err := v.Operator.Verify(l.genesis.Root, RoleOperator); err != nil {
-		return err
-	}
-	return verify(v.Operator.Key, v.message(l.id), v.Signature)
-}
-
-// checkQuorum rejects the whole quorum for one outsider, repeat or bad signature.
-func (l *Lineage) checkQuorum(q *Quorum, vouches []Vouch, fits func(*Statement) bool) error {
-	if len(q.Of) > MaxGroupSeats {
-		return errors.New("the group is too large")
-	}
-	for i := range q.Statements {
-		s := &q.Statements[i]
-		switch {
-		case !q.Of.Has(s.By):
-			return fmt.Errorf("%v is not in the group", s.By)
-		case slices.ContainsFunc(q.Statements[:i], func(o Statement) bool { return o.By == s.By }):
-			return fmt.Errorf("%v is counted twice", s.By)
-		case !fits(s):
-			return fmt.Errorf("the %v of %v says something else", s.Kind, s.By)
-		}
-		if err := s.Verify(l.id); err != nil {
-			return err
-		}
-	}
-	if !q.Holds(l.genesis.Policy.Margin, vouches) {
-		return fmt.Errorf("%d statements of %d seats are no quorum", len(q.Statements), len(q.Of))
 	}
 	return nil
 }

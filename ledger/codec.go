@@ -54,8 +54,8 @@ func Append(buf []byte, v Coder) []byte {
 	return c.buf
 }
 
-// Unmarshal fills v, which must be zero but for its strings, from all of data. Byte slices in v
-// point into data.
+// Unmarshal fills v from all of data. Byte slices in v point into data. v must be zero,
+// except that a string may already hold its expected value, which saves an allocation.
 func Unmarshal(data []byte, v Coder) error {
 	c := Codec{mode: decoding, buf: data}
 	v.Code(&c)

@@ -8,5 +8,18 @@
 // which shows the same of one [Entry]. A [Proof] shows who committed an offence,
 // and needs genesis alone.
 //
-// docs/formats.md specifies the bytes.
+// docs/formats.md specifies the bytes, and numbers the rules that comments here
+// cite (C1, R3, P1 and so on). docs/threat-model.md says why they are enough.
+//
+// # Reading order
+//
+//	codec.go, key.go, sign.go, merkle.go    bytes, hashes and signatures
+//	group.go, round.go                      seats, groups, rounds and bookings
+//	enrolment.go, genesis.go                whose each key is, and where trust starts
+//	entry.go, block.go                      what the log is made of
+//	statement.go, quorum.go, vouch.go       what seats sign, and when enough have signed
+//	charter.go, lineage.go, receipt.go      the proof that something is in the log
+//	offence.go, excerpt.go, proof.go        the proof that someone lied
+//	verdict.go, json.go                     the files that people pass around
+//	warrant.go, recovery.go                 what an operator and the root key may decree
 package ledger

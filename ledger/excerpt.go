@@ -6,7 +6,7 @@ import "slices"
 // its list in place of the list. Proofs hold excerpts, so that a liar cannot
 // make the proof against it large by padding its list.
 type Excerpt struct {
-	Statement // its Listed does not count
+	Statement // but for Listed, which is ignored
 	ListCount uint64
 	ListRoot  Hash
 }
@@ -57,8 +57,8 @@ func ascending(list []Booking) bool {
 	return true
 }
 
-// A Gap shows that an ascending list lacks a booking, by showing its
-// neighbours side by side. Each is nil at that end of the list.
+// A Gap shows that an ascending list lacks a booking: the bookings below and above it stand
+// side by side. Below is nil at the start of the list, and Above at its end.
 type Gap struct {
 	Index        uint64 // where the booking belongs
 	Below, Above *Neighbour
@@ -82,6 +82,7 @@ func newGap(list []Booking, missing Booking) *Gap {
 	return gap
 }
 
+// shows reports whether the gap proves that the excerpt's list lacks the missing booking.
 func (g *Gap) shows(in *Excerpt, missing Booking) bool {
 	at := func(n *Neighbour, index uint64) bool {
 		return includes(in.ListRoot, in.ListCount, index, LeafHash(Marshal(&n.Booking)), n.Path)

@@ -63,8 +63,28 @@ func (l *Lineage) Add(charters ...*Charter) error {
 	return nil
 }
 
-// Path returns the charters that lead to the given one, itself included,
-// whose rounds come after the given round, oldest first.
+// Named picks, from charters that a peer sent, those worth adding: the new ones whose own
+// leader has signed a header that names them, among the proposals or as another charter's
+// base. Anyone can make endless valid variants of a charter, so a node should keep no others.
+func (l *Lineage) Named(charters []*Charter, proposals ...*Proposal) (named []*Charter) {
+	naming := map[Hash]*Proposal{}
+	for _, p := range proposals {
+		naming[p.Charter] = p
+	}
+	for _, c := range charters {
+		naming[c.Base.Charter] = &c.Base
+	}
+	for _, c := range charters {
+		hash := c.Hash()
+		if p := naming[hash]; p != nil && p.Round == c.Round && l.Charter(hash) == nil && new(p.Statement()).Verify(l.id) == nil {
+			named = append(named, c)
+		}
+	}
+	return named
+}
+
+// Path returns the line of charters that ends in the given one, oldest first. It leaves out
+// those whose rounds are not above after.
 func (l *Lineage) Path(to Hash, after Round) []*Charter {
 	var path []*Charter
 	for c := l.Charter(to); c != nil && after.Less(c.Round); c = l.Charter(c.Base.Charter) {
@@ -74,22 +94,24 @@ func (l *Lineage) Path(to Hash, after Round) []*Charter {
 	return path
 }
 
-// Diverge reports whether two committed blocks cannot be in one log, as far as
-// they and the lineage can tell. If they are on one round's two branches, that
-// may take the blocks of one height.
+// Diverge reports whether two committed blocks cannot be in one log, as far as they and the
+// lineage can tell. It may miss a fork within one round, unless it is given two blocks of
+// one height.
 func (l *Lineage) Diverge(a, b *Header) bool {
 	if b.Round.Less(a.Round) {
 		a, b = b, a
 	}
 	if path := l.Path(b.Charter, a.Round); len(path) > 0 {
-		if b = &path[0].Base.Header; b.Round != a.Round || b.Height < a.Height {
+		// Follow b's lineage down to where it left a's round, or a lower one.
+		b = &path[0].Base.Header
+		if b.Round != a.Round || b.Height < a.Height {
 			return true
 		}
 	}
 	return a.Excludes(b)
 }
 
-// CheckPlace requires a header of its charter's round that lies after the base.
+// CheckPlace requires a header that is of its charter's round, and lies after that charter's base.
 func (l *Lineage) CheckPlace(h *Header) error {
 	c := l.Charter(h.Charter)
 	switch {
@@ -103,7 +125,7 @@ func (l *Lineage) CheckPlace(h *Header) error {
 	return nil
 }
 
-// CheckProposal is CheckPlace, and requires the signature of the charter's leader.
+// CheckProposal is CheckPlace, and requires the signature of the charter's leader (R3).
 func (l *Lineage) CheckProposal(p *Proposal) error {
 	if err := l.CheckPlace(&p.Header); err != nil {
 		return err
@@ -112,8 +134,8 @@ func (l *Lineage) CheckProposal(p *Proposal) error {
 	return s.Verify(l.id)
 }
 
-// CheckLink requires that child follows parent with no gap, and that rounds
-// join only at a base.
+// CheckLink requires that child follows parent with no gap, and that the round changes
+// only at the base of the new one (R4).
 func (l *Lineage) CheckLink(parent, child *Header) error {
 	c := l.Charter(child.Charter)
 	switch {
@@ -127,7 +149,7 @@ func (l *Lineage) CheckLink(parent, child *Header) error {
 	return nil
 }
 
-// CheckCertificate requires a majority of votes for the given header.
+// CheckCertificate requires a majority of votes for the given header (R5).
 func (l *Lineage) CheckCertificate(certificate *Certificate, h *Header) error {
 	c := l.Charter(h.Charter)
 	switch {

@@ -35,8 +35,10 @@ func Contradiction(a, b *Statement) Offence {
 	})
 }
 
-// contradiction must read only the fields that each kind signs: anyone can set the others.
+// contradiction is Contradiction, where omits says whether b's list lacks a booking. It must
+// read only the fields that each kind of statement signs, because anyone can set the others.
 func contradiction(a, b *Statement, omits func(Booking) bool) Offence {
+	// b claims to name the highest block from the rounds below its own.
 	hides := func(tip Tip) bool { return tip.Round.Less(b.Round) && tip.Above(b.Tip) }
 	are := func(first, second Kind) bool { return a.By == b.By && a.Kind == first && b.Kind == second }
 	switch {
@@ -48,7 +50,7 @@ func contradiction(a, b *Statement, omits func(Booking) bool) Offence {
 		return HiddenVote
 	case are(KindProposal, KindYield) && hides(a.Header.Tip()):
 		return BrokenYield
-	case a.Round.Generation != b.Round.Generation:
+	case a.Round.Generation != b.Round.Generation: // the matchmakers' offences, below, are within one generation
 	case are(KindMatch, KindStop), are(KindMatch, KindMatch) && a.Round.Less(b.Round):
 		if !a.Round.Less(b.Floor) && omits(a.booking()) {
 			return HiddenRound

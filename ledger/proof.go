@@ -44,6 +44,7 @@ func ProveWrongVouch(a, b *Statement, vouches []Vouch) *Proof {
 	return p
 }
 
+// recalled returns those of the pair that are not firm.
 func (p *Proof) recalled() (statements []*Statement) {
 	for i := range p.Pair {
 		if p.Pair[i].Recalled {
@@ -53,6 +54,7 @@ func (p *Proof) recalled() (statements []*Statement) {
 	return statements
 }
 
+// operators lists, in order of key, those who signed the vouches.
 func (p *Proof) operators() (operators []Enrolment) {
 	for _, v := range p.Vouches {
 		operators = append(operators, v.Operator)
@@ -70,6 +72,7 @@ func (l *Lineage) CheckProof(p *Proof) error {
 	return nil
 }
 
+// checkProof applies rule P1 to a lie, P2 to a wrong vouch, and P3 to lost state.
 func (l *Lineage) checkProof(p *Proof) error {
 	for i := range p.Vouches {
 		if err := l.CheckVouch(&p.Vouches[i], p.Vouches[i].Round); err != nil {
@@ -118,6 +121,8 @@ func (l *Lineage) checkPair(p *Proof) (Offence, error) {
 	return shown, nil
 }
 
+// checkLostState requires two quorums of one group, each answering one question, whose common
+// members all contradict themselves and outnumber the margin.
 func (l *Lineage) checkLostState(p *Proof) error {
 	for i := range p.Quorums {
 		q := &p.Quorums[i]
@@ -155,8 +160,8 @@ func (s *Statement) answersWith(o *Statement) bool {
 	}
 }
 
-// Lost lists in order the nodes common to two quorums, if the statements of each
-// are a Contradiction and are not both firm. Otherwise it returns nil.
+// Lost lists, in order, the nodes that are in both quorums, provided that each of them
+// contradicts itself with at least one recalled statement. Otherwise it returns nil.
 func Lost(first, second *Quorum) (nodes []Key) {
 	for i := range first.Statements {
 		for j := range second.Statements {
@@ -173,6 +178,7 @@ func Lost(first, second *Quorum) (nodes []Key) {
 	return nodes
 }
 
+// checkAccused requires that the proof accuses exactly these nodes, under their enrolled names.
 func (l *Lineage) checkAccused(p *Proof, nodes []Key) error {
 	if !slices.EqualFunc(p.Accused, nodes, func(e Enrolment, node Key) bool { return e.Key == node }) {
 		return errors.New("the accused are not those who signed")
@@ -191,6 +197,7 @@ func (p *Proof) Code(c *Codec) {
 	p.codeEvidence(c)
 }
 
+// codeEvidence codes the part of a proof that its JSON form leaves in binary.
 func (p *Proof) codeEvidence(c *Codec) {
 	if p.Offence == LostState {
 		p.Quorums[0].Code(c)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // ProofFormat is the "format" field of a verdict's JSON form.
@@ -10,6 +11,11 @@ const ProofFormat = "kestrel-proof-1"
 
 // A Verdict is the proofs that one audit found. It is what a proof file holds.
 type Verdict []*Proof
+
+// Covers reports whether the verdict already has a proof of p's offence against the same accused.
+func (v Verdict) Covers(p *Proof) bool {
+	return slices.ContainsFunc(v, func(o *Proof) bool { return o.Offence == p.Offence && slices.Equal(o.Accused, p.Accused) })
+}
 
 // CheckVerdict requires at least one proof, and no bad one.
 func (l *Lineage) CheckVerdict(v Verdict) error {

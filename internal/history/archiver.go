@@ -24,7 +24,7 @@ const (
 	archivePoll   = 100 * time.Millisecond
 	archiveRetry  = time.Second
 	flushTime     = 2 * time.Second // before entries go up in a volume that is not full
-	turnTime      = 3 * time.Second // that each acceptor gives the one before it
+	turnTime      = 3 * time.Second // how long each acceptor waits for the one before it to upload
 	behindTime    = 30 * time.Second
 	probeInterval = 10 * time.Second
 )
@@ -37,9 +37,9 @@ type archiver struct {
 	waitingSince time.Time     // for the archive to grow; zero if no entry is waiting
 	uploading    bool          // the last volumes were this node's
 	own          []store.Range // its last upload
-	rejected     []store.Range // since then
+	rejected     []store.Range // volumes that have failed its check since then
 
-	// The mark belongs to watch: a height that was committed at markedAt.
+	// Only watch uses these. The archive is behind if it is long in reaching mark, the top height at markedAt.
 	mark     ledger.Height
 	markedAt time.Time
 }
@@ -48,8 +48,8 @@ type archiver struct {
 // below KeepFrom were verified by a majority, so a newcomer need not read them.
 func (a *archiver) next() ledger.Height { return max(ledger.Height(a.archived.Load()), a.keepFrom()) }
 
-// waiting reports whether this node should see to entries that are not yet
-// archived. Empty blocks can wait: raising KeepFrom makes one, and would never end.
+// waiting reports whether this node should see to entries that are not yet archived. Empty
+// blocks do not count: archiving one raises KeepFrom, which makes another, without end.
 func (a *archiver) waiting() bool {
 	if self := a.self(); self == nil || !self.Acceptor {
 		return false
@@ -80,6 +80,8 @@ func (a *archiver) step(ctx context.Context) time.Duration {
 	}
 }
 
+// advance verifies the next volumes if the archive has them, and otherwise uploads them when
+// this node's turn has come.
 func (a *archiver) advance(ctx context.Context) (progress bool, err error) {
 	if a.waitingSince.IsZero() {
 		a.waitingSince = time.Now()
@@ -129,6 +131,7 @@ func (a *archiver) chain(listed []store.Range, next ledger.Height) []store.Range
 	return volumes
 }
 
+// verify checks volumes, and moves the archived height past them as far as they are sound.
 func (a *archiver) verify(ctx context.Context, volumes []store.Range) error {
 	for i, err := range together(volumes, func(v store.Range) error { return a.checkVolume(ctx, v) }) {
 		if err != nil {
@@ -189,6 +192,7 @@ func (a *archiver) cut(next ledger.Height) (spans archive.Spans, full bool) {
 	return spans, true
 }
 
+// together calls do for all the items at once, and returns their errors in order.
 func together[T any](items []T, do func(T) error) []error {
 	errs := make([]error, len(items))
 	var tasks sync.WaitGroup
@@ -199,7 +203,7 @@ func together[T any](items []T, do func(T) error) []error {
 	return errs
 }
 
-// watch reports an archive that is slow or hangs, which step cannot while it waits for it.
+// watch reports an archive that is slow or hangs. step cannot, because it is the one that hangs.
 func (a *archiver) watch(context.Context) time.Duration {
 	if a.next() > a.mark || !a.waiting() {
 		a.mark, a.markedAt = a.store.Inventory().Top.Height, time.Now()
@@ -212,9 +216,9 @@ func (a *archiver) watch(context.Context) time.Duration {
 	return archiveRetry
 }
 
-// probe looks for both ends of what the log has left to the archive. They are
-// missing if the archive was emptied, is not the one that the other nodes use,
-// or was begun after entries had been discarded.
+// probe checks that the archive holds the first and the last block below KeepFrom. They are
+// missing if the archive was emptied, is not the one that the other nodes use, or was
+// begun after entries had been discarded.
 func (h *History) probe(ctx context.Context) time.Duration {
 	keepFrom := h.keepFrom()
 	if keepFrom == 1 || h.self() == nil {

@@ -27,8 +27,8 @@ type backfill struct {
 	stuckSince time.Time
 }
 
-// step rests as long as it worked. That leaves the live log at least half of
-// whatever is scarce, disk, processor or network, with no rate to configure.
+// step fills one piece of a hole, and then rests as long as it worked. That leaves the live
+// log at least half of whatever is scarce (disk, processor or network), with no rate to configure.
 func (b *backfill) step(ctx context.Context) time.Duration {
 	self := b.self()
 	if self == nil || !self.HasPart() && !self.Replica {
@@ -42,7 +42,8 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 	filled, err := b.fillOne(ctx)
 	if err == nil {
 		b.stuckSince = time.Time{}
-		if b.report(holes, nil); filled {
+		b.report(holes, nil)
+		if filled {
 			return min(time.Since(began), maxRest)
 		}
 		return b.unhurried(backfillPoll)
@@ -74,13 +75,14 @@ func (b *backfill) fillOne(ctx context.Context) (filled bool, err error) {
 	return false, err
 }
 
+// fillEntries fills the top of a hole from this disk, from a peer or from the archive, in that order.
 func (b *backfill) fillEntries(ctx context.Context, hole store.Range) error {
 	hash, err := b.hashAt(hole.High)
 	if err != nil {
 		return err
 	}
 	check := func(chain *store.Chain) error { return b.checkChain(chain, hole, hash) }
-	// A block that was left undecided here is the nearest copy, and may be the only one.
+	// This disk may hold the blocks from before they were committed. That copy is the nearest, and may be the only one.
 	chain, err := b.store.ReadChain(hole, hash, maxAnswerBytes)
 	if err != nil || check(chain) != nil {
 		chain, err = ask(ctx, b.History, askChain, request{Heights: hole, Hash: hash, MaxBytes: maxAnswerBytes}, check)
@@ -94,6 +96,7 @@ func (b *backfill) fillEntries(ctx context.Context, hole store.Range) error {
 	return b.store.Fill(chain)
 }
 
+// fillEvidence is fillEntries for heights whose entries need not be kept.
 func (b *backfill) fillEvidence(ctx context.Context, hole store.Range) error {
 	hash, err := b.hashAt(hole.High)
 	if err != nil {

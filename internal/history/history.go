@@ -2,6 +2,16 @@
 // holes that skips and damage leave, archives and drops old entries, reads
 // through to peers and the archive, and says what this node can be counted on
 // to hold. Nothing here is on the path of a vote.
+//
+// The background work is a set of chores, each on a goroutine of its own:
+//
+//	backfill.go  fills holes
+//	chores.go    checks the disk, and drops what is beyond retention
+//	scrub.go     reads the whole disk again and again, to find damage
+//	archiver.go  uploads volumes and verifies them
+//
+// read.go serves old reads. Whatever comes from another node (peers.go, wire.go) or from
+// the archive (volume.go) is verified before it is believed (verify.go).
 package history
 
 import (
@@ -105,8 +115,8 @@ func (c chore) repeat(ctx context.Context) {
 	}
 }
 
-// unhurried stretches a rest on a replica. No vote or release waits for its
-// chores, and one that is idle should cost next to nothing.
+// unhurried lengthens a chore's rest on a replica. No vote or release waits for a
+// replica's chores, and an idle replica should cost next to nothing.
 func (h *History) unhurried(rest time.Duration) time.Duration {
 	if h.config.Status().Relayed {
 		return max(rest, replicaRest)

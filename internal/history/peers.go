@@ -19,7 +19,7 @@ const (
 	hedgeTime     = 250 * time.Millisecond
 	silenceTime   = 10 * time.Second
 	answerTimeout = 2 * time.Second
-	maxPeersAsked = 32 // for one thing
+	maxPeersAsked = 32 // for one request
 )
 
 var errNoPeer = errors.New("no peer that answered has it")
@@ -37,7 +37,8 @@ type peers struct {
 	silent  map[ledger.Key]time.Time
 }
 
-// expect draws ids at random, so that an answer to an earlier life matches nothing.
+// expect opens a request. Its id is random, so that an answer meant for an earlier life of
+// this node matches nothing.
 func (p *peers) expect() (id uint64, answers <-chan answer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -64,14 +65,24 @@ func (p *peers) deliver(id uint64, a answer) {
 	}
 }
 
+// demote has a peer asked last for a while.
 func (p *peers) demote(node ledger.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.silent[node] = time.Now()
 }
 
-// candidates lists whom to ask, best first. Equals come in random order, which spreads the load.
-func (h *History) candidates() []ledger.Key {
+// Peers are asked in the order of these ranks.
+const (
+	rankParent = iota - 1
+	_          // the default: a member that has a part, or is leaving one
+	rankLeader
+	rankSilent // would be one of those, but was lately slow or wrong
+	rankIdle   // has no part, and may hold nothing
+)
+
+// whomToAsk lists peers, best first. Equals come in random order, which spreads the load.
+func (h *History) whomToAsk() []ledger.Key {
 	status := h.config.Status()
 	ranks := map[ledger.Key]int{}
 	var nodes, parents []ledger.Key
@@ -85,15 +96,15 @@ func (h *History) candidates() []ledger.Key {
 		case node == h.config.Self || m.Standing == state.Released:
 			continue
 		case m.Relayed() && slices.Contains(parents, node) && time.Since(h.peers.silent[node]) >= silenceTime:
-			ranks[node] = -1 // that spares the acceptors
+			ranks[node] = rankParent // a replica's parents come first, to save the acceptors the work
 		case m.GatewayOnly, m.Relayed() && i >= maxPeersAsked: // the rest would make connections without bound
 			continue
 		case time.Since(h.peers.silent[node]) < silenceTime && (m.HasPart() || m.Departing()):
-			ranks[node] = 2
+			ranks[node] = rankSilent
 		case !m.HasPart() && !m.Departing():
-			ranks[node] = 3
-		case node == status.Leader.Node: // it has the least to spare
-			ranks[node] = 1
+			ranks[node] = rankIdle
+		case node == status.Leader.Node: // the leader is the busiest
+			ranks[node] = rankLeader
 		}
 		nodes = append(nodes, m.Key())
 	}
@@ -111,7 +122,7 @@ func ask[T any, P ledger.CoderOf[T]](ctx context.Context, h *History, kind frame
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var awaited []ledger.Key
-	for unasked := h.candidates(); len(unasked)+len(awaited) > 0; {
+	for unasked := h.whomToAsk(); len(unasked)+len(awaited) > 0; {
 		last := len(unasked) == 0
 		if last {
 			timer.Reset(answerTimeout)

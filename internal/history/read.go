@@ -38,7 +38,7 @@ func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes
 	if err == nil || from == 0 || from > h.config.Status().Committed.Height {
 		return span, err
 	}
-	// What peers need not keep is first sought in the archive, which has no appends to serve.
+	// Peers need not keep what is below KeepFrom, and have appends to serve, so try the archive first for that.
 	var archiveErr error
 	archiveFirst := h.archive != nil && from < h.keepFrom()
 	if archiveFirst {

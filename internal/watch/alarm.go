@@ -14,15 +14,15 @@ type Alarm struct {
 	// Fork halts the node: a patient may have one order on each branch, and only
 	// people can say which is to stand.
 	Fork *audit.Conflict
-	// Verdict alone halts nothing, or any node could stop the log by lying in vain.
+	// Verdict alone halts nothing. If it did, any node could stop the log with a lie that forks nothing.
 	Verdict ledger.Verdict
 
 	exhibit   []byte       // of Fork
 	convicted []ledger.Key // of a lie, and not merely of lost state
-	heardEra  uint64       // the latest in which anything is known to be committed
+	heardEra  uint64       // the latest era in which anything is known to be committed
 }
 
-// Alarm is cheap, and never nil.
+// Alarm returns all that the node has proof of. It is cheap, and never returns nil.
 func (w *Watch) Alarm() *Alarm { return w.alarm.Load() }
 
 // Barred reports whether a key is revoked or convicted. It is cheap.
@@ -60,11 +60,11 @@ func (a *Alarm) liesBeyond(known []ledger.Key) ledger.Verdict {
 	})
 }
 
-// add keeps each proof that says something new. A liar can sign without end, so there is one for each offence.
+// add keeps each proof that says something new. A liar can sign without end, so only one is
+// kept for each offence.
 func (a *Alarm) add(proofs ledger.Verdict) {
 	for _, p := range proofs {
-		same := func(o *ledger.Proof) bool { return o.Offence == p.Offence && slices.Equal(o.Accused, p.Accused) }
-		if slices.ContainsFunc(a.Verdict, same) {
+		if a.Verdict.Covers(p) {
 			continue
 		}
 		a.Verdict = append(slices.Clip(a.Verdict), p)
@@ -87,7 +87,7 @@ func (w *Watch) Report(exhibit []byte, proofs ledger.Verdict) error {
 		}
 	}
 	next.add(proofs)
-	// A client's exhibit leaves out the charters from before the fork.
+	// A client's exhibit leaves out the charters from before the fork, so supply this node's own.
 	if err := w.lineage.Add(w.config.Lineage.Path(w.config.Status().Committed.Charter, ledger.Round{})...); err != nil {
 		return err
 	}
@@ -104,14 +104,15 @@ func (w *Watch) Report(exhibit []byte, proofs ledger.Verdict) error {
 	news := next.Fork != old.Fork || len(next.Verdict) > len(old.Verdict)
 	w.unsaved = w.unsaved || news
 	w.save(&next) // first, so that an alarm which anyone has seen outlasts a crash
-	if w.alarm.Store(&next); news {
+	w.alarm.Store(&next)
+	if news {
 		w.announce()
 	}
 	return nil
 }
 
-// findConflict looks for one with the node's own blocks, which matters even if
-// the log has since been recovered, and then for one among the commits.
+// findConflict looks for a conflict between their commits and the node's own blocks, which
+// matters even if the log has since been recovered. Failing that, it looks among their commits.
 func (w *Watch) findConflict(theirs []*ledger.Commit, heardEra uint64) *audit.Conflict {
 	if len(theirs) == 0 {
 		return nil
@@ -142,6 +143,7 @@ func (w *Watch) halt(a *Alarm, c *audit.Conflict) {
 	}
 }
 
+// announce logs the alarm, and has Run send beacons at once.
 func (w *Watch) announce() {
 	if problems := w.Alarm().Problems(w.config.Status().Roster); len(problems) > 0 {
 		w.config.Logger.Error("ALARM", "problems", problems, "evidence", folderOf(w.config.DataDir))

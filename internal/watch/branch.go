@@ -11,9 +11,9 @@ import (
 // maxOwnHeads bounds the heads in this node's beacon, and the rivals in its exhibit.
 const maxOwnHeads = 4
 
-// heads returns the node's highest committed block, and those from which it
-// lately skipped. Until a hole is filled, only other nodes can tell whether the
-// blocks on its two sides are of one log.
+// heads returns the node's highest committed block, and the blocks from which it lately
+// skipped. Until a hole is filled, only other nodes can tell whether the blocks on its
+// two sides are of one log.
 func (w *Watch) heads() (heads []ledger.Header) {
 	proven := w.config.Store.Inventory().Proven
 	for _, run := range proven[max(0, len(proven)-maxOwnHeads):] {

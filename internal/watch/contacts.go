@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// fewNodes is how many may each talk to every other.
+	// fewNodes is the largest ring in which each node talks to every other.
 	fewNodes = 16
 	// replicaTurns is how many turns go by between a replica's beacons.
 	replicaTurns = 4
@@ -39,8 +39,9 @@ func (w *Watch) contacts(turn int, news bool) (nodes []ledger.Key) {
 	ring := roster.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !m.Relayed() && !w.Barred(m.Key()) })
 	nodes = append(nodes, neighbours(ring, self)...)
 
-	// A fork begins among the nodes with parts, and may leave its other side with
-	// nodes that have since been released, and know none of the present ones.
+	// A fork begins among the nodes with parts, so they all talk to each other. Its other
+	// branch may be held by strays: nodes that have since been released, or that are in
+	// no roster, and know none of the present members. A few of those are tried in turn.
 	strays := w.strangers(roster)
 	parts := roster.Keys((*state.Member).HasPart)
 	place := slices.Index(parts, self)

@@ -1,10 +1,10 @@
 // Package watch finds forks without being asked, and spreads the word.
 //
 // A node sends its neighbours a beacon with its committed head, twice a second.
-// One that holds another block at that height, or a lineage that leaves it out,
-// answers with an exhibit: its own commits, certified. That is all it takes to
-// prove a fork, so no node is believed. Whoever has the proof halts, and shows
-// it to each neighbour whose beacon lacks it.
+// A neighbour that holds another block at that height, or a lineage that leaves that
+// head out, answers with an exhibit: its own commits, with their certificates. Those
+// prove the fork by themselves, so no node's word has to be taken. Whoever has the
+// proof halts, and shows it to each neighbour whose beacon lacks it.
 //
 // The watch reads the store and the core's status, and is on no path of an append.
 package watch
@@ -25,7 +25,7 @@ import (
 
 const (
 	beaconEvery = 500 * time.Millisecond
-	// showEvery bounds the exhibits that one node can draw from another.
+	// showEvery bounds how often one node can make another send it an exhibit.
 	showEvery = time.Second
 )
 
@@ -53,10 +53,10 @@ type Watch struct {
 	news   chan struct{} // the alarm has changed
 
 	judging sync.Mutex // held while evidence is judged and the alarm changed
-	// lineage holds the charters of every branch. The node's own must not: the
-	// core takes a charter that is there to be on its disk.
+	// lineage holds the charters of every branch. They must stay out of the node's own
+	// lineage, because the core assumes that any charter in that one is on its disk.
 	lineage *ledger.Lineage
-	unsaved bool
+	unsaved bool // the alarm has yet to reach the disk
 
 	mu      sync.Mutex
 	callers map[ledger.Key]*caller

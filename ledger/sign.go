@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"sync"
@@ -14,47 +12,6 @@ import (
 
 // ErrSignature reports a signature that its claimed signer did not make.
 var ErrSignature = errors.New("bad signature")
-
-// A Hash is a SHA-256 digest.
-type Hash [sha256.Size]byte
-
-// A Key is an Ed25519 public key. A node is its key.
-type Key [ed25519.PublicKeySize]byte
-
-// A Signature is an Ed25519 signature.
-type Signature [ed25519.SignatureSize]byte
-
-// KeyOf returns the public half of private.
-func KeyOf(private ed25519.PrivateKey) Key { return Key(private[ed25519.SeedSize:]) }
-
-// Compare orders keys by their bytes.
-func (k Key) Compare(o Key) int { return bytes.Compare(k[:], o[:]) }
-
-func (h *Hash) Code(c *Codec)      { c.Fixed(h[:]) }
-func (k *Key) Code(c *Codec)       { c.Fixed(k[:]) }
-func (s *Signature) Code(c *Codec) { c.Fixed(s[:]) }
-
-// String abbreviates the hash for people.
-func (h Hash) String() string { return hex.EncodeToString(h[:6]) }
-
-// String abbreviates the key for people.
-func (k Key) String() string { return hex.EncodeToString(k[:6]) }
-
-func (h Hash) MarshalText() ([]byte, error)      { return hex.AppendEncode(nil, h[:]), nil }
-func (k Key) MarshalText() ([]byte, error)       { return hex.AppendEncode(nil, k[:]), nil }
-func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
-
-func (h *Hash) UnmarshalText(text []byte) error      { return unhex(h[:], text) }
-func (k *Key) UnmarshalText(text []byte) error       { return unhex(k[:], text) }
-func (s *Signature) UnmarshalText(text []byte) error { return unhex(s[:], text) }
-
-func unhex(into, text []byte) error {
-	if len(text) != 2*len(into) || bytes.ContainsAny(text, "ABCDEF") {
-		return fmt.Errorf("%w: want %d lower-case hex digits", ErrMalformed, 2*len(into))
-	}
-	_, err := hex.Decode(into, text)
-	return err
-}
 
 // A Kind says what a signed or hashed message is, so that none can pass for another.
 type Kind uint8
@@ -88,6 +45,7 @@ type fields func(*Codec)
 
 func (f fields) Code(c *Codec) { f(c) }
 
+// message returns the bytes to sign for a body of the given kind.
 func message(kind Kind, body fields) []byte {
 	return Marshal(fields(func(c *Codec) {
 		c.Fixed([]byte(prefix))
@@ -99,6 +57,7 @@ func message(kind Kind, body fields) []byte {
 // digesters spares an audit, which hashes millions of headers, from allocating for each.
 var digesters = sync.Pool{New: func() any { return &Codec{mode: encoding} }}
 
+// digest returns the hash that names v. It is the hash of the message of that kind.
 func digest(kind Kind, v Coder) Hash {
 	c := digesters.Get().(*Codec)
 	defer digesters.Put(c)
@@ -107,15 +66,16 @@ func digest(kind Kind, v Coder) Hash {
 	return sha256.Sum256(c.buf)
 }
 
-// sound holds fingerprints of signatures lately made or found good. The parts
-// of one process meet the same certificate many times, and a check costs a
+// knownGood caches fingerprints of signatures that were lately made or verified. The
+// parts of one process meet the same certificate many times, and verifying costs a
 // hundred times more than a fingerprint.
-var sound [1 << 14]atomic.Pointer[Hash]
+var knownGood [1 << 14]atomic.Pointer[Hash]
 
+// fingerprint hashes a signature with all that it covers, and returns its slot in the cache too.
 func fingerprint(key Key, msg []byte, sig Signature) (*atomic.Pointer[Hash], Hash) {
 	var scratch [512]byte
 	h := sha256.Sum256(append(append(append(scratch[:0], key[:]...), sig[:]...), msg...))
-	return &sound[int(binary.BigEndian.Uint16(h[:]))%len(sound)], h
+	return &knownGood[int(binary.BigEndian.Uint16(h[:]))%len(knownGood)], h
 }
 
 func sign(private ed25519.PrivateKey, msg []byte) Signature {

@@ -1,0 +1,61 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// A Finding is what a proof says of one culprit.
+type Finding struct {
+	Node     string         `json:"node"` // the enrolled name, of an operator if Role says so
+	Role     ledger.Role    `json:"role"`
+	Hospital string         `json:"hospital"`
+	Key      ledger.Key     `json:"key"`
+	Offence  ledger.Offence `json:"offence"`
+	Sentence string         `json:"sentence"`
+}
+
+// Findings puts a verdict that has been checked into words, in order of name.
+func Findings(v ledger.Verdict) []Finding {
+	findings := []Finding{}
+	for _, p := range v {
+		for _, e := range p.Accused {
+			sentence := fmt.Sprintf("%s of %s %s.", e.Name, e.Hospital, deed(p))
+			findings = append(findings, Finding{e.Name, e.Role, e.Hospital, e.Key, p.Offence, sentence})
+		}
+	}
+	slices.SortStableFunc(findings, func(x, y Finding) int {
+		return cmp.Or(cmp.Compare(x.Node, y.Node), cmp.Compare(x.Offence, y.Offence))
+	})
+	return findings
+}
+
+// deed says what the accused did, as the rest of a sentence that begins with their name.
+func deed(p *ledger.Proof) string {
+	a, b := &p.Pair[0], &p.Pair[1]
+	switch p.Offence {
+	case ledger.DoubleProposal:
+		return fmt.Sprintf("signed, as leader of round %v, two blocks that cannot both be in the log, at heights %d and %d",
+			a.Header.Round, a.Header.Height, b.Header.Height)
+	case ledger.DoubleVote:
+		return fmt.Sprintf("voted for two different blocks at height %d of round %v", a.Tip.Height, a.Tip.Round)
+	case ledger.HiddenVote:
+		return fmt.Sprintf("voted for %v, but told round %v that it had voted for nothing above %v", a.Tip, b.Round, b.Tip)
+	case ledger.BrokenYield:
+		return fmt.Sprintf("proposed %v, but told round %v that it had proposed nothing above %v", a.Header.Tip(), b.Round, b.Tip)
+	case ledger.HiddenRound:
+		return fmt.Sprintf("booked round %v as a matchmaker, but left it out of a list that it signed as complete", a.Round)
+	case ledger.DoubleSuccession:
+		return fmt.Sprintf("handed generation %d of the matchmakers over to two different groups", a.Round.Generation)
+	case ledger.WrongVouch:
+		if len(p.Accused) > 1 {
+			return fmt.Sprintf("is one of two operators who vouched for the disk of node %v, and at least one was wrong", a.By.Node)
+		}
+		return fmt.Sprintf("vouched for the disk of node %v, which then gave a false account of its past", a.By.Node)
+	default:
+		return "gave a false account of its own past after a restart: it lied or ran from an old disk, and nothing can tell which"
+	}
+}
