@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/check"
 	"example.com/kestrel/internal/faults"
+	"example.com/kestrel/ledger"
 )
 
 const (
@@ -18,6 +20,10 @@ const (
 	stalemate = 6 * time.Second
 	// lateReads is how many fresh reads a story makes through a node that lags.
 	lateReads = 10
+	// breaks is how often a story breaks the connections between nodes.
+	breaks = 20
+	// ballast is how many of the longest entries make a log that a slow disk takes seconds to copy.
+	ballast = 48
 )
 
 // A story is a fixed order of faults that random draws would hardly reach. It
@@ -33,6 +39,7 @@ var stories = map[string]story{
 	"split-empty-disks": {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 2, r.cluster.Erase) }},
 	"lost-power":        {tell: (*run).lostPower},
 	"half-sent":         {tell: (*run).halfSentTwice},
+	"lost-batches":      {tell: (*run).lostBatches},
 	"late-node":         {tell: (*run).lateNode},
 	"replace-all":       {tell: (*run).replaceAll},
 	"rolling-restart":   {tell: (*run).rollingRestart},
@@ -185,6 +192,22 @@ func (r *run) lateNode(ctx context.Context) error {
 	return err
 }
 
+// lostBatches breaks slow connections between nodes, again and again, so that writers lose entries from the middle of what they send.
+func (r *run) lostBatches(ctx context.Context) error {
+	all := r.nodes()
+	err := r.inflict(&fault{kind: "delay", at: all, links: func() error {
+		return r.cluster.SetLink(all, all, faults.Link{Delay: 30 * time.Millisecond})
+	}})
+	for i := 0; i < breaks && err == nil; i++ {
+		err = inOrder(
+			func() error { return r.hurry(ctx, 2*lead) },
+			func() error { return errors.Join(r.cluster.Reset(all, all), r.inflict(&fault{kind: "reset", at: all})) },
+			func() error { return r.demandProgress(ctx, r.history.Now()) },
+		)
+	}
+	return err
+}
+
 // threeOldDisks leaves acknowledged appends on one disk in seven, whose node is a little slow to answer.
 func (r *run) threeOldDisks(ctx context.Context) error {
 	old, behind, cut, err := r.leaveBehind(ctx, 3)
@@ -236,7 +259,7 @@ func (r *run) bareMajority(ctx context.Context) error {
 
 // replaceAll hands the whole log to slow newcomers in one change, and erases every other copy at the release.
 func (r *run) replaceAll(ctx context.Context) error {
-	if err := errors.Join(r.addSpares(ctx, r.Acceptors), r.hurry(ctx, 10*time.Second)); err != nil {
+	if err := errors.Join(r.addSpares(ctx, r.Acceptors), r.hurry(ctx, 10*time.Second), r.addBallast(ctx)); err != nil {
 		return err
 	}
 	c := &change{scrap: true}
@@ -262,6 +285,26 @@ func (r *run) replaceAll(ctx context.Context) error {
 	released, err := r.await(ctx, r.history.Now(), HealthLimit, func() bool { return len(r.changes) == 0 })
 	if released {
 		_, err = r.readBack(ctx, newcomers[0])
+	}
+	return err
+}
+
+// addBallast makes the log long, however few appends a busy machine has let through.
+func (r *run) addBallast(ctx context.Context) error {
+	s := r.traffic.newScript(r.rand, hospitals[0], "ballast")
+	c := r.traffic.dial(s.hospital, "", ProgressLimit)
+	if c == nil {
+		return errors.Join(ctx.Err(), r.breach(check.Progress, "no node answered"))
+	}
+	defer c.Close()
+	w, err := c.ResumeWriter(s.id, 1)
+	for next := uint64(1); next <= ballast && err == nil; next++ {
+		e := s.entry(next)
+		e.Payload = make([]byte, ledger.MaxPayloadBytes)
+		_, _ = rand.Read(e.Payload) // it never fails
+		if err = s.send(ctx, w, e, ""); err == nil {
+			err = w.Flush(ctx)
+		}
 	}
 	return err
 }

@@ -70,6 +70,4 @@ func UsageOf(node dev.Node) (u Usage) {
 func Yield(node dev.Node) {
 	const lowestPriority = 19
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, node.PID, lowestPriority)
-	// Linux may share the processors among sessions first, and each node has its own.
-	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", node.PID), []byte(strconv.Itoa(lowestPriority)), 0)
 }
