@@ -46,3 +46,10 @@ held up by the partition was committed there just before the alarm, so one appen
 
 **What a client remembers.** A hidden file beside the profile would have given every command a memory, and surprising errors to
 all who share the profile. The evidence file is that memory already, and whoever keeps one has asked for it.
+
+## A replica among liars
+
+`TestAForkAlarmReachesEveryReplica` failed once in about a dozen runs, and its logs showed a real hole. Nobody talks to a convicted
+node, so it never passes an alarm on, and one replica had no neighbours but convicted ones. It went on following them.
+A halted node now also calls on one member at each turn, going round the roster. That costs nothing until there is a fork.
+Having every replica poll the acceptors in turn would close the hole too, but at a handshake for each replica every 2 s, for ever (reasoned, not measured).

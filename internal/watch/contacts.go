@@ -33,6 +33,9 @@ func (w *Watch) contacts(turn int, news bool) (nodes []ledger.Key) {
 		nodes = w.config.Parents()
 		nodes = nodes[:min(len(nodes), 1)]
 	}
+	if w.Alarm().Fork != nil {
+		nodes = append(nodes, w.roundOfCalls(roster, self, turn)...)
+	}
 	if status.Relayed {
 		return nodes
 	}
@@ -58,6 +61,18 @@ func (w *Watch) contacts(turn int, news bool) (nodes []ledger.Key) {
 	}
 	slices.SortFunc(nodes, ledger.Key.Compare)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node ledger.Key) bool { return node == self })
+}
+
+// roundOfCalls returns the member, if any, that a halted node tells at this turn. Nobody talks
+// to the convicted, so they pass on no alarm, and they may be all of a replica's neighbours.
+func (w *Watch) roundOfCalls(roster *state.Roster, self ledger.Key, turn int) []ledger.Key {
+	members := roster.Keys(func(m *state.Member) bool { return m.Standing != state.Released })
+	next := members[(slices.Index(members, self)+1+turn)%len(members)]
+	if next == self || w.Barred(next) {
+		return nil
+	}
+	w.config.Learn(next, roster.Member(next).PeerAddress)
+	return []ledger.Key{next}
 }
 
 // neighbours returns those that are 1, 2, 4, ... places after self in a ring of

@@ -236,6 +236,22 @@ func TestNewsCrossesAThousandNodesInTenHops(t *testing.T) {
 	}
 }
 
+// A replica whose parents were all convicted once went on following them, and never heard.
+func TestAHaltedReplicaTellsEveryHonestMember(t *testing.T) {
+	short, long := branches()
+	n := newNode(t, short)
+	n.status.Relayed = true
+	talk(n, newNode(t, long))
+	honest := n.status.Roster.Keys(func(m *state.Member) bool { return !n.Barred(m.Key()) })
+	var told []ledger.Key
+	for turn := range len(short.Nodes) {
+		told = append(told, n.contacts(turn, false)...)
+	}
+	if len(honest) == 0 || !slices.Equal(told, honest) {
+		t.Errorf("it told %v, and not %v", told, honest)
+	}
+}
+
 func FuzzEvidence(f *testing.F) {
 	attack := ledgertest.Attacks(1)[0]
 	exhibit := audit.Exhibit(attack.Right.Lineage, &attack.Receipts[1].Commit)
