@@ -46,6 +46,8 @@ func TestStories(t *testing.T) {
 		t.Run(story, func(t *testing.T) {
 			if !*long && story != "three-old-disks" && story != "bare-majority" {
 				t.Skip("needs -long")
+			} else if *long {
+				t.Parallel() // -parallel should allow each six cores
 			}
 			result := holds(t, Options{Seed: 1, Story: story})
 			if (result.Vouches > 0) != (story == "bare-majority") {
