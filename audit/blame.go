@@ -81,7 +81,8 @@ func (q *inquiry) doubleProposals() {
 	for _, b := range q.blocks {
 		for len(chain) > 0 && excludes(chain[len(chain)-1], b) && q.genuine(b) {
 			last := chain[len(chain)-1]
-			if chain = chain[:len(chain)-1]; q.genuine(last) {
+			chain = chain[:len(chain)-1]
+			if q.genuine(last) {
 				q.try(proposal(last), proposal(b))
 				break
 			}

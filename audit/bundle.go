@@ -62,7 +62,8 @@ func ReadBundle(bundle io.Reader, each func(Record)) (skipped int64, err error) 
 	scanner.Buffer(make([]byte, 64<<10), headBytes+maxBodyBytes+crc32.Size)
 	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		at, size := findRecord(data, atEOF)
-		if skipped += int64(at); size == 0 {
+		skipped += int64(at)
+		if size == 0 {
 			return at, nil, nil
 		}
 		return at + size, data[at : at+size], nil
@@ -121,7 +122,8 @@ func (r *Record) Code(c *ledger.Codec) {
 	case r.Statement != nil:
 		kind = recordStatement
 	}
-	switch ledger.Byte(c, &kind); kind {
+	ledger.Byte(c, &kind)
+	switch kind {
 	case recordCharter:
 		ledger.Pointer(c, &r.Charter)
 	case recordCommit:
@@ -143,7 +145,8 @@ func codeChain(c *ledger.Codec, chain *[]ledger.Proposal) {
 	var last *ledger.Proposal
 	ledger.Each(c, chain, func(p *ledger.Proposal) {
 		whole := !c.Decoding() && (last == nil || p.Header != following(last, p.Header))
-		switch c.Bool(&whole); {
+		c.Bool(&whole)
+		switch {
 		case whole:
 			p.Code(c)
 		case last == nil:

@@ -1,13 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"sync"
 	"time"
 
@@ -65,7 +63,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 	}
 	c.verifier.saved.to, c.verifier.onFork = options.Evidence, c.onFork
 	if options.Seen != nil {
-		if err := c.verifier.recall(options.Seen); err != nil {
+		if err := c.verifier.startFrom(options.Seen); err != nil {
 			return nil, err
 		}
 	}
@@ -96,34 +94,6 @@ func (c *Client) within(ctx context.Context) (context.Context, context.CancelFun
 		stop()
 		cancel(nil)
 	}
-}
-
-// A watchdog ends a call that has gone for too long without progress.
-type watchdog struct {
-	timer *time.Timer
-	limit time.Duration
-}
-
-// watch returns a context that ends with the cause ErrUnavailable when the
-// watchdog has not been fed for limit, if that is not 0.
-func (c *Client) watch(ctx context.Context, limit time.Duration) (context.Context, *watchdog, context.CancelFunc) {
-	ctx, release := c.within(ctx)
-	ctx, cancel := context.WithCancelCause(ctx)
-	dog := &watchdog{limit: cmp.Or(limit, math.MaxInt64)}
-	dog.timer = time.AfterFunc(dog.limit, func() { cancel(stalled(limit)) })
-	return ctx, dog, func() {
-		dog.rest()
-		release()
-	}
-}
-
-func (d *watchdog) feed() { d.timer.Reset(d.limit) }
-
-// rest suspends the watch until the next feed.
-func (d *watchdog) rest() { d.timer.Stop() }
-
-func stalled(limit time.Duration) error {
-	return fmt.Errorf("%w: no progress for %v", ErrUnavailable, limit)
 }
 
 // ended says why ctx ended, and what the last thing to go wrong was, if anything.

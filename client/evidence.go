@@ -74,7 +74,7 @@ func (c *Client) Evidence(ctx context.Context, node string, w io.Writer) error {
 	if err == nil {
 		defer call.Close() //nolint:errcheck // the stream is over
 		for call.Receive() {
-			dog.rest() // the caller's time is not the node's
+			dog.rest() // time that the caller takes does not count against the node
 			if _, err := w.Write(call.Msg().GetBundle()); err != nil {
 				return err
 			}

@@ -37,12 +37,14 @@ func (r *reader) selectFrom(ctx context.Context, from link) error {
 		r.dog.rest()
 		silence.rest()
 		for _, receipt := range receipts {
-			if r.yielded++; !r.yield(Entry{receipt.Position, receipt.Entry, receipt}, nil) || r.yielded == r.query.Limit {
+			r.yielded++
+			if !r.yield(Entry{receipt.Position, receipt.Entry, receipt}, nil) || r.yielded == r.query.Limit {
 				r.stop = r.next
 				return nil
 			}
 		}
-		if r.next = next; r.next >= r.stop {
+		r.next = next
+		if r.next >= r.stop {
 			return nil
 		}
 		r.dog.feed()

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// maxWitnessed bounds the heads that nodes are asked to compare with their own
-	// logs. One would not do: a node that is behind it cannot judge it.
+	// maxWitnessed bounds the recent heads that nodes are asked to compare with their own
+	// logs. The latest alone would not do, because a node that is behind it cannot judge it.
 	maxWitnessed = 8
 
 	maxTold     = 8 // nodes that are handed evidence; they tell the rest
@@ -62,8 +62,10 @@ func (v *verifier) compare(commit *ledger.Commit) error {
 	if head == nil {
 		return nil
 	}
+	// Two of its blocks can tell: the one nearest to the head's height, and the last.
 	first, last := commit.Proposals[0].Height, commit.Certificate.Tip.Height
-	for _, height := range []ledger.Height{min(max(head.Certificate.Tip.Height, first), last), last} {
+	nearest := min(max(head.Certificate.Tip.Height, first), last)
+	for _, height := range []ledger.Height{nearest, last} {
 		if rest := commit.Proposals[height-first:]; v.lineage.Diverge(&head.Proposals[0].Header, &rest[0].Header) {
 			conflict := &audit.Conflict{head, {Proposals: rest, Certificate: commit.Certificate}}
 			if audit.Era(commit) < audit.Era(head) {
@@ -77,7 +79,8 @@ func (v *verifier) compare(commit *ledger.Commit) error {
 
 var errStale = errors.New("it is on a branch that a recovery has given up")
 
-// witness adds a commit, unless it is nil, to those that nodes are asked about, and returns them all.
+// witness adds the head, and commit unless it is nil, to the recent heads that nodes are asked
+// to compare with their logs. It returns them all.
 func (v *verifier) witness(commit *ledger.Commit) []*ledger.Commit {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -89,7 +92,8 @@ func (v *verifier) witness(commit *ledger.Commit) []*ledger.Commit {
 	return v.witnessed
 }
 
-// headersOf begins with genesis, so that even a new client asks to be shown a fork.
+// headersOf encodes the heads for a request. The list begins with genesis, so that even a new
+// client sends one, and is told of any fork that the node knows of.
 func (v *verifier) headersOf(commits []*ledger.Commit) [][]byte {
 	start := v.lineage.Start()
 	headers := [][]byte{ledger.Marshal(&start.Header)}
@@ -99,8 +103,8 @@ func (v *verifier) headersOf(commits []*ledger.Commit) [][]byte {
 	return headers
 }
 
-// judge returns the error for an exhibit that a node sent in place of its head.
-// A node's mere word for a fork is a reason to use another node.
+// judge returns the error for an exhibit that a node sent in place of its head. If the exhibit
+// does not prove a fork, the error only moves the client on to another node.
 func (v *verifier) judge(exhibit []byte, ours []*ledger.Commit) error {
 	theirs, err := audit.ReadExhibit(v.lineage, exhibit)
 	if err != nil {
@@ -126,6 +130,7 @@ func (v *verifier) forked(conflict *audit.Conflict, abandoned bool) error {
 	return v.fork.Load()
 }
 
+// onFork saves the evidence beside the cache file, and hands it to the cluster.
 func (c *Client) onFork(e *ForkError) {
 	if c.nodes.cacheFile != "" {
 		id := sha256.Sum256(e.Evidence)
@@ -155,7 +160,8 @@ func (c *Client) tell(ctx context.Context, report *api.ReportRequest) error {
 	for i := range errs {
 		calls.Go(func() { _, errs[i] = nodes[i].link().Report(ctx, report) })
 	}
-	if calls.Wait(); slices.Contains(errs, nil) {
+	calls.Wait()
+	if slices.Contains(errs, nil) {
 		return nil
 	}
 	for _, err := range errs {
@@ -181,13 +187,13 @@ func (c *Client) Report(ctx context.Context, proofs ledger.Verdict) error {
 	return c.tell(ctx, report)
 }
 
-// recall takes for the head the highest commit of an earlier client's evidence.
-func (v *verifier) recall(bundle io.Reader) error {
+// startFrom makes the highest commit in an earlier client's evidence this client's head.
+func (v *verifier) startFrom(bundle io.Reader) error {
 	var highest *ledger.Commit
 	_, err := audit.ReadBundle(bundle, func(r audit.Record) {
 		switch c := r.Commit; {
 		case r.Charter != nil:
-			_ = v.lineage.Add(r.Charter) // one that is needed is missed below
+			_ = v.lineage.Add(r.Charter) // if a bad one matters, CheckCommit fails below
 		case c == nil || len(c.Proposals) == 0 || c.Certificate.Tip != c.Proposals[len(c.Proposals)-1].Tip():
 		case highest == nil || c.Certificate.Tip.Height > highest.Certificate.Tip.Height:
 			highest = c

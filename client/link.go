@@ -28,8 +28,8 @@ type link struct {
 	admin api.AdminClient
 }
 
-// newLink returns a link whose sockets are closed when ctx ends. Nothing less
-// frees a stream whose node has stopped reading. If name is set, only that node may answer.
+// newLink returns a link whose sockets are closed when ctx ends. Only closing
+// them frees a stream whose node has stopped reading. If name is set, only that node may answer.
 func (c *Client) newLink(ctx context.Context, address, name string) link {
 	config := c.tls.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {

@@ -10,7 +10,7 @@ import (
 
 const (
 	hedgeDelay     = 300 * time.Millisecond // before the next node is tried as well
-	reserveDelay   = 2 * time.Second        // before spares and leavers are, while better nodes may yet answer
+	reserveDelay   = 2 * time.Second        // before spares and leavers are tried, unless no better node may yet answer
 	attemptTimeout = 5 * time.Second
 	maxAttempts    = 8 // at once
 )
@@ -22,10 +22,10 @@ type answer[T any] struct {
 	err   error
 }
 
-// pick tries the nodes that suit, best first and over and over, until one
-// succeeds or gives a final error. A slow attempt is not given up, but joined by
-// the next, so that a paused node costs little and a slow cluster is not hounded.
-// The context of the attempt that wins lasts as long as ctx.
+// pick tries the nodes that suit, best first and over and over, until one succeeds or gives a
+// final error. A slow attempt goes on while the next node is tried beside it. So a paused node
+// costs little time, and a slow cluster is not sent the same call again and again. The
+// context of the attempt that wins lasts as long as ctx.
 func pick[T any](ctx context.Context, d *directory, suits filter, try func(context.Context, *node) (T, error)) answer[T] {
 	answers := make(chan answer[T], maxAttempts)
 	attempts := map[*node]context.CancelFunc{}

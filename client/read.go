@@ -69,16 +69,20 @@ func (c *Client) Read(ctx context.Context, query Query) iter.Seq2[Entry, error] 
 type reader struct {
 	client  *Client
 	query   Query
-	dog     *watchdog
+	dog     *watchdog // ends the whole read
 	yield   func(Entry, error) bool
-	silence time.Duration
-	yielded uint64 // by a filtered read
+	silence time.Duration // how long one node may give nothing before it is left
+	yielded uint64        // entries so far; only a filtered read counts them
 
-	next, stop ledger.Position
-	anchor     *ledger.Header // of the block that held the last entry yielded
-	proof      ledger.Commit  // that begins with the anchor
+	next, stop ledger.Position // what is left to read
+
+	// The anchor is the block that held the last entry yielded. The next node must have
+	// the same one, so that a read never passes from one branch of a fork to another.
+	anchor *ledger.Header
+	proof  ledger.Commit // that the anchor is committed
 }
 
+// run fixes the range, and reads from one node after another until it is done.
 func (r *reader) run(ctx context.Context) error {
 	c, query, read := r.client, r.query, r.readFrom
 	if query.filtered() {
@@ -94,7 +98,8 @@ func (r *reader) run(ctx context.Context) error {
 	// The range is fixed here, from a verified head, so any node can finish it.
 	head := c.verifier.latest()
 	r.next, r.stop = query.bounds(head.End())
-	for r.dog.feed(); r.next < r.stop; {
+	r.dog.feed()
+	for r.next < r.stop {
 		from := r.next
 		err := read(ctx, source.node.link())
 		switch {
@@ -108,13 +113,15 @@ func (r *reader) run(ctx context.Context) error {
 			r.silence = min(2*r.silence, maxReadSilence)
 		}
 		err = c.nodes.blame(source.node, err)
-		if source = c.pickByEnd(ctx, anyNode, false); source.err != nil {
+		source = c.pickByEnd(ctx, anyNode, false)
+		if source.err != nil {
 			return noting(source.err, err)
 		}
 	}
 	return nil
 }
 
+// bounds returns the positions to read, given the log's length.
 func (q Query) bounds(end ledger.Position) (from, stop ledger.Position) {
 	from, stop = q.From, end
 	if q.Last > 0 {
@@ -160,7 +167,7 @@ func (r *reader) readFrom(ctx context.Context, from link) error {
 		} else if head := r.client.verifier.latest(); head.End() > r.next {
 			continue // a sign of life is no progress while the node holds entries back
 		}
-		r.dog.rest() // the caller's time is not the cluster's
+		r.dog.rest() // time that the caller takes does not count against the cluster
 		silence.rest()
 		if err := r.emit(span.value); err != nil || r.next >= r.stop {
 			return err
@@ -193,6 +200,7 @@ func (r *reader) join(last *ledger.Header, span *ledger.Span, start ledger.Posit
 	return nil
 }
 
+// emit yields the entries of a verified span that are next. If the caller stops, so does the read.
 func (r *reader) emit(span *ledger.Span) error {
 	var entry Entry
 	commit := span.Commit(0) // a copy, so as not to keep the span
@@ -201,7 +209,8 @@ func (r *reader) emit(span *ledger.Span) error {
 			continue
 		}
 		r.proof = ledger.Commit{Proposals: commit.Proposals[i:], Certificate: commit.Certificate}
-		for r.anchor = &commit.Proposals[i].Header; r.next < min(b.End(), r.stop); r.next++ {
+		r.anchor = &commit.Proposals[i].Header
+		for ; r.next < min(b.End(), r.stop); r.next++ {
 			entry = Entry{Position: r.next}
 			if err := ledger.Unmarshal(b.Entries[r.next-b.First], &entry.Entry); err != nil {
 				return fmt.Errorf("position %d: %w", r.next, err)
@@ -214,8 +223,9 @@ func (r *reader) emit(span *ledger.Span) error {
 	return nil
 }
 
-// receiveSpans sends, in order, a channel for each response, on which its span
-// comes once it is verified. The last one carries an error, unless ctx has ended.
+// receiveSpans verifies several spans at once, yet keeps their order: for each response it sends
+// a channel, on which the span comes once it is verified. The last one carries an error,
+// unless ctx has ended.
 func (c *Client) receiveSpans(ctx context.Context, from link, request *api.ReadRequest, spans chan<- chan answer[*ledger.Span]) {
 	defer close(spans)
 	queue := func(check func() (*ledger.Span, error)) bool {
@@ -245,7 +255,7 @@ func (c *Client) receiveSpans(ctx context.Context, from link, request *api.ReadR
 	queue(func() (*ledger.Span, error) { return nil, callError(err) })
 }
 
-// span decodes and verifies a span. No bytes stand for one with no blocks.
+// span decodes and verifies a span. An empty response is a sign of life, and has no blocks.
 func (v *verifier) span(ctx context.Context, from link, encoded []byte) (*ledger.Span, error) {
 	span := new(ledger.Span)
 	if len(encoded) == 0 {

@@ -121,7 +121,8 @@ func (c *Client) views(ctx context.Context) ([]view, error) {
 			}
 			continue
 		}
-		if views = append(views, v); v.value.GetFresh() && (leads(v.value) || c.options.Node != "") {
+		views = append(views, v)
+		if v.value.GetFresh() && (leads(v.value) || c.options.Node != "") {
 			break
 		}
 		time.AfterFunc(statusGrace, cancel)

@@ -62,6 +62,7 @@ func (v *verifier) check(ctx context.Context, from link, commit *ledger.Commit) 
 	return nil
 }
 
+// advance makes the last block of a verified commit the head, if it is higher.
 func (v *verifier) advance(commit *ledger.Commit) {
 	last := commit.Proposals[len(commit.Proposals)-1:]
 	h := &last[0].Header
@@ -82,7 +83,7 @@ func (v *verifier) latest() ledger.Header {
 	return v.head
 }
 
-// fetch adds the charters that lead from after a round to the given one.
+// fetch asks a node for the charters that lead to the given one, and whose rounds are above after.
 func (v *verifier) fetch(ctx context.Context, from link, charter ledger.Hash, after ledger.Round) error {
 	for more := true; more; {
 		page, err := from.Lineage(ctx, &api.LineageRequest{Charter: charter[:], After: ledger.Marshal(&after)})

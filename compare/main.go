@@ -97,42 +97,9 @@ func run(ctx context.Context, sys system) error {
 	if err != nil {
 		return fmt.Errorf("start: %w", err)
 	}
-	var followers []int
-	for i := range p.count() {
-		if i != leader {
-			followers = append(followers, i)
-		}
-	}
-	// Clients use the leader, the shortest path. For "kill" they use the survivors,
-	// so that the gap is the cluster's and not a client's reconnect policy.
-	targets := []int{leader}
-	inject := func() error { return nil }
-	switch *fault {
-	case "":
-	case "kill":
-		targets = followers
-		inject = func() error {
-			l, err := sys.Leader(ctx)
-			if err == nil {
-				p.kill(l)
-			}
-			return err
-		}
-	case "replace":
-		r, ok := sys.(replacer)
-		if !ok {
-			return errors.New("this system has no Replace")
-		}
-		inject = func() error {
-			for _, old := range followers[:2] {
-				if err := r.Replace(ctx, old); err != nil {
-					return err
-				}
-			}
-			return nil
-		}
-	default:
-		return fmt.Errorf("unknown -fault %q", *fault)
+	targets, inject, err := planFault(ctx, sys, p, leader)
+	if err != nil {
+		return err
 	}
 	if err := sys.Connect(targets); err != nil {
 		return err
@@ -151,6 +118,48 @@ func run(ctx context.Context, sys system) error {
 		return fmt.Errorf("%d records acknowledged but only %d stored", acked, stored)
 	}
 	return nil
+}
+
+// planFault returns the members that clients should use, and the function that causes -fault.
+// Clients use the leader, the shortest path. For "kill" they use the survivors,
+// so that the gap is the cluster's and not a client's reconnect policy.
+func planFault(ctx context.Context, sys system, p *procs, leader int) (targets []int, inject func() error, err error) {
+	var followers []int
+	for i := range p.count() {
+		if i != leader {
+			followers = append(followers, i)
+		}
+	}
+	targets = []int{leader}
+	inject = func() error { return nil }
+	switch *fault {
+	case "":
+	case "kill":
+		targets = followers
+		inject = func() error {
+			l, err := sys.Leader(ctx)
+			if err == nil {
+				p.kill(l)
+			}
+			return err
+		}
+	case "replace":
+		r, ok := sys.(replacer)
+		if !ok {
+			return nil, nil, errors.New("this system has no Replace")
+		}
+		inject = func() error {
+			for _, old := range followers[:2] {
+				if err := r.Replace(ctx, old); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+	default:
+		return nil, nil, fmt.Errorf("unknown -fault %q", *fault)
+	}
+	return targets, inject, nil
 }
 
 // retry calls f until it succeeds or ctx ends.

@@ -105,7 +105,8 @@ func (c *Codec) Fixed(b []byte) {
 func Uint64[T ~uint64](c *Codec, v *T) {
 	var b [8]byte
 	binary.BigEndian.PutUint64(b[:], uint64(*v))
-	if c.Fixed(b[:]); c.Decoding() {
+	c.Fixed(b[:])
+	if c.Decoding() {
 		*v = T(binary.BigEndian.Uint64(b[:]))
 	}
 }
@@ -113,7 +114,8 @@ func Uint64[T ~uint64](c *Codec, v *T) {
 // Byte codes one byte.
 func Byte[T ~uint8](c *Codec, v *T) {
 	b := [1]byte{uint8(*v)}
-	if c.Fixed(b[:]); c.Decoding() {
+	c.Fixed(b[:])
+	if c.Decoding() {
 		*v = T(b[0])
 	}
 }
@@ -124,7 +126,8 @@ func (c *Codec) Bool(v *bool) {
 	if *v {
 		b = 1
 	}
-	if Byte(c, &b); b > 1 {
+	Byte(c, &b)
+	if b > 1 {
 		c.Reject("flag is neither 0 nor 1")
 	} else if c.Decoding() {
 		*v = b == 1
@@ -210,7 +213,8 @@ func Pointers[T any, P CoderOf[T]](c *Codec, list *[]*T) {
 // Optional codes a flag, and then the value if there is one.
 func Optional[T any, P CoderOf[T]](c *Codec, v **T) {
 	present := *v != nil
-	if c.Bool(&present); present {
+	c.Bool(&present)
+	if present {
 		Pointer[T, P](c, v)
 	}
 }

@@ -28,7 +28,8 @@ func (e *Excerpt) message(log Hash) []byte {
 }
 
 func (e *Excerpt) codeSigned(c *Codec) {
-	if e.codeClaim(c); e.lists() {
+	e.codeClaim(c)
+	if e.lists() {
 		Uint64(c, &e.ListCount)
 		e.ListRoot.Code(c)
 	}

@@ -70,7 +70,8 @@ func (s *Statement) Message(log Hash) []byte {
 
 func (s *Statement) Code(c *Codec) {
 	Byte(c, &s.Kind)
-	if s.codeClaim(c); s.lists() {
+	s.codeClaim(c)
+	if s.lists() {
 		List(c, &s.Listed)
 	}
 	s.Signature.Code(c)

@@ -73,7 +73,8 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 	a.client, a.out, a.json = c, newPromptWriter(cmd.OutOrStdout()), cli.JSON(cmd)
 	first := a.next
 	done := func(receipt *ledger.Receipt, err error) {
-		if a.onResult(receipt, err); a.failure != nil {
+		a.onResult(receipt, err)
+		if a.failure != nil {
 			stop()
 		}
 	}
@@ -155,7 +156,8 @@ func eachLine(r io.Reader, visit func(line []byte) error) error {
 		if last && len(line) == 0 {
 			return nil
 		}
-		switch line = bytes.TrimSuffix(line, []byte("\n")); {
+		line = bytes.TrimSuffix(line, []byte("\n"))
+		switch {
 		case len(line) > ledger.MaxPayloadBytes:
 			return cli.Usagef("line %d is too large: a payload has at most %d bytes (1 MiB); nothing from there on was sent", number, ledger.MaxPayloadBytes)
 		case err != nil && !last:

@@ -52,7 +52,8 @@ func auditCommand() *cobra.Command {
 // heights is the part of a long log that one audit takes in.
 type heights struct{ from, to ledger.Height }
 
-// cut leaves charters whole, since every part needs them.
+// cut drops the proposals and the certificate that are outside the heights. It leaves
+// charters alone, because an audit of any part needs all of them.
 func (h heights) cut(r audit.Record) audit.Record {
 	outside := func(height ledger.Height) bool { return height < h.from || h.to > 0 && height > h.to }
 	if c := r.Commit; c != nil {
@@ -64,8 +65,8 @@ func (h heights) cut(r audit.Record) audit.Record {
 	return r
 }
 
-// conclude reports an audit. A fork outranks a source that could not be read,
-// but such a source means that the audit is not clean.
+// conclude prints the report, saves any proof, and picks the exit code. A fork outranks a
+// source that could not be read, but with such a source the audit is never clean.
 func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) error {
 	named := audit.Findings(r.Verdict)
 	result := map[string]any{

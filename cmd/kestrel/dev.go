@@ -47,7 +47,8 @@ func (f *devFlags) upCommand() *cobra.Command {
 		Short: "Make a cluster, or start an existing one again",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if o.Dir = f.dir; dev.Exists(o.Dir) {
+			o.Dir = f.dir
+			if dev.Exists(o.Dir) {
 				cli.Progress(cmd, "Starting the cluster in %s again, with the nodes and settings that it has.", o.Dir)
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)

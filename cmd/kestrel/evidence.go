@@ -74,7 +74,7 @@ func export(from *sources, names []string, path string) error {
 	return cli.Print(from.cmd, map[string]any{"blocks": blocks}, "Added the evidence of %d blocks to %s.", blocks, path)
 }
 
-// openBundle only ever appends, so that no evidence is lost by a slip.
+// openBundle opens a bundle for appending, so that a mistyped name overwrites no evidence.
 func openBundle(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644) //nolint:gosec // it holds no patient data
 	return file, cli.Exit(cli.ExitUsage, err)

@@ -14,13 +14,19 @@ func main() { os.Exit(cli.Main(rootCommand())) }
 
 func rootCommand() *cobra.Command {
 	return cli.Root("kestrel", "A replicated order log that keeps going while its members are replaced",
-		demoCommand(), benchCommand(), consoleCommand(),
-		devCommand(),
+		// Trying it out.
+		demoCommand(), devCommand(), benchCommand(),
+		// Setting up.
 		consortiumCommand(),
 		cli.Group("node", "Set up and run a node", nodeInitCommand(), noderun.Command(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
-		appendCommand(), readCommand(), statusCommand(), memberCommand(), vouchCommand(), revokeCommand(), actionsCommand(),
-		verifyCommand(), auditCommand(), orphansCommand(), cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),
+		// Using the log.
+		appendCommand(), readCommand(),
+		// Operating.
+		statusCommand(), consoleCommand(), memberCommand(), vouchCommand(), revokeCommand(), actionsCommand(),
+		// Checking and blaming.
+		verifyCommand(), auditCommand(), orphansCommand(),
+		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),
 		versionCommand(),
 	)
 }

@@ -29,11 +29,11 @@ again to go on watching.`,
 		Args:    cobra.MinimumNArgs(1),
 		PreRunE: func(_ *cobra.Command, args []string) error {
 			for _, arg := range args {
-				old, heir, _ := strings.Cut(arg, "=")
-				if old == "" || heir == "" {
+				old, newcomer, _ := strings.Cut(arg, "=")
+				if old == "" || newcomer == "" {
 					return fmt.Errorf("%q is not of the form OLD=NEW", arg)
 				}
-				swaps = append(swaps, client.Swap{Old: old, New: heir})
+				swaps = append(swaps, client.Swap{Old: old, New: newcomer})
 			}
 			return nil
 		},

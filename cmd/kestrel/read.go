@@ -50,33 +50,36 @@ func readCommand() *cobra.Command {
 	flags.StringVar(&receipts, "receipts", "", "with --hospital or --key, save each entry's proof as `DIR`/POSITION.json")
 	flags.BoolVar(&raw, "raw", false, "print only payloads, one a line")
 	cmd.MarkFlagsMutuallyExclusive("from", "last")
-	return withClient(cmd, func(c *client.Client, _ []string) error {
-		out, show := newPromptWriter(cmd.OutOrStdout()), showEntry
-		if raw {
-			show = showPayload
-		} else if cli.JSON(cmd) {
-			show = func(w io.Writer, e *client.Entry) error { return json.NewEncoder(w).Encode(e) }
+	return withClient(cmd, func(c *client.Client, _ []string) error { return read(cmd, c, query, raw, receipts) })
+}
+
+// read prints the entries, and saves their receipts in a folder if one is named.
+func read(cmd *cobra.Command, c *client.Client, query client.Query, raw bool, receipts string) error {
+	out, show := newPromptWriter(cmd.OutOrStdout()), showEntry
+	if raw {
+		show = showPayload
+	} else if cli.JSON(cmd) {
+		show = func(w io.Writer, e *client.Entry) error { return json.NewEncoder(w).Encode(e) }
+	}
+	if receipts != "" {
+		if err := os.MkdirAll(receipts, 0o700); err != nil {
+			return cli.Exit(cli.ExitUsage, err)
 		}
-		if receipts != "" {
-			if err := os.MkdirAll(receipts, 0o700); err != nil {
-				return cli.Exit(cli.ExitUsage, err)
-			}
+	}
+	for entry, err := range c.Read(cmd.Context(), query) {
+		if err == nil && receipts != "" {
+			err = saveReceipt(receipts, c.WithLineage(entry.Receipt))
 		}
-		for entry, err := range c.Read(cmd.Context(), query) {
-			if err == nil && receipts != "" {
-				err = saveReceipt(receipts, c.WithLineage(entry.Receipt))
-			}
-			if err == nil {
-				err = show(out, &entry)
-			} else if query.Follow && cmd.Context().Err() != nil {
-				break // an interrupt is how following ends
-			}
-			if err != nil {
-				return cmp.Or(err, out.Flush())
-			}
+		if err == nil {
+			err = show(out, &entry)
+		} else if query.Follow && cmd.Context().Err() != nil {
+			break // an interrupt is how following ends
 		}
-		return out.Flush()
-	})
+		if err != nil {
+			return cmp.Or(err, out.Flush())
+		}
+	}
+	return out.Flush()
 }
 
 // showEntry quotes what writers chose, so that none can send codes to a terminal.

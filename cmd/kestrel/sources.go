@@ -42,7 +42,7 @@ type sources struct {
 	flags *clientFlags
 	log   ledger.Hash
 	each  func(audit.Record)
-	skip  os.FileInfo // the bundle being written, if any, which would never end
+	skip  os.FileInfo // the bundle being written, if any: reading it too would never end
 
 	failed error // the first failure, with its exit code
 }
@@ -62,6 +62,7 @@ func (s *sources) read(names []string) {
 	}
 }
 
+// note reports a source that could not be read, and keeps the first such error.
 func (s *sources) note(name string, err error) {
 	if err == nil {
 		return
@@ -106,8 +107,9 @@ func (s *sources) readBundle(name string, r io.Reader) error {
 	return err
 }
 
-// readPath passes over what is not evidence, unless the user named it. Links to
-// folders are followed only then too, so that there can be no loop.
+// readPath reads a file or a folder. named says that the user gave this very path. Only then is
+// it an error if a file is not evidence, and only then is a link to a folder followed, so
+// that there can be no loop.
 func (s *sources) readPath(path string, named bool) error {
 	info, err := os.Stat(path)
 	switch {
@@ -125,6 +127,7 @@ func (s *sources) readPath(path string, named bool) error {
 	return s.cmd.Context().Err()
 }
 
+// readFolder reads a data folder with its alarm, or else everything in any other folder.
 func (s *sources) readFolder(dir string) error {
 	if err := store.ReadEvidence(dir, s.log, s.add); !errors.Is(err, store.ErrNoData) {
 		if alarm := s.readPath(filepath.Join(dir, watch.Folder), false); !errors.Is(alarm, fs.ErrNotExist) {
@@ -190,7 +193,7 @@ func (s *sources) readReceipt(data []byte) error {
 		s.each(audit.Record{Charter: c})
 	}
 	s.each(audit.Record{Commit: &receipt.Commit})
-	if !holds { // a doctored receipt looks like a fork to whoever has it, so say that it is none
+	if !holds { // a doctored receipt looks like a fork to whoever holds it, so say what is really wrong
 		return errors.New("its entry is not the one that was signed for")
 	}
 	return nil

@@ -140,7 +140,8 @@ func (a *Archive) list(ctx context.Context, kind string, after store.Range) ([]s
 			var v store.Range
 			var d [4]ledger.Height
 			_, err := fmt.Sscanf(last, a.dir(kind)+"/"+volumeFormat, &d[0], &d[1], &d[2], &d[3], &v.Low)
-			if v.High = d[0]*1e9 + d[1]*1e6 + d[2]*1e3 + d[3]; err == nil && v.Low > 0 && v.Len() > 0 && a.name(kind, v) == last {
+			v.High = d[0]*1e9 + d[1]*1e6 + d[2]*1e3 + d[3]
+			if err == nil && v.Low > 0 && v.Len() > 0 && a.name(kind, v) == last {
 				volumes = append(volumes, v)
 			}
 		}

@@ -70,7 +70,8 @@ func (b *s3) list(ctx context.Context, dir, after string, limit int) ([]string, 
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		if names = append(names, strings.TrimPrefix(object.Key, b.prefix)); len(names) == limit {
+		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
+		if len(names) == limit {
 			break
 		}
 	}

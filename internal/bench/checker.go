@@ -49,11 +49,11 @@ func (m *mark) raise(to ledger.Position) {
 
 type writerName struct{ origin, id string }
 
-// A track follows one writer. Each has its own lock, because one for all held the load to 220,000 a second.
+// A track follows one writer. Each has its own lock: a single lock capped the load at 220,000 a second.
 type track struct {
 	writerName
 	mu         sync.Mutex
-	sent, seen uint64 // the highest sequence numbers
+	sent, seen uint64 // the highest sequence number that was sent, and that the reader has seen
 	pending    map[uint64]trace
 }
 
@@ -139,6 +139,7 @@ func (c *checker) see(e *client.Entry) {
 	c.update(t, e.Sequence, a)
 }
 
+// update saves what is known of an append, or judges and forgets it once both sides are in.
 func (c *checker) update(t *track, sequence uint64, a trace) {
 	if !a.acked || !a.seen {
 		t.pending[sequence] = a
@@ -184,10 +185,12 @@ func (c *checker) fault(t *track, sequence uint64, a *trace, format string, args
 	}
 }
 
+// find counts a fault, and describes it if it is one of the first few.
 func (c *checker) find(count *uint64, format string, args ...any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if *count++; len(c.verdict.Findings) < maxFindings {
+	*count++
+	if len(c.verdict.Findings) < maxFindings {
 		c.verdict.Findings = append(c.verdict.Findings, fmt.Sprintf(format, args...))
 	}
 }

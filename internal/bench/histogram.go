@@ -45,7 +45,8 @@ func (h *histogram) merge(other *histogram) {
 func (h *histogram) percentile(percent uint64) time.Duration {
 	rank, seen := (h.count*percent+99)/100, uint64(0)
 	for bucket, times := range h.buckets {
-		if seen += times; seen >= rank {
+		seen += times
+		if seen >= rank {
 			return min(ceilingOf(bucket), h.longest)
 		}
 	}

@@ -53,7 +53,8 @@ func (h *history) answered(line *appendLine, receipt *ledger.Receipt, err error)
 	if h == nil {
 		return
 	}
-	if line.End, line.Error = h.file.Now(), historyfile.Word(err); err == nil {
+	line.End, line.Error = h.file.Now(), historyfile.Word(err)
+	if err == nil {
 		line.Position = &receipt.Position
 	}
 	h.file.Write(line)

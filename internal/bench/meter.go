@@ -69,7 +69,8 @@ func (m *meter) ack(due, at time.Duration) {
 	grown(&m.waits, int(due/time.Second)).add(at-due, 1)
 	grown(&m.ticks, int(due/tickLength)).served++
 	t := grown(&m.ticks, int(at/tickLength))
-	if t.acked++; t.acked == 1 {
+	t.acked++
+	if t.acked == 1 {
 		t.first, t.oldest = at, due
 	}
 	t.first, t.last, t.oldest = min(t.first, at), max(t.last, at), min(t.oldest, due)
@@ -118,7 +119,7 @@ func (m *meter) figures(duration, deadline time.Duration) (Figures, []Second) {
 	return f, seconds
 }
 
-// A running total holds, at i, the count of all the ticks before tick i.
+// A runningTotal holds, at i, the count of all the ticks before tick i.
 type runningTotal []uint64
 
 func (r runningTotal) before(t time.Duration) uint64 { return r[min(int(t/tickLength), len(r)-1)] }

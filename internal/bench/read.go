@@ -29,7 +29,8 @@ func (l *Load) follow(ctx context.Context, from ledger.Position) {
 			break
 		}
 		l.history.read(&e)
-		if l.checker.see(&e); len(l.config.Watch) == 0 {
+		l.checker.see(&e)
+		if len(l.config.Watch) == 0 {
 			l.delivery.read(0, e.Position, l.Elapsed)
 		}
 	}
@@ -70,7 +71,8 @@ func (l *Load) readFresh(ctx context.Context, c connection) (ledger.Position, er
 	acked := l.checker.acked.get()
 	start := l.Elapsed()
 	last, err := lastEntry(ctx, c)
-	if l.history.fresh(start, last, err); err == nil {
+	l.history.fresh(start, last, err)
+	if err == nil {
 		l.checker.fresh(acked, after(last))
 	}
 	return after(last), err

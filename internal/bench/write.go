@@ -13,7 +13,7 @@ import (
 
 const (
 	// laneBacklog bounds the appends that wait for one client. Beyond it the
-	// schedule waits too, and what it then hands out late is still due on time.
+	// schedule waits too. Waits still run from when each append was due.
 	laneBacklog = 1 << 16
 
 	// With no set rate, the next append is due whenever fewer than maxInFlight are

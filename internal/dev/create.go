@@ -196,7 +196,8 @@ func (c *Cluster) writeSeeds() error {
 		if err != nil {
 			return err
 		}
-		if files[name] = f; !f.Replica && !f.GatewayOnly {
+		files[name] = f
+		if !f.Replica && !f.GatewayOnly {
 			seeds = append(seeds, f.Peer.Advertise)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"time"
@@ -39,6 +40,13 @@ func NewKey() ed25519.PrivateKey {
 	seed := make([]byte, ed25519.SeedSize)
 	rand.Read(seed)
 	return ed25519.NewKeyFromSeed(seed)
+}
+
+// NewLife draws a life for a node.
+func NewLife() ledger.Life {
+	var b [8]byte
+	rand.Read(b[:])
+	return ledger.Life(binary.BigEndian.Uint64(b[:]))
 }
 
 // NewAuthority founds a consortium on a root key.

@@ -43,7 +43,8 @@ func (c *Credentials) Current() (*x509.Certificate, error) {
 		return r.current, nil
 	}
 	renewed, err := c.readRenewal(r.path)
-	if r.text, r.refused = text, err; err == nil {
+	r.text, r.refused = text, err
+	if err == nil {
 		r.current = renewed
 	}
 	return r.current, err

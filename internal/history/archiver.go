@@ -165,7 +165,8 @@ func (a *archiver) upload(ctx context.Context, next ledger.Height, flush bool) (
 	var volumes []archive.Spans
 	for full := true; full && len(volumes) < volumesAtOnce; {
 		var spans archive.Spans
-		if spans, full = a.cut(next); full || flush && len(spans) > 0 {
+		spans, full = a.cut(next)
+		if full || flush && len(spans) > 0 {
 			volumes, next = append(volumes, spans), spans.Heights().High+1
 		}
 	}

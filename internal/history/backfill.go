@@ -109,7 +109,8 @@ func (b *backfill) fillEvidence(ctx context.Context, hole store.Range) error {
 	}
 	if err != nil {
 		// The proposals may be whole here, and only a certificate between them lost.
-		if evidence, _ = b.store.Evidence(hole); evidence == nil || check(evidence) != nil {
+		evidence, _ = b.store.Evidence(hole)
+		if evidence == nil || check(evidence) != nil {
 			return err
 		}
 	}

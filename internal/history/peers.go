@@ -141,7 +141,8 @@ func ask[T any, P ledger.CoderOf[T]](ctx context.Context, h *History, kind frame
 			h.peers.demote(awaited[len(awaited)-1])
 			continue
 		}
-		if awaited = slices.DeleteFunc(awaited, func(k ledger.Key) bool { return k == a.from }); !a.found {
+		awaited = slices.DeleteFunc(awaited, func(k ledger.Key) bool { return k == a.from })
+		if !a.found {
 			continue
 		}
 		v := new(T)

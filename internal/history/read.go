@@ -42,7 +42,8 @@ func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes
 	var archiveErr error
 	archiveFirst := h.archive != nil && from < h.keepFrom()
 	if archiveFirst {
-		if span, archiveErr = h.readArchive(ctx, from, maxBytes); archiveErr == nil {
+		span, archiveErr = h.readArchive(ctx, from, maxBytes)
+		if archiveErr == nil {
 			return span, nil
 		}
 	}
@@ -68,7 +69,8 @@ func (h *History) readArchive(ctx context.Context, from ledger.Height, maxBytes 
 		if span.Certificate.Tip.Height < from {
 			continue
 		}
-		if maxBytes -= ledger.Size(&span); maxBytes < 0 && len(read.Blocks) > 0 {
+		maxBytes -= ledger.Size(&span)
+		if maxBytes < 0 && len(read.Blocks) > 0 {
 			break
 		}
 		read.Blocks = append(read.Blocks, span.Blocks[from-span.Blocks[0].Height:]...)
@@ -109,7 +111,8 @@ func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height,
 	var unreadable error
 	r := request{Heights: store.Range{Low: 1, High: committed.Height}, Position: p}
 	hint, err := ask(ctx, h, askHeight, r, func(hint *store.Range) error {
-		if unreadable = h.confirm(ctx, hint.Low, p); errors.Is(unreadable, errElsewhere) {
+		unreadable = h.confirm(ctx, hint.Low, p)
+		if errors.Is(unreadable, errElsewhere) {
 			return unreadable
 		}
 		return nil

@@ -5,8 +5,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/gateway"
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/paxos"
@@ -87,7 +86,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	parts, ctx := errgroup.WithContext(ctx)
 	n := &node{
 		machine: m, config: c, log: log, lineage: ledger.NewLineage(c.Genesis),
-		seat: ledger.Seat{Node: c.Credentials.Key, Life: drawLife()},
+		seat: ledger.Seat{Node: c.Credentials.Key, Life: enrol.NewLife()},
 		loop: newLoop(), started: make(chan struct{}), done: ctx.Done(),
 	}
 
@@ -146,12 +145,6 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 		parts.Go(func() error { n.greet(ctx, seed); return nil })
 	}
 	return parts.Wait()
-}
-
-func drawLife() ledger.Life {
-	var b [8]byte
-	rand.Read(b[:])
-	return ledger.Life(binary.BigEndian.Uint64(b[:]))
 }
 
 // begin starts the core from the disk, and waits until the disk knows the new seat.

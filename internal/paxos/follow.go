@@ -86,7 +86,8 @@ func (f *follower) keepEarly(b *state.Block) {
 
 // keepCertificate keeps a certificate whose block has not come, at the cost of the oldest such.
 func (f *follower) keepCertificate(certificate *ledger.Certificate) {
-	if f.certificates = append(f.certificates, certificate); len(f.certificates) > maxEarlyCertificates {
+	f.certificates = append(f.certificates, certificate)
+	if len(f.certificates) > maxEarlyCertificates {
 		f.certificates = slices.Delete(f.certificates, 0, 1)
 	}
 }

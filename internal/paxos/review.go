@@ -52,7 +52,8 @@ func (c *Core) review() {
 func (r *report) say(format string, args ...any) {
 	problem := fmt.Sprintf(format, args...)
 	problem = strings.ToValidUTF8(problem[:min(len(problem), ledger.MaxStringBytes)], "")
-	if r.healthyThrough = 0; len(r.problems) < maxProblems && !slices.Contains(r.problems, problem) {
+	r.healthyThrough = 0
+	if len(r.problems) < maxProblems && !slices.Contains(r.problems, problem) {
 		r.problems = append(slices.Clip(r.problems), problem)
 	}
 }
@@ -108,7 +109,8 @@ func (c *Core) reviewBid(r *report) {
 	for _, q := range b.short {
 		silent, recalled := slices.Clone(q.Of), ledger.Group{}
 		for _, s := range q.Statements {
-			if silent = slices.DeleteFunc(silent, func(seat ledger.Seat) bool { return seat == s.By }); s.Recalled {
+			silent = slices.DeleteFunc(silent, func(seat ledger.Seat) bool { return seat == s.By })
+			if s.Recalled {
 				recalled = append(recalled, s.By)
 			}
 		}

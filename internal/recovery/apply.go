@@ -32,7 +32,7 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir string) (Outc
 	if disk.Era() >= p.Era() {
 		return Outcome{Already: true}, s.Close()
 	}
-	// A disk with no memory may be one that has had this seat, and has lost what it signed from it.
+	// A disk with no memory gets no seat. It may have had this seat before, and lost the record of what it signed.
 	_, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
 	outcome := Outcome{Seated: named && disk.Memory != nil}
 	if !p.extends(s.Inventory()) {

@@ -21,7 +21,7 @@ const readBytes = 4 << 20
 // A Fate is what has become of an append that was committed on an abandoned branch.
 type Fate string
 
-// One that has the same position on both branches is no orphan.
+// The fates. An append that has the same position on both branches is no orphan, and has none.
 const (
 	Lost    Fate = "orphaned" // it is not in the log: review it, and send it again
 	Moved   Fate = "moved"    // it is in the log at another position: do not send it again
@@ -36,8 +36,8 @@ type Orphan struct {
 	ledger.Entry
 }
 
-// Orphans gathers what was committed on other branches than a recovered log's.
-// It believes only what is certified, so a liar's folder is as good as any.
+// Orphans gathers the appends that were committed on the branches that a recovery gave up.
+// It believes only what is certified, so a liar's folder is as good a source as any.
 type Orphans struct {
 	client  *client.Client
 	lineage *ledger.Lineage
@@ -77,7 +77,7 @@ func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) 
 	} else if latest == nil {
 		return nil, errors.New("the log has not gone on from a recovery, so no branch is abandoned")
 	}
-	// If this stops short, at a node that is still copying, more entries are compared than need be.
+	// The walk stops early if the node is still copying history. That only makes List compare more entries.
 	for hash, ok := latest.Base.Hash, true; ok; hash, ok = parents[hash] {
 		o.kept[hash] = true
 	}
@@ -90,15 +90,16 @@ func (o *Orphans) AddReceipt(r *ledger.Receipt) error {
 		return err
 	}
 	if block := &r.Commit.Proposals[0].Header; !o.kept[block.Hash()] {
-		o.part(block)
+		o.noteParting(block)
 		o.add(r.Position, r.Entry)
 	}
 	return nil
 }
 
-// part notes where the branch of an abandoned block may have parted. Without its
-// parent, that is known only to be after the last kept base in its lineage.
-func (o *Orphans) part(block *ledger.Header) {
+// noteParting lowers o.from to where an abandoned block's branch may have left the kept one.
+// If the block's parent was kept, that is the block itself. Otherwise all that is known is
+// that it comes after the last kept base in the block's lineage.
+func (o *Orphans) noteParting(block *ledger.Header) {
 	if o.kept[block.Parent] {
 		o.from = min(o.from, block.First)
 		return
@@ -124,7 +125,7 @@ func (o *Orphans) AddFolder(dir string) error {
 		return err
 	}
 	inventory := s.Inventory()
-	for _, run := range inventory.Proven { // each apart, for a node may have skipped from one branch to another
+	for _, run := range inventory.Proven { // one by one, because a node may have skipped from one branch to another
 		abandoned, err := o.abandoned(s, run)
 		if err != nil {
 			return err
@@ -139,7 +140,7 @@ func (o *Orphans) AddFolder(dir string) error {
 		if err != nil {
 			return err
 		}
-		o.part(&first.Header)
+		o.noteParting(&first.Header)
 		for _, hole := range inventory.Held.Holes(abandoned) {
 			o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks the entries of the abandoned %v", dir, hole))
 		}
@@ -213,6 +214,7 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	return orphans, nil
 }
 
+// search reads the log from a position, and marks the orphans that it finds there as moved.
 func (o *Orphans) search(ctx context.Context, from ledger.Position, byLeaf map[ledger.Hash][]*Orphan) error {
 	for e, err := range o.client.Read(ctx, client.Query{From: from, Fresh: true}) {
 		if err != nil {

@@ -9,14 +9,13 @@ package recovery
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/internal/store"
@@ -54,7 +53,7 @@ func Make(genesis *ledger.Genesis, root ed25519.PrivateKey, choice Choice) (*Pla
 	p := &Plan{Charters: disk.Charters, Snapshot: disk.Snapshot, Spans: disk.Committed}
 	base := p.replay(lineage)
 	top := base.Committed.Height
-	// Every other folder may be set aside, and the log must then do with this one.
+	// This folder must be whole, because every other one may be set aside.
 	holes := slices.Concat(inventory.Held.Holes(store.Range{Low: base.Roster.KeepFrom, High: top}), inventory.Proven.Holes(store.Range{Low: 1, High: top}))
 	switch {
 	case top == 0 || top != inventory.Top.Height:
@@ -78,9 +77,7 @@ func (c *Choice) recovery(base ledger.Tip, generation ledger.Generation) (paxos.
 	r := paxos.Recovery{Signed: ledger.Recovery{Base: base, Generation: generation, Proof: *c.Verdict[0]}}
 	var seats []ledger.Seat
 	for _, card := range c.Nodes {
-		var life [8]byte
-		rand.Read(life[:])
-		seats = append(seats, ledger.Seat{Node: card.Enrolment.Key, Life: ledger.Life(binary.BigEndian.Uint64(life[:]))})
+		seats = append(seats, ledger.Seat{Node: card.Enrolment.Key, Life: enrol.NewLife()})
 		r.Changes = append(r.Changes, state.Change{Kind: state.Admit, Card: card})
 	}
 	r.Signed.Matchmakers = ledger.NewGroup(seats...)

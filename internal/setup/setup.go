@@ -6,8 +6,6 @@
 package setup
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +16,6 @@ import (
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/store"
-	"example.com/kestrel/ledger"
 )
 
 // The files of a node's or a client's folder.
@@ -52,7 +49,7 @@ func InitNode(dir, name string, settings *config.File) error {
 	if err := settings.Check(); err != nil {
 		return inputError{err}
 	}
-	key, life := enrol.NewKey(), drawLife()
+	key, life := enrol.NewKey(), enrol.NewLife()
 	request, err := enrol.NewRequest(name, key,
 		&enrol.NodeRequest{Life: life, PeerAddress: settings.Peer.Advertise, ClientAddress: settings.Client.Advertise})
 	if err != nil {
@@ -107,10 +104,4 @@ func refuseToOverwrite(keyPath string) error {
 	default:
 		return err
 	}
-}
-
-func drawLife() ledger.Life {
-	var b [8]byte
-	rand.Read(b[:])
-	return ledger.Life(binary.BigEndian.Uint64(b[:]))
 }

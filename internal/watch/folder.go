@@ -58,7 +58,8 @@ func (w *Watch) save(alarm *Alarm) {
 	if err == nil {
 		err = errors.Join(w.write(forkFile(w.era()), alarm.exhibit), w.write(ProofFile, proofs))
 	}
-	if w.unsaved = err != nil; w.unsaved {
+	w.unsaved = err != nil
+	if w.unsaved {
 		w.config.Logger.Error("the alarm is not saved yet", "err", err)
 	}
 }

@@ -29,7 +29,8 @@ func (m *message) Code(c *ledger.Codec) {
 }
 
 func (b *beacon) Code(c *ledger.Codec) {
-	if ledger.List(c, &b.Heads); len(b.Heads) > MaxHeads {
+	ledger.List(c, &b.Heads)
+	if len(b.Heads) > MaxHeads {
 		c.Reject("a beacon with too many heads")
 	}
 	ledger.Uint64(c, &b.Era)

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"time"
+)
+
+// A watchdog ends a call that has gone for too long without progress.
+type watchdog struct {
+	timer *time.Timer
+	limit time.Duration
+}
+
+// watch returns a context that ends with the cause ErrUnavailable when the
+// watchdog has not been fed for limit, if that is not 0.
+func (c *Client) watch(ctx context.Context, limit time.Duration) (context.Context, *watchdog, context.CancelFunc) {
+	ctx, release := c.within(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	dog := &watchdog{limit: cmp.Or(limit, math.MaxInt64)}
+	dog.timer = time.AfterFunc(dog.limit, func() { cancel(stalled(limit)) })
+	return ctx, dog, func() {
+		dog.rest()
+		release()
+	}
+}
+
+// feed notes progress.
+func (d *watchdog) feed() { d.timer.Reset(d.limit) }
+
+// rest suspends the watchdog until it is next fed.
+func (d *watchdog) rest() { d.timer.Stop() }
+
+func stalled(limit time.Duration) error {
+	return fmt.Errorf("%w: no progress for %v", ErrUnavailable, limit)
+}
