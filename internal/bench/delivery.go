@@ -70,8 +70,8 @@ func (d *delivery) read(reader int, position ledger.Position, now func() time.Du
 	r.next.Store(uint64(position) + 1)
 }
 
-// figures are those of all the readers together, which must have stopped. What one never got waited until the end.
-func (d *delivery) figures(end time.Duration) (p50, p99, longest float64) {
+// report adds the figures of all the readers together, which must have stopped. What one never got waited until the end.
+func (d *delivery) report(r *Result, end time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var waits histogram
@@ -82,9 +82,13 @@ func (d *delivery) figures(end time.Duration) (p50, p99, longest float64) {
 				at = times[sample]
 			}
 			waits.add(at-due, 1)
+			if n := int(due / time.Second); n < len(r.Series) {
+				r.Series[n].DeliveryMaxMS = max(r.Series[n].DeliveryMaxMS, Milliseconds(at-due))
+			}
 		}
 	}
-	return Milliseconds(waits.percentile(50)), Milliseconds(waits.percentile(99)), Milliseconds(waits.longest)
+	r.DeliveryP50MS, r.DeliveryP99MS = Milliseconds(waits.percentile(50)), Milliseconds(waits.percentile(99))
+	r.DeliveryMaxMS = Milliseconds(waits.longest)
 }
 
 // watch follows the log at one node until ctx is done, and allows it no gap or repeat.

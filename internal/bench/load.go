@@ -137,7 +137,7 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 	r := &Result{Verdict: l.checker.finish(whole), failure: l.failure}
 	r.Figures, r.Series = l.meter.figures(l.duration(), l.deadline())
 	r.FreshReads, r.FreshP99MS = l.freshWaits.count, Milliseconds(l.freshWaits.percentile(99))
-	r.DeliveryP50MS, r.DeliveryP99MS, r.DeliveryMaxMS = l.delivery.figures(l.Elapsed())
+	l.delivery.report(r, l.Elapsed())
 	return r
 }
 

@@ -36,6 +36,8 @@ type Second struct {
 	P50MS   float64 `json:"p50_ms"`
 	P99MS   float64 `json:"p99_ms"`
 	MaxMS   float64 `json:"max_ms"`
+
+	DeliveryMaxMS float64 `json:"delivery_max_ms"` // 0 until the run is over
 }
 
 // A meter turns due times and acknowledgements, in any order, into figures.
