@@ -103,7 +103,7 @@ func TestIdleTimeIsNoGap(t *testing.T) {
 	if got.LongestGapMS != 7.25 {
 		t.Errorf("the longest gap is %v ms, want 7.25", got.LongestGapMS)
 	}
-	if series[1] != (Second{Second: 1}) || series[2] != (Second{2, 1, 1, 7.25, 7.25, 7.25}) {
+	if series[1] != (Second{Second: 1}) || series[2] != (Second{2, 1, 1, 7.25, 7.25, 7.25, 0}) {
 		t.Errorf("series: %+v", series)
 	}
 }
