@@ -18,6 +18,10 @@ const (
 
 	// Backfill stands aside while this much of the live log is waiting for the disk.
 	maxLiveBacklogBytes = 8 << 20
+
+	// A replica fetches this many pieces of a hole at once, since one link may not carry even the live log.
+	piecesAtOnce = 4
+	pieceBlocks  = 128
 )
 
 // A backfill fills holes from the top down. Each block is named by the parent
@@ -27,7 +31,7 @@ type backfill struct {
 	stuckSince time.Time
 }
 
-// step fills one piece of a hole, and then rests as long as it worked. That leaves the live
+// step fills the top of a hole. A node that votes then rests as long as it worked. That leaves the live
 // log at least half of whatever is scarce (disk, processor or network), with no rate to configure.
 func (b *backfill) step(ctx context.Context) time.Duration {
 	self := b.self()
@@ -43,25 +47,31 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 	if err == nil {
 		b.stuckSince = time.Time{}
 		b.report(holes, nil)
-		if filled {
-			return min(time.Since(began), maxRest)
+		switch {
+		case !filled:
+			return b.unhurried(backfillPoll)
+		case self.Relayed():
+			return 0
 		}
-		return b.unhurried(backfillPoll)
+		return min(time.Since(began), maxRest)
 	}
 	if b.stuckSince.IsZero() {
 		b.stuckSince = began
 	} else if time.Since(b.stuckSince) > stuckTime && ctx.Err() == nil {
 		b.report(holes, err)
 	}
-	return stuckPoll
+	return min(max(time.Since(b.stuckSince), backfillPoll), stuckPoll) // the peers may only be busy
 }
 
 // fillOne fills part of the highest hole that it can. Blocks come first, since they bring their evidence.
 func (b *backfill) fillOne(ctx context.Context) (filled bool, err error) {
 	inventory := b.store.Inventory()
-	top := inventory.Top.Height
+	top, fill := inventory.Top.Height, b.fillEntries
+	if b.config.Status().Relayed {
+		fill = b.fillPieces
+	}
 	for _, hole := range slices.Backward(inventory.Held.Holes(store.Range{Low: b.keepFrom(), High: top})) {
-		if err = b.fillEntries(ctx, hole); err == nil {
+		if err = fill(ctx, hole); err == nil {
 			return true, nil
 		}
 		err = fmt.Errorf("the entries of %v are missing here: %w", hole, err)
@@ -73,6 +83,34 @@ func (b *backfill) fillOne(ctx context.Context) (filled bool, err error) {
 		err = fmt.Errorf("the evidence of %v is missing here: %w", hole, err)
 	}
 	return false, err
+}
+
+// fillPieces gets the evidence for the top of a hole first. That names every block,
+// so that the pieces need not wait for each other. It fails only if it could fill nothing.
+func (b *backfill) fillPieces(ctx context.Context, hole store.Range) error {
+	hole = hole.Top(piecesAtOnce * pieceBlocks)
+	for _, unproven := range b.store.Inventory().Proven.Holes(hole) {
+		_ = b.fillEvidence(ctx, unproven) // the highest piece can do without
+	}
+	var pieces []store.Range
+	for rest := hole; rest.Len() > 0; rest.High = pieces[len(pieces)-1].Low - 1 {
+		pieces = append(pieces, rest.Top(pieceBlocks))
+	}
+	errs := together(pieces, func(piece store.Range) error {
+		first := b.fillEntries(ctx, piece)
+		for err := first; err == nil && ctx.Err() == nil && b.store.Backlog() <= maxLiveBacklogBytes; {
+			missing := b.store.Inventory().Held.Holes(store.Range{Low: max(piece.Low, b.keepFrom()), High: piece.High})
+			if len(missing) == 0 {
+				break
+			}
+			err = b.fillEntries(ctx, missing[len(missing)-1])
+		}
+		return first
+	})
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return errs[0]
 }
 
 // fillEntries fills the top of a hole from this disk, from a peer or from the archive, in that order.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type cluster struct {
 	log      *ledgertest.Log
 	nodes    []*node
 	keepFrom atomic.Uint64
+	replica  bool // the last node is one
 
 	mu      sync.Mutex
 	running map[ledger.Key]*node
@@ -111,7 +113,9 @@ func (c *cluster) start(i int, config Config) *node {
 func (n *node) status() *paxos.Status {
 	roster := *n.cluster.log.State.Roster
 	roster.KeepFrom = ledger.Height(n.cluster.keepFrom.Load())
-	return &paxos.Status{Following: true, Roster: &roster, Committed: *n.committed.Load()}
+	roster.Members = slices.Clone(roster.Members)
+	roster.Members[len(roster.Members)-1].Replica = n.cluster.replica
+	return &paxos.Status{Following: true, Relayed: roster.Member(n.key).Relayed(), Roster: &roster, Committed: *n.committed.Load()}
 }
 
 func (n *node) send(to ledger.Key, frame []byte) {

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/paxos"
@@ -55,6 +56,7 @@ type History struct {
 	archive  *archive.Archive // nil if there is none
 	peers    peers
 	requests chan incoming
+	lent     *rate.Limiter // bytes, to replicas' backfill
 	volumes  volumeCache
 	problems problems
 
@@ -69,7 +71,7 @@ func New(c Config) (*History, error) {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	h := &History{config: c, store: c.Store, requests: make(chan incoming, maxWaitingRequests)}
+	h := &History{config: c, store: c.Store, requests: make(chan incoming, maxWaitingRequests), lent: rate.NewLimiter(replicaBytesPerSecond, 2*maxAnswerBytes)}
 	h.problems.logger, h.volumes.downloads = c.Logger, semaphore.NewWeighted(cachedVolumes)
 	if c.Archive != "" {
 		var err error

@@ -39,6 +39,34 @@ func TestNewcomerBackfillsPastALiarAndASilentPeer(t *testing.T) {
 	})
 }
 
+func TestReplicaBackfillsSeveralPiecesAtOncePastALiar(t *testing.T) {
+	const height = 3 * pieceBlocks
+	simulate(t, height, func(c *cluster) {
+		c.replica = true
+		c.start(0, Config{}).follow(1, height).tamperWith(func(frame []byte) []byte {
+			return bytes.Replace(frame, []byte("<order"), []byte("<forgd"), 1)
+		})
+		honest := c.start(1, Config{}).follow(1, height)
+		honest.tamperWith(func(frame []byte) []byte { // it loses the highest piece
+			if bytes.Contains(frame, []byte(payload(height-4))) {
+				return nil
+			}
+			return frame
+		})
+		replica := c.start(4, Config{}).follow(height-3, height)
+		c.await("it has the lowest piece", func() bool { return replica.store.Inventory().Held.Has(1) })
+		if replica.covers(height) {
+			c.Fatal("it took the liar's blocks")
+		}
+		honest.tamperWith(nil)
+		replica.awaitCovers(height)
+		c.nodes[0].stop()
+		honest.stop()
+		replica.stop()
+		c.start(4, Config{}).wantLog(1, height)
+	})
+}
+
 func TestBackfillTakesNoOtherBranch(t *testing.T) {
 	simulate(t, 10, func(c *cluster) {
 		branch := c.log.Fork()

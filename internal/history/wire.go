@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"example.com/kestrel/internal/store"
 	"example.com/kestrel/ledger"
@@ -53,6 +54,9 @@ const (
 	maxWaitingRequests = 64
 	maxAnswerBytes     = 2 << 20
 	maxHeight          = 1 << 62 // keeps arithmetic on a peer's heights from wrapping
+
+	// A node that votes gives this much to the backfill of all replicas together. They have each other too.
+	replicaBytesPerSecond = 40 << 20
 )
 
 type incoming struct {
@@ -104,14 +108,24 @@ func (h *History) serve(ctx context.Context) {
 
 // lookUp answers from this node's disk alone.
 func (h *History) lookUp(in *incoming) (ledger.Coder, error) {
-	if h.config.Status().Roster.Released(in.from) {
+	status := h.config.Status()
+	if status.Roster.Released(in.from) {
 		return nil, store.ErrMissing // its key may have been thrown out with its machine
 	}
 	switch maxBytes := int(min(in.MaxBytes, maxAnswerBytes)); in.Kind {
 	case askSpan:
 		return h.store.Read(in.Heights.Low, maxBytes)
 	case askChain:
-		return h.store.ReadChain(in.Heights, in.Hash, maxBytes)
+		if m := status.Roster.Member(in.from); status.Relayed || m == nil || !m.Relayed() {
+			return h.store.ReadChain(in.Heights, in.Hash, maxBytes)
+		} else if h.lent.Tokens() < 0 {
+			return nil, store.ErrMissing
+		}
+		chain, err := h.store.ReadChain(in.Heights, in.Hash, maxBytes)
+		if err == nil {
+			h.lent.ReserveN(time.Now(), min(ledger.Size(chain), h.lent.Burst()))
+		}
+		return chain, err
 	case askEvidence:
 		return h.store.Evidence(in.Heights)
 	default:
