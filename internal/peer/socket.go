@@ -38,8 +38,11 @@ type socket struct {
 
 	mu      sync.Mutex // TLS may write an alert from the goroutine that reads
 	corked  bool
-	pending []byte
+	pending *[]byte // nil while it would be empty
 }
+
+// buffers spares each idle connection one of its own.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // cork holds writes back until there are enough of them, or until uncork.
 func (s *socket) cork() {
@@ -58,8 +61,11 @@ func (s *socket) uncork() error {
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pending = append(s.pending, b...)
-	if s.corked && len(s.pending) < syscallBytes {
+	if s.pending == nil {
+		s.pending = buffers.Get().(*[]byte)
+	}
+	*s.pending = append(*s.pending, b...)
+	if s.corked && len(*s.pending) < syscallBytes {
 		return len(b), nil
 	}
 	return len(b), s.flush()
@@ -67,8 +73,12 @@ func (s *socket) Write(b []byte) (int, error) {
 
 // flush bears with a thin link, but not with one that takes nothing.
 func (s *socket) flush() error {
-	rest := s.pending
-	s.pending = s.pending[:0]
+	if s.pending == nil {
+		return nil
+	}
+	defer buffers.Put(s.pending)
+	rest := *s.pending
+	*s.pending, s.pending = rest[:0], nil
 	for len(rest) > 0 {
 		if err := s.SetWriteDeadline(time.Now().Add(deadAfter)); err != nil {
 			return err

@@ -98,6 +98,9 @@ func (w *writer) run() {
 		if s.fail(w.write(g.writes)) != nil || s.err() != nil {
 			return
 		}
+		if s.unhurried.Load() && g.bytes < lingerBytes {
+			w.journal.buf = nil // it may have grown large, and a quiet replica should be small
+		}
 		s.backlog.Add(-int64(g.bytes))
 		for _, synced := range g.synced {
 			synced()
