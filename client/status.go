@@ -39,7 +39,7 @@ type Status struct {
 	Matchmakers []string `json:"matchmakers"`
 	Spares      []string `json:"spares"`
 	Members     []Member `json:"members"`
-	// SilentReplicas have not lately been heard of as following the log. Only a leader knows.
+	// SilentReplicas have not lately been heard of as following the log. Only a fresh status has them.
 	SilentReplicas []string `json:"silent_replicas"`
 
 	NextPosition ledger.Position `json:"next_position"`

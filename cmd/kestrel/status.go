@@ -77,7 +77,7 @@ func describeReplicas(s *client.Status) string {
 		}
 	}
 	silent := s.SilentReplicas
-	if replicas == 0 || s.Tolerates < 0 { // only a leader knows
+	if replicas == 0 || !s.Fresh {
 		return ""
 	}
 	text := fmt.Sprintf("%d of %d replicas are following", replicas-len(silent), replicas)
@@ -137,7 +137,7 @@ func describeLag(s *client.Status, m client.Member) string {
 	switch {
 	case slices.Contains(s.SilentReplicas, m.Name):
 		return "NOT FOLLOWING"
-	case m.Pulse == nil && m.Replica && s.Tolerates >= 0:
+	case m.Pulse == nil && m.Replica && s.Fresh:
 		return "following"
 	case m.Pulse == nil:
 		return "-"

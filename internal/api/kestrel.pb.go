@@ -1864,7 +1864,7 @@ type StatusResponse struct {
 	// The names of those that it has proof against, and that operators have yet to deal with.
 	Convicted []string `protobuf:"bytes,18,rep,name=convicted,proto3" json:"convicted,omitempty"`
 	// The replicas that have not lately been heard of as following the log. Word of
-	// them comes up through their parents, and takes some seconds. Only a leader knows.
+	// them comes up through their parents, and takes some seconds. Set only if fresh.
 	SilentReplicas []string `protobuf:"bytes,24,rep,name=silent_replicas,json=silentReplicas,proto3" json:"silent_replicas,omitempty"`
 	// Names. The leader is empty if the node has not heard from one lately. The
 	// acceptors and matchmakers are the certified ones.

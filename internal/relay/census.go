@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	reportEvery = 500 * time.Millisecond // from each acceptor to the leader
+	reportEvery = 500 * time.Millisecond // from each acceptor to the others
 	reportLife  = 2 * time.Second
+
+	maxReportBytes = 4 << 10
 )
 
 // A census says which replicas are following. Each tells its guide of itself and
-// of those that it guides, and each acceptor tells the leader. It is hearsay, and
+// of those that it guides, and each acceptor tells the others. It is hearsay, and
 // only the status uses it.
 type census struct {
 	mu      sync.Mutex
@@ -24,6 +26,7 @@ type census struct {
 type report struct {
 	heard bitmap
 	at    time.Time
+	child bool // only a child's word is passed on, or it would go round for ever
 }
 
 // A bitmap is a set of members, by their places in the roster.
@@ -39,31 +42,36 @@ func (b bitmap) with(i int) bitmap {
 	return b
 }
 
-func (c *census) note(from ledger.Key, heard bitmap, members int) {
+func (c *census) note(from ledger.Key, heard bitmap, child bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.reports == nil {
 		c.reports = map[ledger.Key]report{}
 	}
-	c.reports[from] = report{slices.Clone(heard[:min(len(heard), members/8+1)]), time.Now()}
+	c.reports[from] = report{slices.Clone(heard[:min(len(heard), maxReportBytes)]), time.Now(), child}
 }
 
-func (c *census) total() (all bitmap) {
+// below returns those that follow by way of this node.
+func (c *census) below() bitmap { return c.sum(func(r report) bool { return r.child }) }
+
+func (c *census) sum(counts func(report) bool) (all bitmap) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for from, r := range c.reports {
 		if time.Since(r.at) > reportLife {
 			delete(c.reports, from)
-			continue
-		}
-		all = all.grown(len(r.heard))
-		for i, bits := range r.heard {
-			all[i] |= bits
+		} else if counts(r) {
+			all = all.grown(len(r.heard))
+			for i, bits := range r.heard {
+				all[i] |= bits
+			}
 		}
 	}
 	return all
 }
 
 // Heard returns a test of whether the member at a place in the roster has lately
-// been following through this node. Only a leader hears of all.
-func (r *Relay) Heard() func(member int) bool { return r.census.total().has }
+// been following. Only a node that is not relayed to hears of all.
+func (r *Relay) Heard() func(member int) bool {
+	return r.census.sum(func(report) bool { return true }).has
+}

@@ -18,6 +18,7 @@ const (
 	spanBytes  = 8 << 20   // about the most in one span
 	wholeBytes = 128 << 10 // a smaller span is not worth a second round trip
 	partBytes  = 64 << 10
+	readBytes  = 1 << 20 // of a stripe at a time
 
 	// A child further behind than this skips, and backfills at leisure.
 	maxBehindBlocks = 1 << 13
@@ -101,7 +102,7 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 		return nil
 	}
 	if len(a.Heard) > 0 {
-		r.census.note(from, a.Heard, len(v.Roster.Members))
+		r.census.note(from, a.Heard, a.ID != 0)
 	}
 	r.feeding.Lock()
 	defer r.feeding.Unlock()
@@ -142,12 +143,15 @@ func (r *Relay) admit(card state.Card) {
 
 func (r *Relay) answer(to ledger.Key, a *ask, refused bool) {
 	v, p := r.view.Load(), &parcel{ID: a.ID, Refused: refused}
-	whole := false
 	if last := max(a.From, a.Through); !refused && a.From > 0 {
 		if v = r.await(last); v.Committed.Height >= last {
 			r.reading <- struct{}{}
 			defer func() { <-r.reading }()
-			whole = r.pack(p, a, v)
+			if a.Through > 0 {
+				r.packStripe(p, a)
+			} else {
+				r.packSpan(p, a, v)
+			}
 		}
 	}
 	p.Committed, p.Leader, p.HealthyThrough = v.Committed.Height, v.Leader, v.HealthyThrough
@@ -157,28 +161,16 @@ func (r *Relay) answer(to ledger.Key, a *ask, refused bool) {
 	if a.Card != nil {
 		p.Admitted = v.Roster.Has(*a.Card)
 	}
-	if whole || len(p.Blocks) == 0 {
-		r.config.Send(to, p.frame())
-	} else {
-		r.sendInParts(to, p)
-	}
-}
-
-// sendInParts sends any headers first, so that the child can ask the others for
-// their stripes, and then a few blocks at a time, so that it can tell a thin link from a dead parent.
-func (r *Relay) sendInParts(to ledger.Key, p *parcel) {
-	blocks := p.Blocks
-	if p.Blocks = nil; len(p.Commit.Proposals) > 0 {
-		r.config.Send(to, p.frame())
-	}
-	for len(blocks) > 0 {
+	// A stripe goes a few blocks at a time, so that the child can tell a thin link from a dead parent.
+	for rest := p.Blocks; ; p.Acceptors = nil {
 		n := 0
-		for bytes := 0; n < len(blocks) && bytes < partBytes; n++ {
-			bytes += ledger.Size(blocks[n])
+		for bytes := 0; n < len(rest) && (bytes < partBytes || a.Through == 0); n++ {
+			bytes += ledger.Size(rest[n])
 		}
-		part := parcel{Committed: p.Committed, Leader: p.Leader, HealthyThrough: p.HealthyThrough, Admitted: p.Admitted, Blocks: blocks[:n]}
-		r.config.Send(to, part.frame())
-		blocks = blocks[n:]
+		p.Blocks, rest = rest[:n], rest[n:]
+		if r.config.Send(to, p.frame()); len(rest) == 0 {
+			return
+		}
 	}
 }
 
@@ -199,13 +191,8 @@ func (r *Relay) await(height ledger.Height) *view {
 	return v
 }
 
-// pack puts in what the disk has of what is asked, and reports whether that
-// is a whole span. A child that gets too little turns elsewhere.
-func (r *Relay) pack(p *parcel, a *ask, v *view) (whole bool) {
-	if a.Through > 0 {
-		r.packStripe(p, a)
-		return false
-	}
+// packSpan names the next span, and puts in its blocks too if it is small.
+func (r *Relay) packSpan(p *parcel, a *ask, v *view) {
 	var span *ledger.Span
 	maxBytes := int(min(a.MaxBytes, spanBytes))
 	canSkip := v.Snapshot != nil && v.Snapshot.Height > a.From
@@ -218,27 +205,26 @@ func (r *Relay) pack(p *parcel, a *ask, v *view) (whole bool) {
 	}
 	if span == nil {
 		p.Snapshot, p.Refused = nil, true
-		return false
+		return
 	}
 	p.Commit, p.Charters = span.Commit(0), r.config.Lineage.Path(span.Blocks[len(span.Blocks)-1].Charter, a.Known)
-	whole = ledger.Size(span) <= wholeBytes
-	for _, b := range span.Blocks {
-		if whole || a.wants(b.Height) {
+	if ledger.Size(span) <= wholeBytes {
+		for _, b := range span.Blocks {
 			p.Blocks = append(p.Blocks, &state.Block{Block: b})
 		}
 	}
-	return whole
 }
 
+// packStripe puts in what the disk has of it. A child that gets too little turns elsewhere.
 func (r *Relay) packStripe(p *parcel, a *ask) {
 	// Spans end at certificates, and this node's are not the guide's.
 	for from, bytes := a.From, 0; from <= a.Through && bytes < 2*spanBytes; {
-		span, err := r.config.Read(from, int(min(a.MaxBytes, spanBytes)))
+		span, err := r.config.Read(from, readBytes)
 		if err != nil {
 			return
 		}
 		for _, b := range span.Blocks {
-			if b.Height <= a.Through && a.wants(b.Height) {
+			if b.Height <= a.Through {
 				p.Blocks, bytes = append(p.Blocks, &state.Block{Block: b}), bytes+ledger.Size(b)
 			}
 		}

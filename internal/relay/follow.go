@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	tickEvery = pollFor + busyTick    // so that an idle guide's answers leave the timer nothing to do
-	busyTick  = 50 * time.Millisecond // while the log is moving
+	tickEvery  = pollFor + busyTick    // so that an idle guide's answers leave the timer nothing to do
+	busyTick   = 50 * time.Millisecond // while the log is moving
+	gatherTick = 20 * time.Millisecond // while stripes are awaited
 
 	glanceEvery  = time.Second
 	suspectAfter = 150 * time.Millisecond // a guide that has been sending spans, and then sends none
@@ -98,7 +99,10 @@ func (f *follower) step(ctx context.Context) time.Duration {
 		return tickEvery
 	}
 	wait := f.askGuide()
-	if f.askStripes(); f.now < f.spanAt+pollFor || len(f.spans) > 0 || f.outrun() {
+	switch f.askStripes(); {
+	case len(f.spans) > 0:
+		return min(wait, gatherTick)
+	case f.now < f.spanAt+pollFor || f.outrun():
 		return min(wait, busyTick)
 	}
 	return wait
@@ -177,24 +181,23 @@ func (f *follower) glance() {
 	}
 }
 
-// report tells the leader what no parent can: a guest's card, or an acceptor's census.
+// report passes on what no parent can: a guest's card to the leader, or a census
+// to all the nodes that are not relayed to, so that any of them can give the status.
 func (f *follower) report() {
 	var a ask
-	leader := f.status.Leader.Node
-	if f.status.Relayed {
-		leader = f.latest.Leader.Node
+	var to []ledger.Key
+	switch leader := f.latest.Leader.Node; {
+	case f.now < f.reportAt:
+	case !f.status.Relayed:
+		if a.Heard = f.census.below(); len(a.Heard) > 0 {
+			to = f.status.Roster.Keys(func(m *state.Member) bool { return m.Key() != f.self && m.Standing != state.Released && !m.Relayed() })
+		}
+	case f.guest() && !f.admitted && leader != (ledger.Key{}) && leader != f.self:
+		a.Card, to = &f.config.Card, []ledger.Key{leader}
 	}
-	if f.now < f.reportAt || leader == (ledger.Key{}) || leader == f.self {
-		return
-	}
-	if !f.status.Relayed {
-		a.Heard = f.census.total()
-	} else if f.guest() && !f.admitted {
-		a.Card = &f.config.Card
-	}
-	if a.Card != nil || len(a.Heard) > 0 {
+	for _, node := range to {
 		f.reportAt = f.now + reportEvery
-		f.config.Send(leader, a.frame())
+		f.config.Send(node, a.frame())
 	}
 }
 

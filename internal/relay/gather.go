@@ -31,7 +31,8 @@ const (
 type gathering struct {
 	taken    ledger.Tip
 	takenAt  time.Duration
-	maxBytes int // to ask for
+	maxBytes int           // to ask for
+	usual    time.Duration // from when a span is named until it is whole
 	spans    []*span
 	asked    ask // of the guide, for the next span; zero if there is none on its way
 	askedAt  time.Duration
@@ -45,19 +46,9 @@ type span struct {
 	from     ledger.Key
 	maxBytes int
 	blocks   []*state.Block // one for each of the commit's proposals; nil if it is missing
-	stripes  []stripe       // that are missing
+	stripes  []*stripe      // that are missing
 	namedAt  time.Duration
 }
-
-// A stripe is an ask for some of a span's blocks.
-type stripe struct {
-	ask
-	of      *parent // nil until it is asked
-	askedAt time.Duration
-}
-
-// since returns when the stripe's turn came, for a parent sends one thing at a time.
-func (st *stripe) since() time.Duration { return max(st.askedAt, st.of.usefulAt) }
 
 // reached returns the last block that has been named.
 func (f *follower) reached() ledger.Tip {
@@ -70,11 +61,6 @@ func (f *follower) reached() ledger.Tip {
 	return f.taken
 }
 
-// helpers lists the parents, other than the guide, that can be asked for stripes.
-func (f *follower) helpers() []*parent {
-	return slices.DeleteFunc(slices.Clone(f.parents[1:]), func(p *parent) bool { return !p.proven })
-}
-
 // askGuide asks for the next span, or says how long it is too early to.
 func (f *follower) askGuide() time.Duration {
 	switch {
@@ -83,10 +69,7 @@ func (f *follower) askGuide() time.Duration {
 		return f.askAt - f.now
 	default:
 		reached := f.reached()
-		a := ask{
-			From: reached.Height + 1, After: reached.Hash, MaxBytes: uint64(min(max(f.maxBytes, leastSpanBytes), spanBytes)),
-			Stripes: uint8(1 + len(f.helpers())), Heard: f.census.total(),
-		}
+		a := ask{From: reached.Height + 1, After: reached.Hash, MaxBytes: uint64(min(max(f.maxBytes, leastSpanBytes), spanBytes)), Heard: f.census.below()}
 		if !f.guest() {
 			a.Heard = a.Heard.with(f.rank)
 		}
@@ -97,7 +80,7 @@ func (f *follower) askGuide() time.Duration {
 
 func (f *follower) onSpan(a *arrival) {
 	asked, guide, proposals := f.asked, f.parents[0], a.Commit.Proposals
-	if f.asked = (ask{}); len(proposals) == 0 {
+	if f.asked, f.orphaned = (ask{}), false; len(proposals) == 0 {
 		f.expect(f.patience * 7 / 8)
 		f.askAt = f.askedAt + quietEvery // in case it does not wait
 		return
@@ -109,15 +92,7 @@ func (f *follower) onSpan(a *arrival) {
 	}
 	s := &span{parcel: a.parcel, from: a.from, namedAt: f.now, maxBytes: int(asked.MaxBytes), blocks: make([]*state.Block, len(proposals))}
 	s.add(a.Blocks)
-	for i := range asked.Stripes {
-		st := stripe{ask: ask{From: first, Through: last, Stripe: i, Stripes: asked.Stripes, MaxBytes: asked.MaxBytes}}
-		if i == 0 { // the guide's own follows unasked
-			st.of, st.askedAt = guide, f.now
-		}
-		if s.lacks(&st.ask) {
-			s.stripes = append(s.stripes, st)
-		}
-	}
+	s.cut()
 	f.spans, f.spanAt = append(f.spans, s), f.now
 
 	switch m := f.status.Roster.Member(guide.key); {
@@ -141,58 +116,6 @@ func (s *span) add(blocks []*state.Block) (useful bool) {
 	return useful
 }
 
-func (s *span) lacks(part *ask) bool {
-	for i, b := range s.blocks {
-		if b == nil && part.wants(part.From+ledger.Height(i)) {
-			return true
-		}
-	}
-	return false
-}
-
-// askStripes asks the helpers for their stripes, and the guide for any that are late.
-func (f *follower) askStripes() {
-	guide, helpers := f.parents[0], f.helpers()
-	for _, s := range f.spans {
-		for i := range s.stripes {
-			st, of := &s.stripes[i], guide
-			switch {
-			case st.of == nil && len(helpers) > 0:
-				of = helpers[int(st.Stripe)%len(helpers)]
-			case st.of == nil || !slices.Contains(f.parents, st.of):
-			case st.of == guide && f.now > st.since()+f.patience:
-				f.leave(guide, "it does not send the blocks that it named")
-				f.expect(f.patience * 3 / 2)
-				return
-			case st.of == guide || f.now < st.since()+f.patience/4:
-				continue
-			case st.of.lateSince == 0:
-				st.of.lateSince = f.now
-			}
-			st.ask, st.of, st.askedAt = f.ask(of, st.ask), of, f.now
-		}
-	}
-}
-
-// onStripe takes blocks from any parent, even one that was given up on.
-func (f *follower) onStripe(from *parent, blocks []*state.Block) {
-	for _, s := range f.spans {
-		if !s.add(blocks) {
-			continue
-		}
-		s.stripes = slices.DeleteFunc(s.stripes, func(st stripe) bool {
-			if s.lacks(&st.ask) {
-				return false
-			}
-			if st.of == from {
-				from.lateSince = 0
-			}
-			return true
-		})
-		from.usefulAt = f.now
-	}
-}
-
 // learnFrom adjusts what the follower expects to how a span came.
 func (f *follower) learnFrom(s *span) {
 	bytes := 0
@@ -205,7 +128,7 @@ func (f *follower) learnFrom(s *span) {
 	if f.maxBytes = 4 * bytes; f.now > max(s.namedAt, f.takenAt)+leastPatience/8 {
 		f.maxBytes = bytes
 	}
-	f.takenAt = f.now
+	f.takenAt, f.usual = f.now, (7*f.usual+f.now-s.namedAt)/8
 	f.expect(f.patience * 7 / 8)
 }
 

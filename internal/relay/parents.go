@@ -17,15 +17,16 @@ const (
 	shunFor    = 10 * time.Second
 	retryAfter = 250 * time.Millisecond // when all are shunned
 
-	// A follower that has lost all its parents tries this many times as many at once.
-	searchFactor = 3
+	// A follower that has lost all its parents tries this many times as many at once:
+	// every standby and some acceptors, so that one try is enough.
+	searchFactor = standbys/stripes + 1
 )
 
 // A parentage is the parents that a follower has, and those that it might.
 type parentage struct {
 	parents  []*parent // the guide first
 	patience time.Duration
-	orphaned bool // it has left a parent, and none of the others has answered since it was asked
+	orphaned bool // it has left its guide while no other parent answered, and no guide has since
 	judgedAt time.Duration
 	shunned  map[ledger.Key]time.Duration // until when
 
@@ -45,7 +46,8 @@ type parent struct {
 	lateSince  time.Duration // with its stripes
 	unledSince time.Duration
 
-	usefulAt time.Duration // when it last sent a block that was missing
+	usefulAt   time.Duration // when it last sent a block that was missing
+	lastStripe uint64        // the ID of the last ask for one
 
 	claim     ledger.Height // that it has committed, and this node has yet to be sent
 	claimedAt time.Duration
@@ -61,7 +63,7 @@ func (f *follower) parent(key ledger.Key) *parent {
 
 // hear notes a parent's news, and makes it the guide if it would be a better one.
 func (f *follower) hear(p *parent, news *parcel) {
-	p.proven, p.owesSince, f.orphaned = true, 0, false
+	p.proven, p.owesSince = true, 0
 	if news.Leader != (ledger.Seat{}) {
 		p.unledSince = 0
 	} else if p.unledSince == 0 {
@@ -139,8 +141,10 @@ func (f *follower) leave(p *parent, why string, args ...any) {
 		f.config.Logger.Info("left a parent", append([]any{"parent", f.status.Roster.NameOf(p.key), "why", why}, args...)...)
 	}
 	f.shunned[p.key] = f.now + shunFor
-	f.drop(p)
-	f.orphaned = !slices.ContainsFunc(f.parents, func(p *parent) bool { return p.proven && p.owesSince == 0 })
+	guide := p == f.parents[0]
+	if f.drop(p); guide {
+		f.orphaned = f.orphaned || !slices.ContainsFunc(f.parents, func(p *parent) bool { return p.proven && p.owesSince == 0 })
+	}
 }
 
 func (f *follower) drop(p *parent) {

@@ -3,9 +3,9 @@
 //
 // Every replica works out its parents from the roster (plan.go). It asks one of
 // them, its guide, what comes next. A small span comes whole. Of a large one the
-// guide sends the headers, the certificate and one stripe of the blocks, and the
-// other parents send the other stripes (gather.go). A parent that fails is left
-// for the next in the plan (parents.go).
+// guide sends the headers and the certificate (gather.go), and the blocks come in
+// stripes from all the parents (stripes.go). A parent that fails is left for the
+// next in the plan (parents.go).
 //
 // Nothing here bears on safety. The core checks each span before it commits it,
 // and a node passes on only what its own core has committed (feed.go).

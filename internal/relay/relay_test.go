@@ -122,12 +122,34 @@ func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
 				t.Errorf("%s has %d children, long after the plan's parents came back", m.card.Enrolment.Name, n)
 			}
 		}
-		heard := w.nodes[0].Heard()
-		for i := worldAcceptors; i < len(w.nodes); i++ {
-			if !heard(i) {
-				t.Errorf("the leader has not heard of %s", w.nodes[i].card.Enrolment.Name)
-			}
+		w.wantHeard()
+	})
+}
+
+func TestLosingAllThreeParentsCostsUnderTwoSeconds(t *testing.T) {
+	for _, bytes := range []int{smallPayload, largePayload} {
+		for _, orphan := range []int{3, 20} {
+			play(t, 24, bytes, func(w *world) {
+				w.locked(func() {
+					for _, key := range w.nodes[worldAcceptors+orphan].Parents() {
+						w.member(key).dead = true
+					}
+				})
+				w.pass(4 * time.Second)
+				w.wantAll(2 * time.Second)
+				w.pass(3 * reportLife)
+				w.wantHeard()
+			})
 		}
+	}
+}
+
+// The first replica can send half of what the plan asks of it.
+func TestASlowParentIsGivenLess(t *testing.T) {
+	play(t, 12, largePayload, func(w *world) {
+		w.locked(func() { w.nodes[worldAcceptors].slowness = 400 })
+		w.pass(10 * time.Second)
+		w.wantAll(time.Second)
 	})
 }
 
@@ -162,7 +184,7 @@ func TestPlanIsBoundedShallowAndLocal(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	log := ledgertest.New(1, 3, 0)
 	block := log.Append("5 mg")
-	f.Add((&ask{ID: 1, From: 2, Stripes: 3, Card: &state.Card{}, Heard: bitmap{7}}).frame())
+	f.Add((&ask{ID: 1, From: 2, Through: 3, Card: &state.Card{}, Heard: bitmap{7}}).frame())
 	f.Add((&parcel{Charters: log.Charters, Commit: *log.Commit(2, 2), Blocks: []*state.Block{block}, Acceptors: Contacts(log.State.Roster)}).frame())
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		a, p, _ := decode(frame)

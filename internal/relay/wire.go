@@ -20,11 +20,9 @@ type ask struct {
 	After ledger.Hash  // of the block before From, if it wants the next span
 
 	// With no From, it is a glance: it wants only the news. With no Through it
-	// wants the next span, however long. Either way it wants only the blocks
-	// whose height leaves Stripe when divided by Stripes.
-	From, Through   ledger.Height
-	Stripe, Stripes uint8
-	MaxBytes        uint64 // about the most in the next span
+	// wants the next span, however long. With both it wants those blocks, a stripe.
+	From, Through ledger.Height
+	MaxBytes      uint64 // about the most in the next span
 
 	// Card comes from a guest: a node that the plan gives no parents, since it
 	// has not seen itself admitted or is a gateway only.
@@ -32,7 +30,7 @@ type ask struct {
 	Heard bitmap
 }
 
-// A parcel answers an ask. The blocks of a large span follow in further ones, whose ID is 0.
+// A parcel answers an ask. A stripe may take several.
 type parcel struct {
 	ID        uint64
 	Refused   bool // the parent is full, or has no log to give
@@ -87,18 +85,12 @@ func decode(frame []byte) (a *ask, p *parcel, err error) {
 	return a, p, nil
 }
 
-func (a *ask) wants(height ledger.Height) bool {
-	return a.Stripes <= 1 || height%ledger.Height(a.Stripes) == ledger.Height(a.Stripe)
-}
-
 func (a *ask) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &a.ID)
 	a.Known.Code(c)
 	a.After.Code(c)
 	ledger.Uint64(c, &a.From)
 	ledger.Uint64(c, &a.Through)
-	ledger.Byte(c, &a.Stripe)
-	ledger.Byte(c, &a.Stripes)
 	ledger.Uint64(c, &a.MaxBytes)
 	ledger.Optional(c, &a.Card)
 	c.Bytes((*[]byte)(&a.Heard))

@@ -49,6 +49,8 @@ type member struct {
 	roster   *state.Roster
 	height   ledger.Height
 	worstLag time.Duration
+	dead     bool                 // it sends nothing at all
+	slowness int                  // its links take this many times longer, besides the usual
 	frozen   bool                 // it commits nothing more, but goes on answering
 	twist    func(*parcel) []byte // stands for each parcel that it sends; nil is silence
 }
@@ -112,6 +114,9 @@ func (w *world) status(m *member) *paxos.Status {
 func (w *world) send(from, to *member, frame []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if from.dead {
+		return
+	}
 	if from.twist != nil && frame[0] == parcelFrame {
 		_, p, _ := decode(slices.Clone(frame))
 		if frame = from.twist(p); frame == nil {
@@ -124,7 +129,7 @@ func (w *world) send(from, to *member, frame []byte) {
 	if start.Before(w.freeAt[link]) {
 		start = w.freeAt[link]
 	}
-	w.freeAt[link] = start.Add(time.Duration(len(frame)) * time.Second / time.Duration(w.bytesPerSecond))
+	w.freeAt[link] = start.Add(time.Duration(len(frame)*(1+from.slowness)) * time.Second / time.Duration(w.bytesPerSecond))
 	time.AfterFunc(time.Until(w.freeAt[link])+linkDelay, func() { _ = to.Receive(from.card.Enrolment.Key, frame) })
 }
 
@@ -199,9 +204,22 @@ func (w *world) wantAll(within time.Duration) {
 	time.Sleep(within)
 	w.locked(func() {
 		for _, m := range w.nodes[worldAcceptors:] {
-			if m.twist == nil && !m.frozen && (m.height != w.log.Head().Height || m.worstLag > within) {
+			if m.twist == nil && !m.frozen && !m.dead && (m.height != w.log.Head().Height || m.worstLag > within) {
 				w.Errorf("%s has %d blocks of %d, and waited %v for one", m.card.Enrolment.Name, m.height, w.log.Head().Height, m.worstLag)
 			}
 		}
 	})
+}
+
+// wantHeard requires that every acceptor knows just which replicas live.
+func (w *world) wantHeard() {
+	w.Helper()
+	for _, acceptor := range w.nodes[:worldAcceptors] {
+		heard := acceptor.Heard()
+		for i, m := range w.nodes {
+			if m.card.Replica && heard(i) == m.dead {
+				w.Errorf("%s is wrong about %s", acceptor.card.Enrolment.Name, m.card.Enrolment.Name)
+			}
+		}
+	}
 }

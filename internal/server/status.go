@@ -43,6 +43,8 @@ func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.Sta
 		res.Fresh, res.Healthy = fresh, healthy
 		if fresh && status.Leads() {
 			res.Tolerates = new(uint32(status.Tolerates()))
+		}
+		if fresh {
 			res.SilentReplicas = s.silentReplicas(status.Roster)
 		}
 		switch {
@@ -71,7 +73,7 @@ func (s *server) verdict(ctx context.Context) (status *paxos.Status, fresh, heal
 	quorum, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	head, err := s.head(quorum, true)
-	if err != nil {
+	if err != nil || s.relayed() { // one that is relayed to gives its own view only when no acceptor would
 		return s.node.Status(), false, false
 	}
 	verdict, cancel := context.WithTimeout(ctx, verdictTimeout)

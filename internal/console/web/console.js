@@ -49,10 +49,10 @@ function partsOf(s, m) {
 
 function condition(s, m) {
   if (m.standing === "released") return ["", `replaced by ${m.successor}`];
-  if (!m.pulse && (s.node !== s.leader || m.gateway_only)) return ["", "unknown"];
-  if (m.replica && !s.acceptors.includes(m.name) && !s.matchmakers.includes(m.name)) {
+  if (s.fresh && m.replica && !s.acceptors.includes(m.name) && !s.matchmakers.includes(m.name)) {
     return s.silent_replicas.includes(m.name) ? ["bad", "not following"] : ["good", "following"];
   }
+  if (!m.pulse && (s.node !== s.leader || m.gateway_only || m.replica)) return ["", "unknown"];
   if (!m.pulse?.alive) return ["bad", "down"];
   if (s.spares.includes(m.name)) return ["good", "idle"];
   if (!m.pulse.current) return ["warn", "restarted"];
