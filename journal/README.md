@@ -2,6 +2,7 @@
 
 Each page gives a problem, the options, what was measured and what only reasoned about, and the wrong guesses.
 A page tells of the time when it was written. For how things are now, start with [the architecture](../docs/architecture.md).
+The pages assume that, and use the words of [the glossary](../docs/glossary.md).
 
 ## Consensus
 

@@ -78,7 +78,7 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 			stop()
 		}
 	}
-	// A read of standard input cannot be interrupted, so a failure must not wait for one.
+	// A read of standard input cannot be interrupted, so a failure must not wait for the next line.
 	input := make(chan error, 1)
 	go func() {
 		err := eachLine(cmd.InOrStdin(), func(line []byte) error { return writer.Send(ctx, "", line, done) })

@@ -84,7 +84,7 @@ func (d *demo) run(interrupted context.Context) (err error) {
 	return d.forkAndAudit(ctx)
 }
 
-// tell goes as far as the cluster is sound.
+// tell tells the story, and stops early if the cluster fails.
 func (d *demo) tell(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{d.showMembers, d.oneOrder, d.replaceUnderLoad, d.showMembers} {
 		if err := step(ctx); err != nil {

@@ -16,7 +16,7 @@ import (
 	"example.com/kestrel/internal/cli"
 )
 
-// A style is the number of a terminal's graphic rendition.
+// A style is a terminal's code for a colour or a weight.
 type style int
 
 const (

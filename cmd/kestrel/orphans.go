@@ -85,7 +85,7 @@ func addReceipt(orphans *recovery.Orphans, path string) error {
 	return orphans.AddReceipt(&receipt)
 }
 
-// writeOrphans takes them in order of hospital.
+// writeOrphans writes a list for each hospital. The orphans must be in order of hospital.
 func writeOrphans(cmd *cobra.Command, list []*recovery.Orphan, dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil { // lists of an earlier run would pass for this one's
 		return cli.Exit(cli.ExitUsage, err)

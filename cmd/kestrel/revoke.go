@@ -50,7 +50,7 @@ of two hospitals have revoked it.`,
 	})
 }
 
-// identify leaves the name empty if all that is known is a key.
+// identify works out whose key an argument means. The name is empty if only the key is known.
 func identify(c *client.Client, who string) (enrol.Identity, error) {
 	var key ledger.Key
 	isKey := key.UnmarshalText([]byte(who)) == nil

@@ -91,8 +91,8 @@ func create(o Options) error {
 	return setup.WriteFile(c.path(settingsFile), data)
 }
 
-// found leaves the replicas out of genesis, which cannot say that a node is one.
-// They are admitted when they start.
+// found sets up the first nodes and writes genesis. Genesis cannot say that a node is a
+// replica, so the replicas are left out of it, and are admitted when they start.
 func (c *Cluster) found(o Options) error {
 	founders := o.Acceptors + o.Spares
 	names := make([]string, founders+o.Replicas)

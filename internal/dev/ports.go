@@ -26,7 +26,7 @@ func outgoingPorts() (low, high int) {
 		return 1 << 15, 1 << 16
 	}
 	if low <= firstPort+1000 && high >= 1<<16-1000 {
-		return 0, 0 // it leaves none, so the risk must be run
+		return 0, 0 // the range covers nearly every port, so there is no avoiding it
 	}
 	return low, high
 }

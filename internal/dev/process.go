@@ -21,9 +21,9 @@ const (
 	killGrace = time.Minute      // a process cannot die in the middle of a sync
 )
 
-// pid returns 0 unless the node is running. A node inherits a lock on the file
-// that holds its process id, and the lock ends with it, so an id that has passed
-// to another process is never believed.
+// pid returns the node's process id, or 0 if it is not running. A node inherits a lock on the
+// file that holds its id, and the lock ends with the process. So an id that has since
+// passed to another process is never believed.
 func (c *Cluster) pid(name string) (int, error) {
 	f, err := os.Open(c.pidPath(name))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/store"
+	"example.com/kestrel/internal/store/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -98,11 +99,7 @@ func setAside(dir string, era uint64) (string, error) {
 	if err := os.Rename(dir, aside); err != nil {
 		return "", fmt.Errorf("setting the data folder aside: %w; if it is a mount point, move its files to a folder inside it, and point data_dir there", err)
 	}
-	parent, err := os.Open(filepath.Dir(dir))
-	if err != nil {
-		return aside, err
-	}
-	return aside, errors.Join(parent.Sync(), parent.Close())
+	return aside, vfs.OS{}.SyncDir(filepath.Dir(dir))
 }
 
 func exists(path string) bool {

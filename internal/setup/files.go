@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"example.com/kestrel/internal/store/vfs"
 )
 
 const (
@@ -59,7 +61,7 @@ func writeFiles(dir string, files ...file) error {
 			return err
 		}
 	}
-	return errors.Join(syncDir(dir), syncDir(filepath.Join(dir, "..")))
+	return errors.Join(vfs.OS{}.SyncDir(dir), vfs.OS{}.SyncDir(filepath.Join(dir, "..")))
 }
 
 func (f file) writeIn(dir string) error {
@@ -72,12 +74,4 @@ func (f file) writeIn(dir string) error {
 		return errors.Join(err, os.Remove(temp.Name()))
 	}
 	return os.Rename(temp.Name(), filepath.Join(dir, f.name))
-}
-
-func syncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }

@@ -219,8 +219,8 @@ func (e *explorer) calm() {
 	e.tidy()
 }
 
-// maim leaves a minority dead, deaf or mute for good, and demands progress of
-// the rest. A calm mends too much to show that the faulty cannot get in the way.
+// maim leaves a minority dead, deaf or mute for good, and demands progress of the rest. A calm
+// mends everything, so it cannot show that faulty nodes do not get in the way.
 func (e *explorer) maim() {
 	members := e.Members()
 	e.rng.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })

@@ -4,6 +4,12 @@
 //
 // [Explore] plays a random history of crashes, and [ExploreFork] one with corrupt
 // nodes. The methods of [World] tell short stories.
+//
+//	world.go, machine.go, disk.go   the network, the clock, and each node's process and disk
+//	client.go                       the writers and the operator
+//	check.go, record.go             what is checked at every step, and every statement ever signed
+//	explore.go                      random faults
+//	fork.go, judge.go               random lies, and whether the audit names the right nodes
 package sim
 
 import (

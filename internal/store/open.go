@@ -149,8 +149,9 @@ func (s *Store) readCommitted(disk *paxos.Disk) (next ledger.Height, err error) 
 	return next, nil
 }
 
-// readPending reads the blocks from next up, and forgets the memory unless
-// they are sure to include the highest that the node may have voted for.
+// readPending reads the blocks from next up. Unless they are sure to include the highest
+// block that the node may have voted for, it drops the memory, so that the node signs
+// nothing for its old seats.
 func (s *Store) readPending(disk *paxos.Disk, next, doubt ledger.Height) error {
 	stranded, err := s.readStranded(next)
 	if err != nil {
@@ -186,7 +187,8 @@ func (s *Store) readPending(disk *paxos.Disk, next, doubt ledger.Height) error {
 	return nil
 }
 
-// readStranded returns the highest committed blocks from next up, which a hole keeps from being replayed.
+// readStranded returns committed blocks from next up, which the core cannot replay because
+// there is a hole below them. If they are too many, it returns the highest.
 func (s *Store) readStranded(next ledger.Height) ([]*ledger.Block, error) {
 	var parts [][]*ledger.Block
 	room := maxStartBytes
@@ -209,7 +211,7 @@ func (s *Store) readStranded(next ledger.Height) ([]*ledger.Block, error) {
 }
 
 // begin starts a new segment, so that no tail is ever cut off or written over,
-// and saves the catalog, so that the verdict on any damage stands.
+// and saves the catalog, so that the next start judges any damage the same way.
 func (s *Store) begin(found *survey, next ledger.Height) error {
 	var numbers [journals]uint64
 	for j := range journals {

@@ -1,10 +1,16 @@
 // Package store keeps a node's durable state in its data folder.
 //
-// The write-ahead log is the log. Each of the core's writes is one record in a
-// journal of segment files, written once and never moved. Behind the votes, a
-// background task files what the journal holds into tables addressed by height,
+// There is no separate write-ahead log. Each of the core's writes is one record in a
+// journal of segment files, written once and never moved. A vote waits only for that.
+// A background task then files what the journal holds into tables addressed by height,
 // and saves a catalog, so that a start replays only the last moments.
 // docs/storage.md gives the formats.
+//
+//	write.go, journal.go, record.go   the path of a write
+//	catalog.go, file.go, table.go     what the records add up to, and filing that
+//	open.go, replay.go                starting, and judging what a crash or rot has left
+//	read.go, recent.go, evidence.go   reading blocks and evidence
+//	fill.go, retain.go, scrub.go      adding old blocks, dropping them, and finding damage
 package store
 
 import (
