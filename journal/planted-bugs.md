@@ -4,26 +4,36 @@ A checker that has never failed proves nothing. `kestrel-lab chaos --plant NAME`
 `go test ./internal/faults/plant -long` requires each to break a rule that fits it, within seeds 1 to 4. A crash, an audit's
 verdict or an unhealthy status does not count: the clients' record must show it.
 
-One run of that test, at df33613, on one 32-core virtual machine that was shared with much other work. A seed does not fix the
-timing, so the counts vary.
+| Bug | Faults | The rule that must show it |
+|---|---|---|
+| `ack-before-sync` | `--story lost-power` | `one-position` |
+| `no-sync` | `--only blackout` | `one-position`, `kept` or `progress`; in practice the log never goes on |
+| `no-barrier`, `foreign-barrier` | `--story late-node` | `fresh` |
+| `old-seat` | `--story split-old-disk` | `one-position` |
+| `empty-disk-promises` | `--story split-empty-disks` | `one-position` |
+| `resend-applied-twice` | `--story lost-batches` | `once` |
+| `gap-ignored` | `--story lost-batches` | `writer-order` |
+| `early-release` | `--story replace-all` | `kept` |
+| `outage-counts-as-archived` | `--story long-outage` | `kept` |
+| `no-election` | `--only kill` | `progress` |
+| `no-quorum-is-final` | `--story bare-majority` | `errors` |
 
-| Bug | Faults | Seed | Violations of the rule |
+## By construction, not by luck
+
+A seed does not fix the timing, and five hunts used to depend on it. These counts are from eight-core virtual machines that ran two to four clusters each.
+
+| Hunt | Before | Why it missed | Now |
 |---|---|---|---|
-| `ack-before-sync` | `--only blackout` | 2 | 179 `one-position` |
-| `no-sync` | `--only blackout` | 1 | 2 `progress`: the log never goes on |
-| `no-barrier` | any | 1 | 54 `fresh` |
-| `foreign-barrier` | `--only delay,partition,pause` | 2 | 3 `fresh` |
-| `old-seat` | `--story split-old-disk` | 1 | 63 `one-position` |
-| `empty-disk-promises` | `--story split-empty-disks` | 4 | 2 `one-position`; seeds 1 and 2 broke `fresh` |
-| `resend-applied-twice` | any | 1 | 666 `once` |
-| `gap-ignored` | any | 1 | 1 `writer-order` |
-| `early-release` | `--story replace-all` | 1 | 1 `kept` |
-| `outage-counts-as-archived` | `--story long-outage` | 1 | 1 `kept` |
-| `no-election` | `--only kill` | 1 | 2 `progress` |
-| `no-quorum-is-final` | `--story bare-majority` | 1 | 3,161 `errors` |
+| `old-seat`, `empty-disk-promises` | all four seeds missed in one run of CI | Every client shows each node its last head. So the first to cross the partition halted the cluster, before any had a receipt from the second branch | A stranger, who has seen nothing, appends first |
+| `ack-before-sync` | seed 1 missed in 2 of 3 runs | the same | the same, after a power cut with disks that lag |
+| `gap-ignored` | all four seeds missed in 2 of 7 runs | It needs a batch lost from the middle of a stream, which few draws give | Slow connections are broken twenty times |
+| `early-release` | about every other seed missed when busy | The log was three fetches long, so copying could win the race with the release | 48 MiB are added first, which is 24 fetches |
 
-Of the earlier seeds, only `foreign-barrier`'s passed as sound. The others failed by other rules: nodes and clients stop
-when they see a fork, often before the record holds both branches. So `fresh` now counts for the two split stories too.
+Since then the first seed has caught each of them in every run, of at least a dozen each.
+
+Other ways to get a fork into the record were only reasoned about. Accepting the audit's verdict, or a client's fork error, would take the
+system's own word for it. Stopping all clients before the split would lose the appends in flight, which the story is also there to test.
+Turning the watch off would test a node that nobody runs. A stranger costs one more name in the simulated network, and it is told from the others by its loopback address.
 
 ## What the misses taught
 

@@ -1,0 +1,16 @@
+# Steady tests
+
+CI had never passed in one run. So each of its steps that starts processes was repeated on 11 eight-core virtual machines, loaded more
+heavily than CI loads its own, and each failure was traced. [planted-bugs.md](planted-bugs.md) has the hunts. These were the rest.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| End-to-end tests ran out of their two minutes, several at once, in 4 of 11 runs of `go test ./...`. The nodes' logs showed healthy clusters | Each node had a session of its own, and Linux shares processors among sessions first. The test, which holds every client, got one share in about a hundred | Nodes that die with their parent get only a process group |
+| "the cluster has no member named …", for one just admitted | The client stopped asking 300 ms after the first list, even if that came from an idle spare and lacked its only node | It waits for the other lists |
+| One replica never raised a fork alarm | [All its neighbours were convicted](finding-forks.md#a-replica-among-liars) | Halted nodes call on every member |
+
+The first guess at the timeouts was a stalled disk, since the logs were silent for a minute. They were silent because nothing was wrong.
+Longer limits or fewer tests at once would have hidden all three.
+
+The simulator has no clock to miss, so CI runs it at idle priority beside the fault runs, which spend much of their time waiting.
+Running it beside the race detector's step would hide more of it, but those nodes are the slowest, and nearest to their limits.
