@@ -44,6 +44,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md).
 - [checking-from-outside.md](checking-from-outside.md): a checker written from the documents alone, and its runs.
 - [bugs-found-by-chaos.md](bugs-found-by-chaos.md): each bug that fault runs found, and why other tests missed it.
 - [planted-bugs.md](planted-bugs.md): showing that the checker can fail.
+- [steady-tests.md](steady-tests.md): why tests failed by luck, and two bugs behind that.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.

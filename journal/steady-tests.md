@@ -10,7 +10,10 @@ heavily than CI loads its own, and each failure was traced. [planted-bugs.md](pl
 | One replica never raised a fork alarm | [All its neighbours were convicted](finding-forks.md#a-replica-among-liars) | Halted nodes call on every member |
 
 The first guess at the timeouts was a stalled disk, since the logs were silent for a minute. They were silent because nothing was wrong.
-Longer limits or fewer tests at once would have hidden all three.
+Longer limits or fewer tests at once would have hidden the first two.
+
+With those fixed, one run on a machine that other work had overloaded failed `TestDemo`, which picks its rate by the number of cores, and one
+request for metrics, whose sender stood still for 5 s. So CI now runs the demo by itself, and a quarter as many tests at once as there are cores.
 
 The simulator has no clock to miss, so CI runs it at idle priority beside the fault runs, which spend much of their time waiting.
 Running it beside the race detector's step would hide more of it, but those nodes are the slowest, and nearest to their limits.
