@@ -154,7 +154,7 @@ func (j *journal) addMemory(k kind, memory []byte) {
 func (j *journal) add(e event, body ledger.Coder, size int) {
 	start := len(j.buf)
 	if need := vfs.AlignUp(start + headBytes + size + checksumBytes); need > cap(j.buf) {
-		j.buf = append(vfs.Aligned(2 * need)[:0], j.buf...)
+		j.buf = append(vfs.Contiguous(2 * need)[:0], j.buf...)
 	}
 	j.buf = appendRecord(j.buf, head{Salt: j.file.id.Salt, Before: j.tally, Synced: j.synced, Kind: e.kind}, body)
 	j.tally = j.tally.after(&e)

@@ -24,3 +24,9 @@ func (f osFile) Sync() error {
 		}
 	}
 }
+
+// preferHugePages is only advice, and a kernel that refuses it costs only speed.
+func preferHugePages(buf []byte) {
+	_ = unix.Madvise(buf, unix.MADV_DONTNEED) // it is all zeros; small pages that are there would stay
+	_ = unix.Madvise(buf, unix.MADV_HUGEPAGE)
+}

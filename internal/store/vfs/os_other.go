@@ -5,3 +5,5 @@ package vfs
 const directFlag = 0
 
 func (osFile) useCache() error { return nil }
+
+func preferHugePages([]byte) {}

@@ -51,10 +51,26 @@ const Alignment = 4096
 // AlignUp rounds n up to a multiple of Alignment.
 func AlignUp(n int) int { return (n + Alignment - 1) &^ (Alignment - 1) }
 
+// hugePageBytes is the size of a huge page on the usual machines.
+const hugePageBytes = 2 << 20
+
 // Aligned returns at least n zero bytes that suit direct I/O.
-func Aligned(n int) []byte {
-	n = AlignUp(n)
-	buf := make([]byte, n+Alignment)
-	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % Alignment)
+func Aligned(n int) []byte { return aligned(n, Alignment) }
+
+// Contiguous is Aligned for a buffer that is written out again and again. A disk takes
+// a write in as many pieces as its memory is in, so a large one is put in huge pages.
+func Contiguous(n int) []byte {
+	if n < hugePageBytes/8 {
+		return Aligned(n)
+	}
+	buf := aligned(n, hugePageBytes)
+	preferHugePages(buf)
+	return buf
+}
+
+func aligned(n, unit int) []byte {
+	n = (n + unit - 1) / unit * unit
+	buf := make([]byte, n+unit)
+	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % uintptr(unit))
 	return buf[skip : skip+n : skip+n]
 }
