@@ -211,8 +211,8 @@ func (r *reader) emit(span *ledger.Span) error {
 		r.proof = ledger.Commit{Proposals: commit.Proposals[i:], Certificate: commit.Certificate}
 		r.anchor = &commit.Proposals[i].Header
 		for ; r.next < min(b.End(), r.stop); r.next++ {
-			entry = Entry{Position: r.next}
-			if err := ledger.Unmarshal(b.Entries[r.next-b.First], &entry.Entry); err != nil {
+			entry.Position = r.next
+			if err := entry.Decode(b.Entries[r.next-b.First]); err != nil {
 				return fmt.Errorf("position %d: %w", r.next, err)
 			}
 			if !r.yield(entry, nil) {

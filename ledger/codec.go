@@ -13,6 +13,9 @@ var ErrMalformed = errors.New("malformed encoding")
 // MaxStringBytes bounds every name, because a string's length is one byte.
 const MaxStringBytes = 255
 
+// trustedLength is how many elements are given room on the strength of a list's length alone.
+const trustedLength = 64
+
 // A Coder lists its fields to a Codec. The one list serves to encode and to
 // decode, so the two cannot drift apart.
 type Coder interface{ Code(*Codec) }
@@ -54,11 +57,14 @@ func Append(buf []byte, v Coder) []byte {
 	return c.buf
 }
 
-// Unmarshal fills v from all of data. Byte slices in v point into data. v must be zero,
-// except that a string may already hold its expected value, which saves an allocation.
+// Unmarshal fills v, which must be zero, from all of data. Byte slices in v point into data.
 func Unmarshal(data []byte, v Coder) error {
 	c := Codec{mode: decoding, buf: data}
 	v.Code(&c)
+	return c.end()
+}
+
+func (c *Codec) end() error {
 	if len(c.buf) > 0 {
 		c.Reject("bytes left over")
 	}
@@ -103,20 +109,31 @@ func (c *Codec) Fixed(b []byte) {
 
 // Uint64 codes eight bytes.
 func Uint64[T ~uint64](c *Codec, v *T) {
-	var b [8]byte
-	binary.BigEndian.PutUint64(b[:], uint64(*v))
-	c.Fixed(b[:])
-	if c.Decoding() {
-		*v = T(binary.BigEndian.Uint64(b[:]))
+	switch c.mode {
+	case measuring:
+		c.size += 8
+	case encoding:
+		c.buf = binary.BigEndian.AppendUint64(c.buf, uint64(*v))
+	case decoding:
+		if b := c.take(8); b != nil {
+			*v = T(binary.BigEndian.Uint64(b))
+		}
 	}
 }
 
 // Byte codes one byte.
 func Byte[T ~uint8](c *Codec, v *T) {
-	b := [1]byte{uint8(*v)}
-	c.Fixed(b[:])
-	if c.Decoding() {
-		*v = T(b[0])
+	switch c.mode {
+	case measuring:
+		c.size++
+	case encoding:
+		c.buf = append(c.buf, uint8(*v))
+	case decoding:
+		if b := c.take(1); b != nil {
+			*v = T(b[0])
+		} else {
+			*v = 0
+		}
 	}
 }
 
@@ -154,10 +171,17 @@ func (c *Codec) String(s *string) {
 }
 
 func (c *Codec) length(n int) int {
-	var b [4]byte
-	binary.BigEndian.PutUint32(b[:], uint32(n))
-	c.Fixed(b[:])
-	return int(binary.BigEndian.Uint32(b[:]))
+	switch c.mode {
+	case measuring:
+		c.size += 4
+	case encoding:
+		c.buf = binary.BigEndian.AppendUint32(c.buf, uint32(n))
+	case decoding:
+		if b := c.take(4); b != nil {
+			return int(binary.BigEndian.Uint32(b))
+		}
+	}
+	return 0
 }
 
 // Bytes codes a byte slice. An empty one decodes as nil.
@@ -178,7 +202,8 @@ func Each[T any](c *Codec, list *[]T, code func(*T)) {
 		}
 		return
 	}
-	// The list grows as elements are read, so a false length allocates nothing.
+	// Beyond a few, the list grows as elements are read, so a false length allocates little.
+	*list = slices.Grow(*list, min(max(n, 0), trustedLength))
 	for i := 0; i != n && c.err == nil; i++ {
 		var zero T
 		*list = append(*list, zero)

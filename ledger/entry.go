@@ -40,6 +40,14 @@ func (e *Entry) Check() error {
 	return nil
 }
 
+// Decode is [Unmarshal] for an entry. Every node decodes every entry, and this way allocates less.
+func (e *Entry) Decode(data []byte) error {
+	*e = Entry{Origin: e.Origin, Writer: e.Writer} // which often stay the same
+	c := Codec{mode: decoding, buf: data}
+	e.Code(&c)
+	return c.end()
+}
+
 func (e *Entry) Code(c *Codec) {
 	c.String(&e.Origin)
 	c.String(&e.Writer)

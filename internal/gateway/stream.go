@@ -128,8 +128,7 @@ func (s *Stream) admit(ctx context.Context, entries [][]byte) error {
 }
 
 func (s *Stream) decode(encoded []byte, e *ledger.Entry) error {
-	*e = ledger.Entry{Origin: s.origin, Writer: e.Writer}
-	if err := ledger.Unmarshal(encoded, e); err != nil {
+	if err := e.Decode(encoded); err != nil {
 		return fmt.Errorf("%w: %w", ledger.ErrEntry, err)
 	}
 	if e.Origin != s.origin {

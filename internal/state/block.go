@@ -66,10 +66,9 @@ func Open(b *ledger.Block) (*Block, error) {
 }
 
 func checkRun(w Writer, first uint64, entries [][]byte) error {
-	var e ledger.Entry
+	e := ledger.Entry{Origin: w.Origin, Writer: w.ID}
 	for i, encoded := range entries {
-		e = ledger.Entry{Origin: w.Origin, Writer: w.ID}
-		if err := ledger.Unmarshal(encoded, &e); err != nil {
+		if err := e.Decode(encoded); err != nil {
 			return err
 		}
 		if (Writer{e.Origin, e.Writer}) != w || e.Sequence != first+uint64(i) {
