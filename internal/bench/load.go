@@ -10,6 +10,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,12 +71,14 @@ func start(ctx context.Context, config Config, connections []connection, log led
 		disconnect(connections)
 		return nil, fmt.Errorf("getting ready to offer load: %w", err)
 	}
+	ballast := steadyHeap(config.Rate)
 	l.start = time.Now()
 	l.end.Store(int64(config.Duration))
 	l.history = newHistory(config.History, log, from, l.start)
 	go func() {
 		defer close(l.done)
 		l.result = l.run(ctx, lanes, from)
+		runtime.KeepAlive(ballast)
 	}()
 	return l, nil
 }
