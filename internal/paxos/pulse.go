@@ -138,6 +138,15 @@ func (c *Core) hearLeader(round ledger.Round, inAudience bool) bool {
 	return true
 }
 
+// NoteEnded tells the core that a node's process seems to have ended, because its machine
+// refuses connections. If it led, the others need not wait out its silence.
+func (c *Core) NoteEnded(node ledger.Key) {
+	if v := &c.view; c.lead == nil && node == v.leader.Leader.Node && c.now < v.leaderUntil {
+		v.leaderUntil = c.now
+		c.postponeElection(choreEvery) // by when the others should know too
+	}
+}
+
 func (c *Core) hearCandidate(round ledger.Round) {
 	v := &c.view
 	if c.noteRound(round); round != v.highest || round.Leader == c.seat {

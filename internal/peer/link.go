@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -68,15 +69,20 @@ func (l *link) use(now time.Time) {
 
 func (l *link) run() {
 	ctx := l.remote.network.ctx
-	wait := leastRedialWait
+	wait, worked := leastRedialWait, ""
 	for attempt := 0; ; attempt++ {
-		c, err := l.dial(attempt)
+		address := l.remote.address(attempt)
+		c, err := l.dial(address)
+		if ended := l.remote.network.config.Ended; ended != nil && l.lane == Control && address == worked && errors.Is(err, syscall.ECONNREFUSED) {
+			ended(l.remote.key)
+		}
 		// The watch also tries nodes that were rightly switched off long ago.
 		if l.dropStale() && err != nil && l.lane != Watch {
 			l.remote.warn("cannot reach a peer", "error", err)
 		}
 		if err == nil {
 			opened := time.Now()
+			worked = address
 			l.pump(ctx, c)
 			// A peer that hangs up at once is not redialled at full speed.
 			if time.Since(opened) > mostRedialWait {
@@ -96,8 +102,8 @@ func (l *link) run() {
 	}
 }
 
-func (l *link) dial(attempt int) (*conn, error) {
-	n, address := l.remote.network, l.remote.address(attempt)
+func (l *link) dial(address string) (*conn, error) {
+	n := l.remote.network
 	if address == "" {
 		return nil, errors.New("its address is not known")
 	}

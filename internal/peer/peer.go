@@ -101,6 +101,10 @@ type Config struct {
 	// is sent nothing, and is hung up on.
 	Barred func(ledger.Key) bool
 
+	// Ended, unless it is nil, is told when a node's address has worked and now refuses
+	// connections, as it does once the node's process has ended. It must not block.
+	Ended func(ledger.Key)
+
 	// Receive is given each frame, to keep. Calls for one peer and lane never
 	// overlap. It may block, which holds the sender back, but must return for Close
 	// to. An error closes the connection.

@@ -12,6 +12,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -264,6 +265,29 @@ func TestARestartedPeerIsReachedAndGetsNothingStale(t *testing.T) {
 	if lines := north.logged("cannot reach"); lines != 1 {
 		t.Errorf("one outage took %d log lines", lines)
 	}
+}
+
+func TestAPeerHasEndedOnlyIfAnAddressThatWorkedRefuses(t *testing.T) {
+	authority := enroltest.Authority(t)
+	var ended atomic.Pointer[ledger.Key]
+	config := nodeConfig(t, authority, "north")
+	config.Ended = func(node ledger.Key) { ended.Store(&node) }
+	north, south := start(t, config), start(t, nodeConfig(t, authority, "south"))
+	north.Learn(south.key, "127.0.0.1:1")
+	eventually(t, "it gives up on the wrong address", func() bool {
+		north.Send(south.key, Control, nil)
+		return north.logged("cannot reach") > 0
+	})
+	north.Learn(south.key, south.Address())
+	north.reach(t, south, Control, "")
+	if ended.Load() != nil {
+		t.Fatal("a live peer was said to have ended")
+	}
+	_ = south.Close()
+	eventually(t, "its end is told", func() bool {
+		north.Send(south.key, Control, nil)
+		return ended.Load() != nil && *ended.Load() == south.key
+	})
 }
 
 func TestAStuckLaneIsBoundedAndHoldsUpNoOther(t *testing.T) {

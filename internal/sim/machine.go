@@ -35,6 +35,7 @@ type Machine struct {
 	dispensable  ledger.Height // what it has verified in an archive, which is not simulated
 	crashAtWrite int           // if above 0, counts down the writes until it loses power
 	destroyed    bool
+	refuses      bool // connections while it is off, as a machine does whose process has ended
 	elsewhere    bool // it lives on in the other world of a fork
 }
 
@@ -87,7 +88,7 @@ func (m *Machine) Start() {
 func (m *Machine) PowerOff() {
 	if m.core != nil {
 		m.w.note("power off", m)
-		m.core, m.crashAtWrite = nil, 0
+		m.core, m.crashAtWrite, m.refuses = nil, 0, len(m.disk.durable)%2 == 0
 		m.persist(m.w.rng.IntN(len(m.disk.unsynced) + 1))
 		m.disk = newDisk(m.disk.durable)
 	}
@@ -120,6 +121,9 @@ func (m *Machine) Pause(d time.Duration) {
 	m.w.note("pause", m)
 	m.resumeAt = m.w.now + d
 }
+
+// NoteEnded tells the process, truly or not, that another has ended.
+func (m *Machine) NoteEnded(other *Machine) { m.act(func() { m.core.NoteEnded(other.Key()) }) }
 
 func (m *Machine) step(from *Machine, message paxos.Message) {
 	m.act(func() {

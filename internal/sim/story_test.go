@@ -86,6 +86,32 @@ func TestReplacingTheLeaderNeedsNoPromise(t *testing.T) {
 	s.append()
 }
 
+func TestALeaderWhoseProcessEndsIsNotWaitedFor(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	leader, followers, rounds := s.Leader(), s.followers(), s.Counts["round"]
+	leader.PowerOff()
+	for _, m := range followers {
+		m.NoteEnded(leader)
+	}
+	if !s.Await(150*time.Millisecond, func() bool { return s.Counts["round"] > rounds }) {
+		t.Error("no round opened before the leader's silence would have shown")
+	}
+	s.append()
+}
+
+func TestAMinorityThatTakesTheLeaderForEndedDeposesNoOne(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	leader, rounds := s.Leader(), s.Counts["round"]
+	for range 100 {
+		s.followers()[0].NoteEnded(leader)
+		s.followers()[1].NoteEnded(leader)
+		s.Run(7 * time.Millisecond)
+	}
+	if s.Counts["round"] != rounds {
+		t.Error("the leader was deposed")
+	}
+}
+
 func TestEveryNodeCanBeReplacedAtOnce(t *testing.T) {
 	s := tell(t, Options{Acceptors: 5})
 	old := s.Members()

@@ -234,6 +234,9 @@ func (w *World) send(from *Machine, e paxos.Envelope) {
 			} else if to != from || to.core == life {
 				to.step(from, m)
 			}
+			if to.core == nil && to.refuses && !w.cut[[2]*Machine{to, from}] {
+				from.later(w.lag(w.weather.delay), func() { from.NoteEnded(to) })
+			}
 		}
 		switch {
 		case to == from:
