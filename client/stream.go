@@ -16,8 +16,9 @@ const (
 	// batchBytes is where a request is cut. With the entry that passes it, that
 	// is still well below api.MaxRequestBytes.
 	batchBytes = 512 << 10
-	// A request costs a gateway far more than an entry does, so they are paced.
-	requestsPerSecond = 1000
+	// A request costs a gateway far more than an entry does, so they are paced. The
+	// pace is a little slower than a gateway's, so that entries do not wait again there.
+	requestsPerSecond = 330
 	requestBurst      = 4
 	// maxReplies bounds the checked replies that wait for the appender.
 	maxReplies = 16

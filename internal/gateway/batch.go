@@ -11,7 +11,7 @@ const (
 	maxBatchBytes = 2 << 20
 	// Batches go at once, until more than batchBurst have gone faster than one
 	// each batchInterval. From then on they grow instead.
-	batchInterval = 1500 * time.Microsecond
+	batchInterval = 2500 * time.Microsecond
 	batchBurst    = 8
 
 	// What seems lost is sent again after firstPatience, doubling up to maxPatience.

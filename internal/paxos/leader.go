@@ -13,7 +13,7 @@ import (
 const (
 	// Signatures cost by the block, so blocks are paced. The burst lets a quiet
 	// log propose at once.
-	blockEvery  = 3 * time.Millisecond
+	blockEvery  = 4 * time.Millisecond
 	burstBlocks = 4
 
 	fullBlockBytes  = 4 << 20 // a block takes no further batch beyond this

@@ -68,7 +68,7 @@ func command(machineFor MachineFor) *cobra.Command {
 // between goroutines, and every idle processor makes each hop wake a thread. Its
 // heap is mostly payloads that live for a moment, and cost nothing to scan.
 func tuneRuntime() {
-	const maxProcessors, gcPercent, softLimitBytes = 4, 200, 768 << 20
+	const maxProcessors, gcPercent, softLimitBytes = 8, 200, 768 << 20
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
 	}
