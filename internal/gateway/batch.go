@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/kestrel/internal/state"
@@ -8,7 +10,7 @@ import (
 
 const (
 	// maxBatchBytes keeps a batch well within a block.
-	maxBatchBytes = 2 << 20
+	maxBatchBytes = state.MaxBatchBytes / 4
 	// Batches go at once, until more than batchBurst have gone faster than one
 	// each batchInterval. From then on they grow instead.
 	batchInterval = 2500 * time.Microsecond
@@ -127,6 +129,8 @@ func (b *batcher) add(w state.Writer, p *pending) {
 
 func (b *batcher) send() {
 	if batch := b.batch; len(batch.Appends)+len(batch.Barriers) > 0 {
+		// An origin's entries are packed together if they are neighbours.
+		slices.SortStableFunc(batch.Appends, func(a, b state.Appends) int { return strings.Compare(a.Writer.Origin, b.Writer.Origin) })
 		b.submit(&batch)
 	}
 	b.batch, b.bytes = state.Batch{}, 0

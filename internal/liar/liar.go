@@ -147,9 +147,11 @@ func (l *liar) forge(in frame) bool {
 	if n := len(l.held.Entries); n > 0 && bytes.Contains(l.held.Entries[n-1], []byte(forgery.Last)) {
 		id := paxos.BatchID{Gateway: l.seat, Number: 1}
 		appends := []state.Appends{forgery.fill("before", forgery.Entries/2), l.held, forgery.fill("after", forgery.Entries-forgery.Entries/2-n)}
-		batch := paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: appends}})
-		l.hear(l.faces[0], l.seat.Node, batch)
-		l.hear(l.faces[1], l.seat.Node, bytes.ReplaceAll(batch, []byte(forgery.Old), []byte(forgery.New)))
+		l.hear(l.faces[0], l.seat.Node, paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: appends}}))
+		for i, entry := range l.held.Entries { // which appends shares
+			l.held.Entries[i] = bytes.ReplaceAll(entry, []byte(forgery.Old), []byte(forgery.New))
+		}
+		l.hear(l.faces[1], l.seat.Node, paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: appends}}))
 		for _, f := range l.faces { // an honest core orders only what a majority has
 			for _, acceptor := range f.Status().Charter.Acceptors.Nodes() {
 				_ = f.Step(acceptor, &paxos.Have{Batches: []paxos.BatchID{id}})

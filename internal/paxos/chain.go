@@ -202,7 +202,7 @@ func (ch *chain) checkChange(change *state.Change, roster *state.Roster, in *led
 func (ch *chain) extend(b *state.Block, snapshot *state.Snapshot) {
 	ch.workingAt = b.Hash()
 	ch.pending[ch.workingAt] = &link{Block: b, hash: ch.workingAt, bytes: ledger.Size(b), snapshot: snapshot}
-	ch.out.Write = append(ch.out.Write, Write{Block: b.Block})
+	ch.out.Write = append(ch.out.Write, Write{Block: b.Block, Packs: b.Packs})
 }
 
 // commit commits the certified block, which the chain must hold as pending.

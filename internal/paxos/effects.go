@@ -3,6 +3,7 @@ package paxos
 import (
 	"crypto/ed25519"
 
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
@@ -36,7 +37,7 @@ func (p Pledge) Sign() Envelope {
 	return Envelope{[]ledger.Key{p.to}, &answer}
 }
 
-// A Write is one step of the node's durable state. Exactly one field is set.
+// A Write is one step of the node's durable state. Exactly one field is set, but for Packs.
 // A crash must keep a prefix of the writes.
 type Write struct {
 	// Memory replaces the last one. It is the node's lives, promise and bookings.
@@ -46,6 +47,8 @@ type Write struct {
 	// Block is not yet known to be committed, and may never be. Its parent was
 	// written before it, unless it begins a skip.
 	Block *ledger.Block
+	// Packs, if not nil, holds Block's entries, and spares the disk packing them again.
+	Packs []pack.Pack
 	// Commit is blocks written before, perhaps in an earlier life. They follow
 	// the last commit, unless they begin a skip.
 	Commit *ledger.Span

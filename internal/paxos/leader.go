@@ -49,6 +49,7 @@ type draft struct {
 	controls state.Controls
 	snapshot *state.Snapshot
 	batches  []BatchID
+	drawnOn  []*state.Batch
 	entries  [][]byte
 	leaves   []ledger.Hash
 	bytes    int
@@ -106,7 +107,7 @@ func (c *Core) propose() {
 			d.admit(appends, s.Sessions, place)
 		}
 		if len(d.entries) > before {
-			d.batches, d.bytes = append(d.batches, b.ID), d.bytes+b.bytes
+			d.batches, d.drawnOn, d.bytes = append(d.batches, b.ID), append(d.drawnOn, &b.Batch), d.bytes+b.bytes
 		}
 		d.controls.Barriers = append(d.controls.Barriers, b.Batch.Barriers...)
 	}
@@ -152,7 +153,7 @@ func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) 
 		Root: ledger.Root(d.leaves), Control: sha256.Sum256(b.Records),
 	}
 	b.Signature = c.sign(b.Statement()).Signature
-	block := &state.Block{Block: b, Controls: d.controls}
+	block := &state.Block{Block: b, Controls: d.controls, Packs: state.PacksOf(d.drawnOn, len(d.entries))}
 
 	c.proposed = b.Proposal
 	c.chain.extend(block, d.snapshot)

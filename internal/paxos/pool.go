@@ -95,7 +95,7 @@ func (p *pool) add(m *Submit, now time.Duration) {
 	if found {
 		return
 	}
-	bytes := ledger.Size(m)
+	bytes := ledger.Size(&m.ID) + m.Batch.Bytes()
 	q.batches = slices.Insert(q.batches, i, pooled{m, bytes, now + keepWaiting})
 	for q.bytes, p.bytes = q.bytes+bytes, p.bytes+bytes; p.bytes > maxPoolBytes; {
 		p.drop(slices.MaxFunc(p.queues, func(a, b *queue) int { return cmp.Compare(a.bytes, b.bytes) }), 1)

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
@@ -11,6 +12,8 @@ import (
 type Block struct {
 	*ledger.Block
 	Controls
+
+	Packs []pack.Pack // its entries as they came from their gateways, or nil; not encoded
 }
 
 // Controls is a block's control records.
@@ -108,36 +111,4 @@ func (r *Controls) Code(c *ledger.Codec) {
 func (b *Barrier) Code(c *ledger.Codec) {
 	b.Gateway.Code(c)
 	ledger.Uint64(c, &b.Number)
-}
-
-// A Batch is what a gateway sends to every acceptor, for the leader to order. The
-// leader drops, without a word, whatever is not next for its writer: a gateway
-// learns outcomes only from the committed log, and resends until it has.
-type Batch struct {
-	Appends  []Appends
-	Barriers []Barrier
-}
-
-// Appends is consecutive entries of one writer that have no position yet.
-type Appends struct {
-	Writer  Writer
-	First   uint64        // sequence number
-	Entries [][]byte      // each an encoded ledger.Entry
-	Leaves  []ledger.Hash // of Entries; not encoded
-}
-
-// Code codes the batch, and checks and hashes its entries when decoding.
-func (b *Batch) Code(c *ledger.Codec) {
-	ledger.Each(c, &b.Appends, func(a *Appends) {
-		a.Writer.Code(c)
-		ledger.Uint64(c, &a.First)
-		if ledger.Each(c, &a.Entries, c.Bytes); !c.Decoding() {
-			return
-		}
-		if err := checkRun(a.Writer, a.First, a.Entries); err != nil {
-			c.Reject(err.Error())
-		}
-		a.Leaves = ledger.LeafHashes(a.Entries)
-	})
-	ledger.List(c, &b.Barriers)
 }

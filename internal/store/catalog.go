@@ -53,10 +53,10 @@ type event struct {
 	after   tally
 	written uint64
 
-	memory   []byte
-	charter  *ledger.Charter
-	proposal ledger.Proposal
-	commit   ledger.Commit
+	memory  []byte
+	charter *ledger.Charter
+	blockHead
+	commit ledger.Commit
 }
 
 // unfiled is what the journals hold and the index and evidence do not yet.

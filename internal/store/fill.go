@@ -81,7 +81,7 @@ func (s *Store) readUndecided(heights Range, hash ledger.Hash, maxBytes int) (*C
 		if u == nil {
 			break
 		}
-		locations, hash, maxBytes = append(locations, u.At), u.Proposal.Parent, maxBytes-int(u.At.Length)
+		locations, hash, maxBytes = append(locations, u.At), u.Proposal.Parent, maxBytes-int(u.At.Unpacked)
 	}
 	s.mu.Unlock()
 	blocks, err := s.readBlocks(locations)
@@ -113,7 +113,7 @@ func (s *Store) Fill(chain *Chain) error {
 		var span ledger.Span
 		certificates := chain.Certificates
 		for i, b := range chain.Blocks {
-			s.fill.addBlock(b)
+			s.fill.addBlock(b, nil)
 			span.Blocks = append(span.Blocks, b)
 			if len(certificates) > 0 && certificates[0].Tip.Height == b.Height {
 				span.Certificate, certificates = certificates[0], certificates[1:]

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -58,6 +59,7 @@ func (id *segmentID) Code(c *ledger.Codec) {
 type location struct {
 	Segment        segmentID
 	Offset, Length uint64
+	Unpacked       uint64 // if it is a block: its size in memory, which is what bounds a read
 }
 
 func (l location) end() uint64 { return l.Offset + l.Length }
@@ -66,6 +68,7 @@ func (l *location) Code(c *ledger.Codec) {
 	l.Segment.Code(c)
 	ledger.Uint64(c, &l.Offset)
 	ledger.Uint64(c, &l.Length)
+	ledger.Uint64(c, &l.Unpacked)
 }
 
 // A segmentFile is a segment that is ready to be written.
@@ -133,8 +136,9 @@ func (j *journal) close() {
 	}
 }
 
-func (j *journal) addBlock(b *ledger.Block) {
-	j.add(event{kind: kindBlock, proposal: b.Proposal}, b, blockBytes(b))
+func (j *journal) addBlock(b *ledger.Block, packs []pack.Pack) {
+	packed := packBlock(b, packs)
+	j.add(event{kind: kindBlock, blockHead: packed.blockHead}, packed, ledger.Size(packed))
 }
 
 func (j *journal) addCommit(span *ledger.Span) {
@@ -158,7 +162,7 @@ func (j *journal) add(e event, body ledger.Coder, size int) {
 	}
 	j.buf = appendRecord(j.buf, head{Salt: j.file.id.Salt, Before: j.tally, Synced: j.synced, Kind: e.kind}, body)
 	j.tally = j.tally.after(&e)
-	e.at, e.after = location{j.file.id, uint64(j.offset + start), uint64(len(j.buf) - start)}, j.tally
+	e.at, e.after = location{j.file.id, uint64(j.offset + start), uint64(len(j.buf) - start), e.unpacked}, j.tally
 	j.events = append(j.events, e)
 	if len(j.buf) >= flushBytes {
 		j.flush()
@@ -198,16 +202,4 @@ func (j *journal) sync() ([]event, error) {
 		events[i].written = now
 	}
 	return events, j.err
-}
-
-var emptyBlockBytes = ledger.Size(&ledger.Block{})
-
-// blockBytes is ledger.Size, at a fraction of the cost for each entry.
-func blockBytes(b *ledger.Block) int {
-	const lengthBytes = 4
-	size := emptyBlockBytes + len(b.Records) + lengthBytes*len(b.Entries)
-	for _, e := range b.Entries {
-		size += len(e)
-	}
-	return size
 }

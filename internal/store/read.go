@@ -64,10 +64,10 @@ func (s *Store) placesToCertificate(heights Range, maxBytes int) ([]*place, erro
 			if p == nil && certified == 0 {
 				return append(places, nil), nil
 			}
-			if p == nil || certified > 0 && maxBytes < int(p.Block.Length) {
+			if p == nil || certified > 0 && maxBytes < int(p.Block.Unpacked) {
 				break
 			}
-			maxBytes -= int(p.Block.Length)
+			maxBytes -= int(p.Block.Unpacked)
 			if places = append(places, p); p.certified() {
 				certified = len(places)
 			}
@@ -95,7 +95,7 @@ func (s *Store) readDown(heights Range, maxBytes int) (stretch, error) {
 	n := 0
 	for ; n < len(places) && (n == 0 || maxBytes > 0); n++ {
 		if p := places[len(places)-1-n]; p != nil {
-			maxBytes -= int(p.Block.Length)
+			maxBytes -= int(p.Block.Unpacked)
 		}
 	}
 	return s.readPlaces(heights.Top(n).Low, places[len(places)-n:])
@@ -178,9 +178,7 @@ func (s *Store) readBlocks(locations []location) ([]*ledger.Block, error) {
 	bodies, err := s.readBodies(locations)
 	blocks := make([]*ledger.Block, len(bodies))
 	for i, body := range bodies {
-		if b := new(ledger.Block); ledger.Unmarshal(body, b) == nil {
-			blocks[i] = b
-		}
+		blocks[i] = unpackBlock(body)
 	}
 	return blocks, err
 }

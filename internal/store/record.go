@@ -70,7 +70,7 @@ const (
 	kindMemory   kind = 1 // the core's memory
 	kindReminder kind = 2 // the same again, at the head of a segment; empty if it was lost
 	kindCharter  kind = 3
-	kindBlock    kind = 4
+	kindBlock    kind = 4 // a packedBlock
 	kindCommit   kind = 5 // a ledger.Commit; in the fill journal its certificate may be empty
 	kindItem     kind = 6 // outside segments: whatever its file holds
 )

@@ -71,7 +71,7 @@ func (r *replay) readSegment(id segmentID, offset int) error {
 		if err != nil {
 			return fmt.Errorf("%s at offset %d: %w", f.path(id.file()), offset+at, err)
 		}
-		e.at, e.written = location{id, uint64(offset + at), uint64(record.size())}, now
+		e.at, e.written = location{id, uint64(offset + at), uint64(record.size()), e.unpacked}, now
 		e.after = record.Before.after(&e)
 		r.take(replayed{e, record.Before}, record.Synced)
 	}
@@ -120,7 +120,7 @@ func decodeEvent(r *record) (e event, err error) {
 		e.charter = new(ledger.Charter)
 		err = ledger.Unmarshal(slices.Clone(r.body), e.charter)
 	case kindBlock:
-		err = ledger.Unmarshal(r.body[:min(proposalBytes, len(r.body))], &e.proposal)
+		err = ledger.Unmarshal(r.body[:min(blockHeadBytes, len(r.body))], &e.blockHead)
 	case kindCommit:
 		if err = ledger.Unmarshal(r.body, &e.commit); err == nil && len(e.commit.Proposals) == 0 {
 			err = fmt.Errorf("%w: a commit with no block", ledger.ErrMalformed)

@@ -124,7 +124,7 @@ func (s *Store) scrubBlocks(heights Range, maxBytes int) (low ledger.Height, byt
 		if read.blocks[i] == nil {
 			continue
 		}
-		if bytes += int(read.places[i].Block.Length); read.places[i].certified() {
+		if bytes += int(read.places[i].Block.Unpacked); read.places[i].certified() {
 			_, err = s.readCertificate(&read, i)
 			bytes += certificateCost
 		}

@@ -133,7 +133,7 @@ func (w *writer) write(writes []paxos.Write) error {
 	for _, write := range writes {
 		switch {
 		case write.Block != nil:
-			w.journal.addBlock(write.Block)
+			w.journal.addBlock(write.Block, write.Packs)
 		case write.Commit != nil:
 			w.journal.addCommit(write.Commit)
 			w.skipped = w.skipped || write.Commit.Blocks[0].Height > w.next
