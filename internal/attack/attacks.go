@@ -2,6 +2,7 @@ package attack
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -129,8 +130,14 @@ func (f *Fork) loseState(ctx context.Context) error {
 	)
 }
 
-func filler(entries int) []string {
-	return slices.Repeat([]string{strings.Repeat(".", entryBytes)}, entries)
+// filler returns payloads that take their full size on a disk.
+func filler(entries int) (payloads []string) {
+	for range entries {
+		payload := make([]byte, entryBytes)
+		_, _ = rand.Read(payload) // it never fails
+		payloads = append(payloads, string(payload))
+	}
+	return payloads
 }
 
 func (f *Fork) alterEntry(ctx context.Context) error {

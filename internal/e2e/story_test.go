@@ -61,6 +61,9 @@ func beginWith(t *testing.T, options dev.Options, rate float64) *story {
 	t.Cleanup(s.cleanUp)
 	config := bench.Defaults()
 	config.Rate, config.Clients, config.Duration, config.Drain, config.History = rate, 3, patience, patience, &s.history
+	if options.Retain > 0 {
+		config.Payload = bench.Random // so that entries take their full size on the disks
+	}
 	s.load, err = s.cluster.Load(ctx, config)
 	s.must(err)
 	s.wantAppends()

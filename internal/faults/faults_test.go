@@ -3,6 +3,7 @@ package faults_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"slices"
@@ -94,6 +95,7 @@ func (r *trial) append(count, size int) {
 	r.Helper()
 	for range count {
 		payload := fmt.Appendf(make([]byte, size), "%d", len(r.acked))
+		_, _ = rand.Read(payload[:size]) // or it would take next to no room on a disk
 		_, err := r.writer.Append(r.ctx, "", payload)
 		r.must(err)
 		r.acked = append(r.acked, payload)

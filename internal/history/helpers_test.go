@@ -65,7 +65,10 @@ func simulate(t *testing.T, height int, test func(c *cluster)) {
 	})
 }
 
-func payload(h ledger.Height) string { return fmt.Sprintf("<order %d>", h) + strings.Repeat(".", 3000) }
+// mark begins a block's payload, and can be found on the disk however the rest is compressed.
+func mark(h ledger.Height) string { return fmt.Sprintf("<order %d>", h) }
+
+func payload(h ledger.Height) string { return mark(h) + strings.Repeat(".", 3000) }
 
 func (c *cluster) must(err error) {
 	if c.Helper(); err != nil {

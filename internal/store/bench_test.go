@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/rand"
 	"fmt"
 	"runtime"
 	"slices"
@@ -21,13 +22,15 @@ type feed struct {
 	height  ledger.Height
 }
 
-const feedCheckpointBlocks = 256
+const feedCheckpointBlocks, feedEntryBytes = 256, 1020
 
 func newFeed(b *testing.B, dir string, o Options, entries int) *feed {
 	s, _, err := Open(dir, o)
 	check(b, err)
 	b.Cleanup(func() { s.Close() })
-	return &feed{Store: s, entries: slices.Repeat([][]byte{make([]byte, 1020)}, entries)}
+	noise := make([]byte, entries*feedEntryBytes)
+	rand.Read(noise)
+	return &feed{Store: s, entries: slices.Collect(slices.Chunk(noise, feedEntryBytes))}
 }
 
 // next returns once one more block and its commit are durable.

@@ -22,13 +22,13 @@ func TestWhatRotSilences(t *testing.T) {
 		wantMemory string
 		wantTip    ledger.Height
 	}{
-		{"a block below a certified one", []byte(payload(3)), "second memory", 8},
-		{"the certified block, under later ones", []byte(payload(5)), "second memory", 8},
+		{"a block below a certified one", []byte(mark(3)), "second memory", 8},
+		{"the certified block, under later ones", []byte(mark(5)), "second memory", 8},
 		{"a memory that was replaced", []byte("first memory"), "second memory", 8},
 		{"a charter", log.Charters[0].Matches.Statements[0].Signature[:], "second memory", 8},
 		{"the memory", []byte("second memory"), "", 8},
-		{"a synced block above the certificate", []byte(payload(7)), "", 8},
-		{"the last write, which counts as torn", []byte(payload(8)), "second memory", 7},
+		{"a synced block above the certificate", []byte(mark(7)), "", 8},
+		{"the last write, which counts as torn", []byte(mark(8)), "second memory", 7},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			r := openRig(t, log, vfs.NewMem())

@@ -57,7 +57,10 @@ func grow(log *ledgertest.Log, height int) *ledgertest.Log {
 	return log
 }
 
-func payload(h ledger.Height) string { return fmt.Sprintf("<order %d>", h) + strings.Repeat(".", 1000) }
+// mark begins a block's payload, and can be found on the disk however the rest is compressed.
+func mark(h ledger.Height) string { return fmt.Sprintf("<order %d>", h) }
+
+func payload(h ledger.Height) string { return mark(h) + strings.Repeat(".", 1000) }
 
 func openRig(t testing.TB, log *ledgertest.Log, fs *vfs.Mem) *rig {
 	t.Helper()
@@ -215,7 +218,7 @@ func rot(t testing.TB, fs vfs.FS, dir string, in []byte) {
 
 func rotBlock(t testing.TB, fs vfs.FS, h ledger.Height) {
 	t.Helper()
-	rot(t, fs, segmentsDir, []byte(payload(h)))
+	rot(t, fs, segmentsDir, []byte(mark(h)))
 }
 
 // tipOf is the highest block that the core would find.

@@ -79,7 +79,7 @@ func TestFormatIsPinned(t *testing.T) {
 		t.Errorf("a label and a record are now %x", got)
 	}
 	s := newStore(testDir, Options{})
-	if places, proposals := s.index.slotBytes(), s.proposals.slotBytes(); places != 70 || proposals != 284 {
+	if places, proposals := s.index.slotBytes(), s.proposals.slotBytes(); places != 86 || proposals != 284 {
 		t.Errorf("slots are now %d and %d bytes", places, proposals)
 	}
 }
@@ -171,7 +171,7 @@ func TestBlockIsWrittenOnceAndReadUpToACertificate(t *testing.T) {
 		}
 		r = r.reopen()
 	}
-	if n := bytes.Count(slices.Concat(slices.Collect(maps.Values(files(r.fs)))...), []byte(payload(5))); n != 1 {
+	if n := bytes.Count(slices.Concat(slices.Collect(maps.Values(files(r.fs)))...), []byte(mark(5))); n != 1 {
 		t.Errorf("the disk has %d copies of a block", n)
 	}
 }
