@@ -37,6 +37,7 @@ After a crash there is also up to a quarter of a second of journal to replay.
 ## Direct or buffered, appended or reused
 
 `BenchmarkWrite`: seven stores on one disk, each syncing 240 KB blocks one at a time. Six runs of each, between other work.
+The store has reused its files and written them directly since `c426129`. `634d97b` added the benchmark, which builds the other three ways around it and still does.
 
 | | MB/s in all: median (range) | p50 of a sync, median | System CPU for 3.4 GB, one run |
 |---|---|---|---|
@@ -49,6 +50,18 @@ The guess, from raw writes on a quiet disk, was that reuse would nearly double t
 the noise. What does show is that direct writes take half the system time, so they were chosen; the cost is that a reader more
 than 32 MiB behind reads from the disk. Reuse was kept because it is a dozen lines and the medians lean its way. Filling new
 files with zeros in advance would give a growing log the same, for twice the writes, and was not tried.
+
+The four were later run on a whole cluster, on a quiet machine of the same kind: `8bb38c6` without `vfs.Direct` in `newSegment`, without the reuse in
+`release`, or without both. These are three 8 s runs each of `kestrel-lab swap --control --payload random --rate 120000 --retain 256MiB`.
+
+| | p50, ms | p99, ms | Worst window | CPU-seconds a million |
+|---|---|---|---|---|
+| append, buffered | 19, 14, 18 | 114, 80, 109 | 0.90, 0.91, 0.87 | 128, 124, 125 |
+| append, direct | 13, 15, 20 | 83, 160, 134 | 0.91, 0.84, 0.85 | 122, 124, 124 |
+| reuse, buffered | 11, 12, 12 | 44, 76, 52 | 0.95, 0.94, 0.94 | 122, 124, 128 |
+| reuse, direct | 11, 10, 11 | 54, 42, 46 | 0.93, 0.96, 0.95 | 120, 120, 120 |
+
+The choice stands, but we had its reasons the wrong way round: it is reuse that matters, for it halves the p99. Direct writes save about 3% of the CPU.
 
 Reuse hid a bug. A segment runs over its size when the next is late, and a reused file never shrinks, so on a busy machine the
 test's disk crept to 3.5 times its retention. Files that overran are now deleted.
