@@ -17,11 +17,11 @@ import (
 const (
 	tickEvery = 20 * time.Millisecond
 
-	// Another gateway is sought when there has been no progress for as long as the
-	// appender's patience. So that resends do not swamp a thin link or an overloaded
-	// cluster, that doubles with each such move, and is at least twice what the last
-	// answer took. It shrinks again while there is progress. The least can be short,
-	// because nothing is resent unless another gateway answers before this one does.
+	// The appender's patience is how long it goes without progress before it looks for
+	// another gateway. Moving means resending, which could swamp a thin link or an
+	// overloaded cluster. So the patience doubles with each such move, is at least twice
+	// what the last answer took, and shrinks again only while there is progress. It can
+	// start short, because nothing is resent unless another gateway answers before this one.
 	minPatience = 60 * time.Millisecond
 	maxPatience = 8 * time.Second
 )
@@ -44,12 +44,12 @@ type appender struct {
 	closed error
 
 	// Only run uses the rest.
-	move     *move
-	ready    []*pending // results to hand over
-	patience time.Duration
-	moved    bool      // an oldest entry has been answered since the last tick
-	lastMove time.Time // when that was last so, or nothing waited
-	trouble  error     // why the last stream ended
+	move       *move
+	ready      []*pending // results to hand over
+	patience   time.Duration
+	progressed bool      // an oldest entry has been answered since the last tick
+	progressAt time.Time // the last tick with progress, or with nothing waiting
+	trouble    error     // why the last stream ended
 }
 
 // A move is the search for the next gateway. The present stream, if there is
@@ -105,7 +105,7 @@ func (a *appender) serve() error {
 	}
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
-	a.lastMove = time.Now()
+	a.progressAt = time.Now()
 	for {
 		if a.stream == nil && a.move == nil {
 			a.seek(anyNode)
@@ -206,7 +206,7 @@ func (a *appender) onReply(r reply) error {
 		a.trouble = a.client.nodes.blame(a.stream.node, err)
 		a.endMove()
 		a.use(nil)
-	case a.moved && a.move != nil && a.move.silence:
+	case a.progressed && a.move != nil && a.move.silence:
 		a.endMove() // it was the cluster that stalled, not the gateway
 	}
 	return nil
@@ -270,7 +270,7 @@ func (a *appender) trim() {
 	for len(a.sent) > 0 && a.sent[0].answered {
 		a.sent[0], a.sent = nil, a.sent[1:]
 		a.base++
-		a.moved = true
+		a.progressed = true
 	}
 }
 
@@ -298,16 +298,16 @@ func (a *appender) onTick() {
 	a.mu.Lock()
 	idle := len(a.sent)+len(a.unsent) == 0
 	a.mu.Unlock()
-	if a.moved || idle {
-		a.moved, a.lastMove, a.trouble = false, time.Now(), nil
+	if a.progressed || idle {
+		a.progressed, a.progressAt, a.trouble = false, time.Now(), nil
 		a.patience = max(minPatience, a.patience-a.patience/16)
 		return
 	}
-	waited, timeout := time.Since(a.lastMove), a.client.options.Timeout
+	waited, timeout := time.Since(a.progressAt), a.client.options.Timeout
 	switch {
 	case timeout > 0 && waited > timeout:
 		a.giveUp(noting(stalled(timeout), cmp.Or(a.trouble, errNoQuorum)))
-		a.lastMove = time.Now()
+		a.progressAt = time.Now()
 	case a.stream == nil || a.move != nil && a.move.silence:
 	case min(waited, time.Since(a.stream.since)) > a.patience:
 		_ = a.client.nodes.blame(a.stream.node, errSilent)

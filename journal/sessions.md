@@ -20,5 +20,5 @@ The receipt needs the block in any case. It also means that the leader never ans
 | open a session through the log first | a round trip for each writer, and ids that users cannot choose |
 | **the id carries its date, a position; the table keeps the latest date that it has dropped** | ids that users choose have no date |
 
-Undated ids have a pool of their own. They work until a hospital has used 16,384 of them; after that new ones are refused with
+Undated ids have a table of their own. They work until a hospital has used 16,384 of them; after that new ones are refused with
 an error, and dated ids go on working.

@@ -177,7 +177,7 @@ func (s *Stream) deliver(answers []Answer) {
 }
 
 func (g *Gateway) answer(p *pending, a Answer) {
-	g.recall(p)
+	g.unthrottle(p)
 	s := p.stream
 	if len(s.staged) == 0 {
 		g.answered = append(g.answered, s)

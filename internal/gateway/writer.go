@@ -143,7 +143,7 @@ func (g *Gateway) onSkip(sessions *state.Sessions) {
 // rewind starts w again from its session, so that all its entries are sent again.
 func (g *Gateway) rewind(w *writer) {
 	for i := range w.queue {
-		g.recall(&w.queue[i])
+		g.unthrottle(&w.queue[i])
 	}
 	session, err := g.sessions.Lookup(w.id)
 	if err != nil {
@@ -159,8 +159,8 @@ func (g *Gateway) rewind(w *writer) {
 	g.review(w)
 }
 
-// recall frees the entry's room in the throttle, if it has any.
-func (g *Gateway) recall(p *pending) {
+// unthrottle frees the entry's room in the throttle, if it has any.
+func (g *Gateway) unthrottle(p *pending) {
 	if !p.sentAt.IsZero() {
 		g.throttle.used, p.sentAt = g.throttle.used-cost(p.entry), time.Time{}
 	}

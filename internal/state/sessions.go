@@ -55,19 +55,20 @@ type Session struct {
 
 // Sessions is the session table. Its zero value is empty.
 type Sessions struct {
-	pools []*pool // in order of first use, so that encoding needs no sort
-	index map[poolID]int
+	cohorts []*cohort // in order of first use, so that encoding needs no sort
+	index   map[cohortID]int
 }
 
-// Each origin has pools of its own, so that none can expire another's writers.
-type poolID struct {
+type cohortID struct {
 	origin string
 	dated  bool
 }
 
-type pool struct {
-	poolID
-	horizon ledger.Position // an unknown writer dated below this has perhaps expired
+// A cohort is one origin's dated writers, or its undated ones. Writers expire within their
+// cohort, so that no origin can expire another's.
+type cohort struct {
+	cohortID
+	horizon ledger.Position // an unknown writer dated below this may have expired
 	rows    []row
 	index   map[string]int
 }
@@ -80,12 +81,12 @@ type row struct {
 // Lookup returns the writer's session, which for a new writer starts at 1.
 func (s *Sessions) Lookup(w Writer) (Session, error) {
 	date, dated := w.Date()
-	if i, ok := s.index[poolID{w.Origin, dated}]; ok {
-		p := s.pools[i]
-		if j, ok := p.index[w.ID]; ok {
-			return p.rows[j].Session, nil
+	if i, ok := s.index[cohortID{w.Origin, dated}]; ok {
+		co := s.cohorts[i]
+		if j, ok := co.index[w.ID]; ok {
+			return co.rows[j].Session, nil
 		}
-		if date < p.horizon {
+		if date < co.horizon {
 			return Session{}, ErrExpired
 		}
 	}
@@ -115,75 +116,75 @@ func (s *Sessions) Admit(run Run, in *ledger.Header) error {
 	case date > in.First:
 		return errors.New("the writer is dated beyond the end of the log")
 	}
-	s.pool(poolID{run.Writer.Origin, dated}).put(row{run.Writer.ID, Session{run.First + run.Count, in.Height}})
+	s.cohort(cohortID{run.Writer.Origin, dated}).put(row{run.Writer.ID, Session{run.First + run.Count, in.Height}})
 	return nil
 }
 
-func (s *Sessions) pool(id poolID) *pool {
+func (s *Sessions) cohort(id cohortID) *cohort {
 	if i, ok := s.index[id]; ok {
-		return s.pools[i]
+		return s.cohorts[i]
 	}
 	if s.index == nil {
-		s.index = map[poolID]int{}
+		s.index = map[cohortID]int{}
 	}
-	p := &pool{poolID: id, index: map[string]int{}}
-	s.index[id], s.pools = len(s.pools), append(s.pools, p)
-	return p
+	co := &cohort{cohortID: id, index: map[string]int{}}
+	s.index[id], s.cohorts = len(s.cohorts), append(s.cohorts, co)
+	return co
 }
 
-func (p *pool) put(r row) {
-	if i, ok := p.index[r.id]; ok {
-		p.rows[i].Session = r.Session
+func (co *cohort) put(r row) {
+	if i, ok := co.index[r.id]; ok {
+		co.rows[i].Session = r.Session
 		return
 	}
-	if len(p.rows) >= MaxSessions {
-		p.expire(MaxSessions / 8)
+	if len(co.rows) >= MaxSessions {
+		co.expire(MaxSessions / 8)
 	}
-	p.index[r.id], p.rows = len(p.rows), append(p.rows, r)
+	co.index[r.id], co.rows = len(co.rows), append(co.rows, r)
 }
 
-func (p *pool) expire(n int) {
-	slices.SortStableFunc(p.rows, func(a, b row) int { return cmp.Compare(a.Last, b.Last) })
-	for _, r := range p.rows[:n] {
+func (co *cohort) expire(n int) {
+	slices.SortStableFunc(co.rows, func(a, b row) int { return cmp.Compare(a.Last, b.Last) })
+	for _, r := range co.rows[:n] {
 		date, _ := Writer{ID: r.id}.Date()
-		p.horizon = max(p.horizon, date+1)
+		co.horizon = max(co.horizon, date+1)
 	}
-	p.rows = slices.Delete(p.rows, 0, n)
-	p.reindex()
+	co.rows = slices.Delete(co.rows, 0, n)
+	co.reindex()
 }
 
-func (p *pool) reindex() {
-	p.index = make(map[string]int, len(p.rows))
-	for i, r := range p.rows {
-		p.index[r.id] = i
+func (co *cohort) reindex() {
+	co.index = make(map[string]int, len(co.rows))
+	for i, r := range co.rows {
+		co.index[r.id] = i
 	}
 }
 
 // Clone returns a copy that can be applied to separately.
 func (s *Sessions) Clone() *Sessions {
 	clone := &Sessions{index: maps.Clone(s.index)}
-	for _, p := range s.pools {
-		clone.pools = append(clone.pools, &pool{p.poolID, p.horizon, slices.Clone(p.rows), maps.Clone(p.index)})
+	for _, co := range s.cohorts {
+		clone.cohorts = append(clone.cohorts, &cohort{co.cohortID, co.horizon, slices.Clone(co.rows), maps.Clone(co.index)})
 	}
 	return clone
 }
 
 func (s *Sessions) Code(c *ledger.Codec) {
-	if ledger.Pointers(c, &s.pools); !c.Decoding() {
+	if ledger.Pointers(c, &s.cohorts); !c.Decoding() {
 		return
 	}
-	s.index = map[poolID]int{}
-	for i, p := range s.pools {
-		s.index[p.poolID] = i
-		p.reindex()
+	s.index = map[cohortID]int{}
+	for i, co := range s.cohorts {
+		s.index[co.cohortID] = i
+		co.reindex()
 	}
 }
 
-func (p *pool) Code(c *ledger.Codec) {
-	c.String(&p.origin)
-	c.Bool(&p.dated)
-	ledger.Uint64(c, &p.horizon)
-	ledger.Each(c, &p.rows, func(r *row) {
+func (co *cohort) Code(c *ledger.Codec) {
+	c.String(&co.origin)
+	c.Bool(&co.dated)
+	ledger.Uint64(c, &co.horizon)
+	ledger.Each(c, &co.rows, func(r *row) {
 		c.String(&r.id)
 		ledger.Uint64(c, &r.Next)
 		ledger.Uint64(c, &r.Last)
