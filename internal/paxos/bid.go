@@ -38,6 +38,7 @@ type bid struct {
 
 	book     *Book            // once the canvass is done
 	charter  *ledger.Charter  // once it is booked; lacks the base and what settles it
+	asked    []ledger.Seat    // since the canvass; no other's answer counts
 	answers  []*Answer        // the first of each kind from each seat
 	answerAt time.Duration    // when the last new one came
 	dropped  []ledger.Key     // nodes whose tips could not be fetched; their answers no longer move answerAt
@@ -136,6 +137,7 @@ func (c *Core) booked() bool {
 	if done {
 		b.charter, b.askAt, b.answerAt = charter, 0, c.now
 	} else if c.due(&b.askAt) {
+		b.asked = addSeats(b.asked, slices.Concat(unmatched, unstopped)...)
 		c.send(b.book, unmatched.Nodes()...)
 		c.send(&Stop{Round: b.round}, unstopped.Nodes()...)
 	}
@@ -151,7 +153,7 @@ func (c *Core) onAnswer(m *Answer) error {
 	if s.Kind == ledger.KindReady && c.lead != nil && c.lead.succession != nil {
 		c.lead.succession.add(s)
 	}
-	if b == nil || m.Round != b.round {
+	if b == nil || m.Round != b.round || s.Kind != ledger.KindReady && !slices.Contains(b.asked, s.By) {
 		return nil
 	}
 	switch s.Kind {

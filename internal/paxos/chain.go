@@ -190,10 +190,14 @@ func (ch *chain) checkChange(change *state.Change, roster *state.Roster, in *led
 		return ch.lineage.CheckWarrant(change.Warrant, roster.Deed(change))
 	case change.Kind == state.Succeed:
 		ready, err := readySeats(ch.lineage.ID(), change.Ready, func(round ledger.Round) bool { return round.Generation == roster.Generation+1 })
-		if err == nil && !isReady(change.Matchmakers, ready, roster.Matchmakers) {
-			err = errors.New("its matchmakers are not ready")
+		switch {
+		case err != nil:
+			return err
+		case !isReady(change.Matchmakers, ready, roster.Matchmakers):
+			return errors.New("its matchmakers are not ready")
+		case !roster.Allows(change.Matchmakers, roster.Matchmakers, func(m *state.Member) bool { return m.Matchmaker || m.Departing() }):
+			return errors.New("its matchmakers are not the roster's")
 		}
-		return err
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 // Step handles a message from an authenticated node. An error means that the
 // message was wrong, not merely late, and changed nothing that matters.
 func (c *Core) Step(from ledger.Key, message Message) error {
-	if c.deniedToReleased(from, message) {
+	if !c.heeds(from, message) {
 		return nil
 	}
 	switch m := message.(type) {

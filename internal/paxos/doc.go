@@ -65,7 +65,7 @@
 //	changes.go     how a change gets into the roster
 //	steward.go     how the leader makes the groups match the roster
 //	custody.go     when a copy of the log may go
-//	dismiss.go     what becomes of a released node
+//	heed.go        who has a say, and what becomes of a released node
 //
 // Progress. The files on safety check every block that these hand them:
 //

@@ -115,6 +115,10 @@ func changing(change state.Change) state.Controls {
 	return state.Controls{Changes: []state.Change{change}}
 }
 
+func replacing(l *ledgertest.Log, old, heir int) state.Controls {
+	return changing(l.Warranted(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: l.Seat(old).Node, New: l.Seat(heir).Node}}}))
+}
+
 // succession names the next matchmakers, of whom the given seats are ready.
 func succession(l *ledgertest.Log, next ledger.Group, ready ...ledger.Seat) state.Controls {
 	change := state.Change{Kind: state.Succeed, Matchmakers: next}
@@ -127,6 +131,8 @@ func succession(l *ledgertest.Log, next ledger.Group, ready ...ledger.Seat) stat
 func TestASkipToAnotherBranchBringsNoSecondStop(t *testing.T) {
 	one := ledgertest.New(1, 3, 2)
 	other, stop := one.Fork(), &Stop{Round: ledger.Round{Generation: 1}}
+	one.Add(replacing(one, 2, 3))
+	other.Add(replacing(other, 2, 4))
 	one.Add(succession(one, one.Group(0, 1, 3), one.Group(0, 1, 3)...))
 	other.Add(succession(other, other.Group(0, 1, 4), other.Group(0, 1, 4)...))
 	other.Append("a")
@@ -290,7 +296,7 @@ func TestALongLineageComesInPages(t *testing.T) {
 func TestEveryActionNeedsAnOperatorsWarrant(t *testing.T) {
 	l := ledgertest.New(1, 3, 3)
 	swap := func(old, heir int) state.Swap { return state.Swap{Old: l.Seat(old).Node, New: l.Seat(heir).Node} }
-	l.Add(changing(l.Warranted(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{swap(2, 3)}})))
+	l.Add(replacing(l, 2, 3))
 	actions := []state.Change{
 		{Kind: state.Replace, Swaps: []state.Swap{swap(0, 4), swap(1, 5)}},
 		{Kind: state.Replace, Swaps: []state.Swap{swap(0, 5), swap(1, 4)}},
@@ -343,4 +349,23 @@ func TestAReleasedKeyThatClaimsToLeadIsSentNoBatches(t *testing.T) {
 	if err := v.Step(thief.Node, pulse); err != nil || slices.Contains(v.Receivers(), thief.Node) {
 		t.Errorf("it is sent every batch: %v", err)
 	}
+}
+
+func TestALeaderCannotPickItsOwnGroups(t *testing.T) {
+	l := ledgertest.New(1, 3, 2)
+	v, own := newVictim(t, l), l.Group(0, 3, 4)
+	book := func(number uint64, group ledger.Group) {
+		m := &Book{Round: ledger.Round{Number: number, Leader: l.Seat(0)}, Acceptors: group}
+		for _, seat := range group {
+			m.Ready = append(m.Ready, l.Sign(seat, ledger.Statement{Kind: ledger.KindReady, Round: m.Round}))
+		}
+		v.mustHear(m)
+	}
+	if book(8, own); len(v.memory.bookings) > 0 {
+		t.Error("spares were booked as acceptors")
+	}
+	book(9, l.Group(0, 1, 2))
+	v.wantConsistent(ledger.KindMatch)
+	l.Add(succession(l, own, own...))
+	v.mustRefuse(pending(l, 2), "not the roster's")
 }

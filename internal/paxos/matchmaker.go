@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -52,7 +51,7 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 
 // mayBook reports whether later elections can count on finding the acceptors. Until a
 // higher round has a certificate, each election will need a quorum of them, so a
-// booking of absent nodes could stall the log for good.
+// booking of absent nodes could stall the log for good. They must also be the roster's.
 func (c *Core) mayBook(m *Book) (bool, error) {
 	if err := m.Acceptors.Check(c.Lineage.Genesis().Policy.LeastAcceptors); err != nil {
 		return false, err
@@ -61,12 +60,8 @@ func (c *Core) mayBook(m *Book) (bool, error) {
 	if err != nil {
 		return false, fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
-	for _, seat := range m.Acceptors {
-		if member := c.roster().Member(seat.Node); member == nil || member.Standing == state.Released {
-			return false, nil
-		}
-	}
-	return isReady(m.Acceptors, ready, c.chain.charter().Acceptors), nil
+	certified := c.chain.charter().Acceptors
+	return c.roster().Allows(m.Acceptors, certified, fed) && isReady(m.Acceptors, ready, certified), nil
 }
 
 // onStop ends a generation whose successor the log has decided on.

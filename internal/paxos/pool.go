@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	maxPoolBytes = 256 << 20
-	keepWaiting  = 3 * time.Second        // by then its gateway has sent a batch again
-	keepOrdered  = 200 * time.Millisecond // for those that it did not reach
+	maxPoolBytes    = 256 << 20
+	maxQueueBatches = 1 << 14                // eight times what a gateway sends in keepWaiting
+	keepWaiting     = 3 * time.Second        // by then its gateway has sent a batch again
+	keepOrdered     = 200 * time.Millisecond // for those that it did not reach
 )
 
 // A pool holds the batches that gateways have sent, and the proposals that wait for some.
@@ -92,7 +93,7 @@ func (p *pool) open(gateway ledger.Seat) *queue {
 func (p *pool) add(m *Submit, now time.Duration) {
 	q := p.open(m.ID.Gateway)
 	i, found := q.search(m.ID.Number)
-	if found {
+	if found || len(q.batches) >= maxQueueBatches {
 		return
 	}
 	bytes := ledger.Size(&m.ID) + m.Batch.Bytes()

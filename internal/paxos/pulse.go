@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -42,6 +43,7 @@ type view struct {
 	healthyThrough ledger.Height // its verdict
 	problems       []string      // and its reasons
 	dismissedUntil time.Duration // its word that this node is released
+	rumouredUntil  time.Duration // the same, from one that is not known to be seated
 	hint           ledger.Key    // the leader, as another node has it
 
 	candidate      ledger.Round // the last one heard bidding
@@ -62,6 +64,7 @@ type view struct {
 type peer struct {
 	*Pulse
 	aliveUntil time.Duration
+	askAt      time.Duration // as a rival leader
 }
 
 func newView() view { return view{peers: map[ledger.Key]*peer{}, patience: firstPatience} }
@@ -108,7 +111,8 @@ func (c *Core) noteRound(round ledger.Round) {
 // noteOpened notes that a round is open. Its charter may be nil.
 func (c *Core) noteOpened(round ledger.Round, charter *ledger.Charter) {
 	c.noteRound(round)
-	if c.view.opened.Less(round) && !c.wild(round) {
+	// A node that was behind may have believed a key that has since lost its seat.
+	if opened := c.view.opened; opened != round && (opened.Less(round) || !c.seated(opened.Leader.Node)) && !c.wild(round) {
 		// After a yield every block stands, and the next leader holds every batch that waits.
 		c.out.Resend = c.out.Resend || charter == nil || len(charter.Promises) > 0 || c.view.opened == ledger.Round{}
 		c.view.opened, c.pool.news = round, true
@@ -253,7 +257,8 @@ func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
 		if member := c.roster().Member(from); member == nil || !member.HasPart() && !member.Departing() {
 			lasts *= slowPulses
 		}
-		v.peers[from] = &peer{m, c.now + lasts}
+		p := cmp.Or(v.peers[from], new(peer))
+		v.peers[from], p.Pulse, p.aliveUntil = p, m, c.now+lasts
 	}
 	if member := c.roster().Member(from); member == nil {
 		c.Introduce(from)
@@ -261,8 +266,11 @@ func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
 	if m.Leader != (ledger.Key{}) {
 		v.hint = m.Leader
 	}
-	c.noteRound(m.Highest)
-	if m.Bidding.Leader == m.Seat() {
+	seated := c.seated(from)
+	if seated {
+		c.noteRound(m.Highest)
+	}
+	if seated && m.Bidding.Leader == m.Seat() {
 		c.hearCandidate(m.Bidding)
 	}
 	// Another leader has come and perhaps gone. This one may have nothing pending to stall on.
@@ -270,10 +278,16 @@ func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
 		c.stepDown()
 	}
 	var err error
-	if m.Leading != nil {
+	switch {
+	case m.Leading != nil && seated:
 		err = c.onLeading(m)
-	} else if c.lead != nil {
+	case m.Leading != nil:
+		c.doubt(m)
+	case c.lead != nil:
 		err = c.admit(m.Card)
+	}
+	if m.Leading != nil {
+		c.askRival(from)
 	}
 	if !m.Reply {
 		c.sendPulse(from, true)

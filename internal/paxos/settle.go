@@ -37,8 +37,9 @@ func (c *Core) settled() bool {
 	if done {
 		c.open(&charter)
 	} else if c.due(&b.askAt) {
-		nodes := ledger.NewGroup(slices.Concat(prepare.Yield, prepare.Promise)...).Nodes()
-		c.send(prepare, slices.Compact(nodes)...)
+		seats := ledger.NewGroup(slices.Concat(prepare.Yield, prepare.Promise)...)
+		b.asked = addSeats(b.asked, seats...)
+		c.send(prepare, slices.Compact(seats.Nodes())...)
 	}
 	return done
 }

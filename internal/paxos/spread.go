@@ -31,7 +31,7 @@ const (
 // Receivers returns the nodes that a gateway should send its batches to, perhaps including this one.
 func (c *Core) Receivers() []ledger.Key {
 	nodes := append(c.chain.charter().Acceptors.Nodes(), c.roster().Keys(fed)...)
-	if leader := c.Leader().Node; leader != (ledger.Key{}) && !c.released(leader) { // any node can claim to lead
+	if leader := c.Leader().Node; leader != (ledger.Key{}) {
 		nodes = append(nodes, leader)
 	}
 	slices.SortFunc(nodes, ledger.Key.Compare)
@@ -47,8 +47,8 @@ func (c *Core) onSubmit(from ledger.Key, m *Submit) error {
 	if from != m.ID.Gateway.Node && from != c.Leader().Node {
 		return nil
 	}
-	if slices.ContainsFunc(m.Batch.Barriers, func(b state.Barrier) bool { return b.Gateway != m.ID.Gateway }) {
-		return fmt.Errorf("batch %d of %v holds another gateway's barrier", m.ID.Number, m.ID.Gateway)
+	if b := m.Batch.Barriers; len(b) > 1 || len(b) == 1 && b[0].Gateway != m.ID.Gateway {
+		return fmt.Errorf("batch %d of %v holds more than one barrier, or another gateway's", m.ID.Number, m.ID.Gateway)
 	}
 	c.pool.add(m, c.now)
 	c.pool.news = true

@@ -45,7 +45,7 @@ type PeerStatus struct {
 // Status returns the node's view of the cluster.
 func (c *Core) Status() *Status {
 	s := &Status{
-		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed(),
+		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed() || c.now < c.view.rumouredUntil && !c.leaderAlive(),
 		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Roster: c.roster(), Snapshot: c.chain.snapshot,
 		HealthyThrough: c.report.healthyThrough, Problems: c.report.problems, Peers: c.report.peers,
 		Bid: c.report.bid, Recalled: c.report.recalled,
@@ -95,4 +95,10 @@ func (s *Status) Whole(node ledger.Key) bool {
 // Released reports whether the node may be switched off, as far as it knows.
 func (s *Status) Released() bool {
 	return s.Dismissed || s.Roster.Released(s.Seat.Node)
+}
+
+// Departing reports whether the node has lost its parts, and awaits release.
+func (s *Status) Departing() bool {
+	self := s.Roster.Member(s.Seat.Node)
+	return self != nil && self.Departing()
 }

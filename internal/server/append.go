@@ -62,7 +62,7 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 		defer beat.Stop()
 		err := client.Send(&api.AppendStreamResponse{})
 		for warned := false; err == nil && (received != nil || !stream.Settled()); {
-			if !warned && departing(s.node.Status()) {
+			if !warned && s.node.Status().Departing() {
 				warned, err = true, client.Send(&api.AppendStreamResponse{Leaving: true})
 				continue
 			}

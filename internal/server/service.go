@@ -34,11 +34,6 @@ func newService() *service {
 	return &service{ctx, end}
 }
 
-func departing(status *paxos.Status) bool {
-	self := status.Roster.Member(status.Seat.Node)
-	return self != nil && self.Departing()
-}
-
 // watch keeps the node awake while it has users, and sends them away at once when it is released.
 func (s *server) watch(ctx context.Context) {
 	ticker := time.NewTicker(pollInterval)

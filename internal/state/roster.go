@@ -78,6 +78,9 @@ func (m *Member) Relayed() bool {
 // Departing reports whether the member has lost its parts and awaits release.
 func (m *Member) Departing() bool { return m.Standing == Leaving || m.Standing == Withdrawing }
 
+// Seated reports whether the member has a part, or has yet to be released from one.
+func (m *Member) Seated() bool { return m.HasPart() || m.Departing() }
+
 func newRoster(genesis *ledger.Genesis) *Roster {
 	r := &Roster{KeepFrom: 1}
 	_, r.Matchmakers = genesis.Groups()
@@ -146,6 +149,16 @@ func (r *Roster) Keys(want func(*Member) bool) []ledger.Key {
 	}
 	slices.SortFunc(keys, ledger.Key.Compare)
 	return keys
+}
+
+// Allows reports whether next may follow the present group: it is as large, and
+// each of its nodes is wanted or in that group already. So a leader cannot pick its own.
+func (r *Roster) Allows(next, present ledger.Group, wanted func(*Member) bool) bool {
+	return len(next) == len(present) && !slices.ContainsFunc(next, func(seat ledger.Seat) bool {
+		_, stays := present.SeatOf(seat.Node)
+		m := r.Member(seat.Node)
+		return m == nil || !stays && !wanted(m)
+	})
 }
 
 // A Change is a control record that alters the roster.

@@ -1,0 +1,68 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+// Every hospital holds a node's key, and a released machine may be thrown out with
+// its key still on it. So only seated members have a say in who leads, and a released
+// key no longer reads or writes the log. Each node goes by the roster that it has
+// committed. If that is too old to seat a true leader or candidate, their pulses show
+// that they are ahead, and it fetches the blocks that say so.
+
+// dismissedFor is how long a node takes the word that it is released, for it may be given parts again.
+const dismissedFor = 5 * time.Second
+
+// seated reports whether a node has a part, or still holds a certified seat.
+func (c *Core) seated(node ledger.Key) bool {
+	if m := c.roster().Member(node); m != nil && m.Seated() {
+		return true
+	}
+	certified := c.chain.charter() // a recovery's seats are not in the roster yet
+	return slices.Contains(certified.Acceptors.Nodes(), node)
+}
+
+func (c *Core) released(node ledger.Key) bool { return c.roster().Released(node) }
+
+// heeds reports whether the sender may send such a message.
+// Revoked and convicted keys are turned away before they reach the core.
+func (c *Core) heeds(from ledger.Key, message Message) bool {
+	switch message.(type) {
+	case *Submit, *Missing, *Fetch, *Request:
+		return !c.released(from)
+	case *Propose, *Certify, *Handover:
+		return c.seated(from)
+	case *Canvass, *Book, *Stop, *Prepare:
+		if !c.seated(from) {
+			c.Wake()
+			c.sendPulse(from, false) // one of the two is behind, and learns so
+			return false
+		}
+	}
+	return true
+}
+
+// doubt takes the pulse of a leader that the roster does not seat. A node that was down when it
+// was released can fetch nothing, and may know of no one else who could tell it. So that much is
+// shown to operators, while no seated leader is heard. It changes nothing that the core does.
+func (c *Core) doubt(m *Pulse) {
+	if c.Wake(); m.Dismissed && !c.leaderAlive() {
+		c.view.rumouredUntil = c.now + dismissedFor
+	}
+}
+
+// askRival fetches, now and then, from a leader that is ahead of this node and is not the
+// one that it believes. That one may be a released key, which an old roster still seats.
+func (c *Core) askRival(node ledger.Key) {
+	p := c.view.peers[node]
+	if p != nil && c.leaderAlive() && node != c.view.leader.Leader.Node && p.Committed > c.chain.committed.Height && c.now >= p.askAt {
+		p.askAt = c.now + fetchTimeout
+		c.send(&Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: higher(c.follow.known, c.chain.committed.Round)}, node)
+	}
+}
+
+// dismissed reports whether the leader says that this node is released.
+func (c *Core) dismissed() bool { return c.now < c.view.dismissedUntil }
