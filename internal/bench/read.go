@@ -45,7 +45,11 @@ func (l *Load) probe(ctx context.Context) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	turns := make(chan struct{}, maxFreshReads)
-	for n := 0; l.awaitDue(ctx, time.Duration(n)*freshInterval); n++ {
+	interval := freshInterval
+	if l.config.Rate > 0 { // each makes a block, so they must not outnumber the appends
+		interval = max(interval, time.Duration(float64(time.Second)/l.config.Rate))
+	}
+	for n := 0; l.awaitDue(ctx, time.Duration(n)*interval); n++ {
 		if lag := l.unread(); lag > maxUnread {
 			l.fail(fmt.Errorf("the reader fell %d appends behind", lag))
 			l.Stop()
@@ -60,7 +64,7 @@ func (l *Load) probe(ctx context.Context) {
 			}
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			l.freshWaits.add(answered-time.Duration(n)*freshInterval, 1)
+			l.freshWaits.add(answered-time.Duration(n)*interval, 1)
 			<-turns
 		})
 	}
