@@ -8,7 +8,9 @@ import (
 const (
 	checkInterval  = 500 * time.Millisecond
 	retainInterval = 100 * time.Millisecond
-	replicaRest    = time.Second
+
+	replicaCheckInterval = 5 * time.Second
+	replicaRest          = time.Second
 
 	// These chores take longer on a larger disk, and then rest this many times as long as they worked.
 	restFactor = 20
@@ -20,7 +22,10 @@ func (h *History) check(context.Context) time.Duration {
 	err := h.store.Check()
 	h.checked.Store(err == nil)
 	h.report(diskCheck, err)
-	return h.unhurried(max(checkInterval, restFactor*time.Since(began)))
+	if h.config.Status().Relayed {
+		return max(replicaCheckInterval, restFactor*time.Since(began))
+	}
+	return max(checkInterval, restFactor*time.Since(began))
 }
 
 // retain drops the entries that are both beyond this node's retention and below

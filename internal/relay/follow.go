@@ -11,7 +11,7 @@ import (
 
 const (
 	tickEvery  = pollFor + busyTick    // so that an idle guide's answers leave the timer nothing to do
-	busyTick   = 50 * time.Millisecond // while the log is moving
+	busyTick   = 50 * time.Millisecond // while a parent is in doubt
 	gatherTick = 20 * time.Millisecond // while stripes are awaited
 
 	glanceEvery  = time.Second
@@ -102,8 +102,10 @@ func (f *follower) step(ctx context.Context) time.Duration {
 	switch f.askStripes(); {
 	case len(f.spans) > 0:
 		return min(wait, gatherTick)
-	case f.now < f.spanAt+pollFor || f.outrun():
+	case f.outrun() || slices.ContainsFunc(f.parents[min(1, len(f.parents)):], func(p *parent) bool { return p.owesSince > 0 }):
 		return min(wait, busyTick)
+	case f.suspected != f.spanAt:
+		return min(wait, f.spanAt+suspectAfter-f.now)
 	}
 	return wait
 }
@@ -167,7 +169,7 @@ func (f *follower) glance() {
 		others = f.parents
 	}
 	due := f.now >= f.glanceAt
-	suspect := f.now > f.spanAt+suspectAfter && f.suspected != f.spanAt
+	suspect := f.now >= f.spanAt+suspectAfter && f.suspected != f.spanAt
 	if due {
 		f.glanceAt, f.glances = f.now+glanceEvery, f.glances+1
 	}

@@ -11,8 +11,6 @@ import (
 const (
 	// fewNodes is the largest ring in which each node talks to every other.
 	fewNodes = 16
-	// replicaTurns is how many turns go by between a replica's beacons.
-	replicaTurns = 4
 	// strayContacts is how many nodes outside the cluster are tried at each turn.
 	strayContacts = 2
 	// strangerLife is how long a node that is in no roster is tried after its last word.
@@ -29,7 +27,7 @@ func (w *Watch) contacts(turn int, news bool) (nodes []ledger.Key) {
 	self, roster := status.Seat.Node, status.Roster
 	if news {
 		nodes = w.config.Neighbours()
-	} else if status.Relayed && turn%replicaTurns == 0 {
+	} else if status.Relayed {
 		nodes = w.config.Parents()
 		nodes = nodes[:min(len(nodes), 1)]
 	}

@@ -24,7 +24,9 @@ import (
 )
 
 const (
-	beaconEvery = 500 * time.Millisecond
+	beaconEvery        = 500 * time.Millisecond
+	replicaBeaconEvery = 2 * time.Second // while it knows of no fork
+
 	// showEvery bounds how often one node can make another send it an exhibit.
 	showEvery = time.Second
 )
@@ -77,16 +79,21 @@ func New(c Config) (*Watch, error) {
 
 // Run sends beacons until ctx ends. News goes out at once.
 func (w *Watch) Run(ctx context.Context) {
-	ticker := time.NewTicker(beaconEvery)
-	defer ticker.Stop()
+	timer := time.NewTimer(beaconEvery)
+	defer timer.Stop()
 	for turn := 0; ; turn++ {
 		news := false
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 		case <-w.news:
 			news = true
+		}
+		if w.config.Status().Relayed && w.Alarm().Fork == nil {
+			timer.Reset(replicaBeaconEvery)
+		} else {
+			timer.Reset(beaconEvery)
 		}
 		if contacts := w.contacts(turn, news); len(contacts) > 0 {
 			frame := ledger.Marshal(&message{Beacon: w.beacon()})

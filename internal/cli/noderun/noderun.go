@@ -50,7 +50,7 @@ func command(machineFor MachineFor) *cobra.Command {
 			if err != nil {
 				return cli.Exit(cli.ExitUsage, err)
 			}
-			tuneRuntime()
+			tuneRuntime(c)
 			machine, err := machineFor(c)
 			if err != nil {
 				return err
@@ -67,8 +67,12 @@ func command(machineFor MachineFor) *cobra.Command {
 // tuneRuntime sets what the environment has not. A node is many short hops
 // between goroutines, and every idle processor makes each hop wake a thread. Its
 // heap is mostly payloads that live for a moment, and cost nothing to scan.
-func tuneRuntime() {
-	const maxProcessors, gcPercent, softLimitBytes = 8, 200, 768 << 20
+func tuneRuntime(c *config.Node) {
+	const gcPercent, softLimitBytes = 200, 768 << 20
+	maxProcessors := 8
+	if c.Replica {
+		maxProcessors = 4
+	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
 	}
