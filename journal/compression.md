@@ -6,7 +6,7 @@ copies on one disk outrun it. Orders are JSON, and shrink.
 ## Where, and with what
 
 All four were built and run on a quiet 32-core virtual machine, alternately, three times each: `kestrel-lab swap --control --rate 120000 --duration 5s`,
-with orders, on `296bd33`. The second and fourth are changes of a few lines to the third, and were not committed.
+with orders, on `296bd33`. `cb12c6b` replaced the first by the third. The second and fourth are changes of a few lines to the third, and were not committed.
 Bytes are the machine's own counts, for all seven nodes. About 2,700 on the network are the clients' traffic and the votes, which no option touches.
 
 | | Network, bytes an append | Disks, bytes an append | p50, ms | p99, ms | CPU-seconds a million |
@@ -17,7 +17,36 @@ Bytes are the machine's own counts, for all seven nodes. About 2,700 on the netw
 | Zstandard's fastest, likewise | 4,310 | 2,080 | 10.9, 9.8, 9.7 | 41, 49, 36 | 130, 129, 129 |
 
 S2 at the gateway cuts batches to about a third, and pays for itself in less to encrypt, send and write. Zstandard shrinks them further,
-for a tenth more CPU and a longer tail. It is the one to try if links are still the limit.
+for a tenth more CPU and a longer tail. It is the one to try if links are still the limit. No run here had thin links.
+The highest rate on orders, over 5 s, was 259, 263 and 264 thousand a second, against 190, 245 and 251 without compression.
+
+## Payloads that do not shrink
+
+We guessed that S2 gives up fast enough to be always tried. It seemed to cost 2% more CPU and 4% of the highest rate, so a pack is now
+left alone, and not even copied, unless its first 4 KiB shrink. What remains, about 1% in the medians at 120,000/s and 3% at the highest rate, is less than the spread between runs:
+
+| Random payloads, 5 s | Without (`d712453`) | With (`cb12c6b`) |
+|---|---|---|
+| 120,000/s: CPU-seconds a million | 102, 90, 91 | 94, 92, 90 |
+| … p99, ms | 42, 32, 31 | 53, 29, 32 |
+| Highest rate, thousands a second | 217, 299, 301, 298 | 261, 298, 306, 285 |
+| … CPU-seconds a million | 67, 54, 53, 53 | 60, 55, 53, 55 |
+
+## Where the disk is the limit
+
+The shared disk slows to about 450 MB/s after some 12 GB of fresh writes. These are the same two commits, with orders and `--retain 6GiB --duration 40s`, one run each.
+
+| | Without | With |
+|---|---|---|
+| 120,000/s: written, MB/s | 930 needed | 313 |
+| … p50 and p99, ms | 1,483 and 12,714 | 11 and 21 |
+| … worst window | 0.28 | 0.975 |
+| As fast as it goes: mean, thousands a second | 140 | 185 |
+| … in its slow stretches | 49 to 66 | 87 to 114 |
+
+So it holds the peak where the plain log collapses, but that run wrote only 12.5 GB, and may have ended before the disk slowed.
+On the slowed disk it went about 1.7 times as fast as the plain log, and **not the three times that the bytes allow**, nor 120,000/s.
+Waits there were mostly near 30 ms, so the load seems to have been held back by its one reader, reading from the same disk, and not by the writes. That was not isolated.
 
 ## What it needs
 
