@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
 )
 
 const (
@@ -26,12 +28,13 @@ const (
 type link struct {
 	api.LogClient
 	admin api.AdminClient
+	peer  *atomic.Pointer[ledger.Key] // of the node that last answered
 }
 
 // newLink returns a link whose sockets are closed when ctx ends. Only closing
 // them frees a stream whose node has stopped reading. If name is set, only that node may answer.
 func (c *Client) newLink(ctx context.Context, address, name string) link {
-	config := c.tls.Clone()
+	config, peer := c.tls.Clone(), new(atomic.Pointer[ledger.Key])
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := c.tls.VerifyConnection(state); err != nil {
 			return err
@@ -40,6 +43,7 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 		if err == nil && name != "" && id.Name != name {
 			return fmt.Errorf("%s answered in place of %s", id.Name, name)
 		}
+		peer.Store(&id.Key)
 		return err
 	}
 	transport := &http.Transport{
@@ -67,7 +71,7 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 	options := connect.WithClientOptions(
 		connect.WithAcceptCompression("gzip", nil, nil), // it would cost more than all the checking
 		connect.WithReadMaxBytes(api.MaxResponseBytes))
-	return link{api.NewLogClient(client, url, options), api.NewAdminClient(client, url, options)}
+	return link{api.NewLogClient(client, url, options), api.NewAdminClient(client, url, options), peer}
 }
 
 // dialNameServer ends a query with its lookup. The resolver would wait out its

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	requestBurst      = 4
 	// maxReplies bounds the checked replies that wait for the appender.
 	maxReplies = 16
+	// delegateFor is how long a node may write as the client's hospital after a stream
+	// was opened at it. A stream that needs the delegation ends with it, and another is opened.
+	delegateFor = time.Hour
 )
 
 // A stream is one append stream, on a connection of its own.
@@ -63,11 +67,19 @@ func (c *Client) openStream(ctx context.Context, n *node) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.call, err = s.link.AppendStream(ctx); err != nil {
+	if s.call, err = s.link.AppendStream(c.delegate(ctx, *s.link.peer.Load())); err != nil {
 		return nil, callError(err)
 	}
 	context.AfterFunc(ctx, func() { _ = s.call.CloseRequest() })
 	return s, nil
+}
+
+// delegate returns the context for a call whose appends the node may pass on.
+func (c *Client) delegate(ctx context.Context, node ledger.Key) context.Context {
+	d := ledger.Delegation{Until: uint64(time.Now().Add(delegateFor).Unix())}.Sign(c.verifier.lineage.ID(), node, c.credentials.PrivateKey)
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set(api.DelegationHeader, base64.StdEncoding.EncodeToString(ledger.Marshal(d)))
+	return ctx
 }
 
 // send writes at once when idle. Under load, entries gather between requests.

@@ -19,6 +19,10 @@ const (
 	MaxResponseBytes = 256 << 20
 )
 
+// DelegationHeader holds an encoded ledger.Delegation, in base64. An append needs
+// one at a node of another hospital, unless that node is an acceptor or a matchmaker.
+const DelegationHeader = "Kestrel-Delegation"
+
 // FailureOf returns the failure that a call's error carries, or nil.
 func FailureOf(err error) *Failure {
 	if failed, ok := errors.AsType[*connect.Error](err); ok {

@@ -31,7 +31,7 @@ func NewCredentials(key ed25519.PrivateKey, grant Grant) (*Credentials, error) {
 	c.roots.AddCert(grant.Root)
 	c.renewal = &renewal{current: grant.Certificate}
 	var err error
-	if c.Identity, err = c.verify(grant.Certificate); err != nil {
+	if c.Identity, err = c.Verify(grant.Certificate); err != nil {
 		return nil, fmt.Errorf("%w: have the request enrolled again", err)
 	}
 	if c.Key != ledger.KeyOf(key) {
@@ -62,7 +62,7 @@ func (c *Credentials) ClientTLS() *tls.Config {
 	config := c.baseTLS()
 	config.InsecureSkipVerify = true //nolint:gosec // VerifyConnection checks all but the host name
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := c.verify(state.PeerCertificates[0])
+		id, err := c.Verify(state.PeerCertificates[0])
 		if err == nil && !id.Node {
 			return fmt.Errorf("%s answered, and is not enrolled as a node", id.Name)
 		}
@@ -80,7 +80,8 @@ func (c *Credentials) baseTLS() *tls.Config {
 	}
 }
 
-func (c *Credentials) verify(certificate *x509.Certificate) (Identity, error) {
+// Verify checks that a certificate is under the root and in date, and reads it.
+func (c *Credentials) Verify(certificate *x509.Certificate) (Identity, error) {
 	options := x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if _, err := certificate.Verify(options); err != nil {
 		return Identity{}, fmt.Errorf("the certificate of %q is not valid in consortium %q: %w",

@@ -55,7 +55,7 @@ func (c *Credentials) readRenewal(path string) (*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, err := c.verify(certificate)
+	id, err := c.Verify(certificate)
 	if err == nil && id != c.Identity {
 		err = fmt.Errorf("%s differs in key, name, hospital or rights: that takes a restart", path)
 	}

@@ -25,7 +25,7 @@ func cost(entry []byte) int { return len(entry) + entryOverheadBytes }
 // the others' wait by that share at most.
 type room struct {
 	all    *semaphore.Weighted
-	shares *sync.Map // of *semaphore.Weighted, by origin; the root key makes those, and so can a node that passes calls on
+	shares *sync.Map // of *semaphore.Weighted, by origin; only the root key makes those
 }
 
 func newRoom() room { return room{semaphore.NewWeighted(maxHeldBytes), new(sync.Map)} }

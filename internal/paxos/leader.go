@@ -103,8 +103,10 @@ func (c *Core) propose() {
 			break
 		}
 		before := len(d.entries)
-		for _, appends := range b.Batch.Appends {
-			d.admit(appends, s.Sessions, place)
+		if s.Roster.Member(b.ID.Gateway.Node).MaySend(&b.Batch) {
+			for _, appends := range b.Batch.Appends {
+				d.admit(appends, s.Sessions, place)
+			}
 		}
 		if len(d.entries) > before {
 			d.batches, d.drawnOn, d.bytes = append(d.batches, b.ID), append(d.drawnOn, &b.Batch), d.bytes+b.bytes

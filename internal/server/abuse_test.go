@@ -26,8 +26,9 @@ import (
 type front struct {
 	*node
 	calm
-	address   string
-	convicted atomic.Bool // its one acceptor is
+	address     string
+	credentials *enrol.Credentials
+	convicted   atomic.Bool // its one acceptor is
 }
 
 func (f *front) Acceptors() []relay.Contact {
@@ -41,7 +42,7 @@ func (n *node) front() *front {
 	n.change(state.Change{Kind: state.Admit, Card: state.Card{Enrolment: *credentials.Enrolment, GatewayOnly: true}})
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
-	f := &front{node: n, address: "https://" + listener.Addr().String()}
+	f := &front{node: n, address: "https://" + listener.Addr().String(), credentials: credentials}
 	var running sync.WaitGroup
 	n.Cleanup(running.Wait)
 	running.Go(func() {
@@ -59,7 +60,9 @@ func (n *node) front() *front {
 // client returns a new client of the front, with every right.
 func (f *front) client(hospital string) (*caller, ledger.Key) {
 	credentials := enroltest.Credentials(f, f.authority, enrol.Identity{Name: "system", Hospital: hospital, Writer: true, Reader: true, Operator: true})
-	return (&node{T: f.T, url: f.address}).with(credentials, true), credentials.Key
+	c := (&node{T: f.T, url: f.address}).with(credentials, true)
+	c.http.Transport = adding{c.http.Transport, http.Header{api.DelegationHeader: {f.delegation(credentials, f.credentials.Key, time.Hour)}}}
+	return c, credentials.Key
 }
 
 // revoke has operators of two hospitals revoke a key.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,8 +34,8 @@ func (s *server) barred(id enrol.Identity) bool {
 
 // checkKey is asked at each call and each write, so that a revocation reaches calls that are open.
 func (s *server) checkKey(ctx context.Context) error {
-	if id := caller(ctx); s.barred(id) || s.barred(sender(ctx)) {
-		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", id.Name))
+	if c := callOf(ctx); s.barred(c.caller) || s.barred(c.sender) {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
 	}
 	return nil
 }
@@ -44,7 +45,7 @@ func (s *server) checkWriter(ctx context.Context) error {
 	if _, err := s.head(ctx, false); err != nil {
 		return err
 	}
-	return s.checkKey(ctx)
+	return cmp.Or(s.checkKey(ctx), s.checkOrigin(ctx))
 }
 
 // compare returns an exhibit if a client's blocks are not this node's, or the log is known to have forked.

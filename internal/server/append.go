@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,8 +37,14 @@ func (s *server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 			return err
 		}
 		res.Position = uint64(receipt.Position)
-		res.Receipt, err = s.document(receipt, req.WithLineage)
-		return err
+		write := func() error {
+			res.Receipt, err = s.document(receipt, req.WithLineage)
+			return err
+		}
+		if req.WithLineage {
+			return s.allowance(ctx, receipts).during(ctx, write)
+		}
+		return write()
 	})
 }
 
@@ -72,7 +79,7 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 			case <-stream.Ready():
 				err = sendAnswers(client, stream.Take())
 			case <-beat.C:
-				if err = beat.check(); err == nil {
+				if err = cmp.Or(beat.check(), s.checkOrigin(ctx)); err == nil {
 					err = client.Send(&api.AppendStreamResponse{})
 				}
 			case <-ctx.Done():

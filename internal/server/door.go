@@ -22,17 +22,23 @@ type door struct {
 	lobby  *lobby.Lobby
 
 	mu     sync.Mutex
-	inside map[net.Conn]func() // what to do when each has closed
+	inside map[net.Conn]entrant
+}
+
+// An entrant is whom a connection counts against.
+type entrant struct {
+	id    enrol.Identity
+	leave func() // when it has closed
 }
 
 // onState is an http.Server's ConnState.
 func (d *door) onState(conn net.Conn, state http.ConnState) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if leave, ok := d.inside[conn]; ok {
+	if e, ok := d.inside[conn]; ok {
 		if state == http.StateClosed {
 			delete(d.inside, conn)
-			leave()
+			e.leave()
 		}
 		return
 	}
@@ -58,18 +64,19 @@ func (d *door) admit(conn net.Conn) bool {
 		return false
 	}
 	expiry := time.AfterFunc(time.Until(certificate.NotAfter), func() { hangUp(conn) })
-	d.inside[conn] = func() {
+	d.inside[conn] = entrant{id, func() {
 		expiry.Stop()
 		allowed.release(1)
-	}
+	}}
 	return true
 }
 
-// admitted reports whether a request's connection got in. One that did not may have been read already.
-func (d *door) admitted(conn net.Conn) bool {
+// admitted reports whether a request's connection got in, and as whom. One that did not may have been read already.
+func (d *door) admitted(conn net.Conn) (enrol.Identity, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.inside[conn] != nil
+	e, ok := d.inside[conn]
+	return e.id, ok
 }
 
 // hangUp skips the TLS farewell, which could block.

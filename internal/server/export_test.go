@@ -9,6 +9,8 @@ var (
 	HospitalConnections = hospitalLimits[connections]
 	HospitalStreams     = hospitalLimits[appendStreams]
 	HospitalBodyBytes   = hospitalLimits[bodyBytes]
+	HospitalRefusals    = hospitalLimits[refusals]
+	HospitalAnswerBytes = hospitalLimits[answerBytes]
 	HospitalPages       = hospitalLimits[heldPages]
 )
 

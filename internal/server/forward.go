@@ -24,6 +24,9 @@ type forwarder struct{ *server }
 
 func (s *server) relayed() bool { return s.gatewayOnly || s.node.Status().Relayed }
 
+// passesAppends reports whether the caller's appends go upstream, and not to this node's gateway.
+func (s *server) passesAppends(ctx context.Context) bool { return s.relayed() || !s.speaksFor(ctx) }
+
 // pass makes a call that has one response upstream.
 func pass[Req, Res any](ctx context.Context, s *server, patience time.Duration, method func(api.LogClient, context.Context, *Req) (*Res, error), req *Req) (res *Res, err error) {
 	err = s.use(ctx, func(ctx context.Context) error {
@@ -76,7 +79,7 @@ func (s *server) barrier(ctx context.Context) (*gateway.Head, error) {
 }
 
 func (f forwarder) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
-	if !f.relayed() {
+	if !f.passesAppends(ctx) {
 		return f.server.Append(ctx, req)
 	}
 	return pass(ctx, f.server, upstreamPatience, api.LogClient.Append, req)
@@ -95,7 +98,7 @@ func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRes
 // Lineage may be asked for the charter of a receipt that has outrun the relay.
 func (f forwarder) Lineage(ctx context.Context, req *api.LineageRequest) (*api.LineageResponse, error) {
 	if !f.gatewayOnly {
-		if res, err := f.server.Lineage(ctx, req); err == nil || !f.relayed() {
+		if res, err := f.server.Lineage(ctx, req); err == nil || !f.passesAppends(ctx) || f.node.Status().Released() {
 			return res, err
 		}
 	}
@@ -209,7 +212,7 @@ type reply struct {
 }
 
 func (f forwarder) AppendStream(ctx context.Context, client *appendStream) error {
-	if !f.relayed() {
+	if !f.passesAppends(ctx) {
 		return f.server.AppendStream(ctx, client)
 	}
 	return f.use(ctx, func(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,16 +13,23 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/enrol"
 )
 
 // stallTimeout ends a call whose client does not finish its request, or does
 // not read. That also bounds how long it keeps blocks and proofs in memory.
 const stallTimeout = 30 * time.Second
 
+// Answers count against a limit while they are written. Small ones are bounded well enough
+// by the number of calls, and the largest counts as no more than one key may have.
+const (
+	smallAnswerBytes      = 16 << 10
+	maxCountedAnswerBytes = 64 << 20
+)
+
 // rule returns what a call counts against, the right that it needs,
 // and whether the caller has that. A call that is not listed is for operators.
-func rule(procedure string, id enrol.Identity) (uses resource, right string, has bool) {
+func rule(procedure string, c *call) (uses resource, right string, has bool) {
+	id := &c.caller
 	switch procedure {
 	case api.LogAppendProcedure:
 		return appendCalls, "a writer", id.Writer
@@ -33,82 +41,97 @@ func rule(procedure string, id enrol.Identity) (uses resource, right string, has
 		"/metrics", "/healthz", "/readyz":
 		return otherCalls, "a member", id.Writer || id.Reader || id.Operator || id.Node
 	default:
-		return otherCalls, "an operator", id.Operator
+		return otherCalls, "an operator", id.Operator && !c.passedOn()
 	}
 }
 
-type (
-	identityKey struct{}
-	senderKey   struct{}
-	connKey     struct{}
-)
+type connKey struct{}
 
 func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// caller returns who made the call that ctx belongs to.
-func caller(ctx context.Context) enrol.Identity { return ctx.Value(identityKey{}).(enrol.Identity) }
-
-// sender is the caller, or the node that passed its call on.
-func sender(ctx context.Context) enrol.Identity { return ctx.Value(senderKey{}).(enrol.Identity) }
-
 // guard checks rights and limits before any of a request's body is read.
 func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		control := http.NewResponseController(w)
-		refuse := func(err error) {
-			// No limit counts a refused call, so it must not be left to linger. These fail only if the client has gone.
-			_ = control.SetReadDeadline(time.Now().Add(s.stallTimeout))
-			_ = control.SetWriteDeadline(time.Now().Add(2 * s.stallTimeout)) // HTTP/1.1 waits for the body first
-			_ = failures.Write(w, r, wire(err))
+	return http.HandlerFunc(func(plain http.ResponseWriter, r *http.Request) {
+		conn := r.Context().Value(connKey{}).(net.Conn)
+		entrant, admitted := s.door.admitted(conn)
+		if !admitted {
+			return // it has been hung up on
 		}
-		id, err := enrol.IdentityOf(r.TLS.PeerCertificates[0])
-		if err != nil {
-			refuse(connect.NewError(connect.CodeUnauthenticated, err))
+		w := &timedWriter{ResponseWriter: plain, control: http.NewResponseController(plain), timeout: s.stallTimeout}
+		if r.ProtoMajor > 1 {
+			w.unread = r.Body
+		}
+		err := s.serve(mux, w, r)
+		if err == nil {
 			return
 		}
-		sender := id
-		if id.Node && r.Header.Get(hospitalHeader) != "" {
-			if id, err = s.onBehalf(id, r.Header); err != nil {
-				refuse(err)
-				return
-			}
-		}
-		r = r.WithContext(context.WithValue(context.WithValue(r.Context(), identityKey{}, id), senderKey{}, sender))
-		check := func() error { return s.checkKey(r.Context()) }
-		if err := check(); err != nil {
-			if s.barred(sender) {
-				w.Header().Set("Connection", "close") // it may date from when the key was its hospital's
-			}
-			refuse(err)
+		turn := s.usages.allowance(entrant, refusals)
+		if !turn.try(1) {
+			hangUp(conn)
 			return
 		}
-		uses, right, has := rule(r.URL.Path, id)
-		if !has {
-			refuse(connect.NewError(connect.CodePermissionDenied,
-				fmt.Errorf("%s is for %s, and the certificate of %s does not give that right", r.URL.Path, right, id.Name)))
-			return
-		}
-		if r.ContentLength > api.MaxRequestBytes && r.URL.Path != api.LogAppendStreamProcedure {
-			refuse(invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes))
-			return
-		}
-		limit := s.allowance(r.Context(), uses)
-		if !s.door.admitted(r.Context().Value(connKey{}).(net.Conn)) || !limit.try(1) {
-			refuse(errBusy)
-			return
-		}
-		defer limit.release(1)
-
-		if r.URL.Path != api.LogAppendStreamProcedure && r.ContentLength != 0 {
-			body := &meteredBody{ReadCloser: r.Body, limit: s.allowance(r.Context(), bodyBytes)}
-			defer func() { body.limit.release(body.bytes) }()
-			r.Body = body
-			_ = control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines
-		}
-		mux.ServeHTTP(&timedWriter{ResponseWriter: w, control: control, check: check, timeout: s.stallTimeout}, r)
+		defer turn.release(1)
+		// These fail only if the client has gone. HTTP/1.1 waits for the body before it answers.
+		_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout))
+		_ = w.control.SetWriteDeadline(time.Now().Add(2 * s.stallTimeout))
+		w.dropUnread()
+		_ = failures.Write(plain, r, wire(err))
+		w.finish(r)
 	})
+}
+
+// serve answers a request, or says why it is refused.
+func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) error {
+	c, err := s.identify(r)
+	if err != nil {
+		return err
+	}
+	ctx := context.WithValue(r.Context(), callKey{}, c)
+	if err := s.checkKey(ctx); err != nil {
+		if s.barred(c.sender) {
+			w.Header().Set("Connection", "close") // it may date from when the key was its hospital's
+		}
+		return err
+	}
+	uses, right, has := rule(r.URL.Path, c)
+	switch {
+	case !has:
+		return connect.NewError(connect.CodePermissionDenied,
+			fmt.Errorf("%s is for %s, and the certificate of %s does not give that right", r.URL.Path, right, c.caller.Name))
+	case r.ContentLength > api.MaxRequestBytes && uses != appendStreams:
+		return invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes)
+	}
+	if uses == appendCalls || uses == appendStreams {
+		until, err := s.lapse(ctx)
+		if err != nil {
+			return err
+		} else if !until.IsZero() {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadlineCause(ctx, until, errLapsed)
+			defer cancel()
+		}
+	}
+	limit := s.allowance(ctx, uses)
+	if !limit.try(1) {
+		return errBusy
+	}
+	defer limit.release(1)
+
+	r = r.WithContext(ctx)
+	if uses == appendStreams {
+		w.unread = nil // it reads as it answers, and there are few of them
+	} else if r.ContentLength != 0 {
+		body := &meteredBody{ReadCloser: r.Body, limit: s.allowance(ctx, bodyBytes)}
+		defer func() { body.limit.release(body.bytes) }()
+		r.Body = body
+		_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines
+	}
+	w.check, w.answers = func() error { return s.checkKey(ctx) }, s.allowance(ctx, answerBytes)
+	mux.ServeHTTP(w, r)
+	w.finish(r)
+	return nil
 }
 
 // A meteredBody counts what is read of it against a limit.
@@ -130,11 +153,14 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// A timedWriter keeps its write deadline ahead for as long as writes succeed.
+// A timedWriter keeps its write deadline ahead for as long as writes succeed, and
+// bounds what a client that does not read can make the node hold meanwhile.
 type timedWriter struct {
 	http.ResponseWriter
 	control *http.ResponseController
 	check   func() error // whether the caller may still be written to
+	answers allowance
+	unread  io.Closer // an HTTP/2 request's body, until the answer begins
 	timeout time.Duration
 	renewed time.Time
 }
@@ -143,11 +169,36 @@ func (w *timedWriter) Write(p []byte) (int, error) {
 	if err := w.check(); err != nil {
 		return 0, err
 	}
+	if held := min(int64(len(p)), maxCountedAnswerBytes); held > smallAnswerBytes {
+		if !w.answers.try(held) {
+			// The status may have gone already, so only a break can tell the client.
+			w.check = func() error { return errBusy }
+			return 0, cmp.Or(w.control.SetWriteDeadline(time.Unix(1, 0)), errBusy)
+		}
+		defer w.answers.release(held)
+	}
 	if now := time.Now(); now.Sub(w.renewed) > w.timeout/32 {
 		w.renewed = now
 		_ = w.control.SetWriteDeadline(now.Add(w.timeout)) // if it fails, so will the write
 	}
+	w.dropUnread()
 	return w.ResponseWriter.Write(p)
 }
 
 func (w *timedWriter) Flush() { _ = w.control.Flush() } // if it fails, so will the next write
+
+// dropUnread frees what has come of the request, which may be a whole window.
+func (w *timedWriter) dropUnread() {
+	if w.unread != nil {
+		_ = w.unread.Close() // that cannot fail
+		w.unread = nil
+	}
+}
+
+// finish waits until an HTTP/2 client has taken the answer. Otherwise the web server
+// would wait after the call had ceased to count, for each stream of each connection.
+func (w *timedWriter) finish(r *http.Request) {
+	if r.ProtoMajor > 1 {
+		w.Flush()
+	}
+}

@@ -20,10 +20,13 @@ const (
 	appendStreams
 	readCalls
 	otherCalls
-	bodyBytes // of calls in progress, append streams aside
-	heldPages // read from the log, and not yet taken by their client
-	exports   // Evidence calls that read the disk, or are about to
-	reports   // that are being judged, or are about to be
+	bodyBytes   // of calls in progress, append streams aside
+	answerBytes // that are being written
+	refusals    // that are being written
+	heldPages   // read from the log, and not yet taken by their client
+	receipts    // that are being made from a block on disk, or with a whole lineage
+	exports     // Evidence calls that read the disk, or are about to
+	reports     // that are being judged, or are about to be
 	resources
 )
 
@@ -35,10 +38,13 @@ var hospitalLimits = [resources]int64{
 	readCalls:   1 << 10,
 	otherCalls:  1 << 10,
 	bodyBytes:   64 << 20,
+	answerBytes: 256 << 20,
+	refusals:    1 << 11,
 
 	// Each of these can hold some megabytes for as long as its client stalls.
 	appendStreams: 64,
-	heldPages:     128,
+	heldPages:     64,
+	receipts:      32,
 
 	// Each of these takes a turn at something that the whole node shares.
 	exports: 2,
@@ -51,8 +57,8 @@ const relayShares = 4
 // A usage is what is left of the limits of one hospital, or of one key.
 type usage [resources]*semaphore.Weighted
 
-// usages holds a usage for each hospital and each key, which only the root key
-// makes, and for each hospital that a node has passed calls on for.
+// usages holds a usage for each hospital and each key, and for each hospital
+// that a node has passed calls on for. Only the root key makes any of these.
 type usages struct{ sync.Map }
 
 func (us *usages) of(holder any, halves int64) *usage {
@@ -84,7 +90,7 @@ type guest struct {
 // neither against its node's hospital, which any client could then shut out, nor
 // against the one that the node names, which any node could.
 func (s *server) allowance(ctx context.Context, r resource) allowance {
-	id, via := caller(ctx), sender(ctx)
+	id, via := caller(ctx), callOf(ctx).sender
 	if id == via {
 		return s.usages.allowance(id, r)
 	}
@@ -113,6 +119,15 @@ func (a allowance) await(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	return nil
+}
+
+// during holds one while it does some work.
+func (a allowance) during(ctx context.Context, work func() error) error {
+	if err := a.await(ctx); err != nil {
+		return err
+	}
+	defer a.release(1)
+	return work()
 }
 
 func (a allowance) release(n int64) {

@@ -200,11 +200,13 @@ func (s *server) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.Rec
 		}
 		ctx, cancel := context.WithTimeout(ctx, logTimeout)
 		defer cancel()
-		receipt, err := s.gateway.Receipt(ctx, position)
-		if err == nil {
-			res.Receipt, err = s.document(receipt, req.WithLineage)
-		}
-		return err
+		return s.allowance(ctx, receipts).during(ctx, func() error {
+			receipt, err := s.gateway.Receipt(ctx, position)
+			if err == nil {
+				res.Receipt, err = s.document(receipt, req.WithLineage)
+			}
+			return err
+		})
 	})
 }
 

@@ -83,6 +83,7 @@ type server struct {
 
 	stallTimeout time.Duration
 	usages       usages
+	vetted       sync.Map // certificates that nodes have shown, by their base64
 	door         door
 
 	exports  chan struct{} // holds one item for each Evidence call that is reading the disk
@@ -102,7 +103,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	defer s.upstream.close()
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
-	s.door = door{usages: &s.usages, barred: s.barred, lobby: lobby.New(maxLobby, hangUp), inside: map[net.Conn]func(){}}
+	s.door = door{usages: &s.usages, barred: s.barred, lobby: lobby.New(maxLobby, hangUp), inside: map[net.Conn]entrant{}}
 	s.service.Store(newService())
 	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	web := &http.Server{

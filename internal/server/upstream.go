@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,19 +14,14 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/relay"
 	"example.com/kestrel/ledger"
 )
 
 // A node that is relayed to passes appends and barriers on to one acceptor, its
 // upstream. So its writers never wait for the relay, it sends each entry once,
-// and the acceptors make as few batches as if it were not there. These headers
-// say whose call it is. A member's word on that is taken, as it is for a batch.
-const (
-	hospitalHeader = "Kestrel-Hospital"
-	clientHeader   = "Kestrel-Client"
-)
+// and the acceptors make as few batches as if it were not there. A spare does the
+// same with other hospitals' appends. origin.go says whose such a call is.
 
 const (
 	// An upstream is left when it has not answered for this long, which doubles with each one tried.
@@ -92,28 +86,12 @@ func (u *upstream) close() {
 // Do sends a request in the name of the client whose call led to it.
 func (u *upstream) Do(r *http.Request) (*http.Response, error) {
 	id := caller(r.Context())
-	r.Header.Set(hospitalHeader, id.Hospital)
-	r.Header.Set(clientHeader, hex.EncodeToString(id.Key[:]))
+	callOf(r.Context()).passOn(r.Header)
 	transport, ok := u.transports.Load(id.Hospital)
 	if !ok {
 		transport, _ = u.transports.LoadOrStore(id.Hospital, u.newTransport())
 	}
 	return transport.(*http.Transport).RoundTrip(r)
-}
-
-// onBehalf returns the client for whom a node has passed a call on.
-func (s *server) onBehalf(node enrol.Identity, header http.Header) (enrol.Identity, error) {
-	status := s.node.Status()
-	if m := status.Roster.Member(node.Key); m == nil || !m.Relayed() || status.Relayed {
-		return node, fmt.Errorf("%s does not take calls from %s: one of the two is behind", s.credentials.Name, node.Name)
-	}
-	id := enrol.Identity{Name: "a client of " + node.Name, Hospital: header.Get(hospitalHeader), Writer: true, Reader: true}
-	key, err := hex.DecodeString(header.Get(clientHeader))
-	if err != nil || len(key) != len(id.Key) || enrol.CheckName("hospital", id.Hospital) != nil {
-		return node, invalid("the headers %s and %s name no client", hospitalHeader, clientHeader)
-	}
-	id.Key = ledger.Key(key)
-	return id, nil
 }
 
 // pick keeps to one acceptor until it fails or is replaced.

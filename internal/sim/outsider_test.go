@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -99,4 +100,20 @@ func TestANodeThatWasDownLearnsOfItsReleaseFromALeaderThatItNeverKnew(t *testing
 	}
 	absent.Start()
 	s.await("it knows", func() bool { return absent.core != nil && absent.Status().Released() })
+}
+
+func TestANodeWithNoPartWritesOnlyAsItsOwnHospital(t *testing.T) {
+	s := tell(t, Options{Seed: 1, Acceptors: 3})
+	spare := s.AddSpare()
+	s.await("it is admitted", func() bool { return s.roster.Member(spare.Key()) != nil })
+	for origin, want := range map[string]int{"mercy": 0, spare.card.Enrolment.Hospital: 1} {
+		before, wr := s.Counts["entry"], &writer{w: s.World, id: state.Writer{Origin: origin, ID: origin}, gateway: spare, sent: 1}
+		for range 10 {
+			wr.submit(1)
+			s.Run(resendAfter)
+		}
+		if got := s.Counts["entry"] - before; got != want {
+			t.Errorf("%d entries from %s were ordered", got, origin)
+		}
+	}
 }
