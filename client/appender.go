@@ -141,7 +141,8 @@ func (a *appender) seek(suits filter) {
 	ctx, cancel := context.WithCancel(a.client.ctx)
 	m := &move{found: make(chan answer[*stream], 1), cancel: cancel}
 	a.move = m
-	go func() { m.found <- pick(ctx, a.client.nodes, suits, a.client.openStream) }()
+	takes := func(n *node) bool { return a.client.nodes.takesAppends(n) && suits(n) }
+	go func() { m.found <- pick(ctx, a.client.nodes, takes, a.client.openStream) }()
 }
 
 func (a *appender) endMove() {

@@ -14,7 +14,8 @@ import (
 
 // Options adjusts a client. The zero value suits most.
 type Options struct {
-	// Node, if set, names the only node to use.
+	// Node, if set, names the only node to use. Appending there lets that node write
+	// as the client's hospital for an hour, even if it is another hospital's replica.
 	Node string
 	// Timeout is how long a call, or the appends in flight, go on without
 	// progress before they fail with a retryable error. Zero means for ever.

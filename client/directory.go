@@ -230,6 +230,13 @@ func (d *directory) addresses(suits filter) []string {
 // following reports whether the node follows the log and will go on doing so.
 func (d *directory) following(n *node) bool { return d.rank(n) <= rankServing }
 
+// takesAppends leaves out the nodes that would need a delegation, and would not be given one.
+func (d *directory) takesAppends(n *node) bool {
+	m := n.view.Load()
+	return d.client.options.Node != "" || hasPart(m) || m.GetStanding() != api.Standing_STANDING_SERVING ||
+		m.GetHospital() == d.client.credentials.Hospital
+}
+
 func (d *directory) save() {
 	saveCache(d.cacheFile, d.addresses(func(n *node) bool { return d.rank(n) < rankStray }))
 }

@@ -53,9 +53,10 @@ type fakeNode struct {
 	member *api.Member
 	server *http.Server
 
-	received int // entries
-	read     bool
-	view     *ledgertest.Log // what it serves to readers, if not the cluster's log
+	received  int // entries
+	read      bool
+	delegated bool
+	view      *ledgertest.Log // what it serves to readers, if not the cluster's log
 	// A hook alters a response, withholds it by emptying it, or ends the stream.
 	onAnswer    func(*api.AppendStreamResponse) error
 	onSpan      func(*ledger.Span) error
@@ -181,6 +182,7 @@ func (n *fakeNode) Lineage(_ context.Context, request *api.LineageRequest) (*api
 }
 
 func (n *fakeNode) AppendStream(ctx context.Context, stream *connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]) error {
+	n.do(func() { n.delegated = n.delegated || stream.RequestHeader().Get(api.DelegationHeader) != "" })
 	for index := uint64(0); ; {
 		request, err := stream.Receive()
 		if err != nil {

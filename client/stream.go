@@ -74,8 +74,12 @@ func (c *Client) openStream(ctx context.Context, n *node) (*stream, error) {
 	return s, nil
 }
 
-// delegate returns the context for a call whose appends the node may pass on.
+// delegate returns the context for a call whose appends the node may pass on, if the caller chose
+// that node. Lists of members are not signed, so any node could have itself chosen by one.
 func (c *Client) delegate(ctx context.Context, node ledger.Key) context.Context {
+	if c.options.Node == "" {
+		return ctx
+	}
 	d := ledger.Delegation{Until: uint64(time.Now().Add(delegateFor).Unix())}.Sign(c.verifier.lineage.ID(), node, c.credentials.PrivateKey)
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set(api.DelegationHeader, base64.StdEncoding.EncodeToString(ledger.Marshal(d)))

@@ -271,3 +271,15 @@ func TestNamedNodeIsTheOnlyOneUsed(t *testing.T) {
 		t.Errorf("with its node dead, the append ended in %v", err)
 	}
 }
+
+func TestOnlyANodeThatTheCallerNamedIsGivenADelegation(t *testing.T) {
+	f := newFakeCluster(t, 2)
+	for _, name := range []string{"", "n2"} {
+		check(t, send(t, resume(t, f.dial(client.Options{Node: name}), "w"+name, 1), "order")()[0].err)
+		f.do(func() {
+			if f.nodes[0].delegated || f.nodes[1].delegated != (name == "n2") {
+				t.Errorf("with the node %q, the wrong ones were given a delegation", name)
+			}
+		})
+	}
+}

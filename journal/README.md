@@ -35,6 +35,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md).
 ## Operating
 
 - [enrolment.md](enrolment.md): keys, certificates and rights, and clusters on one machine.
+- [node-keys.md](node-keys.md): what a node's key, or one operator's, may do through honest nodes.
 - [operating.md](operating.md): limits, late requests, released keys and the console.
 
 ## Testing and review

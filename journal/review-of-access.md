@@ -27,9 +27,10 @@ servers and cores on loopback, in front of a stand-in for the rest of the cluste
 For 5, counting a call against the hospital that the node names was simpler, but would let any node use up any hospital's
 limits. The first test of 4 passed with no fix: its call had an empty body, which needs no window.
 
-## Found and not fixed
+## Found, and not fixed then
 
-These were reasoned about and not run. SECURITY.md states those that matter.
+These were reasoned about and not run. [node-keys.md](node-keys.md) says how the first three, the sixth and the seventh were
+later closed or narrowed. SECURITY.md states what remains.
 
 - **A node's key can write as any hospital**, and so use up its writers' sequence numbers or expire their sessions. An
   acceptor takes a node's word for the origin, in a batch or in a call that is passed on. That is what lets a client fail

@@ -42,7 +42,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--dir", required=True, type=Path,
                         help="holds genesis.json, root.pem, certificate.pem and key.pem")
-    parser.add_argument("--url", required=True, help="any node, as https://HOST:PORT")
+    parser.add_argument("--url", required=True, help="an acceptor, or a node of your own hospital, as https://HOST:PORT")
     parser.add_argument("order")
     args = parser.parse_args()
 

@@ -49,6 +49,7 @@ func TestRevokedClientGetsNothing(t *testing.T) {
 	kestrel(t, "after\n", "append", "--profile", path, "--node", "n4").exits(cli.ExitFailed, "revoked")
 	kestrel(t, "", "status", "--profile", path).exits(cli.ExitFailed, "revoked") // now every node knows
 	c.run("", "read --fresh --raw").prints("before\nsecret\n")
+	c.run("by way of another hospital's spare\n", "append --node n4").exits(cli.ExitDone)
 	c.run("", "revoke "+filepath.Join(filepath.Dir(c.ProfilePath()), "certificate.pem")).exits(cli.ExitUsage, "your own key")
 }
 

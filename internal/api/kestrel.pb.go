@@ -53,6 +53,9 @@ const (
 	// Retry elsewhere. This node has left the cluster. The outcome of appends that
 	// it had not answered is unknown. (unavailable, 503)
 	Reason_REASON_RELEASED Reason = 9
+	// Retry elsewhere. This node is another hospital's and has no part, so it takes
+	// appends only with a delegation. (permission_denied, 403)
+	Reason_REASON_UNDELEGATED Reason = 11
 	// Call an operator. This node has proof that the log has forked, and serves no
 	// appends or reads until it is recovered. The outcome of appends that it had
 	// not answered is unknown. (failed_precondition, 400)
@@ -72,6 +75,7 @@ var (
 		7:  "REASON_BUSY",
 		8:  "REASON_OUTCOME_UNKNOWN",
 		9:  "REASON_RELEASED",
+		11: "REASON_UNDELEGATED",
 		10: "REASON_FORKED",
 	}
 	Reason_value = map[string]int32{
@@ -85,6 +89,7 @@ var (
 		"REASON_BUSY":            7,
 		"REASON_OUTCOME_UNKNOWN": 8,
 		"REASON_RELEASED":        9,
+		"REASON_UNDELEGATED":     11,
 		"REASON_FORKED":          10,
 	}
 )
@@ -3061,7 +3066,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\awarrant\x18\x01 \x01(\fR\awarrant\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\",\n" +
 	"\x0eRevokeResponse\x12\x1a\n" +
-	"\bseconded\x18\x01 \x01(\bR\bseconded*\xef\x01\n" +
+	"\bseconded\x18\x01 \x01(\bR\bseconded*\x87\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +
@@ -3073,7 +3078,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"REASON_GAP\x10\x06\x12\x0f\n" +
 	"\vREASON_BUSY\x10\a\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\b\x12\x13\n" +
-	"\x0fREASON_RELEASED\x10\t\x12\x11\n" +
+	"\x0fREASON_RELEASED\x10\t\x12\x16\n" +
+	"\x12REASON_UNDELEGATED\x10\v\x12\x11\n" +
 	"\rREASON_FORKED\x10\n" +
 	"*\x81\x01\n" +
 	"\bStanding\x12\x18\n" +

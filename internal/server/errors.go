@@ -51,6 +51,8 @@ func classify(err error) (*api.Failure, connect.Code) {
 		f.Reason, code = api.Reason_REASON_FORKED, connect.CodeFailedPrecondition
 	case errors.Is(err, errReleased):
 		f.Reason, code = api.Reason_REASON_RELEASED, connect.CodeUnavailable
+	case errors.Is(err, errUndelegated):
+		f.Reason, code = api.Reason_REASON_UNDELEGATED, connect.CodePermissionDenied
 	default:
 		f.Reason, code = api.Reason_REASON_OUTCOME_UNKNOWN, connect.CodeUnavailable
 		f.Message = "outcome unknown, and safe to try again: " + f.Message

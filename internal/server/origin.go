@@ -112,7 +112,7 @@ func (s *server) lapse(ctx context.Context) (until time.Time, _ error) {
 	var d ledger.Delegation
 	encoded, _ := base64.StdEncoding.DecodeString(c.delegation) // what is left of a bad one fails below
 	if ledger.Unmarshal(encoded, &d) != nil || d.Verify(s.lineage.ID(), node, c.caller.Key) != nil {
-		return until, connect.NewError(connect.CodePermissionDenied, errUndelegated)
+		return until, errUndelegated
 	}
 	if until = time.Unix(int64(min(d.Until, uint64(c.certificate.NotAfter.Unix()))), 0); time.Now().After(until) {
 		return until, errLapsed

@@ -42,7 +42,7 @@ func TestANodeWritesAsAnotherHospitalOnlyWithItsDelegation(t *testing.T) {
 	f := start(t).front()
 	victim, own, self := f.system("south").credentials, f.system("north").credentials, f.credentials.Key
 	for _, delegation := range []string{"", "junk", f.delegation(victim, f.key(1), time.Hour), f.delegation(own, self, time.Hour)} {
-		f.posing(victim, delegation).post("Log/Append", order(1, "one"), 403, "delegation")
+		f.posing(victim, delegation).post("Log/Append", order(1, "one"), 403, "REASON_UNDELEGATED")
 	}
 	f.posing(victim, f.delegation(victim, self, -time.Minute)).post("Log/Append", order(1, "one"), 503, "run out")
 	f.posing(victim, f.delegation(victim, self, time.Hour)).post("Log/Append", order(1, "one"), 200, `"position":"0"`)
