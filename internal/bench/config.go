@@ -35,6 +35,9 @@ type Config struct {
 	Via     []string // if set, the writers' clients are tied to these nodes in turn
 	Watch   []string // nodes at which to time delivery; by default, the reader's
 
+	// ReadLater leaves the checking reader until the load is over, for a machine whose link cannot carry both.
+	ReadLater bool
+
 	History  io.Writer    // if set, gets the record that docs/bench.md specifies
 	OnSecond func(Second) // if set, hears of each second soon after it ends
 }
@@ -54,6 +57,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar((*string)(&c.Payload), "payload", string(c.Payload), "orders (JSON) or random (incompressible)")
 	flags.IntVar(&c.Writers, "writers", c.Writers, "ordered sequences of appends, shared out among the hospitals")
 	flags.IntVar(&c.Clients, "clients", c.Clients, "connections to the cluster, among which the hospitals are shared out")
+	flags.BoolVar(&c.ReadLater, "read-later", c.ReadLater, "check the answers after the load instead of during it; the log must keep them all")
 	flags.StringSliceVar(&c.Via, "via", c.Via, "tie the writers' clients to these `NODES` in turn")
 	flags.StringSliceVar(&c.Watch, "watch", c.Watch, "time delivery with a further reader at each of these `NODES`")
 }
@@ -84,6 +88,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("--writers is %d, and must be 1 to %d", c.Writers, maxWriters)
 	case c.Clients < 1 || c.Clients > Hospitals:
 		return fmt.Errorf("--clients is %d, and must be 1 to %d", c.Clients, Hospitals)
+	case c.ReadLater && (c.Rate == 0 || c.Rate*c.Duration.Seconds() > maxUnread):
+		return fmt.Errorf("--read-later needs a --rate and a --duration that come to at most %d appends", maxUnread)
 	case c.Drain <= 0:
 		return errors.New("--timeout must be above 0")
 	}

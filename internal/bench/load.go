@@ -114,9 +114,12 @@ func (l *Load) Wait() *Result {
 func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Result {
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
-	followed := make(chan struct{})
+	written, followed := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(followed)
+		if l.config.ReadLater {
+			<-written
+		}
 		l.follow(reading, from)
 	}()
 	var watchers sync.WaitGroup
@@ -124,6 +127,7 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 		watchers.Go(func() { l.watch(reading, i, from) })
 	}
 	l.write(ctx, lanes)
+	close(written)
 	whole := l.catchUp(ctx, followed)
 	l.awaitWatchers(ctx)
 	stopReading()
