@@ -62,7 +62,7 @@ func (r *reader) checkSelection(ctx context.Context, from link, s *api.Selection
 	if err != nil {
 		return nil, 0, err
 	}
-	paths, err := decodePaths(s.GetPaths())
+	paths, err := decodePaths(s.GetPaths(), nil)
 	if n := len(s.GetPositions()); err != nil || len(s.GetEntries()) != n || len(paths) != n {
 		return nil, 0, errors.New("it sent a selection whose lists do not go together")
 	}

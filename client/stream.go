@@ -143,13 +143,17 @@ func (s *stream) next(c *Client) reply {
 	if response.GetLeaving() {
 		go c.askMembers(s.ctx, s.link) //nolint:errcheck // the next refresh would also learn who stays
 	}
-	r := reply{refusals: response.GetRefusals()}
+	r, answers := reply{refusals: response.GetRefusals()}, 0
 	for _, encoded := range response.GetAcknowledgements() {
 		ack := acknowledgement{Acknowledgement: encoded}
+		answers += len(encoded.GetIndexes())
+		if answers > api.MaxResponseAnswers { // a few bytes can stand for a long path
+			return reply{err: errors.New("it sent too many answers at once")}
+		}
 		if n := len(encoded.GetIndexes()); len(encoded.GetPositions()) != n || len(encoded.GetPaths()) != n {
 			return reply{err: errors.New("it sent an acknowledgement whose lists differ in length")}
 		}
-		if ack.paths, err = decodePaths(encoded.GetPaths()); err != nil {
+		if ack.paths, err = decodePaths(encoded.GetPaths(), encoded.GetShared()); err != nil {
 			return reply{err: err}
 		}
 		if ack.commit, err = c.verifier.decode(s.ctx, s.link, encoded.GetCommit()); err != nil {
@@ -160,17 +164,29 @@ func (s *stream) next(c *Client) reply {
 	return r
 }
 
-func decodePaths(all [][]byte) ([][]ledger.Hash, error) {
-	const hashBytes = len(ledger.Hash{})
-	paths := make([][]ledger.Hash, len(all))
-	for i, encoded := range all {
-		if len(encoded)%hashBytes != 0 {
-			return nil, errors.New("it sent a path that is not whole hashes")
+// decodePaths returns whole paths, given their starts and how much of its end each shares with the one before.
+func decodePaths(starts [][]byte, shared []uint32) ([][]ledger.Hash, error) {
+	const hashBytes, maxHashes = len(ledger.Hash{}), 64
+	paths := make([][]ledger.Hash, len(starts))
+	var previous []ledger.Hash
+	for i, start := range starts {
+		var end []ledger.Hash
+		if i < len(shared) {
+			if uint64(shared[i]) > uint64(len(previous)) {
+				return nil, errors.New("it sent a path that shares more than there is")
+			}
+			end = previous[len(previous)-int(shared[i]):]
 		}
-		paths[i] = make([]ledger.Hash, len(encoded)/hashBytes)
-		for j := range paths[i] {
-			copy(paths[i][j][:], encoded[j*hashBytes:])
+		own := len(start) / hashBytes
+		if len(start)%hashBytes != 0 || own+len(end) > maxHashes {
+			return nil, errors.New("it sent a path that is too long, or not whole hashes")
 		}
+		path := make([]ledger.Hash, own, own+len(end))
+		for j := range path {
+			copy(path[j][:], start[j*hashBytes:])
+		}
+		paths[i] = append(path, end...)
+		previous = paths[i]
 	}
 	return paths, nil
 }

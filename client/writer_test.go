@@ -90,6 +90,7 @@ func TestWriterLeavesABadGatewayAndAppendsOnce(t *testing.T) {
 			first(r).Paths[0] = append(first(r).Paths[0], make([]byte, 32)...)
 			return nil
 		},
+		"overshared":    func(r *response) error { first(r).Shared = []uint32{1}; return nil },
 		"ragged path":   func(r *response) error { first(r).Paths[0] = []byte{1}; return nil },
 		"short list":    func(r *response) error { first(r).Positions = nil; return nil },
 		"forged vote":   func(r *response) error { first(r).Commit[len(first(r).GetCommit())-1] ^= 1; return nil },

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxRequestBytes bounds one message to a node.
 	MaxRequestBytes = 4 << 20
+	// MaxResponseAnswers keeps a response to appends under the 4 MiB that gRPC clients expect.
+	MaxResponseAnswers = 2048
 	// MaxResponseBytes is how large a message from a node a client should accept.
 	// A span runs to a certified block, so it can be many blocks long.
 	MaxResponseBytes = 256 << 20

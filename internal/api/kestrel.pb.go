@@ -562,7 +562,7 @@ func (x *AppendStreamResponse) GetLeaving() bool {
 	return false
 }
 
-// An Acknowledgement holds the receipts for entries of one block. Its three
+// An Acknowledgement holds the receipts for entries of one block. Its
 // lists are of one length.
 type Acknowledgement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -570,8 +570,11 @@ type Acknowledgement struct {
 	Commit    []byte   `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
 	Indexes   []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	Positions []uint64 `protobuf:"varint,3,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	// Each is a Merkle path: 32-byte hashes, from the bottom up.
-	Paths         [][]byte `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Each is the start of a Merkle path: 32-byte hashes, from the bottom up.
+	Paths [][]byte `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Each path ends with this many of the last hashes of the whole path before it.
+	// Neighbours share most of their paths. An empty list stands for all zeros.
+	Shared        []uint32 `protobuf:"varint,5,rep,packed,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +633,13 @@ func (x *Acknowledgement) GetPositions() []uint64 {
 func (x *Acknowledgement) GetPaths() [][]byte {
 	if x != nil {
 		return x.Paths
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetShared() []uint32 {
+	if x != nil {
+		return x.Shared
 	}
 	return nil
 }
@@ -2906,12 +2916,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
-	"\aleaving\x18\x03 \x01(\bR\aleaving\"w\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\"\x8f\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
 	"\tpositions\x18\x03 \x03(\x04R\tpositions\x12\x14\n" +
-	"\x05paths\x18\x04 \x03(\fR\x05paths\"N\n" +
+	"\x05paths\x18\x04 \x03(\fR\x05paths\x12\x16\n" +
+	"\x06shared\x18\x05 \x03(\rR\x06shared\"N\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\"\xb9\x01\n" +

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"math/bits"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -15,9 +14,6 @@ import (
 	"example.com/kestrel/internal/gateway"
 	"example.com/kestrel/ledger"
 )
-
-// maxResponseAnswers keeps a response under the 4 MiB that gRPC clients expect.
-const maxResponseAnswers = 2048
 
 type appendStream = connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]
 
@@ -115,7 +111,7 @@ func (s *server) receiveEntries(ctx context.Context, client *appendStream, strea
 }
 
 func sendAnswers(client *appendStream, answers []gateway.Answer) error {
-	for some := range slices.Chunk(answers, maxResponseAnswers) {
+	for some := range slices.Chunk(answers, api.MaxResponseAnswers) {
 		if err := client.Send(appendResponse(some)); err != nil {
 			return err
 		}
@@ -145,15 +141,26 @@ func acknowledge(proof *gateway.Proof, answers []gateway.Answer) *api.Acknowledg
 	n := len(answers)
 	ack := &api.Acknowledgement{
 		Commit:  ledger.Marshal(&proof.Commit),
-		Indexes: make([]uint64, n), Positions: make([]uint64, n), Paths: make([][]byte, n),
+		Indexes: make([]uint64, n), Positions: make([]uint64, n), Paths: make([][]byte, n), Shared: make([]uint32, n),
 	}
-	paths := make([]byte, 0, n*len(ledger.Hash{})*bits.Len64(proof.Commit.Proposals[0].Count))
+	var previous []ledger.Hash
+	sent := make([]byte, 0, 3*n*len(ledger.Hash{})) // consecutive entries need two hashes each, on average
 	for i, a := range answers {
-		start := len(paths)
-		for _, hash := range proof.Path(a.Position) {
-			paths = append(paths, hash[:]...)
+		path := proof.Path(a.Position)
+		shared, start := sharedEnd(path, previous), len(sent)
+		for _, hash := range path[:len(path)-shared] {
+			sent = append(sent, hash[:]...)
 		}
-		ack.Indexes[i], ack.Positions[i], ack.Paths[i] = a.Index, uint64(a.Position), paths[start:]
+		ack.Indexes[i], ack.Positions[i], ack.Paths[i], ack.Shared[i] = a.Index, uint64(a.Position), sent[start:], uint32(shared)
+		previous = path
 	}
 	return ack
+}
+
+// sharedEnd counts the hashes that both paths end with.
+func sharedEnd(a, b []ledger.Hash) (n int) {
+	for n < min(len(a), len(b)) && a[len(a)-1-n] == b[len(b)-1-n] {
+		n++
+	}
+	return n
 }

@@ -176,12 +176,14 @@ func TestAppendStream(t *testing.T) {
 			var commit ledger.Commit
 			c.must(ledger.Unmarshal(ack.GetCommit(), &commit))
 			c.must(c.leader.Lineage.CheckCommit(&commit))
+			var path []ledger.Hash
 			for i, index := range ack.GetIndexes() {
-				var path []ledger.Hash
+				end := path[len(path)-int(ack.GetShared()[i]):]
+				path = nil
 				for rest := ack.GetPaths()[i]; len(rest) > 0; rest = rest[32:] {
 					path = append(path, ledger.Hash(rest))
 				}
-				answered[index] = true
+				answered[index], path = true, append(path, end...)
 				if !commit.Proposals[0].Holds(ledger.Position(ack.GetPositions()[i]), ledger.LeafHash(entries[index]), path) {
 					t.Fatalf("entry %d has a bad receipt", index)
 				}
