@@ -20,11 +20,11 @@ const (
 	maxProposals = 1024 // that wait for batches
 	haveEvery    = time.Millisecond
 
-	// A batch that is this much later than its proposal is asked of the leader. Most
-	// late ones are only queued on a busy link, and second copies would make every
-	// link busier, so the leader passes on no more than it can spare.
-	missAfter    = 50 * time.Millisecond
-	passByteTime = 60 * time.Nanosecond // 16 MB/s
+	// A batch that is this much later than its proposal is asked of the leader, so that one
+	// stalled link does not stall a gateway. Second copies without limit would make busy
+	// links busier, so the leader passes on about what one busy gateway sends.
+	missAfter    = 20 * time.Millisecond
+	passByteTime = 16 * time.Nanosecond // 62 MB/s
 	passBurst    = 100 * time.Millisecond
 )
 
