@@ -11,7 +11,8 @@ import (
 // A change to the roster comes from a node's card, an operator's request or the
 // steward. It waits in the leader's queue for the next block.
 
-// Admit takes a card that its own node has shown to this one, which may not be leading.
+// Admit asks for a node to be made a member, given a card that it has shown. It does nothing
+// unless this node leads.
 func (c *Core) Admit(card state.Card) error {
 	if c.lead == nil {
 		return nil
@@ -21,14 +22,14 @@ func (c *Core) Admit(card state.Card) error {
 
 // admit adds a node that shows its enrolment to the roster, or updates its card.
 func (c *Core) admit(card state.Card) error {
-	if c.head().Has(card) {
+	if c.proposedRoster().Has(card) {
 		return nil
 	}
 	if err := card.Enrolment.Verify(c.Lineage.Genesis().Root, ledger.RoleNode); err != nil {
 		return err
 	}
 	change := state.Change{Kind: state.Admit, Card: card}
-	if _, err := c.head().With(&change, c.lead.charter.Round); err != nil {
+	if _, err := c.proposedRoster().With(&change, c.lead.charter.Round); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Card.Enrolment.Key == card.Enrolment.Key }) {
@@ -39,7 +40,7 @@ func (c *Core) admit(card state.Card) error {
 
 // onRequest takes an operator's change. Its sender watches the log for the outcome.
 func (c *Core) onRequest(m *Request) error {
-	change, roster := &m.Change, c.head()
+	change, roster := &m.Change, c.proposedRoster()
 	if change.Warrant == nil {
 		return fmt.Errorf("no operator has asked for this change of kind %d", change.Kind)
 	}
@@ -56,6 +57,8 @@ func (c *Core) onRequest(m *Request) error {
 	return nil
 }
 
+// change queues a change for the leader's next block. If the queue is full it is dropped, and
+// whoever wants it asks again.
 func (c *Core) change(change state.Change) {
 	if l := c.lead; len(l.changes) < maxQueueChanges {
 		change.Time = uint64(max(0, c.wall.UnixMilli()))
@@ -63,6 +66,7 @@ func (c *Core) change(change state.Change) {
 	}
 }
 
+// queued reports whether a change of the given kind is waiting for a block.
 func (c *Core) queued(kind state.ChangeKind) bool {
 	return slices.ContainsFunc(c.lead.changes, func(change state.Change) bool { return change.Kind == kind })
 }

@@ -13,7 +13,7 @@ import (
 const (
 	choreEvery = 10 * time.Millisecond
 	retryEvery = 50 * time.Millisecond
-	restFor    = time.Second // between the ticks of a core that is relayed to
+	restFor    = time.Second // between the ticks of a replica's core, which has few chores
 
 	// maxClockStep makes the core's clock stand still while its process does,
 	// so that a node that was starved or paused does not blame the others.
@@ -30,8 +30,8 @@ type Config struct {
 	Card    state.Card
 	Life    ledger.Life // drawn at random for this start
 
-	// CheckpointBytes asks for checkpoints more often than the most, unless it is 0.
-	// A disk must keep all that follows the last one, however small its retention.
+	// CheckpointBytes is how much log may go by between checkpoints; 0 means the most
+	// allowed. A disk must keep all that follows the last one, however small its retention.
 	CheckpointBytes int
 	// ReplaceAfter is how long a member may stay dead or behind before a spare
 	// takes its place. 0 means for ever.
@@ -48,18 +48,19 @@ type Core struct {
 	now      time.Duration // since the start, less any pauses
 	choresAt time.Duration
 
+	// What the caller has said of the node.
 	holding    Holding
-	congested  bool
-	retiring   bool
+	congested  bool // the disk lags, so the node takes no blocks for now
+	retiring   bool // the process is stopping
 	complaints []string
 
 	memory memory
 	chain  chain
 
-	// These need no disk, because a seat ends with its process.
+	// What the present seat has signed. It needs no disk, because a seat ends with its process.
 	yielded  ledger.Round    // it proposes in no round below this
-	proposed ledger.Proposal // its last
-	voted    ledger.Tip      // its last
+	proposed ledger.Proposal // its last proposal
+	voted    ledger.Tip      // its last vote
 
 	pool   pool
 	view   view
@@ -143,7 +144,8 @@ func (c *Core) Tick(now time.Time) {
 	if c.now < c.choresAt {
 		return
 	}
-	if c.choresAt = c.now + choreEvery; c.relayed() {
+	c.choresAt = c.now + choreEvery
+	if c.relayed() {
 		c.review()
 		return
 	}
@@ -200,14 +202,14 @@ func (c *Core) send(m Message, to ...ledger.Key) {
 	}
 }
 
-// sign signs, for the present seat, a statement that rests on no disk.
+// sign signs a statement for the present seat, at once. It is for those that say nothing of the disk.
 func (c *Core) sign(s ledger.Statement) ledger.Statement {
 	s.By = c.seat
 	return s.Sign(c.Lineage.ID(), c.Key)
 }
 
-// pledge answers for one of the node's seats once the disk bears the answer
-// out. Any seat but the present one is recalled.
+// pledge has an answer signed for one of the node's seats, and sent, once the writes so far
+// are synced. An answer for any seat but the present one is marked as recalled.
 func (c *Core) pledge(by ledger.Seat, answer Answer, to ledger.Key) {
 	answer.Statement.By, answer.Statement.Recalled = by, by != c.seat
 	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, c.Lineage.ID(), c.Key})

@@ -22,9 +22,9 @@ const (
 // stay hold the whole log up to their last block.
 func (c *Core) release() {
 	certified, roster := c.chain.charter(), c.roster()
-	departing := c.head().Keys((*state.Member).Departing)
-	if len(departing) == 0 || c.head() != roster && !slices.Equal(departing, roster.Keys((*state.Member).Departing)) {
-		return
+	departing := c.proposedRoster().Keys((*state.Member).Departing)
+	if len(departing) == 0 || c.proposedRoster() != roster && !slices.Equal(departing, roster.Keys((*state.Member).Departing)) {
+		return // no one is departing, or a change to who is has yet to be committed
 	}
 	departing = slices.DeleteFunc(departing, func(node ledger.Key) bool {
 		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
@@ -33,15 +33,16 @@ func (c *Core) release() {
 		return
 	}
 	holders := c.count(certified.Acceptors, func(p *Pulse) bool {
-		return c.head().Member(p.Seat().Node).Acceptor && p.Holding.Covers(roster, certified.Base.Height+1)
+		return c.proposedRoster().Member(p.Seat().Node).Acceptor && p.Holding.Covers(roster, certified.Base.Height+1)
 	})
-	// These have raised their floors, and so will book no group with a departing seat carried over.
+	// Matchmakers that have committed a block of this round will book no more groups with a departing seat.
 	informed := c.count(certified.Matchmakers(), func(p *Pulse) bool { return p.Committed > certified.Base.Height })
 	if holders < certified.Acceptors.Majority() || informed < certified.Matchmakers().Majority() || c.queued(state.Release) {
 		return
 	}
-	// One that is not heard from may hold a rival's booking of the old group, just above this round,
-	// which no election could settle once that group is gone. So first the log leaps over any such round.
+	// Any other matchmaker may hold a rival's booking of the old group, just above this round.
+	// No election could settle that once the group is gone. So the leader first opens a round
+	// far above any such booking, whose certificate makes them all void.
 	if l := c.lead; informed < len(certified.Matchmakers()) && l.leap != certified.Round {
 		if c.now > l.beganAt+planTimeout {
 			l.leap = c.nextRound()
@@ -55,32 +56,40 @@ func (c *Core) release() {
 	}
 }
 
-// count counts the group's live, present seats whose pulse passes the test.
-func (c *Core) count(group ledger.Group, test func(*Pulse) bool) int {
-	n := 0
-	for _, seat := range group {
-		if p := c.peer(seat.Node); p != nil && p.Seat() == seat && test(p) {
-			n++
-		}
-	}
-	return n
-}
-
 // trim raises KeepFrom to what a majority of acceptors can do without, so that
 // no one node's clock, setting or lie discards anything.
 func (c *Core) trim() {
-	l, keepFrom := c.lead, c.head().KeepFrom
+	l, keepFrom := c.lead, c.proposedRoster().KeepFrom
 	if c.now < l.trimAt {
 		return
 	}
 	l.trimAt = c.now + trimEvery
 	var heights []ledger.Height
-	c.count(l.charter.Acceptors, func(p *Pulse) bool {
+	for _, p := range c.currentPulses(l.charter.Acceptors) {
 		heights = append(heights, min(p.Holding.Dispensable, c.chain.committed.Height))
-		return true
-	})
+	}
 	slices.Sort(heights)
 	if i := len(heights) - l.charter.Acceptors.Majority(); i >= 0 && heights[i] > keepFrom {
 		c.change(state.Change{Kind: state.Trim, KeepFrom: heights[i]})
 	}
+}
+
+// currentPulses returns the last pulse of each of the group's seats that is alive and has not restarted.
+func (c *Core) currentPulses(group ledger.Group) (pulses []*Pulse) {
+	for _, seat := range group {
+		if p := c.peer(seat.Node); p != nil && p.Seat() == seat {
+			pulses = append(pulses, p)
+		}
+	}
+	return pulses
+}
+
+// count counts those of the group's current pulses that pass the test.
+func (c *Core) count(group ledger.Group, test func(*Pulse) bool) (n int) {
+	for _, p := range c.currentPulses(group) {
+		if test(p) {
+			n++
+		}
+	}
+	return n
 }

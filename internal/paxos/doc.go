@@ -64,13 +64,15 @@
 //
 //	changes.go     how a change gets into the roster
 //	steward.go     how the leader makes the groups match the roster
+//	heal.go        replacing a dead member without an operator
 //	custody.go     when a copy of the log may go
 //	heed.go        who has a say, and what becomes of a released node
 //
 // Progress. The files on safety check every block that these hand them:
 //
 //	spread.go      how batches reach the acceptors; pool.go is where they wait
-//	pulse.go       who is alive, who leads, and when to stand for election
+//	pulse.go       heartbeats; view.go is what a node concludes from them
+//	election.go    when to bid for the lead
 //	follow.go      fetching the blocks that a node lacks; serve.go answers
 //
 // The rest:

@@ -13,7 +13,8 @@ import (
 // committed. If that is too old to seat a true leader or candidate, their pulses show
 // that they are ahead, and it fetches the blocks that say so.
 
-// dismissedFor is how long a node takes the word that it is released, for it may be given parts again.
+// dismissedFor is how long a node believes the leader that it is released. The belief
+// lapses because the node may be given parts again.
 const dismissedFor = 5 * time.Second
 
 // seated reports whether a node has a part, or still holds a certified seat.
@@ -45,11 +46,12 @@ func (c *Core) heeds(from ledger.Key, message Message) bool {
 	return true
 }
 
-// doubt takes the pulse of a leader that the roster does not seat. A node that was down when it
-// was released can fetch nothing, and may know of no one else who could tell it. So that much is
-// shown to operators, while no seated leader is heard. It changes nothing that the core does.
+// doubt takes the pulse of a leader that this node's roster does not seat. A node that was down
+// when it was released can fetch nothing, so such a leader may be the only one who can tell it.
+// If no seated leader is heard, the status passes that news on. The core does not act on it.
 func (c *Core) doubt(m *Pulse) {
-	if c.Wake(); m.Dismissed && !c.leaderAlive() {
+	c.Wake()
+	if m.Dismissed && !c.leaderAlive() {
 		c.view.rumouredUntil = c.now + dismissedFor
 	}
 }

@@ -64,6 +64,7 @@ func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
 	l.beganAt, l.succession, l.handover = now, nil, nil
 }
 
+// stepDown gives up the lead, with any changes that were waiting for a block.
 func (c *Core) stepDown() {
 	if c.lead != nil {
 		c.lead, c.view.leaderUntil = nil, max(c.view.leaderUntil, c.now)
@@ -71,6 +72,8 @@ func (c *Core) stepDown() {
 	}
 }
 
+// canPropose reports whether the node leads, has something to order, and may run further ahead
+// of its certificates.
 func (c *Core) canPropose() bool {
 	l := c.lead
 	if l == nil || len(l.changes) == 0 && !c.pool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
@@ -122,7 +125,8 @@ func (c *Core) propose() {
 	if len(d.entries)+len(d.controls.Barriers)+len(d.controls.Changes) == 0 {
 		return // it was all resends
 	}
-	if l.sinceCheckpoint += d.bytes; d.snapshot != nil {
+	l.sinceCheckpoint += d.bytes
+	if d.snapshot != nil {
 		l.checkpoint, l.sinceCheckpoint = place.Height, 0
 	}
 	l.proposeAt = max(l.proposeAt, c.now-burstBlocks*blockEvery) + blockEvery
@@ -145,7 +149,7 @@ func (d *draft) admit(a state.Appends, sessions *state.Sessions, place *ledger.H
 }
 
 // extend signs and proposes the block after parent. The draft has been applied to
-// the head state. The proposal goes out while this node's own disk is still writing the block.
+// the working state. The proposal goes out while this node's own disk is still writing the block.
 func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) {
 	l := c.lead
 	b := &ledger.Block{Records: ledger.Marshal(&d.controls), Entries: d.entries, Leaves: d.leaves}
@@ -192,7 +196,8 @@ func (c *Core) onVote(m *Vote) error {
 	if err := vote.Verify(c.Lineage.ID()); err != nil {
 		return err
 	}
-	if block.votes = append(block.votes, m.Vote); len(block.votes) != charter.Acceptors.Majority() {
+	block.votes = append(block.votes, m.Vote)
+	if len(block.votes) != charter.Acceptors.Majority() {
 		return nil
 	}
 	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}

@@ -10,11 +10,15 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A gateway sends each batch to every acceptor, where it waits in the pool, so
-// the leader need hand out no payloads but late ones. Once a majority has a batch,
-// a proposal names it, so a slow gateway delays only its own entries. Only whole
-// blocks, checked against their headers, leave this file, so nothing in it bears
-// on safety. Whatever it loses is sent again or fetched.
+// Payloads do not pass through the leader:
+//
+//	Submit   a gateway sends each batch to every acceptor, where it waits in the pool
+//	Have     each acceptor tells the leader what has come
+//	Propose  the leader names batches that a majority has, so a slow gateway delays only itself
+//	Missing  an acceptor that still lacks one asks the leader for it
+//
+// Only whole blocks, checked against their headers, leave this file, so nothing in it
+// bears on safety. Whatever it loses is sent again or fetched.
 
 const (
 	maxProposals = 1024 // that wait for batches
@@ -70,12 +74,14 @@ func (c *Core) sayHave() {
 			have.Batches = append(have.Batches, BatchID{q.gateway, q.newest()})
 		}
 	}
-	if p.news = false; len(have.Batches) > 0 && c.Leader() != (ledger.Seat{}) {
+	p.news = false
+	if len(have.Batches) > 0 && c.Leader() != (ledger.Seat{}) {
 		p.sayAt = c.now + haveEvery
 		c.send(have, c.Leader().Node)
 	}
 }
 
+// onHave works out, at the leader, how many of each gateway's batches have reached a majority.
 func (c *Core) onHave(from ledger.Key, m *Have) {
 	if c.lead == nil {
 		return
@@ -119,7 +125,8 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 		return nil // it catches up when the disk has
 	}
 	p := &c.pool
-	if p.proposals = append(p.proposals, &unfilled{Propose: m, hash: m.Hash(), since: c.now}); len(p.proposals) > maxProposals {
+	p.proposals = append(p.proposals, &unfilled{Propose: m, hash: m.Hash(), since: c.now})
+	if len(p.proposals) > maxProposals {
 		p.proposals = slices.Delete(p.proposals, 0, 1)
 	}
 	return c.fillProposals()
@@ -129,7 +136,7 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 func (c *Core) fillProposals() error {
 	p := &c.pool
 	var errs []error
-	var held ledger.Hash
+	var held ledger.Hash // the last proposal that must go on waiting; so must its child
 	waiting := len(p.proposals)
 	p.proposals = slices.DeleteFunc(p.proposals, func(u *unfilled) bool {
 		if u.Height <= c.chain.committed.Height || c.chain.pending[u.hash] != nil || c.now > u.since+keepWaiting {
@@ -148,6 +155,7 @@ func (c *Core) fillProposals() error {
 	return errors.Join(errs...)
 }
 
+// fill puts a block together from its proposal and its batches, and accepts it.
 func (c *Core) fill(m *Propose) error {
 	batches := make([]*state.Batch, len(m.Batches))
 	named := map[BatchID]bool{}
@@ -169,7 +177,7 @@ func (c *Core) fill(m *Propose) error {
 	return err
 }
 
-// tendPool drops what has had its time, and asks for the batches that are late.
+// tendPool drops the batches that have expired, and asks the leader for those that are late.
 func (c *Core) tendPool() {
 	p := &c.pool
 	p.queues = slices.DeleteFunc(p.queues, func(q *queue) bool {
@@ -196,6 +204,7 @@ func (c *Core) tendPool() {
 	}
 }
 
+// onMissing passes on the batches that an acceptor lacks, as far as the allowance for that goes.
 func (c *Core) onMissing(from ledger.Key, m *Missing) {
 	p := &c.pool
 	for _, id := range m.Batches {

@@ -1,7 +1,6 @@
 package paxos
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,19 +16,20 @@ const (
 // stewardship is the leader's work on the members. None of it is durable: the
 // roster says what is wanted, and any leader takes up the work from there.
 type stewardship struct {
-	since      time.Duration
-	beganAt    time.Duration // its present round
-	leap       ledger.Round  // the last that it has tried to open far above all others
-	succession *canvass      // for the next generation
+	since      time.Duration // when the node began to lead
+	beganAt    time.Duration // when its present round began
+	leap       ledger.Round  // the last round that it has tried to open far above all others; see release
+	succession *canvass      // for the next generation of matchmakers
 	handover   *handover
-	handovers  int // picks another successor after a failure
-	askAt      time.Duration
+	handovers  int           // counts attempts, so that each asks another node
+	askAt      time.Duration // when to repeat the canvass or the handover
 	trimAt     time.Duration
 
-	recent  [3]ledger.Height             // committed, at the last pulses
+	recent  [3]ledger.Height             // the committed height at each of the last pulses, oldest first
 	soundAt map[ledger.Key]time.Duration // when each member was last seen fit for its parts
 }
 
+// A handover is the leader's request that another node open the next round.
 type handover struct {
 	to      ledger.Key
 	message *Handover
@@ -47,25 +47,30 @@ func (c *Core) steward() {
 	}
 	certified, roster := c.chain.charter(), c.roster()
 	if l.charter.Round.Less(c.view.highest) || c.restarted(l.charter.Acceptors) {
-		// Nothing may be able to commit until this is done, so it changes no nodes.
+		// A rival has booked a higher round, or an acceptor needs a new seat. The log may be
+		// stalled until there is a new round, so this one keeps the same nodes and waits for none.
 		c.startBid(certified.Acceptors.Nodes(), c.seat)
 		return
 	}
 	if l.charter != certified {
-		return
+		return // the round has no certificate yet
 	}
 	c.heal()
 	c.trim()
 
 	acceptors, matchmakers := c.seatable()
 	unfit := c.congested || c.retiring
+	leaving := !slices.Contains(acceptors, c.seat.Node)
 	switch {
-	case c.head().Generation > roster.Generation || c.queued(state.Succeed):
+	case c.proposedRoster().Generation > roster.Generation || c.queued(state.Succeed):
+		// Wait for the next matchmakers to be committed.
 	case roster.Generation == l.charter.Round.Generation &&
 		(!slices.Equal(matchmakers, roster.Matchmakers.Nodes()) || c.restarted(roster.Matchmakers)):
 		c.succeed(matchmakers)
-	case (unfit || !slices.Contains(acceptors, c.seat.Node)) && c.handOver(acceptors):
-	case !slices.Contains(acceptors, c.seat.Node):
+	case (unfit || leaving) && c.handOver(acceptors):
+		// Another node will open the next round.
+	case leaving:
+		// Wait until another node can.
 	case roster.Generation > l.charter.Round.Generation || !slices.Equal(acceptors, certified.Acceptors.Nodes()):
 		c.startBid(acceptors, c.seat)
 	default:
@@ -88,15 +93,16 @@ func (c *Core) fitToLead() bool {
 	return c.now < l.movedAt+stallTimeout && (heard >= l.charter.Acceptors.Majority() || c.now < l.since+planTimeout)
 }
 
-// head returns the roster as of the leader's last proposal.
-func (c *Core) head() *state.Roster {
+// proposedRoster returns the roster as of the leader's last proposal.
+func (c *Core) proposedRoster() *state.Roster {
 	if !c.chain.holds(c.proposed.Hash()) {
 		return c.roster()
 	}
 	return c.chain.stateAfter(c.proposed.Hash()).Roster
 }
 
-// restarted reports whether a live node has an old seat in the group.
+// restarted reports whether a node with a seat in the group has since restarted, and has caught
+// up enough to be given a new one.
 func (c *Core) restarted(group ledger.Group) bool {
 	return slices.ContainsFunc(group, func(seat ledger.Seat) bool {
 		p := c.peer(seat.Node)
@@ -104,7 +110,7 @@ func (c *Core) restarted(group ledger.Group) bool {
 	})
 }
 
-// caughtUp reports whether a node is alive and has committed the given height, if there is one.
+// caughtUp reports whether a node is alive, and has committed the given height or else all that this one has.
 func (c *Core) caughtUp(node ledger.Key, height ledger.Height) bool {
 	p := c.peer(node)
 	return p != nil && p.Committed >= min(height, c.chain.committed.Height)
@@ -142,7 +148,7 @@ func (c *Core) seatable() (acceptors, matchmakers []ledger.Key) {
 func (c *Core) succeed(nodes []ledger.Key) {
 	l, roster := c.lead, c.roster()
 	if v := l.succession; v == nil || !slices.Equal(v.nodes, nodes) || c.now > v.startedAt+planTimeout {
-		// The time makes the question a new one, so that no old answer fits it.
+		// The round is never opened. Its number is the time, so that no answer to an earlier canvass fits it.
 		round := ledger.Round{Generation: roster.Generation + 1, Number: uint64(c.now), Leader: c.seat}
 		l.succession, l.askAt = &canvass{round: round, nodes: nodes, startedAt: c.now}, 0
 	}
@@ -175,6 +181,7 @@ func (c *Core) handOver(acceptors []ledger.Key) bool {
 	return c.handingOver()
 }
 
+// handingOver reports whether a handover is under way, and repeats the request if it is due.
 func (c *Core) handingOver() bool {
 	l := c.lead
 	if l.handover == nil || c.now >= l.handover.until {
@@ -187,46 +194,11 @@ func (c *Core) handingOver() bool {
 	return true
 }
 
+// onHandover bids for the next round, if the present leader asks and both have committed the same round.
 func (c *Core) onHandover(from ledger.Key, m *Handover) {
 	round := c.chain.committed.Round
 	current := m.Certified == c.chain.committed.Charter && m.Generation == c.roster().Generation && round == c.view.opened
 	if current && from == round.Leader.Node && c.bid == nil && !c.retiring && len(m.Acceptors) <= ledger.MaxGroupSeats {
 		c.startBid(m.Acceptors, round.Leader)
-	}
-}
-
-// heal gives the parts of a member that stays dead or behind to a spare. The
-// member ends up released, and is not used again unless an operator asks.
-func (c *Core) heal() {
-	l, roster := c.lead, c.head()
-	if c.ReplaceAfter == 0 || c.queued(state.Replace) {
-		return
-	}
-	var failed ledger.Key
-	for _, node := range roster.Keys((*state.Member).HasPart) {
-		if _, known := l.soundAt[node]; !known || c.keepsUp(node) {
-			l.soundAt[node] = c.now
-		}
-		if failed == (ledger.Key{}) && c.now > l.soundAt[node]+c.ReplaceAfter {
-			failed = node
-		}
-	}
-	if failed == (ledger.Key{}) {
-		return
-	}
-	seats := func(spare ledger.Key) int { // of its hospital, once the failed member has gone
-		at := roster.Member(spare).Enrolment.Hospital
-		if at == roster.Member(failed).Enrolment.Hospital {
-			return roster.Seats(at) - 1
-		}
-		return roster.Seats(at)
-	}
-	spares := roster.Keys(func(m *state.Member) bool {
-		return c.alive(m.Key()) && roster.Heals(state.Swap{Old: failed, New: m.Key()})
-	})
-	if len(spares) > 0 {
-		spare := slices.MinFunc(spares, func(a, b ledger.Key) int { return cmp.Compare(seats(a), seats(b)) })
-		delete(l.soundAt, failed)
-		c.change(state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: failed, New: spare}}})
 	}
 }

@@ -75,7 +75,8 @@ func (p *Pulse) Code(c *ledger.Codec) {
 	c.Bool(&p.Holding.Evidence)
 	ledger.Uint64(c, &p.Holding.Dispensable)
 	c.Bool(&p.Unfit)
-	if ledger.Each(c, &p.Problems, c.String); len(p.Problems) > maxOwnProblems {
+	ledger.Each(c, &p.Problems, c.String)
+	if len(p.Problems) > maxOwnProblems {
 		c.Reject("too many problems")
 	}
 	p.Highest.Code(c)

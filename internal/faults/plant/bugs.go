@@ -90,7 +90,7 @@ var bugs = []Bug{
 		Name:     "no-election",
 		Breaks:   "appends never go on after healing",
 		Exposure: "kill the leader",
-		edits:    []edit{{"internal/paxos/pulse.go", "c.now >= c.view.electAt", "c.now >= c.view.electAt && c.chain.committed.Height == 0"}},
+		edits:    []edit{{"internal/paxos/election.go", "c.now >= c.view.electAt", "c.now >= c.view.electAt && c.chain.committed.Height == 0"}},
 	},
 	{
 		Name:     "no-quorum-is-final",

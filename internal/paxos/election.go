@@ -1,0 +1,69 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// Acceptors stand for election one after another, so that they seldom collide.
+	electionTimeout = aliveFor + pulseEvery
+	electionStagger = 30 * time.Millisecond
+
+	// A candidate that is alive but getting nowhere is left alone for this long,
+	// and each one after it for twice as long as the last.
+	firstPatience = 4 * grace
+	maxPatience   = 8 * firstPatience
+	// In a long outage it is left alone for the time so far divided by this. Each candidate
+	// leaves a booking behind, and days of them would make the lists too long to send.
+	outageShares = 16
+)
+
+// campaign stands for election when its time has come. Only the certified acceptors do, and
+// they bid for the same nodes, since only a leader changes the members.
+func (c *Core) campaign() {
+	nodes := c.chain.charter().Acceptors.Nodes()
+	fit := !c.retiring && !c.congested && !c.dismissed() && slices.Contains(nodes, c.seat.Node)
+	if fit && c.bid == nil && c.now >= c.view.electAt && !c.spokenFor() {
+		c.startBid(nodes, ledger.Seat{})
+	}
+}
+
+// spokenFor reports whether a leader or a candidate should be left to its work.
+func (c *Core) spokenFor() bool {
+	return c.leaderAlive() || c.now < min(c.view.candidateUntil, c.view.patientUntil)
+}
+
+// postponeElection puts this node's next bid off, and further by its rank among the acceptors.
+func (c *Core) postponeElection(by time.Duration) {
+	rank := slices.Index(c.chain.charter().Acceptors.Nodes(), c.seat.Node)
+	c.view.electAt = c.now + by + time.Duration(max(rank, 0))*electionStagger
+}
+
+// hearCandidate notes a live candidate for the highest round, and makes way for it for a while.
+func (c *Core) hearCandidate(round ledger.Round) {
+	v := &c.view
+	c.noteRound(round)
+	if round != v.highest || round.Leader == c.seat {
+		return
+	}
+	if round != v.candidate {
+		patience := max(v.patience, (c.now-v.leaderUntil)/outageShares)
+		v.candidate, v.patientUntil, v.patience = round, c.now+patience, min(2*v.patience, maxPatience)
+	}
+	v.candidateUntil = c.now + aliveFor
+	if c.now < v.patientUntil {
+		c.postponeElection(electionTimeout)
+	}
+}
+
+// NoteEnded tells the core that a node's process seems to have ended, because its machine
+// refuses connections. If it led, the others need not wait out its silence.
+func (c *Core) NoteEnded(node ledger.Key) {
+	if v := &c.view; c.lead == nil && node == v.leader.Leader.Node && c.now < v.leaderUntil {
+		v.leaderUntil = c.now
+		c.postponeElection(choreEvery) // by when the others should know too
+	}
+}

@@ -1,0 +1,122 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	maxPeers = 4096
+
+	// maxRoundJump keeps a corrupt node from using up the round numbers.
+	maxRoundJump = 1 << 32
+)
+
+// A view is what a node believes about the others. Any of it may be wrong.
+type view struct {
+	highest ledger.Round // known to be booked anywhere
+	opened  ledger.Round // the highest known to be open
+
+	leader         ledger.Round  // the last one heard leading
+	leaderUntil    time.Duration // it is taken to be alive until then
+	healthyThrough ledger.Height // its verdict on the cluster
+	problems       []string      // and its reasons
+	dismissedUntil time.Duration // it has said that this node is released
+	rumouredUntil  time.Duration // the same, from a leader that is not known to be seated
+	hint           ledger.Key    // the leader, according to some other node
+
+	candidate      ledger.Round  // the last one heard bidding
+	candidateUntil time.Duration // it is taken to be alive until then
+	patientUntil   time.Duration // and is left alone until then
+	patience       time.Duration // how long the next candidate will be left alone
+
+	madeWayFor ledger.Round  // the highest canvass for which this node has put off its own bid
+	electAt    time.Duration // when this node may bid
+	pulseAt    time.Duration
+	pulses     int
+
+	peers    map[ledger.Key]*peer
+	contacts []ledger.Key // every node heard of, in order
+}
+
+// A peer is another node's last pulse.
+type peer struct {
+	*Pulse
+	aliveUntil time.Duration
+	askAt      time.Duration // when askRival may next fetch from it
+}
+
+func newView() view { return view{peers: map[ledger.Key]*peer{}, patience: firstPatience} }
+
+// Introduce names a node that may know who leads, in case the roster here is out of date.
+func (c *Core) Introduce(node ledger.Key) {
+	if v := &c.view; node != c.seat.Node && len(v.contacts) < maxPeers && !slices.Contains(v.contacts, node) {
+		v.contacts = append(v.contacts, node)
+	}
+}
+
+// peer returns what a node last said of itself, or nil if it has been silent.
+func (c *Core) peer(node ledger.Key) *Pulse {
+	if node == c.seat.Node {
+		return c.ownPulse()
+	}
+	if p := c.view.peers[node]; p != nil && c.now < p.aliveUntil {
+		return p.Pulse
+	}
+	return nil
+}
+
+func (c *Core) alive(node ledger.Key) bool { return c.peer(node) != nil }
+
+// leaderAlive reports whether a leader has been heard lately.
+func (c *Core) leaderAlive() bool { return c.lead != nil || c.now < c.view.leaderUntil }
+
+// wild reports whether a round is further above the known ones than any honest node would go.
+func (c *Core) wild(round ledger.Round) bool {
+	return round.Number > c.view.highest.Number+maxRoundJump
+}
+
+// noteRound notes a booked round, which this node's next bid must exceed. It ignores one of a
+// generation that it has not committed yet, because it could not outbid that.
+func (c *Core) noteRound(round ledger.Round) {
+	if round.Generation <= c.roster().Generation && !c.wild(round) {
+		c.view.highest = higher(c.view.highest, round)
+	}
+}
+
+// noteOpened notes that a round is open. Its charter may be nil.
+func (c *Core) noteOpened(round ledger.Round, charter *ledger.Charter) {
+	c.noteRound(round)
+	// A node that was behind may have believed a key that has since lost its seat.
+	if opened := c.view.opened; opened != round && (opened.Less(round) || !c.seated(opened.Leader.Node)) && !c.wild(round) {
+		// Gateways must resend, unless the round was opened by yields alone. Then no block
+		// was given up, and the new leader already holds every batch that waits.
+		c.out.Resend = c.out.Resend || charter == nil || len(charter.Promises) > 0 || c.view.opened == ledger.Round{}
+		c.view.opened, c.pool.news = round, true
+	}
+	if c.lead != nil && c.lead.charter.Round.Less(round) {
+		c.stepDown()
+	}
+}
+
+// hearLeader notes a live leader, and whether this node is in its audience.
+// It reports false for one that has been superseded.
+func (c *Core) hearLeader(round ledger.Round, inAudience bool) bool {
+	v := &c.view
+	if round.Less(c.chain.charter().Round) || round.Less(v.leader) && c.now < v.leaderUntil || c.wild(round) {
+		return false
+	}
+	c.noteOpened(round, nil)
+	if round != v.leader {
+		v.healthyThrough, v.problems = 0, nil
+	}
+	v.leader, v.leaderUntil, v.patience = round, c.now+aliveFor*slowPulses, firstPatience
+	if inAudience {
+		v.leaderUntil, c.follow.fedUntil = c.now+aliveFor, c.now+aliveFor
+		c.Wake()
+	}
+	c.postponeElection(electionTimeout)
+	return true
+}
