@@ -24,6 +24,9 @@ const (
 	maxBacklog = 4000
 	// maxRewind bounds how far before its last receipt a restarted writer begins to resend.
 	maxRewind = 200
+
+	maxShortBytes = 200
+	motifBytes    = 8
 )
 
 // A script is what one writer has to say. Each entry follows from its number, so that it can be sent again.
@@ -42,7 +45,7 @@ func (t *traffic) newScript(r *rand.Rand, hospital, role string) *script {
 func (s *script) entry(sequence uint64) *ledger.Entry {
 	source := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%s %d", s.id, sequence)))
 	r := rand.New(source)
-	size := 1 + r.IntN(200)
+	size := 1 + r.IntN(maxShortBytes)
 	switch n := r.IntN(100_000); {
 	case n == 0:
 		size = ledger.MaxPayloadBytes
@@ -51,6 +54,10 @@ func (s *script) entry(sequence uint64) *ledger.Entry {
 	}
 	payload := make([]byte, size)
 	_, _ = source.Read(payload)
+	// One hospital's short payloads repeat themselves, so that blocks mix compressed packs with plain ones.
+	for i := motifBytes; s.hospital == hospitals[1] && size <= maxShortBytes && i < size; i++ {
+		payload[i] = payload[i-motifBytes]
+	}
 	return &ledger.Entry{Origin: s.hospital, Writer: s.id, Sequence: sequence, Key: pick(r, []string{"", "ann", "bo"}), Payload: payload}
 }
 
