@@ -187,7 +187,7 @@ func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *conne
 }
 
 // A conduit carries one client's append stream upstream. When an acceptor says
-// that it is leaving, later entries take a new leg while it answers the earlier ones.
+// that it is leaving or behind, later entries take a new leg while it answers the earlier ones.
 type conduit struct {
 	upstream *upstream
 	replies  chan reply
@@ -207,9 +207,13 @@ type leg struct {
 // A reply is a leg's response, with the client's indexes, or its end.
 type reply struct {
 	*api.AppendStreamResponse
-	from *acceptor
-	err  error
+	from  *acceptor
+	err   error
+	leave bool // in place of a response: it is time for a new leg
 }
+
+// minLegTime keeps acceptors that are behind by turns from moving a stream to and fro.
+const minLegTime = 5 * time.Second
 
 func (f forwarder) AppendStream(ctx context.Context, client *appendStream) error {
 	if !f.passesAppends(ctx) {
@@ -260,7 +264,7 @@ func (c *conduit) answer(ctx context.Context, client *appendStream, last *accept
 				legs--
 			case r.err != nil:
 				err, _ = c.upstream.judge(r.from, r.err)
-			case r.GetLeaving():
+			case r.leave:
 				legs++
 				c.upstream.leave(r.from)
 				go c.move(ctx)
@@ -321,8 +325,15 @@ func (c *conduit) move(ctx context.Context) {
 
 // receive passes on the replies of a leg whose first entry is the client's base-th.
 func (c *conduit) receive(ctx context.Context, l *leg, base uint64) {
-	for ctx.Err() == nil {
+	for opened, left := time.Now(), false; ctx.Err() == nil; {
 		res, err := l.Receive()
+		if !left && (res.GetLeaving() || res.GetBehind() && time.Since(opened) > minLegTime) {
+			left = true
+			c.post(ctx, reply{from: l.to, leave: true})
+		}
+		if res != nil {
+			res.Leaving, res.Behind = false, false // the client would take them to be about this node
+		}
 		for _, ack := range res.GetAcknowledgements() {
 			for i := range ack.Indexes {
 				ack.Indexes[i] += base
@@ -331,7 +342,7 @@ func (c *conduit) receive(ctx context.Context, l *leg, base uint64) {
 		for _, refusal := range res.GetRefusals() {
 			refusal.Index += base
 		}
-		if c.post(ctx, reply{res, l.to, err}); err != nil {
+		if c.post(ctx, reply{AppendStreamResponse: res, from: l.to, err: err}); err != nil {
 			return
 		}
 	}
