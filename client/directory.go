@@ -109,8 +109,7 @@ func (d *directory) adopt(list *api.MembersResponse) {
 	d.list, d.listedAt = list, time.Now()
 	members := map[string]*api.Member{}
 	for _, m := range list.GetMembers() {
-		// A later member may have the address of one that was released.
-		if address := m.GetClientAddress(); !released(m) || members[address] == nil {
+		if address := m.GetClientAddress(); members[address] == nil || d.claim(m) >= d.claim(members[address]) {
 			members[address] = m
 		}
 	}
@@ -125,6 +124,20 @@ func (d *directory) adopt(list *api.MembersResponse) {
 		}
 		n.view.Store(members[address])
 	}
+}
+
+// claim ranks the members that give one address. A later member may have that of one that
+// was released, but any node can give any address, and must not hide one that the client needs.
+func (d *directory) claim(m *api.Member) int {
+	switch {
+	case released(m):
+		return 0
+	case m.GetName() == d.client.options.Node:
+		return 3
+	case hasPart(m), m.GetHospital() == d.client.credentials.Hospital:
+		return 2
+	}
+	return 1
 }
 
 // member returns what the latest list says of the named member, or nil.

@@ -299,3 +299,17 @@ func TestOnlyANodeThatTheCallerNamedIsGivenADelegation(t *testing.T) {
 		})
 	}
 }
+
+func TestASpareThatGivesAnAcceptorsAddressDoesNotHideIt(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	f.do(func() {
+		f.nodes[0].onMembers = func(list *api.MembersResponse) {
+			list.Members = append(list.Members, &api.Member{
+				Name: "squatter", Hospital: "elsewhere", ClientAddress: list.Members[0].GetClientAddress(), Standing: api.Standing_STANDING_SERVING,
+			})
+		}
+	})
+	for _, name := range []string{"", "n1"} {
+		check(t, send(t, resume(t, f.dial(client.Options{Node: name}), "w"+name, 1), "order")()[0].err)
+	}
+}
