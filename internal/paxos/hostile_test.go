@@ -369,3 +369,45 @@ func TestALeaderCannotPickItsOwnGroups(t *testing.T) {
 	l.Add(succession(l, own, own...))
 	v.mustRefuse(pending(l, 2), "not the roster's")
 }
+
+// Its tip would be the base, and the bid would wait for blocks that do not exist.
+func TestAnAnswerThatWasNotAskedForIsNoBase(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	v, spare := newVictim(t, l), l.Seat(3)
+	v.startBid(l.Group(0, 1, 2).Nodes(), ledger.Seat{})
+	answer := &Answer{Round: v.bid.round, Tip: l.Head()}
+	answer.Tip.Height = math.MaxUint32
+	answer.Statement = l.Sign(spare, ledger.Statement{Kind: ledger.KindPromise, Round: answer.Round, Tip: answer.Tip.Tip()})
+	if err := v.Step(spare.Node, answer); err != nil {
+		t.Fatal(err)
+	}
+	if _, holder := v.bestTip(); holder == spare.Node {
+		t.Error("the bid builds on a spare's word")
+	}
+}
+
+// The one that it believes may have been released since.
+func TestANodeThatIsBehindFetchesFromARivalLeader(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	v, head := newVictim(t, l), l.Head()
+	leading := func(i int, committed ledger.Height) *Pulse {
+		tip := head.Tip()
+		tip.Round.Leader = l.Seat(i)
+		return &Pulse{Card: state.Card{Enrolment: l.Nodes[i].Enrolment}, Life: l.Seat(i).Life, Committed: committed, Leading: &Leading{Tip: tip}, Reply: true}
+	}
+	v.mustHear(leading(0, head.Height))
+	fetches := 0
+	for range 2 {
+		if err := v.Step(l.Seat(3).Node, leading(3, head.Height+9)); err != nil {
+			t.Fatal(err)
+		}
+		for _, e := range v.Effects().Send {
+			if _, ok := e.Message.(*Fetch); ok && e.To[0] == l.Seat(3).Node {
+				fetches++
+			}
+		}
+	}
+	if fetches != 1 || v.Leader() != l.Seat(0) {
+		t.Errorf("it asked %d times, and takes %v for the leader", fetches, v.Leader())
+	}
+}
