@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	maxReadBlocks  = 1024     // looked up in the index at a time
-	maxGapBytes    = 64 << 10 // between two records that one read may cover
-	maxReadsAtOnce = 2        // so that readers of old blocks cannot crowd out the live writes
+	firstReadBlocks = 16
+	maxReadBlocks   = 1024     // looked up in the index at a time
+	maxGapBytes     = 64 << 10 // between two records that one read may cover
+	maxReadsAtOnce  = 2        // so that readers of old blocks cannot crowd out the live writes
 )
 
 // Read returns committed blocks from the given height. They end on a certified
@@ -55,8 +56,10 @@ func (s *Store) readUp(heights Range, maxBytes int) (*ledger.Span, error) {
 func (s *Store) placesToCertificate(heights Range, maxBytes int) ([]*place, error) {
 	var places []*place
 	certified := 0
-	for ; heights.Len() > 0 && certified == 0; heights.Low += maxReadBlocks {
-		more, err := s.places(heights.Bottom(maxReadBlocks))
+	// A few large blocks fill a read, so the first look at the index is a short one.
+	for n, full := firstReadBlocks, false; heights.Len() > 0 && !full; n = maxReadBlocks {
+		more, err := s.places(heights.Bottom(n))
+		heights.Low += ledger.Height(len(more))
 		if err != nil {
 			return nil, err
 		}
@@ -65,13 +68,14 @@ func (s *Store) placesToCertificate(heights Range, maxBytes int) ([]*place, erro
 				return append(places, nil), nil
 			}
 			if p == nil || certified > 0 && maxBytes < int(p.Block.Unpacked) {
-				break
+				return places[:certified], nil
 			}
 			maxBytes -= int(p.Block.Unpacked)
 			if places = append(places, p); p.certified() {
 				certified = len(places)
 			}
 		}
+		full = certified > 0 && len(places) >= maxReadBlocks
 	}
 	if certified == 0 {
 		return nil, ErrMissing
