@@ -40,6 +40,7 @@ late batch is nearly always queued, not lost. Answering every request filled the
 
 `a29e829` went back to 2, waits 50 ms before asking, and caps second copies at 16 MB/s, which is what the counts then showed. Waiting for a majority is the back-pressure
 that 1 and 3 lack: a gateway's slow link delays only that gateway. It costs about a millisecond locally, and up to half a round trip across sites.
+Those two limits proved [too tight](slowest-appends.md#across-sites).
 
 ## Where writers go when their gateway leaves
 

@@ -6,7 +6,7 @@ Figures are from one 32-core virtual machine, shared with other work, with a log
 
 ## The figures
 
-- *Keep every due and acknowledgement time, and sort.* Exact, but 2.3 GB for that run. Reasoned about only.
+- *Keep every due and acknowledgement time, and sort.* Exact, but 2.3 GB for that run. Kept for short runs, as `--read-later`.
 - *Count by the millisecond, and keep a histogram of waits for each second.* About 60 KB a second at any rate. **Chosen.**
   The longest gap stays exact, because each millisecond keeps its first and last acknowledgement and the oldest due time among
   them. Percentiles are rounded up by less than 1%.

@@ -33,6 +33,6 @@ The cost of signing does not follow the rate: the busiest node spent 0.21 of a c
 | 6 ms | 111 | 15 | 49 |
 
 A tighter pace costs CPU and buys nothing. At 6 ms the signatures should meet their target, but that was not profiled, the differences
-are within the noise, and by reasoning it adds 1.5 ms to the mean wait at moderate rates. So 3 ms stays, and the target is missed.
+are within the noise, and by reasoning it adds 1.5 ms to the mean wait at moderate rates. So 3 ms stayed at first. [Later runs](slowest-appends.md) moved it to 4.
 
 **A wrong guess.** We expected signatures to be a main cost. They are a tenth of it, and system calls nearly three times that.
