@@ -12,7 +12,7 @@ failed before its fix. Those tests are in `internal/paxos/hostile_test.go` unles
 | 1 | **An honest node could be convicted.** A corrupt leader certifies two branches of one round, each with its own next matchmakers. A matchmaker stops on one, is sent a snapshot of the other, and stops again: a firm double succession. | It remembers the successor that it named. | `ASkipToAnotherBranchBringsNoSecondStop` |
 | 2 | **An honest node could be named for lost state**, with no old disk. A commit from an earlier round discarded the block that was a vote's only record, and after a restart the node denied the vote. | The tip is written down before such a commit. | `AVoteIsRememberedWhenAnEarlierRoundTakesItsHeight` |
 | 3 | **A liar could keep the proof out of readers' evidence.** A charter padded past 16 MiB was valid, was saved, and was passed over when the bundle was read. | Rule C7, in both verifiers. | `audit`: `EveryValidCharterFitsInABundle` |
-| 4 | **Any enrolled node could revoke any key for good**, every operator's among them. The request was unsigned. | The operator signs it, and acceptors check. | `OnlyAnOperatorCanRevoke` |
+| 4 | **Any enrolled node could revoke any key for good**, every operator's among them. The request was unsigned. | The operator signs it, and acceptors check. | `EveryActionNeedsAnOperatorsWarrant` |
 | 5 | **Any enrolled node could exhaust another's memory** by naming one batch many times in a proposal. Two messages of 100 KB cost 214 MB, and the cost grows as their product. | A batch may be named once. | `AProposalCannotMultiplyABatch` |
 | 6 | **One block could end the log**, by naming as the next matchmakers seats that never existed. With no fork there is no recovery. | The change carries their Ready statements. | `MatchmakersThatAreNotReadyGetNoVote` |
 | 7 | **One block could end archiving and backfill**, by trimming heights yet to come. | Refused. | `ATrimOfBlocksToComeGetsNoVote` |

@@ -172,7 +172,7 @@ func (c *Cluster) addNode(k kind) (string, error) {
 	}
 	name := nodeName(len(taken))
 	f := c.settings.config(addresses)
-	f.Replica, f.GatewayOnly = k == replica, k == gatewayOnly
+	f.GatewayOnly = k == gatewayOnly
 	if err := c.enrolNode(len(taken), f); err != nil {
 		return "", err
 	}

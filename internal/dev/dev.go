@@ -207,9 +207,6 @@ func (c *Cluster) Down() error {
 // Add enrols and starts a new, empty node, and returns once the cluster shows it as a spare.
 func (c *Cluster) Add(ctx context.Context) (Node, error) { return c.add(ctx, spare) }
 
-// AddReplica is Add for a node that follows the log and takes no part.
-func (c *Cluster) AddReplica(ctx context.Context) (Node, error) { return c.add(ctx, replica) }
-
 // AddGateway is Add for a node that is a gateway only.
 func (c *Cluster) AddGateway(ctx context.Context) (Node, error) { return c.add(ctx, gatewayOnly) }
 
@@ -218,7 +215,6 @@ type kind int
 
 const (
 	spare kind = iota
-	replica
 	gatewayOnly
 )
 

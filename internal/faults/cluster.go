@@ -185,12 +185,6 @@ func (c *Cluster) AddSpare(ctx context.Context) (string, error) {
 	return node.Name, err
 }
 
-// AddReplica is AddSpare for a node that follows the log and takes no part.
-func (c *Cluster) AddReplica(ctx context.Context) (string, error) {
-	node, err := c.dev.AddReplica(ctx)
-	return node.Name, err
-}
-
 // DiskUse returns the bytes in the data folders of the named nodes.
 func (c *Cluster) DiskUse(names ...string) (bytes int64) {
 	for _, node := range c.nodes() {

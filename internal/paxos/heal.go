@@ -31,9 +31,9 @@ func (c *Core) heal() {
 	seats := func(spare ledger.Key) int {
 		at := roster.Member(spare).Enrolment.Hospital
 		if at == roster.Member(failed).Enrolment.Hospital {
-			return roster.Seats(at) - 1
+			return roster.PartsAt(at) - 1
 		}
-		return roster.Seats(at)
+		return roster.PartsAt(at)
 	}
 	spares := roster.Keys(func(m *state.Member) bool {
 		return c.alive(m.Key()) && roster.Heals(state.Swap{Old: failed, New: m.Key()})

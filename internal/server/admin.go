@@ -124,7 +124,8 @@ func (s *server) report(ctx context.Context, swaps []state.Swap, start time.Time
 		var stage api.Stage
 		var ended error
 		_, err := s.await(ctx, func(status *paxos.Status) bool {
-			if stage, res.Detail, ended = progress(status, swaps); ended != nil || stage > res.Stage {
+			stage, res.Detail, ended = progress(status, swaps)
+			if ended != nil || stage > res.Stage {
 				return true
 			}
 			if status.Released() { // it hears no more of the log, and would report this stage for ever
@@ -143,7 +144,8 @@ func (s *server) report(ctx context.Context, swaps []state.Swap, start time.Time
 			return err
 		}
 		elapsed := float64(time.Since(start).Microseconds()) / 1000
-		if res.Stage = max(res.Stage, stage); res.Stage >= api.Stage_STAGE_SWITCHED {
+		res.Stage = max(res.Stage, stage)
+		if res.Stage >= api.Stage_STAGE_SWITCHED {
 			res.SwitchedMs = cmp.Or(res.SwitchedMs, elapsed)
 		}
 		if res.Stage == api.Stage_STAGE_RELEASED {

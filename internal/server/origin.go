@@ -44,7 +44,7 @@ func caller(ctx context.Context) enrol.Identity { return callOf(ctx).caller }
 
 func (c *call) passedOn() bool { return c.caller != c.sender }
 
-// passOn puts the call's papers in the header of a request to an acceptor.
+// passOn puts the caller's certificate and delegation in the header of a request to an acceptor.
 func (c *call) passOn(header http.Header) {
 	header.Set(clientHeader, base64.StdEncoding.EncodeToString(c.certificate.Raw))
 	if c.delegation != "" {
@@ -59,7 +59,8 @@ func (s *server) identify(r *http.Request) (*call, error) {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
 	shown := r.Header.Get(clientHeader)
-	if c.caller = c.sender; !c.sender.Node || shown == "" {
+	c.caller = c.sender
+	if !c.sender.Node || shown == "" {
 		return c, nil
 	}
 	roster := s.node.Status().Roster
@@ -89,7 +90,7 @@ func (s *server) vet(shown string) (*x509.Certificate, error) {
 		_, err = s.credentials.Verify(certificate)
 	}
 	if err == nil {
-		s.vetted.Store(base64.StdEncoding.EncodeToString(der), certificate) // not as shown, which has many spellings
+		s.vetted.Store(base64.StdEncoding.EncodeToString(der), certificate) // not by shown: base64 has many spellings, which could fill the map
 	}
 	return certificate, err
 }
@@ -106,7 +107,7 @@ func (s *server) lapse(ctx context.Context) (until time.Time, _ error) {
 	switch {
 	case c.passedOn() && c.caller.Hospital != c.sender.Hospital:
 		node = c.sender.Key
-	case c.passedOn(), s.speaksFor(ctx), s.node.Status().Released(): // the last has another answer for it
+	case c.passedOn(), s.speaksFor(ctx), s.node.Status().Released(): // a released node refuses the call later, for that reason
 		return until, nil
 	}
 	var d ledger.Delegation
@@ -114,7 +115,8 @@ func (s *server) lapse(ctx context.Context) (until time.Time, _ error) {
 	if ledger.Unmarshal(encoded, &d) != nil || d.Verify(s.lineage.ID(), node, c.caller.Key) != nil {
 		return until, errUndelegated
 	}
-	if until = time.Unix(int64(min(d.Until, uint64(c.certificate.NotAfter.Unix()))), 0); time.Now().After(until) {
+	until = time.Unix(int64(min(d.Until, uint64(c.certificate.NotAfter.Unix()))), 0)
+	if time.Now().After(until) {
 		return until, errLapsed
 	}
 	return until, nil

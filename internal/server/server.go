@@ -2,6 +2,10 @@
 // as gRPC and as plain HTTP and JSON. It checks who is asking and how much, and
 // leaves the outcome of appends and barriers to a gateway: this node's, or on a
 // replica or a gateway-only node, an acceptor's (forward.go).
+//
+// A connection comes in through door.go. For each call, origin.go works out whose it is,
+// and guard.go checks its rights and its limits (limits.go). Only then does it reach its
+// handler, in append.go, read.go, status.go, admin.go and their like.
 package server
 
 import (

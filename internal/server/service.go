@@ -58,7 +58,8 @@ func (s *server) watch(ctx context.Context) {
 				s.service.Swap(newService()).end()
 			}
 			if status := s.node.Status(); status.Roster != roster || status.Dismissed {
-				if roster = status.Roster; status.Released() {
+				roster = status.Roster
+				if status.Released() {
 					s.service.Swap(newService()).end()
 				}
 			}

@@ -38,7 +38,8 @@ func (a *Actions) add(change *Change) error {
 			}
 		}
 	}
-	if a.Latest = append(slices.Clip(a.Latest), *change); len(a.Latest) > maxActions {
+	a.Latest = append(slices.Clip(a.Latest), *change)
+	if len(a.Latest) > maxActions {
 		a.Forgotten, a.Latest = a.Forgotten+1, a.Latest[1:]
 	}
 	return nil

@@ -76,7 +76,8 @@ func (b *Batch) Code(c *ledger.Codec) {
 	if !c.Decoding() {
 		b.packed()
 	}
-	if ledger.List(c, &b.packs); c.Decoding() {
+	ledger.List(c, &b.packs)
+	if c.Decoding() {
 		if entries, err = pack.Open(b.packs, MaxBatchBytes); err != nil {
 			c.Reject(err.Error())
 		}
@@ -85,14 +86,16 @@ func (b *Batch) Code(c *ledger.Codec) {
 		count := uint64(len(a.Entries))
 		a.Writer.Code(c)
 		ledger.Uint64(c, &a.First)
-		if ledger.Uint64(c, &count); !c.Decoding() {
+		ledger.Uint64(c, &count)
+		if !c.Decoding() {
 			return
 		}
 		if entries, err = a.take(entries, count); err != nil {
 			c.Reject(err.Error())
 		}
 	})
-	if ledger.List(c, &b.Barriers); len(entries) > 0 {
+	ledger.List(c, &b.Barriers)
+	if len(entries) > 0 {
 		c.Reject("a batch has entries of no writer")
 	}
 }

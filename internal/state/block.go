@@ -86,7 +86,8 @@ func checkRun(w Writer, first uint64, entries [][]byte) error {
 
 // Code codes the ledger block, and opens it when decoding.
 func (b *Block) Code(c *ledger.Codec) {
-	if ledger.Pointer(c, &b.Block); !c.Decoding() {
+	ledger.Pointer(c, &b.Block)
+	if !c.Decoding() {
 		return
 	}
 	if opened, err := Open(b.Block); err != nil {

@@ -47,7 +47,8 @@ func (o *Outline) Fill(batches []*Batch) (*Block, error) {
 // Code codes the outline, and checks its records when decoding.
 func (o *Outline) Code(c *ledger.Codec) {
 	o.Proposal.Code(c)
-	if c.Bytes(&o.Records); !c.Decoding() {
+	c.Bytes(&o.Records)
+	if !c.Decoding() {
 		return
 	}
 	if sha256.Sum256(o.Records) != o.Control || ledger.Unmarshal(o.Records, &o.Controls) != nil {

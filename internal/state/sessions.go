@@ -170,7 +170,8 @@ func (s *Sessions) Clone() *Sessions {
 }
 
 func (s *Sessions) Code(c *ledger.Codec) {
-	if ledger.Pointers(c, &s.cohorts); !c.Decoding() {
+	ledger.Pointers(c, &s.cohorts)
+	if !c.Decoding() {
 		return
 	}
 	s.index = map[cohortID]int{}

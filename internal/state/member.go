@@ -1,0 +1,86 @@
+package state
+
+import (
+	"cmp"
+
+	"example.com/kestrel/ledger"
+)
+
+// A Card is what a node says of itself.
+type Card struct {
+	Enrolment     ledger.Enrolment
+	PeerAddress   string
+	ClientAddress string
+	Site          string // where it runs, if that is shared with other hospitals' nodes
+	Replica       bool   // it follows the log even when it has no part
+	GatewayOnly   bool   // it holds no log, and takes no part
+}
+
+// Location names the nodes that are near this one.
+func (card *Card) Location() string { return cmp.Or(card.Site, card.Enrolment.Hospital) }
+
+// A Member is a node that the log has admitted.
+type Member struct {
+	Card
+	Acceptor, Matchmaker bool // the parts that it should have
+	Standing             Standing
+	Successor            ledger.Key // who took over its parts
+}
+
+// A Standing is where a member is in its service.
+type Standing uint8
+
+// A serving member without parts is a spare or a replica.
+const (
+	Serving     Standing = iota
+	Leaving              // replaced, but the log may still need its vote or its copy
+	Withdrawing          // as Leaving, but its replacing another was cancelled: it serves again afterwards
+	Released             // may be switched off
+)
+
+// Key returns the member's identity.
+func (m *Member) Key() ledger.Key { return m.Enrolment.Key }
+
+// Name returns what operators call the member.
+func (m *Member) Name() string { return m.Enrolment.Name }
+
+// HasPart reports whether the member should be an acceptor or a matchmaker.
+func (m *Member) HasPart() bool { return m.Acceptor || m.Matchmaker }
+
+// Spare reports whether the member stands by to replace another.
+func (m *Member) Spare() bool { return m.Standing == Serving && !m.HasPart() && !m.Relayed() }
+
+// Relayed reports whether the member hears of the log through others, and never from the leader.
+func (m *Member) Relayed() bool {
+	return (m.Replica || m.GatewayOnly) && m.Standing == Serving && !m.HasPart()
+}
+
+// Departing reports whether the member has lost its parts and awaits release.
+func (m *Member) Departing() bool { return m.Standing == Leaving || m.Standing == Withdrawing }
+
+// Seated reports whether the member has a part, or has yet to be released from one.
+func (m *Member) Seated() bool { return m.HasPart() || m.Departing() }
+
+// SpeaksFor reports whether the member's word is taken that an entry is from the hospital. It may be nil.
+func (m *Member) SpeaksFor(hospital string) bool {
+	return m != nil && (m.Seated() || m.Standing == Serving && m.Enrolment.Hospital == hospital)
+}
+
+// MaySend reports whether the member speaks for every origin in the batch.
+func (m *Member) MaySend(batch *Batch) bool {
+	for i := range batch.Appends {
+		if !m.SpeaksFor(batch.Appends[i].Writer.Origin) {
+			return false
+		}
+	}
+	return true
+}
+
+func (card *Card) Code(c *ledger.Codec) {
+	card.Enrolment.Code(c)
+	c.String(&card.PeerAddress)
+	c.String(&card.ClientAddress)
+	c.String(&card.Site)
+	c.Bool(&card.Replica)
+	c.Bool(&card.GatewayOnly)
+}
