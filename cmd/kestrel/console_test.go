@@ -1,17 +1,23 @@
 package main
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/attack"
 	"example.com/kestrel/internal/cli"
 	"example.com/kestrel/internal/console"
 )
+
+// browserTimeout ends a browser that hangs, as Chromium once did. A page that hangs it every time still fails the test.
+const browserTimeout = 40 * time.Second
 
 // browse returns a page as a real browser has drawn it, once it holds all the given words.
 // `go test -artifacts` keeps a picture of it.
@@ -22,7 +28,7 @@ func browse(t *testing.T, url string, shows ...string) (page string) {
 	}
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--enable-logging=stderr", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=1500", "--window-size=1280,1200",
+		"--disable-sync", "--enable-logging=stderr", "--virtual-time-budget=1500", "--window-size=1280,1200",
 		"--screenshot=" + filepath.Join(t.ArtifactDir(), "console.png"), "--dump-dom", url,
 	}
 	if os.Geteuid() == 0 {
@@ -30,10 +36,14 @@ func browse(t *testing.T, url string, shows ...string) (page string) {
 	}
 	for ctx := deadline(t); ; {
 		var log strings.Builder
-		cmd := exec.CommandContext(ctx, browser, args...)
-		cmd.Stderr = &log
+		visit, cancel := context.WithTimeout(ctx, browserTimeout)
+		cmd := exec.CommandContext(visit, browser, append(args, "--user-data-dir="+t.TempDir())...)
+		cmd.Stderr, cmd.SysProcAttr = &log, &syscall.SysProcAttr{Setpgid: true}
+		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 		out, err := cmd.Output()
-		if err != nil || strings.Contains(log.String(), ":CONSOLE") { // a script failed, or wanted something from outside
+		hung := visit.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err != nil && !hung || strings.Contains(log.String(), ":CONSOLE") { // a script failed, or wanted something from outside
 			t.Fatalf("the browser ended with %v, wanting %q:\n%s\n%s", err, shows, &log, page)
 		}
 		page = string(out)
