@@ -65,7 +65,8 @@ func (c *Client) Replace(ctx context.Context, swaps []Swap, report func(Progress
 		if err == nil || final(err) {
 			return r.progress, err
 		}
-		if r.trouble = c.nodes.blame(via.node, err); r.progress.Waiting != "" {
+		r.trouble = c.nodes.blame(via.node, err)
+		if r.progress.Waiting != "" {
 			r.trouble = errors.New(r.progress.Waiting)
 		}
 	}
@@ -127,7 +128,8 @@ func (r *replacement) watch(ctx context.Context, via link) error {
 		if p == r.progress {
 			continue
 		}
-		if r.progress = p; r.report != nil {
+		r.progress = p
+		if r.report != nil {
 			r.report(p)
 		}
 		r.dog.feed()

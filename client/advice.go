@@ -38,7 +38,8 @@ func advise(s *Status, bid *api.Bid) []string {
 			advice = append(advice, fmt.Sprintf("Start %s, or enrol and start a spare to replace it.", name))
 		}
 	}
-	if advice = append(advice, adviseVouch(bid)...); len(advice) == 0 {
+	advice = append(advice, adviseVouch(bid)...)
+	if len(advice) == 0 {
 		advice = append(advice, "Wait: the cluster is putting this right by itself. Stop no other node until it is healthy.")
 	}
 	return advice

@@ -86,7 +86,8 @@ func (a *appender) enqueue(p *pending) error {
 		w.last.next = p
 	}
 	w.last = p
-	if a.unsent = append(a.unsent, p); len(a.unsent) == 1 && a.stream != nil {
+	a.unsent = append(a.unsent, p)
+	if len(a.unsent) == 1 && a.stream != nil {
 		signal(a.stream.work)
 	}
 	return nil

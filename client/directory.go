@@ -203,10 +203,12 @@ func (d *directory) best(suits filter) []*node {
 		if only != "" && n.name() != only || n.view.Load().GetBarred() || !suits(n) {
 			continue
 		}
-		if scores[n] = d.rank(n); n.shunned() {
+		scores[n] = d.rank(n)
+		if n.shunned() {
 			scores[n] += rankStray
 		}
-		if users[n] = gateways.users(n.address); time.Since(n.idleAt) < warmUpTime {
+		users[n] = gateways.users(n.address)
+		if time.Since(n.idleAt) < warmUpTime {
 			users[n] = math.MaxInt
 		}
 	}
@@ -219,7 +221,8 @@ func (d *directory) best(suits filter) []*node {
 func (d *directory) blame(n *node, err error) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if n.failures++; !n.shunned() {
+	n.failures++
+	if !n.shunned() {
 		n.failures = 0
 	}
 	n.failedAt = time.Now()

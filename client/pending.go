@@ -53,7 +53,8 @@ func (p *pending) refuse(err error) {
 
 // abandon gives up waiting for an answer.
 func (p *pending) abandon(why error) {
-	if p.answered, p.err = true, why; p.sends > 0 && errors.Is(why, ErrForked) {
+	p.answered, p.err = true, why
+	if p.sends > 0 && errors.Is(why, ErrForked) {
 		p.err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, why)
 	} else if p.sends > 0 {
 		p.err = noting(ErrOutcomeUnknown, why)

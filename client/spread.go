@@ -26,7 +26,8 @@ func (u *usage) use(ctx context.Context, address string) {
 	add := func(n int) {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		if u.count[address] += n; u.count[address] == 0 {
+		u.count[address] += n
+		if u.count[address] == 0 {
 			delete(u.count, address)
 		}
 	}

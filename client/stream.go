@@ -93,7 +93,8 @@ func (s *stream) send(a *appender) {
 	pace := rate.NewLimiter(requestsPerSecond, requestBurst)
 	for {
 		clear(request.Entries)
-		if request.Entries = a.take(s, request.Entries[:0]); len(request.Entries) > 0 {
+		request.Entries = a.take(s, request.Entries[:0])
+		if len(request.Entries) > 0 {
 			if s.call.Send(&request) != nil {
 				return // receive learns why
 			}

@@ -113,7 +113,8 @@ func axis(most float64) (step, end float64) {
 	most = max(most, chartTicks)
 	power := math.Pow(10, math.Floor(math.Log10(most/chartTicks)))
 	for _, times := range []float64{1, 2, 5, 10} {
-		if step = times * power; step*chartTicks >= most {
+		step = times * power
+		if step*chartTicks >= most {
 			break
 		}
 	}

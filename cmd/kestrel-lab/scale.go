@@ -121,7 +121,8 @@ func (s *scale) run(ctx context.Context) (err error) {
 	disturbed := s.disturb(ctx, load)
 	load.SleepUntil(ctx, s.config.Duration)
 	measure()
-	if s.result.Result = load.Wait(); ctx.Err() != nil {
+	s.result.Result = load.Wait()
+	if ctx.Err() != nil {
 		return conclude(s.cmd, s.result, s.result.Err())
 	}
 	cli.Progress(s.cmd, "%v", s.result.Result)

@@ -46,7 +46,8 @@ func (s *swap) flood(ctx context.Context, via ...string) error {
 		return err
 	}
 	result := load.Wait()
-	if s.result.FloodPerS = result.AckedPerS; result.Err() != nil {
+	s.result.FloodPerS = result.AckedPerS
+	if result.Err() != nil {
 		return errors.Join(errors.New("the flood went wrong"), result.Err())
 	}
 	return nil

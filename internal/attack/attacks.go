@@ -73,7 +73,8 @@ func All() []Attack {
 func Named(name string) (Attack, error) {
 	var names []string
 	for _, a := range All() {
-		if names = append(names, a.Name); a.Name == name {
+		names = append(names, a.Name)
+		if a.Name == name {
 			return a, nil
 		}
 	}

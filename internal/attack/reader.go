@@ -102,7 +102,8 @@ func (f *Fork) sources(log ledger.Hash) (map[string][]byte, error) {
 	}
 	for _, r := range readers {
 		bundle, err := os.ReadFile(r.evidence.Name())
-		if files["reader-at-"+r.Node+audit.BundleSuffix] = bundle; err == nil && r.Receipt.Position == f.Position {
+		files["reader-at-"+r.Node+audit.BundleSuffix] = bundle
+		if err == nil && r.Receipt.Position == f.Position {
 			files["receipt-from-"+r.Node+".json"], err = json.Marshal(r.Receipt)
 		}
 		if err != nil {

@@ -160,7 +160,8 @@ func (s *Stream) Settled() bool {
 
 // Close gives up on the unanswered entries, which may or may not reach the log.
 func (s *Stream) Close() {
-	if s.closed.Store(true); !s.Settled() {
+	s.closed.Store(true)
+	if !s.Settled() {
 		s.gateway.post(func(in *inbox) { in.closed = true })
 	}
 }

@@ -50,7 +50,8 @@ func (t *throttle) committed(bytes int, took time.Duration, now time.Time) {
 	if took > t.patience() {
 		return
 	}
-	if t.soundAt = now; t.full {
+	t.soundAt = now
+	if t.full {
 		t.bytes = min(t.bytes+bytes, maxHeldBytes)
 		t.full = t.used > t.bytes/2
 	}

@@ -97,7 +97,8 @@ func run(configPath string) error {
 		case <-ticks:
 			l.turn(time.Now(), nil)
 		case o, more := <-orders:
-			if l.orders = o; !more {
+			l.orders = o
+			if !more {
 				return nil
 			}
 			if err := json.NewEncoder(os.Stdout).Encode(o); err != nil {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,8 +35,8 @@ const (
 	greetEvery     = time.Second
 )
 
-// errDisk ends a life. After a failed sync nothing is known of what the disk
-// holds, which is just what a new seat allows for.
+// errDisk ends a life. After a failed sync nothing is known of what the disk holds,
+// so the node starts again under a new seat, as it would after a crash.
 var errDisk = errors.New("the disk failed")
 
 // A node is one life of a member.
@@ -79,8 +80,9 @@ func Run(ctx context.Context, m Machine, c *config.Node, log *slog.Logger) error
 	}
 }
 
+// live runs one life of the node: it opens the disk and the ports, and starts the core and the parts around it.
 func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) error {
-	// The parts outlast stop, for they are needed to hand over the lead.
+	// The parts go on after stop has ended, because they are needed to hand over the lead.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	parts, ctx := errgroup.WithContext(ctx)
@@ -92,7 +94,9 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 
 	var disk *paxos.Disk
 	var err error
-	n.store, disk, err = store.Open(c.DataDir, store.Options{FS: m.FS, Log: n.lineage.ID(), Logger: log, SegmentBytes: store.SegmentBytesFor(c.RetainBytes)})
+	n.store, disk, err = store.Open(c.DataDir, store.Options{
+		FS: m.FS, Log: n.lineage.ID(), Logger: log, SegmentBytes: store.SegmentBytesFor(c.RetainBytes),
+	})
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	} else if err != nil {
@@ -105,8 +109,8 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	}
 	defer clients.Close()
 	n.network, err = peer.Listen(peer.Config{
-		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: n.lineage.ID(), Logger: log, Receive: n.receive, Dial: m.Dial,
-		Barred: n.barred, Ended: func(node ledger.Key) { n.do(func() { n.core.NoteEnded(node) }) },
+		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: n.lineage.ID(), Logger: log,
+		Receive: n.receive, Dial: m.Dial, Barred: n.barred, Ended: func(node ledger.Key) { n.do(func() { n.core.NoteEnded(node) }) },
 	})
 	if err != nil {
 		return err
@@ -118,6 +122,13 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 		return err
 	}
 	parts.Go(func() error { defer cancel(); return n.run(ctx, stop) })
+	n.startParts(ctx, parts, clients)
+	return parts.Wait()
+}
+
+// startParts starts all that runs beside the loop.
+func (n *node) startParts(ctx context.Context, parts *errgroup.Group, clients net.Listener) {
+	c, m := n.config, n.machine
 	parts.Go(func() error { n.gateway.Run(ctx); return nil })
 	parts.Go(func() error { n.relay.Run(ctx); return nil })
 	parts.Go(func() error { n.shrink(ctx); return nil })
@@ -128,7 +139,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	parts.Go(func() error { return n.serveLoopback(ctx, monitor) })
 	parts.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
-			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Watch: n.watch, Monitor: monitor, Logger: log,
+			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Watch: n.watch, Monitor: monitor, Logger: n.log,
 			GatewayOnly: c.GatewayOnly, Dial: m.Dial,
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.watch.Compare(nil)); err != nil { // the other side of any fork
@@ -144,7 +155,6 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	for _, seed := range c.Seeds {
 		parts.Go(func() error { n.greet(ctx, seed); return nil })
 	}
-	return parts.Wait()
 }
 
 // begin starts the core from the disk, and waits until the disk knows the new seat.
@@ -245,7 +255,8 @@ func (n *node) submit(batch *state.Batch) {
 	frame := paxos.Encode(&paxos.Submit{ID: paxos.BatchID{Gateway: n.seat, Number: n.batches}, Batch: *batch})
 	own := false
 	for _, to := range *n.receivers.Load() {
-		if own = own || to == n.seat.Node; to != n.seat.Node {
+		own = own || to == n.seat.Node
+		if to != n.seat.Node {
 			n.network.Send(to, peer.Batches, frame)
 		}
 	}

@@ -80,7 +80,8 @@ func Open(packs []Pack, maxBytes int) ([][]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("opening a pack: %w", err)
 		}
-		if maxBytes -= PlainBytes(entries); len(entries) == 0 || maxBytes < 0 {
+		maxBytes -= PlainBytes(entries)
+		if len(entries) == 0 || maxBytes < 0 {
 			return nil, errSize
 		}
 		all = append(all, entries...)
@@ -112,7 +113,8 @@ func (p Pack) open(maxBytes int) (entries list, err error) {
 }
 
 func (p *Pack) Code(c *ledger.Codec) {
-	if c.Bool(&p.compressed); p.compressed {
+	c.Bool(&p.compressed)
+	if p.compressed {
 		c.Bytes(&p.block)
 	} else {
 		p.plain.Code(c)

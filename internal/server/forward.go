@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -164,7 +163,8 @@ func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *conne
 		var from *acceptor
 		call, err := forward(ctx, f.upstream, upstreamPatience, func(ctx context.Context, a *acceptor) (*connect.ServerStreamForClient[api.ReadResponse], error) {
 			call, err := a.Read(ctx, req)
-			if from = a; err == nil && !call.Receive() {
+			from = a
+			if err == nil && !call.Receive() {
 				err = cmp.Or(call.Err(), io.ErrUnexpectedEOF)
 			}
 			return call, err
@@ -184,166 +184,4 @@ func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *conne
 		err, _ = f.upstream.judge(from, call.Err())
 		return err
 	})
-}
-
-// A conduit carries one client's append stream upstream. When an acceptor says
-// that it is leaving or behind, later entries take a new leg while it answers the earlier ones.
-type conduit struct {
-	upstream *upstream
-	replies  chan reply
-
-	mu     sync.Mutex // held while sending
-	leg    *leg
-	sent   uint64 // entries
-	closed bool   // by the client
-}
-
-// A leg is an append stream to one acceptor.
-type leg struct {
-	*connect.BidiStreamForClientSimple[api.AppendStreamRequest, api.AppendStreamResponse]
-	to *acceptor
-}
-
-// A reply is a leg's response, with the client's indexes, or its end.
-type reply struct {
-	*api.AppendStreamResponse
-	from  *acceptor
-	err   error
-	leave bool // in place of a response: it is time for a new leg
-}
-
-// minLegTime keeps acceptors that are behind by turns from moving a stream to and fro.
-const minLegTime = 5 * time.Second
-
-func (f forwarder) AppendStream(ctx context.Context, client *appendStream) error {
-	if !f.passesAppends(ctx) {
-		return f.server.AppendStream(ctx, client)
-	}
-	return f.use(ctx, func(ctx context.Context) error {
-		c := &conduit{upstream: f.upstream, replies: make(chan reply, 1)}
-		first, err := c.open(ctx)
-		if err != nil {
-			return err
-		}
-		// These goroutines end with the call, which ends ctx and closes the request's body.
-		c.leg = first
-		go c.receive(ctx, first, 0)
-		go c.send(ctx, client)
-		return c.answer(ctx, client, first.to)
-	})
-}
-
-func (c *conduit) open(ctx context.Context) (*leg, error) {
-	return forward(ctx, c.upstream, upstreamPatience, func(ctx context.Context, a *acceptor) (*leg, error) {
-		call, err := a.AppendStream(ctx)
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(ctx, func() { _, _ = call.CloseRequest(), call.CloseResponse() })
-		_, err = call.Receive() // a gateway begins with a sign of life
-		return &leg{call, a}, err
-	})
-}
-
-// answer returns when every leg has ended, or one has failed. The client then sends again what is unanswered.
-func (c *conduit) answer(ctx context.Context, client *appendStream, last *acceptor) error {
-	silence := time.NewTimer(leaderlessTimeout)
-	defer silence.Stop()
-	err := client.Send(&api.AppendStreamResponse{})
-	for legs := 1; err == nil && legs > 0; silence.Reset(leaderlessTimeout) {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-silence.C:
-			err, _ = c.upstream.judge(last, errors.New("it fell silent"))
-		case r := <-c.replies:
-			switch {
-			case r.from == nil:
-				err = r.err
-			case errors.Is(r.err, io.EOF):
-				legs--
-			case r.err != nil:
-				err, _ = c.upstream.judge(r.from, r.err)
-			case r.leave:
-				legs++
-				c.upstream.leave(r.from)
-				go c.move(ctx)
-			default:
-				last, err = r.from, client.Send(r.AppendStreamResponse)
-			}
-		}
-	}
-	return err
-}
-
-func (c *conduit) post(ctx context.Context, r reply) {
-	select {
-	case c.replies <- r:
-	case <-ctx.Done():
-	}
-}
-
-func (c *conduit) send(ctx context.Context, client *appendStream) {
-	for {
-		req, err := client.Receive()
-		if err != nil && !errors.Is(err, io.EOF) {
-			c.post(ctx, reply{err: err})
-			return
-		}
-		c.mu.Lock()
-		if c.closed = err != nil; c.closed {
-			_ = c.leg.CloseRequest() // receive learns of any failure
-		} else if c.upstream.barred(c.leg.to.key) {
-			err = errBarred
-			c.post(ctx, reply{from: c.leg.to, err: err})
-		} else {
-			c.sent += uint64(len(req.Entries))
-			err = c.leg.Send(req)
-		}
-		c.mu.Unlock()
-		if err != nil {
-			return
-		}
-	}
-}
-
-func (c *conduit) move(ctx context.Context) {
-	next, err := c.open(ctx)
-	if err != nil {
-		c.post(ctx, reply{err: err})
-		return
-	}
-	c.mu.Lock()
-	_ = c.leg.CloseRequest() // receive learns of any failure
-	if c.leg = next; c.closed {
-		_ = next.CloseRequest()
-	}
-	base := c.sent
-	c.mu.Unlock()
-	c.receive(ctx, next, base)
-}
-
-// receive passes on the replies of a leg whose first entry is the client's base-th.
-func (c *conduit) receive(ctx context.Context, l *leg, base uint64) {
-	for opened, left := time.Now(), false; ctx.Err() == nil; {
-		res, err := l.Receive()
-		if !left && (res.GetLeaving() || res.GetBehind() && time.Since(opened) > minLegTime) {
-			left = true
-			c.post(ctx, reply{from: l.to, leave: true})
-		}
-		if res != nil {
-			res.Leaving, res.Behind = false, false // the client would take them to be about this node
-		}
-		for _, ack := range res.GetAcknowledgements() {
-			for i := range ack.Indexes {
-				ack.Indexes[i] += base
-			}
-		}
-		for _, refusal := range res.GetRefusals() {
-			refusal.Index += base
-		}
-		if c.post(ctx, reply{AppendStreamResponse: res, from: l.to, err: err}); err != nil {
-			return
-		}
-	}
 }

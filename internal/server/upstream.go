@@ -150,7 +150,8 @@ func forward[T any](ctx context.Context, u *upstream, patience time.Duration, ca
 		} else if !inTime {
 			err, patience = errors.New("it did not answer"), 2*patience
 		}
-		if cancel(); ctx.Err() != nil {
+		cancel()
+		if ctx.Err() != nil {
 			return none, context.Cause(ctx)
 		}
 		if err, outcome := u.judge(a, err); outcome || time.Now().After(giveUp) {

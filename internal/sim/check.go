@@ -111,7 +111,8 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 			w.fail("%v holds a change that cannot be made: %v", b.Tip(), err)
 			return
 		}
-		if w.roster = roster; b.Changes[i].Kind == state.Release {
+		w.roster = roster
+		if b.Changes[i].Kind == state.Release {
 			w.checkRelease(m, b)
 		}
 		agree := slices.DeleteFunc(slices.Clone(w.machines), func(m *Machine) bool { return max(m.dispensable, 1) < roster.KeepFrom })

@@ -62,7 +62,8 @@ func (d *disk) keep(write paxos.Write) {
 		if d.blocks[b.Hash()] == nil {
 			panic("sim: the core committed a block that it never wrote")
 		}
-		if d.held[b.Height] = true; b.Height > d.top+1 {
+		d.held[b.Height] = true
+		if b.Height > d.top+1 {
 			d.from = b.Height
 		}
 		d.top = max(d.top, b.Height)

@@ -42,7 +42,8 @@ func ExploreFork(o Options) (counts map[string]int, err error) {
 			w.move()
 			w.Run(w.upTo(w.upTo(300 * time.Millisecond)))
 		}
-		if f.worlds[i] = w; w.err != nil {
+		f.worlds[i] = w
+		if w.err != nil {
 			return w.Counts, w.err
 		}
 	}
@@ -170,7 +171,8 @@ func (f *fork) run(limit time.Duration, done func() bool) {
 	for spent := time.Duration(0); spent < limit && !done(); spent += forkSlice {
 		for i, w := range f.worlds {
 			w.hearOf(f.worlds[1-i])
-			if w.Run(forkSlice); f.vouches && spent%(50*forkSlice) == 0 {
+			w.Run(forkSlice)
+			if f.vouches && spent%(50*forkSlice) == 0 {
 				w.Vouch(slices.DeleteFunc(slices.Clone(w.machines), func(m *Machine) bool { return !w.liars[m.Key()] })...)
 			}
 		}
@@ -247,7 +249,8 @@ func (w *World) garbled(liar *Machine, a paxos.Answer) *paxos.Answer {
 	case 2:
 		s.Floor, s.Listed, a.Groups = w.charter.Round, nil, nil
 	default:
-		if a.Tip = w.charter.Base; s.Kind == ledger.KindPromise || s.Kind == ledger.KindYield {
+		a.Tip = w.charter.Base
+		if s.Kind == ledger.KindPromise || s.Kind == ledger.KindYield {
 			s.Tip = a.Tip.Tip()
 		}
 	}

@@ -169,7 +169,8 @@ func (m *Machine) act(f func()) {
 	}
 	m.sendAll(effects.Send)
 	if m.crashAtWrite > 0 {
-		if m.crashAtWrite -= len(effects.Write); m.crashAtWrite <= 0 {
+		m.crashAtWrite -= len(effects.Write)
+		if m.crashAtWrite <= 0 {
 			m.PowerOff()
 		}
 	}

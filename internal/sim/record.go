@@ -64,7 +64,8 @@ func (r *record) sent(from *Machine, message paxos.Message) {
 		r.auditor.AddStatement(s)
 	}
 	if s != nil && !r.liars[from.Key()] {
-		if r.said[s.By] = append(r.said[s.By], s); s.Recalled {
+		r.said[s.By] = append(r.said[s.By], s)
+		if s.Recalled {
 			r.recalled = append(r.recalled, s)
 		}
 	}

@@ -174,7 +174,8 @@ func (c *contents) certify(cursor *cursor, commit *ledger.Commit) {
 	if !continues && len(last.Votes) > 0 {
 		c.unfiled.certificates = append(c.unfiled.certificates, &last)
 	}
-	if cursor.Last = next; next.Tip.Height >= c.Top.Tip.Height {
+	cursor.Last = next
+	if next.Tip.Height >= c.Top.Tip.Height {
 		c.Top = next
 	}
 }

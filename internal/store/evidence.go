@@ -133,7 +133,8 @@ func (s *Store) Locate(p ledger.Position) (ledger.Height, error) {
 		var failure error
 		sort.Search(r.Len(), func(i int) bool {
 			proposal, err := s.Proposal(r.Low + ledger.Height(i))
-			if failure = cmp.Or(failure, err); err != nil || proposal.End() <= p {
+			failure = cmp.Or(failure, err)
+			if err != nil || proposal.End() <= p {
 				return false
 			}
 			last = proposal

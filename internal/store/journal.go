@@ -48,7 +48,8 @@ func parseSegmentName(base string) (segmentID, bool) {
 }
 
 func (id *segmentID) Code(c *ledger.Codec) {
-	if ledger.Byte(c, &id.Journal); id.Journal >= journals {
+	ledger.Byte(c, &id.Journal)
+	if id.Journal >= journals {
 		c.Reject("unknown journal")
 	}
 	ledger.Uint64(c, &id.Number)
@@ -170,7 +171,8 @@ func (j *journal) add(e event, body ledger.Coder, size int) {
 }
 
 func (t tally) after(e *event) tally {
-	switch t.Records++; e.kind {
+	t.Records++
+	switch e.kind {
 	case kindMemory:
 		t.Memories++
 	case kindBlock:
@@ -193,7 +195,8 @@ func (j *journal) flush() {
 // events are good until the next add. After an error the journal stays failed.
 func (j *journal) sync() ([]event, error) {
 	events := j.events
-	if j.flush(); j.err == nil && len(events) > 0 {
+	j.flush()
+	if j.err == nil && len(events) > 0 {
 		j.err = j.file.Sync()
 	}
 	j.synced, j.events = j.tally.Records, events[:0]

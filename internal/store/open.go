@@ -124,7 +124,8 @@ func (s *Store) tidy(found *survey) error {
 
 // readCommitted returns the height after the blocks that it read.
 func (s *Store) readCommitted(disk *paxos.Disk) (next ledger.Height, err error) {
-	if s.start = 1; disk.Snapshot != nil {
+	s.start = 1
+	if disk.Snapshot != nil {
 		s.start = disk.Snapshot.Height
 	}
 	next = s.start
@@ -172,7 +173,8 @@ func (s *Store) readPending(disk *paxos.Disk, next, doubt ledger.Height) error {
 			doubt = max(doubt, u.Proposal.Height)
 			continue
 		}
-		if readable = append(readable, u); u.Proposal.Height >= next {
+		readable = append(readable, u)
+		if u.Proposal.Height >= next {
 			disk.Pending = append(disk.Pending, blocks[i])
 		}
 	}

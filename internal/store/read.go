@@ -71,7 +71,8 @@ func (s *Store) placesToCertificate(heights Range, maxBytes int) ([]*place, erro
 				return places[:certified], nil
 			}
 			maxBytes -= int(p.Block.Unpacked)
-			if places = append(places, p); p.certified() {
+			places = append(places, p)
+			if p.certified() {
 				certified = len(places)
 			}
 		}

@@ -113,7 +113,8 @@ var proposalBytes = ledger.Size(&ledger.Proposal{})
 
 // decodeEvent copies what it keeps, so that the segment's bytes can be let go.
 func decodeEvent(r *record) (e event, err error) {
-	switch e.kind = r.Kind; r.Kind {
+	e.kind = r.Kind
+	switch r.Kind {
 	case kindMemory, kindReminder:
 		e.memory = append([]byte(nil), r.body...)
 	case kindCharter:

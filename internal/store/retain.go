@@ -92,7 +92,8 @@ func (s *Store) forgetSegments(below ledger.Height) (dropped map[segmentID]segme
 		if replayed || segment.Heights.High >= min(below, s.start) {
 			return false
 		}
-		if dropped[segment.ID] = segment; segment.Heights.High > 0 {
+		dropped[segment.ID] = segment
+		if segment.Heights.High > 0 {
 			heights = Range{min(heights.Low, segment.Heights.Low), max(heights.High, segment.Heights.High)}
 		}
 		return true

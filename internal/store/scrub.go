@@ -112,7 +112,8 @@ func (s *Store) Scrub(from ledger.Height, maxBytes int) (next ledger.Height, byt
 			}
 		}
 	}
-	if next = heights.Low - 1; next == 0 {
+	next = heights.Low - 1
+	if next == 0 {
 		err = s.withFiles(s.mendSmallFiles)
 	}
 	return next, bytes + heights.Len()*proposalBytes, err
@@ -124,7 +125,8 @@ func (s *Store) scrubBlocks(heights Range, maxBytes int) (low ledger.Height, byt
 		if read.blocks[i] == nil {
 			continue
 		}
-		if bytes += int(read.places[i].Block.Unpacked); read.places[i].certified() {
+		bytes += int(read.places[i].Block.Unpacked)
+		if read.places[i].certified() {
 			_, err = s.readCertificate(&read, i)
 			bytes += certificateCost
 		}

@@ -66,7 +66,8 @@ func (l *Leader) End() ledger.Position {
 func (l *Leader) Read(_ context.Context, from ledger.Height, _ int) (*ledger.Span, error) {
 	l.Lock()
 	defer l.Unlock()
-	switch l.Reads++; {
+	l.Reads++
+	switch {
 	case l.ReadError != nil:
 		return nil, l.ReadError
 	case from <= l.Discarded:
