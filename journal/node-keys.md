@@ -44,6 +44,7 @@ Going by the committed roster is simple, but rosters can be old. Three cases nee
 - **A released founder, and a new node whose roster is still genesis.** This was not foreseen: the simulator's thief held such a
   node for good, and so blocked a replacement. A node now also fetches, once a second, from a rival leader that is ahead of it.
 - **A node that was down when it was released** can fetch nothing. It reports an unknown leader's word on that, but does not act on it.
+  [The second review](review-of-access.md#a-second-review) narrowed who believes that word.
 
 Proving the seat in each message, by a charter, would not have helped: a node that lacks the lineage cannot check one.
 The simulator then passed 3,000 seeds.

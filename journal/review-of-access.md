@@ -58,3 +58,27 @@ call that is not listed is for operators, and one that is passed on is never an 
 origin. Plain metrics and the console bind only to loopback, and the console's page sets no HTML from data. Keys, data,
 folder archives and receipts are written for their owner alone. No payload was found in a log, a metric, an error,
 evidence or the console, by reading the code that makes them; logs of a running cluster were not searched.
+
+## A second review
+
+Someone who wrote none of it read what [node-keys.md](node-keys.md) describes, and with it compressed batches, shortened paths, the
+`behind` hint, early elections and the relay. Each row was shown by a test that failed before its fix. Any node's key will do for all but 2.
+
+| | Finding | Fix | Test |
+|---|---|---|---|
+| 1 | **One byte that was not UTF-8, in a card's site or address, failed `Members` and `Status` at every node.** No Go client could start, not even to revoke the node, and a revoked member's card stays. | The roster admits only plain cards. | `server`: `NoNodesOwnWords…` |
+| 2 | **An operator could make itself, and every other key, irrevocable** by revoking 65,536 made-up keys. A recovery could then revoke no liar. | 4,096 for each hospital. | `state`: `AnOperatorCannotUseUp…` |
+| 3 | **A cluster that needed a vouch could be kept down**: told that they were released, its nodes gave no status, and so no round to vouch for. | A candidate that a majority has answered does not believe it. | `sim`: `AKeyWithNoSeatCannotKeep…` |
+| 4 | Replicas and gateway-only nodes hear no leader, so they believed that at any time, and sent their clients away. | They do not. | `paxos`: `AReplicaTakesNoUnseatedWord…` |
+| 5 | The byte of 1, in a pulse's problems, failed `Status` at whichever node it was sent to. | It is left out. | as 1 |
+| 6 | A 32 MiB pulse of empty problems decoded to 600 MB, which the core would keep. One walk through a 32 MiB batch of empty runs took 100 ms. | Both are refused as they are decoded. | `paxos`: `ABatchOrAPulseCannotBePadded…` |
+| 7 | A released key could have blocks committed by changing its card. | The card stays as it is. | `sim`: `AReleasedKeyCannotAdd…` |
+
+The figures are from one run on a shared 32-core virtual machine. There a 32 MiB block of empty entries still allocated 1.1 GB in all
+before it was refused, and a frame may be four times as large. That is not fixed. Nor are these, which were reasoned about and not run:
+a gateway that sends acceptors different batches, a node that lies to an operator's client, and warrants by expired certificates.
+SECURITY.md states them.
+
+Reading found no way to replay a warrant or a delegation, to pass on an operator's call, to have a pack stored that differs from its
+block, or to have a shortened path believed. Nor did it find old rosters that stop an honest cluster: whoever refuses a true candidate
+is behind it, and fetches from it.

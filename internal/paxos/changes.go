@@ -20,9 +20,9 @@ func (c *Core) Admit(card state.Card) error {
 	return c.admit(card)
 }
 
-// admit adds a node that shows its enrolment to the roster, or updates its card.
+// admit adds a node that shows its enrolment to the roster, or updates its card unless it is released.
 func (c *Core) admit(card state.Card) error {
-	if c.proposedRoster().Has(card) {
+	if c.proposedRoster().Has(card) || c.released(card.Enrolment.Key) {
 		return nil
 	}
 	if err := card.Enrolment.Verify(c.Lineage.Genesis().Root, ledger.RoleNode); err != nil {

@@ -56,6 +56,14 @@ func (c *Core) doubt(m *Pulse) {
 	}
 }
 
+// rumoured reports whether such news stands. It does not for a node that no leader would speak to
+// anyway, nor for a candidate that a majority has answered: operators need its status to vouch.
+func (c *Core) rumoured() bool {
+	unspokenTo := (c.Card.Replica || c.Card.GatewayOnly) && !c.seated(c.seat.Node)
+	backed := c.bid != nil && c.bid.book != nil
+	return c.now < c.view.rumouredUntil && !c.leaderAlive() && !unspokenTo && !backed
+}
+
 // askRival fetches, now and then, from a leader that is ahead of this node and is not the
 // one that it believes. That one may be a released key, which an old roster still seats.
 func (c *Core) askRival(node ledger.Key) {

@@ -411,3 +411,27 @@ func TestANodeThatIsBehindFetchesFromARivalLeader(t *testing.T) {
 		t.Errorf("it asked %d times, and takes %v for the leader", fetches, v.Leader())
 	}
 }
+
+// Its leader never speaks to it, so it would believe this at any time, and send all its clients away.
+func TestAReplicaTakesNoUnseatedWordThatItIsReleased(t *testing.T) {
+	l := ledgertest.New(1, 3, 2)
+	self, thief := l.Nodes[3], l.Seat(4)
+	c := New(Config{Lineage: ledger.NewLineage(l.Genesis), Key: self.Private, Card: state.Card{Enrolment: self.Enrolment, Replica: true}}, &Disk{}, time.Unix(0, 0))
+	leading := &Leading{Tip: ledger.Tip{Round: ledger.Round{Leader: thief}}}
+	err := c.Step(thief.Node, &Pulse{Card: state.Card{Enrolment: l.Nodes[4].Enrolment}, Life: thief.Life, Leading: leading, Dismissed: true})
+	if err != nil || c.Status().Released() {
+		t.Errorf("it believes a spare: %v", err)
+	}
+}
+
+// The core would keep them, and walk through the empty runs while all else waited.
+func TestABatchOrAPulseCannotBePaddedWithEmptyParts(t *testing.T) {
+	for _, m := range []Message{
+		&Submit{Batch: state.Batch{Appends: make([]state.Appends, 2)}},
+		&Pulse{Leading: &Leading{Problems: make([]string, maxProblems+1)}},
+	} {
+		if _, err := Decode(Encode(m)); err == nil {
+			t.Errorf("a padded %T was taken", m)
+		}
+	}
+}

@@ -49,7 +49,7 @@ type PeerStatus struct {
 // Status returns the node's view of the cluster.
 func (c *Core) Status() *Status {
 	s := &Status{
-		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed() || c.now < c.view.rumouredUntil && !c.leaderAlive(),
+		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed() || c.rumoured(),
 		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Roster: c.roster(), Snapshot: c.chain.snapshot,
 		HealthyThrough: c.report.healthyThrough, Problems: c.report.problems, Peers: c.report.peers,
 		Bid: c.report.bid, Recalled: c.report.recalled,

@@ -75,10 +75,7 @@ func (p *Pulse) Code(c *ledger.Codec) {
 	c.Bool(&p.Holding.Evidence)
 	ledger.Uint64(c, &p.Holding.Dispensable)
 	c.Bool(&p.Unfit)
-	ledger.Each(c, &p.Problems, c.String)
-	if len(p.Problems) > maxOwnProblems {
-		c.Reject("too many problems")
-	}
+	codeProblems(c, &p.Problems, maxOwnProblems)
 	p.Highest.Code(c)
 	p.Bidding.Code(c)
 	ledger.Optional(c, &p.Leading)
@@ -93,7 +90,17 @@ func (l *Leading) Code(c *ledger.Codec) {
 	l.Tip.Code(c)
 	ledger.Optional(c, &l.Certificate)
 	ledger.Uint64(c, &l.HealthyThrough)
-	ledger.Each(c, &l.Problems, c.String)
+	codeProblems(c, &l.Problems, maxProblems)
+}
+
+// codeProblems stops at the first that is too many, for each byte of a frame could take sixteen.
+func codeProblems(c *ledger.Codec, problems *[]string, most int) {
+	ledger.Each(c, problems, func(problem *string) {
+		if c.Decoding() && len(*problems) > most {
+			c.Reject("too many problems")
+		}
+		c.String(problem)
+	})
 }
 
 func (m *Fetch) Code(c *ledger.Codec) {

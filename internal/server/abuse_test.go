@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/relay"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/state"
@@ -266,4 +267,32 @@ func TestAMessageOfEmptyEntriesIsNotDecoded(t *testing.T) {
 		}
 	}
 	c.post("Log/Head", `{"seen":[""`+strings.Repeat(`,""`, api.MaxRequestBytes/4)+`]}`, 400, "too many fields")
+}
+
+// The schema's strings must be UTF-8, so one stray byte would fail the whole answer, for every client.
+func TestNoNodesOwnWordsSpoilTheMembersOrTheStatus(t *testing.T) {
+	for name, say := range map[string]func(*node, state.Card){
+		"site": func(n *node, card state.Card) {
+			card.Site = "\xff"
+			n.change(state.Change{Kind: state.Admit, Card: card})
+		},
+		"address": func(n *node, card state.Card) {
+			card.ClientAddress = "\xff"
+			n.change(state.Change{Kind: state.Admit, Card: card})
+		},
+		"problem": func(n *node, card state.Card) {
+			n.change(state.Change{Kind: state.Admit, Card: card})
+			n.peers.Store(&map[ledger.Key]paxos.PeerStatus{card.Enrolment.Key: {Alive: true, Problems: []string{"\xff"}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			say(n, state.Card{Enrolment: *enroltest.Credentials(n, n.authority, enrol.Identity{Name: "spare", Hospital: "south", Node: true}).Enrolment})
+			c := n.grpc()
+			_, err := c.log.Members(t.Context(), &api.MembersRequest{})
+			n.must(err)
+			_, err = c.log.Status(t.Context(), &api.StatusRequest{})
+			n.must(err)
+		})
+	}
 }

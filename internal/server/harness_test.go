@@ -47,6 +47,7 @@ type node struct {
 	requests  atomic.Int64
 	requested atomic.Pointer[state.Change] // the last replacement
 	vouches   atomic.Int64
+	peers     atomic.Pointer[map[ledger.Key]paxos.PeerStatus]
 }
 
 func start(t *testing.T, adjust ...func(*server.Config)) *node {
@@ -105,6 +106,9 @@ func (n *node) Status() *paxos.Status {
 	status := &paxos.Status{
 		Seat: l.Seat(0), Following: !n.idle.Load(), Committed: l.Head().Header, Charter: l.Charter(), Roster: l.State.Roster,
 		Leader: l.Seat(1), HealthyThrough: l.Head().Height,
+	}
+	if peers := n.peers.Load(); peers != nil {
+		status.Peers = *peers
 	}
 	if n.unhealthy.Load() {
 		status.HealthyThrough-- // a verdict from before the call

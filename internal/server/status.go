@@ -133,7 +133,7 @@ func ownProblems(status *paxos.Status) (problems []string) {
 	for i := range status.Roster.Members {
 		m := &status.Roster.Members[i]
 		for _, problem := range status.Peers[m.Key()].Problems {
-			problem = strings.Join(strings.FieldsFunc(problem, func(r rune) bool { return !unicode.IsPrint(r) }), " ")
+			problem = strings.Join(strings.FieldsFunc(strings.ToValidUTF8(problem, ""), func(r rune) bool { return !unicode.IsPrint(r) }), " ")
 			problems = append(problems, m.Name()+": "+strings.TrimPrefix(problem, m.Name()+": "))
 		}
 	}

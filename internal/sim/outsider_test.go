@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,5 +116,34 @@ func TestANodeWithNoPartWritesOnlyAsItsOwnHospital(t *testing.T) {
 		if got := s.Counts["entry"] - before; got != want {
 			t.Errorf("%d entries from %s were ordered", got, origin)
 		}
+	}
+}
+
+// A node that takes itself for released gives no status, and an operator can vouch only for the round in one.
+func TestAKeyWithNoSeatCannotKeepOperatorsFromVouching(t *testing.T) {
+	s := tell(t, Options{Seed: 1, Acceptors: 7})
+	thief := s.AddSpare()
+	s.awaitHealth()
+	s.usurp(thief)
+	s.loseThreeDisks()
+	s.await("a candidate says what it waits for", func() bool {
+		return slices.ContainsFunc(s.Members(), func(m *Machine) bool {
+			status := m.Status()
+			return status != nil && len(status.Recalled) > 0 && !status.Released()
+		})
+	})
+}
+
+func TestAReleasedKeyCannotAddToTheLogByItsCard(t *testing.T) {
+	s := tell(t, Options{Seed: 1, Acceptors: 3})
+	thief := s.followers()[0]
+	s.Replace(thief)
+	s.await("released", func() bool { return s.Released(thief) })
+	s.awaitHealth()
+	thief.card.Site = "elsewhere"
+	s.Leader().step(thief, &paxos.Pulse{Card: thief.card})
+	s.Run(time.Second)
+	if s.roster.Has(thief.card) {
+		t.Error("its new card was committed")
 	}
 }

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
 
@@ -72,5 +73,29 @@ func TestDeposingAnOperatorTakesTwoHospitalsAndLeavesOne(t *testing.T) {
 	wantRefused(t, l, revoke(b, b), "your own key")
 	if r := l.State.Roster; !r.Deposed(a.Enrolment.Key) || !r.Deposed(c.Enrolment.Key) || r.Deposed(b.Enrolment.Key) {
 		t.Errorf("the revocations are %v", r.Revoked)
+	}
+}
+
+func TestAnOperatorCannotUseUpTheRevocationsThatWouldDeposeIt(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	thief, roster := l.Operator.Enrolment, l.State.Roster
+	revoke := func(by *ledger.Warrant, key ledger.Key) error {
+		next, err := roster.With(&state.Change{Kind: state.Revoke, Node: key, Warrant: by}, l.Head().Round)
+		if err == nil {
+			roster = next
+		}
+		return err
+	}
+	var key ledger.Key
+	for i := uint64(0); revoke(&ledger.Warrant{Operator: thief}, key) == nil; i++ {
+		binary.BigEndian.PutUint64(key[:], i+1)
+	}
+	for _, hospital := range []string{"east", "west"} {
+		if err := revoke(&ledger.Warrant{Operator: ledger.Enrolment{Hospital: hospital, Key: ledger.Key{1}}}, thief.Key); err != nil {
+			t.Errorf("%s cannot revoke it: %v", hospital, err)
+		}
+	}
+	if err := revoke(nil, l.Seat(3).Node); err != nil {
+		t.Errorf("a recovery cannot revoke a liar: %v", err)
 	}
 }

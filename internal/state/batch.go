@@ -90,7 +90,9 @@ func (b *Batch) Code(c *ledger.Codec) {
 		if !c.Decoding() {
 			return
 		}
-		if entries, err = a.take(entries, count); err != nil {
+		if count == 0 && len(b.Appends) > 1 { // so MaxBatchBytes bounds the writers too
+			c.Reject("a batch is padded with writers that have no entries")
+		} else if entries, err = a.take(entries, count); err != nil {
 			c.Reject(err.Error())
 		}
 	})

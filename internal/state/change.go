@@ -99,6 +99,8 @@ func (r *Roster) admit(card Card) error {
 	switch named := r.Named(card.Enrolment.Name); {
 	case r.IsRevoked(card.Enrolment.Key):
 		return fmt.Errorf("the key of %s is revoked", card.Enrolment.Name)
+	case !card.plain():
+		return fmt.Errorf("the addresses and the site of %s must be UTF-8, with no control characters", card.Enrolment.Name)
 	case named != m:
 		return fmt.Errorf("the name %s and its key do not go together in this log", card.Enrolment.Name)
 	case m == nil:

@@ -2,6 +2,10 @@ package state
 
 import (
 	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"example.com/kestrel/ledger"
 )
@@ -18,6 +22,13 @@ type Card struct {
 
 // Location names the nodes that are near this one.
 func (card *Card) Location() string { return cmp.Or(card.Site, card.Enrolment.Hospital) }
+
+// plain reports whether the card's words can be given to every client, and shown on a terminal.
+func (card *Card) plain() bool {
+	return !slices.ContainsFunc([]string{card.PeerAddress, card.ClientAddress, card.Site}, func(s string) bool {
+		return !utf8.ValidString(s) || strings.ContainsFunc(s, unicode.IsControl)
+	})
+}
 
 // A Member is a node that the log has admitted.
 type Member struct {

@@ -8,8 +8,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// maxRevoked bounds what one operator can add to every snapshot.
-const maxRevoked = 1 << 16
+// maxRevoked bounds what one hospital's operators can add to every snapshot. If
+// all shared one bound, an operator could use it up and so never be revoked.
+const maxRevoked = 1 << 12
 
 // ErrQuorumRevoked reports a revocation after which nothing could be committed, not even a remedy.
 var ErrQuorumRevoked = errors.New("without that node there would be no quorum: replace it, or those revoked before it, first")
@@ -48,6 +49,15 @@ func (r *Roster) RevokedBy(key ledger.Key, hospital string) bool {
 	return len(of) > 1 || slices.Contains(of, Revocation{key, hospital})
 }
 
+func (r *Roster) countRevokedBy(hospital string) (n int) {
+	for i := range r.Revoked {
+		if r.Revoked[i].By == hospital {
+			n++
+		}
+	}
+	return n
+}
+
 // Outlasts reports whether a majority of the nodes is left if key is revoked too.
 func (r *Roster) Outlasts(nodes []ledger.Key, key ledger.Key) bool {
 	left := slices.DeleteFunc(slices.Clone(nodes), func(node ledger.Key) bool { return node == key || r.IsRevoked(node) })
@@ -68,8 +78,8 @@ func (r *Roster) revoke(key ledger.Key, warrant *ledger.Warrant) error {
 		return errors.New("the key is revoked already")
 	case warrant != nil && warrant.Operator.Key == key: // so one operator is always left
 		return errors.New("that is your own key: have other operators revoke it")
-	case len(r.Revoked) >= maxRevoked:
-		return fmt.Errorf("%d keys are revoked already, which is the most", maxRevoked)
+	case r.countRevokedBy(revocation.By) >= maxRevoked:
+		return fmt.Errorf("your hospital has revoked %d keys, which is the most: ask an operator of another", maxRevoked)
 	case !r.Outlasts(r.Keys(func(m *Member) bool { return m.Acceptor }), key),
 		!r.Outlasts(r.Keys(func(m *Member) bool { return m.Matchmaker }), key):
 		return ErrQuorumRevoked
