@@ -26,10 +26,7 @@ const (
 	maxPatience = 8 * time.Second
 )
 
-var (
-	errNoQuorum = errors.New("the cluster may be short of a quorum: see its status")
-	errBehind   = errors.New("it is behind the leader")
-)
+var errNoQuorum = errors.New("the cluster may be short of a quorum: see its status")
 
 // An appender carries all of a client's entries to one gateway at a time, and
 // hands over their results.
@@ -53,7 +50,6 @@ type appender struct {
 	progressed bool      // an oldest entry has been answered since the last tick
 	progressAt time.Time // the last tick with progress, or with nothing waiting
 	trouble    error     // why the last stream ended
-	leftBehind time.Time // when it last heeded a gateway that said it was behind
 }
 
 // A move is the search for the next gateway. The present stream, if there is
@@ -214,24 +210,8 @@ func (a *appender) onReply(r reply) error {
 		a.use(nil)
 	case a.progressed && a.move != nil && a.move.silence:
 		a.endMove() // it was the cluster that stalled, not the gateway
-	case r.behind:
-		a.onBehind()
 	}
 	return nil
-}
-
-// onBehind leaves a gateway that answers, but late. Each move costs resends, so it makes few.
-func (a *appender) onBehind() {
-	nodes, present := a.client.nodes, a.stream.node
-	if a.move != nil || time.Since(a.leftBehind) < shunTime {
-		return
-	}
-	a.leftBehind = time.Now()
-	other := func(n *node) bool { return n != present && nodes.following(n) && nodes.takesAppends(n) && !n.shunned() }
-	if len(nodes.best(other)) > 0 {
-		_ = nodes.blame(present, errBehind)
-		a.seek(other)
-	}
 }
 
 // apply records a gateway's answers. An error means that it is of no more use.

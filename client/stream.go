@@ -46,7 +46,6 @@ type stream struct {
 type reply struct {
 	acknowledgements []acknowledgement
 	refusals         []*api.Refusal
-	behind           bool
 	err              error
 }
 
@@ -145,7 +144,7 @@ func (s *stream) next(c *Client) reply {
 	if response.GetLeaving() {
 		go c.askMembers(s.ctx, s.link) //nolint:errcheck // the next refresh would also learn who stays
 	}
-	r, answers := reply{refusals: response.GetRefusals(), behind: response.GetBehind()}, 0
+	r, answers := reply{refusals: response.GetRefusals()}, 0
 	for _, encoded := range response.GetAcknowledgements() {
 		ack := acknowledgement{Acknowledgement: encoded}
 		answers += len(encoded.GetIndexes())

@@ -114,21 +114,6 @@ func TestWriterLeavesABadGatewayAndAppendsOnce(t *testing.T) {
 	}
 }
 
-func TestWriterLeavesAGatewayThatSaysItIsBehind(t *testing.T) {
-	t.Parallel()
-	f := newFakeCluster(t, 2)
-	f.do(func() { f.nodes[0].onAnswer = func(r *api.AppendStreamResponse) error { r.Behind = true; return nil } })
-	w := resume(t, f.dial(client.Options{}), "w", 1)
-	for ctx, next, moved := deadline(t), ledger.Position(0), false; !moved; next++ {
-		receipt, err := w.Append(ctx, "", []byte("late"))
-		check(t, err)
-		if receipt.Position != next {
-			t.Fatalf("entry %d is at position %d", next, receipt.Position)
-		}
-		f.do(func() { moved = f.nodes[1].received > 0 })
-	}
-}
-
 func TestStalledClusterGetsNoResends(t *testing.T) {
 	t.Parallel()
 	f, payloads := newFakeCluster(t, 3), orders(10)

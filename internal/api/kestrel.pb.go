@@ -506,10 +506,7 @@ type AppendStreamResponse struct {
 	Refusals         []*Refusal             `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// Sent once if this node is being replaced. It goes on serving until it is
 	// released, so there is time to connect to another first.
-	Leaving bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// This node learns of commits well after the leader, because of its links or its
-	// disk. Another node would answer sooner.
-	Behind        bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
+	Leaving       bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,13 +558,6 @@ func (x *AppendStreamResponse) GetRefusals() []*Refusal {
 func (x *AppendStreamResponse) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
-	}
-	return false
-}
-
-func (x *AppendStreamResponse) GetBehind() bool {
-	if x != nil {
-		return x.Behind
 	}
 	return false
 }
@@ -2922,12 +2912,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\"/\n" +
 	"\x13AppendStreamRequest\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xc2\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xaa\x01\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
-	"\aleaving\x18\x03 \x01(\bR\aleaving\x12\x16\n" +
-	"\x06behind\x18\x04 \x01(\bR\x06behind\"\x8f\x01\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\"\x8f\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +

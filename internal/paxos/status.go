@@ -5,16 +5,12 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// behindBlocks is at least 80 ms of log, which is more than a second copy of a batch takes to come.
-const behindBlocks = 20
-
 // Status is a node's view of the cluster. Nothing in it is changed afterwards.
 type Status struct {
 	Seat      ledger.Seat
 	Following bool            // false while it idles as a spare or a released node
 	Relayed   bool            // it gets blocks and news of the leader from the relay, not from the acceptors
 	Dismissed bool            // the leader says that it is released, though its roster may not
-	Behind    bool            // the leader has committed much more than this node has
 	Leader    ledger.Seat     // zero if none has been heard lately
 	Committed ledger.Header   // the last committed block
 	Charter   *ledger.Charter // that block's: the certified acceptors and matchmakers
@@ -58,9 +54,6 @@ func (c *Core) Status() *Status {
 		s.Leader = c.seat
 	} else if c.leaderAlive() {
 		s.Leader = c.view.leader.Leader
-		if p := c.peer(s.Leader.Node); p != nil {
-			s.Behind = p.Committed >= s.Committed.Height+behindBlocks
-		}
 	}
 	return s
 }

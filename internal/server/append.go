@@ -73,7 +73,7 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 			case err = <-received:
 				received = nil
 			case <-stream.Ready():
-				err = s.sendAnswers(client, stream.Take())
+				err = sendAnswers(client, stream.Take())
 			case <-beat.C:
 				if err = cmp.Or(beat.check(), s.checkOrigin(ctx)); err == nil {
 					err = client.Send(&api.AppendStreamResponse{})
@@ -83,7 +83,7 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 			}
 		}
 		if err != nil {
-			_ = s.sendAnswers(client, stream.Take()) // each one saves the client a resend
+			_ = sendAnswers(client, stream.Take()) // each one saves the client a resend
 		}
 		return err
 	})
@@ -110,11 +110,9 @@ func (s *server) receiveEntries(ctx context.Context, client *appendStream, strea
 	}
 }
 
-func (s *server) sendAnswers(client *appendStream, answers []gateway.Answer) error {
+func sendAnswers(client *appendStream, answers []gateway.Answer) error {
 	for some := range slices.Chunk(answers, api.MaxResponseAnswers) {
-		res := appendResponse(some)
-		res.Behind = s.node.Status().Behind
-		if err := client.Send(res); err != nil {
+		if err := client.Send(appendResponse(some)); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A conduit carries one client's append stream upstream. When an acceptor says
-// that it is leaving or behind, later entries take a new leg while it answers the earlier ones.
+// that it is leaving, later entries take a new leg while it answers the earlier ones.
 type conduit struct {
 	upstream *upstream
 	replies  chan reply
@@ -33,13 +33,9 @@ type leg struct {
 // A reply is a leg's response, with the client's indexes, or its end.
 type reply struct {
 	*api.AppendStreamResponse
-	from  *acceptor
-	err   error
-	leave bool // in place of a response: it is time for a new leg
+	from *acceptor
+	err  error
 }
-
-// minLegTime keeps acceptors that are behind by turns from moving a stream to and fro.
-const minLegTime = 5 * time.Second
 
 func (f forwarder) AppendStream(ctx context.Context, client *appendStream) error {
 	if !f.passesAppends(ctx) {
@@ -90,7 +86,7 @@ func (c *conduit) answer(ctx context.Context, client *appendStream, last *accept
 				legs--
 			case r.err != nil:
 				err, _ = c.upstream.judge(r.from, r.err)
-			case r.leave:
+			case r.GetLeaving():
 				legs++
 				c.upstream.leave(r.from)
 				go c.move(ctx)
@@ -153,15 +149,8 @@ func (c *conduit) move(ctx context.Context) {
 
 // receive passes on the replies of a leg whose first entry has the index base on the client's stream.
 func (c *conduit) receive(ctx context.Context, l *leg, base uint64) {
-	for opened, left := time.Now(), false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		res, err := l.Receive()
-		if !left && (res.GetLeaving() || res.GetBehind() && time.Since(opened) > minLegTime) {
-			left = true
-			c.post(ctx, reply{from: l.to, leave: true})
-		}
-		if res != nil {
-			res.Leaving, res.Behind = false, false // the client would take them to be about this node
-		}
 		for _, ack := range res.GetAcknowledgements() {
 			for i := range ack.Indexes {
 				ack.Indexes[i] += base

@@ -112,24 +112,6 @@ func TestAMinorityThatTakesTheLeaderForEndedDeposesNoOne(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsSentNoBlocksKnowsThatItIsBehind(t *testing.T) {
-	s := tell(t, Options{Acceptors: 5})
-	starved, fed := s.followers()[0], s.followers()[1]
-	s.Intercept = func(_, to *Machine, m paxos.Message) bool {
-		_, pulse := m.(*paxos.Pulse)
-		return pulse || to != starved
-	}
-	for range 40 {
-		s.append()
-	}
-	s.await("it is behind", func() bool { return starved.Status().Behind })
-	if fed.Status().Behind {
-		t.Error("a node that keeps up says that it is behind")
-	}
-	s.Intercept = nil
-	s.await("it has caught up", func() bool { return !starved.Status().Behind })
-}
-
 func TestEveryNodeCanBeReplacedAtOnce(t *testing.T) {
 	s := tell(t, Options{Acceptors: 5})
 	old := s.Members()
