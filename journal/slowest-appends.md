@@ -76,7 +76,7 @@ leader could send cheaply, was only reasoned about. A client could then hold a r
 
 **A slow gateway kept its writers.** Clients left a gateway only if it fell silent. In one run a gateway behind a slow link answered ever later, up to 1.6 s, while the others took 80 ms.
 So `5a1bef5` had a gateway say when it was 20 blocks behind the leader, and its writers move. We reasoned that only a minority can be behind, so that there could be no storm.
-**That was wrong, and it was removed again.** With 60 clients at 120,000/s on a local network, both runs collapsed 2 to 4 s after a replacement: p99 0.5 to 3 s, and worst windows of 0.68 and 0.88.
+**That was wrong, and `b13afda` removes it.** With 60 clients at 120,000/s on a local network, both runs collapsed 2 to 4 s after a replacement: p99 0.5 to 3 s, and worst windows of 0.68 and 0.88.
 The same machines without it gave 40 to 45 ms, and 0.96 to 0.98. Our guess is that a different minority is behind from moment to moment, and that each move's resends and added load put the next gateway
 behind. Seven clients on one machine had shown nothing. A gateway that is slow, but not silent, still keeps its writers.
 
