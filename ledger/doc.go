@@ -22,4 +22,5 @@
 //	offence.go, excerpt.go, proof.go        the proof that someone lied
 //	verdict.go, json.go                     the files that people pass around
 //	warrant.go, recovery.go                 what an operator and the root key may decree
+//	delegation.go                           how a client lets a node pass its appends on
 package ledger

@@ -19,11 +19,12 @@ func Cancelling(name string) Deed { return Deed("cancel the replacement of " + n
 // Revoking is the deed of revoking a key.
 func Revoking(key Key) Deed { return Deed(fmt.Sprintf("revoke the key %x", key[:])) }
 
-// A Warrant is an operator's signature on a deed. No node is taken at its word for one.
+// A Warrant is an operator's signature on a deed. Every node checks it, so none can
+// merely claim that an operator asked.
 type Warrant struct {
 	Operator Enrolment
 	// Unseen is the number of the first action that the operator had not seen. An action from
-	// there on that concerns the same nodes voids the warrant, unless it revokes.
+	// there on that concerns the same nodes voids the warrant, unless the deed is a revocation.
 	Unseen    uint64
 	Signature Signature
 }

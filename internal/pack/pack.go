@@ -3,8 +3,8 @@
 // that is hashed or signed depends on them.
 //
 // In the encoding of package ledger, a pack is a flag and a list of one or more
-// entries. If the flag is set, bytes stand in place of the list: its encoding,
-// made smaller as one S2 block.
+// entries. If the flag is set, the list's encoding is compressed with S2, and those
+// bytes stand in its place. In this package a block is S2's unit, and not the log's.
 package pack
 
 import (

@@ -69,7 +69,7 @@ func (c *Core) afterCommit() {
 }
 
 // onCanvass says that this seat is ready for a round or a generation. It is
-// also the question that keeps a cut-off node from deposing anyone: unless the
+// also the question that keeps a cut-off node from ousting a leader: unless the
 // leader consents, a node is ready only if it misses the leader too.
 func (c *Core) onCanvass(from ledger.Key, m *Canvass) {
 	c.Wake()

@@ -57,7 +57,7 @@ func (c *Core) release() {
 }
 
 // trim raises KeepFrom to what a majority of acceptors can do without, so that
-// no one node's clock, setting or lie discards anything.
+// no other node's clock, setting or lie is enough to discard anything.
 func (c *Core) trim() {
 	l, keepFrom := c.lead, c.proposedRoster().KeepFrom
 	if c.now < l.trimAt {

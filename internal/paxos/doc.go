@@ -26,6 +26,8 @@
 //
 //  1. A committed block is never abandoned. The chain takes only blocks that descend
 //     from the committed one, and whose charter package ledger has found valid (chain.go).
+//     A skip does not see the blocks between, so in a log that liars have forked it may
+//     land on another branch.
 //  2. A node's tip, the highest block that it has held, never goes down, even across
 //     a crash (memory.go). It votes only for a block that raises its tip, and never
 //     in a round below its promise (acceptor.go).
@@ -38,8 +40,8 @@
 //  6. Only the present seat votes, proposes or yields. A node speaks for an old seat
 //     only if its disk records that seat, and marks what it says as recalled, because
 //     the disk may be an old one (memory.go).
-//  7. A member is released, or entries are let go, only when a majority of the
-//     acceptors say that they can do without them (custody.go).
+//  7. A leader releases a leaver, or lets entries go, only when a majority of the
+//     acceptors say that they can do without them. No other node checks this (custody.go).
 //
 // None of these depends on a timer.
 //

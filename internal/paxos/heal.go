@@ -27,7 +27,7 @@ func (c *Core) heal() {
 	if failed == (ledger.Key{}) {
 		return
 	}
-	// Prefer the hospital that has the fewest seats, not counting the failed member's.
+	// Prefer the hospital that has the fewest parts, not counting the failed member's.
 	seats := func(spare ledger.Key) int {
 		at := roster.Member(spare).Enrolment.Hospital
 		if at == roster.Member(failed).Enrolment.Hospital {

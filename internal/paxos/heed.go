@@ -56,8 +56,9 @@ func (c *Core) doubt(m *Pulse) {
 	}
 }
 
-// rumoured reports whether such news stands. It does not for a node that no leader would speak to
-// anyway, nor for a candidate that a majority has answered: operators need its status to vouch.
+// rumoured reports whether the status should pass on such news of a release. It does not for a node that
+// no leader would speak to anyway, nor for a candidate that a majority has answered, since operators
+// need that candidate's status in order to vouch.
 func (c *Core) rumoured() bool {
 	unspokenTo := (c.Card.Replica || c.Card.GatewayOnly) && !c.seated(c.seat.Node)
 	backed := c.bid != nil && c.bid.book != nil

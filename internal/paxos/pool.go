@@ -10,9 +10,9 @@ import (
 
 const (
 	maxPoolBytes    = 256 << 20
-	maxQueueBatches = 1 << 14                // eight times what a gateway sends in keepWaiting
-	keepWaiting     = 3 * time.Second        // by then its gateway has sent a batch again
-	keepOrdered     = 200 * time.Millisecond // for those that it did not reach
+	maxQueueBatches = 1 << 14                // over ten times what a gateway sends in keepWaiting
+	keepWaiting     = 3 * time.Second        // by then a batch's gateway has sent its entries again
+	keepOrdered     = 200 * time.Millisecond // so that an ordered batch can be passed to acceptors that lack it
 )
 
 // A pool holds the batches that gateways have sent, and the proposals that wait for some.

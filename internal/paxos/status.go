@@ -21,7 +21,8 @@ type Status struct {
 	// as the roster wants them, and every copy whole. It is then the height that
 	// all of those seats had synced, so that a stale verdict can be told from a fresh one.
 	HealthyThrough ledger.Height
-	// Problems says, in sentences, what stands in the way. Only a leader or a candidate knows.
+	// Problems says, in sentences, what stands in the way. The leader or a candidate
+	// works that out, and other nodes repeat the leader's.
 	Problems []string
 	// Peers is what members last said of themselves. Replicas and gateway-only nodes
 	// are left out, and only the leader hears from all the rest.

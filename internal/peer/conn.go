@@ -44,7 +44,7 @@ func (n *Network) newConn(raw net.Conn, dialled bool) *conn {
 // close skips the farewell of TLS, which could block. Lengths show a frame that is cut short.
 func (c *conn) close() { _ = c.socket.Close() }
 
-// awaitHangUp returns when the listening end closes, or breaks its silence.
+// awaitHangUp returns when the listening end closes, or writes anything, which it should not.
 func (c *conn) awaitHangUp() { _, _ = c.tls.Read(make([]byte, 1)) }
 
 func (c *conn) write(frames []waiting) error {

@@ -48,7 +48,7 @@ func weigh(frames ...waiting) (bytes int) {
 	return bytes
 }
 
-// push needs remote.mu.
+// push queues a frame, or drops it if the queue is full. The caller must hold remote.mu.
 func (l *link) push(frame []byte, now time.Time) {
 	w := waiting{frame, now}
 	if len(l.queue) > 0 && l.bytes+weigh(w) > l.lane.maxQueueBytes() {
@@ -59,7 +59,7 @@ func (l *link) push(frame []byte, now time.Time) {
 	l.queued.raise()
 }
 
-// use needs remote.mu.
+// use starts the link's goroutine, or keeps it going. The caller must hold remote.mu.
 func (l *link) use(now time.Time) {
 	l.used = now
 	if !l.running {
@@ -172,7 +172,7 @@ func (l *link) release(frames []waiting) {
 	clear(frames)
 }
 
-// dropStale reports whether there was anything to drop.
+// dropStale drops the frames that have waited longer than staleAfter, and reports whether there were any.
 func (l *link) dropStale() bool {
 	l.remote.mu.Lock()
 	defer l.remote.mu.Unlock()

@@ -106,8 +106,8 @@ type Config struct {
 	Ended func(ledger.Key)
 
 	// Receive is given each frame, to keep. Calls for one peer and lane never
-	// overlap. It may block, which holds the sender back, but must return for Close
-	// to. An error closes the connection.
+	// overlap. It may block, which holds the sender back, but Close waits for it
+	// to return. An error closes the connection.
 	Receive func(from ledger.Key, lane Lane, frame []byte) error
 }
 
@@ -126,7 +126,7 @@ type Network struct {
 
 	mu      sync.Mutex
 	remotes map[ledger.Key]*remote
-	unmet   map[ledger.Key]string // addresses; a replica meets few of the members
+	unmet   map[ledger.Key]string // addresses of nodes that have no remote yet; a replica meets few of the members
 }
 
 // Listen binds the node's address and begins to receive.

@@ -49,7 +49,7 @@ func (r *remote) send(lane Lane, frame []byte) {
 	}
 }
 
-// setAddress also cuts short the wait to redial, if there is reason to hope.
+// setAddress notes an address. If it is new, or the node has just been heard from, links redial at once.
 func (r *remote) setAddress(source int, address string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

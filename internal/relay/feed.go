@@ -128,7 +128,8 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 	return nil
 }
 
-// admit needs r.feeding.
+// admit hands the card to the core, with any others that come within admitEvery.
+// The caller must hold r.feeding.
 func (r *Relay) admit(card state.Card) {
 	if len(r.cards) == 0 {
 		time.AfterFunc(admitEvery, func() {

@@ -15,7 +15,7 @@ const (
 	gatherTick = 20 * time.Millisecond // while stripes are awaited
 
 	glanceEvery  = time.Second
-	suspectAfter = 150 * time.Millisecond // a guide that has been sending spans, and then sends none
+	suspectAfter = 150 * time.Millisecond // without a span from the guide; then it glances at every parent
 	newsLife     = 2 * time.Second
 )
 
@@ -32,11 +32,11 @@ type follower struct {
 
 	latest    News
 	guidedAt  time.Duration // when latest came
-	touchedAt time.Duration
-	admitted  bool // by the guide's word
+	touchedAt time.Duration // when any parent last answered
+	admitted  bool          // by the guide's word
 	glanceAt  time.Duration
 	glances   int
-	suspected time.Duration // the time of the last span after which it glanced at all
+	suspected time.Duration // the spanAt after which it last glanced at every parent
 	reportAt  time.Duration
 }
 

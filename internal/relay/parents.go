@@ -26,7 +26,7 @@ const (
 type parentage struct {
 	parents  []*parent // the guide first
 	patience time.Duration
-	orphaned bool // it has left its guide while no other parent answered, and no guide has since
+	orphaned bool // it left its guide while no other parent answered, and no guide has answered since
 	judgedAt time.Duration
 	shunned  map[ledger.Key]time.Duration // until when
 
@@ -42,16 +42,16 @@ type parent struct {
 	key    ledger.Key
 	proven bool // it has answered
 
-	owesSince  time.Duration // an answer
-	lateSince  time.Duration // with its stripes
-	unledSince time.Duration
+	owesSince  time.Duration // it has owed an answer since then
+	lateSince  time.Duration // it has been late with a stripe since then
+	unledSince time.Duration // it has known of no leader since then
 
 	usefulAt   time.Duration // when it last sent a block that was missing
 	lastStripe uint64        // the ID of the last ask for one
 
-	claim     ledger.Height // that it has committed, and this node has yet to be sent
+	claim     ledger.Height // what it says that it has committed; kept until this node has reached that
 	claimedAt time.Duration
-	outrunAt  time.Duration // as the guide
+	outrunAt  time.Duration // when it lost its place as the guide to a parent that was ahead
 }
 
 func (f *follower) parent(key ledger.Key) *parent {
@@ -94,6 +94,7 @@ func (f *follower) forgive() {
 	}
 }
 
+// expect sets the follower's patience, within its bounds.
 func (f *follower) expect(patience time.Duration) {
 	f.patience = min(max(patience, leastPatience), mostPatience)
 }
@@ -136,6 +137,7 @@ func (f *follower) judge() {
 	}
 }
 
+// leave drops a parent that has failed, and shuns it for a while.
 func (f *follower) leave(p *parent, why string, args ...any) {
 	if p.proven && f.latest.Leader != (ledger.Seat{}) {
 		f.config.Logger.Info("left a parent", append([]any{"parent", f.status.Roster.NameOf(p.key), "why", why}, args...)...)

@@ -20,7 +20,7 @@ const (
 	// MaxChildren bounds the replicas that one node feeds. It leaves room for those whose parents fail.
 	MaxChildren = 2 * replicaRoom
 
-	// standbys is how many replicas stand between the planned parents and the acceptors.
+	// standbys is how many other replicas one tries when its planned parents fail, before the acceptors.
 	standbys = 12
 )
 
@@ -66,7 +66,7 @@ func Plan(roster *state.Roster, visit func(replica ledger.Key, parents []ledger.
 		}
 		site := sites[m.Location()]
 		parents := all.fill(site.fill(nil))
-		// Brothers share their parents, but not their guide.
+		// Siblings share their parents, but not their guide.
 		if !visit(m.Key(), rotate(parents, i)) {
 			return
 		}

@@ -35,7 +35,7 @@ func (s *span) cut() {
 	s.stripes = slices.DeleteFunc(s.stripes, s.has)
 }
 
-// weight counts an empty block too.
+// weight is a block's share of a span. It is never 0, so that empty blocks are shared out too.
 func weight(p *ledger.Proposal) uint64 { return p.Count + 1 }
 
 func (s *span) has(st *stripe) bool {

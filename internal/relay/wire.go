@@ -26,7 +26,8 @@ type ask struct {
 
 	// Card comes from a guest: a node that the plan gives no parents, since it
 	// has not seen itself admitted or is a gateway only.
-	Card  *state.Card
+	Card *state.Card
+	// Heard is the census: the replicas that follow by way of the sender.
 	Heard bitmap
 }
 
