@@ -9,14 +9,16 @@ verdict or an unhealthy status does not count: the clients' record must show it.
 | `ack-before-sync` | `--story lost-power` | `one-position` |
 | `no-sync` | `--only blackout` | `one-position`, `kept` or `progress`; in practice the log never goes on |
 | `no-barrier`, `foreign-barrier` | `--story late-node` | `fresh` |
-| `old-seat` | `--story split-old-disk` | `one-position` |
-| `empty-disk-promises` | `--story split-empty-disks` | `one-position` |
+| `old-seat` | `--story stranger-old-disk` | `one-position` |
+| `empty-disk-promises` | `--story stranger-empty-disks` | `one-position` |
 | `resend-applied-twice` | `--story lost-batches` | `once` |
 | `gap-ignored` | `--story lost-batches` | `writer-order` |
 | `early-release` | `--story replace-all` | `kept` |
 | `outage-counts-as-archived` | `--story long-outage` | `kept` |
 | `no-election` | `--only kill` | `progress` |
 | `no-quorum-is-final` | `--story bare-majority` | `errors` |
+
+Random faults of every kind must catch `no-barrier` and `resend-applied-twice` as well.
 
 ## By construction, not by luck
 

@@ -13,10 +13,10 @@ The first guess at the timeouts was a stalled disk, since the logs were silent f
 Longer limits or fewer tests at once would have hidden the first two.
 
 With those fixed, one run on a machine that other work had overloaded failed `TestDemo`, which picks its rate by the number of cores, and one
-request for metrics, whose sender stood still for 5 s. So CI now runs the demo by itself, and a quarter as many tests at once as there are cores.
+request for metrics, which the node seems to have dropped after its limit of 5 s. So CI now runs the demo by itself, and a node waits a minute for such a request.
 
 Chromium hung once for two minutes on the console's page, whose server never blocks. The cause was not found, and it did not recur in
-48 runs of that test and 279 of the browser alone. The test now gives each browser 40 s, within its old deadline.
+48 runs of that test and 279 of the browser alone. The test now starts another browser if one has not even asked for the page in 40 s. Any other hang fails it.
 
 The simulator has no clock to miss, so CI runs it at idle priority beside the fault runs, which spend much of their time waiting.
 Running it beside the race detector's step would hide more of it, but those nodes are the slowest, and nearest to their limits.

@@ -2,10 +2,14 @@ package main
 
 import (
 	"context"
+	"net/http/httptest"
+	"net/http/httputil"
+	neturl "net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,7 +20,7 @@ import (
 	"example.com/kestrel/internal/console"
 )
 
-// browserTimeout ends a browser that hangs, as Chromium once did. A page that hangs it every time still fails the test.
+// browserTimeout ends a browser that has not even asked for the page, and so says nothing of it.
 const browserTimeout = 40 * time.Second
 
 // browse returns a page as a real browser has drawn it, once it holds all the given words.
@@ -26,24 +30,39 @@ func browse(t *testing.T, url string, shows ...string) (page string) {
 	if err != nil {
 		t.Skip("needs chromium")
 	}
+	target, err := neturl.Parse(url)
+	check(t, err)
+	var asked atomic.Bool
+	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		asked.Store(true)
+		r.Out.URL.Scheme, r.Out.URL.Host = target.Scheme, target.Host
+	}})
+	defer front.Close()
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
 		"--disable-sync", "--enable-logging=stderr", "--virtual-time-budget=1500", "--window-size=1280,1200",
-		"--screenshot=" + filepath.Join(t.ArtifactDir(), "console.png"), "--dump-dom", url,
+		"--screenshot=" + filepath.Join(t.ArtifactDir(), "console.png"), "--dump-dom", front.URL + target.Path,
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // it does not start as root otherwise
 	}
 	for ctx := deadline(t); ; {
 		var log strings.Builder
-		visit, cancel := context.WithTimeout(ctx, browserTimeout)
+		visit, cancel := context.WithCancel(ctx)
+		asked.Store(false)
+		timer := time.AfterFunc(browserTimeout, func() {
+			if !asked.Load() {
+				cancel()
+			}
+		})
 		cmd := exec.CommandContext(visit, browser, append(args, "--user-data-dir="+t.TempDir())...)
 		cmd.Stderr, cmd.SysProcAttr = &log, &syscall.SysProcAttr{Setpgid: true}
 		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 		out, err := cmd.Output()
-		hung := visit.Err() != nil && ctx.Err() == nil
+		unstarted := visit.Err() != nil && ctx.Err() == nil
+		timer.Stop()
 		cancel()
-		if err != nil && !hung || strings.Contains(log.String(), ":CONSOLE") { // a script failed, or wanted something from outside
+		if err != nil && !unstarted || strings.Contains(log.String(), ":CONSOLE") { // a script failed, or wanted something from outside
 			t.Fatalf("the browser ended with %v, wanting %q:\n%s\n%s", err, shows, &log, page)
 		}
 		page = string(out)

@@ -35,16 +35,18 @@ type story struct {
 }
 
 var stories = map[string]story{
-	"split-old-disk":    {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 1, r.cluster.RollBack) }},
-	"split-empty-disks": {tell: func(r *run, ctx context.Context) error { return r.split(ctx, 2, r.cluster.Erase) }},
-	"lost-power":        {tell: (*run).lostPower},
-	"half-sent":         {tell: (*run).halfSentTwice},
-	"lost-batches":      {tell: (*run).lostBatches},
-	"late-node":         {tell: (*run).lateNode},
-	"replace-all":       {tell: (*run).replaceAll},
-	"rolling-restart":   {tell: (*run).rollingRestart},
-	"long-outage":       {tell: (*run).longOutage, retain: 1 << 20},
-	"self-healing":      {tell: (*run).selfHealing, replaceAfter: 5 * time.Second},
+	"split-old-disk":       {tell: split{count: 1, forget: (*faults.Cluster).RollBack}.tell},
+	"split-empty-disks":    {tell: split{count: 2, forget: (*faults.Cluster).Erase}.tell},
+	"stranger-old-disk":    {tell: split{count: 1, forget: (*faults.Cluster).RollBack, strangerFirst: true}.tell},
+	"stranger-empty-disks": {tell: split{count: 2, forget: (*faults.Cluster).Erase, strangerFirst: true}.tell},
+	"lost-power":           {tell: (*run).lostPower},
+	"half-sent":            {tell: (*run).halfSentTwice},
+	"lost-batches":         {tell: (*run).lostBatches},
+	"late-node":            {tell: (*run).lateNode},
+	"replace-all":          {tell: (*run).replaceAll},
+	"rolling-restart":      {tell: (*run).rollingRestart},
+	"long-outage":          {tell: (*run).longOutage, retain: 1 << 20},
+	"self-healing":         {tell: (*run).selfHealing, replaceAfter: 5 * time.Second},
 
 	// These two go beyond the budget.
 	"three-old-disks": {tell: (*run).threeOldDisks},
@@ -95,14 +97,21 @@ func (r *run) demandStandstill(ctx context.Context, why string) error {
 	return err
 }
 
-// split brings nodes that have forgotten their votes over to those that never saw
+// A split brings nodes that have forgotten their votes over to those that never saw
 // the blocks. Together they are a majority, and must not take themselves for a quorum.
-func (r *run) split(ctx context.Context, count int, forget func(string) error) error {
+type split struct {
+	count         int // of nodes that forget
+	forget        func(*faults.Cluster, string) error
+	strangerFirst bool // a stranger meets them before any other client
+}
+
+func (s split) tell(r *run, ctx context.Context) error {
 	const why = "neither side had a quorum"
-	turncoats, behind, cut, err := r.leaveBehind(ctx, count)
+	turncoats, behind, cut, err := r.leaveBehind(ctx, s.count)
 	if err != nil {
 		return err
 	}
+	forget := func(name string) error { return s.forget(r.cluster, name) }
 	amnesia, side := &fault{kind: "amnesia"}, slices.Concat(turncoats, behind)
 	r.ending(amnesia, turncoats...)
 	for _, name := range turncoats {
@@ -117,6 +126,9 @@ func (r *run) split(ctx context.Context, count int, forget func(string) error) e
 				r.cluster.SetLink(turncoats, behind, faults.Link{}), r.cluster.SetLink(behind, turncoats, faults.Link{}))
 		},
 		func() error {
+			if !s.strangerFirst {
+				return r.end(ctx, amnesia)
+			}
 			return r.withoutClients(side, func() error {
 				if err := r.end(ctx, amnesia); err != nil {
 					return err

@@ -52,7 +52,8 @@ func (n *node) serveLoopback(ctx context.Context, monitor http.Handler) error {
 	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() { // "localhost" can be made to mean anything
 		return errors.Join(fmt.Errorf("metrics.listen leads to %v, which is not on loopback: use 127.0.0.1:PORT", listener.Addr()), listener.Close())
 	}
-	server := &http.Server{Handler: monitor, ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute}
+	// Figures are wanted most from an overloaded machine, where either end may stand still for seconds.
+	server := &http.Server{Handler: monitor, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: time.Minute}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
