@@ -86,7 +86,7 @@ func (f *follower) onSpan(a *arrival) {
 		return
 	}
 	first, last := proposals[0].Height, a.Commit.Certificate.Tip.Height
-	if first < asked.From || first > asked.From && a.Snapshot == nil || last-first != ledger.Height(len(proposals)-1) {
+	if first < asked.From || first > asked.From && a.Snapshot == nil || !consecutive(proposals, last) {
 		f.leave(guide, "it sent other blocks than were asked for")
 		return
 	}
@@ -102,6 +102,17 @@ func (f *follower) onSpan(a *arrival) {
 	default:
 		f.askAt = f.now + quietEvery
 	}
+}
+
+// consecutive reports whether the heights rise one by one to last. Stripes are cut by
+// them before anything has checked a signature.
+func consecutive(proposals []ledger.Proposal, last ledger.Height) bool {
+	for i := range proposals {
+		if proposals[i].Height != last-ledger.Height(len(proposals)-1-i) {
+			return false
+		}
+	}
+	return true
 }
 
 // add keeps the blocks that the guide named, and reports whether any was new. Their bodies
