@@ -23,7 +23,7 @@ func Findings(v ledger.Verdict) []Finding {
 	findings := []Finding{}
 	for _, p := range v {
 		for _, e := range p.Accused {
-			sentence := fmt.Sprintf("%s of %s %s.", e.Name, e.Hospital, deed(p))
+			sentence := fmt.Sprintf("%s of %s %s.", e.Name, e.Hospital, accusation(p))
 			findings = append(findings, Finding{e.Name, e.Role, e.Hospital, e.Key, p.Offence, sentence})
 		}
 	}
@@ -33,8 +33,8 @@ func Findings(v ledger.Verdict) []Finding {
 	return findings
 }
 
-// deed says what the accused did, as the rest of a sentence that begins with their name.
-func deed(p *ledger.Proof) string {
+// accusation says what the accused did, as the rest of a sentence that begins with their name.
+func accusation(p *ledger.Proof) string {
 	a, b := &p.Pair[0], &p.Pair[1]
 	switch p.Offence {
 	case ledger.DoubleProposal:

@@ -235,7 +235,7 @@ func (n *node) serveFetches(ctx context.Context) {
 	}
 }
 
-// publish shows the core's status to the other parts, and logs what has changed in it.
+// publish shows the core's status to the other tasks, and logs what has changed in it.
 func (n *node) publish() {
 	status := n.core.Status()
 	if status.Relayed {

@@ -80,12 +80,12 @@ func Run(ctx context.Context, m Machine, c *config.Node, log *slog.Logger) error
 	}
 }
 
-// live runs one life of the node: it opens the disk and the ports, and starts the core and the parts around it.
+// live runs one life of the node: it opens the disk and the ports, and starts the core and the tasks around it.
 func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) error {
-	// The parts go on after stop has ended, because they are needed to hand over the lead.
+	// The tasks go on after stop has ended, because they are needed to hand over the lead.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
-	parts, ctx := errgroup.WithContext(ctx)
+	tasks, ctx := errgroup.WithContext(ctx)
 	n := &node{
 		machine: m, config: c, log: log, lineage: ledger.NewLineage(c.Genesis),
 		seat: ledger.Seat{Node: c.Credentials.Key, Life: enrol.NewLife()},
@@ -121,23 +121,23 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	if err := n.begin(disk); err != nil {
 		return err
 	}
-	parts.Go(func() error { defer cancel(); return n.run(ctx, stop) })
-	n.startParts(ctx, parts, clients)
-	return parts.Wait()
+	tasks.Go(func() error { defer cancel(); return n.run(ctx, stop) })
+	n.startTasks(ctx, tasks, clients)
+	return tasks.Wait()
 }
 
-// startParts starts all that runs beside the loop.
-func (n *node) startParts(ctx context.Context, parts *errgroup.Group, clients net.Listener) {
+// startTasks starts all that runs beside the loop.
+func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients net.Listener) {
 	c, m := n.config, n.machine
-	parts.Go(func() error { n.gateway.Run(ctx); return nil })
-	parts.Go(func() error { n.relay.Run(ctx); return nil })
-	parts.Go(func() error { n.shrink(ctx); return nil })
-	parts.Go(func() error { n.history.Run(ctx); return nil })
-	parts.Go(func() error { n.watch.Run(ctx); return nil })
-	parts.Go(func() error { n.checkSelf(ctx); return nil })
+	tasks.Go(func() error { n.gateway.Run(ctx); return nil })
+	tasks.Go(func() error { n.relay.Run(ctx); return nil })
+	tasks.Go(func() error { n.shrink(ctx); return nil })
+	tasks.Go(func() error { n.history.Run(ctx); return nil })
+	tasks.Go(func() error { n.watch.Run(ctx); return nil })
+	tasks.Go(func() error { n.checkSelf(ctx); return nil })
 	monitor := n.monitor()
-	parts.Go(func() error { return n.serveLoopback(ctx, monitor) })
-	parts.Go(func() error {
+	tasks.Go(func() error { return n.serveLoopback(ctx, monitor) })
+	tasks.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
 			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Watch: n.watch, Monitor: monitor, Logger: n.log,
 			GatewayOnly: c.GatewayOnly, Dial: m.Dial,
@@ -150,10 +150,10 @@ func (n *node) startParts(ctx context.Context, parts *errgroup.Group, clients ne
 		})
 	})
 	for range serveWorkers {
-		parts.Go(func() error { n.serveFetches(ctx); return nil })
+		tasks.Go(func() error { n.serveFetches(ctx); return nil })
 	}
 	for _, seed := range c.Seeds {
-		parts.Go(func() error { n.greet(ctx, seed); return nil })
+		tasks.Go(func() error { n.greet(ctx, seed); return nil })
 	}
 }
 

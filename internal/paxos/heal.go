@@ -28,7 +28,7 @@ func (c *Core) heal() {
 		return
 	}
 	// Prefer the hospital that has the fewest parts, not counting the failed member's.
-	seats := func(spare ledger.Key) int {
+	held := func(spare ledger.Key) int {
 		at := roster.Member(spare).Enrolment.Hospital
 		if at == roster.Member(failed).Enrolment.Hospital {
 			return roster.PartsAt(at) - 1
@@ -39,7 +39,7 @@ func (c *Core) heal() {
 		return c.alive(m.Key()) && roster.Heals(state.Swap{Old: failed, New: m.Key()})
 	})
 	if len(spares) > 0 {
-		spare := slices.MinFunc(spares, func(a, b ledger.Key) int { return cmp.Compare(seats(a), seats(b)) })
+		spare := slices.MinFunc(spares, func(a, b ledger.Key) int { return cmp.Compare(held(a), held(b)) })
 		delete(l.soundAt, failed)
 		c.change(state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: failed, New: spare}}})
 	}

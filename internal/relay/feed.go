@@ -149,9 +149,9 @@ func (r *Relay) answer(to ledger.Key, a *ask, refused bool) {
 			r.reading <- struct{}{}
 			defer func() { <-r.reading }()
 			if a.Through > 0 {
-				r.packStripe(p, a)
+				r.stripeParcel(p, a)
 			} else {
-				r.packSpan(p, a, v)
+				r.spanParcel(p, a, v)
 			}
 		}
 	}
@@ -192,8 +192,8 @@ func (r *Relay) await(height ledger.Height) *view {
 	return v
 }
 
-// packSpan names the next span, and puts in its blocks too if it is small.
-func (r *Relay) packSpan(p *parcel, a *ask, v *view) {
+// spanParcel names the next span, and puts in its blocks too if it is small.
+func (r *Relay) spanParcel(p *parcel, a *ask, v *view) {
 	var span *ledger.Span
 	maxBytes := int(min(a.MaxBytes, spanBytes))
 	canSkip := v.Snapshot != nil && v.Snapshot.Height > a.From
@@ -216,8 +216,8 @@ func (r *Relay) packSpan(p *parcel, a *ask, v *view) {
 	}
 }
 
-// packStripe puts in what the disk has of it. A child that gets too little turns elsewhere.
-func (r *Relay) packStripe(p *parcel, a *ask) {
+// stripeParcel puts in what the disk has of it. A child that gets too little turns elsewhere.
+func (r *Relay) stripeParcel(p *parcel, a *ask) {
 	// Spans end at certificates, and this node's are not the guide's.
 	for from, bytes := a.From, 0; from <= a.Through && bytes < 2*spanBytes; {
 		span, err := r.config.Read(from, readBytes)
