@@ -9,9 +9,9 @@ import (
 
 const (
 	scrubStepBytes      = 1 << 20
-	scrubBytesPerSecond = 4 << 20         // while the log grows
-	scrubIdleFactor     = 3               // while it does not, a step rests this many times as long as it worked
-	replicaScrubRest    = 4 * time.Second // but an idle replica should cost next to nothing
+	scrubBytesPerSecond = 4 << 20          // while the log grows
+	scrubIdleFactor     = 3                // while it does not, a step rests this many times as long as it worked
+	replicaScrubRest    = 15 * time.Second // but an idle replica should cost next to nothing
 	minScrubPause       = 3 * time.Second
 	maxScrubPause       = time.Hour
 	scrubPauseFactor    = 10 // the pause after a pass is this many times as long as the pass
@@ -38,10 +38,10 @@ func (s *scrub) step(context.Context) time.Duration {
 	switch {
 	case err != nil:
 		return minScrubPause
-	case next == 0:
-		return min(max(scrubPauseFactor*time.Since(s.began), minScrubPause), maxScrubPause)
 	case idle && s.config.Status().Relayed:
 		return replicaScrubRest
+	case next == 0:
+		return min(max(scrubPauseFactor*time.Since(s.began), minScrubPause), maxScrubPause)
 	case idle:
 		return scrubIdleFactor * time.Since(began)
 	default:
