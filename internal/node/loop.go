@@ -198,9 +198,9 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 		return n.history.Receive(from, frame)
 	case lane == peer.Watch:
 		return n.watch.Receive(from, frame)
-	case lane == peer.Relay && n.halted():
+	case (lane == peer.Relay || lane == peer.Stripes) && n.halted():
 		return nil
-	case lane == peer.Relay:
+	case lane == peer.Relay, lane == peer.Stripes:
 		return n.relay.Receive(from, frame)
 	}
 	m, err := paxos.Decode(frame)

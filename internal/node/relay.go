@@ -26,15 +26,19 @@ const (
 func (n *node) newRelay(card state.Card) *relay.Relay {
 	return relay.New(relay.Config{
 		Card: card, Lineage: n.lineage, Read: n.store.Read, Learn: n.network.Learn, Wake: n.Wake, Logger: n.log,
-		Send: func(to ledger.Key, frame []byte) {
-			if !n.halted() {
-				n.network.Send(to, peer.Relay, frame)
-			}
-		},
+		Send: n.relayOn(peer.Relay), SendStripe: n.relayOn(peer.Stripes),
 		Differs: func(height ledger.Height, hash ledger.Hash) bool { return n.watch.Differs(height, hash) },
 		Changed: func() { n.do(n.publish) },
 		Admit:   n.admit, Take: n.take,
 	}, n.core.Status())
+}
+
+func (n *node) relayOn(lane peer.Lane) func(ledger.Key, []byte) {
+	return func(to ledger.Key, frame []byte) {
+		if !n.halted() {
+			n.network.Send(to, lane, frame)
+		}
+	}
 }
 
 func (n *node) admit(cards []state.Card) {

@@ -44,12 +44,13 @@ const (
 	History Lane = 3 // backfill and reads of old blocks
 	Watch   Lane = 4 // heads to compare, and evidence of forks
 	Relay   Lane = 5 // the committed log, on its way to replicas
+	Stripes Lane = 6 // the bulk of that, when the log is busy
 
-	laneCount = 6
+	laneCount = 7
 )
 
 func (l Lane) String() string {
-	return [laneCount]string{"control", "blocks", "batches", "history", "watch", "relay"}[l]
+	return [laneCount]string{"control", "blocks", "batches", "history", "watch", "relay", "stripes"}[l]
 }
 
 // MaxFrameBytes bounds one frame on the lane.

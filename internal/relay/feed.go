@@ -24,7 +24,7 @@ const (
 	maxBehindBlocks = 1 << 13
 
 	maxAsks        = 4 * maxSpans // in progress, from one node
-	maxReadsAtOnce = 4
+	maxReadsAtOnce = MaxChildren
 
 	// Every node copies the roster for each block that changes it, so newcomers go in together.
 	admitEvery = 100 * time.Millisecond
@@ -38,7 +38,7 @@ type feeder struct {
 	feeding  sync.Mutex
 	closed   bool
 	children map[ledger.Key]child
-	asks     map[ledger.Key]int
+	askers   map[ledger.Key]*asker
 	cards    map[ledger.Key]state.Card // to be admitted
 }
 
@@ -47,10 +47,17 @@ type child struct {
 	seen time.Time
 }
 
+// An asker has asks in progress. They are read for one at a time, so that one
+// which needs the disk does not hold up those that need only the latest blocks.
+type asker struct {
+	asks int
+	turn chan struct{}
+}
+
 func newFeeder() feeder {
 	return feeder{
 		reading:  make(chan struct{}, maxReadsAtOnce),
-		children: map[ledger.Key]child{}, asks: map[ledger.Key]int{}, cards: map[ledger.Key]state.Card{},
+		children: map[ledger.Key]child{}, askers: map[ledger.Key]*asker{}, cards: map[ledger.Key]state.Card{},
 	}
 }
 
@@ -109,20 +116,25 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 	if a.Card != nil && v.Leader == v.Seat {
 		r.admit(*a.Card)
 	}
-	if a.ID == 0 || r.closed || r.asks[from] >= maxAsks {
+	by := r.askers[from]
+	if by == nil {
+		by = &asker{turn: make(chan struct{}, 1)}
+	}
+	if a.ID == 0 || r.closed || by.asks >= maxAsks {
 		return nil
 	}
 	refused := r.config.Card.GatewayOnly || v.Released() || a.Card == nil && !r.adopt(from, v.Roster)
 	if !refused {
 		r.config.Wake()
 	}
-	r.asks[from]++
+	r.askers[from], by.asks = by, by.asks+1
 	r.answers.Go(func() {
-		r.answer(from, a, refused)
+		r.answer(from, by.turn, a, refused)
 		r.feeding.Lock()
 		defer r.feeding.Unlock()
-		if r.asks[from]--; r.asks[from] == 0 {
-			delete(r.asks, from)
+		by.asks--
+		if by.asks == 0 {
+			delete(r.askers, from)
 		}
 	})
 	return nil
@@ -142,12 +154,14 @@ func (r *Relay) admit(card state.Card) {
 	r.cards[card.Enrolment.Key] = card
 }
 
-func (r *Relay) answer(to ledger.Key, a *ask, refused bool) {
+func (r *Relay) answer(to ledger.Key, turn chan struct{}, a *ask, refused bool) {
 	v, p := r.view.Load(), &parcel{ID: a.ID, Refused: refused}
 	if last := max(a.From, a.Through); !refused && a.From > 0 {
 		if v = r.await(last); v.Committed.Height >= last {
+			turn <- struct{}{}
 			r.reading <- struct{}{}
-			defer func() { <-r.reading }()
+			defer func() { _, _ = <-r.reading, <-turn }()
+			v = r.view.Load()
 			if a.Through > 0 {
 				r.stripeParcel(p, a)
 			} else {
@@ -162,16 +176,18 @@ func (r *Relay) answer(to ledger.Key, a *ask, refused bool) {
 	if a.Card != nil {
 		p.Admitted = v.Roster.Has(*a.Card)
 	}
+	if a.Through == 0 || len(p.Blocks) == 0 {
+		r.config.Send(to, p.frame())
+		return
+	}
 	// A stripe goes a few blocks at a time, so that the child can tell a thin link from a dead parent.
-	for rest := p.Blocks; ; p.Acceptors = nil {
+	for rest := p.Blocks; len(rest) > 0; p.Acceptors = nil {
 		n := 0
-		for bytes := 0; n < len(rest) && (bytes < partBytes || a.Through == 0); n++ {
+		for bytes := 0; n < len(rest) && bytes < partBytes; n++ {
 			bytes += ledger.Size(rest[n])
 		}
 		p.Blocks, rest = rest[:n], rest[n:]
-		if r.config.Send(to, p.frame()); len(rest) == 0 {
-			return
-		}
+		r.config.SendStripe(to, p.frame())
 	}
 }
 

@@ -177,7 +177,7 @@ func (f *follower) glance() {
 		f.suspected = f.spanAt
 	}
 	for i, p := range others {
-		if p.owesSince == 0 && (!p.proven || suspect || due && i == f.glances%len(others)) {
+		if p.owesSince == 0 && (!p.proven || suspect || p.staleSince > 0 && f.now > p.heardAt+markEvery || due && i == f.glances%len(others)) {
 			f.ask(p, ask{})
 		}
 	}

@@ -17,6 +17,9 @@ const (
 	busyEvery  = 20 * time.Millisecond
 	quietEvery = 80 * time.Millisecond
 
+	// A parent is stale if it lacks what had been named between one and two of these ago.
+	markEvery = 50 * time.Millisecond
+
 	maxSpans = 8 // being gathered
 
 	// Spans grow from this size while they come quickly. On a thin link they stay
@@ -38,6 +41,9 @@ type gathering struct {
 	askedAt  time.Duration
 	askAt    time.Duration
 	spanAt   time.Duration // when the last was named
+
+	marks  [2]ledger.Height // the last named, as of the last two ticks of markEvery
+	markAt time.Duration
 }
 
 // A span is the guide's parcel, and the blocks that have come.
@@ -94,6 +100,9 @@ func (f *follower) onSpan(a *arrival) {
 	s.add(a.Blocks)
 	s.cut()
 	f.spans, f.spanAt = append(f.spans, s), f.now
+	if len(s.stripes) > 0 && f.now >= f.markAt+markEvery {
+		f.marks, f.markAt = [2]ledger.Height{f.marks[1], last}, f.now
+	}
 
 	switch m := f.status.Roster.Member(guide.key); {
 	case a.Committed > last, m != nil && m.Relayed():
@@ -134,7 +143,11 @@ func (f *follower) learnFrom(s *span) {
 		bytes += ledger.Size(b)
 	}
 	if bytes >= s.maxBytes/2 || len(s.blocks) >= fullSpanBlocks {
-		f.forgive() // it is not the guide that holds this node back
+		for _, p := range f.parents {
+			if p.claim <= f.latest.Committed { // it is not the guide that holds this node back
+				p.claimedAt = f.now
+			}
+		}
 	}
 	if f.maxBytes = 4 * bytes; f.now > max(s.namedAt, f.takenAt)+leastPatience/8 {
 		f.maxBytes = bytes

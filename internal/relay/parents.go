@@ -14,6 +14,10 @@ const (
 	leastPatience = 2 * pollFor
 	mostPatience  = 32 * time.Second
 
+	// A parent this far behind the guide is left. One a hop or two behind only gets no
+	// stripes: if those were left too, all would crowd towards the acceptors.
+	maxLag = 500 * time.Millisecond
+
 	shunFor    = 10 * time.Second
 	retryAfter = 250 * time.Millisecond // when all are shunned
 
@@ -44,8 +48,11 @@ type parent struct {
 
 	owesSince  time.Duration // it has owed an answer since then
 	lateSince  time.Duration // it has been late with a stripe since then
+	staleSince time.Duration // it has been behind the guide since then, and has yet to reach staleAt
+	staleAt    ledger.Height // what had been named then
 	unledSince time.Duration // it has known of no leader since then
 
+	heardAt    time.Duration
 	usefulAt   time.Duration // when it last sent a block that was missing
 	lastStripe uint64        // the ID of the last ask for one
 
@@ -63,7 +70,12 @@ func (f *follower) parent(key ledger.Key) *parent {
 
 // hear notes a parent's news, and makes it the guide if it would be a better one.
 func (f *follower) hear(p *parent, news *parcel) {
-	p.proven, p.owesSince = true, 0
+	p.proven, p.owesSince, p.heardAt = true, 0, f.now
+	if news.Committed >= f.marks[0] {
+		p.staleSince = 0
+	} else if p.staleSince == 0 || news.Committed >= p.staleAt {
+		p.staleSince, p.staleAt = f.now, f.reached().Height
+	}
 	if news.Leader != (ledger.Seat{}) {
 		p.unledSince = 0
 	} else if p.unledSince == 0 {
@@ -108,13 +120,12 @@ func (f *follower) outrun() bool {
 func (f *follower) judge() {
 	f.judgedAt = f.now
 	over := func(since, limit time.Duration) bool { return since > 0 && f.now > since+limit }
-	// A guide that has nothing on its way has no excuse for being behind the others.
-	outrunAfter := f.patience / 6
-	if len(f.spans) > 0 {
-		outrunAfter = f.patience
-	}
 	for _, p := range slices.Clone(f.parents) {
-		guide := p == f.parents[0]
+		// A guide's only excuse for not naming a block is that it has it, and earlier ones are on their way.
+		guide, outrunAfter := p == f.parents[0], f.patience/8
+		if len(f.spans) > 0 && p.claim <= f.latest.Committed {
+			outrunAfter = f.patience
+		}
 		switch ahead := p.claim > f.reached().Height; {
 		case !p.proven && !guide && over(p.owesSince, f.patience/2):
 			f.leave(p, "it does not answer")
@@ -124,6 +135,8 @@ func (f *follower) judge() {
 			}
 		case over(p.lateSince, f.patience):
 			f.leave(p, "its stripes are late")
+		case !guide && over(p.staleSince, maxLag):
+			f.leave(p, "it lags")
 		case guide && over(p.unledSince, leastPatience):
 			f.leave(p, "it hears no leader")
 		case guide && ahead && over(p.claimedAt, outrunAfter+f.patience/3):
@@ -154,7 +167,7 @@ func (f *follower) drop(p *parent) {
 	if f.parents = slices.Delete(f.parents, i, i+1); i > 0 {
 		return
 	}
-	f.asked, f.spans = ask{}, nil // only the guide answers for its headers
+	f.asked, f.spans, f.marks = ask{}, nil, [2]ledger.Height{} // only the guide answers for its headers
 	if best := slices.IndexFunc(f.parents, func(p *parent) bool { return p.proven && p.unledSince == 0 }); best > 0 {
 		f.promote(f.parents[best])
 	}

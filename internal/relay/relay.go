@@ -41,6 +41,9 @@ type Config struct {
 	Changed func()             // the news has another leader; never blocks
 	Logger  *slog.Logger
 
+	// SendStripe is Send by another connection, so that word of the next span does not wait behind the last.
+	SendStripe func(to ledger.Key, frame []byte)
+
 	// Take has the core check and commit blocks, and returns how far it has then got.
 	Take func(ctx context.Context, from ledger.Key, blocks *paxos.Blocks) (ledger.Tip, error)
 }

@@ -144,6 +144,22 @@ func TestLosingAllThreeParentsCostsUnderTwoSeconds(t *testing.T) {
 	}
 }
 
+// The first replica stays 0.8 s behind, but sends all that it has.
+func TestALaggingParentHoldsNoOneBack(t *testing.T) {
+	play(t, 12, largePayload, func(w *world) {
+		lagging := w.nodes[worldAcceptors]
+		w.locked(func() { lagging.lag = 800 * time.Millisecond })
+		w.pass(3 * time.Second)
+		w.locked(func() {
+			for _, m := range w.nodes {
+				m.worstLag = 0
+			}
+		})
+		w.pass(2 * shunFor)
+		w.wantAll(500 * time.Millisecond)
+	})
+}
+
 // The first replica can send half of what the plan asks of it.
 func TestASlowParentIsGivenLess(t *testing.T) {
 	play(t, 12, largePayload, func(w *world) {

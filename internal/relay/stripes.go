@@ -100,7 +100,7 @@ func (f *follower) owed(p *parent) (stripes int) {
 // turns, so sound parents share the log evenly, and a slow one is given only what it can send.
 func (f *follower) leastBusy(among []*parent) *parent {
 	fit := slices.DeleteFunc(slices.Clone(among), func(p *parent) bool {
-		return !p.proven || p.lateSince > 0 && p.owesSince > 0 // one that was late gets one at a time
+		return !p.proven || p.staleSince > 0 && p != f.parents[0] || p.lateSince > 0 && p.owesSince > 0 // one that was late gets one at a time
 	})
 	if len(fit) == 0 {
 		return f.parents[0]

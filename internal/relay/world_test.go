@@ -51,6 +51,7 @@ type member struct {
 	worstLag time.Duration
 	dead     bool                 // it sends nothing at all
 	slowness int                  // its links take this many times longer, besides the usual
+	lag      time.Duration        // it commits no block sooner than this after the acceptors
 	frozen   bool                 // it commits nothing more, but goes on answering
 	twist    func(*parcel) []byte // stands for each parcel that it sends; nil is silence
 }
@@ -93,10 +94,11 @@ func (w *world) newMember(card state.Card) *member {
 	m.Relay = New(Config{
 		Card: card, Lineage: w.log.Lineage, Logger: slog.New(slog.NewTextHandler(w.Output(), nil)).With("node", card.Enrolment.Name),
 		Learn: func(ledger.Key, string) {}, Wake: func() {}, Admit: func([]state.Card) {}, Changed: func() {},
-		Differs: func(ledger.Height, ledger.Hash) bool { return false },
-		Send:    func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
-		Read:    func(from ledger.Height, maxBytes int) (*ledger.Span, error) { return w.read(m, from, maxBytes) },
-		Take:    func(_ context.Context, _ ledger.Key, b *paxos.Blocks) (ledger.Tip, error) { return w.take(m, b) },
+		Differs:    func(ledger.Height, ledger.Hash) bool { return false },
+		Send:       func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
+		SendStripe: func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
+		Read:       func(from ledger.Height, maxBytes int) (*ledger.Span, error) { return w.read(m, from, maxBytes) },
+		Take:       func(_ context.Context, _ ledger.Key, b *paxos.Blocks) (ledger.Tip, error) { return w.take(m, b) },
 	}, w.status(m))
 	return m
 }
@@ -148,6 +150,9 @@ func (w *world) read(m *member, from ledger.Height, maxBytes int) (*ledger.Span,
 }
 
 func (w *world) take(m *member, span *paxos.Blocks) (ledger.Tip, error) {
+	var due time.Time
+	w.locked(func() { due = w.committedAt[span.Certificate.Tip.Height].Add(m.lag) })
+	time.Sleep(time.Until(due))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var err error
@@ -204,7 +209,7 @@ func (w *world) wantAll(within time.Duration) {
 	time.Sleep(within)
 	w.locked(func() {
 		for _, m := range w.nodes[worldAcceptors:] {
-			if m.twist == nil && !m.frozen && !m.dead && (m.height != w.log.Head().Height || m.worstLag > within) {
+			if m.twist == nil && !m.frozen && !m.dead && m.lag == 0 && (m.height != w.log.Head().Height || m.worstLag > within) {
 				w.Errorf("%s has %d blocks of %d, and waited %v for one", m.card.Enrolment.Name, m.height, w.log.Head().Height, m.worstLag)
 			}
 		}

@@ -7,13 +7,18 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// maxRecentBytes bounds the commits kept in memory for followers and readers near the tip.
-const maxRecentBytes = 32 << 20
+const (
+	// maxRecentBytes bounds the commits kept in memory for followers and readers near the tip.
+	maxRecentBytes = 32 << 20
+	// A replica keeps more. A child that fell a little behind would otherwise need its disk, and fall further.
+	maxReplicaRecentBytes = 128 << 20
+)
 
 // recent is the newest commits, in order. It has every one that is not yet durable.
 type recent struct {
 	spans    []sizedSpan
 	bytes    int
+	extra    int // bytes allowed beyond maxRecentBytes
 	unsynced int // how many of the last spans
 }
 
@@ -40,7 +45,7 @@ func (r *recent) synced() {
 
 // trim lets go of durable commits that end at or below dropped, or that are over the bound.
 func (r *recent) trim(dropped ledger.Height) {
-	for len(r.spans) > r.unsynced && (r.bytes > maxRecentBytes || r.spans[0].Certificate.Tip.Height <= dropped) {
+	for len(r.spans) > r.unsynced && (r.bytes > maxRecentBytes+r.extra || r.spans[0].Certificate.Tip.Height <= dropped) {
 		r.bytes -= r.spans[0].bytes
 		r.spans[0], r.spans = sizedSpan{}, r.spans[1:]
 	}

@@ -168,6 +168,10 @@ func (w *writer) sync(snapshot *state.Snapshot) error {
 	s := w.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.recent.extra = 0
+	if s.unhurried.Load() {
+		s.recent.extra = maxReplicaRecentBytes - maxRecentBytes
+	}
 	for i := range events {
 		if s.apply(&events[i]); events[i].kind == kindCommit {
 			s.recent.synced()
