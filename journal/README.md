@@ -19,7 +19,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md).
 - [gateway.md](gateway.md): a gateway learns outcomes only from the log; when it resends, and what it costs.
 - [client-changing-nodes.md](client-changing-nodes.md): when a client leaves its gateway, without causing a storm.
 - [peer-transport.md](peer-transport.md): a connection for each lane and direction, and noticing dead ones.
-- [relay.md](relay.md): replicas take stripes from three parents, and not everything from one.
+- [relay.md](relay.md): replicas take stripes from three parents, and not everything from one; slow parents; catching up.
 
 ## Storage
 

@@ -42,3 +42,49 @@ the last answer's time did not cure that. Sending 64 KiB at a time, and timing p
 **Not the relay.** Two other costs were counted from their timers, and not measured apart. The ring of fork beacons came to
 80 frames a second at each of 1,000 nodes, and the store's timers to about 30 syncs a second at each replica. Replicas
 now beacon to one parent, and sync about once a second while the log is light.
+
+## A slow parent
+
+**The problem.** At 60 hospitals and 120,000/s, delivery missed 500 ms, and the first guess was a timer in the replacement. Sampling every
+replica's position showed otherwise: one slow machine lagged by a second, and so did all that it guided, though their other parents were well
+ahead. They excused a guide whose spans were full. They kept asking it for stripes. And once 0.3 s behind they needed their
+parents' disks, which slowed their brothers too.
+
+Each row is one run of 10 to 22 s through a replacement, on [the same 73 virtual machines](../docs/scale.md#on-separate-machines), and
+adds to the one above unless it is indented. Lag is that of all 60 replicas. Runs of one design differ by a factor of two, so only large differences mean anything.
+
+| | Lag p50, p99, ms | Delivery p99, s | Append p99, ms |
+|---|--:|--:|--:|
+| Stripes to the least busy parent; readers on the load machines | 435, 3,366 | 4.3 to 9.4 | 68 to 108 |
+| … an earlier run, in which one reader fell behind retention and failed | | 1.6 to 4.1, and 13.9 | 73 to 151 |
+| Readers on the replicas' own machines | 313, 1,584 | 1.4 to 4.5 | 56 to 71 |
+| … room for 4 children, not 6; a fresh read and a reader failed | 561, 3,689 | 1.5 to 8.0 | 86 to 94 |
+| A guide that lags gives way, a parent that lags gets no stripes, 128 MiB in memory, one read at a time for each child | 324, 1,800 | 1.2 to 5.2 | 61 to 86 |
+| A parent that lags is left | 339, 1,288 | 0.7 to 4.6 | 65 to 98 |
+| Stripes on their own connection | 216, 1,185 | 1.1 to 6.7 | 399 to 422 |
+| … room for 4 | 307, 818 | 1.6 to 2.6 | 113 to 194 |
+| Longer runs, and readers only at replicas that feed no one | 204, 493 | 0.7 to 0.8 | 67 to 87 |
+| … again | 240, 474 | 0.6 to 1.3 | 71 to 95 |
+| … a span every 10 ms, and quicker second asks | 214, 572 | 0.7 to 2.8 | spoilt |
+
+Part of the last gain is the measurement: a four-core machine that relays and also runs a verifying reader is short of processors,
+and falls behind. Less room lowers each link's load, but makes about 12 hops of 45 ms, so it stayed at 6.
+
+**What it cost.** One run with 1,000 replicas was then worse than an older one. Leaving any parent that lagged by 0.1 s may have driven
+replicas towards the acceptors, so the bar is now 0.5 s, which every harmful laggard above passed. That is reasoned: 120 replicas with uneven delays
+on a simulated clock showed no crowding under either rule.
+
+**Not built.** A tree for each stripe would halve the busiest links, and is the next thing to try. So is compressing stripes, which would
+cut real orders to a third, and choosing the upstream acceptor by its load.
+
+## Catching up, and standing still
+
+Backfill asked for 2 MiB at a time, because each piece names the hash of the next, and rested as long as it worked. By arithmetic that is
+about 35 MB/s, less than the log. A replica now fetches the headers first, and then four pieces at once without resting: 145 to 275 MiB/s
+each in a herd of 20. Acceptors refuse replicas more than 40 MiB/s, so that the herd falls on other replicas. That bound was not measured apart.
+
+A replica that lost all its parents stopped looking at the first answer, which often came from another orphan. Looking until a guide sends
+a span, among 15 and not 9, took that case from 2.6 s to 1.3 s on a simulated clock.
+
+An idle replica's heap was mostly buffers left from its last load, which are now pooled or dropped. Its processor time is mostly waking threads,
+about 120 times a second; the largest single part came every 3 s, which is how often it scrubbed a short log.
