@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -69,6 +71,9 @@ func (h *history) read(e *client.Entry) {
 func (h *history) fresh(start time.Duration, last *client.Entry, err error) {
 	if h == nil {
 		return
+	}
+	if errors.Is(err, context.Canceled) { // by the end of the run, not by the cluster
+		err = client.ErrOutcomeUnknown
 	}
 	line := &freshLine{Op: "fresh", Start: h.file.Stamp(start), End: h.file.Now(), Error: historyfile.Word(err)}
 	if err == nil {
