@@ -66,7 +66,7 @@ progress or standstill, and 12 times that it vouched. Its faults, by kind:
 | partition 205 | one-way 113 | partial 145 | delay 62 | loss 76 | thin-link 62 |
 | reset 58 | lost-replies 93 | garbage 29 | archive 50 | replace 322 | cancel 57 |
 
-## The last runs
+## Later runs
 
 On eight-core virtual machines, two runs at a time on each, with seeds of 60 s not used before. [The bugs](bugs-found-by-chaos.md) have the failures.
 
@@ -97,3 +97,42 @@ The simulator passed 35,000 seeds on that commit, and attributed all 11,068 fork
 
 **CI runs few clusters at once under the race detector.** With two dozen, on a machine that was also busy otherwise, nearly all timed out, one in connecting to
 loopback. One or two at a time on eight cores, all 21 passed, twice. Their limits and workloads are unchanged.
+
+## The last round, at bd17c0f
+
+An independent check brought the list of promises up to date and ran all of this once, on eight-core virtual machines. No rule was broken.
+
+| What | Command | Result |
+|---|---|---|
+| seeds 5001 to 5100 | `kestrel-lab chaos --seed N --seeds 4 --parallel 2 --duration 60s` | 14,962,600 acknowledged, 2,937,000 resends, 114,182 fresh reads, 2,732 faults of 25 kinds, 13 vouchings. Longest stall 5.7 s, and longest healing 10.1 s |
+| the 14 stories | `kestrel-lab chaos --story NAME --seed 400000` | all passed |
+| the 11 attacks | `kestrel-lab fork --attack NAME --keep DIR`, then `kestrel audit` and `kestrel verify` | exactly the liars were named, and each proof verified |
+| the simulator | `TestExplore`, seeds 400000 to 429999 | all passed |
+| … with liars | `TestForks`, seeds 400000 to 414999 | all 10,932 forks were attributed |
+
+**At the peak.** Nine machines had a node each, and a tenth ran `kestrel bench --rate 120000 --duration 35s --timeout 60s --history FILE`.
+The leader lost power at 5 s. Two others were cut off from 11 to 14 s. The leader and one other were replaced from 17 s. Four machines lost power
+at 22 s, and two nodes heard nothing from 29 to 32 s. After the load all nine lost power, and then `kestrel-lab check --read-back` judged the history.
+
+| Payload | Acknowledged and read back | Violations | Longest gap | Longest wait | Leavers released after | Healthy after the last power cut |
+|---|---|---|---|---|---|---|
+| `orders` | all 4,200,000 | none | 2.7 s | 6.0 s | 70 s | 109 s |
+| `random` | all 4,200,000 | none | 3.3 s | 31.8 s | 64 s | 76 s |
+
+Porcupine's search ran out of its 20 s on both, so real-time order and freshness rest on the direct rules there. These were right, but slow:
+
+- **Cutting off two of seven stopped every receipt for 2 to 4 s** with `random`, though the leader was not one of them. With `orders` it cost under a second.
+  The cut ended too soon to show whether the log would go on, so a third run held two such cuts for 12 and 15 s. It went on after 2 s and 4 s.
+  In two of the three stalls the leader stepped down after 3 s and opened a new round. Some of those who were left were lagging, which is the likely cause, but that was not established.
+  The third run's own reader found all 4,200,000 right; `kestrel-lab check` was stopped for lack of time.
+- **Copying history is slower than the peak writes it.** A newcomer took about a minute over 18 s of log, mostly with no appends going on.
+  The 109 s, with the read-back running beside it, is more than the 90 s that a chaos run allows its far shorter log.
+- With `random`, the cluster acknowledged only about 60,000 a second from 22 s to the end of the load.
+
+**What failed on the way**, before that commit:
+
+| Commit | Run | Failure | Cause |
+|---|---|---|---|
+| 142cfaf | seeds 7001 to 7006 | 7003 to 7006 could not start nodes | the program was deleted and rebuilt under them. Seeds 7007 to 7022 passed at 5d74199 |
+| 7b90dc2 | a trial at the peak | five nodes stayed down after losing power | the set-up had copied their keys and configuration without a sync. With those put back the log went on, and held all 2,488,999 acknowledged appends |
+| 7b90dc2 | the same trial | 285 violations of `errors` | `kestrel bench` recorded the fresh reads that it had itself cancelled as `other`. Fixed in bd17c0f |
