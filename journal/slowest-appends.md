@@ -83,6 +83,9 @@ behind. Seven clients on one machine had shown nothing. A gateway that is slow, 
 **The load machine was the bottleneck of the measurement.** On a local network no gateway took over 25 ms in a calm second, yet clients saw 50 and more: one link carried all the writes
 and a reader of the whole log. `bench --read-later` takes the reader off it.
 
+**Still open: a lagging acceptor catches up slowly.** After the leader was cut off, the acceptors that lacked its last blocks fetched them one reply at a time while the log ran on. One was 2 s behind
+before it recovered, and kept its writers throughout. Fetching from several nodes at once, as replicas do, is the next thing to try.
+
 ## What did not help
 
 | Tried | Result |
