@@ -9,7 +9,7 @@ import (
 const maxBallastBytes = 100 << 20
 
 // steadyHeap keeps the generator's own pauses out of the waits that it reports, for
-// as long as the result is kept. With its small heap it would collect garbage twenty
+// as long as the result is kept. With its small heap it would collect garbage a dozen
 // times a second, and spend its first second taking pages from the system.
 func steadyHeap(rate float64) (ballast []byte) {
 	bytes := maxBallastBytes
