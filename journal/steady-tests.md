@@ -18,5 +18,8 @@ request for metrics, which the node seems to have dropped after its limit of 5 s
 Chromium hung once for two minutes on the console's page, whose server never blocks. The cause was not found, and it did not recur in
 48 runs of that test and 279 of the browser alone. The test now starts another browser if one has not even asked for the page in 40 s. Any other hang fails it.
 
+After its first whole pass, CI failed on the same code: the lying replica of an end-to-end test had no way to send a stripe, and crashed the test
+whenever a child happened to ask it for one. It now sends them. One pass says little about a rare failure.
+
 The simulator has no clock to miss, so CI runs it at idle priority beside the fault runs, which spend much of their time waiting.
 Running it beside the race detector's step would hide more of it, but those nodes are the slowest, and nearest to their limits.

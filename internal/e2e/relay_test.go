@@ -125,8 +125,11 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 		}
 		return &ledger.Span{Blocks: []*ledger.Block{b}, Certificate: ledger.Certificate{Tip: b.Tip()}}, nil
 	}
+	on := func(lane peer.Lane) func(ledger.Key, []byte) {
+		return func(to ledger.Key, frame []byte) { network.Send(to, lane, frame) }
+	}
 	liar = relay.New(
-		relay.Config{Lineage: lineage, Read: forge, Wake: func() {}, Send: func(to ledger.Key, frame []byte) { network.Send(to, peer.Relay, frame) }},
+		relay.Config{Lineage: lineage, Read: forge, Wake: func() {}, Send: on(peer.Relay), SendStripe: on(peer.Stripes)},
 		&paxos.Status{Leader: ledger.Seat{Life: 1}, Committed: ledger.Header{Height: 1 << 30}, Roster: state.New(c.Genesis).Roster})
 	close(ready)
 	return lies
