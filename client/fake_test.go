@@ -38,7 +38,8 @@ type fakeCluster struct {
 	nodes   []*fakeNode
 	stalled bool // there is no quorum
 
-	firstMatters bool // though it has no hook
+	// onlyFirst gives only the first node a quorum, so that a slow answer from it cannot rightly move a writer.
+	onlyFirst bool
 }
 
 type held struct {
@@ -157,12 +158,15 @@ func (n *fakeNode) Members(context.Context, *api.MembersRequest) (*api.MembersRe
 // is about the first. On a busy machine the client would otherwise, and rightly, pass it over.
 func (n *fakeNode) holdsBack() bool {
 	first := n.nodes[0]
-	tested := n.firstMatters || first.onAnswer != nil || first.onSpan != nil || first.onSelection != nil
+	tested := n.onlyFirst || first.onAnswer != nil || first.onSpan != nil || first.onSelection != nil
 	return tested && n != first && first.received == 0 && !first.read
 }
 
 func (n *fakeNode) Head(ctx context.Context, request *api.HeadRequest) (*api.HeadResponse, error) {
-	err := n.await(ctx, func() bool { return (!n.stalled || !request.GetFresh()) && !n.holdsBack() })
+	err := n.await(ctx, func() bool {
+		quorum := !n.stalled && (!n.onlyFirst || n == n.nodes[0])
+		return (quorum || !request.GetFresh()) && !n.holdsBack()
+	})
 	defer n.mu.Unlock()
 	height := n.readable().Head().Height
 	return &api.HeadResponse{Commit: ledger.Marshal(n.readable().Commit(height, height))}, err

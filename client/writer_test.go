@@ -118,7 +118,7 @@ func TestStalledClusterGetsNoResends(t *testing.T) {
 	t.Parallel()
 	f, payloads := newFakeCluster(t, 3), orders(10)
 	c := f.dial(client.Options{Timeout: 3 * time.Second})
-	f.do(func() { f.firstMatters = true })
+	f.do(func() { f.onlyFirst = true })
 	w := resume(t, c, "w", 1)
 	f.wantReceipts(c, send(t, w, payloads[0])(), 0, payloads)
 	f.do(func() { f.stalled = true })
@@ -131,7 +131,7 @@ func TestStalledClusterGetsNoResends(t *testing.T) {
 		if resent := f.nodes[1].received + f.nodes[2].received; resent > 0 {
 			t.Errorf("%d entries were resent to nodes that had no quorum", resent)
 		}
-		f.stalled = false
+		f.stalled, f.onlyFirst = false, false
 	})
 	f.wantReceipts(c, send(t, resume(t, c, "w", 2), payloads[1:]...)(), 1, payloads[1:])
 }

@@ -21,5 +21,9 @@ Chromium hung once for two minutes on the console's page, whose server never blo
 After its first whole pass, CI failed on the same code: the lying replica of an end-to-end test had no way to send a stripe, and crashed the test
 whenever a child happened to ask it for one. It now sends them. One pass says little about a rare failure.
 
+So eight packages were repeated on ten overloaded eight-core machines: the end-to-end tests 53 times, and the others 28. Two runs failed.
+`TestStalledClusterGetsNoResends` could count as resends the entries of a client that had rightly moved before the stall; now no other node has a quorum until the stall is over.
+`TestARefusedRequestThatNeverEndsIsCutOff` was cut off, but not cleanly, most likely because its server stood still for the 300 ms that the test leaves it to answer. It is unchanged.
+
 The simulator has no clock to miss, so CI runs it at idle priority beside the fault runs, which spend much of their time waiting.
 Running it beside the race detector's step would hide more of it, but those nodes are the slowest, and nearest to their limits.
