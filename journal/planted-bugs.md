@@ -31,7 +31,8 @@ A seed does not fix the timing, and five hunts used to depend on it. These count
 | `gap-ignored` | all four seeds missed in 2 of 7 runs | It needs a batch lost from the middle of a stream, which few draws give | Slow connections are broken twenty times |
 | `early-release` | about every other seed missed when busy | The log was three fetches long, so copying could win the race with the release | 48 MiB are added first, which is 24 fetches |
 
-Since then the first seed has caught each of them in every run, of at least a dozen each.
+Since then the first seed has caught each of them in every run, of at least a dozen each. Random faults must still catch `no-barrier`, `foreign-barrier` and
+`resend-applied-twice` as well. They are no longer asked to catch `gap-ignored` or `ack-before-sync`, which they did only by luck.
 
 Other ways to get a fork into the record were only reasoned about. Accepting the audit's verdict, or a client's fork error, would take the
 system's own word for it. Stopping all clients before the split would lose the appends in flight, which the story is also there to test.

@@ -13,10 +13,10 @@ The first guess at the timeouts was a stalled disk, since the logs were silent f
 Longer limits or fewer tests at once would have hidden the first two.
 
 With those fixed, one run on a machine that other work had overloaded failed `TestDemo`, which picks its rate by the number of cores, and one
-request for metrics, which the node seems to have dropped after its limit of 5 s. So CI now runs the demo by itself, and a node waits a minute for such a request.
+request for metrics, which the node seems to have dropped after its limit of 5 s. A node now waits a minute for such a request. For a while CI ran the demo by itself; that eased the test after a failure, and was undone.
 
 Chromium hung once for two minutes on the console's page, whose server never blocks. The cause was not found, and it did not recur in
-48 runs of that test and 279 of the browser alone. The test now starts another browser if one has not even asked for the page in 40 s. Any other hang fails it.
+48 runs of that test and 279 of the browser alone. For a while the test started another browser; that was a retry, and was undone. A hang fails it.
 
 After its first whole pass, CI failed on the same code: the lying replica of an end-to-end test had no way to send a stripe, and crashed the test
 whenever a child happened to ask it for one. It now sends them. One pass says little about a rare failure.

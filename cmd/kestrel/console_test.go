@@ -1,27 +1,17 @@
 package main
 
 import (
-	"context"
-	"net/http/httptest"
-	"net/http/httputil"
-	neturl "net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
-	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/attack"
 	"example.com/kestrel/internal/cli"
 	"example.com/kestrel/internal/console"
 )
-
-// browserTimeout ends a browser that has not even asked for the page, and so says nothing of it.
-const browserTimeout = 40 * time.Second
 
 // browse returns a page as a real browser has drawn it, once it holds all the given words.
 // `go test -artifacts` keeps a picture of it.
@@ -30,39 +20,20 @@ func browse(t *testing.T, url string, shows ...string) (page string) {
 	if err != nil {
 		t.Skip("needs chromium")
 	}
-	target, err := neturl.Parse(url)
-	check(t, err)
-	var asked atomic.Bool
-	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-		asked.Store(true)
-		r.Out.URL.Scheme, r.Out.URL.Host = target.Scheme, target.Host
-	}})
-	defer front.Close()
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--enable-logging=stderr", "--virtual-time-budget=1500", "--window-size=1280,1200",
-		"--screenshot=" + filepath.Join(t.ArtifactDir(), "console.png"), "--dump-dom", front.URL + target.Path,
+		"--disable-sync", "--enable-logging=stderr", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=1500", "--window-size=1280,1200",
+		"--screenshot=" + filepath.Join(t.ArtifactDir(), "console.png"), "--dump-dom", url,
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // it does not start as root otherwise
 	}
 	for ctx := deadline(t); ; {
 		var log strings.Builder
-		visit, cancel := context.WithCancel(ctx)
-		asked.Store(false)
-		timer := time.AfterFunc(browserTimeout, func() {
-			if !asked.Load() {
-				cancel()
-			}
-		})
-		cmd := exec.CommandContext(visit, browser, append(args, "--user-data-dir="+t.TempDir())...)
-		cmd.Stderr, cmd.SysProcAttr = &log, &syscall.SysProcAttr{Setpgid: true}
-		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+		cmd := exec.CommandContext(ctx, browser, args...)
+		cmd.Stderr = &log
 		out, err := cmd.Output()
-		unstarted := visit.Err() != nil && ctx.Err() == nil
-		timer.Stop()
-		cancel()
-		if err != nil && !unstarted || strings.Contains(log.String(), ":CONSOLE") { // a script failed, or wanted something from outside
+		if err != nil || strings.Contains(log.String(), ":CONSOLE") { // a script failed, or wanted something from outside
 			t.Fatalf("the browser ended with %v, wanting %q:\n%s\n%s", err, shows, &log, page)
 		}
 		page = string(out)

@@ -40,8 +40,8 @@ var hunts = map[string]hunt{
 	"no-quorum-is-final":        {story: "bare-majority", rules: []check.Rule{check.Errors}},
 }
 
-// commonBugs must also be caught by random faults of every kind.
-var commonBugs = []string{"no-barrier", "resend-applied-twice"}
+// atRandom is the bugs that random faults must also catch, with the kinds of fault, or nil for all.
+var atRandom = map[string][]string{"no-barrier": nil, "resend-applied-twice": nil, "foreign-barrier": {"delay", "partition", "pause"}}
 
 func TestEveryBugIsCaught(t *testing.T) {
 	for _, bug := range plant.All() {
@@ -50,8 +50,8 @@ func TestEveryBugIsCaught(t *testing.T) {
 			t.Fatalf("nothing looks for %s", bug.Name)
 		}
 		t.Run(bug.Name, func(t *testing.T) { h.catch(t, bug.Name) })
-		if slices.Contains(commonBugs, bug.Name) {
-			t.Run(bug.Name+"-at-random", func(t *testing.T) { hunt{rules: h.rules}.catch(t, bug.Name) })
+		if only, ok := atRandom[bug.Name]; ok {
+			t.Run(bug.Name+"-at-random", func(t *testing.T) { hunt{only: only, rules: h.rules}.catch(t, bug.Name) })
 		}
 	}
 }
