@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,12 +28,17 @@ const (
 	aloneAfter      = 250 * time.Millisecond
 )
 
-// A loop is the one goroutine that touches the core, and the ways to reach it.
+// A loop is the core, and the ways to reach it. Events wait in its queues, and are
+// handled in turns, by one goroutine at a time.
 type loop struct {
+	events  chan func()
+	bulk    chan func()
+	poked   chan struct{} // run should take a turn
+	fetches chan paxos.Serve
+
+	turning       sync.Mutex // guards the rest
 	core          *paxos.Core
-	events        chan func()
-	bulk          chan func()
-	fetches       chan paxos.Serve
+	timer         *time.Timer     // for the core's deadline
 	own           []paxos.Message // from the core to itself
 	leader        ledger.Seat     // when the receivers were worked out
 	publishedAt   time.Time
@@ -43,24 +49,24 @@ type loop struct {
 func newLoop() loop {
 	return loop{
 		events: make(chan func(), maxWaitingEvents), bulk: make(chan func(), maxWaitingBulk),
+		poked: make(chan struct{}, 1), timer: time.NewTimer(0),
 		fetches: make(chan paxos.Serve, maxWaitingFetches), complaints: rate.NewLimiter(1, 10),
 	}
 }
 
 // run drives the core until ctx ends, or until stop has and the node no longer leads.
 func (n *node) run(ctx, stop context.Context) error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	defer n.timer.Stop()
+	defer n.turning.Lock() // for good
 	stopping := stop.Done()
 	var giveUp <-chan time.Time
-	for giveUp == nil || !n.halted() && n.mayHandOver() {
-		var event func()
+	for more := true; more; {
+		retire := false
 		select {
-		case event = <-n.events:
-		case event = <-n.bulk:
-		case <-timer.C:
+		case <-n.poked:
+		case <-n.timer.C:
 		case <-stopping:
-			stopping, giveUp, event = nil, time.After(handoverTimeout), n.core.Retire
+			stopping, giveUp, retire = nil, time.After(handoverTimeout), true
 			defer n.logStop(n.Status().Leads())
 		case err := <-n.store.Failed():
 			return fmt.Errorf("%w: %w", errDisk, err)
@@ -69,33 +75,69 @@ func (n *node) run(ctx, stop context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		if n.halted() {
-			timer.Reset(haltPoll)
-			continue
+		n.turning.Lock()
+		if retire {
+			n.core.Retire()
 		}
-		n.turn(event)
-		timer.Reset(n.core.Deadline())
+		n.turn()
+		more = giveUp == nil || !n.halted() && n.mayHandOver()
+		n.endTurn()
 	}
 	return nil
 }
 
-// turn handles an event and whatever else is waiting, and then acts on it all at once.
-func (n *node) turn(event func()) {
+// lend takes a turn on the caller's goroutine, unless one is under way. Waking
+// run instead would wake a thread, which costs more than most turns do.
+func (n *node) lend() {
+	if n.turning.TryLock() {
+		n.turn()
+		n.endTurn()
+	}
+}
+
+// endTurn leaves to run whatever came too late for the turn.
+func (n *node) endTurn() {
+	n.turning.Unlock()
+	if len(n.events)+len(n.bulk) > 0 {
+		n.poke()
+	}
+}
+
+func (n *node) poke() {
+	select {
+	case n.poked <- struct{}{}:
+	default:
+	}
+}
+
+// next returns a waiting event, or nil.
+func (n *node) next() (event func()) {
+	select {
+	case event = <-n.events:
+	case event = <-n.bulk:
+	default:
+	}
+	return event
+}
+
+// turn handles the events that are waiting, and then acts on them all at once.
+func (n *node) turn() {
+	if n.halted() {
+		n.next() // and drops it
+		n.timer.Reset(haltPoll)
+		return
+	}
 	if n.wanted.Swap(false) {
 		n.core.Wake()
 	}
 	n.core.Observe(n.history.Holding(), n.store.Backlog())
 	n.core.Tick(n.machine.Now())
-	for steps := 1; event != nil; steps++ {
-		if event(); steps == maxStepsAtOnce {
+	for range maxStepsAtOnce {
+		event := n.next()
+		if event == nil {
 			break
 		}
-		select {
-		case event = <-n.events:
-		case event = <-n.bulk:
-		default:
-			event = nil
-		}
+		event()
 	}
 	for n.act(n.core.Effects()); len(n.own) > 0; n.act(n.core.Effects()) {
 		own := n.own
@@ -104,6 +146,7 @@ func (n *node) turn(event func()) {
 			n.step(n.seat.Node, m)
 		}
 	}
+	n.timer.Reset(n.core.Deadline())
 }
 
 func (n *node) step(from ledger.Key, m paxos.Message) {
@@ -116,6 +159,7 @@ func (n *node) step(from ledger.Key, m paxos.Message) {
 func (n *node) do(f func()) {
 	select {
 	case n.events <- f:
+		n.poke()
 	default:
 	}
 }
@@ -216,6 +260,7 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 	}
 	select {
 	case queue <- func() { n.step(from, m) }:
+		n.lend()
 	case <-n.done:
 	}
 	return nil

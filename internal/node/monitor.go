@@ -134,6 +134,7 @@ func (n *node) diskSpace() (free, size float64) {
 func (n *node) wait(ctx context.Context, f func()) {
 	select {
 	case n.events <- f:
+		n.poke()
 	case <-ctx.Done():
 	}
 }

@@ -264,6 +264,10 @@ func (n *node) submit(batch *state.Batch) {
 		return
 	}
 	if m, err := paxos.Decode(frame); err == nil {
-		n.do(func() { n.step(n.seat.Node, m) })
+		select {
+		case n.events <- func() { n.step(n.seat.Node, m) }:
+			n.lend()
+		default: // the others have it, and the gateway must not wait
+		}
 	}
 }
