@@ -56,18 +56,20 @@ func newLoop() loop {
 
 // run drives the core until ctx ends, or until stop has and the node no longer leads.
 func (n *node) run(ctx, stop context.Context) error {
-	defer n.timer.Stop()
-	defer n.turning.Lock() // for good
-	stopping := stop.Done()
+	stopping, led := stop.Done(), false
 	var giveUp <-chan time.Time
+	defer func() {
+		n.turning.Lock() // for good
+		if giveUp != nil {
+			n.log.Info("stopped", "led", led, "handed_over", led && n.core.Leader() != n.seat)
+		}
+	}()
 	for more := true; more; {
-		retire := false
 		select {
 		case <-n.poked:
 		case <-n.timer.C:
 		case <-stopping:
-			stopping, giveUp, retire = nil, time.After(handoverTimeout), true
-			defer n.logStop(n.Status().Leads())
+			stopping, giveUp, led = nil, time.After(handoverTimeout), n.Status().Leads()
 		case err := <-n.store.Failed():
 			return fmt.Errorf("%w: %w", errDisk, err)
 		case <-giveUp:
@@ -76,7 +78,7 @@ func (n *node) run(ctx, stop context.Context) error {
 			return nil
 		}
 		n.turning.Lock()
-		if retire {
+		if giveUp != nil {
 			n.core.Retire()
 		}
 		n.turn()
@@ -344,8 +346,4 @@ func (n *node) mayHandOver() bool {
 		n.accompaniedAt = time.Now()
 	}
 	return n.core.Leader() == n.seat && time.Since(n.accompaniedAt) < aloneAfter
-}
-
-func (n *node) logStop(led bool) {
-	n.log.Info("stopped", "led", led, "handed_over", led && n.core.Leader() != n.seat)
 }
