@@ -45,19 +45,31 @@ func (n *Network) newConn(raw net.Conn, dialled bool) *conn {
 func (c *conn) close() { _ = c.socket.Close() }
 
 // awaitHangUp returns when the listening end closes, or writes anything, which it should not.
-func (c *conn) awaitHangUp() { _, _ = c.tls.Read(make([]byte, 1)) }
+// It reads beneath TLS, which might answer, and so hold up a writer.
+func (c *conn) awaitHangUp() { _, _ = c.socket.Read(make([]byte, 1)) }
 
 func (c *conn) write(frames []waiting) error {
+	if err := c.seal(frames...); err != nil {
+		return err
+	}
+	return c.socket.uncork()
+}
+
+// offer is write for one frame of at most maxDirectBytes, but never blocks. If it
+// reports that it has not finished, write must be called next.
+func (c *conn) offer(frame []byte) bool {
+	return c.seal(waiting{frame: frame}) == nil && c.socket.tryUncork()
+}
+
+// seal encrypts frames into the corked socket.
+func (c *conn) seal(frames ...waiting) error {
 	c.socket.cork()
 	for _, w := range frames {
 		// A bufio.Writer keeps its first error for Flush.
 		_, _ = c.records.Write(binary.BigEndian.AppendUint32(c.records.AvailableBuffer(), uint32(len(w.frame))))
 		_, _ = c.records.Write(w.frame)
 	}
-	if err := c.records.Flush(); err != nil {
-		return err
-	}
-	return c.socket.uncork()
+	return c.records.Flush()
 }
 
 func readFrame(r io.Reader, maxBytes int) ([]byte, error) {

@@ -17,6 +17,10 @@ const (
 	leastRedialWait = 10 * time.Millisecond
 	mostRedialWait  = 250 * time.Millisecond
 
+	// maxDirectBytes bounds a frame that its sender writes itself, to save waking a
+	// thread. Larger ones are worth writing to several peers in parallel.
+	maxDirectBytes = syscallBytes / 4
+
 	// frameOverheadBytes makes empty frames count against a queue's bound.
 	frameOverheadBytes = 64
 )
@@ -33,7 +37,8 @@ type link struct {
 	bytes   int // of the queue, and of what has been taken from it and is being written
 	used    time.Time
 	running bool
-	open    bool // it has a connection
+	open    bool  // it has a connection
+	resting *conn // that connection, while nothing is queued or being written
 }
 
 type waiting struct {
@@ -54,9 +59,22 @@ func (l *link) push(frame []byte, now time.Time) {
 	if len(l.queue) > 0 && l.bytes+weigh(w) > l.lane.maxQueueBytes() {
 		return
 	}
-	l.queue = append(l.queue, w)
+	l.queue, l.resting = append(l.queue, w), nil
 	l.bytes += weigh(w)
 	l.queued.raise()
+}
+
+// writeNow writes a frame on the caller's goroutine, if the connection is at rest. The caller must hold remote.mu.
+func (l *link) writeNow(frame []byte) bool {
+	if l.resting == nil {
+		return false
+	}
+	l.remote.network.sent.Add(uint64(len(frame)))
+	if !l.resting.offer(frame) {
+		l.resting = nil
+		l.queued.raise() // pump writes the rest, or finds the error
+	}
+	return true
 }
 
 // use starts the link's goroutine, or keeps it going. The caller must hold remote.mu.
@@ -134,7 +152,7 @@ func (l *link) pump(ctx context.Context, c *conn) {
 	for ctx.Err() == nil {
 		frames = l.take(frames)
 		err := c.write(frames)
-		l.release(frames)
+		l.release(frames, c)
 		if err != nil {
 			return
 		}
@@ -152,7 +170,7 @@ func (l *link) pump(ctx context.Context, c *conn) {
 func (l *link) setOpen(open bool) {
 	l.remote.mu.Lock()
 	defer l.remote.mu.Unlock()
-	l.open = open
+	l.open, l.resting = open, nil
 }
 
 // take swaps the queue for a spare slice.
@@ -160,16 +178,19 @@ func (l *link) take(spare []waiting) []waiting {
 	l.remote.mu.Lock()
 	defer l.remote.mu.Unlock()
 	frames := l.queue
-	l.queue = spare[:0]
+	l.queue, l.resting = spare[:0], nil
 	return frames
 }
 
-func (l *link) release(frames []waiting) {
+func (l *link) release(frames []waiting, c *conn) {
 	l.remote.mu.Lock()
 	defer l.remote.mu.Unlock()
 	l.bytes -= weigh(frames...)
 	l.remote.network.sent.Add(uint64(weigh(frames...) - len(frames)*frameOverheadBytes))
 	clear(frames)
+	if len(l.queue) == 0 {
+		l.resting = c
+	}
 }
 
 // dropStale drops the frames that have waited longer than staleAfter, and reports whether there were any.

@@ -161,7 +161,7 @@ func Listen(config Config) (*Network, error) {
 // Address returns what peers are told to dial.
 func (n *Network) Address() string { return n.config.Advertise }
 
-// Send queues a frame, which must not be changed afterwards. It never blocks: it
+// Send writes or queues a frame, which must not be changed afterwards. It never blocks: it
 // drops the frame if too much is waiting, or if the peer cannot soon be reached.
 func (n *Network) Send(to ledger.Key, lane Lane, frame []byte) {
 	if n.config.Barred(to) {

@@ -165,6 +165,32 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+func TestAFrameThatTheSocketCutsShortIsFinishedBeforeTheNext(t *testing.T) {
+	reading, arrived := make(chan struct{}), make(chan []byte, 1<<12)
+	north, south := pair(t, func(_ ledger.Key, _ Lane, frame []byte) error {
+		<-reading
+		arrived <- frame
+		return nil
+	})
+	north.connect(t, south, Batches)
+	r := north.remote(south.key)
+	eventually(t, "the connection rests", func() bool { return !r.writing() })
+	var frames [][]byte
+	for range Batches.maxQueueBytes() / 4 / maxDirectBytes { // more than the sockets hold
+		frames = append(frames, random(maxDirectBytes))
+	}
+	for _, frame := range frames {
+		north.Send(south.key, Batches, frame)
+	}
+	close(reading)
+	eventually(t, "all arrive", func() bool { return len(arrived) == len(frames) })
+	for i, frame := range frames {
+		if !bytes.Equal(<-arrived, frame) {
+			t.Fatalf("frame %d differs", i)
+		}
+	}
+}
+
 func TestAFrameSentJustBeforeCloseArrives(t *testing.T) {
 	north, south := pair(t, nil)
 	north.connect(t, south, Control)

@@ -39,9 +39,12 @@ func newRemote(n *Network, key ledger.Key) *remote {
 
 func (r *remote) send(lane Lane, frame []byte) {
 	now := time.Now()
+	link := &r.links[lane]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.links[lane].push(frame, now)
+	if len(frame) > maxDirectBytes || !link.writeNow(frame) {
+		link.push(frame, now)
+	}
 	for i := range r.links {
 		if l := &r.links[i]; l.lane == lane || l.lane.live() && lane.live() {
 			l.use(now)
@@ -76,7 +79,7 @@ func (r *remote) writing() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i := range r.links {
-		if r.links[i].open && r.links[i].bytes > 0 {
+		if r.links[i].open && r.links[i].resting == nil {
 			return true
 		}
 	}

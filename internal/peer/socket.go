@@ -5,7 +5,9 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -33,10 +35,10 @@ func Dial(ctx context.Context, address string) (net.Conn, error) {
 }
 
 // A socket gathers writes beneath TLS, which would make a system call for every record.
+// One goroutine writes at a time.
 type socket struct {
 	net.Conn
 
-	mu      sync.Mutex // TLS may write an alert from the goroutine that reads
 	corked  bool
 	pending *[]byte // nil while it would be empty
 }
@@ -45,22 +47,34 @@ type socket struct {
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // cork holds writes back until there are enough of them, or until uncork.
-func (s *socket) cork() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.corked = true
-}
+func (s *socket) cork() { s.corked = true }
 
 func (s *socket) uncork() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.corked = false
 	return s.flush()
 }
 
+// tryUncork writes what the kernel will take at once, and reports whether that was all.
+func (s *socket) tryUncork() bool {
+	n := writeAtOnce(s.Conn, *s.pending)
+	if *s.pending = slices.Delete(*s.pending, 0, n); len(*s.pending) > 0 {
+		return false
+	}
+	s.corked = false
+	return s.flush() == nil
+}
+
+// writeAtOnce returns how much of b it could write without waiting.
+func writeAtOnce(c net.Conn, b []byte) (n int) {
+	if c, ok := c.(*net.TCPConn); ok {
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { n, _ = syscall.Write(int(fd), b) }) // an error will come again
+		}
+	}
+	return max(n, 0)
+}
+
 func (s *socket) Write(b []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.pending == nil {
 		s.pending = buffers.Get().(*[]byte)
 	}
