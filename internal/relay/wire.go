@@ -57,8 +57,8 @@ type Contact struct {
 // Contacts lists the acceptors that the roster wants, and that may be spoken to.
 func Contacts(roster *state.Roster) []Contact {
 	var contacts []Contact
-	for i := range roster.Members {
-		if m := &roster.Members[i]; m.Acceptor && !roster.IsRevoked(m.Key()) {
+	for _, m := range roster.Acceptors() {
+		if !roster.IsRevoked(m.Key()) {
 			contacts = append(contacts, Contact{m.Key(), m.PeerAddress, m.ClientAddress})
 		}
 	}

@@ -38,23 +38,25 @@ func (f *front) Acceptors() []relay.Contact {
 
 func (f *front) Barred(key ledger.Key) bool { return key == f.key(0) && f.convicted.Load() }
 
-func (n *node) front() *front {
+func (n *node) front(adjust ...func(*server.Config)) *front {
 	credentials := enroltest.Credentials(n, n.authority, enrol.Identity{Name: "front", Hospital: "north", Node: true})
 	n.change(state.Change{Kind: state.Admit, Card: state.Card{Enrolment: *credentials.Enrolment, GatewayOnly: true}})
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
 	f := &front{node: n, address: "https://" + listener.Addr().String(), credentials: credentials}
+	config := server.Config{
+		Credentials: credentials, Lineage: n.leader.Lineage, Gateway: n.gateway.Gateway, Node: f, Watch: f, GatewayOnly: true,
+		Logger: slog.New(slog.DiscardHandler), Monitor: http.NotFoundHandler(),
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	}
+	for _, change := range adjust {
+		change(&config)
+	}
 	var running sync.WaitGroup
 	n.Cleanup(running.Wait)
-	running.Go(func() {
-		_ = server.Serve(n.Context(), listener, server.Config{ // any failure shows in the calls
-			Credentials: credentials, Lineage: n.leader.Lineage, Gateway: n.gateway.Gateway, Node: f, Watch: f, GatewayOnly: true,
-			Logger: slog.New(slog.DiscardHandler), Monitor: http.NotFoundHandler(),
-			Dial: func(ctx context.Context, address string) (net.Conn, error) {
-				return new(net.Dialer).DialContext(ctx, "tcp", address)
-			},
-		})
-	})
+	running.Go(func() { _ = server.Serve(n.Context(), listener, config) }) // any failure shows in the calls
 	return f
 }
 

@@ -12,8 +12,8 @@ import (
 	"example.com/kestrel/internal/api"
 )
 
-// A conduit carries one client's append stream upstream. When an acceptor says
-// that it is leaving, later entries take a new leg while it answers the earlier ones.
+// A conduit carries one client's append stream upstream. To leave an acceptor that is being replaced,
+// or to go home, later entries take a new leg while the old one answers the earlier. Nothing is resent.
 type conduit struct {
 	upstream *upstream
 	replies  chan reply
@@ -56,22 +56,24 @@ func (f forwarder) AppendStream(ctx context.Context, client *appendStream) error
 }
 
 func (c *conduit) open(ctx context.Context) (*leg, error) {
-	return forward(ctx, c.upstream, upstreamPatience, func(ctx context.Context, a *acceptor) (*leg, error) {
-		call, err := a.AppendStream(ctx)
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(ctx, func() { _, _ = call.CloseRequest(), call.CloseResponse() })
-		_, err = call.Receive() // a gateway begins with a sign of life
-		return &leg{call, a}, err
-	})
+	return forward(ctx, c.upstream, upstreamPatience, openLeg)
+}
+
+func openLeg(ctx context.Context, a *acceptor) (*leg, error) {
+	call, err := a.AppendStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _, _ = call.CloseRequest(), call.CloseResponse() })
+	_, err = call.Receive() // a gateway begins with a sign of life
+	return &leg{call, a}, err
 }
 
 // answer returns when every leg has ended, or one has failed. The client then sends again what is unanswered.
 func (c *conduit) answer(ctx context.Context, client *appendStream, last *acceptor) error {
 	silence := time.NewTimer(leaderlessTimeout)
 	defer silence.Stop()
-	err := client.Send(&api.AppendStreamResponse{})
+	err, movedAt := client.Send(&api.AppendStreamResponse{}), time.Now()
 	for legs := 1; err == nil && legs > 0; silence.Reset(leaderlessTimeout) {
 		select {
 		case <-ctx.Done():
@@ -87,11 +89,18 @@ func (c *conduit) answer(ctx context.Context, client *appendStream, last *accept
 			case r.err != nil:
 				err, _ = c.upstream.judge(r.from, r.err)
 			case r.GetLeaving():
-				legs++
+				legs, movedAt = legs+1, time.Now()
 				c.upstream.leave(r.from)
-				go c.move(ctx)
+				go c.moveOn(ctx)
 			default:
 				last, err = r.from, client.Send(r.AppendStreamResponse)
+			}
+			if legs == 1 && r.err == nil && time.Since(movedAt) > c.upstream.awayFor {
+				movedAt = time.Now()
+				if home := c.upstream.home(); home.Contact != last.Contact {
+					legs++
+					go c.moveHome(ctx, home)
+				}
 			}
 		}
 	}
@@ -116,7 +125,7 @@ func (c *conduit) send(ctx context.Context, client *appendStream) {
 		c.closed = err != nil
 		if c.closed {
 			_ = c.leg.CloseRequest() // receive learns of any failure
-		} else if c.upstream.barred(c.leg.to.key) {
+		} else if c.upstream.barred(c.leg.to.Key) {
 			err = errBarred
 			c.post(ctx, reply{from: c.leg.to, err: err})
 		} else {
@@ -130,12 +139,23 @@ func (c *conduit) send(ctx context.Context, client *appendStream) {
 	}
 }
 
-func (c *conduit) move(ctx context.Context) {
-	next, err := c.open(ctx)
-	if err != nil {
+func (c *conduit) moveOn(ctx context.Context) {
+	if next, err := c.open(ctx); err == nil {
+		c.move(ctx, next)
+	} else {
 		c.post(ctx, reply{err: err})
-		return
 	}
+}
+
+func (c *conduit) moveHome(ctx context.Context, home *acceptor) {
+	if next := c.upstream.goHome(ctx, home); next != nil {
+		c.move(ctx, next)
+	} else {
+		c.post(ctx, reply{from: home, err: io.EOF}) // a leg that never began
+	}
+}
+
+func (c *conduit) move(ctx context.Context, next *leg) {
 	c.mu.Lock()
 	_ = c.leg.CloseRequest() // receive learns of any failure
 	c.leg = next

@@ -62,7 +62,7 @@ type Config struct {
 	GatewayOnly bool                                                        // the node holds no log
 	Dial        func(ctx context.Context, address string) (net.Conn, error) // to an acceptor's client port
 
-	stallTimeout time.Duration // for tests
+	stallTimeout, awayFor time.Duration // for tests
 }
 
 // A Node is the consensus core, as far as a server can see it. Only Vouch blocks.
@@ -72,7 +72,7 @@ type Node interface {
 	Vouch(context.Context, ledger.Vouch) error
 	Wake()                        // makes an idle node follow the log for some seconds
 	Heard() func(member int) bool // which replicas are following, by their places in the roster
-	Acceptors() []relay.Contact   // to pass calls on to
+	Acceptors() []relay.Contact   // to pass calls on to; a newcomer is where its leaver was
 }
 
 type server struct {

@@ -1,10 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -21,7 +21,8 @@ import (
 // A node that is relayed to passes appends and barriers on to one acceptor, its
 // upstream. So its writers never wait for the relay, it sends each entry once,
 // and the acceptors make as few batches as if it were not there. A spare does the
-// same with other hospitals' appends. origin.go says whose such a call is.
+// same with other hospitals' appends. home.go says which acceptor, and origin.go
+// whose such a call is.
 
 const (
 	// An upstream is left when it has not answered for this long, which doubles with each one tried.
@@ -29,11 +30,16 @@ const (
 	upstreamPause    = 25 * time.Millisecond // after one that failed
 )
 
-var errBarred = errors.New("its key is revoked or convicted")
+var (
+	errBarred = errors.New("its key is revoked or convicted")
+	errSilent = errors.New("it did not answer")
+)
 
 // An upstream is the way to one acceptor at a time.
 type upstream struct {
 	acceptors func() []relay.Contact
+	rank      func() int
+	awayFor   time.Duration
 	barred    func(ledger.Key) bool
 
 	// Each hospital has a transport, and so a connection of its own. Streams
@@ -43,18 +49,19 @@ type upstream struct {
 
 	mu      sync.Mutex
 	current *acceptor
-	left    string // the last address that failed
+	left    int // how many acceptors, since its home
 }
 
 type acceptor struct {
 	api.LogClient
-	address string
-	key     ledger.Key
+	relay.Contact
 }
 
 func newUpstream(config *Config) *upstream {
 	return &upstream{
 		acceptors: config.Node.Acceptors, barred: config.Watch.Barred,
+		awayFor:      cmp.Or(config.awayFor, awayFor),
+		rank:         func() int { return rankOf(config.Node.Status().Roster, config.Credentials.Key) },
 		newTransport: func() *http.Transport { return newTransport(config) },
 	}
 }
@@ -99,23 +106,25 @@ func (u *upstream) pick() *acceptor {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	all := u.acceptors()
-	if u.current == nil || !slices.ContainsFunc(all, func(c relay.Contact) bool { return c.ClientAddress == u.current.address }) {
-		i := rand.IntN(len(all)) //nolint:gosec // no secret
-		if all[i].ClientAddress == u.left {
-			i = (i + 1) % len(all)
-		}
-		address := all[i].ClientAddress
-		u.current = &acceptor{api.NewLogClient(u, "https://"+address,
-			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes)), address, all[i].Key}
+	if u.current != nil && !slices.Contains(all, u.current.Contact) {
+		u.current, u.left = nil, 0
+	}
+	if u.current == nil {
+		u.current = u.reach(choice(all, u.rank(), u.left))
 	}
 	return u.current
+}
+
+func (u *upstream) reach(contact relay.Contact) *acceptor {
+	return &acceptor{api.NewLogClient(u, "https://"+contact.ClientAddress,
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes)), contact}
 }
 
 func (u *upstream) leave(a *acceptor) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.current == a {
-		u.current, u.left = nil, a.address
+	if u.current != nil && u.current.Contact == a.Contact {
+		u.current, u.left = nil, u.left+1
 	}
 }
 
@@ -129,7 +138,7 @@ func (u *upstream) judge(a *acceptor, err error) (_ error, outcome bool) { //nol
 		return err, true
 	default:
 		u.leave(a)
-		return fmt.Errorf("the acceptor at %s: %v", a.address, err), false //nolint:errorlint // its code is not this node's
+		return fmt.Errorf("the acceptor at %s: %v", a.ClientAddress, err), false //nolint:errorlint // its code is not this node's
 	}
 }
 
@@ -138,25 +147,37 @@ func (u *upstream) judge(a *acceptor, err error) (_ error, outcome bool) { //nol
 func forward[T any](ctx context.Context, u *upstream, patience time.Duration, call func(context.Context, *acceptor) (T, error)) (none T, _ error) {
 	for giveUp := time.Now().Add(max(quorumTimeout, patience)); ; {
 		a := u.pick()
-		try, cancel := context.WithCancel(ctx)
-		timer := time.AfterFunc(min(patience, time.Until(giveUp)), cancel)
 		value, err := none, errBarred
-		if !u.barred(a.key) {
-			value, err = call(try, a)
+		if !u.barred(a.Key) {
+			value, err = within(ctx, min(patience, time.Until(giveUp)), func(ctx context.Context) (T, error) { return call(ctx, a) })
 		}
-		if inTime := timer.Stop(); inTime && err == nil {
-			context.AfterFunc(ctx, cancel)
+		switch {
+		case err == nil:
 			return value, nil
-		} else if !inTime {
-			err, patience = errors.New("it did not answer"), 2*patience
-		}
-		cancel()
-		if ctx.Err() != nil {
+		case ctx.Err() != nil:
 			return none, context.Cause(ctx)
+		case errors.Is(err, errSilent):
+			patience *= 2
 		}
 		if err, outcome := u.judge(a, err); outcome || time.Now().After(giveUp) {
 			return none, err
 		}
 		time.Sleep(upstreamPause)
 	}
+}
+
+// within ends a call that fails, or has not returned in time. Otherwise its context lasts as long as ctx.
+func within[T any](ctx context.Context, patience time.Duration, call func(context.Context) (T, error)) (T, error) {
+	try, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(patience, cancel)
+	value, err := call(try)
+	if !timer.Stop() {
+		err = errSilent
+	}
+	if err != nil {
+		cancel()
+	} else {
+		context.AfterFunc(ctx, cancel)
+	}
+	return value, err
 }

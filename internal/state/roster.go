@@ -93,6 +93,30 @@ func (r *Roster) Keys(want func(*Member) bool) []ledger.Key {
 	return keys
 }
 
+// Acceptors lists the members that should be acceptors, each newcomer where its leaver was.
+func (r *Roster) Acceptors() (acceptors []*Member) {
+	unlisted, successors := map[ledger.Key]*Member{}, map[ledger.Key]ledger.Key{}
+	for i := range r.Members {
+		if m := &r.Members[i]; m.Acceptor {
+			unlisted[m.Key()] = m
+		} else if m.Successor != (ledger.Key{}) {
+			successors[m.Key()] = m.Successor
+		}
+	}
+	for i := 0; len(unlisted) > 0; i++ {
+		key := r.Members[i].Key()
+		for next, ok := successors[key]; ok; next, ok = successors[key] {
+			delete(successors, key)
+			key = next
+		}
+		if m := unlisted[key]; m != nil {
+			acceptors = append(acceptors, m)
+			delete(unlisted, key)
+		}
+	}
+	return acceptors
+}
+
 // Allows reports whether next may follow the present group: it is as large, and
 // each of its nodes is wanted or in that group already. So a leader cannot pick its own.
 func (r *Roster) Allows(next, present ledger.Group, wanted func(*Member) bool) bool {

@@ -152,3 +152,34 @@ func TestNoChangesLoseOrAddAPart(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerIsListedWhereItsLeaverWas(t *testing.T) {
+	c := newClerk()
+	roster := state.New(c.Genesis).Roster
+	for _, step := range []struct {
+		change state.Change
+		want   string
+	}{
+		{c.replace(1, 5), "n5 n2 n3"},
+		{c.release(1), "n5 n2 n3"},
+		{c.replace(5, 4), "n4 n2 n3"},
+		{c.cancel(5), "n5 n2 n3"},
+		{c.release(4), "n5 n2 n3"},
+		{c.replace(2, 4), "n5 n4 n3"},
+	} {
+		var err error
+		if step.change.Warrant != nil {
+			step.change.Warrant.Unseen = roster.Actions.Next()
+		}
+		if roster, err = roster.With(&step.change, ledger.Round{}); err != nil {
+			t.Fatal(err)
+		}
+		var names []string
+		for _, m := range roster.Acceptors() {
+			names = append(names, m.Name())
+		}
+		if got := strings.Join(names, " "); got != step.want {
+			t.Fatalf("the acceptors are %s, want %s", got, step.want)
+		}
+	}
+}
