@@ -34,6 +34,8 @@ type chaosTotals struct {
 	FaultsByKind     map[string]int `json:"faults_by_kind"`
 	LongestStallMS   int64          `json:"longest_stall_ms"`
 	LongestHealingMS int64          `json:"longest_healing_ms"`
+
+	LongestReplicaStallMS int64 `json:"longest_replica_stall_ms,omitempty"`
 }
 
 func chaosCommand() *cobra.Command {
@@ -74,6 +76,7 @@ func chaosCommand() *cobra.Command {
 	flags.IntVar(&options.Acceptors, "acceptors", 0, "3, 5 or 7 (default: by the seed)")
 	flags.Var(&retain, "retain", "how much of the log each node keeps, with the rest in an archive (default: by the seed)")
 	flags.StringSliceVar(&options.Only, "only", nil, "draw only these `kinds` of fault")
+	flags.BoolVar(&options.Relay, "relay", false, "have replicas feed each other, each with clients of its own, and aim many faults at them")
 	flags.StringVar(&options.Story, "story", "", "in place of random faults, one of "+strings.Join(chaos.Stories(), ", "))
 	flags.StringVar(&options.Plant, "plant", "", "build the bug with this `name` into the nodes, to see it caught")
 	return cmd
@@ -140,5 +143,6 @@ func (t *chaosTotals) add(r *chaos.Result) {
 		t.FaultsByKind[kind] += count
 	}
 	t.LongestStallMS = max(t.LongestStallMS, r.LongestStallMS)
+	t.LongestReplicaStallMS = max(t.LongestReplicaStallMS, r.LongestReplicaStallMS)
 	t.LongestHealingMS = max(t.LongestHealingMS, r.LongestHealingMS)
 }

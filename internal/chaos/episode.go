@@ -155,7 +155,7 @@ func (r *run) demandProgress(ctx context.Context, since int64) error {
 			}
 		}
 	}
-	return nil
+	return r.demandWards(ctx, since)
 }
 
 // recover ends every fault, demands progress and health, and renews the budget.

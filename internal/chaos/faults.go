@@ -135,13 +135,16 @@ func (r *run) end(ctx context.Context, f *fault) (err error) {
 	return err
 }
 
-// aim picks up to count of the candidates, favouring the leader and both ends of each replacement.
+// aim picks up to count of the candidates, favouring the leader, both ends of each replacement, and the replicas of a relay run.
 func (r *run) aim(candidates []string, count int) (targets []string) {
 	lots := slices.Concat(candidates, r.budget.members(), slices.Repeat([]string{r.status.Load().Leader}, r.Acceptors+2))
 	for _, c := range r.changes {
 		for _, swap := range c.swaps {
 			lots = append(lots, slices.Repeat([]string{swap.Old, swap.New, swap.New}, 3)...)
 		}
+	}
+	for _, w := range r.wards {
+		lots = append(lots, w.replica, w.replica)
 	}
 	r.rand.Shuffle(len(lots), func(i, j int) { lots[i], lots[j] = lots[j], lots[i] })
 	for _, name := range lots {

@@ -41,6 +41,7 @@ type Options struct {
 	Acceptors int           // 0 leaves it to the seed
 	Retain    int64         // bytes on each node, with the rest in an archive; 0 leaves it to the seed
 	Only      []string      // if not empty, the only kinds of fault to draw
+	Relay     bool          // have replicas feed each other, each with clients of its own, and aim many faults at them
 	Story     string        // if set, one of [Stories], in place of random faults
 	Plant     string        // a bug to build into the nodes
 	OnEvent   func(string)  // if set, hears each line of the timeline
@@ -56,10 +57,11 @@ type Result struct {
 	HalfSent     int            `json:"half_sent"` // entries that were committed, though their gateway reached only some acceptors
 	Audited      int            `json:"audited"`   // committed blocks
 
-	LongestStallMS    int64    `json:"longest_stall_ms"`              // while progress was demanded
-	LongestStallUnder []string `json:"longest_stall_under,omitempty"` // the faults at that time
-	LongestHealingMS  int64    `json:"longest_healing_ms"`            // from the end of all faults to a healthy status
-	Kept              string   `json:"kept,omitempty"`                // the folder that a failed run left
+	LongestStallMS        int64    `json:"longest_stall_ms"`                   // while progress was demanded
+	LongestStallUnder     []string `json:"longest_stall_under,omitempty"`      // the faults at that time
+	LongestReplicaStallMS int64    `json:"longest_replica_stall_ms,omitempty"` // in a relay run, after the log had gone on
+	LongestHealingMS      int64    `json:"longest_healing_ms"`                 // from the end of all faults to a healthy status
+	Kept                  string   `json:"kept,omitempty"`                     // the folder that a failed run left
 }
 
 // errBreach ends a run's faults early. The history says what the breach was.
@@ -78,6 +80,7 @@ type run struct {
 	timeline *os.File
 	began    int64
 	traffic  *traffic
+	wards    []*ward
 	operator *client.Client
 	auditor  *audit.Auditor
 	helpers  sync.WaitGroup
@@ -129,7 +132,11 @@ func (r *run) shape() faults.Options {
 	if r.Retain == 0 {
 		r.Retain = retain
 	}
-	return faults.Options{Acceptors: r.Acceptors, Spares: wantSpares, Replicas: 1, Retain: r.Retain, Archive: r.Retain > 0,
+	replicas := 1
+	if r.Relay {
+		replicas = r.Acceptors + relayedReplicas
+	}
+	return faults.Options{Acceptors: r.Acceptors, Spares: wantSpares, Replicas: replicas, Retain: r.Retain, Archive: r.Retain > 0,
 		ReplaceAfter: stories[r.Story].replaceAfter, Plant: r.Plant}
 }
 
@@ -202,6 +209,7 @@ func (r *run) connect(ctx context.Context) error {
 	for _, name := range r.cluster.Names() {
 		r.traffic.addNode(name)
 	}
+	r.addWards()
 	r.helpers.Go(func() { r.traffic.follow(ctx, &r.followed) })
 	r.helpers.Go(func() { r.watch(ctx) })
 	return nil
