@@ -146,6 +146,14 @@ func (h *History) Holding() paxos.Holding {
 	return holding
 }
 
+// Forget lets go of all that is in memory, here and in the store, only to save time.
+func (h *History) Forget() {
+	h.store.Forget()
+	h.volumes.mu.Lock()
+	defer h.volumes.mu.Unlock()
+	h.volumes.volumes = nil
+}
+
 // Problems says, in sentences, what an operator should know. It is cheap.
 func (h *History) Problems() []string { return h.problems.list() }
 

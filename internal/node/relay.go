@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"maps"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"example.com/kestrel/internal/paxos"
@@ -17,8 +15,6 @@ import (
 const (
 	// A replica takes no more from its parents while this much waits for its disk.
 	maxRelayBacklogBytes = 64 << 20
-	shrinkAfter          = 2 * time.Second
-	shrinkTicks          = 15
 	retakeAfter          = time.Second
 	backlogPoll          = 5 * time.Millisecond
 )
@@ -76,26 +72,6 @@ func (n *node) take(ctx context.Context, from ledger.Key, blocks *paxos.Blocks) 
 		case <-time.After(retakeAfter):
 		case <-ctx.Done():
 			return tip, ctx.Err()
-		}
-	}
-}
-
-// shrink gives memory back when a replica's log has stood still for a moment, and now and then after that.
-func (n *node) shrink(ctx context.Context) {
-	ticker := time.NewTicker(shrinkAfter)
-	defer ticker.Stop()
-	for last, still := ledger.Height(0), 0; ; still++ {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-		if status := n.Status(); !status.Relayed || status.Committed.Height != last {
-			last, still = status.Committed.Height, 0
-		} else if still%shrinkTicks == 1 {
-			n.store.Forget()
-			runtime.GC() // pools of buffers outlast one collection
-			debug.FreeOSMemory()
 		}
 	}
 }

@@ -130,6 +130,9 @@ func (j *journal) roll(next *segmentFile) {
 	j.file, j.offset = next, firstOffset
 }
 
+// shrink lets go of buffers that may have grown large. All that was added must have been synced.
+func (j *journal) shrink() { j.buf, j.events = nil, nil }
+
 func (j *journal) close() {
 	if j.file != nil {
 		j.err = errors.Join(j.err, j.file.Close())

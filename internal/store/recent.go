@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"sort"
+	"time"
 
 	"example.com/kestrel/ledger"
 )
@@ -11,20 +12,23 @@ const (
 	// maxRecentBytes bounds the commits kept in memory for followers and readers near the tip.
 	maxRecentBytes = 32 << 20
 	// A replica keeps more. A child that fell a little behind would otherwise need its disk, and fall further.
+	// It keeps the extra only for a while, so that it takes that much memory only near the peak rate.
 	maxReplicaRecentBytes = 128 << 20
+	maxReplicaRecentAge   = 3 * time.Second
 )
 
 // recent is the newest commits, in order. It has every one that is not yet durable.
 type recent struct {
 	spans    []sizedSpan
 	bytes    int
-	extra    int // bytes allowed beyond maxRecentBytes
+	replica  bool
 	unsynced int // how many of the last spans
 }
 
 type sizedSpan struct {
 	*ledger.Span
 	bytes int
+	added time.Time
 }
 
 func (r *recent) add(span *ledger.Span) {
@@ -32,7 +36,7 @@ func (r *recent) add(span *ledger.Span) {
 	for _, b := range span.Blocks {
 		bytes += blockBytes(b)
 	}
-	r.spans = append(r.spans, sizedSpan{span, bytes})
+	r.spans = append(r.spans, sizedSpan{span, bytes, time.Now()})
 	r.bytes += bytes
 	r.unsynced++
 }
@@ -45,14 +49,25 @@ func (r *recent) synced() {
 
 // trim lets go of durable commits that end at or below dropped, or that are over the bound.
 func (r *recent) trim(dropped ledger.Height) {
-	for len(r.spans) > r.unsynced && (r.bytes > maxRecentBytes+r.extra || r.spans[0].Certificate.Tip.Height <= dropped) {
+	for len(r.spans) > r.unsynced && (r.overfull() || r.spans[0].Certificate.Tip.Height <= dropped) {
 		r.bytes -= r.spans[0].bytes
 		r.spans[0], r.spans = sizedSpan{}, r.spans[1:]
 	}
 }
 
-// Forget lets go of the commits that are in memory only to save reading them.
+func (r *recent) overfull() bool {
+	if r.replica && time.Since(r.spans[0].added) < maxReplicaRecentAge {
+		return r.bytes > maxReplicaRecentBytes
+	}
+	return r.bytes > maxRecentBytes
+}
+
+// Forget lets go of the commits that are in memory only to save reading them, and of the journals' buffers.
 func (s *Store) Forget() {
+	signal(s.hurry) // an unhurried writer drops its buffer after a small write
+	s.filing.Lock()
+	s.fill.shrink()
+	s.filing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.recent.trim(math.MaxUint64)

@@ -99,7 +99,7 @@ func (w *writer) run() {
 			return
 		}
 		if s.unhurried.Load() && g.bytes < lingerBytes {
-			w.journal.buf = nil // it may have grown large, and a quiet replica should be small
+			w.journal.shrink() // a quiet replica should be small
 		}
 		s.backlog.Add(-int64(g.bytes))
 		for _, synced := range g.synced {
@@ -168,10 +168,7 @@ func (w *writer) sync(snapshot *state.Snapshot) error {
 	s := w.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent.extra = 0
-	if s.unhurried.Load() {
-		s.recent.extra = maxReplicaRecentBytes - maxRecentBytes
-	}
+	s.recent.replica = s.unhurried.Load()
 	for i := range events {
 		if s.apply(&events[i]); events[i].kind == kindCommit {
 			s.recent.synced()
