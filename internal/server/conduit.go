@@ -82,6 +82,8 @@ func (c *conduit) answer(ctx context.Context, client *appendStream, last *accept
 			err, _ = c.upstream.judge(last, errors.New("it fell silent"))
 		case r := <-c.replies:
 			switch {
+			case ctx.Err() != nil: // the client has gone, and no acceptor is to blame
+				return context.Cause(ctx)
 			case r.from == nil:
 				err = r.err
 			case errors.Is(r.err, io.EOF):
