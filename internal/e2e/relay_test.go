@@ -129,7 +129,10 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 		return func(to ledger.Key, frame []byte) { network.Send(to, lane, frame) }
 	}
 	liar = relay.New(
-		relay.Config{Lineage: lineage, Read: forge, Wake: func() {}, Send: on(peer.Relay), SendStripe: on(peer.Stripes)},
+		relay.Config{
+			Lineage: lineage, Read: forge, ReadBlock: func(ledger.Height) (*ledger.Block, error) { return nil, errors.ErrUnsupported },
+			Wake: func() {}, Send: on(peer.Relay), SendStripe: on(peer.Stripes),
+		},
 		&paxos.Status{Leader: ledger.Seat{Life: 1}, Committed: ledger.Header{Height: 1 << 30}, Roster: state.New(c.Genesis).Roster})
 	close(ready)
 	return lies

@@ -21,11 +21,11 @@ const (
 
 func (n *node) newRelay(card state.Card) *relay.Relay {
 	return relay.New(relay.Config{
-		Card: card, Lineage: n.lineage, Read: n.store.Read, Learn: n.network.Learn, Wake: n.Wake, Logger: n.log,
+		Card: card, Lineage: n.lineage, Read: n.store.Read, ReadBlock: n.store.ReadBlock, Learn: n.network.Learn, Wake: n.Wake, Logger: n.log,
 		Send: n.relayOn(peer.Relay), SendStripe: n.relayOn(peer.Stripes),
 		Differs: func(height ledger.Height, hash ledger.Hash) bool { return n.watch.Differs(height, hash) },
 		Changed: func() { n.do(n.publish) },
-		Admit:   n.admit, Take: n.take,
+		Admit:   n.admit, Teach: n.teach, Take: n.take,
 	}, n.core.Status())
 }
 
@@ -52,13 +52,23 @@ func (n *node) take(ctx context.Context, from ledger.Key, blocks *paxos.Blocks) 
 	for n.store.Backlog() > maxRelayBacklogBytes && ctx.Err() == nil {
 		time.Sleep(backlogPoll)
 	}
+	return n.inLoop(ctx, func() error { return n.core.Step(from, blocks) })
+}
+
+func (n *node) teach(ctx context.Context, charters []*ledger.Charter, proposals []ledger.Proposal) error {
+	_, err := n.inLoop(ctx, func() error { return n.core.Learn(charters, proposals) })
+	return err
+}
+
+// inLoop runs f in the loop, perhaps more than once, and returns the core's last committed block after it.
+func (n *node) inLoop(ctx context.Context, f func() error) (tip ledger.Tip, err error) {
 	type outcome struct {
 		committed ledger.Header
 		err       error
 	}
 	stepped := make(chan outcome, 1)
 	step := func() {
-		err := n.core.Step(from, blocks)
+		err := f()
 		select {
 		case stepped <- outcome{n.core.Status().Committed, err}:
 		default:

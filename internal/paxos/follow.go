@@ -257,6 +257,15 @@ func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 	return err
 }
 
+// Learn adds the charters that the proposals lead to, so that a relay can check blocks before it has them all.
+func (c *Core) Learn(charters []*ledger.Charter, proposals []ledger.Proposal) error {
+	var named []*ledger.Proposal
+	for i := range proposals {
+		named = append(named, &proposals[i])
+	}
+	return c.chain.learn(c.Lineage.Named(charters, named...)...)
+}
+
 // takeBlocks adds the charters, then the committed blocks, then the pending ones.
 func (c *Core) takeBlocks(m *Blocks) error {
 	var proposals []*ledger.Proposal

@@ -1,10 +1,7 @@
 package relay
 
 import (
-	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/kestrel/internal/state"
@@ -12,239 +9,117 @@ import (
 )
 
 const (
-	pollFor   = 500 * time.Millisecond // how long an ask waits for its blocks
-	childLife = 4 * time.Second        // after its last ask
+	pollFor = 500 * time.Millisecond // how long an ask waits for what it wants
 
-	spanBytes  = 8 << 20   // about the most in one span
-	wholeBytes = 128 << 10 // a smaller span is not worth a second round trip
-	partBytes  = 64 << 10
-	readBytes  = 1 << 20 // of a stripe at a time
+	spanBytes  = 4 << 20   // about the most in one span
+	wholeBytes = 128 << 10 // a smaller span is not worth striping
 
 	// A child further behind than this skips, and backfills at leisure.
 	maxBehindBlocks = 1 << 13
-
-	maxAsks        = 4 * maxSpans // in progress, from one node
-	maxReadsAtOnce = MaxChildren
-
-	// Every node copies the roster for each block that changes it, so newcomers go in together.
-	admitEvery = 100 * time.Millisecond
 )
 
-// A feeder is a node's side of its dealings with its children.
-type feeder struct {
-	reading chan struct{} // a token for each parcel being made
-	answers sync.WaitGroup
-
-	feeding  sync.Mutex
-	closed   bool
-	children map[ledger.Key]child
-	askers   map[ledger.Key]*asker
-	cards    map[ledger.Key]state.Card // to be admitted
-}
-
-type child struct {
-	rank int // its place in the roster
-	seen time.Time
-}
-
-// An asker has asks in progress. They are read for one at a time, so that one
-// which needs the disk does not hold up those that need only the latest blocks.
-type asker struct {
-	asks int
-	turn chan struct{}
-}
-
-func newFeeder() feeder {
-	return feeder{
-		reading:  make(chan struct{}, maxReadsAtOnce),
-		children: map[ledger.Key]child{}, askers: map[ledger.Key]*asker{}, cards: map[ledger.Key]state.Card{},
-	}
-}
-
-// Children lists the replicas that this node feeds.
-func (f *feeder) Children() []ledger.Key {
-	f.feeding.Lock()
-	defer f.feeding.Unlock()
-	f.forgetChildren()
-	return slices.Collect(maps.Keys(f.children))
-}
-
-func (f *feeder) forgetChildren() {
-	maps.DeleteFunc(f.children, func(_ ledger.Key, c child) bool { return time.Since(c.seen) > childLife })
-}
-
-// adopt reports whether there is room for the child. An earlier replica displaces
-// a later one, which has more nodes to turn to.
-func (f *feeder) adopt(key ledger.Key, roster *state.Roster) bool {
-	c, known := f.children[key]
-	if !known {
-		if c.rank = roster.Index(key); c.rank < 0 {
-			c.rank = len(roster.Members) // this node may be the one that is behind
+func (r *Relay) answer(to *asker, a *ask, refused bool) {
+	p := &parcel{ID: a.ID}
+	switch {
+	case len(a.Heights) > 0:
+		if p.Lacks = refused || !r.sendBlocks(to, a.Heights); !p.Lacks {
+			return
 		}
-		if f.forgetChildren(); len(f.children) >= MaxChildren {
-			last := slices.MaxFunc(slices.Collect(maps.Keys(f.children)), func(a, b ledger.Key) int { return f.children[a].rank - f.children[b].rank })
-			if f.children[last].rank <= c.rank {
+	case refused:
+		p.Refused = true
+	case a.From > 0:
+		r.name(p, to, a)
+	}
+	status := r.status.Load()
+	p.Committed, p.Leader, p.HealthyThrough = status.Committed.Height, status.Leader, status.HealthyThrough
+	if a.Card != nil || a.Known.Less(status.Committed.Round) {
+		p.Acceptors = Contacts(status.Roster)
+	}
+	if a.Card != nil {
+		p.Admitted = status.Roster.Has(*a.Card)
+	}
+	r.config.Send(to.key, p.frame())
+}
+
+// await reports whether ready came true within pollFor.
+func (r *Relay) await(ready func() bool) bool {
+	late := time.NewTimer(pollFor)
+	defer late.Stop()
+	return r.window.await(r.stopped, late.C, ready)
+}
+
+func (r *Relay) committed(h ledger.Height) bool { return h <= r.status.Load().Committed.Height }
+
+// sendBlocks sends each block as soon as this node has it, and reports whether it sent all.
+func (r *Relay) sendBlocks(to *asker, heights []ledger.Height) bool {
+	for _, h := range heights {
+		var b *block
+		for sent := to.sent.Load(); !r.await(func() bool { b = r.window.block(h); return b != nil || r.committed(h) }); {
+			if to.sent.Load() == sent {
 				return false
 			}
-			delete(f.children, last)
+			sent = to.sent.Load() // earlier blocks are flowing, and its turn will come
 		}
+		if b == nil {
+			done := r.takeTurn(to)
+			read, err := r.config.ReadBlock(h)
+			if done(); err != nil {
+				return false
+			}
+			b = &block{Block: &state.Block{Block: read}}
+		}
+		r.config.SendStripe(to.key, b.frame())
+		to.sent.Add(1)
 	}
-	f.children[key] = child{c.rank, time.Now()}
 	return true
 }
 
-func (f *feeder) stopFeeding() {
-	f.feeding.Lock()
-	f.closed = true
-	f.feeding.Unlock()
-	f.answers.Wait()
-}
-
-func (r *Relay) onAsk(from ledger.Key, a *ask) error {
-	if a.Card != nil && a.Card.Enrolment.Key != from {
-		return fmt.Errorf("%v shows the card of another", from)
-	}
-	v := r.view.Load()
-	if v.Roster.Released(from) || v.Roster.IsRevoked(from) {
-		return nil
-	}
-	if len(a.Heard) > 0 {
-		r.census.note(from, a.Heard, a.ID != 0)
-	}
-	r.feeding.Lock()
-	defer r.feeding.Unlock()
-	if a.Card != nil && v.Leader == v.Seat {
-		r.admit(*a.Card)
-	}
-	by := r.askers[from]
-	if by == nil {
-		by = &asker{turn: make(chan struct{}, 1)}
-	}
-	if a.ID == 0 || r.closed || by.asks >= maxAsks {
-		return nil
-	}
-	refused := r.config.Card.GatewayOnly || v.Released() || a.Card == nil && !r.adopt(from, v.Roster)
-	if !refused {
-		r.config.Wake()
-	}
-	r.askers[from], by.asks = by, by.asks+1
-	r.answers.Go(func() {
-		r.answer(from, by.turn, a, refused)
-		r.feeding.Lock()
-		defer r.feeding.Unlock()
-		by.asks--
-		if by.asks == 0 {
-			delete(r.askers, from)
-		}
-	})
-	return nil
-}
-
-// admit hands the card to the core, with any others that come within admitEvery.
-// The caller must hold r.feeding.
-func (r *Relay) admit(card state.Card) {
-	if len(r.cards) == 0 {
-		time.AfterFunc(admitEvery, func() {
-			r.feeding.Lock()
-			defer r.feeding.Unlock()
-			r.config.Admit(slices.Collect(maps.Values(r.cards)))
-			clear(r.cards)
-		})
-	}
-	r.cards[card.Enrolment.Key] = card
-}
-
-func (r *Relay) answer(to ledger.Key, turn chan struct{}, a *ask, refused bool) {
-	v, p := r.view.Load(), &parcel{ID: a.ID, Refused: refused}
-	if last := max(a.From, a.Through); !refused && a.From > 0 {
-		if v = r.await(last); v.Committed.Height >= last {
-			turn <- struct{}{}
-			r.reading <- struct{}{}
-			defer func() { _, _ = <-r.reading, <-turn }()
-			v = r.view.Load()
-			if a.Through > 0 {
-				r.stripeParcel(p, a)
-			} else {
-				r.spanParcel(p, a, v)
-			}
-		}
-	}
-	p.Committed, p.Leader, p.HealthyThrough = v.Committed.Height, v.Leader, v.HealthyThrough
-	if a.Card != nil || a.Known != v.Committed.Round {
-		p.Acceptors = Contacts(v.Roster)
-	}
-	if a.Card != nil {
-		p.Admitted = v.Roster.Has(*a.Card)
-	}
-	if a.Through == 0 || len(p.Blocks) == 0 {
-		r.config.Send(to, p.frame())
+// name names the next span once there is one, and puts in its blocks too if it is small.
+func (r *Relay) name(p *parcel, to *asker, a *ask) {
+	var s *span
+	if !r.await(func() bool { s = r.window.join(a.From, spanBytes); return s != nil || r.committed(a.From) }) {
 		return
 	}
-	// A stripe goes a few blocks at a time, so that the child can tell a thin link from a dead parent.
-	for rest := p.Blocks; len(rest) > 0; p.Acceptors = nil {
-		n := 0
-		for bytes := 0; n < len(rest) && bytes < partBytes; n++ {
-			bytes += ledger.Size(rest[n])
-		}
-		p.Blocks, rest = rest[:n], rest[n:]
-		r.config.SendStripe(to, p.frame())
+	status := r.status.Load()
+	canSkip := status.Snapshot != nil && status.Snapshot.Height > a.From
+	if s == nil && (!canSkip || a.Card == nil && status.Committed.Height-a.From <= maxBehindBlocks) {
+		s = r.read(to, a.From, spanBytes)
 	}
-}
-
-// await returns the view once the height is committed, or it is time to answer anyway.
-func (r *Relay) await(height ledger.Height) *view {
-	timer := time.NewTimer(pollFor)
-	defer timer.Stop()
-	v := r.view.Load()
-	for ; v.Committed.Height < height; v = r.view.Load() {
-		select {
-		case <-v.moved:
-		case <-timer.C:
-			return r.view.Load()
-		case <-r.stopped:
-			return v
-		}
+	if s == nil && canSkip && !r.config.Differs(a.From-1, a.After) { // a skip must not cross a fork
+		s, p.Snapshot = r.read(to, status.Snapshot.Height, wholeBytes), status.Snapshot
 	}
-	return v
-}
-
-// spanParcel names the next span, and puts in its blocks too if it is small.
-func (r *Relay) spanParcel(p *parcel, a *ask, v *view) {
-	var span *ledger.Span
-	maxBytes := int(min(a.MaxBytes, spanBytes))
-	canSkip := v.Snapshot != nil && v.Snapshot.Height > a.From
-	if !canSkip || a.Card == nil && v.Committed.Height-a.From <= maxBehindBlocks {
-		span, _ = r.config.Read(a.From, maxBytes)
-	}
-	if span == nil && canSkip && !r.config.Differs(a.From-1, a.After) { // a skip must not cross a fork
-		span, _ = r.config.Read(v.Snapshot.Height, maxBytes)
-		p.Snapshot = v.Snapshot
-	}
-	if span == nil {
+	if s == nil {
 		p.Snapshot, p.Refused = nil, true
 		return
 	}
-	p.Commit, p.Charters = span.Commit(0), r.config.Lineage.Path(span.Blocks[len(span.Blocks)-1].Charter, a.Known)
-	if ledger.Size(span) <= wholeBytes {
-		for _, b := range span.Blocks {
-			p.Blocks = append(p.Blocks, &state.Block{Block: b})
+	last := &s.Proposals[len(s.Proposals)-1]
+	p.Commit, p.Bytes, p.More = s.Commit, uint64(s.bytes), r.reached().Height > last.Height
+	p.Charters = r.config.Lineage.Path(last.Charter, a.Known)
+	// The child's other parents may have skipped further, and so lack the blocks of this snapshot.
+	if (s.bytes <= wholeBytes || p.Snapshot != nil) && !slices.Contains(s.blocks, nil) {
+		for _, b := range s.blocks {
+			p.Blocks = append(p.Blocks, b.Block)
 		}
 	}
 }
 
-// stripeParcel puts in what the disk has of it. A child that gets too little turns elsewhere.
-func (r *Relay) stripeParcel(p *parcel, a *ask) {
-	// Spans end at certificates, and this node's are not the guide's.
-	for from, bytes := a.From, 0; from <= a.Through && bytes < 2*spanBytes; {
-		span, err := r.config.Read(from, readBytes)
-		if err != nil {
-			return
-		}
-		for _, b := range span.Blocks {
-			if b.Height <= a.Through {
-				p.Blocks, bytes = append(p.Blocks, &state.Block{Block: b}), bytes+ledger.Size(b)
-			}
-		}
-		from = span.Certificate.Tip.Height + 1
+// read returns committed blocks, or nil.
+func (r *Relay) read(to *asker, from ledger.Height, maxBytes int) *span {
+	defer r.takeTurn(to)()
+	read, err := r.config.Read(from, maxBytes)
+	if err != nil {
+		return nil
 	}
+	s := &span{Commit: read.Commit(0), bytes: ledger.Size(read)}
+	for _, b := range read.Blocks {
+		s.blocks = append(s.blocks, &block{Block: &state.Block{Block: b}})
+	}
+	return s
+}
+
+// takeTurn waits until the disk may be read for the asker.
+func (r *Relay) takeTurn(to *asker) (done func()) {
+	to.turn <- struct{}{}
+	r.reading <- struct{}{}
+	return func() { _, _ = <-r.reading, <-to.turn }
 }

@@ -5,182 +5,165 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/paxos"
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	tickEvery  = pollFor + busyTick    // so that an idle guide's answers leave the timer nothing to do
-	busyTick   = 50 * time.Millisecond // while a parent is in doubt
-	gatherTick = 20 * time.Millisecond // while stripes are awaited
+	idleTick = pollFor + 50*time.Millisecond // so that an idle guide's answers leave the timer nothing to do
+	busyTick = 20 * time.Millisecond         // while blocks are awaited, or a parent is in doubt
+	maxPause = 50 * time.Millisecond         // of this process, that counts against its parents
 
-	glanceEvery  = time.Second
-	suspectAfter = 150 * time.Millisecond // without a span from the guide; then it glances at every parent
-	newsLife     = 2 * time.Second
+	newsLife = 2 * time.Second
 )
 
 // A follower takes the log from parents. It belongs to one goroutine.
 type follower struct {
 	*Relay
-	status *view
-	wall   time.Time
-	now    time.Duration // since the start, less any pauses
+	parentage
+	status *paxos.Status
+	now    time.Duration // since long before the start, less any pauses
 	lastID uint64
 
-	parentage
-	gathering
+	namedAt  time.Duration          // when the window last took a span
+	filledAt time.Duration          // when it last took a block, or lacked none
+	usual    [stripes]time.Duration // from when a block is named until it comes
 
 	latest    News
-	guidedAt  time.Duration // when latest came
-	touchedAt time.Duration // when any parent last answered
 	admitted  bool          // by the guide's word
-	glanceAt  time.Duration
-	glances   int
-	suspected time.Duration // the spanAt after which it last glanced at every parent
+	guidedAt  time.Duration // when those came
+	touchedAt time.Duration // when any parent last answered
 	reportAt  time.Duration
 }
 
-// An arrival is a parcel, or the reason why a frame was none.
+// An arrival is a parcel, the height of a block, or what was wrong with either.
 type arrival struct {
-	from ledger.Key
-	*parcel
-	bytes int
-	err   error
+	from   ledger.Key
+	parcel *parcel
+	height ledger.Height
+	in     *span // that was missing the block, or nil
+	err    error
 }
 
 func newFollower(r *Relay) *follower {
 	// An answer to an earlier life must match no ask of this one.
-	f := &follower{Relay: r, wall: time.Now(), now: time.Hour, lastID: uint64(r.view.Load().Seat.Life) >> 1}
-	f.patience, f.shunned = leastPatience, map[ledger.Key]time.Duration{}
+	f := &follower{Relay: r, status: r.status.Load(), now: time.Hour}
+	f.lastID, f.parents = uint64(f.status.Seat.Life)>>1, map[ledger.Key]*parent{}
 	return f
 }
 
 func (f *follower) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for wait := time.Duration(0); ; {
-		var next *arrival
+	for wall, wait := time.Now(), time.Duration(0); ; {
+		var arrived []arrival
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-		case a := <-f.parcels:
-			next = &a
+		case a := <-f.arrivals:
+			arrived = append(arrived, a)
+		}
+		for range len(f.arrivals) { // no parent is late whose answer is here
+			arrived = append(arrived, <-f.arrivals)
 		}
 		// The clock stands still while the process does, so that a node that was
 		// starved or paused does not blame its parents.
-		f.now, f.wall, f.status = f.now+min(time.Since(f.wall), wait+busyTick), time.Now(), f.view.Load()
-		if next != nil {
-			f.onArrival(next)
+		f.now, wall, f.status = f.now+min(time.Since(wall), wait+maxPause), time.Now(), f.Relay.status.Load()
+		for i := range arrived {
+			f.onArrival(ctx, &arrived[i])
 		}
-		if len(f.parcels) == 0 || f.now > f.judgedAt+tickEvery { // no parent is late whose answer is here
-			wait = f.step(ctx)
-			timer.Reset(wait)
-		}
+		wait = f.step()
+		timer.Reset(wait)
 	}
 }
 
 // step does what is due, and says how long it may be until the next.
-func (f *follower) step(ctx context.Context) time.Duration {
+func (f *follower) step() time.Duration {
 	defer f.announce()
 	f.report()
 	if !f.status.Relayed {
-		f.parents, f.gathering, f.judgedAt = nil, gathering{}, f.now
-		return tickEvery
+		if len(f.parents) > 0 {
+			f.parentage = parentage{parents: map[ledger.Key]*parent{}}
+			f.window.empty()
+		}
+		return idleTick
 	}
-	f.deliver(ctx)
 	f.judge()
 	f.choose()
-	if len(f.parents) == 0 {
-		return busyTick
-	}
-	f.glance()
-	if f.config.Card.GatewayOnly {
-		return tickEvery
-	}
-	wait := f.askGuide()
-	switch f.askStripes(); {
-	case len(f.spans) > 0:
-		return min(wait, gatherTick)
-	case f.outrun() || slices.ContainsFunc(f.parents[min(1, len(f.parents)):], func(p *parent) bool { return p.owesSince > 0 }):
+	wait := f.askNames() - f.now
+	if f.askBlocks() || f.window.full() || f.guide() == nil || slices.ContainsFunc(f.namers, func(p *parent) bool { return !f.proven(p) }) {
 		return min(wait, busyTick)
-	case f.suspected != f.spanAt:
-		return min(wait, f.spanAt+suspectAfter-f.now)
 	}
 	return wait
 }
 
-func (f *follower) onArrival(a *arrival) {
-	p := f.parent(a.from)
-	if p == nil {
+func (f *follower) onArrival(ctx context.Context, a *arrival) {
+	p := f.parents[a.from]
+	switch {
+	case p == nil:
 		return
-	}
-	if a.err != nil {
+	case a.err != nil:
 		f.leave(p, "it sent something wrong", "err", a.err)
 		return
+	case p.silent:
+		p.silent, p.shunnedTil = false, 0
 	}
-	f.touchedAt = f.now
-	if len(a.Acceptors) > 0 && !slices.Equal(a.Acceptors, f.latest.Acceptors) && a.Committed >= f.status.Committed.Height {
-		f.latest.Acceptors, f.candidates = a.Acceptors, nil
-		for _, contact := range a.Acceptors {
+	p.heardAt, f.touchedAt = f.now, f.now
+	if a.parcel == nil {
+		f.onBlock(p, a.height, a.in)
+		return
+	}
+	f.onNews(p, a.parcel)
+	switch {
+	case a.parcel.Refused:
+		f.leave(p, "it is full, or has nothing to give")
+	case a.parcel.Lacks:
+		p.rest(f.now)
+	default:
+		f.onNames(ctx, p, a.parcel)
+	}
+}
+
+// onNews takes what every parcel says of the cluster.
+func (f *follower) onNews(p *parent, news *parcel) {
+	if len(news.Acceptors) > 0 && !slices.Equal(news.Acceptors, f.latest.Acceptors) && news.Committed >= f.status.Committed.Height {
+		f.latest.Acceptors, f.planned = news.Acceptors, false
+		for _, contact := range news.Acceptors {
 			if f.status.Roster.Member(contact.Key) == nil {
 				f.config.Learn(contact.Key, contact.PeerAddress)
 			}
 		}
 	}
-	if a.Refused {
-		f.leave(p, "it is full, or has nothing to give")
-		return
+	if news.Leader != (ledger.Seat{}) {
+		p.unledSince = 0
+	} else if p.unledSince == 0 {
+		p.unledSince = f.now
 	}
-	f.hear(p, a.parcel)
-	if p == f.parents[0] {
-		f.latest.Leader, f.latest.HealthyThrough, f.latest.Committed = a.Leader, a.HealthyThrough, a.Committed
-		f.admitted, f.guidedAt = a.Admitted, f.now
-	}
-	if a.ID != 0 && a.ID == f.asked.ID && p == f.parents[0] {
-		f.onSpan(a)
-	} else {
-		f.onStripe(p, a.Blocks)
+	if p == f.guide() && !news.Refused {
+		f.latest.Leader, f.latest.HealthyThrough, f.latest.Committed = news.Leader, news.HealthyThrough, news.Committed
+		f.admitted, f.guidedAt = news.Admitted, f.now
 	}
 }
 
-// guest reports whether the plan has no place for this node, as far as it knows.
-func (f *follower) guest() bool { return f.config.Card.GatewayOnly || f.rank < 0 }
-
-// ask completes an ask, and sends it.
-func (f *follower) ask(p *parent, a ask) ask {
+// ask completes an ask, sends it, and returns its ID.
+func (f *follower) ask(p *parent, a ask) uint64 {
 	f.lastID++
-	a.ID, a.Known = f.lastID, f.reached().Round
+	a.ID, a.Known, a.Rank = f.lastID, f.reached().Round, uint64(f.rank)
 	if f.guest() {
 		a.Card = &f.config.Card
 	}
-	if p.owesSince == 0 {
-		p.owesSince = f.now
-	}
 	f.config.Send(p.key, a.frame())
-	return a
+	return a.ID
 }
 
-// glance asks the other parents, in turn, how far they have got. That shows up a
-// guide that holds blocks back, and a dead parent before it is needed.
-func (f *follower) glance() {
-	others := f.parents[1:]
-	if f.config.Card.GatewayOnly {
-		others = f.parents
+// heard returns this node's part of the census.
+func (f *follower) heard() bitmap {
+	if f.guest() {
+		return f.census.below()
 	}
-	due := f.now >= f.glanceAt
-	suspect := f.now >= f.spanAt+suspectAfter && f.suspected != f.spanAt
-	if due {
-		f.glanceAt, f.glances = f.now+glanceEvery, f.glances+1
-	}
-	if suspect {
-		f.suspected = f.spanAt
-	}
-	for i, p := range others {
-		if p.owesSince == 0 && (!p.proven || suspect || p.staleSince > 0 && f.now > p.heardAt+markEvery || due && i == f.glances%len(others)) {
-			f.ask(p, ask{})
-		}
-	}
+	return f.census.below().with(f.member)
 }
 
 // report passes on what no parent can: a guest's card to the leader, or a census
@@ -206,22 +189,23 @@ func (f *follower) report() {
 // announce shows the rest of the node what has changed.
 func (f *follower) announce() {
 	news := f.latest
-	if news.InTouch = f.now < f.touchedAt+newsLife; f.now > f.guidedAt+newsLife+f.patience-leastPatience {
+	if news.InTouch = f.now < f.touchedAt+newsLife; f.now > f.guidedAt+max(newsLife, f.patience()) {
 		news.Leader, news.HealthyThrough = ledger.Seat{}, 0
 	}
 	if f.news.Swap(&news).Leader != news.Leader {
 		f.config.Changed()
 	}
-	if !slices.EqualFunc(f.parents, f.Parents(), func(p *parent, key ledger.Key) bool { return p.key == key }) {
-		var keys []ledger.Key
-		for _, p := range f.parents {
-			keys = append(keys, p.key)
+	var keys []ledger.Key
+	if guide := f.guide(); guide != nil {
+		keys = append(keys, guide.key)
+		for stripe := range stripes {
+			for p := range f.available(stripe) {
+				if !slices.Contains(keys, p.key) {
+					keys = append(keys, p.key)
+				}
+				break
+			}
 		}
-		f.chosen.Store(&keys)
 	}
-}
-
-// sameMembers reports whether two rosters share their list, as they do when only retention has moved.
-func sameMembers(a, b *state.Roster) bool {
-	return a != nil && len(a.Members) == len(b.Members) && &a.Members[0] == &b.Members[0]
+	f.chosen.Store(&keys)
 }

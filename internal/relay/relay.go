@@ -1,18 +1,20 @@
 // Package relay carries the committed log from the acceptors to any number of
 // replicas, by way of each other. docs/scale.md describes it.
 //
-// Every replica works out its parents from the roster (plan.go). It asks one of
-// them, its guide, what comes next. A small span comes whole. Of a large one the
-// guide sends the headers and the certificate (gather.go), and the blocks come in
-// stripes from all the parents (stripes.go). A parent that fails is left for the
-// next in the plan (parents.go).
+// The log travels in three stripes, each down a tree of its own, and a replica passes on
+// only one (plan.go). Its parent for that one is its guide, which names each span with its
+// headers and certificate (names.go). A small span comes whole. The blocks of a large
+// one are asked of the parent for each stripe, or of a standby if that is behind (stripes.go).
+// They wait in a window until the core can take them (window.go), and children are fed
+// from there or from the disk (feed.go). A parent that fails is left for the next (parents.go).
 //
-// Nothing here bears on safety. The core checks each span before it commits it,
-// and a node passes on only what its own core has committed (feed.go).
+// Nothing here bears on safety: the core checks each span before it commits it. A node passes
+// on only what a certificate shows to be committed, so that it is not left for another's lie.
 package relay
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -24,8 +26,8 @@ import (
 )
 
 const (
-	maxWaitingParcels = 32
-	maxSeeds          = 64
+	maxArrivals = 64
+	maxSeeds    = 64
 )
 
 // Config is what a relay needs of its node.
@@ -41,33 +43,33 @@ type Config struct {
 	Changed func()             // the news has another leader; never blocks
 	Logger  *slog.Logger
 
+	// ReadBlock returns one committed block, and reads no others from the disk.
+	ReadBlock func(ledger.Height) (*ledger.Block, error)
+
 	// SendStripe is Send by another connection, so that word of the next span does not wait behind the last.
 	SendStripe func(to ledger.Key, frame []byte)
 
+	// Teach has the core add to the lineage those of the charters that the proposals lead to.
+	Teach func(ctx context.Context, charters []*ledger.Charter, proposals []ledger.Proposal) error
 	// Take has the core check and commit blocks, and returns how far it has then got.
 	Take func(ctx context.Context, from ledger.Key, blocks *paxos.Blocks) (ledger.Tip, error)
 }
 
 // A Relay is one node's part in relaying. It is safe for concurrent use.
 type Relay struct {
-	config  Config
-	self    ledger.Key
-	view    atomic.Pointer[view]
-	news    atomic.Pointer[News]
-	chosen  atomic.Pointer[[]ledger.Key]
-	parcels chan arrival
-	stopped chan struct{}
-	census  census
+	config   Config
+	self     ledger.Key
+	status   atomic.Pointer[paxos.Status]
+	news     atomic.Pointer[News]
+	chosen   atomic.Pointer[[]ledger.Key]
+	arrivals chan arrival
+	stopped  chan struct{}
+	census   census
+	window   window
 	feeder
 
 	mu    sync.Mutex
 	seeds []ledger.Key
-}
-
-// A view is the core's status, and a way to wait for a later commit.
-type view struct {
-	*paxos.Status
-	moved chan struct{}
 }
 
 // News is what a node that the leader does not speak to has heard from its guide.
@@ -83,9 +85,9 @@ type News struct {
 func New(config Config, status *paxos.Status) *Relay {
 	r := &Relay{
 		config: config, self: config.Card.Enrolment.Key, feeder: newFeeder(),
-		parcels: make(chan arrival, maxWaitingParcels), stopped: make(chan struct{}),
+		arrivals: make(chan arrival, maxArrivals), window: window{changed: make(chan struct{})}, stopped: make(chan struct{}),
 	}
-	r.view.Store(&view{status, make(chan struct{})})
+	r.status.Store(status)
 	r.news.Store(new(News))
 	r.chosen.Store(new([]ledger.Key))
 	return r
@@ -94,13 +96,9 @@ func New(config Config, status *paxos.Status) *Relay {
 // Publish tells the relay of the core's status. Its commits must be readable.
 // Calls must not overlap.
 func (r *Relay) Publish(status *paxos.Status) {
-	old := r.view.Load()
-	if status.Committed.Height == old.Committed.Height {
-		r.view.Store(&view{status, old.moved})
-		return
+	if old := r.status.Swap(status); status.Committed.Height != old.Committed.Height {
+		r.window.change(func() {})
 	}
-	r.view.Store(&view{status, make(chan struct{})})
-	close(old.moved)
 }
 
 // News returns the latest. It must not be changed.
@@ -131,20 +129,36 @@ func (r *Relay) introduced() []ledger.Key {
 // Receive takes a frame from another node's relay, and keeps it. It hashes every
 // payload, so it should run on the connection's goroutine.
 func (r *Relay) Receive(from ledger.Key, frame []byte) error {
-	a, p, err := decode(frame)
-	if a != nil {
-		return r.onAsk(from, a)
+	m, err := decode(frame)
+	if err != nil {
+		r.arrive(arrival{from: from, err: err})
+		return fmt.Errorf("relay frame: %w", err)
 	}
+	switch m := m.(type) {
+	case *ask:
+		return r.onAsk(from, m)
+	case *parcel:
+		r.arrive(arrival{from: from, parcel: m})
+	case *block:
+		in, err := r.window.put(m)
+		r.arrive(arrival{from: from, height: m.Height, in: in, err: err})
+	}
+	return nil
+}
+
+func (r *Relay) arrive(a arrival) {
 	select {
-	case r.parcels <- arrival{from, p, len(frame), err}:
+	case r.arrivals <- a:
 	case <-r.stopped:
 	}
-	return err
 }
 
 // Run follows the log whenever the core leaves that to the relay, until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
-	defer r.stopFeeding()
-	defer close(r.stopped)
+	var delivering sync.WaitGroup
+	delivering.Go(func() { r.deliver(ctx) })
 	newFollower(r).run(ctx)
+	close(r.stopped)
+	delivering.Wait()
+	r.stopFeeding()
 }

@@ -65,7 +65,7 @@ func TestNoLinkCarriesTheWholeLog(t *testing.T) {
 			}
 		})
 		for m, bytes := range sent {
-			if times := float64(bytes) / float64(whole); times > 2.1 || !m.card.Replica && times > 1.1 {
+			if times := float64(bytes) / float64(whole); times > 1.1 {
 				t.Errorf("%s sent the log %.1f times", m.card.Enrolment.Name, times)
 			}
 		}
@@ -118,7 +118,7 @@ func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
 		})
 		w.pass(shunFor + childLife + 4*time.Second)
 		for _, m := range w.nodes[:worldAcceptors] {
-			if n := len(m.Children()); n != acceptorRoom {
+			if n := len(m.Children()); n != roots*stripes/worldAcceptors {
 				t.Errorf("%s has %d children, long after the plan's parents came back", m.card.Enrolment.Name, n)
 			}
 		}
@@ -173,23 +173,32 @@ func TestPlanIsBoundedShallowAndLocal(t *testing.T) {
 	for _, sites := range []int{1, 4, 60, 1000} {
 		site := func(i int) string { return fmt.Sprint("site-", i%sites) }
 		roster := withReplicas(ledgertest.New(1, 7, 2), 1000, site)
-		children, depth, deepest, foreign := map[ledger.Key]int{}, map[ledger.Key]int{}, 0, 0
-		Plan(roster, func(replica ledger.Key, parents []ledger.Key) bool {
-			if distinct := slices.Compact(slices.SortedFunc(slices.Values(parents), ledger.Key.Compare)); len(distinct) != stripes {
+		plan := newPlan(roster)
+		children, deepest, foreign := map[ledger.Key]int{}, 0, 0
+		if len(plan.parents) != 1000 {
+			t.Fatalf("%d replicas have parents", len(plan.parents))
+		}
+		for replica, parents := range plan.parents {
+			if distinct := slices.Compact(slices.SortedFunc(slices.Values(parents[:]), ledger.Key.Compare)); len(distinct) != stripes {
 				t.Fatalf("%s has parents %v", roster.NameOf(replica), parents)
 			}
-			for _, p := range parents {
+			for stripe, p := range parents {
 				m := roster.Member(p)
-				if children[p]++; children[p] > replicaRoom || m.Acceptor && children[p] > acceptorRoom || roster.Index(p) >= roster.Index(replica) {
+				if children[p]++; children[p] > stripes {
 					t.Fatalf("%s is child %d of %s", roster.NameOf(replica), children[p], m.Name())
 				}
-				if depth[replica] = max(depth[replica], depth[p]+1); m.Site != roster.Member(replica).Site {
+				if m.Site != roster.Member(replica).Site {
 					foreign++
 				}
+				depth := 1
+				for ; roster.Member(p).Replica; p = plan.parents[p][stripe] {
+					if depth++; depth > len(plan.parents) {
+						t.Fatalf("stripe %d of %s goes round in a circle", stripe, roster.NameOf(replica))
+					}
+				}
+				deepest = max(deepest, depth)
 			}
-			deepest = max(deepest, depth[replica])
-			return true
-		})
+		}
 		t.Logf("%d sites: %d hops at most, %d links between sites", sites, deepest, foreign)
 		if deepest > 14 || foreign > 4*stripes*sites { // the log enters a site a few times, however large it is
 			t.Errorf("%d sites: that is too many", sites)
@@ -199,12 +208,12 @@ func TestPlanIsBoundedShallowAndLocal(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	log := ledgertest.New(1, 3, 0)
-	block := log.Append("5 mg")
-	f.Add((&ask{ID: 1, From: 2, Through: 3, Card: &state.Card{}, Heard: bitmap{7}}).frame())
-	f.Add((&parcel{Charters: log.Charters, Commit: *log.Commit(2, 2), Blocks: []*state.Block{block}, Acceptors: Contacts(log.State.Roster)}).frame())
+	b := log.Append("5 mg")
+	f.Add((&block{Block: b}).frame())
+	f.Add((&ask{ID: 1, From: 2, Heights: []ledger.Height{3}, Card: &state.Card{}, Heard: bitmap{7}}).frame())
+	f.Add((&parcel{Charters: log.Charters, Commit: *log.Commit(2, 2), Blocks: []*state.Block{b}, Acceptors: Contacts(log.State.Roster)}).frame())
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		a, p, _ := decode(frame)
-		if a != nil && !slices.Equal(a.frame(), frame) || p != nil && !slices.Equal(p.frame(), frame) {
+		if m, err := decode(frame); err == nil && !slices.Equal(m.(interface{ frame() []byte }).frame(), frame) {
 			t.Error("a frame has two encodings")
 		}
 	})

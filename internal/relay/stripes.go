@@ -1,118 +1,157 @@
 package relay
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
 
-// A stripe is consecutive blocks of a span, to be had from one parent.
-type stripe struct {
-	from, through ledger.Height
+const (
+	// A stripe is asked of its parent, and of one standby when that is behind.
+	sourcesAtOnce = 2
 
-	of      *parent // nil until it is asked for
-	askedAt time.Duration
-	asks    int
+	// A block is late when it has taken lateFactor times the usual wait, and at least leastLate.
+	lateFactor = 2
+	leastLate  = 100 * time.Millisecond
+	// A parent that owes a late block, or one as old as this, is behind.
+	mostOwed = 150 * time.Millisecond
+	// The usual wait is a mean over about this many blocks.
+	usualBlocks = 8
+
+	restFor = 2 * time.Second
+
+	// The window is dropped when no block has come for this many times the follower's patience.
+	// Retention may have passed them, and the guide will then offer a snapshot.
+	giveUpFactor = 2
+)
+
+// stripeOf deals the blocks out in turn. All must agree on it, or they could wait for each other.
+func stripeOf(h ledger.Height) int { return int(h % stripes) }
+
+// A serving is a parent's part in sending blocks.
+type serving struct {
+	owed     map[ledger.Height]time.Duration // when each was asked for
+	servedAt time.Duration                   // when it last sent one
+	restsTil time.Duration                   // it has lacked some, and is asked for none before then
 }
 
-// cut divides what the span lacks into stripes with about as many entries each.
-func (s *span) cut() {
-	proposals := s.Commit.Proposals
-	var total, done uint64
-	for i := range proposals {
-		total += weight(&proposals[i])
+func (s *serving) rest(now time.Duration) {
+	clear(s.owed)
+	s.restsTil = now + restFor
+}
+
+// owesSince returns when the oldest block that it owes was asked for, or else now.
+func (s *serving) owesSince(now time.Duration) time.Duration {
+	for at := range maps.Values(s.owed) {
+		now = min(now, at)
 	}
-	for i := range proposals {
-		p := &proposals[i]
-		if n := len(s.stripes); n == 0 || n < stripes && (done+weight(p)/2)*stripes > total*uint64(n) {
-			s.stripes = append(s.stripes, &stripe{from: p.Height})
-		}
-		s.stripes[len(s.stripes)-1].through, done = p.Height, done+weight(p)
-	}
-	s.stripes = slices.DeleteFunc(s.stripes, s.has)
+	return now
 }
 
-// weight is a block's share of a span. It is never 0, so that empty blocks are shared out too.
-func weight(p *ledger.Proposal) uint64 { return p.Count + 1 }
-
-func (s *span) has(st *stripe) bool {
-	first := s.Commit.Proposals[0].Height
-	return !slices.Contains(s.blocks[st.from-first:st.through-first+1], nil)
+// stalledFor returns how long it has owed blocks and sent none.
+func (s *serving) stalledFor(now time.Duration) time.Duration {
+	return now - max(s.owesSince(now), s.servedAt)
 }
 
-// askStripes asks for each new stripe, and asks again for any that is late. In
-// the end the guide must send it, for only the guide has said that it exists.
-func (f *follower) askStripes() {
-	guide := f.parents[0]
-	for _, s := range f.spans {
-		for _, st := range s.stripes {
-			switch {
-			case !slices.Contains(f.parents, st.of):
-				f.askStripe(st, f.leastBusy(f.parents))
-			case st.of != guide:
-				if f.late(st, guide) {
-					st.of.lateSince = cmp.Or(st.of.lateSince, f.now)
-					f.askStripe(st, guide)
-				}
-			case f.waited(st) > f.patience:
-				f.leave(guide, "it does not send the blocks that it named")
-				f.expect(f.patience * 3 / 2)
-				return
-			case st.asks == 1:
-				if other := f.leastBusy(f.parents[1:]); other != guide && f.late(st, other) {
-					f.askStripe(st, other)
-				}
-			}
+// askBlocks sees that each missing block is on its way, and reports whether there are any.
+func (f *follower) askBlocks() (waiting bool) {
+	for stripe, heights := range f.window.missing() {
+		if len(heights) > 0 {
+			f.askStripe(stripe, heights)
+			waiting = true
 		}
 	}
+	if !waiting {
+		f.filledAt = f.now
+	} else if f.now > f.filledAt+giveUpFactor*f.patience() {
+		f.window.empty()
+	}
+	return waiting
 }
 
-// waited counts from when the stripe's turn came, for a parent sends one thing at a time.
-func (f *follower) waited(st *stripe) time.Duration { return f.now - max(st.askedAt, st.of.usefulAt) }
-
-// late reports whether to ask another parent. One with nothing to send is asked
-// sooner: as soon as the wait is well beyond the usual.
-func (f *follower) late(st *stripe, other *parent) bool {
-	waited := f.waited(st)
-	return waited > f.patience/4 || waited > max(3*f.usual, f.patience/16) && f.owed(other) == 0
-}
-
-func (f *follower) askStripe(st *stripe, of *parent) {
-	f.ask(of, ask{From: st.from, Through: st.through})
-	st.of, st.askedAt, st.asks, of.lastStripe = of, f.now, st.asks+1, f.lastID
-}
-
-func (f *follower) owed(p *parent) (stripes int) {
-	for _, s := range f.spans {
-		for _, st := range s.stripes {
-			if st.of == p {
-				stripes++
-			}
+// askStripe asks the first source that is not behind, so a slow parent is given only
+// what it can send. Only the blocks of one that has stalled are asked for twice.
+func (f *follower) askStripe(stripe int, heights []ledger.Height) {
+	sources, late := f.sources(stripe), f.late(stripe)
+	if len(sources) == 0 {
+		return
+	}
+	var best *parent
+	if i := slices.IndexFunc(sources, func(p *parent) bool { return f.now-p.owesSince(f.now) <= min(late, mostOwed) }); i >= 0 {
+		best = sources[i]
+	}
+	for _, p := range sources {
+		if best == nil || p == best || p.stalledFor(f.now) <= late {
+			heights = slices.DeleteFunc(heights, func(h ledger.Height) bool { return p.owed[h] > 0 })
 		}
 	}
-	return stripes
-}
-
-// leastBusy picks the parent that owes the fewest stripes, or else the guide. Equals take
-// turns, so sound parents share the log evenly, and a slow one is given only what it can send.
-func (f *follower) leastBusy(among []*parent) *parent {
-	fit := slices.DeleteFunc(slices.Clone(among), func(p *parent) bool {
-		return !p.proven || p.staleSince > 0 && p != f.parents[0] || p.lateSince > 0 && p.owesSince > 0 // one that was late gets one at a time
-	})
-	if len(fit) == 0 {
-		return f.parents[0]
+	if len(heights) == 0 {
+		return
 	}
-	return slices.MinFunc(fit, func(a, b *parent) int { return cmp.Or(f.owed(a)-f.owed(b), cmp.Compare(a.lastStripe, b.lastStripe)) })
+	if best == nil {
+		best = slices.MinFunc(sources, func(a, b *parent) int { return len(a.owed) - len(b.owed) })
+	}
+	if !f.proven(best) && len(best.owed) == 0 {
+		f.ask(best, ask{}) // the blocks may be a while, and a glance shows that it lives
+	}
+	for some := range slices.Chunk(heights, maxAskHeights) {
+		f.ask(best, ask{Stripe: uint8(stripe), Heights: some})
+	}
+	for _, h := range heights {
+		best.owed[h] = f.now
+	}
 }
 
-// onStripe takes blocks from any parent, even one that was given up on.
-func (f *follower) onStripe(from *parent, blocks []*state.Block) {
-	for _, s := range f.spans {
-		if s.add(blocks) {
-			s.stripes, from.usefulAt, from.lateSince = slices.DeleteFunc(s.stripes, s.has), f.now, 0
+// sources returns the first few parents that may be asked for a stripe. The guide
+// comes last, since it will have all that it names.
+func (f *follower) sources(stripe int) (sources []*parent) {
+	var resting []*parent
+	consider := func(p *parent) {
+		if f.now < p.restsTil {
+			resting = append(resting, p)
+		} else if !slices.Contains(sources, p) {
+			sources = append(sources, p)
 		}
+	}
+	for p := range f.available(stripe) {
+		if consider(p); len(sources) == sourcesAtOnce || f.guest() {
+			break
+		}
+	}
+	if guide := f.guide(); guide != nil && len(sources) < sourcesAtOnce {
+		consider(guide)
+	}
+	if len(sources) == 0 { // they may only have been waiting for their own parents
+		for _, p := range resting {
+			p.restsTil = min(p.restsTil, f.now+leastLate)
+		}
+	}
+	return sources
+}
+
+func (f *follower) late(stripe int) time.Duration { return max(lateFactor*f.usual[stripe], leastLate) }
+
+// onBlock notes a block from a parent, and the span that was missing it, if any.
+func (f *follower) onBlock(p *parent, h ledger.Height, in *span) {
+	if p.owed[h] > 0 {
+		delete(p.owed, h)
+		p.servedAt = f.now
+	}
+	if in != nil {
+		f.filledAt = f.now
+		f.noteWait(stripeOf(h), f.now-in.namedAt)
+	}
+}
+
+func (f *follower) noteWait(stripe int, wait time.Duration) {
+	f.usual[stripe] += (wait - f.usual[stripe]) / usualBlocks
+}
+
+// noteWhole lets the usual waits fall while spans come whole.
+func (f *follower) noteWhole() {
+	for stripe := range stripes {
+		f.noteWait(stripe, 0)
 	}
 }

@@ -3,26 +3,36 @@ package relay
 import (
 	"fmt"
 
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
 
-// A frame is one of these bytes, and then an ask or a parcel.
+// A frame is one of these bytes, and then an ask, a parcel or a block.
 const (
 	askFrame    = 1
 	parcelFrame = 2
+	blockFrame  = 3
 )
 
-// An ask goes from a child to a parent.
+const (
+	maxAskHeights = 1024
+	maxBlockBytes = 128 << 20 // unpacked; no frame could hold more
+)
+
+// An ask goes from a child to a parent. With From it wants the next span named, and with
+// Heights it wants those blocks. With neither it is a glance, and wants only the news.
 type ask struct {
 	ID    uint64       // 0 wants no answer
 	Known ledger.Round // the child has the lineage up to this round
-	After ledger.Hash  // of the block before From, if it wants the next span
 
-	// With no From, it is a glance: it wants only the news. With no Through it
-	// wants the next span, however long. With both it wants those blocks, a stripe.
-	From, Through ledger.Height
-	MaxBytes      uint64 // about the most in the next span
+	From    ledger.Height
+	After   ledger.Hash // of the block before From
+	Heights []ledger.Height
+
+	Stripe uint8  // of the Heights, or else the child's own
+	Rank   uint64 // the child's, in the plan
+	Rival  bool   // the child has another guide
 
 	// Card comes from a guest: a node that the plan gives no parents, since it
 	// has not seen itself admitted or is a gateway only.
@@ -31,10 +41,11 @@ type ask struct {
 	Heard bitmap
 }
 
-// A parcel answers an ask. A stripe may take several.
+// A parcel answers an ask, unless that is for blocks and they can be sent.
 type parcel struct {
 	ID        uint64
 	Refused   bool // the parent is full, or has no log to give
+	Lacks     bool // it cannot send the blocks: it has waited for them, has lost them, or is full
 	Committed ledger.Height
 
 	Leader         ledger.Seat
@@ -44,8 +55,23 @@ type parcel struct {
 
 	Charters []*ledger.Charter
 	Snapshot *state.Snapshot // if Commit starts at its checkpoint, not where asked
-	Commit   ledger.Commit   // of the whole span, if that was asked for
-	Blocks   []*state.Block
+	Commit   ledger.Commit   // names the span
+	Bytes    uint64          // about how large that is
+	More     bool            // the parent could name later blocks
+	Blocks   []*state.Block  // if the span comes whole
+}
+
+// A block travels in a frame of its own, which is passed on as it came.
+type block struct {
+	*state.Block
+	encoded []byte // the frame, or nil
+}
+
+// A packedBlock is the body of that frame. Its packs go to the disk as they are.
+type packedBlock struct {
+	proposal ledger.Proposal
+	records  []byte
+	packs    []pack.Pack
 }
 
 // A Contact says where a node is, by another's word.
@@ -68,31 +94,68 @@ func Contacts(roster *state.Roster) []Contact {
 func (a *ask) frame() []byte    { return ledger.Append([]byte{askFrame}, a) }
 func (p *parcel) frame() []byte { return ledger.Append([]byte{parcelFrame}, p) }
 
-// decode returns an ask, a parcel or an error.
-func decode(frame []byte) (a *ask, p *parcel, err error) {
+func (b *block) frame() []byte {
+	if b.encoded != nil {
+		return b.encoded
+	}
+	packed := &packedBlock{proposal: b.Proposal, records: b.Records}
+	if len(b.Entries) > 0 {
+		packed.packs = []pack.Pack{pack.Of(b.Entries)}
+	}
+	return ledger.Append([]byte{blockFrame}, packed)
+}
+
+// decode returns an *ask, a *parcel or a *block. The bodies of blocks match their headers.
+func decode(frame []byte) (any, error) {
 	switch {
 	case len(frame) > 0 && frame[0] == askFrame:
-		a = new(ask)
-		err = ledger.Unmarshal(frame[1:], a)
+		a := new(ask)
+		return a, ledger.Unmarshal(frame[1:], a)
 	case len(frame) > 0 && frame[0] == parcelFrame:
-		p = new(parcel)
-		err = ledger.Unmarshal(frame[1:], p)
+		p := new(parcel)
+		return p, ledger.Unmarshal(frame[1:], p)
+	case len(frame) > 0 && frame[0] == blockFrame:
+		return decodeBlock(frame)
 	default:
-		err = fmt.Errorf("%w: unknown kind", ledger.ErrMalformed)
+		return nil, fmt.Errorf("%w: unknown kind", ledger.ErrMalformed)
 	}
+}
+
+func decodeBlock(frame []byte) (*block, error) {
+	var packed packedBlock
+	if err := ledger.Unmarshal(frame[1:], &packed); err != nil {
+		return nil, err
+	}
+	entries, err := pack.Open(packed.packs, maxBlockBytes)
 	if err != nil {
-		return nil, nil, fmt.Errorf("relay frame: %w", err)
+		return nil, err
 	}
-	return a, p, nil
+	b, err := state.Open(&ledger.Block{Proposal: packed.proposal, Records: packed.records, Entries: entries})
+	if err != nil {
+		return nil, err
+	}
+	b.Packs = packed.packs
+	return &block{b, frame}, nil
+}
+
+func (b *packedBlock) Code(c *ledger.Codec) {
+	b.proposal.Code(c)
+	c.Bytes(&b.records)
+	ledger.List(c, &b.packs)
 }
 
 func (a *ask) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &a.ID)
 	a.Known.Code(c)
-	a.After.Code(c)
 	ledger.Uint64(c, &a.From)
-	ledger.Uint64(c, &a.Through)
-	ledger.Uint64(c, &a.MaxBytes)
+	a.After.Code(c)
+	ledger.Each(c, &a.Heights, func(h *ledger.Height) { ledger.Uint64(c, h) })
+	ledger.Byte(c, &a.Stripe)
+	if len(a.Heights) > maxAskHeights || a.Stripe >= stripes {
+		c.Reject("too many heights, or no such stripe")
+	}
+	ledger.Uint64(c, &a.Rank)
+	c.Bool(&a.Rival)
 	ledger.Optional(c, &a.Card)
 	c.Bytes((*[]byte)(&a.Heard))
 }
@@ -100,6 +163,7 @@ func (a *ask) Code(c *ledger.Codec) {
 func (p *parcel) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &p.ID)
 	c.Bool(&p.Refused)
+	c.Bool(&p.Lacks)
 	ledger.Uint64(c, &p.Committed)
 	p.Leader.Code(c)
 	ledger.Uint64(c, &p.HealthyThrough)
@@ -115,5 +179,7 @@ func (p *parcel) Code(c *ledger.Codec) {
 	ledger.Pointers(c, &p.Charters)
 	ledger.Optional(c, &p.Snapshot)
 	p.Commit.Code(c)
+	ledger.Uint64(c, &p.Bytes)
+	c.Bool(&p.More)
 	ledger.Pointers(c, &p.Blocks)
 }

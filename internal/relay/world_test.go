@@ -1,12 +1,13 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -60,8 +61,10 @@ type member struct {
 func play(t *testing.T, replicas, payloadBytes int, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
+		payload := make([]byte, payloadBytes) // that packing cannot shrink
+		_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
 		w := &world{
-			T: t, ctx: ctx, log: ledgertest.New(1, worldAcceptors, 0), payload: strings.Repeat("x", payloadBytes),
+			T: t, ctx: ctx, log: ledgertest.New(1, worldAcceptors, 0), payload: string(payload),
 			certificates: map[ledger.Height]ledger.Certificate{}, committedAt: map[ledger.Height]time.Time{}, sent: map[[2]*member]int{},
 			freeAt: map[[2]*member]time.Time{}, bytesPerSecond: 100 << 20,
 		}
@@ -98,6 +101,8 @@ func (w *world) newMember(card state.Card) *member {
 		Send:       func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
 		SendStripe: func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
 		Read:       func(from ledger.Height, maxBytes int) (*ledger.Span, error) { return w.read(m, from, maxBytes) },
+		ReadBlock:  func(h ledger.Height) (*ledger.Block, error) { return w.readBlock(m, h) },
+		Teach:      func(context.Context, []*ledger.Charter, []ledger.Proposal) error { return nil },
 		Take:       func(_ context.Context, _ ledger.Key, b *paxos.Blocks) (ledger.Tip, error) { return w.take(m, b) },
 	}, w.status(m))
 	return m
@@ -119,9 +124,8 @@ func (w *world) send(from, to *member, frame []byte) {
 	if from.dead {
 		return
 	}
-	if from.twist != nil && frame[0] == parcelFrame {
-		_, p, _ := decode(slices.Clone(frame))
-		if frame = from.twist(p); frame == nil {
+	if from.twist != nil && frame[0] != askFrame {
+		if frame = twisted(frame, from.twist); frame == nil {
 			return
 		}
 	}
@@ -133,6 +137,20 @@ func (w *world) send(from, to *member, frame []byte) {
 	}
 	w.freeAt[link] = start.Add(time.Duration(len(frame)*(1+from.slowness)) * time.Second / time.Duration(w.bytesPerSecond))
 	time.AfterFunc(time.Until(w.freeAt[link])+linkDelay, func() { _ = to.Receive(from.card.Enrolment.Key, frame) })
+}
+
+// twisted shows twist a block as a parcel that holds nothing else.
+func twisted(frame []byte, twist func(*parcel) []byte) []byte {
+	m, _ := decode(slices.Clone(frame))
+	b, ok := m.(*block)
+	if !ok {
+		return twist(m.(*parcel))
+	}
+	p := &parcel{Blocks: []*state.Block{b.Block}}
+	if frame = twist(p); len(p.Blocks) == 1 && bytes.Equal(frame, p.frame()) {
+		return (&block{Block: p.Blocks[0]}).frame()
+	}
+	return frame
 }
 
 func (w *world) read(m *member, from ledger.Height, maxBytes int) (*ledger.Span, error) {
@@ -147,6 +165,14 @@ func (w *world) read(m *member, from ledger.Height, maxBytes int) (*ledger.Span,
 		span.Blocks = append(span.Blocks, b.Block)
 	}
 	return span, nil
+}
+
+func (w *world) readBlock(m *member, h ledger.Height) (*ledger.Block, error) {
+	span, err := w.read(m, h, 0)
+	if err != nil {
+		return nil, err
+	}
+	return span.Blocks[0], nil
 }
 
 func (w *world) take(m *member, span *paxos.Blocks) (ledger.Tip, error) {

@@ -34,6 +34,25 @@ func (s *Store) Read(from ledger.Height, maxBytes int) (*ledger.Span, error) {
 	}
 }
 
+// ReadBlock returns one committed block, which must not be changed.
+func (s *Store) ReadBlock(h ledger.Height) (*ledger.Block, error) {
+	s.mu.Lock()
+	span, held := s.recent.read(h, 0), s.Held.Has(h)
+	s.mu.Unlock()
+	if span != nil {
+		return span.Blocks[0], nil
+	} else if !held {
+		return nil, ErrMissing
+	}
+	read, err := s.readDown(Range{h, h}, 0)
+	if err != nil {
+		return nil, err
+	} else if read.blocks[0] == nil {
+		return nil, ErrMissing
+	}
+	return read.blocks[0], nil
+}
+
 // readUp returns nothing if it met damage.
 func (s *Store) readUp(heights Range, maxBytes int) (*ledger.Span, error) {
 	places, err := s.placesToCertificate(heights, maxBytes)

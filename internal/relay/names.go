@@ -1,0 +1,156 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// Every replica pays for each span: a certificate, some frames and a turn of its core. So those
+	// that acceptors guide ask when about pacedBytes will be waiting, and the rest get the same spans.
+	pacedBytes = 1 << 20
+	leastPace  = 10 * time.Millisecond
+	mostPace   = 80 * time.Millisecond
+
+	glanceEvery = time.Second // by a node that wants no names
+)
+
+// rivalry says when each of the guide's rivals is asked for names too, which shows up a guide that
+// has stalled, lags or holds them back: once when none has come for a while, and now and then in any case.
+var rivalry = [...]struct{ quiet, every time.Duration }{
+	{150 * time.Millisecond, time.Second},
+	{750 * time.Millisecond, 2 * time.Second},
+}
+
+// A naming is a parent's part in naming spans.
+type naming struct {
+	asked    uint64        // the ID of the ask that it has yet to answer, or 0
+	from     ledger.Height // of the last ask
+	askedAt  time.Duration
+	namedAt  time.Duration // when it last named any
+	pacedTil time.Duration // it is not asked before then
+	eager    bool          // a rival that is doing the guide's work, and is asked as often
+
+	outrunSince time.Duration // since when only its rivals have named any, or 0
+}
+
+// askNames asks the guide and its rivals what comes next, and says when it should next be called.
+func (f *follower) askNames() (next time.Duration) {
+	next = f.now + idleTick
+	wanted := !f.config.Card.GatewayOnly && !f.window.full()
+	for i, p := range f.namers {
+		due := p.pacedTil
+		switch {
+		case p.asked != 0:
+			continue
+		case !f.proven(p):
+		case !wanted:
+			due = p.askedAt + glanceEvery
+		case i > 0 && !p.eager:
+			due = p.askedAt + rivalry[i-1].every
+			if quiet := f.namedAt + rivalry[i-1].quiet; p.askedAt < quiet {
+				due = min(due, quiet)
+			}
+		}
+		if f.now < due {
+			next = min(next, due)
+			continue
+		}
+		a := ask{Stripe: uint8(f.stripe), Rival: i > 0}
+		if wanted && f.proven(p) { // a glance is answered at once, and so soon shows whether it lives
+			reached := f.reached()
+			a.From, a.After = reached.Height+1, reached.Hash
+		}
+		if i == 0 {
+			a.Heard = f.heard()
+		}
+		p.asked, p.from, p.askedAt, p.eager = f.ask(p, a), a.From, f.now, a.From == 0
+	}
+	return next
+}
+
+// onNames takes names from any parent, even one that was given up on, for they are their own proof.
+func (f *follower) onNames(ctx context.Context, p *parent, answer *parcel) {
+	if answer.ID == p.asked {
+		p.asked = 0
+	}
+	if len(answer.Commit.Proposals) == 0 {
+		if p.from > 0 {
+			p.pacedTil = p.askedAt + mostPace // in case it does not wait
+		}
+		return
+	}
+	s, err := f.newSpan(ctx, p, answer)
+	if err != nil {
+		f.leave(p, "it sent something wrong", "err", err)
+		return
+	}
+	if m := f.status.Roster.Member(p.key); !answer.More && (m == nil || !m.Relayed()) {
+		p.pacedTil = f.now + pace(f.now-p.namedAt, answer.Bytes)
+	}
+	if p.namedAt = f.now; s != nil || answer.Commit.Proposals[0].Height == p.from {
+		p.outrunSince = 0
+	}
+	if s == nil {
+		return
+	}
+	f.window.add(s)
+	f.namedAt = f.now
+	if !slices.Contains(s.blocks, nil) {
+		f.noteWhole()
+	}
+	if guide := f.guide(); guide != nil && p != guide {
+		p.eager = answer.More || guide.outrunSince > 0
+		if guide.outrunSince == 0 {
+			guide.outrunSince = f.now
+		} else if f.now > guide.outrunSince+f.patience() {
+			f.leave(guide, "others name the blocks and it does not")
+		}
+	}
+}
+
+// pace returns how long the log will take to grow by pacedBytes, if it grows as it just has.
+func pace(took time.Duration, bytes uint64) time.Duration {
+	took = min(took, mostPace)
+	return min(max(time.Duration(uint64(took)*pacedBytes/max(bytes, 1)), leastPace), mostPace)
+}
+
+// newSpan checks what a parent has named, and returns the part that is new here, or nil.
+func (f *follower) newSpan(ctx context.Context, p *parent, answer *parcel) (*span, error) {
+	commit, reached := answer.Commit, f.reached()
+	if len(answer.Charters) > 0 {
+		if err := f.config.Teach(ctx, answer.Charters, commit.Proposals); err != nil {
+			return nil, err
+		}
+	}
+	if err := f.config.Lineage.CheckCommit(&commit); err != nil {
+		return nil, err
+	}
+	last := commit.Certificate.Tip.Height
+	s := &span{Commit: commit, from: p.key, namedAt: f.now, bytes: int(min(answer.Bytes, maxWindowBytes))}
+	switch {
+	case last <= reached.Height || f.config.Card.GatewayOnly:
+		return nil, nil
+	case s.has(reached.Height + 1):
+		if s.Proposals = s.Proposals[reached.Height+1-s.first():]; reached.Height > 0 && s.Proposals[0].Parent != reached.Hash {
+			return nil, errAstray
+		}
+	case answer.Snapshot != nil:
+		s.snapshot = answer.Snapshot
+	default:
+		return nil, nil // it may follow spans that have been dropped since
+	}
+	s.blocks = make([]*block, len(s.Proposals))
+	for _, b := range answer.Blocks {
+		if !s.has(b.Height) {
+			continue
+		}
+		if _, err := s.put(&block{Block: b}); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
