@@ -37,7 +37,7 @@ func (c *Core) vote(p *ledger.Proposal) {
 }
 
 func (c *Core) sendVote() {
-	c.pledge(c.seat, Answer{Statement: ledger.Statement{Kind: ledger.KindVote, Tip: c.voted}}, c.voted.Round.Leader.Node)
+	c.pledge(c.seat, Answer{Statement: ledger.Statement{Kind: ledger.KindVote, Tip: c.voted}}, c.counters()...)
 }
 
 // onCertificate commits a block, now or when it arrives.

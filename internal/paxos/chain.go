@@ -50,7 +50,7 @@ type link struct {
 	hash     ledger.Hash
 	bytes    int
 	snapshot *state.Snapshot // if it is a checkpoint
-	votes    []ledger.Vote   // gathered only by its leader
+	votes    []ledger.Vote   // gathered by its leader, and by the gateway of a lone block
 }
 
 func newChain(lineage *ledger.Lineage, out *Effects) chain {

@@ -63,6 +63,7 @@ type Core struct {
 	voted    ledger.Tip      // its last vote
 
 	pool   pool
+	lone   loneBlock // the latest
 	view   view
 	follow follower
 	bid    *bid    // while it tries to open a round
@@ -210,7 +211,7 @@ func (c *Core) sign(s ledger.Statement) ledger.Statement {
 
 // pledge has an answer signed for one of the node's seats, and sent, once the writes so far
 // are synced. An answer for any seat but the present one is marked as recalled.
-func (c *Core) pledge(by ledger.Seat, answer Answer, to ledger.Key) {
+func (c *Core) pledge(by ledger.Seat, answer Answer, to ...ledger.Key) {
 	answer.Statement.By, answer.Statement.Recalled = by, by != c.seat
 	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, c.Lineage.ID(), c.Key})
 }

@@ -21,7 +21,7 @@ type Effects struct {
 // A Pledge is a vote, promise, match or stop that is not yet true, and so not
 // yet signed. A crash before the sync leaves nothing that the disk could contradict.
 type Pledge struct {
-	to     ledger.Key
+	to     []ledger.Key
 	answer Answer
 	log    ledger.Hash
 	key    ed25519.PrivateKey
@@ -32,9 +32,9 @@ func (p Pledge) Sign() Envelope {
 	answer, s := p.answer, p.answer.Statement.Sign(p.log, p.key)
 	answer.Statement = s
 	if s.Kind == ledger.KindVote {
-		return Envelope{[]ledger.Key{p.to}, &Vote{Tip: s.Tip, Vote: ledger.Vote{By: s.By, Signature: s.Signature}}}
+		return Envelope{p.to, &Vote{Tip: s.Tip, Vote: ledger.Vote{By: s.By, Signature: s.Signature}}}
 	}
-	return Envelope{[]ledger.Key{p.to}, &answer}
+	return Envelope{p.to, &answer}
 }
 
 // A Write is one step of the node's durable state. Exactly one field is set, but for Packs.

@@ -164,6 +164,7 @@ func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) 
 	c.proposed = b.Proposal
 	c.chain.extend(block, d.snapshot)
 	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening}, c.audience(l.charter)...)
+	c.noteIfLone(block, d.batches)
 	c.vote(&b.Proposal)
 }
 
@@ -182,7 +183,7 @@ func (c *Core) others(lists ...[]ledger.Key) []ledger.Key {
 // onVote counts a vote. A leader that has yielded still finishes its blocks.
 func (c *Core) onVote(m *Vote) error {
 	block := c.chain.pending[m.Tip.Hash]
-	if block == nil || block.Round.Leader != c.seat {
+	if block == nil {
 		return nil
 	}
 	if slices.ContainsFunc(block.votes, func(v ledger.Vote) bool { return v.By == m.Vote.By }) {
@@ -201,6 +202,8 @@ func (c *Core) onVote(m *Vote) error {
 		return nil
 	}
 	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}
-	c.send(certify, c.audience(charter)...)
+	if block.Round.Leader == c.seat {
+		c.send(certify, c.audience(charter)...)
+	}
 	return c.onCertificate(&certify.Certificate)
 }

@@ -34,7 +34,7 @@ type Have struct{ Batches []BatchID }
 // Missing asks the leader for batches that have not come from their gateways.
 type Missing struct{ Batches []BatchID }
 
-// Vote carries an acceptor's vote to the leader.
+// Vote carries an acceptor's vote to the leader, and on a quiet log to a gateway.
 type Vote struct {
 	Tip  ledger.Tip
 	Vote ledger.Vote

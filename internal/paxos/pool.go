@@ -37,8 +37,9 @@ type queue struct {
 	ordered uint64 // a block has named this number, or passed it by
 
 	// At the leader: the newest number that each acceptor has, and that a majority has.
-	have   map[ledger.Key]uint64
-	spread uint64
+	have    map[ledger.Key]uint64
+	spread  uint64
+	trusted uint64 // may be ordered before that: see quiet.go
 }
 
 type pooled struct {
@@ -131,11 +132,12 @@ func (q *queue) newest() uint64 {
 
 // waiting reports whether the next batch may be ordered.
 func (q *queue) waiting() bool {
-	if min(q.spread, q.newest()) <= q.ordered {
+	allowed := max(q.spread, q.trusted)
+	if min(allowed, q.newest()) <= q.ordered {
 		return false
 	}
 	i, _ := q.search(q.ordered + 1)
-	return q.batches[i].ID.Number <= q.spread
+	return q.batches[i].ID.Number <= allowed
 }
 
 func (p *pool) waiting() bool { return slices.ContainsFunc(p.queues, (*queue).waiting) }

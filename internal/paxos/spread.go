@@ -55,6 +55,7 @@ func (c *Core) onSubmit(from ledger.Key, m *Submit) error {
 		return fmt.Errorf("batch %d of %v holds more than one barrier, or another gateway's", m.ID.Number, m.ID.Gateway)
 	}
 	c.pool.add(m, c.now)
+	c.trust(m.ID)
 	c.pool.news = true
 	if len(c.pool.proposals) == 0 {
 		return nil
@@ -170,6 +171,7 @@ func (c *Core) fill(m *Propose) error {
 	if err != nil {
 		return err // the block itself will be fetched
 	}
+	c.noteIfLone(b, m.Batches)
 	if err = c.accept(b); errors.Is(err, errEarly) {
 		c.follow.keepEarly(b)
 		return nil
