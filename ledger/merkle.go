@@ -66,6 +66,9 @@ func NewTree(leaves []Hash) Tree {
 	return tree
 }
 
+// Root returns the root of the tree.
+func (t Tree) Root() Hash { return Root(t[len(t)-1]) }
+
 // Path returns the siblings of leaf index, from the bottom up.
 func (t Tree) Path(index int) []Hash {
 	path := make([]Hash, 0, len(t)-1)

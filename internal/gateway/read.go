@@ -49,7 +49,7 @@ func (g *Gateway) Receipt(ctx context.Context, position ledger.Position) (*ledge
 }
 
 // A Proof is what the receipts for one block's entries share. It keeps no
-// payload, and its tree is built by the first client that needs it.
+// payload. If its block came with no tree, the first client that needs one builds it.
 type Proof struct {
 	Commit ledger.Commit // its first block is the one
 
@@ -67,7 +67,11 @@ func newProof(b *ledger.Block, commit ledger.Commit) *Proof {
 
 // Path returns the Merkle path of the entry at position.
 func (p *Proof) Path(position ledger.Position) []ledger.Hash {
-	p.once.Do(func() { p.tree = ledger.NewTree(p.leaves) })
+	p.once.Do(func() {
+		if p.tree == nil {
+			p.tree = ledger.NewTree(p.leaves)
+		}
+	})
 	return p.tree.Path(int(position - p.Commit.Proposals[0].First))
 }
 

@@ -96,6 +96,7 @@ func (g *Gateway) onBlock(b *state.Block, commit ledger.Commit) {
 		return
 	}
 	proof, offset := newProof(b.Block, commit), uint64(0)
+	proof.tree = b.Tree
 	for _, run := range b.Runs {
 		if w := g.writers[run.Writer]; w != nil {
 			var used queue

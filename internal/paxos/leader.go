@@ -152,14 +152,15 @@ func (d *draft) admit(a state.Appends, sessions *state.Sessions, place *ledger.H
 // the working state. The proposal goes out while this node's own disk is still writing the block.
 func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) {
 	l := c.lead
+	tree := ledger.NewTree(d.leaves)
 	b := &ledger.Block{Records: ledger.Marshal(&d.controls), Entries: d.entries, Leaves: d.leaves}
 	b.Header = ledger.Header{
 		Round: l.charter.Round, Charter: l.hash, Height: parent.Height + 1, Parent: parent.Hash(),
 		First: parent.End(), Count: uint64(len(d.entries)), Time: uint64(max(0, c.wall.UnixMilli())),
-		Root: ledger.Root(d.leaves), Control: sha256.Sum256(b.Records),
+		Root: tree.Root(), Control: sha256.Sum256(b.Records),
 	}
 	b.Signature = c.sign(b.Statement()).Signature
-	block := &state.Block{Block: b, Controls: d.controls, Packs: state.PacksOf(d.drawnOn, len(d.entries))}
+	block := &state.Block{Block: b, Controls: d.controls, Tree: tree, Packs: state.PacksOf(d.drawnOn, len(d.entries))}
 
 	c.proposed = b.Proposal
 	c.chain.extend(block, d.snapshot)

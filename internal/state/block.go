@@ -13,6 +13,7 @@ type Block struct {
 	*ledger.Block
 	Controls
 
+	Tree  ledger.Tree // over its leaves, if it was put together here, or nil; not encoded
 	Packs []pack.Pack // its entries as they came from their gateways, or nil; not encoded
 }
 

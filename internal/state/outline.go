@@ -38,10 +38,11 @@ func (o *Outline) Fill(batches []*Batch) (*Block, error) {
 			}
 		}
 	}
-	if len(runs) > 0 || uint64(len(b.Entries)) != b.Count || ledger.Root(b.Leaves) != b.Root {
+	tree := ledger.NewTree(b.Leaves)
+	if len(runs) > 0 || uint64(len(b.Entries)) != b.Count || tree.Root() != b.Root {
 		return nil, fmt.Errorf("block %d: its batches differ from its header", b.Height)
 	}
-	return &Block{Block: b, Controls: o.Controls, Packs: PacksOf(batches, len(b.Entries))}, nil
+	return &Block{Block: b, Controls: o.Controls, Tree: tree, Packs: PacksOf(batches, len(b.Entries))}, nil
 }
 
 // Code codes the outline, and checks its records when decoding.
