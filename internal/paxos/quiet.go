@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"slices"
+
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
@@ -38,11 +40,15 @@ type loneBlock struct {
 
 // noteIfLone must be called before the node votes for the block.
 func (c *Core) noteIfLone(b *state.Block, batches []BatchID) {
-	switch {
-	case len(batches) == 1 && len(b.Barriers) == 0 && b.Count <= maxQuietEntries:
-		c.lone = loneBlock{b.Hash(), batches[0].Gateway}
-	case len(batches) == 0 && len(b.Barriers) == 1:
-		c.lone = loneBlock{b.Hash(), b.Barriers[0].Gateway}
+	var gateways []ledger.Seat
+	for _, id := range batches {
+		gateways = append(gateways, id.Gateway)
+	}
+	for _, barrier := range b.Barriers {
+		gateways = append(gateways, barrier.Gateway)
+	}
+	if b.Count <= maxQuietEntries && len(slices.Compact(gateways)) == 1 {
+		c.lone = loneBlock{b.Hash(), gateways[0]}
 	}
 }
 
