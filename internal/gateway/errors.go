@@ -14,6 +14,9 @@ var (
 	ErrAlreadyApplied = errors.New("the log holds an entry under this sequence number, too far back to find")
 )
 
+// ErrFull reports an entry that was not taken, because no room came free for it in time.
+var ErrFull = errors.New("this node is offered more than the log can take: try again shortly")
+
 // ErrStopped reports that the node is shutting down. It says nothing of
 // whether an unanswered entry is in the log.
 var ErrStopped = errors.New("the node is stopping")

@@ -382,6 +382,17 @@ func TestFloodIsBoundedAndLeavesRoomForOthers(t *testing.T) {
 	})
 }
 
+func TestAnAppendThatFindsNoRoomIsRefused(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.flood("south", "flood")
+		w.sent()
+		_, err := w.Append(w.Context(), &ledger.Entry{Origin: "south", Writer: "a", Sequence: 1, Payload: []byte("x")})
+		if !errors.Is(err, gateway.ErrFull) {
+			t.Errorf("got %v, want %v", err, gateway.ErrFull)
+		}
+	})
+}
+
 func TestClosedStreamGivesUpItsRoom(t *testing.T) {
 	inWorld(t, func(w *world) {
 		large := strings.Repeat("x", ledger.MaxPayloadBytes)

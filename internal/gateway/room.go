@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -15,6 +16,9 @@ const (
 	maxOriginBytes = maxHeldBytes / 2
 	// entryOverheadBytes stands for an entry's bookkeeping, here and in a batch.
 	entryOverheadBytes = 256
+	// maxRoomWait is how long a single append waits for room. A stream waits for as long
+	// as it takes: it holds back its own sender, and refusals would only bring resends.
+	maxRoomWait = time.Second
 )
 
 // cost is the room that an entry takes.

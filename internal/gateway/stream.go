@@ -63,7 +63,9 @@ func (g *Gateway) Append(ctx context.Context, entry *ledger.Entry) (*ledger.Rece
 	}
 	s := g.Open(entry.Origin)
 	defer s.Close()
-	if err := s.Send(ctx, [][]byte{ledger.Marshal(entry)}); err != nil {
+	roomCtx, cancel := context.WithTimeoutCause(ctx, maxRoomWait, ErrFull)
+	defer cancel()
+	if err := s.Send(roomCtx, [][]byte{ledger.Marshal(entry)}); err != nil {
 		return nil, err
 	}
 	select {

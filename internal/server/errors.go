@@ -45,7 +45,7 @@ func classify(err error) (*api.Failure, connect.Code) {
 		f.Reason, code, f.FirstPosition = api.Reason_REASON_GONE, connect.CodeNotFound, uint64(gone.First)
 	case isGap:
 		f.Reason, code, f.NextSequence = api.Reason_REASON_GAP, connect.CodeAborted, gap.Next
-	case errors.Is(err, errBusy):
+	case errors.Is(err, errBusy), errors.Is(err, gateway.ErrFull):
 		f.Reason, code = api.Reason_REASON_BUSY, connect.CodeResourceExhausted
 	case errors.Is(err, errForked):
 		f.Reason, code = api.Reason_REASON_FORKED, connect.CodeFailedPrecondition
