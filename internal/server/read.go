@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -75,11 +76,11 @@ func (c *cursor) empty() *api.ReadResponse {
 	return &api.ReadResponse{From: uint64(c.next), Next: uint64(c.next), End: uint64(c.gateway.Head().End())}
 }
 
-// read returns the next span, which must be ready.
+// read returns the next span, which must be ready. It takes a page, unless one is held.
 func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
-	if c.pages.await(ctx) != nil {
+	if !c.holding && c.pages.await(ctx) != nil {
 		return nil, errBusy
 	}
 	c.holding = true
@@ -161,13 +162,27 @@ func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect
 		defer c.letGo()
 		beat := s.newHeartbeat()
 		defer beat.Stop()
-		for res := c.empty(); err == nil; res, err = c.step(ctx, beat) {
-			if err := client.Send(res); err != nil || c.done() {
-				return err
+		for res := c.empty(); err == nil; {
+			if c.holding && !c.done() && c.ready(s.gateway.Head()) && c.pages.try(1) {
+				res, err = c.readWhileSending(ctx, client, res)
+			} else if err = client.Send(res); err != nil || c.done() {
+				break
+			} else {
+				res, err = c.step(ctx, beat)
 			}
 		}
 		return err
 	})
+}
+
+// readWhileSending keeps the disk and the link busy at once, for a reader that is behind.
+// It needs a second page, which it gives back.
+func (c *cursor) readWhileSending(ctx context.Context, client *connect.ServerStream[api.ReadResponse], res *api.ReadResponse) (*api.ReadResponse, error) {
+	defer c.pages.release(1)
+	sent := make(chan error, 1)
+	go func() { sent <- client.Send(res) }()
+	next, err := c.read(ctx)
+	return next, cmp.Or(<-sent, err)
 }
 
 func (s *server) ReadPage(request context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
