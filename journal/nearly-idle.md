@@ -1,0 +1,55 @@
+# A nearly idle log, and the cost of waking threads
+
+**Problem.** At 100 appends a second, the median wait was about 4 ms against etcd's 2.5. At 120,000 a second the nodes used over 80 CPU-seconds a million, against a target of 40.
+Unless it says otherwise, each figure is measured on a quiet 32-core virtual machine (AMD EPYC), with `kestrel-lab swap --control --payload random`,
+in runs of 4 to 6 s, alternately with what it is compared to.
+
+## Where an idle append's time goes
+
+A throwaway build stamped each step in every process. These are medians of the middle of three runs, in µs:
+
+| Step | Before | After |
+|---|--:|--:|
+| from the client to the gateway's batch | 290 | 300 |
+| until the leader orders it | 440 | 240 |
+| until a majority has the proposal | 330 | 330 |
+| … has checked it | 190 | 240 |
+| … has written and synced it | 750 | 840 |
+| until the gateway answers | 1,170 | 620 |
+| until the client has the answer | 330 | 270 |
+| … and has verified it | 370 | 450 |
+
+**A hop costs about 270 µs, and most of it is waking a thread** on a core that has gone to sleep. A signature costs 60 to 90. So hops were the thing to remove.
+
+| Option | Median wait, ms | |
+|---|---|---|
+| as it was | 4.2, 4.0, 4.4 | |
+| order a small batch at once, and send the votes to its gateway too | 3.5, 3.2, 3.5 | **chosen**: `paxos/quiet.go` |
+| also have the client verify the votes on several cores | 3.4, 3.3, 3.2, against 3.1, 3.4, 3.2 without | dropped: waking a core costs what a signature does |
+| fill files with zeros in advance | seven bare writers' syncs took 0.40 ms, not 0.53 (Intel) | not built: reused files have that already |
+| `O_DSYNC` in place of a second system call | the same | not built |
+| write a block while its signature is checked | at most 0.1 ms less, by the stamps | not built: the disk would hold what no one has checked |
+
+Ordering at once [collapsed before](data-path.md#when-to-order-a-batch), because second copies filled the leader's link. So it is only for batches of up to 16 KiB, and only while the
+leader has a block to spare in its pace, which under load it never has. The price: a gateway that reaches the leader alone delays one block by 20 to 30 ms, and is then not trusted again
+until a majority has that batch or the pool has forgotten it.
+
+Five hops and ten signatures in a row are left, against etcd's four and none. **The target is still missed.**
+
+## CPU
+
+| Option | CPU-seconds a million at 120,000/s | |
+|---|---|---|
+| as it was | 87, 90, 94 | |
+| turn the core on the goroutine that read the message, and write frames of up to 64 KiB on the sender's | 83, 87, 84 | **chosen** |
+| give the gateway the Merkle tree that checking the block built | 88, 85, 83, against 90, 88, 85 | **chosen** |
+| gateways send batches only on a commit, so that they arrive together | 84, 80, 79, against 88, 85, 83 | dropped: the median wait went from 12 ms to 15 |
+| `Have` every 2 ms, not 1 | 80, 77, against 79, 76 (Intel, 80,000/s) | dropped |
+
+We expected the first to halve the cost of waking threads, and to shorten an idle hop. It did neither: the idle median did not move, and at the highest rate the CPU did not.
+
+What is left is spread thinly: sleeping and waking 19%, sockets 12%, SHA-256 9%, signatures 8%, AES 7%, copying 6%, zeroing 2%. Only reasoned about, from that profile:
+
+- A buffer beneath TLS would save a fifth of the reads, under 1% in all, and add a copy.
+- Reusing frames would save about 3%. But the pool, the chain, the store and readers all keep parts of a frame, and a mistake in counting them would alter an entry.
+- Each of seven nodes must decrypt, hash and write every byte. With the sockets that is over 25 CPU-seconds a million, before any message is handled. So 40 at this rate would take far fewer batches and blocks, and longer waits.
