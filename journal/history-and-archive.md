@@ -11,6 +11,17 @@ A newcomer's copying must not hurt the live log, on machines whose speed we do n
   the log at about 100,000 appends a second, it slowed itself to 40 MB/s. The hole does not grow, so any rate finishes. Its
   effect on the p99 could not be told from the other work on the machine, and is still to be measured.
 
+That was later measured on a quiet 32-core machine, with two newcomers, at 120,000 orders a second. Three runs each:
+
+| A newcomer | Copies, thousands of entries a second | Worst second's p99 meanwhile, ms |
+|---|---|---|
+| rests as long as it worked | 52, 55, 52 | 29, 27, 26 |
+| does not rest | 109, 103, 109 | 26, 36, 31 |
+| fetches four pieces at once, as replicas did | 208, 223, 216 | 37, 33, 26 |
+
+A plain replacement releases its leavers without the newcomers' copies, so speed buys nothing there, and the newcomer rests. After faults the release may wait for them, and once took
+over a minute. So a newcomer stops resting when a leaver has waited 3 s. Several pieces at once would ask more of its link than the live log does, which one machine cannot show, and were left to replicas.
+
 It goes downward because each block names its parent, and because a rising `KeepFrom` then meets it half way.
 
 A wrong guess: that bytes would be the limit. With one entry a block, fifty replacements in a row overran two minutes, and each

@@ -34,7 +34,7 @@ Ordering at once [collapsed before](data-path.md#when-to-order-a-batch), because
 leader has a block to spare in its pace, which under load it never has. The price: a gateway that reaches the leader alone delays one block by 20 to 30 ms, and is then not trusted again
 until a majority has that batch or the pool has forgotten it.
 
-Five hops and ten signatures in a row are left, against etcd's four and none. **The target is still missed.**
+Five hops and eleven signatures in a row are left, against etcd's four and none. **The target is still missed.**
 
 ## CPU
 
@@ -53,3 +53,15 @@ What is left is spread thinly: sleeping and waking 19%, sockets 12%, SHA-256 9%,
 - A buffer beneath TLS would save a fifth of the reads, under 1% in all, and add a copy.
 - Reusing frames would save about 3%. But the pool, the chain, the store and readers all keep parts of a frame, and a mistake in counting them would alter an entry.
 - Each of seven nodes must decrypt, hash and write every byte. With the sockets that is over 25 CPU-seconds a million, before any message is handled. So 40 at this rate would take far fewer batches and blocks, and longer waits.
+
+## Reading, and too much load
+
+**A fresh read** is still a barrier and then a fetch. Sending the entries with the head would save two hops, about 0.6 ms by the table above, out of a gap of 2 or more. It would also
+be a second way for entries to leave a node, with rights and limits of its own, and was not built.
+
+**A reader that is behind** waited for the disk and the link in turn. The node now reads the next span while it sends the last, if the reader's hospital has a page to spare.
+A million orders took 4.1, 3.8 and 3.7 s to read back before, and 2.6, 2.6 and 2.4 after, going by their median delivery.
+
+**Offered 600,000 orders a second** by 60 clients for 5 s, the log took 320, 334 and 359 thousand, against 324, 338 and 355 flat out, and no node passed 758 MiB. Streams are held back by flow
+control, and the Go client's `Send` then blocks, and fails retryably at its deadline. Refusing a stream's entries was only reasoned about: each refusal breaks its writer's sequence, so all
+that follows is sent again, when the cluster can least afford it. A single `Append` has no such tail, and is refused as busy after waiting 1 s for room.

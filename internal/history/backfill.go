@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/state"
 	"example.com/kestrel/internal/store"
 	"example.com/kestrel/ledger"
 )
@@ -15,6 +16,9 @@ const (
 	stuckPoll    = 500 * time.Millisecond
 	stuckTime    = 5 * time.Second // before a hole that no one can fill is reported
 	maxRest      = 200 * time.Millisecond
+
+	// A release that takes longer than this is waiting for copies. By then the change of round has settled.
+	slowRelease = 3 * time.Second
 
 	// Backfill stands aside while this much of the live log is waiting for the disk.
 	maxLiveBacklogBytes = 8 << 20
@@ -28,13 +32,15 @@ const (
 // hash of the one above, which this node has, so no peer has to be trusted.
 type backfill struct {
 	*History
-	stuckSince time.Time
+	stuckSince  time.Time
+	leaverSince time.Time // zero while no member awaits release
 }
 
 // step fills the top of a hole. A node that votes then rests as long as it worked. That leaves the live
 // log at least half of whatever is scarce (disk, processor or network), with no rate to configure.
+// It does without the rest while a leaver is kept waiting, but still has only one request on its way.
 func (b *backfill) step(ctx context.Context) time.Duration {
-	self := b.self()
+	self, awaited := b.self(), b.awaited()
 	if self == nil || !self.HasPart() && !self.Replica {
 		b.report(holes, nil)
 		return b.unhurried(backfillPoll)
@@ -50,7 +56,7 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 		switch {
 		case !filled:
 			return b.unhurried(backfillPoll)
-		case self.Relayed():
+		case self.Relayed(), awaited:
 			return 0
 		}
 		return min(time.Since(began), maxRest)
@@ -61,6 +67,19 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 		b.report(holes, err)
 	}
 	return min(max(time.Since(b.stuckSince), backfillPoll), stuckPoll) // the peers may only be busy
+}
+
+// awaited reports whether some leaver's release is slow.
+func (b *backfill) awaited() bool {
+	switch {
+	case !slices.ContainsFunc(b.config.Status().Roster.Members, func(m state.Member) bool { return m.Departing() }):
+		b.leaverSince = time.Time{}
+	case b.leaverSince.IsZero():
+		b.leaverSince = time.Now()
+	default:
+		return time.Since(b.leaverSince) > slowRelease
+	}
+	return false
 }
 
 // fillOne fills part of the highest hole that it can. Blocks come first, since they bring their evidence.

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/state"
 	"example.com/kestrel/internal/store"
 	"example.com/kestrel/ledger"
 )
@@ -64,6 +66,22 @@ func TestReplicaBackfillsSeveralPiecesAtOncePastALiar(t *testing.T) {
 		honest.stop()
 		replica.stop()
 		c.start(4, Config{}).wantLog(1, height)
+	})
+}
+
+func TestBackfillHurriesOnlyForASlowRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roster := &state.Roster{Members: []state.Member{{Standing: state.Leaving}}}
+		b := backfill{History: &History{config: Config{Status: func() *paxos.Status { return &paxos.Status{Roster: roster} }}}}
+		if b.awaited() {
+			t.Error("it hurries through the change of round")
+		}
+		if time.Sleep(2 * slowRelease); !b.awaited() {
+			t.Error("it keeps the leaver waiting")
+		}
+		if roster.Members[0].Standing = state.Released; b.awaited() {
+			t.Error("it hurries for no one")
+		}
 	})
 }
 
