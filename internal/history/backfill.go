@@ -24,7 +24,7 @@ const (
 	maxLiveBacklogBytes = 8 << 20
 
 	// A replica fetches this many pieces of a hole at once, since one link may not carry even the live log.
-	piecesAtOnce = 4
+	piecesAtOnce = 6
 	pieceBlocks  = 128
 )
 

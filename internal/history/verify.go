@@ -26,8 +26,8 @@ func (h *History) hashAt(height ledger.Height) (ledger.Hash, error) {
 	return p.Hash(), nil
 }
 
-// maxVerifiers bounds the cores that check signatures, which is most of the
-// work of copying evidence or small blocks.
+// maxVerifiers bounds the cores that check signatures and hashes, which is most of
+// the work of copying evidence or reading the archive.
 const maxVerifiers = 4
 
 // checkEvidence requires a signed chain within heights that ends in the block
@@ -62,6 +62,11 @@ func (h *History) checkEvidence(e *store.Evidence, heights store.Range, hash led
 	if len(certificates) > 0 {
 		return errors.New("it has a certificate that is out of order, or for none of its blocks")
 	}
+	return checkAll(checks)
+}
+
+// checkAll runs the checks on several cores.
+func checkAll(checks []func() error) error {
 	shares := slices.Collect(slices.Chunk(checks, len(checks)/min(maxVerifiers, runtime.GOMAXPROCS(0))+1))
 	return cmp.Or(together(shares, func(share []func() error) error {
 		for _, check := range share {

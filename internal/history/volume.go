@@ -91,16 +91,18 @@ func (h *History) download(ctx context.Context, volume store.Range) (archive.Spa
 	if err != nil {
 		return nil, err
 	}
+	var checks []func() error
 	next := volume.Low
 	for i := range spans {
-		span := &spans[i]
-		if err := h.checkSpan(span, next); err != nil {
-			return nil, err
-		}
-		if i > 0 && span.Blocks[0].Parent != spans[i-1].Certificate.Tip.Hash {
+		span, from := &spans[i], next
+		checks = append(checks, func() error { return h.checkSpan(span, from) })
+		if i > 0 && len(span.Blocks) > 0 && span.Blocks[0].Parent != spans[i-1].Certificate.Tip.Hash {
 			return nil, fmt.Errorf("block %d does not follow the one before it", next)
 		}
 		next = span.Certificate.Tip.Height + 1
+	}
+	if err := checkAll(checks); err != nil {
+		return nil, err
 	}
 	if next != volume.High+1 {
 		return nil, errors.New("it does not hold the blocks that its name says")
