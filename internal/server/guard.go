@@ -67,16 +67,19 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 		if err == nil {
 			return
 		}
+		// HTTP/1.1 waits for the body before it answers. That wait must not use up the answer's time.
+		// These calls fail only if the client has gone.
+		_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout))
+		if r.ProtoMajor > 1 || r.Header.Get("Expect") == "" {
+			_ = r.Body.Close()
+		}
 		turn := s.usages.allowance(entrant, refusals)
 		if !turn.try(1) {
 			hangUp(conn)
 			return
 		}
 		defer turn.release(1)
-		// These fail only if the client has gone. HTTP/1.1 waits for the body before it answers.
-		_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout))
 		_ = w.control.SetWriteDeadline(time.Now().Add(2 * s.stallTimeout))
-		w.dropUnread()
 		_ = failures.Write(plain, r, wire(err))
 		w.finish(r)
 	})
