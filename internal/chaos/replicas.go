@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// relayedReplicas is how many of a relay run's replicas have only other replicas
-	// as parents. The acceptors have room for as many replicas as there are of them.
-	relayedReplicas = 4
+	// relayReplicas make three trios that the acceptors feed, a fourth that has only
+	// replicas as parents, and an odd one.
+	relayReplicas = 13
 	// maxFollow bounds one read of a ward's, so that its sum is checked soon.
 	maxFollow = 20 * time.Second
 )
@@ -44,6 +44,7 @@ func (r *run) addWards() {
 
 func (w *ward) write(r *rand.Rand) {
 	s := w.newScript(r, pick(r, hospitals), "ward")
+	s.striped = true
 	for w.rest(r, 1) {
 		c := w.dial(s.hospital, w.replica, patience)
 		if c == nil {

@@ -134,7 +134,7 @@ func (r *run) shape() faults.Options {
 	}
 	replicas := 1
 	if r.Relay {
-		replicas = r.Acceptors + relayedReplicas
+		replicas = relayReplicas
 	}
 	return faults.Options{Acceptors: r.Acceptors, Spares: wantSpares, Replicas: replicas, Retain: r.Retain, Archive: r.Retain > 0,
 		ReplaceAfter: stories[r.Story].replaceAfter, Plant: r.Plant}

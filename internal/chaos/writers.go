@@ -26,6 +26,7 @@ const (
 	maxRewind = 200
 
 	maxShortBytes = 200
+	stripedBytes  = 160 << 10
 	motifBytes    = 8
 )
 
@@ -33,6 +34,7 @@ const (
 type script struct {
 	*traffic
 	hospital, id string
+	striped      bool          // some entries are too long for a span to be relayed whole
 	sent, acked  atomic.Uint64 // the highest sequence numbers
 	receipt      atomic.Pointer[ledger.Receipt]
 }
@@ -49,6 +51,8 @@ func (s *script) entry(sequence uint64) *ledger.Entry {
 	switch n := r.IntN(100_000); {
 	case n == 0:
 		size = ledger.MaxPayloadBytes
+	case s.striped && n < 60:
+		size = stripedBytes
 	case n < 3000:
 		size = 1 + r.IntN(4000)
 	}
