@@ -23,7 +23,13 @@ whenever a child happened to ask it for one. It now sends them. One pass says li
 
 So eight packages were repeated on ten overloaded eight-core machines: the end-to-end tests 53 times, and the others 28. Two runs failed.
 `TestStalledClusterGetsNoResends` could count as resends the entries of a client that had rightly moved before the stall; now no other node has a quorum until the stall is over.
-`TestARefusedRequestThatNeverEndsIsCutOff` was cut off, but not cleanly, most likely because its server stood still for the 300 ms that the test leaves it to answer. It is unchanged.
+`TestARefusedRequestThatNeverEndsIsCutOff` was cut off, but not cleanly, because its server stood still for the 300 ms that the test leaves it to answer. The wait for
+the request's body used up half of the answer's time, which now begins after it. With the process paused for 0.5 s in every 0.7, the test failed 40 times of 40 before that, and none after.
+
+Two other failures on overloaded machines were hunted with busy loops on the same cores. Both came back only when the cores could not carry the work, and nothing was changed for them.
+`TestAGatewayOnlyNodeServesWithoutTheLog` takes 7 s on two cores of its own. It passed 76 times of 76, in up to 84 s, with as many as three copies and three loops on those cores.
+With four copies and eight loops, all four ran out of their two minutes before the story's first fault. `TestDemo` failed once in 14 runs at 16,000/s on four cores shared with 12 or 14 loops:
+the newcomers took 17 s to catch up, and appends were still waiting 10 s after the load. It passed 10 of 10 at 4,000/s.
 
 The simulator has no clock to miss, so CI runs it at idle priority beside the fault runs, which spend much of their time waiting.
 Running it beside the race detector's step would hide more of it, but those nodes are the slowest, and nearest to their limits.
