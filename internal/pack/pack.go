@@ -4,7 +4,7 @@
 //
 // In the encoding of package ledger, a pack is a flag and a list of one or more
 // entries. If the flag is set, the list's encoding is compressed with S2, and those
-// bytes stand in its place. In this package a block is S2's unit, and not the log's.
+// bytes stand in its place.
 package pack
 
 import (
@@ -28,7 +28,7 @@ const (
 // A Pack is consecutive entries, compressed if that pays.
 type Pack struct {
 	compressed bool
-	block      []byte // if compressed
+	shrunk     []byte // if compressed
 	plain      list   // if not
 }
 
@@ -40,8 +40,8 @@ func (l *list) Code(c *ledger.Codec) { ledger.Each(c, (*[][]byte)(l), c.Bytes) }
 func Of(entries [][]byte) Pack {
 	plain := list(entries)
 	if PlainBytes(entries) < 2*sampleBytes || compress(plain.sample()) != nil {
-		if block := compress(ledger.Marshal(&plain)); block != nil {
-			return Pack{compressed: true, block: block}
+		if shrunk := compress(ledger.Marshal(&plain)); shrunk != nil {
+			return Pack{compressed: true, shrunk: shrunk}
 		}
 	}
 	return Pack{plain: plain}
@@ -57,8 +57,8 @@ func (l list) sample() []byte {
 
 // compress returns nil if it would save too little.
 func compress(data []byte) []byte {
-	if block := s2.Encode(nil, data); len(block) < len(data)-len(data)/leastSaving {
-		return block
+	if shrunk := s2.Encode(nil, data); len(shrunk) < len(data)-len(data)/leastSaving {
+		return shrunk
 	}
 	return nil
 }
@@ -91,20 +91,20 @@ func Open(packs []Pack, maxBytes int) ([][]byte, error) {
 
 var errSize = errors.New("a pack is empty, holds too much, or has grown by being compressed")
 
-// open checks the size that a block claims before it allocates for it.
+// open checks the size that a pack claims before it allocates for it.
 func (p Pack) open(maxBytes int) (entries list, err error) {
 	if !p.compressed {
 		return p.plain, nil
 	}
-	size, err := s2.DecodedLen(p.block)
+	size, err := s2.DecodedLen(p.shrunk)
 	if err != nil {
 		return nil, err
 	}
-	// A padded block would let a few entries take any room on a disk.
-	if size-lengthBytes > maxBytes || size <= len(p.block) {
+	// A padded pack would let a few entries take any room on a disk.
+	if size-lengthBytes > maxBytes || size <= len(p.shrunk) {
 		return nil, errSize
 	}
-	data, err := s2.Decode(nil, p.block)
+	data, err := s2.Decode(nil, p.shrunk)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (p Pack) open(maxBytes int) (entries list, err error) {
 func (p *Pack) Code(c *ledger.Codec) {
 	c.Bool(&p.compressed)
 	if p.compressed {
-		c.Bytes(&p.block)
+		c.Bytes(&p.shrunk)
 	} else {
 		p.plain.Code(c)
 	}

@@ -57,8 +57,8 @@ func TestEntriesComeBackAndAreCompressedOnlyIfThatPays(t *testing.T) {
 func TestPacksOfTheWrongSizeAreRefused(t *testing.T) {
 	for name, p := range map[string]Pack{
 		"empty":        {},
-		"a huge claim": {compressed: true, block: binary.AppendUvarint(nil, 1<<30)},
-		"grown":        {compressed: true, block: s2.Encode(nil, ledger.Marshal(new(list(noise(1)))))},
+		"a huge claim": {compressed: true, shrunk: binary.AppendUvarint(nil, 1<<30)},
+		"grown":        {compressed: true, shrunk: s2.Encode(nil, ledger.Marshal(new(list(noise(1)))))},
 	} {
 		if _, err := Open([]Pack{p}, 1<<20); !errors.Is(err, errSize) {
 			t.Errorf("%s: got %v", name, err)
