@@ -11,7 +11,7 @@ import (
 const (
 	pollFor = 500 * time.Millisecond // how long an ask waits for what it wants
 
-	spanBytes  = 4 << 20   // about the most in one span
+	spanBytes  = 16 << 20  // about the most in one span
 	wholeBytes = 128 << 10 // a smaller span is not worth striping
 
 	// A child further behind than this skips, and backfills at leisure.

@@ -88,7 +88,7 @@ func (f *follower) onNames(ctx context.Context, p *parent, answer *parcel) {
 		f.leave(p, "it sent something wrong", "err", err)
 		return
 	}
-	if m := f.status.Roster.Member(p.key); !answer.More && (m == nil || !m.Relayed()) {
+	if !answer.More && !f.relayed(p) {
 		p.pacedTil = f.now + pace(f.now-p.namedAt, answer.Bytes)
 	}
 	if p.namedAt = f.now; s != nil || answer.Commit.Proposals[0].Height == p.from {

@@ -17,13 +17,17 @@ const (
 
 	shunFor    = 10 * time.Second
 	retryAfter = 250 * time.Millisecond // when all are shunned
+
+	// A replica that has a full set of standbys tries one acceptor in this many searches.
+	// A site that was cut off would otherwise descend on them when it came back.
+	resortEvery = 4
 )
 
 // A parentage is the nodes that a follower may take the log from.
 type parentage struct {
 	parents map[ledger.Key]*parent // every candidate that has been looked at
 	namers  []*parent              // the guide, and then its rivals
-	search  int                    // how often it has run out of candidates
+	search  int                    // how often it has run out of candidates since a replica last guided it
 
 	searchAt time.Duration // when the next search may begin
 	unledAt  time.Duration // when it last left a guide that heard no leader
@@ -52,6 +56,14 @@ type parent struct {
 func (f *follower) guest() bool { return f.config.Card.GatewayOnly || f.member < 0 }
 
 func (f *follower) proven(p *parent) bool { return f.now < p.heardAt+provenFor }
+
+func (f *follower) led(p *parent) bool { return f.proven(p) && p.unledSince == 0 }
+
+// relayed reports whether a parent is a replica that takes the log from others.
+func (f *follower) relayed(p *parent) bool {
+	m := f.status.Roster.Member(p.key)
+	return m != nil && m.Relayed()
+}
 
 // patience is how long a parent may owe an answer. It is longer when blocks are slow, as on a thin link.
 func (f *follower) patience() time.Duration {
@@ -96,10 +108,13 @@ func (f *follower) choose() {
 			break
 		}
 	}
-	if i := slices.IndexFunc(f.namers, func(p *parent) bool { return f.proven(p) && p.unledSince == 0 }); i > 0 && f.namers[0].unledSince > 0 {
+	if i := slices.IndexFunc(f.namers, f.led); i > 0 && f.namers[0].unledSince > 0 {
 		f.namers = slices.Concat(f.namers[i:i+1], f.namers[:i], f.namers[i+1:])
 	}
-	if len(f.namers) == 0 && f.now >= f.searchAt { // try them all again, but not at once
+	switch guide := f.guide(); {
+	case guide != nil && f.search > 0 && f.led(guide) && f.relayed(guide):
+		f.search, f.planned = 0, false
+	case guide == nil && f.now >= f.searchAt: // try them all again, but not at once
 		f.search, f.planned, f.searchAt = f.search+1, false, f.now+retryAfter
 		for _, p := range f.parents {
 			p.shunnedTil = min(p.shunnedTil, f.searchAt)
@@ -148,9 +163,12 @@ func (f *follower) plan() {
 		f.place = newPlan(roster).placeOf(f.self)
 	}
 	resorts := f.usable(f.resorts(seeds))
-	if f.rank > standbys {
-		// Those with all their standbys try only one in each search, or a site that was cut off would descend on the acceptors.
-		resorts = rotate(resorts, f.search)[:min(len(resorts), 1)]
+	switch {
+	case f.rank <= standbys:
+	case f.search%resortEvery == 1:
+		resorts = rotate(resorts, f.search/resortEvery)[:min(len(resorts), 1)]
+	default:
+		resorts = nil
 	}
 	f.candidates[f.stripe] = append(f.candidates[f.stripe], resorts...)
 	for stripe, keys := range f.candidates {

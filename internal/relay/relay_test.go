@@ -126,6 +126,45 @@ func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
 	})
 }
 
+// Those that are cut off try one candidate after another, and all come back at once.
+func TestAnOutageDoesNotEndInACrowdAtTheAcceptors(t *testing.T) {
+	const replicas, share = 200, 2
+	play(t, replicas, smallPayload, func(w *world) {
+		cut := func(off bool) {
+			w.locked(func() {
+				for i, m := range w.nodes[worldAcceptors:] {
+					m.dead = off && i/stripes%share == 1
+				}
+			})
+		}
+		cut(true)
+		w.pass(5 * time.Second)
+		w.locked(func() { clear(w.sent) })
+		cut(false)
+		for range 20 {
+			w.pass(commitEvery)
+			for _, m := range w.nodes[:worldAcceptors] {
+				if n := len(m.Children()); n > stripes+1 {
+					t.Fatalf("%s has %d children", m.card.Enrolment.Name, n)
+				}
+			}
+		}
+		w.wantAll(7 * time.Second)
+		asked := 0
+		w.locked(func() {
+			for link := range w.sent {
+				if link[0].card.Replica && !link[1].card.Replica {
+					asked++
+				}
+			}
+		})
+		t.Logf("%d links to acceptors", asked)
+		if asked > replicas/share {
+			t.Errorf("that is more than one for each replica that was cut off")
+		}
+	})
+}
+
 func TestLosingAllThreeParentsCostsUnderTwoSeconds(t *testing.T) {
 	for _, bytes := range []int{smallPayload, largePayload} {
 		for _, orphan := range []int{3, 20} {

@@ -13,11 +13,12 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A window that holds this much is full. One parent may be asked for all of it, so it must fit in a peer's queue.
+// A window that holds this much is full. It must cover the log for as long as a block takes to go
+// down a tree, and a stripe of it must fit in the queue of a peer.
 const (
 	maxWindowSpans  = 64
 	maxWindowBlocks = 1024
-	maxWindowBytes  = 48 << 20
+	maxWindowBytes  = 96 << 20
 )
 
 // A window is the spans that have been named, with a sound certificate, and that the
