@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"example.com/kestrel/internal/state"
@@ -22,10 +21,10 @@ func (r *Relay) answer(to *asker, a *ask, refused bool) {
 	p := &parcel{ID: a.ID}
 	switch {
 	case len(a.Heights) > 0:
-		if p.Lacks = refused || !r.sendBlocks(to, a.Heights); !p.Lacks {
+		if p.Lacks = refused || r.outpaced(a.Heights[0]) || !r.sendBlocks(to, a.Heights); !p.Lacks {
 			return
 		}
-	case refused:
+	case refused, a.From > 0 && r.outpaced(a.From-1):
 		p.Refused = true
 	case a.From > 0:
 		r.name(p, to, a)
@@ -40,6 +39,10 @@ func (r *Relay) answer(to *asker, a *ask, refused bool) {
 	}
 	r.config.Send(to.key, p.frame())
 }
+
+// outpaced reports whether a child has heard of a block that this node's own core or disk keeps
+// it from asking for. That is not soon cured, so the child is told at once to go elsewhere.
+func (r *Relay) outpaced(h ledger.Height) bool { return h > r.reached().Height && r.window.clogged() }
 
 // await reports whether ready came true within pollFor.
 func (r *Relay) await(ready func() bool) bool {
@@ -96,7 +99,7 @@ func (r *Relay) name(p *parcel, to *asker, a *ask) {
 	p.Commit, p.Bytes, p.More = s.Commit, uint64(s.bytes), r.reached().Height > last.Height
 	p.Charters = r.config.Lineage.Path(last.Charter, a.Known)
 	// The child's other parents may have skipped further, and so lack the blocks of this snapshot.
-	if (s.bytes <= wholeBytes || p.Snapshot != nil) && !slices.Contains(s.blocks, nil) {
+	if (s.bytes <= wholeBytes || p.Snapshot != nil) && !s.lacks() {
 		for _, b := range s.blocks {
 			p.Blocks = append(p.Blocks, b.Block)
 		}

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"example.com/kestrel/ledger"
@@ -97,11 +96,11 @@ func (f *follower) onNames(ctx context.Context, p *parent, answer *parcel) {
 	if s == nil {
 		return
 	}
-	f.window.add(s)
-	f.namedAt = f.now
-	if !slices.Contains(s.blocks, nil) {
+	if !s.lacks() {
 		f.noteWhole()
 	}
+	f.window.add(s)
+	f.namedAt = f.now
 	if guide := f.guide(); guide != nil && p != guide {
 		p.eager = answer.More || guide.outrunSince > 0
 		if guide.outrunSince == 0 {

@@ -44,6 +44,8 @@ func (s *span) first() ledger.Height { return s.Proposals[0].Height }
 
 func (s *span) has(h ledger.Height) bool { return s.first() <= h && h <= s.Certificate.Tip.Height }
 
+func (s *span) lacks() bool { return slices.Contains(s.blocks, nil) }
+
 // put keeps a block that the span has, and returns the span if it was missing.
 func (s *span) put(b *block) (*span, error) {
 	switch i := b.Height - s.first(); {
@@ -159,6 +161,16 @@ func (w *window) full() bool {
 	return len(w.spans) >= maxWindowSpans || blocks >= maxWindowBlocks || bytes >= maxWindowBytes
 }
 
+// clogged reports whether the window is full, and at least its first half waits only for the core.
+func (w *window) clogged() bool {
+	if !w.full() {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !slices.ContainsFunc(w.spans[:(len(w.spans)+1)/2], (*span).lacks)
+}
+
 // reached returns the last block that this node has heard named.
 func (r *Relay) reached() ledger.Tip {
 	w := &r.window
@@ -178,7 +190,7 @@ func (r *Relay) reached() ledger.Tip {
 func (w *window) whole() *span {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.spans) == 0 || slices.Contains(w.spans[0].blocks, nil) {
+	if len(w.spans) == 0 || w.spans[0].lacks() {
 		return nil
 	}
 	return w.spans[0]
