@@ -120,7 +120,7 @@ func (f *follower) onArrival(ctx context.Context, a *arrival) {
 	case a.parcel.Refused:
 		f.leave(p, "it is full, or has nothing to give")
 	case a.parcel.Lacks:
-		p.rest(f.now)
+		p.serving = serving{restsTil: f.now + restFor}
 	default:
 		f.onNames(ctx, p, a.parcel)
 	}

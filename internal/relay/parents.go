@@ -84,7 +84,7 @@ func (f *follower) available(stripe int) iter.Seq[*parent] {
 	return func(yield func(*parent) bool) {
 		for _, key := range f.candidates[stripe] {
 			if f.parents[key] == nil {
-				f.parents[key] = &parent{key: key, serving: serving{owed: map[ledger.Height]time.Duration{}}}
+				f.parents[key] = &parent{key: key}
 			}
 			switch p := f.parents[key]; {
 			case f.now < p.shunnedTil:
@@ -145,8 +145,7 @@ func (f *follower) leave(p *parent, why string, args ...any) {
 	if f.proven(p) && f.now >= p.shunnedTil && f.latest.Leader != (ledger.Seat{}) {
 		f.config.Logger.Info("left a parent", append([]any{"parent", f.status.Roster.NameOf(p.key), "why", why}, args...)...)
 	}
-	clear(p.owed)
-	*p = parent{key: p.key, serving: p.serving, shunnedTil: f.now + shunFor}
+	*p = parent{key: p.key, shunnedTil: f.now + shunFor}
 }
 
 // plan works out the candidates, if they may have changed.

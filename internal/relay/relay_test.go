@@ -199,6 +199,15 @@ func TestALaggingParentHoldsNoOneBack(t *testing.T) {
 	})
 }
 
+// The first replica's core takes so long that its window fills.
+func TestACloggedParentHoldsNoOneBack(t *testing.T) {
+	play(t, 12, largePayload, func(w *world) {
+		w.locked(func() { w.nodes[worldAcceptors].lag = time.Minute })
+		w.pass((maxWindowSpans + 30) * commitEvery)
+		w.wantAll(500 * time.Millisecond)
+	})
+}
+
 // The first replica can send half of what the plan asks of it.
 func TestASlowParentIsGivenLess(t *testing.T) {
 	play(t, 12, largePayload, func(w *world) {

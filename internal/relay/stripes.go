@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +10,11 @@ import (
 const (
 	// A stripe is asked of its parent, and of one standby when that is behind.
 	sourcesAtOnce = 2
+
+	// A parent is asked for about this much at a time, so that a backlog is shared out as they can send it.
+	maxOwedBytes = 4 << 20
+	// No block counts for less, which bounds how many it owes.
+	leastBlockBytes = maxOwedBytes / maxAskHeights
 
 	// A block is late when it has taken lateFactor times the usual wait, and at least leastLate.
 	lateFactor = 2
@@ -30,24 +34,36 @@ const (
 // stripeOf deals the blocks out in turn. All must agree on it, or they could wait for each other.
 func stripeOf(h ledger.Height) int { return int(h % stripes) }
 
-// A serving is a parent's part in sending blocks.
-type serving struct {
-	owed     map[ledger.Height]time.Duration // when each was asked for
-	servedAt time.Duration                   // when it last sent one
-	restsTil time.Duration                   // it has lacked some, and is asked for none before then
+// A want is a missing block.
+type want struct {
+	height ledger.Height
+	bytes  int // about
 }
 
-func (s *serving) rest(now time.Duration) {
-	clear(s.owed)
-	s.restsTil = now + restFor
+type debt struct {
+	want
+	askedAt time.Duration
+}
+
+// A serving is a parent's part in sending blocks.
+type serving struct {
+	owed      []debt // oldest first
+	owedBytes int
+	servedAt  time.Duration // when it last sent one
+	restsTil  time.Duration // it has lacked some, and is asked for none before then
+}
+
+// debtFor returns where the block is among those owed, or -1.
+func (s *serving) debtFor(h ledger.Height) int {
+	return slices.IndexFunc(s.owed, func(d debt) bool { return d.height == h })
 }
 
 // owesSince returns when the oldest block that it owes was asked for, or else now.
 func (s *serving) owesSince(now time.Duration) time.Duration {
-	for at := range maps.Values(s.owed) {
-		now = min(now, at)
+	if len(s.owed) == 0 {
+		return now
 	}
-	return now
+	return s.owed[0].askedAt
 }
 
 // stalledFor returns how long it has owed blocks and sent none.
@@ -57,9 +73,9 @@ func (s *serving) stalledFor(now time.Duration) time.Duration {
 
 // askBlocks sees that each missing block is on its way, and reports whether there are any.
 func (f *follower) askBlocks() (waiting bool) {
-	for stripe, heights := range f.window.missing() {
-		if len(heights) > 0 {
-			f.askStripe(stripe, heights)
+	for stripe, missing := range f.window.missing() {
+		if len(missing) > 0 {
+			f.askStripe(stripe, missing)
 			waiting = true
 		}
 	}
@@ -71,36 +87,34 @@ func (f *follower) askBlocks() (waiting bool) {
 	return waiting
 }
 
-// askStripe asks the first source that is not behind, so a slow parent is given only
+// askStripe shares the missing blocks out, oldest first, so that a slow parent is given only
 // what it can send. Only the blocks of one that has stalled are asked for twice.
-func (f *follower) askStripe(stripe int, heights []ledger.Height) {
+func (f *follower) askStripe(stripe int, missing []want) {
 	sources, late := f.sources(stripe), f.late(stripe)
-	if len(sources) == 0 {
-		return
-	}
-	var best *parent
-	if i := slices.IndexFunc(sources, func(p *parent) bool { return f.now-p.owesSince(f.now) <= min(late, mostOwed) }); i >= 0 {
-		best = sources[i]
-	}
-	for _, p := range sources {
-		if best == nil || p == best || p.stalledFor(f.now) <= late {
-			heights = slices.DeleteFunc(heights, func(h ledger.Height) bool { return p.owed[h] > 0 })
+	prompt := slices.DeleteFunc(slices.Clone(sources), func(p *parent) bool { return f.now-p.owesSince(f.now) > min(late, mostOwed) })
+	moving := slices.DeleteFunc(slices.Clone(sources), func(p *parent) bool { return p.stalledFor(f.now) > late })
+	asks := map[*parent][]ledger.Height{}
+	for _, w := range missing {
+		owes := func(p *parent) bool { return p.debtFor(w.height) >= 0 }
+		var choices []*parent
+		switch {
+		case slices.ContainsFunc(moving, owes):
+		case slices.ContainsFunc(sources, owes):
+			choices = prompt
+		default:
+			choices = slices.Concat(prompt, moving)
+		}
+		if i := slices.IndexFunc(choices, func(p *parent) bool { return p.owedBytes < maxOwedBytes }); i >= 0 {
+			p := choices[i]
+			p.owed, p.owedBytes = append(p.owed, debt{w, f.now}), p.owedBytes+w.bytes
+			asks[p] = append(asks[p], w.height)
 		}
 	}
-	if len(heights) == 0 {
-		return
-	}
-	if best == nil {
-		best = slices.MinFunc(sources, func(a, b *parent) int { return len(a.owed) - len(b.owed) })
-	}
-	if !f.proven(best) && len(best.owed) == 0 {
-		f.ask(best, ask{}) // the blocks may be a while, and a glance shows that it lives
-	}
-	for some := range slices.Chunk(heights, maxAskHeights) {
-		f.ask(best, ask{Stripe: uint8(stripe), Heights: some})
-	}
-	for _, h := range heights {
-		best.owed[h] = f.now
+	for p, heights := range asks {
+		if !f.proven(p) && len(p.owed) == len(heights) {
+			f.ask(p, ask{}) // the blocks may be a while, and a glance shows that it lives
+		}
+		f.ask(p, ask{Stripe: uint8(stripe), Heights: heights})
 	}
 }
 
@@ -135,9 +149,9 @@ func (f *follower) late(stripe int) time.Duration { return max(lateFactor*f.usua
 
 // onBlock notes a block from a parent, and the span that was missing it, if any.
 func (f *follower) onBlock(p *parent, h ledger.Height, in *span) {
-	if p.owed[h] > 0 {
-		delete(p.owed, h)
-		p.servedAt = f.now
+	if i := p.debtFor(h); i >= 0 {
+		p.owedBytes, p.servedAt = p.owedBytes-p.owed[i].bytes, f.now
+		p.owed = slices.Delete(p.owed, i, i+1)
 	}
 	if in != nil {
 		f.filledAt = f.now

@@ -13,8 +13,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A window that holds this much is full. It must cover the log for as long as a block takes to go
-// down a tree, and a stripe of it must fit in the queue of a peer.
+// A window that holds this much is full. It must cover the log for as long as a block takes to go down a tree.
 const (
 	maxWindowSpans  = 64
 	maxWindowBlocks = 1024
@@ -137,18 +136,18 @@ func (w *window) join(from ledger.Height, maxBytes int) *span {
 	return all
 }
 
-// missing lists the heights of the blocks that have yet to come, by stripe.
-func (w *window) missing() (heights [stripes][]ledger.Height) {
+// missing lists the blocks that have yet to come, by stripe.
+func (w *window) missing() (missing [stripes][]want) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, s := range w.spans {
 		for i, b := range s.blocks {
 			if h := s.Proposals[i].Height; b == nil {
-				heights[stripeOf(h)] = append(heights[stripeOf(h)], h)
+				missing[stripeOf(h)] = append(missing[stripeOf(h)], want{h, max(s.bytes/len(s.blocks), leastBlockBytes)})
 			}
 		}
 	}
-	return heights
+	return missing
 }
 
 func (w *window) full() bool {

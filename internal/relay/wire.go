@@ -16,7 +16,7 @@ const (
 )
 
 const (
-	maxAskHeights = 1024
+	maxAskHeights = 128
 	maxBlockBytes = 128 << 20 // unpacked; no frame could hold more
 )
 
