@@ -19,7 +19,7 @@ const (
 	// It leaves room for those whose parents fail.
 	MaxChildren = 4 * stripes
 
-	childLife = 4 * time.Second // after its last ask
+	childLife = 2 * time.Second // after its last ask
 
 	maxAsks = 2 * maxWindowSpans // in progress, from one node
 

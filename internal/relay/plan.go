@@ -169,8 +169,12 @@ func (p *plan) placeOf(self ledger.Key) place {
 	return at
 }
 
-func acceptors(roster *state.Roster) []ledger.Key {
-	return roster.Keys(func(m *state.Member) bool { return m.Acceptor })
+// acceptors lists each newcomer where its leaver was, so that a replacement moves only the leaver's children.
+func acceptors(roster *state.Roster) (keys []ledger.Key) {
+	for _, m := range roster.Acceptors() {
+		keys = append(keys, m.Key())
+	}
+	return keys
 }
 
 func rotate(keys []ledger.Key, by int) []ledger.Key {
