@@ -65,3 +65,21 @@ A million orders took 4.1, 3.8 and 3.7 s to read back before, and 2.6, 2.6 and 2
 **Offered 600,000 orders a second** by 60 clients for 5 s, the log took 320, 334 and 359 thousand, against 324, 338 and 355 flat out, and no node passed 758 MiB. Streams are held back by flow
 control, and the Go client's `Send` then blocks, and fails retryably at its deadline. Refusing a stream's entries was only reasoned about: each refusal breaks its writer's sequence, so all
 that follows is sent again, when the cluster can least afford it. A single `Append` has no such tail, and is refused as busy after waiting 1 s for room.
+
+## All together
+
+`d525dd6` against `6270260`, three runs each. The first run of the later one had a busy host.
+
+| | Before | After |
+|---|---|---|
+| 100/s: p50, ms | 4.0, 4.4, 4.0 | 3.5, 3.2, 3.7 |
+| … p99, ms | 5.7, 6.5, 6.0 | 5.2, 4.6, 5.7 |
+| … a fresh read's p99, ms | 8.2, 8.6, 8.4 | 9.5, 7.3, 7.7 |
+| 500/s: p50, ms | 6.5, 6.4, 6.5 | 7.2, 6.0, 6.4 |
+| 20,000/s: CPU-seconds a million | 392, 390, 390 | 381, 347, 366 |
+| 120,000/s: CPU-seconds a million | 93, 93, 91 | 88, 81, 85 |
+| … p50, ms | 11.8, 12.4, 12.2 | 12.4, 11.6, 11.9 |
+| Highest rate, thousands a second | 197, 249, 232 | 246, 262, 243 |
+| … CPU-seconds a million | 71, 57, 61 | 60, 55, 58 |
+
+The short cuts were not measured across sites, where they should save more.
