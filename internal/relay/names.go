@@ -9,10 +9,12 @@ import (
 
 const (
 	// Every replica pays for each span: a certificate, some frames and a turn of its core. So those
-	// that acceptors guide ask when about pacedBytes will be waiting, and the rest get the same spans.
-	pacedBytes = 1 << 20
-	leastPace  = 10 * time.Millisecond
-	mostPace   = 80 * time.Millisecond
+	// that acceptors guide ask only this often, and the rest get the same spans.
+	quietPace = 80 * time.Millisecond
+	busyPace  = 20 * time.Millisecond
+	heavyPace = 10 * time.Millisecond // appends wait behind a span's blocks, so they should be few
+
+	heavyBytesPerSecond = 64 << 20
 
 	glanceEvery = time.Second // by a node that wants no names
 )
@@ -29,7 +31,6 @@ type naming struct {
 	asked    uint64        // the ID of the ask that it has yet to answer, or 0
 	from     ledger.Height // of the last ask
 	askedAt  time.Duration
-	namedAt  time.Duration // when it last named any
 	pacedTil time.Duration // it is not asked before then
 	eager    bool          // a rival that is doing the guide's work, and is asked as often
 
@@ -78,7 +79,7 @@ func (f *follower) onNames(ctx context.Context, p *parent, answer *parcel) {
 	}
 	if len(answer.Commit.Proposals) == 0 {
 		if p.from > 0 {
-			p.pacedTil = p.askedAt + mostPace // in case it does not wait
+			p.pacedTil = p.askedAt + quietPace // in case it does not wait
 		}
 		return
 	}
@@ -88,9 +89,9 @@ func (f *follower) onNames(ctx context.Context, p *parent, answer *parcel) {
 		return
 	}
 	if !answer.More && !f.relayed(p) {
-		p.pacedTil = f.now + pace(f.now-p.namedAt, answer.Bytes)
+		p.pacedTil = f.now + pace(f.now-f.namedAt, answer.Bytes)
 	}
-	if p.namedAt = f.now; s != nil || answer.Commit.Proposals[0].Height == p.from {
+	if s != nil || answer.Commit.Proposals[0].Height == p.from {
 		p.outrunSince = 0
 	}
 	if s == nil {
@@ -111,10 +112,16 @@ func (f *follower) onNames(ctx context.Context, p *parent, answer *parcel) {
 	}
 }
 
-// pace returns how long the log will take to grow by pacedBytes, if it grows as it just has.
+// pace returns how long to wait for the next span, given how long the last took to grow.
 func pace(took time.Duration, bytes uint64) time.Duration {
-	took = min(took, mostPace)
-	return min(max(time.Duration(uint64(took)*pacedBytes/max(bytes, 1)), leastPace), mostPace)
+	switch bytesPerSecond := float64(bytes) / min(took, quietPace).Seconds(); {
+	case bytesPerSecond > heavyBytesPerSecond:
+		return heavyPace
+	case bytesPerSecond*quietPace.Seconds() > wholeBytes: // at the quiet pace it would be striped
+		return busyPace
+	default:
+		return quietPace
+	}
 }
 
 // newSpan checks what a parent has named, and returns the part that is new here, or nil.
