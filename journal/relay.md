@@ -1,4 +1,8 @@
-# Striped parents, not one tree
+# A tree for each stripe
+
+The relay was built three ways. The first two sections are about the earlier ones, and [the third](#every-replica-sends-the-log-once) about the present.
+
+## Striped parents, not one tree
 
 **The problem.** Replicas polled acceptors, and the leader pulsed every member. Sixty hospitals at 120 MB/s is 7.2 GB/s,
 so replicas must feed each other. One connection between machines was measured at 67 to 230 MB/s, which may be less
@@ -30,8 +34,6 @@ the last answer's time did not cure that. Sending 64 KiB at a time, and timing p
 
 **Reasoned about, not built.**
 
-- *A tree for each stripe*, in which every node sends the log only once. A node would pass on blocks that it cannot yet
-  show to be committed, and check them apart from its core. Passing on only what the core has committed needs no second verifier.
 - *Each parent sends its stripe with a certificate of its own.* That saves the second round trip. But three parents are
   at three heights, so each tier would commit three times as often as the one above, at four signatures a time.
 - *Parents by negotiation.* It adapts to measured links, but needs a protocol, and can make cycles. The roster is already agreed.
@@ -74,8 +76,49 @@ and falls behind. Less room lowers each link's load, but makes about 12 hops of 
 replicas towards the acceptors, so the bar is now 0.5 s, which every harmful laggard above passed. That is reasoned: 120 replicas with uneven delays
 on a simulated clock showed no crowding under either rule.
 
-**Not built.** A tree for each stripe would halve the busiest links, and is the next thing to try. So is compressing stripes, which would
-cut real orders to a third, and choosing the upstream acceptor by its load.
+## Every replica sends the log once
+
+**The problem.** Sixty hospitals at 120,000/s still missed. Half of the replicas sent the log twice, on machines that could send
+175 to 565 MB/s in all, and each hop waited for three parents, two round trips and its own core.
+
+**Options.** *Room for three children, and no other change*, makes tiers of seven, so 9 hops for 60 replicas and 140 for 1,000 (reasoned).
+*A mesh*, in which neighbours say what they have, adapts best, but adds a round trip to each hop and has no bound on depth (reasoned).
+*A tree for each stripe* was built. It had been put off because a node must pass on blocks before its core has committed them. But the
+certificate comes first, `ledger` already checks it, and the signature cache makes the core's second check free.
+
+Both relays ran on a simulated clock: 7 acceptors, 60 replicas, 125 MB/s for 12 s, with all sizes and speeds divided by 16. Each machine's
+connections shared 175 to 565 MB/s, with 3 ms each way. A stall stopped a pair for 50 to 1,000 ms. Processors and TCP were not modelled,
+and the earlier relay lagged half as much there as on real machines. One run each; the harness was not kept.
+
+| Lag of all replicas, p50 and p99, ms | Three parents | A tree for each stripe |
+|---|--:|--:|
+| sound | 102, 206 | 45, 61 |
+| … in which the busiest replica and acceptor sent the log, times | 2.4, 1.1 | 1.0, 0.7 |
+| each pair stalls every 120 s | 101, 450 | 45, 62 |
+| … every 30 s | 109, 526 | 45, 151 |
+| … every 120 s, and machines from 80 MB/s | 214, 2,986 | 61, 191 |
+| … every 60 s, and 20 ms each way | 373, 1,470 | 193, 333 |
+| … every 60 s, and five replicas' cores take only 87% of the log | 1,905, 4,808 | 239, 644 |
+| a random quarter killed | 102, 285 | 45, 83 |
+| the first 21 killed | 888, 3,744 | 61, 2,177 |
+
+Real processes agreed. Eighteen replicas in network namespaces of one shared machine, each held to 9 to 30 MB/s, delivered 6,000/s with a p99
+of 590 ms before and 247 ms after. At 60,000/s a replica that sends the log once took half a core, mostly for hashing and copying, as it did before. With fast links, at 8,000/s through a replacement and the loss of a tenth, delivery p99 was 59 ms before and about 100 after.
+
+**Wrong guesses.**
+
+- Old spans went whole in one stripe, to spare parents' disks. Replicas whose spans ended at different heights then waited for each other in circles.
+- A parent that lacked blocks was left. After a large failure everyone left everyone, and fell on the acceptors. It now only rests, and stays the guide.
+- Naming 4 MiB in each round trip is less than the log beyond 33 ms. It is now 16.
+- Asking the planned parent for a whole backlog at once tied all to the slowest machine: with machines from 80 MB/s and a pause of 1 s, lag was still 5 s when the run ended.
+- Sending children away whenever the window was full cured slow cores, and wrecked every burst. It now counts only if the blocks have come.
+- A third source for each stripe, and room for 6 children and not 12, were no better.
+
+**What it cost.** Nearly every replica now sends, also those that run readers. Standbys are not chosen by their load: with all of the
+first 21 replicas killed at the peak rate, one seed left a few machines with too many children, and replicas were up to 4 s behind after 9 s.
+
+**Crowding.** Replicas used to run through all the acceptors whenever their standbys failed, as they do throughout a site's outage. With half of 200 replicas
+cut off on a simulated clock, trying one acceptor in each search made 153 links to acceptors in the 9 s after; one in every fourth search makes 75.
 
 ## Catching up, and standing still
 
@@ -83,8 +126,9 @@ Backfill asked for 2 MiB at a time, because each piece names the hash of the nex
 about 35 MB/s, less than the log. A replica now fetches the headers first, and then four pieces at once without resting: 145 to 275 MiB/s
 each in a herd of 20. Acceptors refuse replicas more than 40 MiB/s, so that the herd falls on other replicas. That bound was not measured apart.
 
-A replica that lost all its parents stopped looking at the first answer, which often came from another orphan. Looking until a guide sends
-a span, among 15 and not 9, took that case from 2.6 s to 1.3 s on a simulated clock.
+One replica alone, on four cores of a shared machine, took 1.44 million entries of 1 KB at 329,000/s from its parents, counting its start.
+From an empty disk it was 324,000/s, and 340,000 with six pieces at once. A reader got 265,000/s from the archive through a replica, and
+337,000 once a volume's spans were checked on several cores; that is the reader's own limit, so reading ahead was not built.
 
 An idle replica's heap was mostly buffers left from its last load, which are now pooled or dropped. Its processor time is mostly waking threads,
 about 120 times a second; the largest single part came every 3 s, which is how often it scrubbed a short log.

@@ -58,7 +58,7 @@ func (s *story) wantSilent(names ...string) {
 	})
 }
 
-// replicas lists them in order of admission. The first seven are the acceptors' children, and the parents of the rest.
+// replicas lists them in order of admission. The first nine are the acceptors' children.
 func (s *story) replicas() (names []string) {
 	for _, m := range s.awaitStatus(func(*client.Status) bool { return true }).Members {
 		if m.Replica {
@@ -74,7 +74,7 @@ func TestReplicasOutliveTheirParents(t *testing.T) {
 	s.wantFollowing()
 	s.wantSilent()
 
-	// These are all the planned parents of the last three.
+	// These are all the planned parents of the last.
 	dead, paused, liar := replicas[0], replicas[1], replicas[2]
 	s.kill(dead, liar)
 	s.must(syscall.Kill(s.node(paused).PID, syscall.SIGSTOP))
@@ -125,12 +125,16 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 		}
 		return &ledger.Span{Blocks: []*ledger.Block{b}, Certificate: ledger.Certificate{Tip: b.Tip()}}, nil
 	}
+	forgeBlock := func(h ledger.Height) (*ledger.Block, error) {
+		span, err := forge(h, 0)
+		return span.Blocks[0], err
+	}
 	on := func(lane peer.Lane) func(ledger.Key, []byte) {
 		return func(to ledger.Key, frame []byte) { network.Send(to, lane, frame) }
 	}
 	liar = relay.New(
 		relay.Config{
-			Lineage: lineage, Read: forge, ReadBlock: func(ledger.Height) (*ledger.Block, error) { return nil, errors.ErrUnsupported },
+			Lineage: lineage, Read: forge, ReadBlock: forgeBlock,
 			Wake: func() {}, Send: on(peer.Relay), SendStripe: on(peer.Stripes),
 		},
 		&paxos.Status{Leader: ledger.Seat{Life: 1}, Committed: ledger.Header{Height: 1 << 30}, Roster: state.New(c.Genesis).Roster})
