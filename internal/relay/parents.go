@@ -114,11 +114,16 @@ func (f *follower) choose() {
 	switch guide := f.guide(); {
 	case guide != nil && f.search > 0 && f.led(guide) && f.relayed(guide):
 		f.search, f.planned = 0, false
-	case guide == nil && f.now >= f.searchAt: // try them all again, but not at once
+	case guide == nil && f.now >= f.searchAt:
 		f.search, f.planned, f.searchAt = f.search+1, false, f.now+retryAfter
-		for _, p := range f.parents {
-			p.shunnedTil = min(p.shunnedTil, f.searchAt)
-		}
+		f.relent()
+	}
+}
+
+// relent has every parent tried again soon, for want of better.
+func (f *follower) relent() {
+	for _, p := range f.parents {
+		p.shunnedTil, p.restsTil = min(p.shunnedTil, f.now+retryAfter), min(p.restsTil, f.now+retryAfter)
 	}
 }
 

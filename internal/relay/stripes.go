@@ -121,11 +121,8 @@ func (f *follower) askStripe(stripe int, missing []want) {
 // sources returns the first few parents that may be asked for a stripe. The guide
 // comes last, since it will have all that it names.
 func (f *follower) sources(stripe int) (sources []*parent) {
-	var resting []*parent
 	consider := func(p *parent) {
-		if f.now < p.restsTil {
-			resting = append(resting, p)
-		} else if !slices.Contains(sources, p) {
+		if f.now >= p.restsTil && !slices.Contains(sources, p) {
 			sources = append(sources, p)
 		}
 	}
@@ -137,10 +134,8 @@ func (f *follower) sources(stripe int) (sources []*parent) {
 	if guide := f.guide(); guide != nil && len(sources) < sourcesAtOnce {
 		consider(guide)
 	}
-	if len(sources) == 0 { // they may only have been waiting for their own parents
-		for _, p := range resting {
-			p.restsTil = min(p.restsTil, f.now+leastLate)
-		}
+	if len(sources) == 0 {
+		f.relent()
 	}
 	return sources
 }
