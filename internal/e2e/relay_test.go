@@ -116,18 +116,18 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 	})
 	s.must(err)
 	s.Cleanup(func() { _ = network.Close() })
-	forge := func(from ledger.Height, _ int) (*ledger.Span, error) {
+	forgeBlock := func(h ledger.Height) (*ledger.Block, error) {
 		b := &ledger.Block{Records: ledger.Marshal(&state.Controls{})}
-		b.Height, b.Root, b.Control = from, ledger.Root(nil), sha256.Sum256(b.Records)
+		b.Height, b.Root, b.Control = h, ledger.Root(nil), sha256.Sum256(b.Records)
 		select {
 		case lies <- struct{}{}:
 		default:
 		}
-		return &ledger.Span{Blocks: []*ledger.Block{b}, Certificate: ledger.Certificate{Tip: b.Tip()}}, nil
+		return b, s.ctx.Err()
 	}
-	forgeBlock := func(h ledger.Height) (*ledger.Block, error) {
-		span, err := forge(h, 0)
-		return span.Blocks[0], err
+	forge := func(from ledger.Height, _ int) (*ledger.Span, error) {
+		b, err := forgeBlock(from)
+		return &ledger.Span{Blocks: []*ledger.Block{b}, Certificate: ledger.Certificate{Tip: b.Tip()}}, err
 	}
 	on := func(lane peer.Lane) func(ledger.Key, []byte) {
 		return func(to ledger.Key, frame []byte) { network.Send(to, lane, frame) }
