@@ -72,7 +72,7 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 // awaited reports whether some leaver's release is slow.
 func (b *backfill) awaited() bool {
 	switch {
-	case !slices.ContainsFunc(b.config.Status().Roster.Members, func(m state.Member) bool { return m.Departing() }):
+	case !slices.ContainsFunc(b.config.Status().Roster.Members, func(m state.Member) bool { return m.IsLeaver() }):
 		b.leaverSince = time.Time{}
 	case b.leaverSince.IsZero():
 		b.leaverSince = time.Now()

@@ -99,9 +99,9 @@ func (h *History) whomToAsk() []ledger.Key {
 			ranks[node] = rankParent // a replica's parents come first, to save the acceptors the work
 		case m.GatewayOnly, m.Relayed() && i >= maxPeersAsked: // the rest would make connections without bound
 			continue
-		case time.Since(h.peers.silent[node]) < silenceTime && (m.HasPart() || m.Departing()):
+		case time.Since(h.peers.silent[node]) < silenceTime && (m.HasPart() || m.IsLeaver()):
 			ranks[node] = rankSilent
-		case !m.HasPart() && !m.Departing():
+		case !m.HasPart() && !m.IsLeaver():
 			ranks[node] = rankIdle
 		case node == status.Leader.Node: // the leader is the busiest
 			ranks[node] = rankLeader

@@ -312,7 +312,7 @@ func (n *node) publish() {
 		n.log.Info("round certified", "round", charter.Round, "base", charter.Base.Height, "elected", len(charter.Promises) > 0,
 			"leader", roster.NameOf(charter.Round.Leader.Node), "acceptors", acceptors)
 	}
-	if status.Leader == (ledger.Seat{}) && old.Leader != status.Leader && status.Following && !status.Released() && !status.Departing() {
+	if status.Leader == (ledger.Seat{}) && old.Leader != status.Leader && status.Following && !status.Released() && !status.IsLeaver() {
 		n.log.Warn("no leader heard", "last", roster.NameOf(old.Leader.Node))
 	}
 	if len(status.Recalled) > 0 && status.Bid != old.Bid && status.Leader == (ledger.Seat{}) {

@@ -195,7 +195,7 @@ func (ch *chain) checkChange(change *state.Change, roster *state.Roster, in *led
 			return err
 		case !isReady(change.Matchmakers, ready, roster.Matchmakers):
 			return errors.New("its matchmakers are not ready")
-		case !roster.Allows(change.Matchmakers, roster.Matchmakers, func(m *state.Member) bool { return m.Matchmaker || m.Departing() }):
+		case !roster.Allows(change.Matchmakers, roster.Matchmakers, func(m *state.Member) bool { return m.Matchmaker || m.IsLeaver() }):
 			return errors.New("its matchmakers are not the roster's")
 		}
 	}

@@ -17,25 +17,25 @@ const (
 	trimEvery  = 250 * time.Millisecond
 )
 
-// release lets departing members go once nothing can need them: they are in no
+// release lets leavers go once nothing can need them: they are in no
 // certified group and no later booking, and a majority of the acceptors that
 // stay hold the whole log up to their last block.
 func (c *Core) release() {
 	certified, roster := c.chain.charter(), c.roster()
-	departing := c.proposedRoster().Keys((*state.Member).Departing)
-	if len(departing) == 0 || c.proposedRoster() != roster && !slices.Equal(departing, roster.Keys((*state.Member).Departing)) {
-		return // no one is departing, or a change to who is has yet to be committed
+	leavers := c.proposedRoster().Keys((*state.Member).IsLeaver)
+	if len(leavers) == 0 || c.proposedRoster() != roster && !slices.Equal(leavers, roster.Keys((*state.Member).IsLeaver)) {
+		return // there are no leavers, or a change to them has yet to be committed
 	}
-	departing = slices.DeleteFunc(departing, func(node ledger.Key) bool {
+	leavers = slices.DeleteFunc(leavers, func(node ledger.Key) bool {
 		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
 	})
-	if len(departing) == 0 {
+	if len(leavers) == 0 {
 		return
 	}
 	holders := c.count(certified.Acceptors, func(p *Pulse) bool {
 		return c.proposedRoster().Member(p.Seat().Node).Acceptor && p.Holding.Covers(roster, certified.Base.Height+1)
 	})
-	// Matchmakers that have committed a block of this round will book no more groups with a departing seat.
+	// Matchmakers that have committed a block of this round will book no more groups with a leaver's seat.
 	informed := c.count(certified.Matchmakers(), func(p *Pulse) bool { return p.Committed > certified.Base.Height })
 	if holders < certified.Acceptors.Majority() || informed < certified.Matchmakers().Majority() || c.queued(state.Release) {
 		return
@@ -51,7 +51,7 @@ func (c *Core) release() {
 		}
 		return
 	}
-	for _, node := range departing {
+	for _, node := range leavers {
 		c.change(state.Change{Kind: state.Release, Node: node})
 	}
 }

@@ -69,7 +69,7 @@ func (c *Core) following() bool {
 		return false
 	}
 	self := c.roster().Member(c.seat.Node)
-	if self != nil && (self.HasPart() || self.Departing()) || c.now < c.follow.wantedUntil {
+	if self != nil && (self.HasPart() || self.IsLeaver()) || c.now < c.follow.wantedUntil {
 		return true
 	}
 	return c.Card.Replica && (self == nil || self.Standing != state.Released)

@@ -171,7 +171,7 @@ func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) 
 
 // audience lists the other nodes that are sent each proposal of a round.
 func (c *Core) audience(charter *ledger.Charter) []ledger.Key {
-	return c.others(charter.Acceptors.Nodes(), c.roster().Keys(fed))
+	return c.others(charter.Acceptors.Nodes(), c.roster().Keys(inAudience))
 }
 
 // others merges lists of nodes, leaving out this one.

@@ -61,7 +61,7 @@ func (c *Core) mayBook(m *Book) (bool, error) {
 		return false, fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
 	certified := c.chain.charter().Acceptors
-	return c.roster().Allows(m.Acceptors, certified, fed) && isReady(m.Acceptors, ready, certified), nil
+	return c.roster().Allows(m.Acceptors, certified, inAudience) && isReady(m.Acceptors, ready, certified), nil
 }
 
 // onStop ends a generation whose successor the log has decided on.

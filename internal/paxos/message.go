@@ -55,7 +55,7 @@ type Pulse struct {
 	Bidding   ledger.Round // its own, once it has asked to book it
 
 	Leading       *Leading   // from the leader
-	Feeding       bool       // from the leader: the receiver is in its audience
+	InAudience    bool       // from the leader: the receiver is in its audience
 	Dismissed     bool       // from the leader: the receiver has been released
 	Leader        ledger.Key // from others: who leads, and where
 	LeaderAddress string

@@ -38,9 +38,9 @@ func (c *Core) pulse() {
 func (c *Core) pulseAsLeader() {
 	c.lead.recent = [...]ledger.Height{c.lead.recent[1], c.lead.recent[2], c.chain.committed.Height}
 	audience := c.audience(c.lead.charter)
-	feeding := c.ownPulse()
-	feeding.Feeding = true
-	c.send(feeding, audience...)
+	toAudience := c.ownPulse()
+	toAudience.InAudience = true
+	c.send(toAudience, audience...)
 
 	rest := c.others(c.roster().Keys(func(m *state.Member) bool {
 		return m.Matchmaker || m.Spare() && c.view.pulses%slowPulses == 0
@@ -83,7 +83,7 @@ func (c *Core) sendPulse(to ledger.Key, reply bool) {
 	if to != c.seat.Node {
 		p := c.ownPulse()
 		p.Reply, p.Dismissed = reply, c.lead != nil && c.released(to)
-		p.Feeding = c.lead != nil && slices.Contains(c.audience(c.lead.charter), to)
+		p.InAudience = c.lead != nil && slices.Contains(c.audience(c.lead.charter), to)
 		c.send(p, to)
 	}
 }
@@ -96,7 +96,7 @@ func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
 	}
 	if v.peers[from] != nil || len(v.peers) < maxPeers {
 		lasts := aliveFor
-		if member := c.roster().Member(from); member == nil || !member.HasPart() && !member.Departing() {
+		if member := c.roster().Member(from); member == nil || !member.HasPart() && !member.IsLeaver() {
 			lasts *= slowPulses
 		}
 		p := cmp.Or(v.peers[from], new(peer))
@@ -142,7 +142,7 @@ func (c *Core) onPulse(from ledger.Key, m *Pulse) error {
 // Lost blocks are fetched.
 func (c *Core) onLeading(m *Pulse) error {
 	leading := m.Leading
-	if !c.hearLeader(leading.Tip.Round, m.Feeding) {
+	if !c.hearLeader(leading.Tip.Round, m.InAudience) {
 		return nil
 	}
 	c.view.healthyThrough, c.view.problems = leading.HealthyThrough, leading.Problems

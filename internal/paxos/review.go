@@ -66,7 +66,7 @@ func (c *Core) reviewMembers(r *report) {
 	for i := range roster.Members {
 		m := &roster.Members[i]
 		if !m.HasPart() {
-			if m.Departing() {
+			if m.IsLeaver() {
 				r.say("%s is leaving, and is not yet released", m.Name())
 			}
 			continue

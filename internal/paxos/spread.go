@@ -34,7 +34,7 @@ const (
 
 // Receivers returns the nodes that a gateway should send its batches to, perhaps including this one.
 func (c *Core) Receivers() []ledger.Key {
-	nodes := append(c.chain.charter().Acceptors.Nodes(), c.roster().Keys(fed)...)
+	nodes := append(c.chain.charter().Acceptors.Nodes(), c.roster().Keys(inAudience)...)
 	if leader := c.Leader().Node; leader != (ledger.Key{}) {
 		nodes = append(nodes, leader)
 	}
@@ -42,9 +42,9 @@ func (c *Core) Receivers() []ledger.Key {
 	return slices.Compact(nodes)
 }
 
-// fed reports whether a member takes the whole stream as it is ordered: it is
+// inAudience reports whether a member takes the whole stream as it is ordered: it is
 // an acceptor, is about to be, or was until just now.
-func fed(m *state.Member) bool { return m.Acceptor || m.Departing() }
+func inAudience(m *state.Member) bool { return m.Acceptor || m.IsLeaver() }
 
 // onSubmit takes a batch from its gateway, or from a leader that passes it on.
 func (c *Core) onSubmit(from ledger.Key, m *Submit) error {

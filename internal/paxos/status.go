@@ -98,8 +98,8 @@ func (s *Status) Released() bool {
 	return s.Dismissed || s.Roster.Released(s.Seat.Node)
 }
 
-// Departing reports whether the node has lost its parts, and awaits release.
-func (s *Status) Departing() bool {
+// IsLeaver reports whether the node has lost its parts, and awaits release.
+func (s *Status) IsLeaver() bool {
 	self := s.Roster.Member(s.Seat.Node)
-	return self != nil && self.Departing()
+	return self != nil && self.IsLeaver()
 }

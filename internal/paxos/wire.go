@@ -79,7 +79,7 @@ func (p *Pulse) Code(c *ledger.Codec) {
 	p.Highest.Code(c)
 	p.Bidding.Code(c)
 	ledger.Optional(c, &p.Leading)
-	c.Bool(&p.Feeding)
+	c.Bool(&p.InAudience)
 	c.Bool(&p.Dismissed)
 	p.Leader.Code(c)
 	c.String(&p.LeaderAddress)

@@ -202,7 +202,7 @@ func (f *follower) resorts(seeds []ledger.Key) []ledger.Key {
 func (f *follower) usable(keys []ledger.Key) (usable []ledger.Key) {
 	for _, key := range keys {
 		m := f.roster.Member(key)
-		if key != f.self && key != (ledger.Key{}) && !slices.Contains(usable, key) && (m == nil || m.Standing != state.Released && !m.Departing()) {
+		if key != f.self && key != (ledger.Key{}) && !slices.Contains(usable, key) && (m == nil || m.Standing != state.Released && !m.IsLeaver()) {
 			usable = append(usable, key)
 		}
 	}

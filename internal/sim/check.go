@@ -174,7 +174,7 @@ func (w *World) Healthy() bool {
 		return false
 	}
 	status := leader.Status()
-	if status.HealthyThrough == 0 || status.HealthyThrough <= w.charter.Base.Height || len(w.roster.Keys((*state.Member).Departing)) > 0 {
+	if status.HealthyThrough == 0 || status.HealthyThrough <= w.charter.Base.Height || len(w.roster.Keys((*state.Member).IsLeaver)) > 0 {
 		return false
 	}
 	for _, m := range w.Members() {

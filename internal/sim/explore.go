@@ -116,7 +116,7 @@ func (e *explorer) fault() {
 	case k < 96:
 		e.replaceSome(victim)
 	default:
-		if leaving := e.roster.Keys((*state.Member).Departing); len(leaving) > 0 {
+		if leaving := e.roster.Keys((*state.Member).IsLeaver); len(leaving) > 0 {
 			e.note("cancel", e.byKey[leaving[0]])
 			e.request(state.Change{Kind: state.Cancel, Node: leaving[0]})
 		}

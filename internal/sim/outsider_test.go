@@ -42,7 +42,7 @@ func (s story) usurp(m *Machine) {
 				continue
 			}
 			say(to, &paxos.Pulse{Card: m.card, Life: seat.Life, Highest: round, Bidding: round})
-			say(to, &paxos.Pulse{Card: m.card, Life: seat.Life, Leading: &paxos.Leading{Tip: ledger.Tip{Round: round}}, Feeding: true, Dismissed: true})
+			say(to, &paxos.Pulse{Card: m.card, Life: seat.Life, Leading: &paxos.Leading{Tip: ledger.Tip{Round: round}}, InAudience: true, Dismissed: true})
 			say(to, &paxos.Canvass{Round: round, Certified: to.Status().Committed.Charter})
 			say(to, propose)
 			if member := to.Status().Roster.Member(m.Key()); to.core.Leader() == seat && (member == nil || !member.Seated()) {

@@ -31,7 +31,7 @@ const (
 	Admit   ChangeKind = 1 // add a member, or update its card
 	Replace ChangeKind = 2 // hand members' parts to others
 	Cancel  ChangeKind = 3 // give a leaving member its parts back
-	Release ChangeKind = 4 // the log no longer needs a departing member
+	Release ChangeKind = 4 // the log no longer needs a leaver
 	Succeed ChangeKind = 5 // decide the next generation of matchmakers
 	Trim    ChangeKind = 6 // raise KeepFrom
 	Revoke  ChangeKind = 7 // refuse a key from now on
@@ -180,8 +180,8 @@ func handOver(from, to *Member, standing Standing) {
 
 func (r *Roster) release(node ledger.Key) error {
 	switch m := r.Member(node); {
-	case m == nil || !m.Departing():
-		return fmt.Errorf("%s is not departing", r.NameOf(node))
+	case m == nil || !m.IsLeaver():
+		return fmt.Errorf("%s is not a leaver", r.NameOf(node))
 	case m.Standing == Withdrawing && !r.IsRevoked(node):
 		*m = Member{Card: m.Card}
 	default:

@@ -66,11 +66,11 @@ func (m *Member) Relayed() bool {
 	return (m.Replica || m.GatewayOnly) && m.Standing == Serving && !m.HasPart()
 }
 
-// Departing reports whether the member has lost its parts and awaits release.
-func (m *Member) Departing() bool { return m.Standing == Leaving || m.Standing == Withdrawing }
+// IsLeaver reports whether the member has lost its parts and awaits release.
+func (m *Member) IsLeaver() bool { return m.Standing == Leaving || m.Standing == Withdrawing }
 
 // Seated reports whether the member has a part, or has yet to be released from one.
-func (m *Member) Seated() bool { return m.HasPart() || m.Departing() }
+func (m *Member) Seated() bool { return m.HasPart() || m.IsLeaver() }
 
 // SpeaksFor reports whether the member's word is taken that an entry is from the hospital. It may be nil.
 func (m *Member) SpeaksFor(hospital string) bool {
