@@ -103,7 +103,7 @@ and the earlier relay lagged half as much there as on real machines. One run eac
 | the first 21 killed | 888, 3,744 | 61, 2,177 |
 
 Real processes agreed. Eighteen replicas in network namespaces of one shared machine, each held to 9 to 30 MB/s, delivered 6,000/s with a p99
-of 590 ms before and 247 ms after. At 60,000/s a replica that sends the log once took half a core, mostly for hashing and copying, as it did before. With fast links, at 8,000/s through a replacement and the loss of a tenth, delivery p99 was 59 ms before and about 100 after.
+of 590 ms before and 113 ms after. At 60,000/s a replica that sends the log once took half a core, mostly for hashing and copying, as it did before. With fast links, at 8,000/s through a replacement and the loss of a tenth, delivery p99 was 59 ms before and about 100 after.
 
 **Wrong guesses.**
 
@@ -126,8 +126,8 @@ Backfill asked for 2 MiB at a time, because each piece names the hash of the nex
 about 35 MB/s, less than the log. A replica now fetches the headers first, and then four pieces at once without resting: 145 to 275 MiB/s
 each in a herd of 20. Acceptors refuse replicas more than 40 MiB/s, so that the herd falls on other replicas. That bound was not measured apart.
 
-One replica alone, on four cores of a shared machine, took 1.44 million entries of 1 KB at 329,000/s from its parents, counting its start.
-From an empty disk it was 324,000/s, and 340,000 with six pieces at once. A reader got 265,000/s from the archive through a replica, and
+One replica alone, on four cores of a shared machine, took 1.44 million entries of 1 KB at 364,000 and 394,000/s from its parents, counting its start.
+From an empty disk it was 324,000/s, and 338,000 to 387,000 with six pieces at once. A reader got 265,000/s from the archive through a replica, and
 337,000 once a volume's spans were checked on several cores; that is the reader's own limit, so reading ahead was not built.
 
 An idle replica's heap was mostly buffers left from its last load, which are now pooled or dropped. Its processor time is mostly waking threads,

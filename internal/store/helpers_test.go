@@ -127,6 +127,11 @@ func (r *rig) wantReadable(low, high ledger.Height) {
 		check(r.t, checkSpan(r.log, span, h))
 		h += ledger.Height(len(span.Blocks))
 	}
+	for h := low; h <= high; h++ {
+		if b, err := r.ReadBlock(h); err != nil || !sameBlock(b, r.log.Block(h).Block) {
+			r.t.Fatalf("block %d cannot be read alone: %v", h, err)
+		}
+	}
 }
 
 func (r *rig) scrubAll() {
