@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	tickEvery = 20 * time.Millisecond
+	tickEvery    = 20 * time.Millisecond
+	usualAnswers = 16
 
 	// The appender's patience is how long it goes without progress before it looks for
 	// another gateway. Moving means resending, which could swamp a thin link or an
@@ -43,6 +44,8 @@ type appender struct {
 	stream *stream    // nil between streams; set only by run
 	closed error
 
+	usualWait time.Duration // an average over about usualAnswers
+
 	// Only run uses the rest.
 	move       *move
 	ready      []*pending // results to hand over
@@ -50,14 +53,15 @@ type appender struct {
 	progressed bool      // an oldest entry has been answered since the last tick
 	progressAt time.Time // the last tick with progress, or with nothing waiting
 	trouble    error     // why the last stream ended
+	rivalry    rivalry
 }
 
 // A move is the search for the next gateway. The present stream, if there is
 // one, goes on meanwhile.
 type move struct {
-	found   chan answer[*stream]
-	cancel  context.CancelFunc
-	silence bool // it was begun only because the gateway fell silent
+	found  chan answer[*stream]
+	cancel context.CancelFunc
+	cause  error // errSilent or errSlow, if it was begun only for that
 }
 
 func newAppender(c *Client) *appender {
@@ -109,7 +113,7 @@ func (a *appender) serve() error {
 	a.progressAt = time.Now()
 	for {
 		if a.stream == nil && a.move == nil {
-			a.seek(anyNode)
+			a.seek(anyNode, nil)
 		}
 		var found <-chan answer[*stream]
 		var replies <-chan reply
@@ -138,12 +142,19 @@ func (a *appender) serve() error {
 	}
 }
 
-func (a *appender) seek(suits filter) {
+func (a *appender) seek(suits filter, cause error) {
 	ctx, cancel := context.WithCancel(a.client.ctx)
-	m := &move{found: make(chan answer[*stream], 1), cancel: cancel}
+	m := &move{found: make(chan answer[*stream], 1), cancel: cancel, cause: cause}
 	a.move = m
-	takes := func(n *node) bool { return a.client.nodes.takesAppends(n) && suits(n) }
-	go func() { m.found <- pick(ctx, a.client.nodes, takes, a.client.openStream) }()
+	hedge := a.rivalry.hedge()
+	find := func(ctx context.Context) answer[*stream] {
+		takes := func(n *node) bool { return a.client.nodes.takesAppends(n) && suits(n) }
+		return pickSoon(ctx, a.client.nodes, takes, a.client.openStream, hedge)
+	}
+	if errors.Is(cause, errSlow) {
+		find = a.client.racing(a.stream.node, find)
+	}
+	go func() { m.found <- find(ctx) }()
 }
 
 func (a *appender) endMove() {
@@ -157,11 +168,15 @@ func (a *appender) onFound(next answer[*stream]) error {
 	if a.client.ctx.Err() != nil {
 		return ErrClosed
 	}
-	if next.err != nil {
+	if next.err != nil && errors.Is(a.move.cause, errSlow) {
+		a.endMove()
+		a.onMembers() // they may have changed during the race
+		return nil
+	} else if next.err != nil {
 		return next.err
 	}
-	if a.move.silence {
-		a.trouble = a.client.nodes.blame(a.stream.node, errSilent)
+	if a.move.cause != nil {
+		a.trouble = a.client.nodes.blame(a.stream.node, a.move.cause)
 		a.patience = min(2*a.patience, maxPatience)
 	}
 	s := next.value
@@ -208,7 +223,7 @@ func (a *appender) onReply(r reply) error {
 		a.trouble = a.client.nodes.blame(a.stream.node, err)
 		a.endMove()
 		a.use(nil)
-	case a.progressed && a.move != nil && a.move.silence:
+	case a.progressed && a.move != nil && errors.Is(a.move.cause, errSilent):
 		a.endMove() // it was the cluster that stalled, not the gateway
 	}
 	return nil
@@ -267,7 +282,10 @@ func (a *appender) settle(w *Writer) (err error) {
 // that a gateway cannot hold one entry back for ever by answering others.
 func (a *appender) trim() {
 	if len(a.sent) > 0 && a.sent[0].answered {
-		a.patience = min(max(a.patience, 2*time.Since(a.sent[0].sentAt)), maxPatience)
+		took := time.Since(a.sent[0].sentAt)
+		a.patience = min(max(a.patience, 2*took), maxPatience)
+		a.usualWait += (took - a.usualWait) / usualAnswers
+		a.rivalry.note(took)
 	}
 	for len(a.sent) > 0 && a.sent[0].answered {
 		a.sent[0], a.sent = nil, a.sent[1:]
@@ -290,16 +308,26 @@ func (a *appender) onMembers() {
 		return
 	}
 	nodes, present := a.client.nodes, a.stream.node
+	if m := present.view.Load(); m.GetVoting() && !hasPart(m) {
+		return // it is a leaver, but its newcomer is still catching up
+	}
 	better := func(n *node) bool { return nodes.rank(n) < nodes.rank(present) && !n.shunned() }
 	if len(nodes.best(better)) > 0 {
-		a.seek(better)
+		a.seek(better, nil)
 	}
 }
 
 func (a *appender) onTick() {
 	a.mu.Lock()
 	idle := len(a.sent)+len(a.unsent) == 0
+	var oldest time.Duration
+	if len(a.sent) > 0 {
+		oldest = time.Since(a.sent[0].sentAt)
+	}
 	a.mu.Unlock()
+	if a.stream != nil && a.move == nil && time.Since(a.stream.since) > stayFor && a.rivalry.due(oldest) {
+		a.challenge()
+	}
 	if a.progressed || idle {
 		a.progressed, a.progressAt, a.trouble = false, time.Now(), nil
 		a.patience = max(minPatience, a.patience-a.patience/16)
@@ -310,12 +338,11 @@ func (a *appender) onTick() {
 	case timeout > 0 && waited > timeout:
 		a.giveUp(noting(stalled(timeout), cmp.Or(a.trouble, errNoQuorum)))
 		a.progressAt = time.Now()
-	case a.stream == nil || a.move != nil && a.move.silence:
+	case a.stream == nil || a.move != nil && errors.Is(a.move.cause, errSilent):
 	case min(waited, time.Since(a.stream.since)) > a.patience:
 		_ = a.client.nodes.blame(a.stream.node, errSilent)
 		a.endMove()
-		a.seek(anyNode)
-		a.move.silence = true
+		a.seek(anyNode, errSilent)
 	}
 }
 

@@ -24,9 +24,9 @@ const (
 	maxRest  = time.Second
 	shunTime = 5 * time.Second
 
-	// A newcomer is still catching up, and its links have yet to carry anything. For
-	// this long, writers that must move are better off at a node that was there before.
-	warmUpTime = 10 * time.Second
+	// For this long, a newcomer is the first choice of clients that must move, once it votes. So it takes over
+	// its leaver's share of the load, and no other node gets two. Until then it is catching up, and is the last choice.
+	newFor = 10 * time.Second
 
 	// listLife is how long a list of members outranks those of lower heights.
 	// Lists are not signed, so one false height must not count for ever.
@@ -208,7 +208,9 @@ func (d *directory) best(suits filter) []*node {
 			scores[n] += rankStray
 		}
 		users[n] = gateways.users(n.address)
-		if time.Since(n.idleAt) < warmUpTime {
+		if fresh := time.Since(n.idleAt) < newFor; fresh && n.view.Load().GetVoting() {
+			users[n] += math.MinInt
+		} else if fresh {
 			users[n] = math.MaxInt
 		}
 	}

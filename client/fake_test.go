@@ -57,6 +57,7 @@ type fakeNode struct {
 	received  int // entries
 	read      bool
 	delegated bool
+	lags      bool            // once it has been sent entries, it answers them one by one, and no barrier
 	view      *ledgertest.Log // what it serves to readers, if not the cluster's log
 	// A hook alters a response, withholds it by emptying it, or ends the stream.
 	onAnswer    func(*api.AppendStreamResponse) error
@@ -158,13 +159,13 @@ func (n *fakeNode) Members(context.Context, *api.MembersRequest) (*api.MembersRe
 // is about the first. On a busy machine the client would otherwise, and rightly, pass it over.
 func (n *fakeNode) holdsBack() bool {
 	first := n.nodes[0]
-	tested := n.onlyFirst || first.onAnswer != nil || first.onSpan != nil || first.onSelection != nil
+	tested := n.onlyFirst || first.lags || first.onAnswer != nil || first.onSpan != nil || first.onSelection != nil
 	return tested && n != first && first.received == 0 && !first.read
 }
 
 func (n *fakeNode) Head(ctx context.Context, request *api.HeadRequest) (*api.HeadResponse, error) {
 	err := n.await(ctx, func() bool {
-		quorum := !n.stalled && (!n.onlyFirst || n == n.nodes[0])
+		quorum := !n.stalled && (!n.onlyFirst || n == n.nodes[0]) && (!n.lags || n.received == 0)
 		return (quorum || !request.GetFresh()) && !n.holdsBack()
 	})
 	defer n.mu.Unlock()
@@ -193,6 +194,12 @@ func (n *fakeNode) AppendStream(ctx context.Context, stream *connect.BidiStream[
 			return err
 		}
 		n.do(func() { n.received += len(request.GetEntries()) })
+		if n.lags {
+			if index, err = n.trickle(stream, index, request.GetEntries()); err != nil {
+				return err
+			}
+			continue
+		}
 		response := new(api.AppendStreamResponse)
 		if err = n.await(ctx, func() bool { return !n.stalled }); err == nil {
 			n.commit(request.GetEntries())
@@ -266,6 +273,21 @@ func (f *fakeCluster) answer(response *api.AppendStreamResponse, first uint64, e
 		ack.Indexes, ack.Paths = append(ack.Indexes, index), append(ack.Paths, path)
 		ack.Positions = append(ack.Positions, uint64(h.block.First)+uint64(h.index))
 	}
+}
+
+// trickle answers too often to be taken for silent, and returns the next index.
+func (n *fakeNode) trickle(stream *connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse], index uint64, entries [][]byte) (uint64, error) {
+	n.do(func() { n.commit(entries) })
+	for i := range entries {
+		time.Sleep(10 * time.Millisecond)
+		response := new(api.AppendStreamResponse)
+		n.do(func() { n.answer(response, index, entries[i:i+1]) })
+		if err := stream.Send(response); err != nil {
+			return 0, err
+		}
+		index++
+	}
+	return index, nil
 }
 
 func refusal(index uint64, reason api.Reason) *api.Refusal {

@@ -27,6 +27,11 @@ type answer[T any] struct {
 // costs little time, and a slow cluster is not sent the same call again and again. The
 // context of the attempt that wins lasts as long as ctx.
 func pick[T any](ctx context.Context, d *directory, suits filter, try func(context.Context, *node) (T, error)) answer[T] {
+	return pickSoon(ctx, d, suits, try, hedgeDelay)
+}
+
+// pickSoon is pick, with its own wait before the second node is tried.
+func pickSoon[T any](ctx context.Context, d *directory, suits filter, try func(context.Context, *node) (T, error), hedge time.Duration) answer[T] {
 	answers := make(chan answer[T], maxAttempts)
 	attempts := map[*node]context.CancelFunc{}
 	defer func() {
@@ -42,7 +47,7 @@ func pick[T any](ctx context.Context, d *directory, suits filter, try func(conte
 		})
 		if len(idle) > 0 && len(attempts) < maxAttempts {
 			n := idle[0]
-			attempts[n], wait = attempt(ctx, n, try, answers), hedgeDelay
+			attempts[n], wait, hedge = attempt(ctx, n, try, answers), hedge, hedgeDelay
 		}
 		select {
 		case <-ctx.Done():

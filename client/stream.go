@@ -17,10 +17,12 @@ const (
 	// batchBytes is where a request is cut. With the entry that passes it, that
 	// is still well below api.MaxRequestBytes.
 	batchBytes = 512 << 10
-	// A request costs a gateway far more than an entry does, so they are paced. The
-	// pace is a little slower than a gateway's, so that entries do not wait again there.
-	requestsPerSecond = 330
-	requestBurst      = 4
+	// A request costs a gateway far more than an entry does, so they are paced: requestsInFlight in
+	// the usual wait, within bounds. That is a little slower than a gateway's pace, so that entries do not wait again there.
+	requestsInFlight   = 5
+	minRequestInterval = 3 * time.Millisecond
+	maxRequestInterval = 7500 * time.Microsecond
+	requestBurst       = 4
 	// maxReplies bounds the checked replies that wait for the appender.
 	maxReplies = 16
 	// delegateFor is how long a node may write as the client's hospital after a stream
@@ -89,7 +91,7 @@ func (c *Client) delegate(ctx context.Context, node ledger.Key) context.Context 
 // send writes at once when idle. Under load, entries gather between requests.
 func (s *stream) send(a *appender) {
 	var request api.AppendStreamRequest
-	pace := rate.NewLimiter(requestsPerSecond, requestBurst)
+	pace := rate.NewLimiter(rate.Every(minRequestInterval), requestBurst)
 	for {
 		clear(request.Entries)
 		request.Entries = a.take(s, request.Entries[:0])
@@ -97,6 +99,7 @@ func (s *stream) send(a *appender) {
 			if s.call.Send(&request) != nil {
 				return // receive learns why
 			}
+			pace.SetLimit(rate.Every(a.requestInterval()))
 			time.Sleep(pace.Reserve().Delay())
 			continue
 		}
@@ -106,6 +109,12 @@ func (s *stream) send(a *appender) {
 			return
 		}
 	}
+}
+
+func (a *appender) requestInterval() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return min(max(a.usualWait/requestsInFlight, minRequestInterval), maxRequestInterval)
 }
 
 // take moves the next batch from unsent to sent, if s is still the appender's stream.

@@ -114,6 +114,22 @@ func TestWriterLeavesABadGatewayAndAppendsOnce(t *testing.T) {
 	}
 }
 
+func TestWriterLeavesAGatewayThatOnlyLags(t *testing.T) {
+	t.Parallel()
+	f, payloads := newFakeCluster(t, 2), orders(2000)
+	f.do(func() {
+		f.nodes[0].lags = true
+		f.nodes[1].member.Hospital = f.nodes[0].member.GetHospital() // a rival must be as good to use
+	})
+	c := f.dial(client.Options{})
+	f.wantReceipts(c, send(t, resume(t, c, "w", 1), payloads...)(), 0, payloads)
+	f.do(func() {
+		if f.nodes[0].received == 0 || f.nodes[1].received == 0 {
+			t.Errorf("n1 got %d entries and n2 %d", f.nodes[0].received, f.nodes[1].received)
+		}
+	})
+}
+
 func TestStalledClusterGetsNoResends(t *testing.T) {
 	t.Parallel()
 	f, payloads := newFakeCluster(t, 3), orders(10)

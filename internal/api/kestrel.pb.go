@@ -1698,7 +1698,9 @@ type Member struct {
 	// Where it says that it is. May be empty.
 	Site string `protobuf:"bytes,14,opt,name=site,proto3" json:"site,omitempty"`
 	// An encoded ledger.Enrolment, which proves its name and key. Members gives it to operators only.
-	Enrolment     []byte `protobuf:"bytes,15,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
+	Enrolment []byte `protobuf:"bytes,15,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
+	// It is among the acceptors that last certified a block. A leaver is a good gateway until that ends.
+	Voting        bool `protobuf:"varint,16,opt,name=voting,proto3" json:"voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1822,6 +1824,13 @@ func (x *Member) GetEnrolment() []byte {
 		return x.Enrolment
 	}
 	return nil
+}
+
+func (x *Member) GetVoting() bool {
+	if x != nil {
+		return x.Voting
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -2986,7 +2995,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
-	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\x84\x03\n" +
+	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\x9c\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -3002,7 +3011,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06barred\x18\f \x01(\bR\x06barred\x12!\n" +
 	"\fgateway_only\x18\r \x01(\bR\vgatewayOnly\x12\x12\n" +
 	"\x04site\x18\x0e \x01(\tR\x04site\x12\x1c\n" +
-	"\tenrolment\x18\x0f \x01(\fR\tenrolment\"\x0f\n" +
+	"\tenrolment\x18\x0f \x01(\fR\tenrolment\x12\x16\n" +
+	"\x06voting\x18\x10 \x01(\bR\x06voting\"\x0f\n" +
 	"\rStatusRequest\"\xd0\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +

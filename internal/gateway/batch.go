@@ -11,10 +11,12 @@ import (
 const (
 	// maxBatchBytes keeps a batch well within a block.
 	maxBatchBytes = state.MaxBatchBytes / 4
-	// Batches go at once, until more than batchBurst have gone faster than one
-	// each batchInterval. From then on they grow instead.
-	batchInterval = 2500 * time.Microsecond
-	batchBurst    = 8
+	// Batches go at once, until more than batchBurst have gone faster than the pace. From then on they
+	// grow instead. The pace is batchesInFlight in the time that one takes to be committed, within bounds.
+	batchesInFlight  = 5
+	minBatchInterval = 2500 * time.Microsecond
+	maxBatchInterval = 7 * time.Millisecond
+	batchBurst       = 8
 
 	// What seems lost is sent again after firstPatience, doubling up to maxPatience.
 	firstPatience = 300 * time.Millisecond
@@ -77,10 +79,10 @@ func (g *Gateway) flush() (wait time.Duration) {
 }
 
 func (g *Gateway) submit(batch *state.Batch) {
-	if earliest := g.now.Add(-batchBurst * batchInterval); g.pace.nextBatch.Before(earliest) {
+	if earliest := g.now.Add(-batchBurst * minBatchInterval); g.pace.nextBatch.Before(earliest) {
 		g.pace.nextBatch = earliest
 	}
-	g.pace.nextBatch = g.pace.nextBatch.Add(batchInterval)
+	g.pace.nextBatch = g.pace.nextBatch.Add(min(max(g.pace.took/batchesInFlight, minBatchInterval), maxBatchInterval))
 	g.config.Wake()
 	g.config.Submit(batch)
 }

@@ -135,7 +135,7 @@ func (l *liar) hear(f *face, from ledger.Key, bytes []byte) {
 // forge reports whether it has taken the frame for the forgery.
 func (l *liar) forge(in frame) bool {
 	forgery := l.orders.Forgery
-	if forgery == nil || in.lane != peer.Batches || !l.onSide(0, in.from) {
+	if forgery == nil || in.lane != peer.Batches && in.lane != peer.Overflow || !l.onSide(0, in.from) {
 		return false
 	}
 	m, _ := paxos.Decode(in.bytes)

@@ -40,7 +40,6 @@ type loop struct {
 	core          *paxos.Core
 	timer         *time.Timer     // for the core's deadline
 	own           []paxos.Message // from the core to itself
-	leader        ledger.Seat     // when the receivers were worked out
 	publishedAt   time.Time
 	accompaniedAt time.Time // while stopping: when a majority of others last lived
 	complaints    *rate.Limiter
@@ -213,18 +212,18 @@ func (n *node) send(e paxos.Envelope) (own bool) {
 		if frame == nil {
 			frame = paxos.Encode(e.Message)
 		}
-		n.network.Send(to, laneOf(e.Message), frame)
+		n.network.Send(to, n.laneOf(e.Message, to), frame)
 	}
 	return own
 }
 
 // laneOf keeps votes and pulses from queueing behind payloads.
-func laneOf(m paxos.Message) peer.Lane {
+func (n *node) laneOf(m paxos.Message, to ledger.Key) peer.Lane {
 	switch m.(type) {
 	case *paxos.Propose, *paxos.Blocks:
 		return peer.Blocks
 	case *paxos.Submit:
-		return peer.Batches
+		return n.network.BatchLane(to)
 	default:
 		return peer.Control
 	}
@@ -293,10 +292,7 @@ func (n *node) publish() {
 	old := n.status.Swap(status)
 	n.publishedAt = time.Now()
 	roster := status.Roster
-	if leader := n.core.Leader(); old == nil || old.Roster != roster || old.Charter != status.Charter || leader != n.leader {
-		n.leader = leader
-		n.receivers.Store(new(n.core.Receivers()))
-	}
+	n.route.Store(new(n.core.Route()))
 	if old == nil || old.Roster != roster {
 		n.learnAddresses(old, roster)
 	}

@@ -55,13 +55,13 @@ type node struct {
 	relay   *relay.Relay
 	loop
 
-	status    atomic.Pointer[paxos.Status]
-	receivers atomic.Pointer[[]ledger.Key]
-	batches   uint64        // sent so far; belongs to the gateway's goroutine
-	wanted    atomic.Bool   // a client has used the node since the loop last looked
-	problems  atomic.Int64  // how many of its own
-	started   chan struct{} // closed once frames may be handled
-	done      <-chan struct{}
+	status   atomic.Pointer[paxos.Status]
+	route    atomic.Pointer[paxos.Route]
+	batches  uint64        // sent so far; belongs to the gateway's goroutine
+	wanted   atomic.Bool   // a client has used the node since the loop last looked
+	problems atomic.Int64  // how many of its own
+	started  chan struct{} // closed once frames may be handled
+	done     <-chan struct{}
 }
 
 // Run runs a node until ctx ends. A leader hands over before it returns.
@@ -252,12 +252,13 @@ func (n *node) Vouch(ctx context.Context, v ledger.Vouch) error {
 // gets it by way of the frame too, so that every batch is checked and hashed alike.
 func (n *node) submit(batch *state.Batch) {
 	n.batches++
-	frame := paxos.Encode(&paxos.Submit{ID: paxos.BatchID{Gateway: n.seat, Number: n.batches}, Batch: *batch})
+	route := n.route.Load()
+	frame := paxos.Encode(&paxos.Submit{ID: paxos.BatchID{Gateway: n.seat, Number: n.batches}, Detours: route.Detours, Batch: *batch})
 	own := false
-	for _, to := range *n.receivers.Load() {
+	for _, to := range route.Direct {
 		own = own || to == n.seat.Node
 		if to != n.seat.Node {
-			n.network.Send(to, peer.Batches, frame)
+			n.network.Send(to, n.network.BatchLane(to), frame)
 		}
 	}
 	if !own {

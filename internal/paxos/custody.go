@@ -15,6 +15,7 @@ import (
 const (
 	leapRounds = 1000 // far more than rivals can have tried
 	trimEvery  = 250 * time.Millisecond
+	drainFor   = time.Second // how long a leaver's writers are given to move
 )
 
 // release lets leavers go once nothing can need them: they are in no
@@ -29,7 +30,8 @@ func (c *Core) release() {
 	leavers = slices.DeleteFunc(leavers, func(node ledger.Key) bool {
 		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
 	})
-	if len(leavers) == 0 {
+	sending := slices.ContainsFunc(leavers, func(node ledger.Key) bool { return c.pool.queue(node) != nil })
+	if len(leavers) == 0 || sending && c.now < c.lead.beganAt+drainFor {
 		return
 	}
 	holders := c.count(certified.Acceptors, func(p *Pulse) bool {

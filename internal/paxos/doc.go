@@ -73,6 +73,8 @@
 // Progress. The files on safety check every block that these hand them:
 //
 //	spread.go      how batches reach the acceptors; pool.go is where they wait
+//	route.go       which way each gateway's go; detour.go plans that
+//	pace.go        how often blocks are made
 //	quiet.go       two short cuts for a log that is nearly idle
 //	pulse.go       heartbeats; view.go is what a node concludes from them
 //	election.go    when to bid for the lead

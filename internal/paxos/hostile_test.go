@@ -346,7 +346,7 @@ func TestAReleasedKeyThatClaimsToLeadIsSentNoBatches(t *testing.T) {
 	v := newVictim(t, l)
 	round := ledger.Round{Number: l.Head().Round.Number + 1, Leader: thief}
 	pulse := &Pulse{Card: state.Card{Enrolment: l.Nodes[2].Enrolment}, Life: thief.Life, Leading: &Leading{Tip: ledger.Tip{Round: round}}}
-	if err := v.Step(thief.Node, pulse); err != nil || slices.Contains(v.Receivers(), thief.Node) {
+	if err := v.Step(thief.Node, pulse); err != nil || slices.Contains(v.Route().Direct, thief.Node) {
 		t.Errorf("it is sent every batch: %v", err)
 	}
 }

@@ -11,11 +11,6 @@ import (
 )
 
 const (
-	// Signatures cost by the block, so blocks are paced. The burst lets a quiet
-	// log propose at once.
-	blockEvery  = 4 * time.Millisecond
-	burstBlocks = 4
-
 	fullBlockBytes  = 4 << 20 // a block takes no further batch beyond this
 	maxQueueChanges = 64
 
@@ -56,7 +51,7 @@ type draft struct {
 }
 
 func newLeader(now time.Duration) *leader {
-	return &leader{stewardship: stewardship{since: now, soundAt: map[ledger.Key]time.Duration{}}}
+	return &leader{stewardship: stewardship{since: now, laggedAt: map[ledger.Key]time.Duration{}, soundAt: map[ledger.Key]time.Duration{}}}
 }
 
 func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
@@ -129,7 +124,7 @@ func (c *Core) propose() {
 	if d.snapshot != nil {
 		l.checkpoint, l.sinceCheckpoint = place.Height, 0
 	}
-	l.proposeAt = max(l.proposeAt, c.now-burstBlocks*blockEvery) + blockEvery
+	l.proposeAt = max(l.proposeAt, c.now-burstBlocks*minPace) + c.view.pace
 	c.extend(&parent, d, nil)
 }
 
@@ -205,6 +200,7 @@ func (c *Core) onVote(m *Vote) error {
 	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}
 	if block.Round.Leader == c.seat {
 		c.send(certify, c.audience(charter)...)
+		c.adjustPace(&block.Header)
 	}
 	return c.onCertificate(&certify.Certificate)
 }

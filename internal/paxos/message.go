@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"time"
+
 	"example.com/kestrel/internal/state"
 	"example.com/kestrel/ledger"
 )
@@ -8,10 +10,11 @@ import (
 // A Message passes between the cores of two nodes. Any may be lost, repeated or late.
 type Message interface{ ledger.Coder }
 
-// Submit carries a gateway's batch to an acceptor.
+// Submit carries a gateway's batch to an acceptor. Only the gateway's own copies name detours.
 type Submit struct {
-	ID    BatchID
-	Batch state.Batch
+	ID      BatchID
+	Detours []Detour
+	Batch   state.Batch
 }
 
 // A BatchID names a batch. A gateway counts its batches from 1.
@@ -31,7 +34,7 @@ type Propose struct {
 // Have tells the leader the newest batch that has come from each gateway.
 type Have struct{ Batches []BatchID }
 
-// Missing asks the leader for batches that have not come from their gateways.
+// Missing asks for batches that a proposal names, and that have not come.
 type Missing struct{ Batches []BatchID }
 
 // Vote carries an acceptor's vote to the leader, and on a quiet log to a gateway.
@@ -70,6 +73,8 @@ func (p *Pulse) Seat() ledger.Seat { return ledger.Seat{Node: p.Card.Enrolment.K
 type Leading struct {
 	Tip            ledger.Tip // its last proposal
 	Certificate    *ledger.Certificate
+	Detours        []Detour
+	Pace           time.Duration
 	HealthyThrough ledger.Height
 	Problems       []string
 }

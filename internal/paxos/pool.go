@@ -12,7 +12,13 @@ const (
 	maxPoolBytes    = 256 << 20
 	maxQueueBatches = 1 << 14                // over ten times what a gateway sends in keepWaiting
 	keepWaiting     = 3 * time.Second        // by then a batch's gateway has sent its entries again
-	keepOrdered     = 200 * time.Millisecond // so that an ordered batch can be passed to acceptors that lack it
+	keepOrdered     = 300 * time.Millisecond // so that an ordered batch can be passed to acceptors that lack it
+
+	// A batch may overtake an earlier one, on another connection or by another route. The leader waits
+	// this long for the earlier one, since the writers of one that it passes by must send everything again.
+	overtakeFor = 250 * time.Millisecond
+
+	intakeChores = 50 // over about this many, a gateway's intake is an average
 )
 
 // A pool holds the batches that gateways have sent, and the proposals that wait for some.
@@ -26,6 +32,7 @@ type pool struct {
 	news        bool // for the leader
 	sayAt       time.Duration
 	passedUntil time.Duration // how far the allowance for passing batches on is used
+	warmed      int           // bytes; see warmsUp
 }
 
 // A queue is one gateway's batches, by number. Each gateway has its own, so
@@ -34,12 +41,14 @@ type queue struct {
 	gateway ledger.Seat
 	batches []pooled
 	bytes   int
+	recent  int    // bytes on the wire, fading over intakeChores
 	ordered uint64 // a block has named this number, or passed it by
 
 	// At the leader: the newest number that each acceptor has, and that a majority has.
 	have    map[ledger.Key]uint64
 	spread  uint64
 	trusted uint64 // may be ordered before that: see quiet.go
+	overdue uint64 // this number has waited overtakeFor
 }
 
 type pooled struct {
@@ -52,6 +61,7 @@ type unfilled struct {
 	*Propose
 	hash  ledger.Hash
 	since time.Duration
+	askAt time.Duration // for the batches that it lacks
 	asked bool
 }
 
@@ -97,6 +107,7 @@ func (p *pool) add(m *Submit, now time.Duration) {
 	if found || len(q.batches) >= maxQueueBatches {
 		return
 	}
+	q.recent += ledger.Size(m)
 	bytes := ledger.Size(&m.ID) + m.Batch.Bytes()
 	q.batches = slices.Insert(q.batches, i, pooled{m, bytes, now + keepWaiting})
 	for q.bytes, p.bytes = q.bytes+bytes, p.bytes+bytes; p.bytes > maxPoolBytes; {
@@ -137,7 +148,24 @@ func (q *queue) waiting() bool {
 		return false
 	}
 	i, _ := q.search(q.ordered + 1)
-	return q.batches[i].ID.Number <= allowed
+	next := q.batches[i].ID.Number
+	return next <= allowed && (next == q.ordered+1 || q.ordered == 0 || next == q.overdue)
+}
+
+// age is the queue's chore.
+func (q *queue) age(now time.Duration) {
+	q.recent -= q.recent / intakeChores
+	if i, _ := q.search(q.ordered + 1); i < len(q.batches) && now > q.batches[i].until-keepWaiting+overtakeFor {
+		q.overdue = q.batches[i].ID.Number
+	}
+}
+
+// intake returns how many bytes a second a gateway has lately sent.
+func (p *pool) intake(gateway ledger.Key) int {
+	if q := p.queue(gateway); q != nil {
+		return q.recent * int(time.Second/choreEvery) / intakeChores
+	}
+	return 0
 }
 
 func (p *pool) waiting() bool { return slices.ContainsFunc(p.queues, (*queue).waiting) }

@@ -37,6 +37,7 @@ func (c *Core) pulse() {
 // pulseAsLeader pulses the audience, the other matchmakers, and now and then the spares.
 func (c *Core) pulseAsLeader() {
 	c.lead.recent = [...]ledger.Height{c.lead.recent[1], c.lead.recent[2], c.chain.committed.Height}
+	c.planDetours()
 	audience := c.audience(c.lead.charter)
 	toAudience := c.ownPulse()
 	toAudience.InAudience = true
@@ -71,7 +72,7 @@ func (c *Core) ownPulse() *Pulse {
 		p.Bidding = c.bid.round
 	}
 	if c.lead != nil {
-		p.Leading = &Leading{c.proposed.Tip(), c.chain.certificate, c.report.healthyThrough, c.report.problems}
+		p.Leading = &Leading{c.proposed.Tip(), c.chain.certificate, c.view.detours, c.view.pace, c.report.healthyThrough, c.report.problems}
 	} else if leader := c.roster().Member(c.view.leader.Leader.Node); leader != nil && c.leaderAlive() {
 		p.Leader, p.LeaderAddress = leader.Key(), leader.PeerAddress
 	}
@@ -146,7 +147,8 @@ func (c *Core) onLeading(m *Pulse) error {
 		return nil
 	}
 	c.view.healthyThrough, c.view.problems = leading.HealthyThrough, leading.Problems
-	c.view.dismissedUntil = 0
+	c.setPace(leading.Pace)
+	c.view.detours, c.view.dismissedUntil = leading.Detours, 0
 	if m.Dismissed {
 		c.view.dismissedUntil = c.now + dismissedFor
 	}

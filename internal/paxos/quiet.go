@@ -24,7 +24,7 @@ const (
 // trusted again until a majority has said that it has its last, so a slow one seldom delays others.
 func (c *Core) trust(id BatchID) {
 	b := c.pool.find(id)
-	if b == nil || b.bytes > maxQuietBytes || c.lead == nil || c.now < c.lead.proposeAt+blockEvery {
+	if b == nil || b.bytes > maxQuietBytes || c.lead == nil || c.now < c.lead.proposeAt+minPace {
 		return
 	}
 	if q := c.pool.queue(id.Gateway.Node); id.Number == q.spread+1 || len(q.batches) == 1 {

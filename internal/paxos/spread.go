@@ -12,47 +12,40 @@ import (
 
 // Payloads do not pass through the leader:
 //
-//	Submit   a gateway sends each batch to every acceptor, where it waits in the pool
+//	Submit   a gateway sends each batch to every acceptor (route.go), where it waits in the pool
 //	Have     each acceptor tells the leader what has come
 //	Propose  the leader names batches that a majority has, so a slow gateway delays only itself
-//	Missing  an acceptor that still lacks one asks the leader for it
+//	Missing  an acceptor that still lacks one asks the leader for it, and then the gateway
 //
 // Only whole blocks, checked against their headers, leave this file, so nothing in it
 // bears on safety. Whatever it loses is sent again or fetched.
 
 const (
 	maxProposals = 1024 // that wait for batches
-	haveEvery    = time.Millisecond
 
 	// A batch that is this much later than its proposal is asked of the leader, so that one
 	// stalled link does not stall a gateway. Second copies without limit would make busy
-	// links busier, so the leader passes on about what one busy gateway sends.
+	// links busier, so a node passes on at most about what one busy gateway sends.
 	missAfter    = 20 * time.Millisecond
 	passByteTime = 16 * time.Nanosecond // 62 MB/s
 	passBurst    = 100 * time.Millisecond
 )
 
-// Receivers returns the nodes that a gateway should send its batches to, perhaps including this one.
-func (c *Core) Receivers() []ledger.Key {
-	nodes := append(c.chain.charter().Acceptors.Nodes(), c.roster().Keys(inAudience)...)
-	if leader := c.Leader().Node; leader != (ledger.Key{}) {
-		nodes = append(nodes, leader)
-	}
-	slices.SortFunc(nodes, ledger.Key.Compare)
-	return slices.Compact(nodes)
-}
-
 // inAudience reports whether a member takes the whole stream as it is ordered: it is
 // an acceptor, is about to be, or was until just now.
 func inAudience(m *state.Member) bool { return m.Acceptor || m.IsLeaver() }
 
-// onSubmit takes a batch from its gateway, or from a leader that passes it on.
+// onSubmit takes a batch from its gateway, or from a seated node that passes it on.
 func (c *Core) onSubmit(from ledger.Key, m *Submit) error {
-	if from != m.ID.Gateway.Node && from != c.Leader().Node {
+	if from != m.ID.Gateway.Node && !c.seated(from) {
 		return nil
 	}
 	if b := m.Batch.Barriers; len(b) > 1 || len(b) == 1 && b[0].Gateway != m.ID.Gateway {
 		return fmt.Errorf("batch %d of %v holds more than one barrier, or another gateway's", m.ID.Number, m.ID.Gateway)
+	}
+	detours := m.Detours
+	if m = (&Submit{ID: m.ID, Batch: m.Batch}); from == m.ID.Gateway.Node {
+		c.passOn(m, detours)
 	}
 	c.pool.add(m, c.now)
 	c.trust(m.ID)
@@ -77,7 +70,7 @@ func (c *Core) sayHave() {
 	}
 	p.news = false
 	if len(have.Batches) > 0 && c.Leader() != (ledger.Seat{}) {
-		p.sayAt = c.now + haveEvery
+		p.sayAt = c.now + c.view.pace/havesPerBlock
 		c.send(have, c.Leader().Node)
 	}
 }
@@ -126,7 +119,7 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 		return nil // it catches up when the disk has
 	}
 	p := &c.pool
-	p.proposals = append(p.proposals, &unfilled{Propose: m, hash: m.Hash(), since: c.now})
+	p.proposals = append(p.proposals, &unfilled{Propose: m, hash: m.Hash(), since: c.now, askAt: c.now + missAfter})
 	if len(p.proposals) > maxProposals {
 		p.proposals = slices.Delete(p.proposals, 0, 1)
 	}
@@ -186,23 +179,34 @@ func (c *Core) tendPool() {
 		for len(q.batches) > 0 && c.now > q.batches[0].until {
 			p.drop(q, 1)
 		}
+		q.age(c.now)
 		p.news = p.news || q.newest() > q.ordered // in case it was lost, or the leader is new
 		return len(q.batches) == 0
 	})
-	missing := &Missing{}
+	c.askMissing()
+}
+
+// askMissing asks the leader once for each batch that is late. If the batch has been overtaken and
+// still does not come, it is lost and not merely queued, and its gateway is asked until it does.
+func (c *Core) askMissing() {
+	p, late := &c.pool, &Missing{}
 	for _, u := range p.proposals {
-		if u.asked || c.now < u.since+missAfter || u.Round.Leader != c.Leader() {
+		if c.now < u.askAt || c.now > u.since+keepOrdered || u.Round.Leader != c.Leader() {
 			continue
 		}
-		u.asked = true
 		for _, id := range u.Batches {
-			if p.lacks(id) {
-				missing.Batches = append(missing.Batches, id)
+			switch q := p.queue(id.Gateway.Node); {
+			case !p.lacks(id):
+			case !u.asked:
+				late.Batches = append(late.Batches, id)
+			case q != nil && q.newest() > id.Number:
+				c.send(&Missing{[]BatchID{id}}, id.Gateway.Node)
 			}
 		}
+		u.asked, u.askAt = true, c.now+retryEvery
 	}
-	if len(missing.Batches) > 0 {
-		c.send(missing, c.Leader().Node)
+	if len(late.Batches) > 0 {
+		c.send(late, c.Leader().Node)
 	}
 }
 

@@ -103,3 +103,10 @@ func (s *Status) IsLeaver() bool {
 	self := s.Roster.Member(s.Seat.Node)
 	return self != nil && self.IsLeaver()
 }
+
+// Replaced reports whether the node is a leaver, and the acceptors have gone on without it.
+// Its writers should move then and no sooner, since until then the newcomers are catching up.
+func (s *Status) Replaced() bool {
+	_, seated := s.Charter.Acceptors.SeatOf(s.Seat.Node)
+	return s.IsLeaver() && !seated
+}

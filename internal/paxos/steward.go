@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,8 +26,9 @@ type stewardship struct {
 	askAt      time.Duration // when to repeat the canvass or the handover
 	trimAt     time.Duration
 
-	recent  [3]ledger.Height             // the committed height at each of the last pulses, oldest first
-	soundAt map[ledger.Key]time.Duration // when each member was last seen fit for its parts
+	recent   [3]ledger.Height             // the committed height at each of the last pulses, oldest first
+	laggedAt map[ledger.Key]time.Duration // when each receiver last failed to keep up
+	soundAt  map[ledger.Key]time.Duration // when each member was last seen fit for its parts
 }
 
 // A handover is the leader's request that another node open the next round.
@@ -163,8 +165,8 @@ func (c *Core) succeed(nodes []ledger.Key) {
 	}
 }
 
-// handOver asks one of the next acceptors to open the next round. It prefers
-// one that is seated already, whose links are warm. It reports whether there was one.
+// handOver asks one of the next acceptors to open the next round. It prefers one that is seated
+// already, whose links are warm; then a prompt one; then one with few writers. It reports whether there was one.
 func (c *Core) handOver(acceptors []ledger.Key) bool {
 	l := c.lead
 	fit := slices.DeleteFunc(c.others(acceptors), func(node ledger.Key) bool { return !c.keepsUp(node) })
@@ -175,6 +177,8 @@ func (c *Core) handOver(acceptors []ledger.Key) bool {
 	if len(fit) == 0 {
 		return false
 	}
+	slices.SortStableFunc(fit, func(a, b ledger.Key) int { return cmp.Compare(c.pool.intake(a), c.pool.intake(b)) })
+	c.promptFirst(fit)
 	message := &Handover{Certified: l.hash, Generation: c.roster().Generation, Acceptors: acceptors}
 	l.handover, l.askAt = &handover{fit[l.handovers%len(fit)], message, c.now + handoverTimeout}, 0
 	l.handovers++

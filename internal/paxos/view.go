@@ -23,6 +23,8 @@ type view struct {
 	leaderUntil    time.Duration // it is taken to be alive until then
 	healthyThrough ledger.Height // its verdict on the cluster
 	problems       []string      // and its reasons
+	pace           time.Duration // of its blocks
+	detours        []Detour      // its plan for batches
 	dismissedUntil time.Duration // it has said that this node is released
 	rumouredUntil  time.Duration // the same, from a leader that is not known to be seated
 	hint           ledger.Key    // the leader, according to some other node
@@ -48,7 +50,9 @@ type peer struct {
 	askAt      time.Duration // when askRival may next fetch from it
 }
 
-func newView() view { return view{peers: map[ledger.Key]*peer{}, patience: firstPatience} }
+func newView() view {
+	return view{peers: map[ledger.Key]*peer{}, patience: firstPatience, pace: minPace}
+}
 
 // Introduce names a node that may know who leads, in case the roster here is out of date.
 func (c *Core) Introduce(node ledger.Key) {
@@ -119,4 +123,15 @@ func (c *Core) hearLeader(round ledger.Round, inAudience bool) bool {
 	}
 	c.postponeElection(electionTimeout)
 	return true
+}
+
+// promptFirst moves to the front the nodes whose votes came in time for the last certificate.
+func (c *Core) promptFirst(nodes []ledger.Key) {
+	place := func(node ledger.Key) int {
+		if last := c.chain.certificate; last != nil && slices.ContainsFunc(last.Votes, func(v ledger.Vote) bool { return v.By.Node == node }) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(nodes, func(a, b ledger.Key) int { return place(a) - place(b) })
 }

@@ -3,6 +3,7 @@ package paxos
 import (
 	"fmt"
 	"reflect"
+	"time"
 
 	"example.com/kestrel/ledger"
 )
@@ -52,7 +53,14 @@ func (id *BatchID) Code(c *ledger.Codec) {
 
 func (m *Submit) Code(c *ledger.Codec) {
 	m.ID.Code(c)
+	ledger.List(c, &m.Detours)
 	m.Batch.Code(c)
+}
+
+func (d *Detour) Code(c *ledger.Codec) {
+	d.Gateway.Code(c)
+	d.Via.Code(c)
+	d.To.Code(c)
 }
 
 func (m *Propose) Code(c *ledger.Codec) {
@@ -89,6 +97,11 @@ func (p *Pulse) Code(c *ledger.Codec) {
 func (l *Leading) Code(c *ledger.Codec) {
 	l.Tip.Code(c)
 	ledger.Optional(c, &l.Certificate)
+	ledger.List(c, &l.Detours)
+	pace := uint64(l.Pace)
+	if ledger.Uint64(c, &pace); c.Decoding() {
+		l.Pace = time.Duration(pace)
+	}
 	ledger.Uint64(c, &l.HealthyThrough)
 	codeProblems(c, &l.Problems, maxProblems)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // WireVersion covers all that nodes send each other, on every lane.
-const WireVersion = 2
+const WireVersion = 3
 
 const (
 	handshakeTimeout = 5 * time.Second

@@ -37,7 +37,7 @@ type link struct {
 	bytes   int // of the queue, and of what has been taken from it and is being written
 	used    time.Time
 	running bool
-	open    bool  // it has a connection
+	conn    *conn // nil unless it is open
 	resting *conn // that connection, while nothing is queued or being written
 }
 
@@ -144,8 +144,8 @@ func (l *link) pump(ctx context.Context, c *conn) {
 		hangUp()
 	})
 
-	l.setOpen(true)
-	defer l.setOpen(false)
+	l.setConn(c)
+	defer l.setConn(nil)
 	idle := time.NewTicker(l.lane.idleAfter() / 2)
 	defer idle.Stop()
 	var frames []waiting
@@ -167,10 +167,18 @@ func (l *link) pump(ctx context.Context, c *conn) {
 	}
 }
 
-func (l *link) setOpen(open bool) {
+func (l *link) setConn(c *conn) {
 	l.remote.mu.Lock()
 	defer l.remote.mu.Unlock()
-	l.open, l.resting = open, nil
+	l.conn, l.resting = c, nil
+}
+
+// unsent returns how many bytes have yet to leave this machine. The caller must hold remote.mu.
+func (l *link) unsent() int {
+	if l.conn == nil {
+		return l.bytes
+	}
+	return l.bytes + unsentBytes(l.conn.socket.Conn)
 }
 
 // take swaps the queue for a spare slice.

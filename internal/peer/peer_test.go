@@ -117,7 +117,7 @@ func (s *station) connect(t testing.TB, to *station, lane Lane) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.links[lane].use(time.Now())
-		return r.links[lane].open
+		return r.links[lane].conn != nil
 	})
 }
 
@@ -345,6 +345,29 @@ func TestAStuckLaneIsBoundedAndHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+func TestBatchesOverflowPastAStuckConnection(t *testing.T) {
+	release, overflowed := make(chan struct{}), make(signal, 1)
+	north, south := pair(t, func(_ ledger.Key, lane Lane, _ []byte) error {
+		if lane == Overflow {
+			overflowed.raise()
+		} else {
+			<-release
+		}
+		return nil
+	})
+	defer close(release)
+	north.connect(t, south, Batches)
+	north.connect(t, south, Overflow)
+	if lane := north.BatchLane(south.key); lane != Batches {
+		t.Errorf("at rest, batches take the %v lane", lane)
+	}
+	frame := make([]byte, 1<<20)
+	eventually(t, "a batch overflows", func() bool {
+		north.Send(south.key, north.BatchLane(south.key), frame)
+		return len(overflowed) > 0
+	})
+}
+
 func TestAConnectionThatTakesNothingIsGivenUp(t *testing.T) {
 	t.Parallel()
 	ours, theirs := net.Pipe()
@@ -428,11 +451,11 @@ func TestGreetEndsWithItsContext(t *testing.T) {
 
 func TestHelloIsPinnedAndNamesAnUnknownVersion(t *testing.T) {
 	h := hello{version: WireVersion, log: ledger.Hash{0xab}, lane: Batches, address: "a:1"}
-	want := "02ab" + strings.Repeat("00", 31) + "0203613a31"
+	want := "03ab" + strings.Repeat("00", 31) + "0203613a31"
 	if got := fmt.Sprintf("%x", ledger.Marshal(&h)); got != want {
 		t.Errorf("a hello is %s, want %s", got, want)
 	}
-	if _, err := parseHello([]byte{WireVersion + 1, 7}, h.log); err == nil || !strings.Contains(err.Error(), "wire version 3") {
+	if _, err := parseHello([]byte{WireVersion + 1, 7}, h.log); err == nil || !strings.Contains(err.Error(), "wire version 4") {
 		t.Errorf("got %v, want the version named", err)
 	}
 }

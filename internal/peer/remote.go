@@ -79,7 +79,7 @@ func (r *remote) writing() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i := range r.links {
-		if r.links[i].open && r.links[i].resting == nil {
+		if r.links[i].conn != nil && r.links[i].resting == nil {
 			return true
 		}
 	}

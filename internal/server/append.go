@@ -65,7 +65,7 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 		defer beat.Stop()
 		err := client.Send(&api.AppendStreamResponse{})
 		for warned := false; err == nil && (received != nil || !stream.Settled()); {
-			if !warned && s.node.Status().IsLeaver() {
+			if !warned && s.node.Status().Replaced() {
 				warned, err = true, client.Send(&api.AppendStreamResponse{Leaving: true})
 				continue
 			}

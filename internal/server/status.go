@@ -26,7 +26,7 @@ func (s *server) Members(ctx context.Context, _ *api.MembersRequest) (*api.Membe
 	status, log := s.node.Status(), s.lineage.ID()
 	res := &api.MembersResponse{
 		Node: s.credentials.Name, Log: log[:], Height: uint64(status.Committed.Height),
-		Leader: s.leaderName(status), Members: s.members(status.Roster),
+		Leader: s.leaderName(status), Members: s.members(status),
 	}
 	if caller(ctx).Operator {
 		for i, m := range res.Members {
@@ -91,7 +91,7 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 		Acceptors:   names(roster, charter.Acceptors.Nodes()),
 		Matchmakers: names(roster, charter.Matchmakers().Nodes()),
 		Spares:      names(roster, roster.Keys((*state.Member).Spare)),
-		Members:     s.members(roster),
+		Members:     s.members(status),
 	}
 	last := status.Committed
 	if head.Height > 0 {
@@ -165,14 +165,15 @@ var standings = map[state.Standing]api.Standing{
 	state.Released:    api.Standing_STANDING_RELEASED,
 }
 
-func (s *server) members(roster *state.Roster) []*api.Member {
+func (s *server) members(status *paxos.Status) []*api.Member {
+	roster, voting := status.Roster, status.Charter.Acceptors.Nodes()
 	list := make([]*api.Member, len(roster.Members))
 	for i := range roster.Members {
 		m := &roster.Members[i]
 		list[i] = &api.Member{
 			Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
 			Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
-			GatewayOnly: m.GatewayOnly, Barred: s.watcher.Barred(m.Key()),
+			GatewayOnly: m.GatewayOnly, Barred: s.watcher.Barred(m.Key()), Voting: slices.Contains(voting, m.Key()),
 		}
 		if m.Successor != (ledger.Key{}) {
 			list[i].Successor = roster.NameOf(m.Successor)

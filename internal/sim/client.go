@@ -65,9 +65,11 @@ func (wr *writer) submit(first uint64) {
 		m.core.Wake()
 		barrier := state.Barrier{Gateway: m.Status().Seat, Number: wr.w.count}
 		m.batches++
-		m.w.send(m, paxos.Envelope{To: m.core.Receivers(), Message: &paxos.Submit{
-			ID:    paxos.BatchID{Gateway: barrier.Gateway, Number: m.batches},
-			Batch: state.Batch{Appends: []state.Appends{appends}, Barriers: []state.Barrier{barrier}},
+		route := m.core.Route()
+		m.w.send(m, paxos.Envelope{To: route.Direct, Message: &paxos.Submit{
+			Detours: route.Detours,
+			ID:      paxos.BatchID{Gateway: barrier.Gateway, Number: m.batches},
+			Batch:   state.Batch{Appends: []state.Appends{appends}, Barriers: []state.Barrier{barrier}},
 		}})
 	})
 }
