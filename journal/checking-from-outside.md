@@ -136,3 +136,9 @@ Porcupine's search ran out of its 20 s on both, so real-time order and freshness
 | 142cfaf | seeds 7001 to 7006 | 7003 to 7006 could not start nodes | the program was deleted and rebuilt under them. Seeds 7007 to 7022 passed at 5d74199 |
 | 7b90dc2 | a trial at the peak | five nodes stayed down after losing power | the set-up had copied their keys and configuration without a sync. With those put back the log went on, and held all 2,488,999 acknowledged appends |
 | 7b90dc2 | the same trial | 285 violations of `errors` | `kestrel bench` recorded the fresh reads that it had itself cancelled as `other`. Fixed in bd17c0f |
+
+## Runs with many replicas
+
+With one replica, no fault run had replicas feed each other. More in every run would have drawn faults away from the acceptors, and more copies can hide a loss. So
+[relay runs](../docs/chaos.md#a-run) are runs of their own, and the others are unchanged. On eight cores of a shared machine, 16 seeds with the earlier relay and 33 runs with a tree for each stripe
+broke no promise. The longest that a replica kept its ward waiting, after the log had gone on, was 10.9 s with the first and 12.7 s with the second; in most runs it was under 4 s. Those two waits were not traced.

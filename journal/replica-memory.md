@@ -16,13 +16,14 @@ The second and the last were seen in running replicas, and the others in the cod
 
 `kestrel-lab scale --payload random` on eight cores of a shared virtual machine, 10 s after the load; the mean and the most, in MB:
 
-| | Before | After |
-|---|--:|--:|
-| 24 nodes, 10,000/s | 36, 39 | 34, 36 |
-| 16 nodes, 40,000/s | 40, 43 | 36, 37 |
-| 100 nodes, 1,000/s | 130, 241 | 37, **43** |
+| | Before | After | After, with a tree for each stripe |
+|---|--:|--:|--:|
+| 24 nodes, 10,000/s | 36, 39 | 34, 36 | 38, **41** |
+| 16 nodes, 40,000/s | 40, 43 | 36, 37 | 38, **41** |
+| 100 nodes, 1,000/s | 130, 241 | 37, **43** | **40**, **46** |
 
-With 100 nodes the cores were saturated, and replicas tried many parents. Each connection left over from that costs about 80 KB until it closes.
+With 100 nodes, and in all of the last column, the cores were saturated, and replicas, which that command runs at the lowest priority, tried many parents. Each connection
+left over from that costs about 80 KB until it closes. At equal priority, 14 replicas on the same cores had 30 to 34 MB from 3 s after 10,000/s on, with either relay.
 
 **Tried, and undone:** keeping *no* block for over 3 s. It saved nothing at 1,000/s, and children that lagged read their parents' disks at over 100 MB/s in all.
 **Not tried:** a memory limit, under which a busy replica would collect all the time.

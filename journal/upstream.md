@@ -25,3 +25,10 @@ first, because the newcomer is still catching up. Ten seconds later each asks it
 The same brings streams back to an acceptor that has restarted. A move resends nothing: the old leg answers what it has, and later entries take the new one.
 
 A gateway-only node has no roster, and goes by its key. A node that passes on only single calls stays where it is until that acceptor fails or leaves.
+
+## The stall in the tenth second
+
+Two runs with 1,000 replicas had [appends wait 0.66 and 1.2 s](../docs/scale.md#a-thousand-nodes) in their tenth second. **The cause was not found.** Of about 25 runs with 16 to 300 nodes on eight
+shared cores, two had long waits that began in the tenth second, one in the thirteenth, and the others none that stood out. Reading the code found no timer of 10 s that could then have held up an append.
+Three things do begin at about that time, at many replicas at once, and compete for a machine that they share: the return to parents that were left when the load began;
+the first scrub of a log that grows; and a cache that was filling at 10 MB/s, [which now stops at 3 s](replica-memory.md). None was shown to be it.
