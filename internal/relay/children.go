@@ -34,7 +34,8 @@ type feeder struct {
 
 	feeding sync.Mutex
 	closed  bool
-	feeds   map[feed]lease
+	feeds   map[feed]time.Time // when each was last asked for
+	ranking ranking
 	askers  map[ledger.Key]*asker
 	cards   map[ledger.Key]state.Card // to be admitted
 }
@@ -43,11 +44,6 @@ type feeder struct {
 type feed struct {
 	child  ledger.Key
 	stripe uint8
-}
-
-type lease struct {
-	rank uint64
-	seen time.Time
 }
 
 // An asker has asks in progress. They are read for one at a time, so that a child
@@ -62,7 +58,7 @@ type asker struct {
 func newFeeder() feeder {
 	return feeder{
 		reading: make(chan struct{}, MaxChildren),
-		feeds:   map[feed]lease{}, askers: map[ledger.Key]*asker{}, cards: map[ledger.Key]state.Card{},
+		feeds:   map[feed]time.Time{}, askers: map[ledger.Key]*asker{}, cards: map[ledger.Key]state.Card{},
 	}
 }
 
@@ -80,7 +76,7 @@ func (f *feeder) Children() (children []ledger.Key) {
 }
 
 func (f *feeder) forgetFeeds() {
-	maps.DeleteFunc(f.feeds, func(_ feed, l lease) bool { return time.Since(l.seen) > childLife })
+	maps.DeleteFunc(f.feeds, func(_ feed, seen time.Time) bool { return time.Since(seen) > childLife })
 }
 
 // room returns how many feeds a node allows. An acceptor has appends to serve, so it allows
@@ -93,19 +89,20 @@ func room(status *paxos.Status) int {
 	return max((roots*stripes+count-1)/count+1, stripes)
 }
 
-// adopt reports whether there is room for the feed. A replica displaces
-// one that is later in the plan, which has more nodes to turn to.
-func (f *feeder) adopt(fed feed, rank uint64, status *paxos.Status) bool {
+// adopt reports whether there is room for the feed. A replica displaces one that is later in the
+// plan, which has more nodes to turn to. The roster here says which that is, since any child would claim to be first.
+func (f *feeder) adopt(fed feed, status *paxos.Status) bool {
 	if _, known := f.feeds[fed]; !known {
 		if f.forgetFeeds(); len(f.feeds) >= room(status) {
-			last := slices.MaxFunc(slices.Collect(maps.Keys(f.feeds)), func(a, b feed) int { return cmp.Compare(f.feeds[a].rank, f.feeds[b].rank) })
-			if f.feeds[last].rank <= rank {
+			f.ranking.update(status.Roster)
+			last := slices.MaxFunc(slices.Collect(maps.Keys(f.feeds)), func(a, b feed) int { return cmp.Compare(f.ranking.of(a.child), f.ranking.of(b.child)) })
+			if f.ranking.of(last.child) <= f.ranking.of(fed.child) {
 				return false
 			}
 			delete(f.feeds, last)
 		}
 	}
-	f.feeds[fed] = lease{rank, time.Now()}
+	f.feeds[fed] = time.Now()
 	return true
 }
 
@@ -140,7 +137,7 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 		return nil
 	}
 	needsRoom := a.Card == nil && (len(a.Heights) > 0 || a.From > 0 && !a.Rival)
-	refused := r.config.Card.GatewayOnly || status.Released() || needsRoom && !r.adopt(feed{from, a.Stripe}, a.Rank, status)
+	refused := r.config.Card.GatewayOnly || status.Released() || needsRoom && !r.adopt(feed{from, a.Stripe}, status)
 	if !refused {
 		r.config.Wake()
 	}

@@ -150,7 +150,7 @@ func (f *follower) onNews(p *parent, news *parcel) {
 // ask completes an ask, sends it, and returns its ID.
 func (f *follower) ask(p *parent, a ask) uint64 {
 	f.lastID++
-	a.ID, a.Known, a.Rank = f.lastID, f.reached().Round, uint64(f.rank)
+	a.ID, a.Known = f.lastID, f.reached().Round
 	if f.guest() {
 		a.Card = &f.config.Card
 	}

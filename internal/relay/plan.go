@@ -169,6 +169,33 @@ func (p *plan) placeOf(self ledger.Key) place {
 	return at
 }
 
+// A ranking holds the rank of every replica in a trio, for one roster.
+type ranking struct {
+	roster *state.Roster
+	ranks  map[ledger.Key]int
+}
+
+func (r *ranking) update(roster *state.Roster) {
+	if r.roster != nil && sameMembers(r.roster, roster) {
+		return
+	}
+	trios, _ := formTrios(roster)
+	r.roster, r.ranks = roster, map[ledger.Key]int{}
+	for rank, indexes := range trios {
+		for _, i := range indexes {
+			r.ranks[roster.Members[i].Key()] = rank
+		}
+	}
+}
+
+// of puts a node that is in no trio last.
+func (r *ranking) of(node ledger.Key) int {
+	if rank, ok := r.ranks[node]; ok {
+		return rank
+	}
+	return len(r.ranks)
+}
+
 // acceptors lists each newcomer where its leaver was, so that a replacement moves only the leaver's children.
 func acceptors(roster *state.Roster) (keys []ledger.Key) {
 	for _, m := range roster.Acceptors() {

@@ -126,6 +126,26 @@ func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
 	})
 }
 
+func TestAGreedyReplicaDisplacesNoEarlierOne(t *testing.T) {
+	play(t, 13, largePayload, func(w *world) {
+		greedy := w.nodes[len(w.nodes)-1] // it is in no trio, so no one needs it
+		w.locked(func() { greedy.dead = true })
+		for range 30 {
+			for _, m := range w.nodes[:worldAcceptors] {
+				for stripe := range uint8(stripes) {
+					_ = m.Receive(greedy.self, (&ask{ID: 1, Stripe: stripe, Heights: []ledger.Height{1}}).frame())
+				}
+				children := slices.DeleteFunc(m.Children(), func(child ledger.Key) bool { return child == greedy.self })
+				if len(children) < roots*stripes/worldAcceptors {
+					t.Fatalf("%s has only %d other children", m.card.Enrolment.Name, len(children))
+				}
+			}
+			w.pass(commitEvery)
+		}
+		w.wantAll(commitEvery)
+	})
+}
+
 // Those that are cut off try one candidate after another, and all come back at once.
 func TestAnOutageDoesNotEndInACrowdAtTheAcceptors(t *testing.T) {
 	const replicas, share = 200, 2

@@ -30,9 +30,8 @@ type ask struct {
 	After   ledger.Hash // of the block before From
 	Heights []ledger.Height
 
-	Stripe uint8  // of the Heights, or else the child's own
-	Rank   uint64 // the child's, in the plan
-	Rival  bool   // the child has another guide
+	Stripe uint8 // of the Heights, or else the child's own
+	Rival  bool  // the child has another guide
 
 	// Card comes from a guest: a node that the plan gives no parents, since it
 	// has not seen itself admitted or is a gateway only.
@@ -154,7 +153,6 @@ func (a *ask) Code(c *ledger.Codec) {
 	if len(a.Heights) > maxAskHeights || a.Stripe >= stripes {
 		c.Reject("too many heights, or no such stripe")
 	}
-	ledger.Uint64(c, &a.Rank)
 	c.Bool(&a.Rival)
 	ledger.Optional(c, &a.Card)
 	c.Bytes((*[]byte)(&a.Heard))
