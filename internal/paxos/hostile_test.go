@@ -435,3 +435,17 @@ func TestABatchOrAPulseCannotBePaddedWithEmptyParts(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayWithNoSeatIsNotTrustedToReachAMajority(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	v := newVictim(t, l)
+	v.lead, v.now = newLeader(0), time.Hour
+	for _, gateway := range []ledger.Seat{l.Seat(3), l.Seat(2)} {
+		if err := v.Step(gateway.Node, &Submit{ID: BatchID{gateway, 1}}); err != nil {
+			t.Fatal(err)
+		}
+		if got, want := v.pool.waiting(), v.seated(gateway.Node); got != want {
+			t.Errorf("seated: %v, but ordered at once: %v", want, got)
+		}
+	}
+}
