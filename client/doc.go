@@ -3,7 +3,7 @@
 // A [Client] trusts nothing but the genesis in its [Profile]. Every receipt and
 // every entry that it hands over has been verified against that, whichever node
 // sent it. It finds the cluster by itself, follows it as its members are
-// replaced, and moves to another node when one fails, falls silent or lies.
+// replaced, and moves to another node when one fails, falls silent, lags or lies.
 //
 // # Appending
 //

@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -254,14 +255,12 @@ func (n *node) submit(batch *state.Batch) {
 	n.batches++
 	route := n.route.Load()
 	frame := paxos.Encode(&paxos.Submit{ID: paxos.BatchID{Gateway: n.seat, Number: n.batches}, Detours: route.Detours, Batch: *batch})
-	own := false
 	for _, to := range route.Direct {
-		own = own || to == n.seat.Node
 		if to != n.seat.Node {
 			n.network.Send(to, n.network.BatchLane(to), frame)
 		}
 	}
-	if !own {
+	if !slices.Contains(route.Direct, n.seat.Node) {
 		return
 	}
 	if m, err := paxos.Decode(frame); err == nil {

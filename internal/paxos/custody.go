@@ -20,7 +20,8 @@ const (
 
 // release lets leavers go once nothing can need them: they are in no
 // certified group and no later booking, and a majority of the acceptors that
-// stay hold the whole log up to their last block.
+// stay hold the whole log up to their last block. While they still send
+// batches it waits, for at most drainFor, since a released key's are not taken.
 func (c *Core) release() {
 	certified, roster := c.chain.charter(), c.roster()
 	leavers := c.proposedRoster().Keys((*state.Member).IsLeaver)

@@ -16,7 +16,7 @@ const (
 	maxDetours = ledger.MaxGroupSeats
 )
 
-// A Detour has Via send the gateway's batches on to To, so that the gateway need not.
+// A Detour has a carrier, Via, send the gateway's batches on to To, so that the gateway need not.
 type Detour struct{ Gateway, Via, To ledger.Key }
 
 // A traffic is who sends how much, from which detours are planned.

@@ -12,8 +12,9 @@ import (
 // fills while others are idle. The leader sees what all of them send. It plans detours that even
 // out the links (detour.go), and puts them in its pulses.
 //
-// The leader, and enough others for a majority, are still sent every batch directly.
-// So a detour that fails delays only its own receiver, which asks for what it lacks.
+// The leader, and enough others for a majority, are still sent every batch directly. So a detour that fails
+// delays only its own receiver, which asks for what it lacks. But during a replacement those others may be
+// newcomers or leavers, and then it delays the gateway too, until the leader plans without its carrier.
 
 const (
 	// A node carries detours once it has kept within maxLagBlocks of the leader for steadyFor.
@@ -29,7 +30,7 @@ type Route struct {
 	Detours []Detour
 }
 
-// Route returns this node's.
+// Route returns the route for the batches of this node's own gateway.
 func (c *Core) Route() Route {
 	r := Route{Direct: c.receivers()}
 	for _, d := range c.view.detours {
