@@ -32,9 +32,9 @@ func (c *Core) released(node ledger.Key) bool { return c.roster().Released(node)
 // Revoked and convicted keys are turned away before they reach the core.
 func (c *Core) heeds(from ledger.Key, message Message) bool {
 	switch message.(type) {
-	case *Submit, *Missing, *Fetch, *Request:
+	case *Submit, *Fetch, *Request:
 		return !c.released(from)
-	case *Propose, *Certify, *Handover:
+	case *Propose, *Certify, *Handover, *Missing:
 		return c.seated(from)
 	case *Canvass, *Book, *Stop, *Prepare:
 		if !c.seated(from) {

@@ -449,3 +449,20 @@ func TestAGatewayWithNoSeatIsNotTrustedToReachAMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyWithNoSeatCannotUseUpTheAllowanceForMissingBatches(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	v := newVictim(t, l)
+	id := BatchID{l.Seat(0), 1}
+	v.mustHear(&Submit{ID: id})
+	ask := func(from ledger.Seat, times int) bool {
+		if err := v.Step(from.Node, &Missing{slices.Repeat([]BatchID{id}, times)}); err != nil {
+			t.Fatal(err)
+		}
+		return slices.ContainsFunc(v.Effects().Send, func(e Envelope) bool { _, ok := e.Message.(*Submit); return ok })
+	}
+	ask(l.Seat(3), int(passBurst/passByteTime)/ledger.Size(&id)+1)
+	if !ask(l.Seat(2), 1) {
+		t.Error("an acceptor is not sent the batch that it lacks")
+	}
+}
