@@ -53,3 +53,16 @@ all who share the profile. The evidence file is that memory already, and whoever
 node, so it never passes an alarm on, and one replica had no neighbours but convicted ones. It went on following them.
 A halted node now also calls on one member at each turn, going round the roster. That costs nothing until there is a fork.
 Having every replica poll the acceptors in turn would close the hole too, but at a handshake for each replica every 2 s, for ever (reasoned, not measured).
+
+## A spare halted by a recovered fork
+
+`TestRecovery/lost-state` failed once: a new spare raised the alarm for the old fork, caught up 3 ms later, and stayed halted.
+Nodes with lost state are not cut off, so the two that were left halted went on showing the fork. Only a node with no block could
+drop an alarm, and the core's turn that was under way gave it blocks. Nor would anyone have shown it the recovery, since its beacon
+already claimed the new era. `TestALatecomerOutlivesARecoveredFork` plays 25 mixes of height and order without a clock.
+
+Making the alarm wait for the turn would close that race, but not the case of a spare that is halfway through the old era. Letting
+every halted node on the kept branch go on would change the runbook for members, whom operators recover anyway. So only a latecomer
+goes on, and its beacon asks for proof until it does. The lack of a conflict is not proof, as blocks of one round at different heights
+never conflict, so a recovered node sends its own commit of the latecomer's head. A member that is halted halfway through the old
+era still needs `kestrel node recover`, and says so.

@@ -98,8 +98,8 @@ func (w *Watch) Report(exhibit []byte, proofs ledger.Verdict) error {
 	next.heardEra = max(next.heardEra, audit.Era(theirs...))
 	if next.Fork == nil {
 		w.halt(&next, w.findConflict(theirs, next.heardEra))
-	} else if next.heardEra > next.Fork.Era() && w.config.Status().Committed.Height == 0 {
-		next.Fork, next.exhibit = nil, nil // with no block, it has no branch to leave
+	} else if audit.Era(theirs...) > next.Fork.Era() && w.isLatecomer(next.Fork) {
+		w.reconsider(&next, theirs)
 	}
 	news := next.Fork != old.Fork || len(next.Verdict) > len(old.Verdict)
 	w.unsaved = w.unsaved || news

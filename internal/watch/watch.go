@@ -12,6 +12,7 @@ package watch
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,8 +110,12 @@ func (w *Watch) Run(ctx context.Context) {
 
 func (w *Watch) beacon() *beacon {
 	alarm, roster := w.Alarm(), w.config.Status().Roster
+	era := max(w.era(), alarm.heardEra)
+	if alarm.Fork != nil && w.isLatecomer(alarm.Fork) {
+		era = alarm.Fork.Era() // so that recovered nodes answer until it can go on
+	}
 	return &beacon{
-		Heads: w.heads(), Era: max(w.era(), alarm.heardEra), Forked: alarm.Fork != nil,
+		Heads: w.heads(), Era: era, Forked: alarm.Fork != nil,
 		Convicted: alarm.convicted, Revoked: uint64(len(roster.Revoked)),
 	}
 }
@@ -151,7 +156,7 @@ func (w *Watch) answer(b *beacon) *message {
 	case alarm.Fork != nil && !b.Forked && alarm.Fork.Era() >= b.Era:
 		m.Exhibit = alarm.exhibit
 	case recovered:
-		m.Exhibit = audit.Exhibit(w.config.Lineage, append(w.rivals(b.Heads), w.headCommit()...)...)
+		m.Exhibit = audit.Exhibit(w.config.Lineage, slices.Concat(w.rivals(b.Heads), w.confirmation(b), w.headCommit())...)
 	case alarm.Fork == nil && !b.Forked:
 		m.Exhibit = w.Compare(b.Heads)
 	}

@@ -194,6 +194,7 @@ func TestAfterRecovery(t *testing.T) {
 	attack := ledgertest.Attacks(1)[0]
 	kept := attack.Left
 	behind, lost, halted, idle := newNode(t, kept), newNode(t, attack.Right), newNode(t, kept), emptyNode(t, kept)
+	halted.status.Seat = kept.Seat(2) // a member, and so no latecomer
 	talk(halted, newNode(t, attack.Right))
 	talk(idle, halted)
 

@@ -15,7 +15,7 @@ type message struct {
 // A beacon is a node's unproven word on what it knows. A false one can only draw evidence, or fail to.
 type beacon struct {
 	Heads     []ledger.Header
-	Era       uint64 // the latest that it knows of
+	Era       uint64 // the latest that it needs no proof of
 	Forked    bool
 	Convicted []ledger.Key
 	Revoked   uint64 // how many keys
