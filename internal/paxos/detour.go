@@ -21,11 +21,11 @@ type Detour struct{ Gateway, Via, To ledger.Key }
 
 // A traffic is who sends how much, from which detours are planned.
 type traffic struct {
-	nodes    []ledger.Key // the receivers, those most needed for a quorum first
-	leader   ledger.Key
-	carriers []ledger.Key       // that may be the Via of a detour
-	intake   map[ledger.Key]int // bytes a second from each node's own writers
-	majority int
+	nodes     []ledger.Key // the receivers, those most needed for a quorum first
+	acceptors []ledger.Key // those of them that vote
+	leader    ledger.Key
+	carriers  []ledger.Key       // that may be the Via of a detour
+	intake    map[ledger.Key]int // bytes a second from each node's own writers
 
 	detours []Detour
 	load    map[ledger.Key]int // bytes a second on each node's link, given the detours
@@ -81,16 +81,19 @@ func (t *traffic) relieve(gateway ledger.Key) bool {
 
 // add takes a detour into the plan, unless it is unsound.
 func (t *traffic) add(d Detour) bool {
-	direct := len(t.nodes)
+	indirect := []ledger.Key{d.To}
 	for _, other := range t.detours {
-		if other.Gateway == d.Gateway {
-			if direct--; other.To == d.To || other.To == d.Via || other.Via == d.To {
-				return false // a batch is passed on only once
-			}
+		if other.Gateway != d.Gateway {
+			continue
 		}
+		if other.To == d.To || other.To == d.Via || other.Via == d.To {
+			return false // a batch is passed on only once
+		}
+		indirect = append(indirect, other.To)
 	}
+	indirect = slices.DeleteFunc(indirect, func(node ledger.Key) bool { return !slices.Contains(t.acceptors, node) })
 	switch {
-	case direct <= t.majority, d.To == t.leader:
+	case 2*len(indirect) >= len(t.acceptors), d.To == t.leader:
 	case d.To == d.Gateway, d.To == d.Via, d.Via == d.Gateway:
 	case !slices.Contains(t.carriers, d.Via), !slices.Contains(t.nodes, d.To):
 	default:

@@ -10,14 +10,14 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// trafficOf has the first node lead, and all the others carry.
+// trafficOf has the first seven nodes vote, the first lead, and all the others carry.
 func trafficOf(megabytes ...int) *traffic {
-	t := &traffic{intake: map[ledger.Key]int{}, majority: 4}
+	t := &traffic{intake: map[ledger.Key]int{}}
 	for i, n := range megabytes {
 		node := ledger.Key{byte(i + 1)}
 		t.nodes, t.intake[node] = append(t.nodes, node), n<<20
 	}
-	t.leader, t.carriers = t.nodes[0], t.nodes[1:]
+	t.leader, t.acceptors, t.carriers = t.nodes[0], t.nodes[:7], t.nodes[1:]
 	return t
 }
 
@@ -74,7 +74,8 @@ func checkPlan(t *testing.T, traffic *traffic, detours []Detour) {
 				direct = slices.DeleteFunc(direct, func(node ledger.Key) bool { return node == d.To })
 			}
 		}
-		if len(direct) < traffic.majority || !slices.Contains(direct, traffic.leader) || !slices.Contains(direct, gateway) {
+		voters := slices.DeleteFunc(slices.Clone(direct), func(node ledger.Key) bool { return !slices.Contains(traffic.acceptors, node) })
+		if len(voters) < 4 || !slices.Contains(direct, traffic.leader) || !slices.Contains(direct, gateway) {
 			t.Fatalf("%v sends directly only to %v", gateway, direct)
 		}
 		for _, d := range detours {

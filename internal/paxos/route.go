@@ -12,9 +12,8 @@ import (
 // fills while others are idle. The leader sees what all of them send. It plans detours that even
 // out the links (detour.go), and puts them in its pulses.
 //
-// The leader, and enough others for a majority, are still sent every batch directly. So a detour that fails
-// delays only its own receiver, which asks for what it lacks. But during a replacement those others may be
-// newcomers or leavers, and then it delays the gateway too, until the leader plans without its carrier.
+// The leader, and a majority of the acceptors, are still sent every batch directly.
+// So a detour that fails delays only its own receiver, which asks for what it lacks.
 
 const (
 	// A node carries detours once it has kept within maxLagBlocks of the leader for steadyFor.
@@ -93,10 +92,10 @@ func (c *Core) planDetours() {
 	if c.now < l.since+aliveFor {
 		return // it has yet to hear from the others, and keeps to its predecessor's plan
 	}
-	t := traffic{leader: c.seat.Node, nodes: c.receivers(), intake: map[ledger.Key]int{}, majority: l.charter.Acceptors.Majority()}
+	t := traffic{leader: c.seat.Node, nodes: c.receivers(), acceptors: l.charter.Acceptors.Nodes(), intake: map[ledger.Key]int{}}
 	c.promptFirst(t.nodes)
 	// A leaver that has lost its seat may be released at any moment.
-	staying := append(l.charter.Acceptors.Nodes(), c.roster().Keys((*state.Member).HasPart)...)
+	staying := slices.Concat(t.acceptors, c.roster().Keys((*state.Member).HasPart))
 	for _, node := range t.nodes {
 		t.intake[node] = c.pool.intake(node)
 		p := c.peer(node)
