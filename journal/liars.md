@@ -48,10 +48,6 @@ from before the alarms and pledges were added:
 Every fork was attributed, and no honest node was named. A fork may show several offences. A wrong vouch names the operator,
 who in those histories vouches for a liar that pretends to have restarted.
 
-The two rarest are each in 3% of histories, so the 100 seeds of a plain `go test` lacked one after about one change to the core in
-eleven. That run now plays on, up to 400 seeds, until it has seen every offence. Alone that would let an offence grow rare unnoticed,
-so a run of 1,000 seeds or more, as in CI, requires each in 1% of histories. Forcing those attacks in added seeds would not show that the usual ones reach them.
-
 ## Two ways to frame an honest node
 
 Both were found by reading the core while planning the attacks, and confirmed as stories in `internal/sim/fork_test.go`. The argument in

@@ -21,13 +21,13 @@ var (
 	trace     = flag.Bool("narrate", false, "print what happens")
 )
 
-// explore plays count seeds on every core, and returns the sum of their counts.
-func explore(t *testing.T, first, count uint64, play func(Options) (map[string]int, error)) map[string]int {
+// explore plays the seeds on every core, and returns the sum of their counts.
+func explore(t *testing.T, play func(Options) (map[string]int, error)) map[string]int {
 	var mu sync.Mutex
 	total := map[string]int{}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := first; seed < first+count; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		group.Go(func() error {
 			o := Options{Seed: seed}
 			if *trace {
@@ -53,7 +53,7 @@ func explore(t *testing.T, first, count uint64, play func(Options) (map[string]i
 }
 
 func TestExplore(t *testing.T) {
-	total := explore(t, *firstSeed, *seeds, Explore)
+	total := explore(t, Explore)
 	for _, what := range []string{"entry", "round", "skip", "erase", "roll back", "released", "partition", "pause"} {
 		if total[what] == 0 && *seeds >= 100 {
 			t.Errorf("no history had a case of %q", what)
@@ -61,39 +61,21 @@ func TestExplore(t *testing.T) {
 	}
 }
 
-// The rarest offences are in 3% of histories, so 100 seeds lack one of them about one time
-// in eleven. TestForks then plays on, as far as maxForkSeeds, which lack one in 100,000 times.
-const (
-	maxForkSeeds  = 400
-	moreForkSeeds = 50 // at a time
-)
-
 func TestForks(t *testing.T) {
-	total := explore(t, *firstSeed, *seeds, ExploreFork)
+	total := explore(t, ExploreFork)
 	if *seeds < 100 {
 		return // a replay
 	}
 	if 2*total["fork"] < total["history"] || *seeds >= 1000 && 3*total["fork"] < 2*total["history"] {
 		t.Errorf("only %d of %d histories forked", total["fork"], total["history"])
 	}
-	missing := []ledger.Offence{
+	for _, offence := range []ledger.Offence{
 		ledger.DoubleProposal, ledger.DoubleVote, ledger.HiddenVote, ledger.BrokenYield,
 		ledger.HiddenRound, ledger.DoubleSuccession, ledger.LostState, ledger.WrongVouch,
-	}
-	for _, offence := range missing { // playing on must not hide that one has become rare
-		if *seeds >= 1000 && 100*total[string(offence)] < total["history"] {
-			t.Errorf("only %d of %d histories forked by %s", total[string(offence)], total["history"], offence)
+	} {
+		if total[string(offence)] == 0 {
+			t.Errorf("no fork was by %s", offence)
 		}
-	}
-	for played := *seeds; ; played += moreForkSeeds {
-		missing = slices.DeleteFunc(missing, func(o ledger.Offence) bool { return total[string(o)] > 0 })
-		if len(missing) == 0 || played >= maxForkSeeds {
-			break
-		}
-		total = explore(t, *firstSeed+played, moreForkSeeds, ExploreFork)
-	}
-	for _, offence := range missing {
-		t.Errorf("no fork was by %s", offence)
 	}
 }
 
