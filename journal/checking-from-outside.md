@@ -142,3 +142,5 @@ Porcupine's search ran out of its 20 s on both, so real-time order and freshness
 With one replica, no fault run had replicas feed each other. More in every run would have drawn faults away from the acceptors, and more copies can hide a loss. So
 [relay runs](../docs/chaos.md#a-run) are runs of their own, and the others are unchanged. On eight cores of a shared machine, 16 seeds with the earlier relay and 33 runs with a tree for each stripe
 broke no promise. The longest that a replica kept its ward waiting, after the log had gone on, was 10.9 s with the first and 12.7 s with the second; in most runs it was under 4 s. Those two waits were not traced.
+A wait of 12 s came in both of two later runs of `--relay --seed 106 --duration 45s`, with 22 nodes on four cores. Each time the replica had itself been cut off for 22 s, and the wait began as that ended.
+In the one whose logs were read, it reached the round certified early in the cut after about 4.5 s, and served 8 s later. That suggests catching up on busy cores rather than one timer, but is not shown.
