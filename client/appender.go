@@ -149,7 +149,7 @@ func (a *appender) seek(suits filter, cause error) {
 	hedge := a.rivalry.hedge()
 	find := func(ctx context.Context) answer[*stream] {
 		takes := func(n *node) bool { return a.client.nodes.takesAppends(n) && suits(n) }
-		return pickSoon(ctx, a.client.nodes, takes, a.client.openStream, hedge)
+		return pickBy(ctx, a.client.nodes, a.client.nodes.bestGateways, hedge, takes, a.client.openStream)
 	}
 	if errors.Is(cause, errSlow) {
 		find = a.client.racing(a.stream.node, find)

@@ -24,8 +24,8 @@ const (
 	maxRest  = time.Second
 	shunTime = 5 * time.Second
 
-	// For this long, a newcomer is the first choice of clients that must move, once it votes. So it takes over
-	// its leaver's share of the load, and no other node gets two. Until then it is catching up, and is the last choice.
+	// For this long a newcomer is the last choice of readers, since it is still copying the log. Once it votes it
+	// is the first choice of writers that must move, so that it takes over its leaver's share and no other node gets two.
 	newFor = 10 * time.Second
 
 	// listLife is how long a list of members outranks those of lower heights.
@@ -195,7 +195,12 @@ type filter func(*node) bool
 func anyNode(*node) bool { return true }
 
 // best lists the nodes that the client may use and that suit, best first.
-func (d *directory) best(suits filter) []*node {
+func (d *directory) best(suits filter) []*node { return d.sorted(suits, false) }
+
+// bestGateways is best, for appends.
+func (d *directory) bestGateways(suits filter) []*node { return d.sorted(suits, true) }
+
+func (d *directory) sorted(suits filter, appending bool) []*node {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	only, scores, users := d.client.options.Node, map[*node]rank{}, map[*node]int{}
@@ -208,7 +213,7 @@ func (d *directory) best(suits filter) []*node {
 			scores[n] += rankStray
 		}
 		users[n] = gateways.users(n.address)
-		if fresh := time.Since(n.idleAt) < newFor; fresh && n.view.Load().GetVoting() {
+		if fresh := time.Since(n.idleAt) < newFor; fresh && appending && n.view.Load().GetVoting() {
 			users[n] += math.MinInt
 		} else if fresh {
 			users[n] = math.MaxInt
