@@ -9,6 +9,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md).
 - [one-pure-core.md](one-pure-core.md): why catching up and membership are in the core, and why it signs only after the sync.
 - [data-path.md](data-path.md): payloads go straight to the acceptors, and are ordered once a majority has them.
 - [slowest-appends.md](slowest-appends.md): where the slowest appends spent their time, on one machine and across sites.
+- [busy-links.md](busy-links.md): writers follow the newcomer, detours round a busy link, a second connection, and racing a slow gateway.
 - [nearly-idle.md](nearly-idle.md): two hops fewer for a quiet log, and what did and did not save CPU.
 - [roster-and-bids.md](roster-and-bids.md): a replacement is a wish in the log, which any leader works towards.
 - [sessions.md](sessions.md): exactly once, with a bounded table that keeps no positions.

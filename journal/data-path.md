@@ -51,6 +51,8 @@ Clients chose the least used gateway, which during a replacement is the newcomer
 | to the newcomer | 541 | 1,024 and 4,588 |
 | to a node that was there before (`b9a1375`) | 148 | 340, 258 and 561 |
 
+That was [later reversed](busy-links.md#where-a-leavers-writers-go-and-when): the fault was in moving too early.
+
 ## What was the network, and not us
 
 Two controls used bare TCP between the same machines, at about the same volume and with no Kestrel. Locally, pairs of machines stalled for 50 to

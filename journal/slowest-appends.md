@@ -78,13 +78,13 @@ leader could send cheaply, was only reasoned about. A client could then hold a r
 So `5a1bef5` had a gateway say when it was 20 blocks behind the leader, and its writers move. We reasoned that only a minority can be behind, so that there could be no storm.
 **That was wrong, and `b13afda` removes it.** With 60 clients at 120,000/s on a local network, both runs collapsed 2 to 4 s after a replacement: p99 0.5 to 3 s, and worst windows of 0.68 and 0.88.
 The same machines without it gave 40 to 45 ms, and 0.96 to 0.98. Our guess is that a different minority is behind from moment to moment, and that each move's resends and added load put the next gateway
-behind. Seven clients on one machine had shown nothing. A gateway that is slow, but not silent, still keeps its writers.
+behind. Seven clients on one machine had shown nothing. Clients [now race a slow gateway](busy-links.md#racing-a-gateway-that-lags) instead.
 
 **The load machine was the bottleneck of the measurement.** On a local network no gateway took over 25 ms in a calm second, yet clients saw 50 and more: one link carried all the writes
 and a reader of the whole log. `bench --read-later` takes the reader off it.
 
 **Still open: a lagging acceptor catches up slowly.** After the leader was cut off, the acceptors that lacked its last blocks fetched them one reply at a time while the log ran on. One was 2 s behind
-before it recovered, and kept its writers throughout. Fetching from several nodes at once, as replicas do, is the next thing to try.
+before it recovered, and kept its writers throughout. Fetching from several nodes at once, as replicas do, seemed the next thing to try, but [other changes](busy-links.md) did more.
 
 ## What did not help
 
