@@ -16,7 +16,7 @@ They used to leave at once, for a node that had been there before, because [the 
 So just as every gateway's copies went from six to eight, seven gateways' load went to five, and often to the busiest.
 
 **We had drawn the wrong lesson.** The newcomer was bad mostly because it was still catching up. Now a leaver keeps its writers until the switch, and they then go to the
-newcomer, so the shares stay as they were. A release waits up to a second for them. With the pace and the races below, which came in the same step:
+newcomer, so the shares stay as they were. A release waits up to a second for them. With the pace and the races below, which came in the same step, and a larger first throttle that was not kept:
 
 | | Before | After |
 |---|---|---|
@@ -75,7 +75,7 @@ its gateway and a rival each get a barrier committed, and the rival starts late.
 | Races | 1,032; 414 | 0.91, 0.95 | 404; 163 |
 
 **The first version was harmful.** It raced after 40 ms, with a start of half the wait. On machines near their limit, clients moved 20 times in 10 s, and each move overloaded its new gateway:
-worst windows of 0.61 to 0.76 in six runs, against 0.60 to 0.89 with no races. The start is now 100 ms, and a client stays at least a second. Such chains of moves still showed on those machines.
+worst windows of 0.61 to 0.76 in six runs, against 0.59 to 0.92 in nine with no races. The start is now 100 ms, and a client stays at least a second. Such chains of moves still showed on those machines.
 
 ## Pace
 
@@ -84,7 +84,7 @@ On one machine that would only add to the wait. So each pace now follows how lon
 
 ## What none of this mends
 
-The first set of machines had busy hosts: most lost 10 to 30% of their time to them, and were 70 to 85% busy before any replacement. There the worst second was 0.2 to 5 s in
+The first set of machines had busy hosts: most lost 10 to 30% of their time to them, and were 70 to 85% busy before any replacement. There the worst second was from 0.16 to over 5 s in
 over forty runs, whatever we tried, and we could not tell the options apart. A run on orders, which are compressed, still gave 124 ms and 0.95. The tables above are from a second set, on quiet hosts.
 
 Also tried there, with no gain that showed: asking for a second copy only if its gateway had fallen silent, a tenth of the allowance for second copies, and a larger first throttle.
