@@ -16,7 +16,7 @@ They used to leave at once, for a node that had been there before, because [the 
 So just as every gateway's copies went from six to eight, seven gateways' load went to five, and often to the busiest.
 
 **We had drawn the wrong lesson.** The newcomer was bad mostly because it was still catching up. Now a leaver keeps its writers until the switch, and they then go to the
-newcomer, so the shares stay as they were. A release waits up to a second for them. With the pace and the races below, which came in the same step, and a larger first throttle that was not kept:
+newcomer, so the shares stay as they were. A release waits up to a second for them. (At first it waited for any batch, even a reader's barrier, to leave the pool, and a test of fifty replacements ran out of time.) With the pace and the races below, which came in the same step, and a larger first throttle that was not kept:
 
 | | Before | After |
 |---|---|---|

@@ -15,7 +15,10 @@ import (
 const (
 	leapRounds = 1000 // far more than rivals can have tried
 	trimEvery  = 250 * time.Millisecond
-	drainFor   = time.Second // how long a leaver's writers are given to move
+
+	// A leaver's writers are given drainFor to move. They have gone once it has sent no entry for drainedAfter.
+	drainFor     = time.Second
+	drainedAfter = 50 * time.Millisecond
 )
 
 // release lets leavers go once nothing can need them: they are in no
@@ -31,7 +34,7 @@ func (c *Core) release() {
 	leavers = slices.DeleteFunc(leavers, func(node ledger.Key) bool {
 		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
 	})
-	sending := slices.ContainsFunc(leavers, func(node ledger.Key) bool { return c.pool.queue(node) != nil })
+	sending := slices.ContainsFunc(leavers, func(node ledger.Key) bool { return c.pool.hasWritten(node, c.now-drainedAfter) })
 	if len(leavers) == 0 || sending && c.now < c.lead.beganAt+drainFor {
 		return
 	}

@@ -41,8 +41,9 @@ type queue struct {
 	gateway ledger.Seat
 	batches []pooled
 	bytes   int
-	recent  int    // bytes on the wire, fading over intakeChores
-	ordered uint64 // a block has named this number, or passed it by
+	recent  int           // bytes on the wire, fading over intakeChores
+	wroteAt time.Duration // when a batch with entries last came
+	ordered uint64        // a block has named this number, or passed it by
 
 	// At the leader: the newest number that each acceptor has, and that a majority has.
 	have    map[ledger.Key]uint64
@@ -108,6 +109,9 @@ func (p *pool) add(m *Submit, now time.Duration) {
 		return
 	}
 	q.recent += ledger.Size(m)
+	if len(m.Batch.Appends) > 0 {
+		q.wroteAt = now
+	}
 	bytes := ledger.Size(&m.ID) + m.Batch.Bytes()
 	q.batches = slices.Insert(q.batches, i, pooled{m, bytes, now + keepWaiting})
 	for q.bytes, p.bytes = q.bytes+bytes, p.bytes+bytes; p.bytes > maxPoolBytes; {
@@ -166,6 +170,12 @@ func (p *pool) intake(gateway ledger.Key) int {
 		return q.recent * int(time.Second/choreEvery) / intakeChores
 	}
 	return 0
+}
+
+// hasWritten reports whether entries have come from a gateway since the given time.
+func (p *pool) hasWritten(gateway ledger.Key, since time.Duration) bool {
+	q := p.queue(gateway)
+	return q != nil && q.wroteAt > since
 }
 
 func (p *pool) waiting() bool { return slices.ContainsFunc(p.queues, (*queue).waiting) }
