@@ -144,3 +144,36 @@ With one replica, no fault run had replicas feed each other. More in every run w
 broke no promise. The longest that a replica kept its ward waiting, after the log had gone on, was 10.9 s with the first and 12.7 s with the second; in most runs it was under 4 s. Those two waits were not traced.
 A wait of 12 s came in both of two later runs of `--relay --seed 106 --duration 45s`, with 22 nodes on four cores. Each time the replica had itself been cut off for 22 s, and the wait began as that ended.
 In the one whose logs were read, it reached the round certified early in the cut after about 4.5 s, and served 8 s later. That suggests catching up on busy cores rather than one timer, but is not shown.
+
+## After the detours and the new relay, at 8f5d49a
+
+An independent check brought the list of promises up to date and ran all of this once, on four-core virtual machines. No rule was broken.
+
+| What | Command | Result |
+|---|---|---|
+| seeds 8201 to 8300 | `kestrel-lab chaos --seed N --duration 60s` | 15,605,774 acknowledged, 3,142,738 resends, 124,690 fresh reads, 2,935 faults of 25 kinds, 12 vouchings. Longest stall 5.3 s, and longest healing 4.8 s |
+| seeds 8301 to 8320 | the same, with `--relay` | 3,830,758 acknowledged, 509 faults. Longest stall 3.3 s, and a ward's longest wait 6.8 s. Porcupine gave no verdict on one |
+| the 14 stories | `kestrel-lab chaos --story NAME --seed 600000` | all passed |
+| the 11 attacks | `kestrel-lab fork --attack NAME --keep DIR`, then `kestrel audit` and `kestrel verify` | exactly the liars were named, and each proof verified |
+| the simulator | `TestExplore`, seeds 600000 to 629999 | all passed |
+| … with liars | `TestForks`, seeds 600000 to 614999 | all 10,436 forks were attributed |
+
+**At the peak.** Nine machines had a node each, and one of eight cores ran `kestrel bench --rate 120000 --duration 40s --timeout 90s --history FILE`. Each run replaced the leader and one other.
+Afterwards all nine lost power, the leavers' disks were erased, and `kestrel-lab check --read-back` judged the history. It found all 4,800,000 appends of each run, and no violation.
+The nodes' counters showed detours in use: busy gateways sent less than six copies, and idle nodes passed batches on.
+
+| Payload | Before the replacement | During it | After it | Longest gap, and wait | Switched, and released | Healthy after the last power cut |
+|---|---|---|---|---|---|---|
+| `random` | the leader lost power; three pairs were cut off in turn, one with the leader; the leader was paused | a newcomer lost power | a busy gateway lost power, and another was paused | 1.9 s, 3.0 s | 3.2 s, 4.2 s | 56 s |
+| `orders` | the leader and another were cut off; one lost power; the leader was paused | an acceptor and a newcomer lost power | two heard nothing; all nine lost power | 2.2 s, 3.2 s | 0.2 s, 4.3 s | 15 s |
+| `random` | three pairs were cut off in turn | a newcomer was paused, and a gateway that took 17,000/s lost power | | 2.0 s, 4.1 s | 3.8 s, 4.4 s | 33 s |
+
+Porcupine gave a verdict only on `orders`, so in the others real-time order and freshness rest on the direct rules. These were right, but slow:
+
+- **A node that was cut off for 2.5 s took up to 6 s more to catch up.** The cuts came 1.5 s apart, so by the third pair only three acceptors were level, and receipts stopped until a fourth was.
+  That is the gap of the last run, by each node's committed height, and probably of the first. Why catching up took so long was not traced. With `orders` the gap is the loss of all nine.
+- **The live reader fell 12 to 26 s behind.** It shares a machine with the load and the recording of the history. The cause was not traced.
+- **Release does not wait for the newcomers**, if four who stay hold everything. It came within a second of the fourth in the two runs that sampled this. Newcomers went on copying for 38 s or more, and the cluster was not healthy until then.
+
+The same had passed at 0ab0e7e, with seeds from 8001 and 500000 and three runs at the peak. In one of those the busiest gateway, at 35,000/s, and a newcomer lost power during the replacement,
+with no earlier fault: the longest gap was 26 ms. But `TestFiftyReplacements` ran out of time on that commit, because releases had become slower. That was fixed, and so the check was repeated.
