@@ -173,7 +173,7 @@ Porcupine gave a verdict only on `orders`, so in the others real-time order and 
 - **A node that was cut off for 2.5 s took up to 6 s more to catch up.** The cuts came 1.5 s apart, so by the third pair only three acceptors were level, and receipts stopped until a fourth was.
   That is the gap of the last run, by each node's committed height, and probably of the first. Why catching up took so long was not traced. With `orders` the gap is the loss of all nine.
 - **The live reader fell 12 to 26 s behind.** It shares a machine with the load and the recording of the history. The cause was not traced.
-- **Release does not wait for the newcomers**, if four who stay hold everything. It came within a second of the fourth in the two runs that sampled this. Newcomers went on copying for 38 s or more, and the cluster was not healthy until then.
+- **Release does not wait for the newcomers**, if four who stay hold everything. It came within a second of the fourth in the two runs that sampled this. Newcomers went on copying for 37 s or more, and the cluster was not healthy until then.
 
 The same had passed at 0ab0e7e, with seeds from 8001 and 500000 and three runs at the peak. In one of those the busiest gateway, at 35,000/s, and a newcomer lost power during the replacement,
 with no earlier fault: the longest gap was 26 ms. But `TestFiftyReplacements` ran out of time on that commit, because releases had become slower. That was fixed, and so the check was repeated.
