@@ -98,7 +98,7 @@ The simulator passed 35,000 seeds on that commit, and attributed all 11,068 fork
 **CI runs few clusters at once under the race detector.** With two dozen, on a machine that was also busy otherwise, nearly all timed out, one in connecting to
 loopback. One or two at a time on eight cores, all 21 passed, twice. Their limits and workloads are unchanged.
 
-## The last round, at bd17c0f
+## A round at bd17c0f
 
 An independent check brought the list of promises up to date and ran all of this once, on eight-core virtual machines. No rule was broken.
 

@@ -52,7 +52,7 @@ replica's position showed otherwise: one slow machine lagged by a second, and so
 ahead. They excused a guide whose spans were full. They kept asking it for stripes. And once 0.3 s behind they needed their
 parents' disks, which slowed their brothers too.
 
-Each row is one run of 10 to 22 s through a replacement, on [the same 73 virtual machines](../docs/scale.md#on-separate-machines), and
+Each row is one run of 10 to 22 s through a replacement, on the same 73 virtual machines, and
 adds to the one above unless it is indented. Lag is that of all 60 replicas. Runs of one design differ by a factor of two, so only large differences mean anything.
 
 | | Lag p50, p99, ms | Delivery p99, s | Append p99, ms |

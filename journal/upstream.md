@@ -28,7 +28,7 @@ A gateway-only node has no roster, and goes by its key. A node that passes on on
 
 ## The stall in the tenth second
 
-Two runs with 1,000 replicas had [appends wait 0.66 and 1.2 s](../docs/scale.md#a-thousand-nodes) in their tenth second. **The cause was not found.** Of about 25 runs with 16 to 300 nodes on eight
+Two runs with 1,000 replicas had appends wait 0.66 and 1.2 s in their tenth second. **The cause was not found.** Of about 25 runs with 16 to 300 nodes on eight
 shared cores, two had long waits that began in the tenth second, one in the thirteenth, and the others none that stood out. Reading the code found no timer of 10 s that could then have held up an append.
 Three things do begin at about that time, at many replicas at once, and compete for a machine that they share: the return to parents that were left when the load began;
 the first scrub of a log that grows; and a cache that was filling at 10 MB/s, [which now stops at 3 s](replica-memory.md). None was shown to be it.
