@@ -89,4 +89,5 @@ over forty runs, whatever we tried, and we could not tell the options apart. A r
 
 Also tried there, with no gain that showed: asking for a second copy only if its gateway had fallen silent, a tenth of the allowance for second copies, and a larger first throttle.
 
-An acceptor still fetches from one node at a time. It matters less, since its writers now leave. With the leader stopped, the worst second went from 2 to 3 s to 0.6 to 0.8.
+An acceptor still fetches from one node at a time. It matters less, since its writers now leave. With the leader frozen, the worst second was 0.6 to 1.1 s.
+It had been 2 to 3 s with the leader cut off, on other machines, so the two do not compare closely.
