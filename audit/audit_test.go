@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/ledgertest"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing/iotest"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/ledgertest"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 

@@ -18,10 +18,10 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
-	"example.com/kestrel/internal/ledgertest"
-	"example.com/kestrel/internal/state"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"go.uber.org/goleak"
 
-	"example.com/kestrel/internal/cli/noderun"
-	"example.com/kestrel/internal/dev"
-	"example.com/kestrel/internal/scratch"
+	"example.com/kestrel/internal/tools/cli/noderun"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/scratch"
 )
 
 // TestMain runs the examples against real nodes, whose profile is in KESTREL_PROFILE.

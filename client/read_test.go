@@ -12,7 +12,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/ledgertest"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 

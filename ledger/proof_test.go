@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/ledgertest"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/kestrel/internal/ledgertest"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 

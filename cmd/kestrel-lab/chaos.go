@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/kestrel/internal/chaos"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/lab/chaos"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 // chaosTotals adds up the runs of several seeds.

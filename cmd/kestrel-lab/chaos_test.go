@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func TestChaosEndsWithTheTotalsOfItsSeeds(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func TestTheChartsInTheDocumentsComeFromTheirFigures(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/check"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 // readBackTimeout is how long reading a log back may go without progress.

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/attack"
-	"example.com/kestrel/internal/bench"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 

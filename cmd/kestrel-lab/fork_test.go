@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/attack"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 var everyAttack = flag.Bool("every-attack", false, "also run the attacks that replace members or start more than three nodes")

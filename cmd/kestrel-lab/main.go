@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/attack"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func main() {

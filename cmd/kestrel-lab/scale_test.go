@@ -6,7 +6,7 @@ import (
 	"encoding/xml"
 	"testing"
 
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func TestScale(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/bench"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/faults"
-	"example.com/kestrel/internal/scratch"
+	"example.com/kestrel/internal/lab/faults"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/scratch"
 )
 
 const (

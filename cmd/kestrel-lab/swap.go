@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/bench"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/dev"
-	"example.com/kestrel/internal/faults"
-	"example.com/kestrel/internal/scratch"
+	"example.com/kestrel/internal/lab/faults"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/scratch"
 )
 
 const (

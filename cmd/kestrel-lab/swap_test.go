@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/attack"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func TestMain(m *testing.M) {

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 

@@ -10,10 +10,10 @@ import (
 	"testing"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/archive"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/ledgertest"
-	"example.com/kestrel/internal/store"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/archive"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 

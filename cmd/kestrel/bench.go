@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/bench"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func benchCommand() *cobra.Command {

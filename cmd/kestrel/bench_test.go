@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/bench"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func TestBenchSharesALogWithAnother(t *testing.T) {

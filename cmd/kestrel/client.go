@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 // clientFlags are the flags that every client command takes.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/console"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/console"
 )
 
 const anyLoopbackPort = "127.0.0.1:0"

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/attack"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/console"
+	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/console"
 )
 
 // browse returns a page as a real browser has drawn it, once it holds all the given words.

@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/bench"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/console"
-	"example.com/kestrel/internal/dev"
-	"example.com/kestrel/internal/scratch"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/console"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
 )
 

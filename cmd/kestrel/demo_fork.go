@@ -12,8 +12,8 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/bench"
-	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/ledger"
 )
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/tools/dev"
 )
 
 // TestDeploymentGuide types the guide's commands, with a folder for each machine.

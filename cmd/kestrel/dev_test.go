@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func TestDevCommands(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 

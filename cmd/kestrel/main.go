@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/cli/noderun"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/cli/noderun"
 )
 
 func main() { os.Exit(cli.Main(rootCommand())) }

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/kestrel/internal/attack"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
 )
 
 // asProgram is an environment variable that makes the test binary be kestrel.

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/recovery"
-	"example.com/kestrel/internal/store"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
 

@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/recovery"
-	"example.com/kestrel/internal/setup"
-	"example.com/kestrel/internal/watch"
+	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/recovery"
+	"example.com/kestrel/internal/tools/setup"
 	"example.com/kestrel/ledger"
 )
 

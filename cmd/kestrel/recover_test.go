@@ -15,11 +15,11 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/attack"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/dev"
-	"example.com/kestrel/internal/recovery"
-	"example.com/kestrel/internal/scratch"
+	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/recovery"
+	"example.com/kestrel/internal/tools/scratch"
 )
 
 // A forked is a cluster of real processes that a real liar has forked.

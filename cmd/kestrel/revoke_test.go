@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 

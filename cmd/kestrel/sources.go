@@ -18,10 +18,10 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/archive"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/store"
-	"example.com/kestrel/internal/watch"
+	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/storage/archive"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 

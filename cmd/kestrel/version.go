@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func versionCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/node/config"
 )
 
 func TestUnknownVersionsAreRefused(t *testing.T) {

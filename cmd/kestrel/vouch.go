@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cli"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 func vouchCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/kestrel/internal/paxos"
-	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/state"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 

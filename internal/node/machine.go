@@ -5,8 +5,8 @@ import (
 	"net"
 	"time"
 
-	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/store/vfs"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/storage/store/vfs"
 )
 
 // A Machine is what a node runs on. Fault runs supply one that misbehaves.

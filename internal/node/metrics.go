@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"example.com/kestrel/internal/paxos"
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/ledger"
 )
 

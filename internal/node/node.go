@@ -17,17 +17,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/cluster/relay"
+	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/gateway"
-	"example.com/kestrel/internal/history"
-	"example.com/kestrel/internal/paxos"
-	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/relay"
-	"example.com/kestrel/internal/server"
-	"example.com/kestrel/internal/state"
-	"example.com/kestrel/internal/store"
-	"example.com/kestrel/internal/watch"
+	"example.com/kestrel/internal/frontend/gateway"
+	"example.com/kestrel/internal/frontend/server"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/storage/history"
+	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
 )
 

@@ -3,12 +3,12 @@ package node
 import (
 	"testing"
 
-	"example.com/kestrel/internal/ledgertest"
-	"example.com/kestrel/internal/paxos"
-	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/state"
-	"example.com/kestrel/internal/store/vfs"
-	"example.com/kestrel/internal/watch"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
 

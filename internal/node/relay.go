@@ -5,10 +5,10 @@ import (
 	"maps"
 	"time"
 
-	"example.com/kestrel/internal/paxos"
-	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/relay"
-	"example.com/kestrel/internal/state"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/cluster/relay"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 

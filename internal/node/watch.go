@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"example.com/kestrel/internal/paxos"
-	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/watch"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/ledger"
 )
 

@@ -1,0 +1,211 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	idleTick = pollFor + 50*time.Millisecond // so that an idle guide's answers leave the timer nothing to do
+	busyTick = 20 * time.Millisecond         // while blocks are awaited, or a parent is in doubt
+	maxPause = 50 * time.Millisecond         // of this process, that counts against its parents
+
+	newsLife = 2 * time.Second
+)
+
+// A follower takes the log from parents. It belongs to one goroutine.
+type follower struct {
+	*Relay
+	parentage
+	status *paxos.Status
+	now    time.Duration // since long before the start, less any pauses
+	lastID uint64
+
+	namedAt  time.Duration          // when the window last took a span
+	filledAt time.Duration          // when it last took a block, or lacked none
+	usual    [stripes]time.Duration // from when a block is named until it comes
+
+	latest    News
+	admitted  bool          // by the guide's word
+	guidedAt  time.Duration // when those came
+	touchedAt time.Duration // when any parent last answered
+	reportAt  time.Duration
+}
+
+// An arrival is a parcel, the height of a block, or what was wrong with either.
+type arrival struct {
+	from   ledger.Key
+	parcel *parcel
+	height ledger.Height
+	in     *span // that was missing the block, or nil
+	err    error
+}
+
+func newFollower(r *Relay) *follower {
+	// An answer to an earlier life must match no ask of this one.
+	f := &follower{Relay: r, status: r.status.Load(), now: time.Hour}
+	f.lastID, f.parents = uint64(f.status.Seat.Life)>>1, map[ledger.Key]*parent{}
+	return f
+}
+
+func (f *follower) run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for wall, wait := time.Now(), time.Duration(0); ; {
+		var arrived []arrival
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		case a := <-f.arrivals:
+			arrived = append(arrived, a)
+		}
+		for range len(f.arrivals) { // no parent is late whose answer is here
+			arrived = append(arrived, <-f.arrivals)
+		}
+		// The clock stands still while the process does, so that a node that was
+		// starved or paused does not blame its parents.
+		f.now, wall, f.status = f.now+min(time.Since(wall), wait+maxPause), time.Now(), f.Relay.status.Load()
+		for i := range arrived {
+			f.onArrival(ctx, &arrived[i])
+		}
+		wait = f.step()
+		timer.Reset(wait)
+	}
+}
+
+// step does what is due, and says how long it may be until the next.
+func (f *follower) step() time.Duration {
+	defer f.announce()
+	f.report()
+	if !f.status.Relayed {
+		if len(f.parents) > 0 {
+			f.parentage = parentage{parents: map[ledger.Key]*parent{}}
+			f.window.empty()
+		}
+		return idleTick
+	}
+	f.judge()
+	f.choose()
+	wait := f.askNames() - f.now
+	if f.askBlocks() || f.window.full() || f.guide() == nil || slices.ContainsFunc(f.namers, func(p *parent) bool { return !f.proven(p) }) {
+		return min(wait, busyTick)
+	}
+	return wait
+}
+
+func (f *follower) onArrival(ctx context.Context, a *arrival) {
+	p := f.parents[a.from]
+	switch {
+	case p == nil:
+		return
+	case a.err != nil:
+		f.leave(p, "it sent something wrong", "err", a.err)
+		return
+	case p.silent:
+		p.silent, p.shunnedTil = false, 0
+	}
+	p.heardAt, f.touchedAt = f.now, f.now
+	if a.parcel == nil {
+		f.onBlock(p, a.height, a.in)
+		return
+	}
+	f.onNews(p, a.parcel)
+	switch {
+	case a.parcel.Refused:
+		f.leave(p, "it is full, or has nothing to give")
+	case a.parcel.Lacks:
+		p.serving = serving{restsTil: f.now + restFor}
+	default:
+		f.onNames(ctx, p, a.parcel)
+	}
+}
+
+// onNews takes what every parcel says of the cluster.
+func (f *follower) onNews(p *parent, news *parcel) {
+	if len(news.Acceptors) > 0 && !slices.Equal(news.Acceptors, f.latest.Acceptors) && news.Committed >= f.status.Committed.Height {
+		f.latest.Acceptors, f.planned = news.Acceptors, false
+		for _, contact := range news.Acceptors {
+			if f.status.Roster.Member(contact.Key) == nil {
+				f.config.Learn(contact.Key, contact.PeerAddress)
+			}
+		}
+	}
+	if news.Leader != (ledger.Seat{}) {
+		p.unledSince = 0
+	} else if p.unledSince == 0 {
+		p.unledSince = f.now
+	}
+	if p == f.guide() && !news.Refused {
+		f.latest.Leader, f.latest.HealthyThrough, f.latest.Committed = news.Leader, news.HealthyThrough, news.Committed
+		f.admitted, f.guidedAt = news.Admitted, f.now
+	}
+}
+
+// ask completes an ask, sends it, and returns its ID.
+func (f *follower) ask(p *parent, a ask) uint64 {
+	f.lastID++
+	a.ID, a.Known = f.lastID, f.reached().Round
+	if f.guest() {
+		a.Card = &f.config.Card
+	}
+	f.config.Send(p.key, a.frame())
+	return a.ID
+}
+
+// heard returns this node's part of the census.
+func (f *follower) heard() bitmap {
+	if f.guest() {
+		return f.census.below()
+	}
+	return f.census.below().with(f.member)
+}
+
+// report passes on what no parent can: a guest's card to the leader, or a census
+// to all the nodes that are not relayed to, so that any of them can give the status.
+func (f *follower) report() {
+	var a ask
+	var to []ledger.Key
+	switch leader := f.latest.Leader.Node; {
+	case f.now < f.reportAt:
+	case !f.status.Relayed:
+		if a.Heard = f.census.below(); len(a.Heard) > 0 {
+			to = f.status.Roster.Keys(func(m *state.Member) bool { return m.Key() != f.self && m.Standing != state.Released && !m.Relayed() })
+		}
+	case f.guest() && !f.admitted && leader != (ledger.Key{}) && leader != f.self:
+		a.Card, to = &f.config.Card, []ledger.Key{leader}
+	}
+	for _, node := range to {
+		f.reportAt = f.now + reportEvery
+		f.config.Send(node, a.frame())
+	}
+}
+
+// announce shows the rest of the node what has changed.
+func (f *follower) announce() {
+	news := f.latest
+	if news.InTouch = f.now < f.touchedAt+newsLife; f.now > f.guidedAt+max(newsLife, f.patience()) {
+		news.Leader, news.HealthyThrough = ledger.Seat{}, 0
+	}
+	if f.news.Swap(&news).Leader != news.Leader {
+		f.config.Changed()
+	}
+	var keys []ledger.Key
+	if guide := f.guide(); guide != nil {
+		keys = append(keys, guide.key)
+		for stripe := range stripes {
+			for p := range f.available(stripe) {
+				if !slices.Contains(keys, p.key) {
+					keys = append(keys, p.key)
+				}
+				break
+			}
+		}
+	}
+	f.chosen.Store(&keys)
+}

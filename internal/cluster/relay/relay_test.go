@@ -1,0 +1,296 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+const smallPayload, largePayload = 10, 50 << 10
+
+func TestAParentThatFailsIsLeftWithinTwoSeconds(t *testing.T) {
+	lie := func(edit func(*parcel)) func(*member) {
+		return func(m *member) { m.twist = func(p *parcel) []byte { edit(p); return p.frame() } }
+	}
+	eachBlock := func(edit func(*state.Block)) func(*member) {
+		return lie(func(p *parcel) {
+			for _, b := range p.Blocks {
+				edit(b)
+			}
+		})
+	}
+	failures := map[string]func(*member){
+		"dies":          func(m *member) { m.twist = func(*parcel) []byte { return nil } },
+		"babbles":       func(m *member) { m.twist = func(*parcel) []byte { return []byte("nonsense") } },
+		"stalls":        func(m *member) { m.frozen = true },
+		"refuses":       lie(func(p *parcel) { *p = parcel{ID: p.ID, Refused: true} }),
+		"holds back":    lie(func(p *parcel) { p.Commit, p.Blocks = ledger.Commit{}, nil }),
+		"only names":    lie(func(p *parcel) { p.Blocks = nil }),
+		"boasts":        lie(func(p *parcel) { p.Committed, p.Commit, p.Blocks = 1<<40, ledger.Commit{}, nil }),
+		"alters a dose": eachBlock(func(b *state.Block) { b.Entries[0][len(b.Entries[0])-5] ^= 1 }),
+		"forges blocks": eachBlock(func(b *state.Block) { b.Time++ }),
+		"forges votes":  lie(func(p *parcel) { p.Commit.Certificate.Votes = nil }),
+	}
+	for name, fail := range failures {
+		for _, bytes := range []int{smallPayload, largePayload} {
+			t.Run(fmt.Sprint(name, "/", bytes), func(t *testing.T) {
+				t.Parallel()
+				play(t, 12, bytes, func(w *world) {
+					// The first replica guides some others, and sends stripes to more.
+					w.locked(func() { fail(w.nodes[worldAcceptors]) })
+					w.pass(4 * time.Second)
+					w.wantAll(2 * time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestNoLinkCarriesTheWholeLog(t *testing.T) {
+	play(t, 21, largePayload, func(w *world) {
+		w.locked(func() { clear(w.sent) })
+		w.pass(2 * time.Second)
+		w.wantAll(commitEvery)
+		whole, sent := int(2*time.Second/commitEvery)*stripes*largePayload, map[*member]int{}
+		w.locked(func() {
+			for link, bytes := range w.sent {
+				if sent[link[0]] += bytes; bytes > whole*4/10 {
+					t.Errorf("%s sent %s %d bytes of a log of %d", link[0].card.Enrolment.Name, link[1].card.Enrolment.Name, bytes, whole)
+				}
+			}
+		})
+		for m, bytes := range sent {
+			if times := float64(bytes) / float64(whole); times > 1.1 {
+				t.Errorf("%s sent the log %.1f times", m.card.Enrolment.Name, times)
+			}
+		}
+	})
+}
+
+// Each link carries two thirds of the log's rate. Slow answers once passed for
+// failures, and the replicas went from parent to parent for good.
+func TestReplicasCatchUpOverThinLinks(t *testing.T) {
+	play(t, 6, largePayload, func(w *world) {
+		w.locked(func() { w.bytesPerSecond = 1 << 20 })
+		for _, frozen := range []bool{true, false} {
+			w.locked(func() {
+				for _, m := range w.nodes[:worldAcceptors] {
+					m.frozen = frozen
+				}
+			})
+			w.pass(8 * time.Second)
+		}
+		w.pass(15 * time.Second)
+		w.locked(func() {
+			for _, m := range w.nodes {
+				m.worstLag = 0
+			}
+		})
+		w.pass(2 * time.Second)
+		w.wantAll(time.Second)
+	})
+}
+
+func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
+	play(t, 90, smallPayload, func(w *world) {
+		first := w.nodes[worldAcceptors:][:9] // the acceptors' children and grandchildren
+		w.locked(func() {
+			for _, m := range first {
+				m.twist = func(*parcel) []byte { return nil }
+			}
+		})
+		w.pass(8 * time.Second)
+		w.wantAll(6 * time.Second)
+		for _, m := range w.nodes {
+			if n := len(m.Children()); n > MaxChildren {
+				t.Errorf("%s has %d children", m.card.Enrolment.Name, n)
+			}
+		}
+		w.locked(func() {
+			for _, m := range first {
+				m.twist = nil
+			}
+		})
+		w.pass(shunFor + childLife + 4*time.Second)
+		for _, m := range w.nodes[:worldAcceptors] {
+			if n := len(m.Children()); n != roots*stripes/worldAcceptors {
+				t.Errorf("%s has %d children, long after the plan's parents came back", m.card.Enrolment.Name, n)
+			}
+		}
+		w.wantHeard()
+	})
+}
+
+func TestAGreedyReplicaDisplacesNoEarlierOne(t *testing.T) {
+	play(t, 13, largePayload, func(w *world) {
+		greedy := w.nodes[len(w.nodes)-1] // it is in no trio, so no one needs it
+		w.locked(func() { greedy.dead = true })
+		for range 30 {
+			for _, m := range w.nodes[:worldAcceptors] {
+				for stripe := range uint8(stripes) {
+					_ = m.Receive(greedy.self, (&ask{ID: 1, Stripe: stripe, Heights: []ledger.Height{1}}).frame())
+				}
+				children := slices.DeleteFunc(m.Children(), func(child ledger.Key) bool { return child == greedy.self })
+				if len(children) < roots*stripes/worldAcceptors {
+					t.Fatalf("%s has only %d other children", m.card.Enrolment.Name, len(children))
+				}
+			}
+			w.pass(commitEvery)
+		}
+		w.wantAll(commitEvery)
+	})
+}
+
+// Those that are cut off try one candidate after another, and all come back at once.
+func TestAnOutageDoesNotEndInACrowdAtTheAcceptors(t *testing.T) {
+	const replicas, share = 200, 2
+	play(t, replicas, smallPayload, func(w *world) {
+		cut := func(off bool) {
+			w.locked(func() {
+				for i, m := range w.nodes[worldAcceptors:] {
+					m.dead = off && i/stripes%share == 1
+				}
+			})
+		}
+		cut(true)
+		w.pass(5 * time.Second)
+		w.locked(func() { clear(w.sent) })
+		cut(false)
+		for range 20 {
+			w.pass(commitEvery)
+			for _, m := range w.nodes[:worldAcceptors] {
+				if n := len(m.Children()); n > stripes+1 {
+					t.Fatalf("%s has %d children", m.card.Enrolment.Name, n)
+				}
+			}
+		}
+		w.wantAll(7 * time.Second)
+		asked := 0
+		w.locked(func() {
+			for link := range w.sent {
+				if link[0].card.Replica && !link[1].card.Replica {
+					asked++
+				}
+			}
+		})
+		t.Logf("%d links to acceptors", asked)
+		if asked > replicas/share {
+			t.Errorf("that is more than one for each replica that was cut off")
+		}
+	})
+}
+
+func TestLosingAllThreeParentsCostsUnderTwoSeconds(t *testing.T) {
+	for _, bytes := range []int{smallPayload, largePayload} {
+		for _, orphan := range []int{3, 20} {
+			play(t, 24, bytes, func(w *world) {
+				w.locked(func() {
+					for _, key := range w.nodes[worldAcceptors+orphan].Parents() {
+						w.member(key).dead = true
+					}
+				})
+				w.pass(4 * time.Second)
+				w.wantAll(2 * time.Second)
+				w.pass(3 * reportLife)
+				w.wantHeard()
+			})
+		}
+	}
+}
+
+// The first replica stays 0.8 s behind, but sends all that it has.
+func TestALaggingParentHoldsNoOneBack(t *testing.T) {
+	play(t, 12, largePayload, func(w *world) {
+		lagging := w.nodes[worldAcceptors]
+		w.locked(func() { lagging.lag = 800 * time.Millisecond })
+		w.pass(3 * time.Second)
+		w.locked(func() {
+			for _, m := range w.nodes {
+				m.worstLag = 0
+			}
+		})
+		w.pass(2 * shunFor)
+		w.wantAll(500 * time.Millisecond)
+	})
+}
+
+// The first replica's core takes so long that its window fills.
+func TestACloggedParentHoldsNoOneBack(t *testing.T) {
+	play(t, 12, largePayload, func(w *world) {
+		w.locked(func() { w.nodes[worldAcceptors].lag = time.Minute })
+		w.pass((maxWindowSpans + 30) * commitEvery)
+		w.wantAll(500 * time.Millisecond)
+	})
+}
+
+// The first replica can send half of what the plan asks of it.
+func TestASlowParentIsGivenLess(t *testing.T) {
+	play(t, 12, largePayload, func(w *world) {
+		w.locked(func() { w.nodes[worldAcceptors].slowness = 400 })
+		w.pass(10 * time.Second)
+		w.wantAll(time.Second)
+	})
+}
+
+func TestPlanIsBoundedShallowAndLocal(t *testing.T) {
+	for _, sites := range []int{1, 4, 60, 1000} {
+		site := func(i int) string { return fmt.Sprint("site-", i%sites) }
+		roster := withReplicas(ledgertest.New(1, 7, 2), 1000, site)
+		plan := newPlan(roster)
+		children, deepest, foreign := map[ledger.Key]int{}, 0, 0
+		if len(plan.parents) != 1000 {
+			t.Fatalf("%d replicas have parents", len(plan.parents))
+		}
+		for replica, parents := range plan.parents {
+			if distinct := slices.Compact(slices.SortedFunc(slices.Values(parents[:]), ledger.Key.Compare)); len(distinct) != stripes {
+				t.Fatalf("%s has parents %v", roster.NameOf(replica), parents)
+			}
+			for stripe, p := range parents {
+				m := roster.Member(p)
+				if children[p]++; children[p] > stripes {
+					t.Fatalf("%s is child %d of %s", roster.NameOf(replica), children[p], m.Name())
+				}
+				if m.Site != roster.Member(replica).Site {
+					foreign++
+				}
+				depth := 1
+				for ; roster.Member(p).Replica; p = plan.parents[p][stripe] {
+					if depth++; depth > len(plan.parents) {
+						t.Fatalf("stripe %d of %s goes round in a circle", stripe, roster.NameOf(replica))
+					}
+				}
+				deepest = max(deepest, depth)
+			}
+		}
+		t.Logf("%d sites: %d hops at most, %d links between sites", sites, deepest, foreign)
+		if deepest > 14 || foreign > 4*stripes*sites { // the log enters a site a few times, however large it is
+			t.Errorf("%d sites: that is too many", sites)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	log := ledgertest.New(1, 3, 0)
+	b := log.Append("5 mg")
+	f.Add((&block{Block: b}).frame())
+	f.Add((&ask{ID: 1, From: 2, Heights: []ledger.Height{3}, Card: &state.Card{}, Heard: bitmap{7}}).frame())
+	f.Add((&parcel{Charters: log.Charters, Commit: *log.Commit(2, 2), Blocks: []*state.Block{b}, Acceptors: Contacts(log.State.Roster)}).frame())
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if m, err := decode(frame); err == nil && !slices.Equal(m.(interface{ frame() []byte }).frame(), frame) {
+			t.Error("a frame has two encodings")
+		}
+	})
+}
+
+func TestARevokedAcceptorIsNoContact(t *testing.T) {
+	log := ledgertest.New(1, 3, 0)
+	log.Add(state.Controls{Changes: []state.Change{{Kind: state.Revoke, Node: log.Seat(1).Node}}})
+	if contacts := Contacts(log.State.Roster); len(contacts) != 2 {
+		t.Errorf("the contacts are %v", contacts)
+	}
+}

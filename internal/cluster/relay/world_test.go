@@ -1,0 +1,256 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	worldAcceptors = 3
+	commitEvery    = 100 * time.Millisecond
+	linkDelay      = time.Millisecond
+)
+
+// A world is relays on a virtual clock. Their cores take only what is in the one true log.
+type world struct {
+	*testing.T
+	ctx     context.Context
+	running sync.WaitGroup
+	roster  *state.Roster
+	nodes   []*member
+	payload string
+
+	mu             sync.Mutex
+	log            *ledgertest.Log
+	certificates   map[ledger.Height]ledger.Certificate
+	committedAt    map[ledger.Height]time.Time
+	sent           map[[2]*member]int // bytes
+	freeAt         map[[2]*member]time.Time
+	bytesPerSecond int // of each link
+}
+
+// A member's fields are guarded by the world's lock.
+type member struct {
+	*Relay
+	card     state.Card
+	roster   *state.Roster
+	height   ledger.Height
+	worstLag time.Duration
+	dead     bool                 // it sends nothing at all
+	slowness int                  // its links take this many times longer, besides the usual
+	lag      time.Duration        // it commits no block sooner than this after the acceptors
+	frozen   bool                 // it commits nothing more, but goes on answering
+	twist    func(*parcel) []byte // stands for each parcel that it sends; nil is silence
+}
+
+// play runs a story. Payloads of a few bytes travel whole, and large ones in stripes.
+func play(t *testing.T, replicas, payloadBytes int, story func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		payload := make([]byte, payloadBytes) // that packing cannot shrink
+		_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
+		w := &world{
+			T: t, ctx: ctx, log: ledgertest.New(1, worldAcceptors, 0), payload: string(payload),
+			certificates: map[ledger.Height]ledger.Certificate{}, committedAt: map[ledger.Height]time.Time{}, sent: map[[2]*member]int{},
+			freeAt: map[[2]*member]time.Time{}, bytesPerSecond: 100 << 20,
+		}
+		defer w.running.Wait()
+		defer cancel()
+		w.roster = withReplicas(w.log, replicas, func(int) string { return "" })
+		for _, m := range w.roster.Members {
+			w.nodes = append(w.nodes, w.newMember(m.Card))
+		}
+		for _, m := range w.nodes {
+			w.running.Go(func() { m.Run(ctx) })
+		}
+		w.pass(time.Second)
+		story(w)
+	})
+}
+
+func withReplicas(log *ledgertest.Log, replicas int, site func(int) string) *state.Roster {
+	roster := *log.State.Roster
+	for i := range replicas {
+		name := fmt.Sprint("r", i)
+		card := state.Card{Enrolment: ledger.Enrolment{Name: name, Hospital: name, Key: ledger.Key(ledger.LeafHash([]byte(name)))}, Site: site(i), Replica: true}
+		roster.Members = append(slices.Clip(roster.Members), state.Member{Card: card})
+	}
+	return &roster
+}
+
+func (w *world) newMember(card state.Card) *member {
+	m := &member{card: card, roster: w.roster}
+	m.Relay = New(Config{
+		Card: card, Lineage: w.log.Lineage, Logger: slog.New(slog.NewTextHandler(w.Output(), nil)).With("node", card.Enrolment.Name),
+		Learn: func(ledger.Key, string) {}, Wake: func() {}, Admit: func([]state.Card) {}, Changed: func() {},
+		Differs:    func(ledger.Height, ledger.Hash) bool { return false },
+		Send:       func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
+		SendStripe: func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
+		Read:       func(from ledger.Height, maxBytes int) (*ledger.Span, error) { return w.read(m, from, maxBytes) },
+		ReadBlock:  func(h ledger.Height) (*ledger.Block, error) { return w.readBlock(m, h) },
+		Teach:      func(context.Context, []*ledger.Charter, []ledger.Proposal) error { return nil },
+		Take:       func(_ context.Context, _ ledger.Key, b *paxos.Blocks) (ledger.Tip, error) { return w.take(m, b) },
+	}, w.status(m))
+	return m
+}
+
+func (w *world) member(key ledger.Key) *member { return w.nodes[w.roster.Index(key)] }
+
+func (w *world) status(m *member) *paxos.Status {
+	s := &paxos.Status{Seat: ledger.Seat{Node: m.card.Enrolment.Key}, Relayed: m.card.Replica, Leader: w.log.Seat(0), Roster: m.roster}
+	if m.height > 0 {
+		s.Committed = w.log.Block(m.height).Header
+	}
+	return s
+}
+
+func (w *world) send(from, to *member, frame []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if from.dead {
+		return
+	}
+	if from.twist != nil && frame[0] != askFrame {
+		if frame = twisted(frame, from.twist); frame == nil {
+			return
+		}
+	}
+	w.sent[[2]*member{from, to}] += len(frame)
+	// A link sends one frame after another.
+	link, start := [2]*member{from, to}, time.Now()
+	if start.Before(w.freeAt[link]) {
+		start = w.freeAt[link]
+	}
+	w.freeAt[link] = start.Add(time.Duration(len(frame)*(1+from.slowness)) * time.Second / time.Duration(w.bytesPerSecond))
+	time.AfterFunc(time.Until(w.freeAt[link])+linkDelay, func() { _ = to.Receive(from.card.Enrolment.Key, frame) })
+}
+
+// twisted shows twist a block as a parcel that holds nothing else.
+func twisted(frame []byte, twist func(*parcel) []byte) []byte {
+	m, _ := decode(slices.Clone(frame))
+	b, ok := m.(*block)
+	if !ok {
+		return twist(m.(*parcel))
+	}
+	p := &parcel{Blocks: []*state.Block{b.Block}}
+	if frame = twist(p); len(p.Blocks) == 1 && bytes.Equal(frame, p.frame()) {
+		return (&block{Block: p.Blocks[0]}).frame()
+	}
+	return frame
+}
+
+func (w *world) read(m *member, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if from > m.height {
+		return nil, errors.New("missing")
+	}
+	through := min(m.height, from+1+ledger.Height(maxBytes/len(w.payload)))
+	span := &ledger.Span{Certificate: w.certificates[through]}
+	for _, b := range w.log.Blocks[from-1 : through] {
+		span.Blocks = append(span.Blocks, b.Block)
+	}
+	return span, nil
+}
+
+func (w *world) readBlock(m *member, h ledger.Height) (*ledger.Block, error) {
+	span, err := w.read(m, h, 0)
+	if err != nil {
+		return nil, err
+	}
+	return span.Blocks[0], nil
+}
+
+func (w *world) take(m *member, span *paxos.Blocks) (ledger.Tip, error) {
+	var due time.Time
+	w.locked(func() { due = w.committedAt[span.Certificate.Tip.Height].Add(m.lag) })
+	time.Sleep(time.Until(due))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var err error
+	for i, b := range span.Committed {
+		if b.Height != m.height+ledger.Height(i)+1 || int(b.Height) > len(w.log.Blocks) || b.Proposal != w.log.Block(b.Height).Proposal {
+			err = fmt.Errorf("block %d is not the log's next", b.Height)
+		}
+	}
+	if err == nil && !slices.Equal(span.Certificate.Votes, w.certificates[span.Certificate.Tip.Height].Votes) {
+		err = errors.New("the certificate is forged")
+	}
+	if err == nil {
+		w.advance(m, span.Certificate.Tip.Height)
+	}
+	committed := w.status(m).Committed
+	return committed.Tip(), err
+}
+
+func (w *world) advance(m *member, to ledger.Height) {
+	if at, ok := w.committedAt[m.height+1]; ok && !m.frozen {
+		m.worstLag = max(m.worstLag, time.Since(at))
+	}
+	if !m.frozen {
+		m.height = to
+	}
+	m.Publish(w.status(m))
+}
+
+// pass lets time go by, while the acceptors commit a block for each stripe at a time.
+func (w *world) pass(d time.Duration) {
+	for ; d > 0; d -= commitEvery {
+		w.mu.Lock()
+		for range stripes {
+			height := w.log.Append(w.payload).Height
+			w.certificates[height], w.committedAt[height] = w.log.Certificate(height), time.Now()
+		}
+		for _, m := range w.nodes[:worldAcceptors] {
+			w.advance(m, w.log.Head().Height)
+		}
+		w.mu.Unlock()
+		time.Sleep(commitEvery)
+	}
+}
+
+func (w *world) locked(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
+
+// wantAll requires that every sound replica has the whole log, and never waited longer for a block.
+func (w *world) wantAll(within time.Duration) {
+	w.Helper()
+	time.Sleep(within)
+	w.locked(func() {
+		for _, m := range w.nodes[worldAcceptors:] {
+			if m.twist == nil && !m.frozen && !m.dead && m.lag == 0 && (m.height != w.log.Head().Height || m.worstLag > within) {
+				w.Errorf("%s has %d blocks of %d, and waited %v for one", m.card.Enrolment.Name, m.height, w.log.Head().Height, m.worstLag)
+			}
+		}
+	})
+}
+
+// wantHeard requires that every acceptor knows just which replicas live.
+func (w *world) wantHeard() {
+	w.Helper()
+	for _, acceptor := range w.nodes[:worldAcceptors] {
+		heard := acceptor.Heard()
+		for i, m := range w.nodes {
+			if m.card.Replica && heard(i) == m.dead {
+				w.Errorf("%s is wrong about %s", acceptor.card.Enrolment.Name, m.card.Enrolment.Name)
+			}
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package paxos
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// A change to the roster comes from a node's card, an operator's request or the
+// steward. It waits in the leader's queue for the next block.
+
+// Admit asks for a node to be made a member, given a card that it has shown. It does nothing
+// unless this node leads.
+func (c *Core) Admit(card state.Card) error {
+	if c.lead == nil {
+		return nil
+	}
+	return c.admit(card)
+}
+
+// admit adds a node that shows its enrolment to the roster, or updates its card unless it is released.
+func (c *Core) admit(card state.Card) error {
+	if c.proposedRoster().Has(card) || c.released(card.Enrolment.Key) {
+		return nil
+	}
+	if err := card.Enrolment.Verify(c.Lineage.Genesis().Root, ledger.RoleNode); err != nil {
+		return err
+	}
+	change := state.Change{Kind: state.Admit, Card: card}
+	if _, err := c.proposedRoster().With(&change, c.lead.charter.Round); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Card.Enrolment.Key == card.Enrolment.Key }) {
+		c.change(change) // one at a time, so that no node fills the queue
+	}
+	return nil
+}
+
+// onRequest takes an operator's change. Its sender watches the log for the outcome.
+func (c *Core) onRequest(m *Request) error {
+	change, roster := &m.Change, c.proposedRoster()
+	if change.Warrant == nil {
+		return fmt.Errorf("no operator has asked for this change of kind %d", change.Kind)
+	}
+	if _, refused := roster.With(change, c.chain.committed.Round); refused != nil {
+		return nil //nolint:nilerr // it may only be early or late
+	}
+	if err := c.Lineage.CheckWarrant(change.Warrant, roster.Deed(change)); err != nil || c.lead == nil {
+		return err
+	}
+	unmade := change.Kind != state.Replace || slices.ContainsFunc(change.Swaps, func(s state.Swap) bool { return !roster.Made(s) })
+	if unmade && !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Warrant != nil && *o.Warrant == *change.Warrant }) {
+		c.change(*change)
+	}
+	return nil
+}
+
+// change queues a change for the leader's next block. If the queue is full it is dropped, and
+// whoever wants it asks again.
+func (c *Core) change(change state.Change) {
+	if l := c.lead; len(l.changes) < maxQueueChanges {
+		change.Time = uint64(max(0, c.wall.UnixMilli()))
+		l.changes = append(l.changes, change)
+	}
+}
+
+// queued reports whether a change of the given kind is waiting for a block.
+func (c *Core) queued(kind state.ChangeKind) bool {
+	return slices.ContainsFunc(c.lead.changes, func(change state.Change) bool { return change.Kind == kind })
+}

@@ -1,0 +1,220 @@
+package paxos
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// No timer bears on safety.
+const (
+	choreEvery = 10 * time.Millisecond
+	retryEvery = 50 * time.Millisecond
+	restFor    = time.Second // between the ticks of a replica's core, which has few chores
+
+	// maxClockStep makes the core's clock stand still while its process does,
+	// so that a node that was starved or paused does not blame the others.
+	maxClockStep = 5 * choreEvery
+
+	// maxBacklogBytes is how far the disk may lag before the node stops taking blocks.
+	maxBacklogBytes = 96 << 20
+)
+
+// Config is what a core needs to know for one life.
+type Config struct {
+	Lineage *ledger.Lineage // the core adds to it
+	Key     ed25519.PrivateKey
+	Card    state.Card
+	Life    ledger.Life // drawn at random for this start
+
+	// CheckpointBytes is how much log may go by between checkpoints; 0 means the most
+	// allowed. A disk must keep all that follows the last one, however small its retention.
+	CheckpointBytes int
+	// ReplaceAfter is how long a member may stay dead or behind before a spare
+	// takes its place. 0 means for ever.
+	ReplaceAfter time.Duration
+}
+
+// A Core is one node's consensus state. It is not safe for concurrent use.
+type Core struct {
+	Config
+	seat ledger.Seat
+	out  Effects
+
+	wall     time.Time     // the caller's clock at the last tick
+	now      time.Duration // since the start, less any pauses
+	choresAt time.Duration
+
+	// What the caller has said of the node.
+	holding    Holding
+	congested  bool // the disk lags, so the node takes no blocks for now
+	retiring   bool // the process is stopping
+	complaints []string
+
+	memory memory
+	chain  chain
+
+	// What the present seat has signed. It needs no disk, because a seat ends with its process.
+	yielded  ledger.Round    // it proposes in no round below this
+	proposed ledger.Proposal // its last proposal
+	voted    ledger.Tip      // its last vote
+
+	pool   pool
+	lone   loneBlock // the latest
+	view   view
+	follow follower
+	bid    *bid    // while it tries to open a round
+	lead   *leader // while it owns one
+	report report
+}
+
+// New starts a life from what the disk holds. The caller must make the first
+// Effects durable before it does anything else, for they record the new seat.
+func New(config Config, disk *Disk, now time.Time) *Core {
+	if config.CheckpointBytes <= 0 || config.CheckpointBytes > maxCheckpointBytes {
+		config.CheckpointBytes = maxCheckpointBytes
+	}
+	c := &Core{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Life: config.Life}, wall: now}
+	c.proposed = c.Lineage.Start()
+	c.memory = recall(disk, c.Lineage.Start())
+	c.chain = newChain(c.Lineage, &c.out)
+	c.chain.replay(disk, c.memory.recovery)
+	if r := c.memory.recovery; r != nil && c.chain.committed.Round.Generation >= r.Signed.Generation {
+		c.memory.recovery = nil
+	}
+	c.memory.begin(c.seat, c.chain.charter())
+	c.view = newView()
+	c.noteRound(c.memory.highest())
+	c.postponeElection(electionTimeout)
+	c.remember()
+	return c
+}
+
+// Step handles a message from an authenticated node. An error means that the
+// message was wrong, not merely late, and changed nothing that matters.
+func (c *Core) Step(from ledger.Key, message Message) error {
+	if !c.heeds(from, message) {
+		return nil
+	}
+	switch m := message.(type) {
+	case *Submit:
+		return c.onSubmit(from, m)
+	case *Have:
+		c.onHave(from, m)
+	case *Missing:
+		c.onMissing(from, m)
+	case *Propose:
+		return c.onPropose(from, m)
+	case *Vote:
+		return c.onVote(m)
+	case *Certify:
+		return c.onCertificate(&m.Certificate)
+	case *Pulse:
+		return c.onPulse(from, m)
+	case *Fetch:
+		c.onFetch(from, m)
+	case *Blocks:
+		return c.onBlocks(from, m)
+	case *Request:
+		return c.onRequest(m)
+	case *Handover:
+		c.onHandover(from, m)
+	case *Canvass:
+		c.onCanvass(from, m)
+	case *Book:
+		return c.onBook(from, m)
+	case *Stop:
+		c.onStop(from, m)
+	case *Prepare:
+		return c.onPrepare(from, m)
+	case *Answer:
+		return c.onAnswer(m)
+	default:
+		panic(fmt.Sprintf("paxos: unknown message %T", message))
+	}
+	return nil
+}
+
+// Tick tells the core the time. Call it before each batch of steps, and at Deadline.
+func (c *Core) Tick(now time.Time) {
+	c.now += min(max(now.Sub(c.wall), 0), maxClockStep)
+	c.wall = now
+	if c.now < c.choresAt {
+		return
+	}
+	c.choresAt = c.now + choreEvery
+	if c.relayed() {
+		c.review()
+		return
+	}
+	c.pulse()
+	c.steward()
+	c.campaign()
+	c.pursueBid()
+	c.tendPool()
+	c.answerPolls()
+	c.fetch()
+}
+
+// Deadline returns how soon after the last tick the core wants another.
+func (c *Core) Deadline() time.Duration {
+	if c.relayed() {
+		return restFor
+	}
+	at := c.choresAt
+	if c.pool.news {
+		at = min(at, c.pool.sayAt)
+	}
+	if c.canPropose() {
+		at = min(at, c.lead.proposeAt)
+	}
+	return at - c.now
+}
+
+// Observe tells the core what the disk holds, and how many bytes it has yet to sync.
+func (c *Core) Observe(holding Holding, backlogBytes int) {
+	c.holding, c.congested = holding, backlogBytes > maxBacklogBytes
+}
+
+// Effects hands over the work so far. A leader makes its next block here, so
+// that one block takes in everything that was stepped since the last call.
+func (c *Core) Effects() Effects {
+	for c.lead != nil && c.now >= c.lead.proposeAt && c.canPropose() {
+		c.propose()
+	}
+	c.sayHave()
+	out := c.out
+	c.out = Effects{}
+	return out
+}
+
+// Leader returns the leader of the highest round known to be open. Requests go there.
+func (c *Core) Leader() ledger.Seat { return c.view.opened.Leader }
+
+// Retire asks the core to hand over the lead, and not to take it again.
+func (c *Core) Retire() { c.retiring = true }
+
+func (c *Core) send(m Message, to ...ledger.Key) {
+	if len(to) > 0 {
+		c.out.Send = append(c.out.Send, Envelope{to, m})
+	}
+}
+
+// sign signs a statement for the present seat, at once. It is for those that say nothing of the disk.
+func (c *Core) sign(s ledger.Statement) ledger.Statement {
+	s.By = c.seat
+	return s.Sign(c.Lineage.ID(), c.Key)
+}
+
+// pledge has an answer signed for one of the node's seats, and sent, once the writes so far
+// are synced. An answer for any seat but the present one is marked as recalled.
+func (c *Core) pledge(by ledger.Seat, answer Answer, to ...ledger.Key) {
+	answer.Statement.By, answer.Statement.Recalled = by, by != c.seat
+	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, c.Lineage.ID(), c.Key})
+}
+
+// roster returns the committed roster.
+func (c *Core) roster() *state.Roster { return c.chain.state.Roster }

@@ -1,0 +1,117 @@
+package paxos
+
+import (
+	"crypto/ed25519"
+
+	"example.com/kestrel/internal/consensus/pack"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// Effects is the work that the core leaves to its caller.
+type Effects struct {
+	Write     []Write    // to make durable, in order
+	Send      []Envelope // safe to send at once
+	AfterSync []Pledge   // to sign and send once Write, and every write before it, is durable
+	Serve     []Serve    // replies that need committed blocks from the disk
+	Commits   []Commit   // newly committed blocks, in order
+	Resend    bool       // a new leader may lack batches that were sent before it led
+}
+
+// A Pledge is a vote, promise, match or stop that is not yet true, and so not
+// yet signed. A crash before the sync leaves nothing that the disk could contradict.
+type Pledge struct {
+	to     []ledger.Key
+	answer Answer
+	log    ledger.Hash
+	key    ed25519.PrivateKey
+}
+
+// Sign returns the pledge's message. It does not touch the core, so it may run beside it.
+func (p Pledge) Sign() Envelope {
+	answer, s := p.answer, p.answer.Statement.Sign(p.log, p.key)
+	answer.Statement = s
+	if s.Kind == ledger.KindVote {
+		return Envelope{p.to, &Vote{Tip: s.Tip, Vote: ledger.Vote{By: s.By, Signature: s.Signature}}}
+	}
+	return Envelope{p.to, &answer}
+}
+
+// A Write is one step of the node's durable state. Exactly one field is set, but for Packs.
+// A crash must keep a prefix of the writes.
+type Write struct {
+	// Memory replaces the last one. It is the node's lives, promise and bookings.
+	Memory []byte
+	// Charter joins the lineage, which is kept for ever.
+	Charter *ledger.Charter
+	// Block is not yet known to be committed, and may never be. Its parent was
+	// written before it, unless it begins a skip.
+	Block *ledger.Block
+	// Packs, if not nil, holds Block's entries, and spares the disk packing them again.
+	Packs []pack.Pack
+	// Commit is blocks written before, perhaps in an earlier life. They follow
+	// the last commit, unless they begin a skip.
+	Commit *ledger.Span
+	// Snapshot is where the next start may begin. It comes after the commit that
+	// holds its checkpoint. If that commit skipped heights, the snapshot is all
+	// that makes it usable, and must be as durable as any other write; if not,
+	// it only shortens the next start and may be written at leisure.
+	Snapshot *state.Snapshot
+}
+
+// Disk is what a node finds of its writes when it starts.
+type Disk struct {
+	// Memory is nil on an empty disk. It is also nil if the disk is known to have
+	// lost a synced memory or a synced block above its last certificate, for
+	// then the node must not speak for its old seats.
+	Memory   []byte
+	Charters []*ledger.Charter // in the order written
+	Snapshot *state.Snapshot   // nil means genesis
+	// Committed runs from the snapshot's checkpoint, or height 1, as far as it
+	// can be read without a gap. Its first span may start at the checkpoint.
+	Committed []ledger.Span
+	// Pending is every readable block above Committed, in the order written.
+	Pending []*ledger.Block
+}
+
+// A Commit tells the node's gateway and readers of newly committed blocks.
+type Commit struct {
+	// Sessions is set when the blocks do not follow the last commit, after a
+	// start or a skip. It is the table just before them, and the caller's to keep.
+	Sessions    *state.Sessions
+	Blocks      []*state.Block
+	Certificate ledger.Certificate
+}
+
+// Span returns the blocks and their certificate.
+func (c *Commit) Span() *ledger.Span {
+	span := &ledger.Span{Certificate: c.Certificate}
+	for _, b := range c.Blocks {
+		span.Blocks = append(span.Blocks, b.Block)
+	}
+	return span
+}
+
+// Holding is a node's word on what its disk holds, for deciding custody.
+type Holding struct {
+	// Every committed block from From to Through is synced, with its entries.
+	// From is above Through if there is none.
+	From, Through ledger.Height
+	// Evidence says that every header from height 1 to Through is synced here,
+	// or verified in the archive.
+	Evidence bool
+	// Entries below Dispensable need no copy on a node: this one has verified
+	// them in the archive, or its operator lets them be discarded.
+	Dispensable ledger.Height
+}
+
+// Covers reports whether the holder has all that the roster says to keep, up to height.
+func (h Holding) Covers(roster *state.Roster, height ledger.Height) bool {
+	return h.Evidence && h.From <= roster.KeepFrom && h.Through >= height
+}
+
+// An Envelope addresses a message. It may be addressed to its own sender.
+type Envelope struct {
+	To      []ledger.Key
+	Message Message
+}

@@ -1,0 +1,46 @@
+package paxos
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// heal gives the parts of a member that stays dead or behind to a spare. The
+// member ends up released, and is not used again unless an operator asks.
+func (c *Core) heal() {
+	l, roster := c.lead, c.proposedRoster()
+	if c.ReplaceAfter == 0 || c.queued(state.Replace) {
+		return
+	}
+	var failed ledger.Key
+	for _, node := range roster.Keys((*state.Member).HasPart) {
+		if _, known := l.soundAt[node]; !known || c.keepsUp(node) {
+			l.soundAt[node] = c.now
+		}
+		if failed == (ledger.Key{}) && c.now > l.soundAt[node]+c.ReplaceAfter {
+			failed = node
+		}
+	}
+	if failed == (ledger.Key{}) {
+		return
+	}
+	// Prefer the hospital that has the fewest parts, not counting the failed member's.
+	held := func(spare ledger.Key) int {
+		at := roster.Member(spare).Enrolment.Hospital
+		if at == roster.Member(failed).Enrolment.Hospital {
+			return roster.PartsAt(at) - 1
+		}
+		return roster.PartsAt(at)
+	}
+	spares := roster.Keys(func(m *state.Member) bool {
+		return c.alive(m.Key()) && roster.Heals(state.Swap{Old: failed, New: m.Key()})
+	})
+	if len(spares) > 0 {
+		spare := slices.MinFunc(spares, func(a, b ledger.Key) int { return cmp.Compare(held(a), held(b)) })
+		delete(l.soundAt, failed)
+		c.change(state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: failed, New: spare}}})
+	}
+}

@@ -1,0 +1,468 @@
+package paxos
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+// A victim is an honest core, n2, to which a test says what it likes. The log's leader is n1.
+type victim struct {
+	*Core
+	t      *testing.T
+	log    *ledgertest.Log
+	writes []Write
+	said   []ledger.Statement
+}
+
+// newVictim returns one that sits in its founding seat, and has committed the log so far.
+func newVictim(t *testing.T, l *ledgertest.Log) *victim {
+	v := &victim{t: t, log: l}
+	v.start(l.Seat(1).Life)
+	v.mustHear(committed(l, 1))
+	return v
+}
+
+// start begins a life from every write so far, of which a disk keeps no block at a decided height.
+func (v *victim) start(life ledger.Life) {
+	disk, top := &Disk{}, ledger.Height(0)
+	for _, w := range v.writes {
+		switch {
+		case w.Memory != nil:
+			disk.Memory = w.Memory
+		case w.Charter != nil:
+			disk.Charters = append(disk.Charters, w.Charter)
+		case w.Block != nil:
+			disk.Pending = append(disk.Pending, w.Block)
+		case w.Commit != nil:
+			disk.Committed, top = append(disk.Committed, *w.Commit), w.Commit.Certificate.Tip.Height
+		}
+	}
+	disk.Pending = slices.DeleteFunc(disk.Pending, func(b *ledger.Block) bool { return b.Height <= top })
+	self := v.log.Nodes[1]
+	config := Config{Lineage: ledger.NewLineage(v.log.Genesis), Key: self.Private, Card: state.Card{Enrolment: self.Enrolment}, Life: life}
+	v.Core = New(config, disk, time.Unix(0, 0))
+}
+
+// hear gives the victim a message from n1, and keeps what it writes and signs.
+func (v *victim) hear(m Message) error {
+	m, err := Decode(Encode(m))
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	err = v.Step(v.log.Seat(0).Node, m)
+	effects := v.Effects()
+	v.writes = append(v.writes, effects.Write...)
+	for _, e := range effects.AfterSync {
+		switch m := e.Sign().Message.(type) {
+		case *Answer:
+			v.said = append(v.said, m.Statement)
+		case *Vote:
+			v.said = append(v.said, ledger.Statement{Kind: ledger.KindVote, By: m.Vote.By, Tip: m.Tip, Signature: m.Vote.Signature})
+		}
+	}
+	return err
+}
+
+func (v *victim) mustHear(m Message) {
+	v.t.Helper()
+	if err := v.hear(m); err != nil {
+		v.t.Fatal(err)
+	}
+}
+
+func (v *victim) mustRefuse(m Message, why string) {
+	v.t.Helper()
+	if err := v.hear(m); err == nil || !strings.Contains(err.Error(), why) {
+		v.t.Errorf("got %v, want a refusal that says %q", err, why)
+	}
+}
+
+// wantConsistent requires that the victim has signed the given kinds, and nothing that contradicts.
+func (v *victim) wantConsistent(kinds ...ledger.Kind) {
+	v.t.Helper()
+	for _, kind := range kinds {
+		if !slices.ContainsFunc(v.said, func(s ledger.Statement) bool { return s.Kind == kind }) {
+			v.t.Errorf("it signed no %v", kind)
+		}
+	}
+	for _, a := range v.said {
+		for _, b := range v.said {
+			if offence := ledger.Contradiction(&a, &b); offence != "" {
+				v.t.Fatalf("an honest node signed a %s (recalled: %v)", offence, a.Recalled || b.Recalled)
+			}
+		}
+	}
+}
+
+// committed and pending return the log from a height up, with and without a certificate.
+func committed(l *ledgertest.Log, from ledger.Height) *Blocks {
+	return &Blocks{Charters: l.Charters, Committed: l.Blocks[from-1:], Certificate: l.Certificate(l.Head().Height)}
+}
+
+func pending(l *ledgertest.Log, from ledger.Height) *Blocks {
+	return &Blocks{Charters: l.Charters, Pending: l.Blocks[from-1:]}
+}
+
+func changing(change state.Change) state.Controls {
+	return state.Controls{Changes: []state.Change{change}}
+}
+
+func replacing(l *ledgertest.Log, old, heir int) state.Controls {
+	return changing(l.Warranted(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: l.Seat(old).Node, New: l.Seat(heir).Node}}}))
+}
+
+// succession names the next matchmakers, of whom the given seats are ready.
+func succession(l *ledgertest.Log, next ledger.Group, ready ...ledger.Seat) state.Controls {
+	change := state.Change{Kind: state.Succeed, Matchmakers: next}
+	for _, seat := range ready {
+		change.Ready = append(change.Ready, l.Sign(seat, ledger.Statement{Kind: ledger.KindReady, Round: ledger.Round{Generation: 1}}))
+	}
+	return changing(change)
+}
+
+func TestASkipToAnotherBranchBringsNoSecondStop(t *testing.T) {
+	one := ledgertest.New(1, 3, 2)
+	other, stop := one.Fork(), &Stop{Round: ledger.Round{Generation: 1}}
+	one.Add(replacing(one, 2, 3))
+	other.Add(replacing(other, 2, 4))
+	one.Add(succession(one, one.Group(0, 1, 3), one.Group(0, 1, 3)...))
+	other.Add(succession(other, other.Group(0, 1, 4), other.Group(0, 1, 4)...))
+	other.Append("a")
+	snapshot := other.Checkpoint()
+
+	v := newVictim(t, one)
+	v.mustHear(stop)
+	skip := committed(other, snapshot.Height)
+	skip.Snapshot = snapshot
+	_ = v.hear(skip)
+	_ = v.hear(stop)
+	v.wantConsistent(ledger.KindStop)
+}
+
+func TestAVoteIsRememberedWhenAnEarlierRoundTakesItsHeight(t *testing.T) {
+	for name, commit := range map[string]func(*victim, *ledgertest.Log){
+		"fetched": func(v *victim, l *ledgertest.Log) { _ = v.hear(committed(l, 2)) },
+		"announced": func(v *victim, l *ledgertest.Log) {
+			_ = v.hear(pending(l, 2))
+			_ = v.hear(&Certify{l.Certificate(2)})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			earlier := ledgertest.New(1, 3, 0)
+			v, later, group := newVictim(t, earlier), earlier.Fork(), earlier.Group(0, 1, 2)
+			later.Open(later.ByYield(later.Seat(0), group))
+			v.mustHear(pending(later, 2))
+			earlier.Append("after the yield")
+			commit(v, earlier)
+
+			v.start(2)
+			next := later.ByYield(later.Seat(0), group)
+			v.mustHear(&Prepare{Booking: next.Booking(), Matches: next.Matches, Promise: group})
+			v.wantConsistent(ledger.KindVote, ledger.KindPromise)
+		})
+	}
+}
+
+func TestMatchmakersThatAreNotReadyGetNoVote(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	ghosts := l.Group(0, 1, 2)
+	for i := range ghosts {
+		ghosts[i].Life = 99 // no disk knows these seats, so no round could ever be booked again
+	}
+	own, _ := ghosts.SeatOf(l.Seat(0).Node)
+	forged, stale := succession(l, ghosts, ghosts...), succession(l, l.Group(0, 1, 2))
+	forged.Changes[0].Ready[1].Signature[0]++
+	for _, seat := range l.Group(0, 1, 2) {
+		stale.Changes[0].Ready = append(stale.Changes[0].Ready, l.Sign(seat, ledger.Statement{Kind: ledger.KindReady}))
+	}
+	for why, controls := range map[string]state.Controls{"not ready": succession(l, ghosts, own), "bad signature": forged, "stray": stale} {
+		v, branch := newVictim(t, l), l.Fork()
+		branch.Add(controls)
+		v.mustRefuse(pending(branch, 2), why)
+	}
+}
+
+func TestATrimOfBlocksToComeGetsNoVote(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	l.Add(changing(state.Change{Kind: state.Trim, KeepFrom: math.MaxUint64}))
+	v.mustRefuse(pending(l, 2), "trims")
+}
+
+func TestUncertifiedBlocksAreBounded(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	for range maxPendingBlocks + 1 {
+		l.Add(state.Controls{})
+	}
+	v.mustRefuse(pending(l, 2), "await a certificate")
+
+	// A new round must still be able to open, and to commit them.
+	l.Blocks = l.Blocks[:len(l.Blocks)-1]
+	opening := l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
+	v.mustHear(pending(l, opening.Height))
+}
+
+// No one lies here. A node can be two checkpoints behind before it is given a snapshot.
+func TestALongSpanOfSmallBlocksIsTaken(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	for range maxPendingBlocks + 1 {
+		l.Append("a")
+	}
+	v.mustHear(committed(l, 2))
+}
+
+func TestAProposalCannotMultiplyABatch(t *testing.T) {
+	const n = 2000
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	b := l.Append(slices.Repeat([]string{"a"}, n)...)
+	submit := &Submit{ID: BatchID{l.Seat(0), 1}}
+	submit.Batch.Appends = []state.Appends{{Writer: ledgertest.Writer, First: 1, Entries: b.Entries}}
+	v.mustHear(submit)
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_ = v.hear(&Propose{Outline: b.Outline(), Batches: slices.Repeat([]BatchID{submit.ID}, n)})
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; spent > 16<<20 {
+		t.Errorf("two messages of 100 KB cost %d MB", spent>>20)
+	}
+}
+
+// Such a barrier would be in the log before the read that it ends had begun.
+func TestAGatewayCannotSendAnothersBarrier(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	submit := &Submit{ID: BatchID{l.Seat(0), 1}}
+	submit.Batch.Barriers = []state.Barrier{{Gateway: l.Seat(2), Number: math.MaxUint64}}
+	newVictim(t, l).mustRefuse(submit, "barrier")
+}
+
+// Nor here. Each bid that fails leaves a booking in every later list, and a list must fit in a message.
+func TestAWeekWithoutAQuorumLeavesFewBookings(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v, round := newVictim(t, l), l.Head().Round
+	for ; v.now < 7*24*time.Hour; v.now = v.view.patientUntil {
+		round.Number++
+		v.hearCandidate(round)
+	}
+	if round.Number > 200 {
+		t.Errorf("it made way for %d candidates", round.Number)
+	}
+}
+
+// Anyone can make a valid charter from another, and a node keeps each that it learns for ever.
+func TestOnlyChartersThatTheirLeadersNamedAreKept(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	opening := l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
+	variant := *l.Charter()
+	variant.Yields = slices.Repeat(variant.Yields, 2)
+	forged, blocks := opening.Outline(), pending(l, 2)
+	forged.Charter, blocks.Charters = variant.Hash(), []*ledger.Charter{&variant, l.Charter()}
+	for i, m := range []Message{&Propose{Outline: opening.Outline(), Charter: &variant}, &Propose{Outline: forged, Charter: &variant}, blocks} {
+		if _ = v.hear(m); v.Lineage.Charter(variant.Hash()) != nil {
+			t.Fatalf("message %d put a variant in the lineage", i)
+		}
+	}
+	v.wantConsistent(ledger.KindVote)
+}
+
+func TestALongLineageComesInPages(t *testing.T) {
+	l := ledgertest.New(1, 1, 1)
+	v := newVictim(t, l)
+	for range maxFetchCharters + 1 {
+		l.Open(l.ByYield(l.Seat(0), l.Group(0)))
+	}
+	v.mustHear(&Blocks{Charters: l.Charters[1:][:maxFetchCharters]})
+	rest := committed(l, 2)
+	if rest.Charters = l.Lineage.Path(l.Head().Charter, v.follow.known); len(rest.Charters) > 2 {
+		t.Errorf("it asks for %d charters more", len(rest.Charters))
+	}
+	if v.mustHear(rest); v.chain.committed != l.Head() {
+		t.Errorf("it stopped at block %d", v.chain.committed.Height)
+	}
+}
+
+func TestEveryActionNeedsAnOperatorsWarrant(t *testing.T) {
+	l := ledgertest.New(1, 3, 3)
+	swap := func(old, heir int) state.Swap { return state.Swap{Old: l.Seat(old).Node, New: l.Seat(heir).Node} }
+	l.Add(replacing(l, 2, 3))
+	actions := []state.Change{
+		{Kind: state.Replace, Swaps: []state.Swap{swap(0, 4), swap(1, 5)}},
+		{Kind: state.Replace, Swaps: []state.Swap{swap(0, 5), swap(1, 4)}},
+		{Kind: state.Cancel, Node: l.Seat(2).Node},
+		{Kind: state.Revoke, Node: ledger.Key{1}},
+		{Kind: state.Revoke, Node: ledger.Key{2}},
+	}
+	impostor := &ledgertest.Member{Enrolment: l.Operator.Enrolment, Private: l.Nodes[0].Private}
+	for i, action := range actions {
+		borrowed, redated := action, l.Warranted(l.Operator, action)
+		borrowed.Warrant = l.Warranted(l.Operator, actions[(i+1)%len(actions)]).Warrant
+		redated.Warrant.Unseen--
+		newVictim(t, l).mustRefuse(&Request{action}, "no operator")
+		if action.Kind == state.Cancel {
+			redated = borrowed // the roster refuses that one first
+		}
+		for _, c := range []struct {
+			why    string
+			change state.Change
+		}{
+			{"bad signature", borrowed}, {"bad signature", redated},
+			{"bad signature", l.Warranted(impostor, action)}, {"not enrolled", l.Warranted(l.Nodes[0], action)},
+		} {
+			v, branch := newVictim(t, l), l.Fork()
+			branch.Add(changing(c.change))
+			v.mustRefuse(&Request{c.change}, c.why)
+			v.mustRefuse(pending(branch, 3), c.why)
+		}
+		if action.Kind != state.Replace { // no roster takes that one, so no test can put it in a block
+			v, branch := newVictim(t, l), l.Fork()
+			branch.Add(changing(action))
+			v.mustRefuse(pending(branch, 3), "no operator")
+		}
+		v, branch := newVictim(t, l), l.Fork()
+		branch.Add(changing(l.Warranted(l.Operator, action)))
+		v.mustHear(pending(branch, 3))
+	}
+}
+
+func TestAReleasedKeyThatClaimsToLeadIsSentNoBatches(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	thief := l.Seat(2)
+	l.Add(state.Controls{Changes: []state.Change{
+		{Kind: state.Replace, Swaps: []state.Swap{{Old: thief.Node, New: l.Seat(3).Node}}}, {Kind: state.Release, Node: thief.Node},
+	}})
+	l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 3)))
+	v := newVictim(t, l)
+	round := ledger.Round{Number: l.Head().Round.Number + 1, Leader: thief}
+	pulse := &Pulse{Card: state.Card{Enrolment: l.Nodes[2].Enrolment}, Life: thief.Life, Leading: &Leading{Tip: ledger.Tip{Round: round}}}
+	if err := v.Step(thief.Node, pulse); err != nil || slices.Contains(v.Route().Direct, thief.Node) {
+		t.Errorf("it is sent every batch: %v", err)
+	}
+}
+
+func TestALeaderCannotPickItsOwnGroups(t *testing.T) {
+	l := ledgertest.New(1, 3, 2)
+	v, own := newVictim(t, l), l.Group(0, 3, 4)
+	book := func(number uint64, group ledger.Group) {
+		m := &Book{Round: ledger.Round{Number: number, Leader: l.Seat(0)}, Acceptors: group}
+		for _, seat := range group {
+			m.Ready = append(m.Ready, l.Sign(seat, ledger.Statement{Kind: ledger.KindReady, Round: m.Round}))
+		}
+		v.mustHear(m)
+	}
+	if book(8, own); len(v.memory.bookings) > 0 {
+		t.Error("spares were booked as acceptors")
+	}
+	book(9, l.Group(0, 1, 2))
+	v.wantConsistent(ledger.KindMatch)
+	l.Add(succession(l, own, own...))
+	v.mustRefuse(pending(l, 2), "not the roster's")
+}
+
+// Its tip would be the base, and the bid would wait for blocks that do not exist.
+func TestAnAnswerThatWasNotAskedForIsNoBase(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	v, spare := newVictim(t, l), l.Seat(3)
+	v.startBid(l.Group(0, 1, 2).Nodes(), ledger.Seat{})
+	answer := &Answer{Round: v.bid.round, Tip: l.Head()}
+	answer.Tip.Height = math.MaxUint32
+	answer.Statement = l.Sign(spare, ledger.Statement{Kind: ledger.KindPromise, Round: answer.Round, Tip: answer.Tip.Tip()})
+	if err := v.Step(spare.Node, answer); err != nil {
+		t.Fatal(err)
+	}
+	if _, holder := v.bestTip(); holder == spare.Node {
+		t.Error("the bid builds on a spare's word")
+	}
+}
+
+// The one that it believes may have been released since.
+func TestANodeThatIsBehindFetchesFromARivalLeader(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	v, head := newVictim(t, l), l.Head()
+	leading := func(i int, committed ledger.Height) *Pulse {
+		tip := head.Tip()
+		tip.Round.Leader = l.Seat(i)
+		return &Pulse{Card: state.Card{Enrolment: l.Nodes[i].Enrolment}, Life: l.Seat(i).Life, Committed: committed, Leading: &Leading{Tip: tip}, Reply: true}
+	}
+	v.mustHear(leading(0, head.Height))
+	fetches := 0
+	for range 2 {
+		if err := v.Step(l.Seat(3).Node, leading(3, head.Height+9)); err != nil {
+			t.Fatal(err)
+		}
+		for _, e := range v.Effects().Send {
+			if _, ok := e.Message.(*Fetch); ok && e.To[0] == l.Seat(3).Node {
+				fetches++
+			}
+		}
+	}
+	if fetches != 1 || v.Leader() != l.Seat(0) {
+		t.Errorf("it asked %d times, and takes %v for the leader", fetches, v.Leader())
+	}
+}
+
+// Its leader never speaks to it, so it would believe this at any time, and send all its clients away.
+func TestAReplicaTakesNoUnseatedWordThatItIsReleased(t *testing.T) {
+	l := ledgertest.New(1, 3, 2)
+	self, thief := l.Nodes[3], l.Seat(4)
+	c := New(Config{Lineage: ledger.NewLineage(l.Genesis), Key: self.Private, Card: state.Card{Enrolment: self.Enrolment, Replica: true}}, &Disk{}, time.Unix(0, 0))
+	leading := &Leading{Tip: ledger.Tip{Round: ledger.Round{Leader: thief}}}
+	err := c.Step(thief.Node, &Pulse{Card: state.Card{Enrolment: l.Nodes[4].Enrolment}, Life: thief.Life, Leading: leading, Dismissed: true})
+	if err != nil || c.Status().Released() {
+		t.Errorf("it believes a spare: %v", err)
+	}
+}
+
+// The core would keep them, and walk through the empty runs while all else waited.
+func TestABatchOrAPulseCannotBePaddedWithEmptyParts(t *testing.T) {
+	for _, m := range []Message{
+		&Submit{Batch: state.Batch{Appends: make([]state.Appends, 2)}},
+		&Pulse{Leading: &Leading{Problems: make([]string, maxProblems+1)}},
+	} {
+		if _, err := Decode(Encode(m)); err == nil {
+			t.Errorf("a padded %T was taken", m)
+		}
+	}
+}
+
+func TestAGatewayWithNoSeatIsNotTrustedToReachAMajority(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	v := newVictim(t, l)
+	v.lead, v.now = newLeader(0), time.Hour
+	for _, gateway := range []ledger.Seat{l.Seat(3), l.Seat(2)} {
+		if err := v.Step(gateway.Node, &Submit{ID: BatchID{gateway, 1}}); err != nil {
+			t.Fatal(err)
+		}
+		if got, want := v.pool.waiting(), v.seated(gateway.Node); got != want {
+			t.Errorf("seated: %v, but ordered at once: %v", want, got)
+		}
+	}
+}
+
+func TestAKeyWithNoSeatCannotUseUpTheAllowanceForMissingBatches(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	v := newVictim(t, l)
+	id := BatchID{l.Seat(0), 1}
+	v.mustHear(&Submit{ID: id})
+	ask := func(from ledger.Seat, times int) bool {
+		if err := v.Step(from.Node, &Missing{slices.Repeat([]BatchID{id}, times)}); err != nil {
+			t.Fatal(err)
+		}
+		return slices.ContainsFunc(v.Effects().Send, func(e Envelope) bool { _, ok := e.Message.(*Submit); return ok })
+	}
+	ask(l.Seat(3), int(passBurst/passByteTime)/ledger.Size(&id)+1)
+	if !ask(l.Seat(2), 1) {
+		t.Error("an acceptor is not sent the batch that it lacks")
+	}
+}

@@ -1,0 +1,206 @@
+package paxos
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	fullBlockBytes  = 4 << 20 // a block takes no further batch beyond this
+	maxQueueChanges = 64
+
+	// How much the leader may propose ahead of the last certificate.
+	maxUncertifiedBlocks = 64
+	maxUncertifiedBytes  = 32 << 20
+
+	// Checkpoints bound what a newcomer must fetch, and a start must replay.
+	maxCheckpointBlocks = 1024
+	maxCheckpointBytes  = 64 << 20
+)
+
+// A leader is the state of a node that owns a round. It lasts through the
+// rounds that the node opens one after another, so nothing queued is lost.
+type leader struct {
+	charter *ledger.Charter
+	hash    ledger.Hash // of charter
+
+	changes []state.Change // waiting for a block
+
+	proposeAt       time.Duration
+	checkpoint      ledger.Height // the last one proposed
+	sinceCheckpoint int           // bytes
+
+	movedAt time.Duration // when it last committed, or had nothing to commit
+	stewardship
+}
+
+// A draft is a block being put together.
+type draft struct {
+	controls state.Controls
+	snapshot *state.Snapshot
+	batches  []BatchID
+	drawnOn  []*state.Batch
+	entries  [][]byte
+	leaves   []ledger.Hash
+	bytes    int
+}
+
+func newLeader(now time.Duration) *leader {
+	return &leader{stewardship: stewardship{since: now, laggedAt: map[ledger.Key]time.Duration{}, soundAt: map[ledger.Key]time.Duration{}}}
+}
+
+func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
+	l.charter, l.hash, l.movedAt = charter, charter.Hash(), now
+	l.beganAt, l.succession, l.handover = now, nil, nil
+}
+
+// stepDown gives up the lead, with any changes that were waiting for a block.
+func (c *Core) stepDown() {
+	if c.lead != nil {
+		c.lead, c.view.leaderUntil = nil, max(c.view.leaderUntil, c.now)
+		c.postponeElection(electionTimeout)
+	}
+}
+
+// canPropose reports whether the node leads, has something to order, and may run further ahead
+// of its certificates.
+func (c *Core) canPropose() bool {
+	l := c.lead
+	if l == nil || len(l.changes) == 0 && !c.pool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
+		return false
+	}
+	uncertified, ok := c.chain.path(c.proposed.Hash())
+	bytes := 0
+	for _, block := range uncertified {
+		bytes += block.bytes
+	}
+	return ok && len(uncertified) < maxUncertifiedBlocks && bytes < maxUncertifiedBytes
+}
+
+// propose orders what is waiting into the next block.
+func (c *Core) propose() {
+	l, parent := c.lead, c.proposed.Header
+	s := c.chain.stateAfter(parent.Hash())
+	place := &ledger.Header{Height: parent.Height + 1, First: parent.End()}
+	d := &draft{}
+
+	// A checkpoint at each replacement leaves its newcomers little to fetch.
+	replacing := slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Kind == state.Replace })
+	if replacing || l.sinceCheckpoint >= c.CheckpointBytes || place.Height >= max(l.checkpoint, c.chain.checkpoint())+maxCheckpointBlocks {
+		d.snapshot = s.Snapshot(place.Height)
+		d.controls.Checkpoint = new(d.snapshot.Hash())
+	}
+	for d.bytes < fullBlockBytes {
+		b := c.pool.next(c.now)
+		if b == nil {
+			break
+		}
+		before := len(d.entries)
+		if s.Roster.Member(b.ID.Gateway.Node).MaySend(&b.Batch) {
+			for _, appends := range b.Batch.Appends {
+				d.admit(appends, s.Sessions, place)
+			}
+		}
+		if len(d.entries) > before {
+			d.batches, d.drawnOn, d.bytes = append(d.batches, b.ID), append(d.drawnOn, &b.Batch), d.bytes+b.bytes
+		}
+		d.controls.Barriers = append(d.controls.Barriers, b.Batch.Barriers...)
+	}
+	for _, change := range l.changes {
+		if roster, err := s.Roster.With(&change, l.charter.Round); err == nil {
+			s.Roster, d.controls.Changes = roster, append(d.controls.Changes, change)
+		}
+	}
+	l.changes = nil
+	if len(d.entries)+len(d.controls.Barriers)+len(d.controls.Changes) == 0 {
+		return // it was all resends
+	}
+	l.sinceCheckpoint += d.bytes
+	if d.snapshot != nil {
+		l.checkpoint, l.sinceCheckpoint = place.Height, 0
+	}
+	l.proposeAt = max(l.proposeAt, c.now-burstBlocks*minPace) + c.view.pace
+	c.extend(&parent, d, nil)
+}
+
+// admit adds whatever part of the appends is next for their writer.
+func (d *draft) admit(a state.Appends, sessions *state.Sessions, place *ledger.Header) {
+	session, err := sessions.Lookup(a.Writer)
+	if err != nil || a.First > session.Next || session.Next-a.First >= uint64(len(a.Entries)) {
+		return
+	}
+	applied := session.Next - a.First
+	run := state.Run{Writer: a.Writer, First: session.Next, Count: uint64(len(a.Entries)) - applied, Previous: session.Last}
+	if sessions.Admit(run, place) != nil {
+		return
+	}
+	d.controls.Runs = append(d.controls.Runs, run)
+	d.entries, d.leaves = append(d.entries, a.Entries[applied:]...), append(d.leaves, a.Leaves[applied:]...)
+}
+
+// extend signs and proposes the block after parent. The draft has been applied to
+// the working state. The proposal goes out while this node's own disk is still writing the block.
+func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) {
+	l := c.lead
+	tree := ledger.NewTree(d.leaves)
+	b := &ledger.Block{Records: ledger.Marshal(&d.controls), Entries: d.entries, Leaves: d.leaves}
+	b.Header = ledger.Header{
+		Round: l.charter.Round, Charter: l.hash, Height: parent.Height + 1, Parent: parent.Hash(),
+		First: parent.End(), Count: uint64(len(d.entries)), Time: uint64(max(0, c.wall.UnixMilli())),
+		Root: tree.Root(), Control: sha256.Sum256(b.Records),
+	}
+	b.Signature = c.sign(b.Statement()).Signature
+	block := &state.Block{Block: b, Controls: d.controls, Tree: tree, Packs: state.PacksOf(d.drawnOn, len(d.entries))}
+
+	c.proposed = b.Proposal
+	c.chain.extend(block, d.snapshot)
+	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening}, c.audience(l.charter)...)
+	c.noteIfLone(block, d.batches)
+	c.vote(&b.Proposal)
+}
+
+// audience lists the other nodes that are sent each proposal of a round.
+func (c *Core) audience(charter *ledger.Charter) []ledger.Key {
+	return c.others(charter.Acceptors.Nodes(), c.roster().Keys(inAudience))
+}
+
+// others merges lists of nodes, leaving out this one.
+func (c *Core) others(lists ...[]ledger.Key) []ledger.Key {
+	nodes := slices.Concat(lists...)
+	slices.SortFunc(nodes, ledger.Key.Compare)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node ledger.Key) bool { return node == c.seat.Node })
+}
+
+// onVote counts a vote. A leader that has yielded still finishes its blocks.
+func (c *Core) onVote(m *Vote) error {
+	block := c.chain.pending[m.Tip.Hash]
+	if block == nil {
+		return nil
+	}
+	if slices.ContainsFunc(block.votes, func(v ledger.Vote) bool { return v.By == m.Vote.By }) {
+		return nil
+	}
+	charter := c.Lineage.Charter(block.Charter)
+	if m.Tip != block.Tip() || !charter.Acceptors.Has(m.Vote.By) {
+		return fmt.Errorf("%v may not vote for %v", m.Vote.By, m.Tip)
+	}
+	vote := ledger.Statement{Kind: ledger.KindVote, By: m.Vote.By, Tip: m.Tip, Signature: m.Vote.Signature}
+	if err := vote.Verify(c.Lineage.ID()); err != nil {
+		return err
+	}
+	block.votes = append(block.votes, m.Vote)
+	if len(block.votes) != charter.Acceptors.Majority() {
+		return nil
+	}
+	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}
+	if block.Round.Leader == c.seat {
+		c.send(certify, c.audience(charter)...)
+		c.adjustPace(&block.Header)
+	}
+	return c.onCertificate(&certify.Certificate)
+}

@@ -1,0 +1,142 @@
+package paxos
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// A Message passes between the cores of two nodes. Any may be lost, repeated or late.
+type Message interface{ ledger.Coder }
+
+// Submit carries a gateway's batch to an acceptor. Only the gateway's own copies name detours.
+type Submit struct {
+	ID      BatchID
+	Detours []Detour
+	Batch   state.Batch
+}
+
+// A BatchID names a batch. A gateway counts its batches from 1.
+type BatchID struct {
+	Gateway ledger.Seat
+	Number  uint64
+}
+
+// Propose carries a block from its leader, with the names of its batches in
+// place of its entries. The first of a round brings the charter.
+type Propose struct {
+	state.Outline
+	Batches []BatchID
+	Charter *ledger.Charter
+}
+
+// Have tells the leader the newest batch that has come from each gateway.
+type Have struct{ Batches []BatchID }
+
+// Missing asks for batches that a proposal names, and that have not come.
+type Missing struct{ Batches []BatchID }
+
+// Vote carries an acceptor's vote to the leader, and on a quiet log to a gateway.
+type Vote struct {
+	Tip  ledger.Tip
+	Vote ledger.Vote
+}
+
+// Certify announces a commit.
+type Certify struct{ Certificate ledger.Certificate }
+
+// Pulse says that a node is alive, and how far it has got.
+type Pulse struct {
+	Card      state.Card
+	Life      ledger.Life
+	Committed ledger.Height
+	Holding   Holding
+	Unfit     bool         // its disk lags or it is stopping, so it should be given no more to do
+	Problems  []string     // its own, for operators
+	Highest   ledger.Round // that it knows to be booked
+	Bidding   ledger.Round // its own, once it has asked to book it
+
+	Leading       *Leading   // from the leader
+	InAudience    bool       // from the leader: the receiver is in its audience
+	Dismissed     bool       // from the leader: the receiver has been released
+	Leader        ledger.Key // from others: who leads, and where
+	LeaderAddress string
+
+	Reply bool // it answers a pulse, and wants no answer
+}
+
+// Seat returns the sender's present seat.
+func (p *Pulse) Seat() ledger.Seat { return ledger.Seat{Node: p.Card.Enrolment.Key, Life: p.Life} }
+
+// Leading is the leader's part of a pulse.
+type Leading struct {
+	Tip            ledger.Tip // its last proposal
+	Certificate    *ledger.Certificate
+	Detours        []Detour
+	Pace           time.Duration
+	HealthyThrough ledger.Height
+	Problems       []string
+}
+
+// Fetch asks for the log after the sender's committed block.
+type Fetch struct {
+	From  ledger.Height
+	After ledger.Hash  // of its committed block
+	Known ledger.Round // it has the lineage up to this round
+	Have  ledger.Hash  // a pending block that it has
+	Want  ledger.Hash  // a pending block that it wants, with its ancestors
+	Poll  bool         // wait for a commit rather than answer with nothing
+}
+
+// Blocks answers a Fetch.
+type Blocks struct {
+	Charters    []*ledger.Charter
+	Snapshot    *state.Snapshot // if Committed starts at its checkpoint, not where asked
+	Committed   []*state.Block
+	Certificate ledger.Certificate // of the last of Committed
+	Pending     []*state.Block
+}
+
+// Request carries an operator's change to the leader.
+type Request struct{ Change state.Change }
+
+// Handover asks a node to open the next round, to which the sender will yield.
+type Handover struct {
+	Certified  ledger.Hash // the sender's charter
+	Generation ledger.Generation
+	Acceptors  []ledger.Key
+}
+
+// Canvass asks a node whether it is ready for a round, or for the round's generation.
+type Canvass struct {
+	Round     ledger.Round
+	Certified ledger.Hash // the sender's last certified charter
+	Planned   bool        // the leader consents
+}
+
+// Book asks a matchmaker to record a round.
+type Book struct {
+	Round     ledger.Round
+	Acceptors ledger.Group
+	Ready     []ledger.Statement
+}
+
+// Stop asks a matchmaker of the generation before the round's to end it.
+type Stop struct{ Round ledger.Round }
+
+// Prepare shows that a round is booked, and asks seats to settle earlier ones.
+type Prepare struct {
+	Booking        ledger.Booking
+	Matches        ledger.Quorum
+	Vouches        []ledger.Vouch
+	Promise, Yield []ledger.Seat
+}
+
+// Answer carries a statement to the node that asked for it.
+type Answer struct {
+	Round     ledger.Round // the asker's
+	Statement ledger.Statement
+	Groups    []ledger.Group  // Match, Stop: those that it lists
+	Tip       ledger.Proposal // Promise, Yield: the one that it names
+}

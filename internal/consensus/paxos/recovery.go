@@ -1,0 +1,87 @@
+package paxos
+
+import (
+	"errors"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// A Recovery is how the log goes on after a fork. A node holds it until the new
+// era has a commit. It stands to that era as genesis does to the first: it names
+// seats that have never signed, and an ordinary election among them opens a round.
+type Recovery struct {
+	Signed ledger.Recovery // by the root key
+	// Changes bring the roster into the era. The node acts on them at once, and its
+	// first block repeats them for those who only follow the log.
+	Changes []state.Change
+}
+
+// Memory returns the new memory for a node whose disk ends at the recovery's base. It
+// knows none of the node's old seats, so leaving a branch contradicts nothing that they
+// signed. If seated is set, it holds the node's seat in the recovery. The caller must
+// set that at most once for a node, or the seat could forget what it has signed.
+func (r *Recovery) Memory(node ledger.Key, seated bool) []byte {
+	generation := r.Signed.Generation
+	m := memory{recovery: r, promised: ledger.Round{Generation: generation}, stopped: generation}
+	if seat, ok := r.Signed.Matchmakers.SeatOf(node); ok && seated {
+		m.lives = []ledger.Life{seat.Life}
+	}
+	return ledger.Marshal(&m)
+}
+
+// Era returns the latest era in which the disk shows the node to have taken part.
+func (d *Disk) Era() uint64 {
+	m := recall(d, ledger.Proposal{})
+	return m.highest().Generation.Era()
+}
+
+// writesOff reports whether the recovery, which may be nil, gives up a pending block.
+func (r *Recovery) writesOff(b *ledger.Block) bool {
+	return r != nil && b.Round.Generation < r.Signed.Generation
+}
+
+// Roster returns the roster with which the era begins, given that of the base.
+func (r *Recovery) Roster(roster *state.Roster) (_ *state.Roster, err error) {
+	for i := range r.Changes {
+		if roster, err = roster.With(&r.Changes[i], ledger.Round{Generation: r.Signed.Generation}); err != nil {
+			return nil, err
+		}
+	}
+	if roster.Generation != r.Signed.Generation {
+		return nil, errors.New("the changes do not begin the recovery's era")
+	}
+	return roster, nil
+}
+
+// beginEra puts the chain in the new era, if it stands at the base.
+func (ch *chain) beginEra(r *Recovery) {
+	if r == nil || ch.hash != r.Signed.Base.Hash {
+		return
+	}
+	if roster, err := r.Roster(ch.state.Roster); err == nil {
+		seats := r.Signed.Matchmakers
+		ch.state.Roster, ch.workingAt = roster, ledger.Hash{}
+		ch.founding = &ledger.Charter{
+			Round: ledger.Round{Generation: r.Signed.Generation}, Acceptors: seats, Base: ch.committed, Matches: ledger.Quorum{Of: seats},
+		}
+	}
+}
+
+// writtenOff reports whether a round is of an era that the chain has left.
+func (ch *chain) writtenOff(round ledger.Round) bool {
+	return round.Generation.Era() < ch.state.Roster.Generation.Era()
+}
+
+// opening returns the first block of a round, which is empty unless it begins an era.
+func (c *Core) opening(charter *ledger.Charter) *draft {
+	if charter.Recovery == nil {
+		return &draft{}
+	}
+	return &draft{controls: state.Controls{Changes: c.memory.recovery.Changes}}
+}
+
+func (r *Recovery) Code(c *ledger.Codec) {
+	r.Signed.Code(c)
+	ledger.List(c, &r.Changes)
+}

@@ -1,0 +1,112 @@
+package paxos
+
+import (
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// Status is a node's view of the cluster. Nothing in it is changed afterwards.
+type Status struct {
+	Seat      ledger.Seat
+	Following bool            // false while it idles as a spare or a released node
+	Relayed   bool            // it gets blocks and news of the leader from the relay, not from the acceptors
+	Dismissed bool            // the leader says that it is released, though its roster may not
+	Leader    ledger.Seat     // zero if none has been heard lately
+	Committed ledger.Header   // the last committed block
+	Charter   *ledger.Charter // that block's: the certified acceptors and matchmakers
+	Roster    *state.Roster   // as of that block
+	Snapshot  *state.Snapshot // of the last committed checkpoint, if there is one
+
+	// HealthyThrough is 0 unless the leader found every seat current, the groups
+	// as the roster wants them, and every copy whole. It is then the height that
+	// all of those seats had synced, so that a stale verdict can be told from a fresh one.
+	HealthyThrough ledger.Height
+	// Problems says, in sentences, what stands in the way. The leader or a candidate
+	// works that out, and other nodes repeat the leader's.
+	Problems []string
+	// Peers is what members last said of themselves. Replicas and gateway-only nodes
+	// are left out, and only the leader hears from all the rest.
+	Peers map[ledger.Key]PeerStatus
+
+	// A candidate that is short of a quorum names its round and the seats that
+	// answered only from their disks, for an operator to vouch for.
+	Bid      ledger.Round
+	Recalled []ledger.Seat
+}
+
+// PeerStatus is a member's last pulse.
+type PeerStatus struct {
+	Alive     bool
+	Seat      ledger.Seat
+	Committed ledger.Height
+	Holding   Holding
+	Problems  []string // its own
+}
+
+// Status returns the node's view of the cluster.
+func (c *Core) Status() *Status {
+	s := &Status{
+		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed() || c.rumoured(),
+		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Roster: c.roster(), Snapshot: c.chain.snapshot,
+		HealthyThrough: c.report.healthyThrough, Problems: c.report.problems, Peers: c.report.peers,
+		Bid: c.report.bid, Recalled: c.report.recalled,
+	}
+	if c.lead != nil {
+		s.Leader = c.seat
+	} else if c.leaderAlive() {
+		s.Leader = c.view.leader.Leader
+	}
+	return s
+}
+
+// Leads reports whether the node is the leader, which alone hears from every member with a part.
+func (s *Status) Leads() bool { return s.Leader == s.Seat }
+
+// Current reports whether a member is alive, and every certified seat that it
+// has is its present one. One that has restarted is alive, but cannot vote yet.
+func (s *Status) Current(node ledger.Key) bool {
+	p := s.Peers[node]
+	for _, group := range []ledger.Group{s.Charter.Acceptors, s.Charter.Matchmakers()} {
+		if seat, seated := group.SeatOf(node); seated && seat != p.Seat {
+			return false
+		}
+	}
+	return p.Alive
+}
+
+// Tolerates is how many more members may fail before a group lacks a majority of current seats.
+func (s *Status) Tolerates() int {
+	slack := func(group ledger.Group) int {
+		current := 0
+		for _, seat := range group {
+			if p := s.Peers[seat.Node]; p.Alive && p.Seat == seat {
+				current++
+			}
+		}
+		return max(0, current-group.Majority())
+	}
+	return min(slack(s.Charter.Acceptors), slack(s.Charter.Matchmakers()))
+}
+
+// Whole reports whether a member is alive, and holds all the history that it should.
+func (s *Status) Whole(node ledger.Key) bool {
+	return s.Peers[node].Alive && s.Peers[node].Holding.Covers(s.Roster, 0)
+}
+
+// Released reports whether the node may be switched off, as far as it knows.
+func (s *Status) Released() bool {
+	return s.Dismissed || s.Roster.Released(s.Seat.Node)
+}
+
+// IsLeaver reports whether the node has lost its parts, and awaits release.
+func (s *Status) IsLeaver() bool {
+	self := s.Roster.Member(s.Seat.Node)
+	return self != nil && self.IsLeaver()
+}
+
+// Replaced reports whether the node is a leaver, and the acceptors have gone on without it.
+// Its writers should move then and no sooner, since until then the newcomers are catching up.
+func (s *Status) Replaced() bool {
+	_, seated := s.Charter.Acceptors.SeatOf(s.Seat.Node)
+	return s.IsLeaver() && !seated
+}

@@ -1,0 +1,60 @@
+package paxos
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+// FuzzStep gives a core whatever an enrolled but corrupt node might send.
+func FuzzStep(f *testing.F) {
+	log := ledgertest.New(1, 3, 0)
+	log.Append("order")
+	charter := log.Charters[0]
+	blocks := openAll(log.Span(1, 2).Blocks)
+	certificate := log.Span(1, 2).Certificate
+	for _, m := range []Message{
+		&Propose{Outline: blocks[0].Outline(), Charter: charter},
+		&Missing{},
+		&Have{Batches: []BatchID{{Gateway: log.Seat(0), Number: 1}}},
+		&Blocks{Charters: log.Charters, Committed: blocks, Certificate: certificate},
+		&Blocks{Charters: log.Charters, Snapshot: &state.Snapshot{Height: 2}, Committed: blocks[1:], Certificate: certificate},
+		&Vote{Tip: certificate.Tip, Vote: certificate.Votes[0]},
+		&Certify{certificate},
+		&Pulse{Card: state.Card{Enrolment: log.Genesis.Founders[0].Enrolment}, Leading: &Leading{}},
+		&Fetch{From: 1},
+		&Submit{},
+		&Request{state.Change{Kind: state.Replace}},
+		&Handover{},
+		&Canvass{Round: charter.Round, Certified: log.Lineage.ID()},
+		&Book{Round: charter.Round, Acceptors: charter.Acceptors},
+		&Stop{Round: charter.Round},
+		&Prepare{Booking: charter.Booking(), Matches: charter.Matches},
+		&Answer{Round: charter.Round, Statement: charter.Matches.Statements[0]},
+	} {
+		f.Add(Encode(m))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		m, err := Decode(frame)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(Encode(m), frame) {
+			t.Fatalf("%T has two encodings", m)
+		}
+		founder := log.Genesis.Founders[1]
+		config := Config{Lineage: ledger.NewLineage(log.Genesis), Key: log.Nodes[1].Private, Card: state.Card{Enrolment: founder.Enrolment}, Life: 9}
+		now := time.Unix(0, 0)
+		c := New(config, &Disk{Memory: NewMemory(founder.Life)}, now)
+		for range 8 {
+			_ = c.Step(charter.Round.Leader.Node, m)
+			now = now.Add(maxClockStep)
+			c.Tick(now)
+			c.Effects()
+		}
+	})
+}

@@ -1,0 +1,153 @@
+package state_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+func entry(writer string, sequence uint64) ledger.Entry {
+	return ledger.Entry{Origin: "north", Writer: writer, Sequence: sequence, Payload: []byte("order")}
+}
+
+// sampleLog has every kind of control record in block 2, and a checkpoint at block 3.
+func sampleLog() (*ledgertest.Log, *state.Snapshot) {
+	l := ledgertest.New(1, 3, 2)
+	c := clerk{l.Consortium}
+	l.Add(state.Controls{
+		Barriers: []state.Barrier{{Gateway: l.Seat(1), Number: 7}},
+		Changes: []state.Change{
+			c.admit(6), c.replace(1, 4, 2, 6), c.cancel(1), c.release(2), c.succeed(1, 3, 6), {Kind: state.Trim, KeepFrom: 2},
+		},
+	}, entry("a", 1), entry("a", 2), entry("b@0", 1), entry("a", 3))
+	snapshot := l.Checkpoint()
+	l.Add(state.Controls{}, entry("b@0", 2))
+	return l, snapshot
+}
+
+func TestSnapshotStandsInForHistory(t *testing.T) {
+	l, snapshot := sampleLog()
+	var sent state.Snapshot
+	check(t, ledger.Unmarshal(ledger.Marshal(snapshot), &sent))
+	restored, err := sent.Restore(l.Block(3))
+	check(t, err)
+	replayed := state.New(l.Genesis)
+	for s, blocks := range map[*state.State][]*state.Block{restored: l.Blocks[2:], replayed: l.Blocks} {
+		for _, b := range blocks {
+			var received state.Block
+			check(t, ledger.Unmarshal(ledger.Marshal(b), &received))
+			check(t, s.Apply(&received))
+		}
+		if !bytes.Equal(ledger.Marshal(s), ledger.Marshal(l.State)) || sketch(s.Roster) != "PrPwsP" {
+			t.Errorf("the state after %d blocks differs: its roster is %s", len(blocks), sketch(s.Roster))
+		}
+	}
+}
+
+func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
+	l, good := sampleLog()
+	for name, s := range map[string]*state.Snapshot{
+		"other height": {Height: 4, State: good.State}, "other state": l.State.Snapshot(3), "cut": {Height: 3, State: good.State[1:]},
+	} {
+		for _, b := range l.Blocks {
+			if _, err := s.Restore(b); err == nil {
+				t.Errorf("%s: restored at block %d", name, b.Height)
+			}
+		}
+	}
+}
+
+// Nodes of different versions must agree on these bytes, or they reject each other's checkpoints.
+func TestEncodingsArePinned(t *testing.T) {
+	l, snapshot := sampleLog()
+	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "a5c55a1c5914 6a4000a07266" {
+		t.Errorf("the control records and the snapshot hash to %s", got)
+	}
+}
+
+func TestBlockCannotBeAppliedTwice(t *testing.T) {
+	l, _ := sampleLog()
+	if l.State.Clone().Apply(l.Block(4)) == nil {
+		t.Error("entries were applied twice")
+	}
+	if l.State.Clone().Apply(&state.Block{Block: l.Block(2).Block, Controls: state.Controls{Changes: l.Block(2).Changes}}) == nil {
+		t.Error("changes were applied twice")
+	}
+}
+
+// opens reports what Open says of a block whose header does match the given body.
+func opens(records []byte, entries [][]byte) error {
+	header := ledger.Header{Count: uint64(len(entries)), Root: ledger.Root(ledger.LeafHashes(entries)), Control: sha256.Sum256(records)}
+	_, err := state.Open(&ledger.Block{Proposal: ledger.Proposal{Header: header}, Records: records, Entries: entries})
+	return err
+}
+
+func TestRunsMustDescribeTheEntries(t *testing.T) {
+	l, _ := sampleLog()
+	for name, c := range map[string]struct {
+		fault string
+		alter func(*state.Controls, [][]byte)
+	}{
+		"run missing":   {"in no run", func(c *state.Controls, _ [][]byte) { c.Runs = c.Runs[:2] }},
+		"run too long":  {"passes the last", func(c *state.Controls, _ [][]byte) { c.Runs[2].Count++ }},
+		"run empty":     {"is empty", func(c *state.Controls, _ [][]byte) { c.Runs = append(c.Runs, state.Run{}) }},
+		"other origin":  {"not what its run says", func(c *state.Controls, _ [][]byte) { c.Runs[0].Writer.Origin = "south" }},
+		"other number":  {"not what its run says", func(c *state.Controls, _ [][]byte) { c.Runs[2].First++ }},
+		"entry garbled": {"malformed", func(_ *state.Controls, e [][]byte) { e[1] = e[1][1:] }},
+		"entry empty": {"invalid entry", func(_ *state.Controls, e [][]byte) {
+			e[0] = ledger.Marshal(&ledger.Entry{Origin: "north", Writer: "a", Sequence: 1})
+		}},
+	} {
+		controls, entries := state.Controls{Runs: slices.Clone(l.Block(2).Runs)}, slices.Clone(l.Block(2).Entries)
+		check(t, opens(ledger.Marshal(&controls), entries))
+		c.alter(&controls, entries)
+		if err := opens(ledger.Marshal(&controls), entries); err == nil || !strings.Contains(err.Error(), c.fault) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func sampleBatch(b *state.Block) *state.Batch {
+	return &state.Batch{Appends: []state.Appends{{Writer: b.Runs[0].Writer, First: 1, Entries: b.Entries[:2]}}, Barriers: b.Barriers}
+}
+
+func TestBatchIsCheckedAndHashedOnArrival(t *testing.T) {
+	l, _ := sampleLog()
+	sent, got := sampleBatch(l.Block(2)), new(state.Batch)
+	check(t, ledger.Unmarshal(ledger.Marshal(sent), got))
+	if !slices.Equal(got.Appends[0].Leaves, l.Block(2).Leaves[:2]) {
+		t.Error("the leaves are not the entries'")
+	}
+	if sent.Appends[0].First++; ledger.Unmarshal(ledger.Marshal(sent), new(state.Batch)) == nil {
+		t.Error("entries were taken under other sequence numbers")
+	}
+}
+
+// FuzzDecoders takes the same bytes as each thing that a peer can send, and uses what decodes.
+func FuzzDecoders(f *testing.F) {
+	l, _ := sampleLog()
+	for _, v := range []ledger.Coder{l.Block(2), &l.Block(2).Controls, sampleBatch(l.Block(2)), l.State} {
+		f.Add(ledger.Marshal(v))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		block := state.Block{Block: l.Block(2).Block}
+		for _, v := range []ledger.Coder{new(state.Block), new(state.Batch), new(state.State), &block.Controls} {
+			if ledger.Unmarshal(data, v) != nil {
+				continue
+			}
+			if !bytes.Equal(ledger.Marshal(v), data) {
+				t.Errorf("%T has two encodings", v)
+			}
+			if v == &block.Controls {
+				_ = state.New(l.Genesis).Apply(&block)
+			}
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
+)
+
+// A Watch is what a server needs of [watch.Watch].
+type Watch interface {
+	Alarm() *watch.Alarm
+	Barred(ledger.Key) bool
+	Compare(seen []ledger.Header) (exhibit []byte)
+	Report(exhibit []byte, proofs ledger.Verdict) error
+}
+
+var errForked = errors.New("the log has forked, and this node serves no appends or reads until operators have recovered it: see `kestrel status`")
+
+func (s *server) halted() bool { return s.watcher.Alarm().Fork != nil }
+
+// barred reports whether a key is refused. One hospital's revocation does not hold against an operator.
+func (s *server) barred(id enrol.Identity) bool {
+	return s.watcher.Barred(id.Key) && (!id.Operator || s.node.Status().Roster.Deposed(id.Key))
+}
+
+// checkKey is asked at each call and each write, so that a revocation reaches calls that are open.
+func (s *server) checkKey(ctx context.Context) error {
+	if c := callOf(ctx); s.barred(c.caller) || s.barred(c.sender) {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
+	}
+	return nil
+}
+
+// checkWriter is checkKey by a roster that is up to date. A node that has idled may not know yet.
+func (s *server) checkWriter(ctx context.Context) error {
+	if _, err := s.head(ctx, false); err != nil {
+		return err
+	}
+	return cmp.Or(s.checkKey(ctx), s.checkOrigin(ctx))
+}
+
+// compare returns an exhibit if a client's blocks are not this node's, or the log is known to have forked.
+func (s *server) compare(seen [][]byte) ([]byte, error) {
+	if len(seen) == 0 {
+		return nil, nil
+	} else if len(seen) > watch.MaxHeads {
+		return nil, wire(invalid("give at most %d headers", watch.MaxHeads))
+	}
+	headers := make([]ledger.Header, len(seen))
+	for i := range seen {
+		if err := ledger.Unmarshal(seen[i], &headers[i]); err != nil {
+			return nil, wire(invalid("seen: %w", err))
+		}
+	}
+	return s.watcher.Compare(headers), nil
+}
+
+func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
+	turn := s.allowance(ctx, reports) // the watch judges one at a time, and word of a fork waits behind them
+	if err := turn.await(ctx); err != nil {
+		return nil, wire(err)
+	}
+	defer turn.release(1)
+	proofs := make(ledger.Verdict, len(req.Proofs))
+	for i := range proofs {
+		proofs[i] = new(ledger.Proof)
+		if err := ledger.Unmarshal(req.Proofs[i], proofs[i]); err != nil {
+			return nil, wire(invalid("proof: %w", err))
+		}
+	}
+	if err := s.watcher.Report(req.Exhibit, proofs); err != nil {
+		return nil, wire(invalid("%w", err))
+	}
+	return &api.ReportResponse{}, nil
+}
+
+// addAlarm completes a status with what the node has proof of, and whom it refuses.
+func (s *server) addAlarm(res *api.StatusResponse, roster *state.Roster) {
+	alarm := s.watcher.Alarm()
+	res.Problems = append(alarm.Problems(roster), res.Problems...)
+	for _, f := range alarm.Findings(roster) {
+		if n := len(res.Convicted); n == 0 || res.Convicted[n-1] != f.Node {
+			res.Convicted = append(res.Convicted, f.Node)
+		}
+	}
+	res.Fork = alarm.Fork != nil
+	res.Healthy = res.Healthy && !res.Fork
+}
+
+func (s *server) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
+	var key ledger.Key
+	if err := ledger.Unmarshal(req.Key, &key); err != nil {
+		return nil, wire(invalid("key: %w", err))
+	}
+	warrant, err := s.warrant(ctx, req.Warrant, ledger.Revoking(key))
+	if err != nil {
+		return nil, err
+	}
+	res := new(api.RevokeResponse)
+	return res, s.outlast(func() error {
+		status, err := s.freshStatus(ctx)
+		if err != nil {
+			return err
+		}
+		// The roster guards the groups that it wants. During a replacement, others are still in office.
+		if r, c := status.Roster, status.Charter; !r.Outlasts(c.Acceptors.Nodes(), key) || !r.Outlasts(c.Matchmakers().Nodes(), key) {
+			return invalid("%w", state.ErrQuorumRevoked)
+		}
+		return s.change(ctx, state.Change{Kind: state.Revoke, Node: key, Warrant: warrant}, func(r *state.Roster) bool {
+			res.Seconded = r.Deposed(key)
+			return r.RevokedBy(key, warrant.Operator.Hospital)
+		})
+	})
+}

@@ -1,0 +1,263 @@
+package server_test
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/cluster/relay"
+	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/frontend/gateway/gatewaytest"
+	"example.com/kestrel/internal/frontend/server"
+	"example.com/kestrel/ledger"
+)
+
+// A node is a real server and gateway, as n1, in front of a fake cluster.
+type node struct {
+	*testing.T
+	leader    *gatewaytest.Leader
+	gateway   *gatewaytest.Follower
+	authority *enrol.Authority
+	url       string
+	stop      context.CancelFunc
+
+	cutOff    atomic.Bool // batches and requests are lost
+	losing    atomic.Bool // batches are lost, though a leader is heard
+	onWake    atomic.Pointer[func()]
+	idle      atomic.Bool
+	unhealthy atomic.Bool
+	requests  atomic.Int64
+	requested atomic.Pointer[state.Change] // the last replacement
+	vouches   atomic.Int64
+	peers     atomic.Pointer[map[ledger.Key]paxos.PeerStatus]
+}
+
+func start(t *testing.T, adjust ...func(*server.Config)) *node {
+	t.Parallel()
+	n := &node{T: t, leader: gatewaytest.NewLeader()}
+	n.authority = enroltest.AuthorityOf(t, n.leader.Root)
+	n.gateway = n.leader.Follow(t, 0)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	n.must(err)
+	n.url = "https://" + listener.Addr().String()
+	config := server.Config{
+		Credentials: enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n1", Hospital: "north", Node: true}),
+		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Node: n, Watch: calm{n}, Logger: slog.New(slog.DiscardHandler),
+		Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
+	}
+	for _, f := range adjust {
+		f(&config)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	n.stop = stop
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		if err := server.Serve(ctx, listener, config); err != nil {
+			t.Error(err)
+		}
+	})
+	running.Go(func() { n.order(ctx) })
+	return n
+}
+
+func (n *node) order(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.gateway.Sent:
+			if batches := n.gateway.Batches(); !n.cutOff.Load() && !n.losing.Load() {
+				n.leader.Order(batches...)
+				n.gateway.Hear()
+			}
+		}
+	}
+}
+
+func (n *node) must(err error) {
+	if n.Helper(); err != nil {
+		n.Fatal(err)
+	}
+}
+
+func (n *node) Status() *paxos.Status {
+	l := n.leader
+	l.Lock()
+	defer l.Unlock()
+	status := &paxos.Status{
+		Seat: l.Seat(0), Following: !n.idle.Load(), Committed: l.Head().Header, Charter: l.Charter(), Roster: l.State.Roster,
+		Leader: l.Seat(1), HealthyThrough: l.Head().Height,
+	}
+	if peers := n.peers.Load(); peers != nil {
+		status.Peers = *peers
+	}
+	if n.unhealthy.Load() {
+		status.HealthyThrough-- // a verdict from before the call
+	}
+	if n.cutOff.Load() {
+		status.Leader, status.Bid, status.Recalled = ledger.Seat{}, ledger.Round{Number: 9}, []ledger.Seat{l.Seat(2)}
+	}
+	return status
+}
+
+// Request loses the first request, and commits the others if it can.
+func (n *node) Request(change state.Change) {
+	if change.Kind == state.Replace {
+		n.requested.Store(&change)
+	}
+	if n.requests.Add(1) > 1 && !n.cutOff.Load() {
+		n.change(change)
+	}
+}
+
+func (n *node) change(change state.Change) {
+	n.leader.Lock()
+	defer n.leader.Unlock()
+	if _, err := n.leader.State.Roster.With(&change, n.leader.Head().Round); err == nil {
+		n.leader.Add(state.Controls{Changes: []state.Change{change}})
+	}
+}
+
+func (n *node) key(i int) ledger.Key       { return n.leader.Seat(i).Node }
+func (n *node) Heard() func(int) bool      { return func(int) bool { return false } }
+func (n *node) Acceptors() []relay.Contact { return nil }
+
+func (n *node) Wake() {
+	if f := n.onWake.Load(); f != nil {
+		(*f)()
+	}
+}
+
+// Vouch has a use for only the first.
+func (n *node) Vouch(context.Context, ledger.Vouch) error {
+	if n.vouches.Add(1) > 1 {
+		return errors.New("no bid")
+	}
+	return nil
+}
+
+// A caller is a client with one certificate.
+type caller struct {
+	*node
+	http  *http.Client
+	log   api.LogClient
+	admin api.AdminClient
+
+	credentials *enrol.Credentials
+}
+
+// curl speaks HTTP/1.1 and JSON, with every right.
+func (n *node) curl() *caller {
+	return n.as(enrol.Identity{Writer: true, Reader: true, Operator: true}, false)
+}
+
+// grpc speaks gRPC, with every right.
+func (n *node) grpc() *caller {
+	return n.as(enrol.Identity{Writer: true, Reader: true, Operator: true}, true)
+}
+
+func (n *node) as(id enrol.Identity, http2 bool) *caller {
+	id.Name, id.Hospital = "pharmacy", "north"
+	return n.with(enroltest.Credentials(n, n.authority, id), http2)
+}
+
+func (n *node) with(credentials *enrol.Credentials, http2 bool) *caller {
+	transport := &http.Transport{TLSClientConfig: credentials.ClientTLS(), Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP1(!http2)
+	transport.Protocols.SetHTTP2(http2)
+	n.Cleanup(transport.CloseIdleConnections)
+	client := &http.Client{Transport: transport, Timeout: time.Minute}
+	return &caller{n, client, api.NewLogClient(client, n.url, connect.WithGRPC()), api.NewAdminClient(client, n.url, connect.WithGRPC()), credentials}
+}
+
+// warrant signs for a deed, as of now.
+func (c *caller) warrant(deed ledger.Deed) []byte {
+	w := ledger.Warrant{Operator: *c.credentials.Enrolment, Unseen: c.Status().Roster.Actions.Next()}
+	return ledger.Marshal(w.Sign(c.leader.ID, deed, c.credentials.PrivateKey))
+}
+
+// cancelling returns a request in JSON.
+func (c *caller) cancelling(name string) string {
+	return fmt.Sprintf(`{"node":%q,"warrant":%q}`, name, base64.StdEncoding.EncodeToString(c.warrant(ledger.Cancelling(name))))
+}
+
+// A reply is the answer to a JSON request.
+type reply struct {
+	*http.Response
+	text   string
+	fields map[string]any
+}
+
+// post makes a call, and requires its status and that its body holds each of the given strings.
+func (c *caller) post(method, body string, status int, holds ...string) reply {
+	c.Helper()
+	return c.postWith(nil, method, body, status, holds...)
+}
+
+// wantUnavailable makes a call with a short deadline, which must pass first.
+func (c *caller) wantUnavailable(method, body string, holds ...string) reply {
+	c.Helper()
+	return c.postWith(http.Header{"Connect-Timeout-Ms": {"200"}}, method, body, http.StatusServiceUnavailable, holds...)
+}
+
+func (c *caller) postWith(header http.Header, method, body string, status int, holds ...string) reply {
+	c.Helper()
+	req, err := http.NewRequestWithContext(c.Context(), http.MethodPost, c.url+"/kestrel.v1."+method, strings.NewReader(body))
+	c.must(err)
+	if header != nil {
+		req.Header = header
+	}
+	req.Header.Set("Content-Type", "application/json")
+	res, err := c.http.Do(req)
+	c.must(err)
+
+	data, err := io.ReadAll(res.Body)
+	c.must(res.Body.Close())
+	c.must(err)
+	r := reply{Response: res}
+	c.must(json.Unmarshal(data, &r.fields))
+	data, err = json.Marshal(r.fields) // for steady spacing
+	c.must(err)
+	if r.text = string(data); res.StatusCode != status {
+		c.Fatalf("%s: status %d, want %d: %s", method, res.StatusCode, status, r.text)
+	}
+	for _, want := range holds {
+		if !strings.Contains(r.text, want) {
+			c.Fatalf("%s: want %s in %s", method, want, r.text)
+		}
+	}
+	return r
+}
+
+func (n *node) wantReason(err error, reason api.Reason) {
+	if n.Helper(); api.FailureOf(err).GetReason() != reason {
+		n.Fatalf("got %v, want %v", err, reason)
+	}
+}
+
+// calm is a watch that meets no fork.
+type calm struct{ n *node }
+
+func (calm) Alarm() *watch.Alarm                 { return new(watch.Alarm) }
+func (c calm) Barred(key ledger.Key) bool        { return c.n.Status().Roster.IsRevoked(key) }
+func (calm) Compare([]ledger.Header) []byte      { return nil }
+func (calm) Report([]byte, ledger.Verdict) error { return nil }

@@ -1,0 +1,270 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"syscall"
+	"testing"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/cluster/relay"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/scratch"
+	"example.com/kestrel/ledger"
+)
+
+func (s *story) node(name string) dev.Node {
+	s.Helper()
+	node, err := s.cluster.Node(name)
+	s.must(err)
+	return node
+}
+
+func (s *story) metric(name, metric string) float64 {
+	s.Helper()
+	metrics, err := scratch.Metrics(s.ctx, s.node(name))
+	s.must(err)
+	return metrics["kestrel_"+metric]
+}
+
+// wantFollowing waits until every replica that should be running has all that is acknowledged by now.
+func (s *story) wantFollowing(except ...string) {
+	s.Helper()
+	s.wantAppends()
+	status := s.awaitStatus(func(*client.Status) bool { return true })
+	for _, m := range status.Members {
+		s.await(func() error {
+			if m.Replica && !s.down[m.Name] && !slices.Contains(except, m.Name) && s.metric(m.Name, "next_position") < float64(status.NextPosition) {
+				return fmt.Errorf("%s has not reached position %d", m.Name, status.NextPosition)
+			}
+			return nil
+		})
+	}
+}
+
+func (s *story) wantSilent(names ...string) {
+	s.Helper()
+	s.awaitStatus(func(status *client.Status) bool {
+		return status.Tolerates >= 0 && slices.Equal(status.SilentReplicas, names)
+	})
+}
+
+// replicas lists them in order of admission. The first nine are the acceptors' children.
+func (s *story) replicas() (names []string) {
+	for _, m := range s.awaitStatus(func(*client.Status) bool { return true }).Members {
+		if m.Replica {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func TestReplicasOutliveTheirParents(t *testing.T) {
+	s := beginWith(t, dev.Options{Spares: 2, Replicas: 10}, 100)
+	replicas := s.replicas()
+	s.wantFollowing()
+	s.wantSilent()
+
+	// These are all the planned parents of the last.
+	dead, paused, liar := replicas[0], replicas[1], replicas[2]
+	s.kill(dead, liar)
+	s.must(syscall.Kill(s.node(paused).PID, syscall.SIGSTOP))
+	lied := s.lie(liar)
+	s.wantFollowing(paused)
+	s.wantSilent(dead, paused, liar)
+	select {
+	case <-lied:
+	case <-s.ctx.Done():
+		s.Fatal("no replica was ever lied to")
+	}
+	s.wantFollowing(paused)
+
+	leavers := s.acceptors()[:2]
+	s.replace(swaps(leavers, "n8", "n9"))
+	s.kill(leavers...)
+	s.must(syscall.Kill(s.node(paused).PID, syscall.SIGCONT))
+	s.erase(dead)
+	s.start(dead)
+	s.wantFollowing()
+	s.wantSilent(liar)
+	s.end(replicas[len(replicas)-1])
+}
+
+// lie takes a dead replica's place, and offers its children blocks that no leader signed.
+func (s *story) lie(name string) (lied <-chan struct{}) {
+	c, err := config.Load(s.node(name).Config)
+	s.must(err)
+	lineage, lies, ready := ledger.NewLineage(c.Genesis), make(chan struct{}, 1), make(chan struct{})
+	var liar *relay.Relay
+	network, err := peer.Listen(peer.Config{
+		Listen: c.PeerListen, Credentials: c.Credentials, Log: lineage.ID(), Logger: slog.New(slog.DiscardHandler),
+		Receive: func(from ledger.Key, lane peer.Lane, frame []byte) error {
+			if <-ready; lane != peer.Relay {
+				return nil
+			}
+			return liar.Receive(from, frame)
+		},
+	})
+	s.must(err)
+	s.Cleanup(func() { _ = network.Close() })
+	forgeBlock := func(h ledger.Height) (*ledger.Block, error) {
+		b := &ledger.Block{Records: ledger.Marshal(&state.Controls{})}
+		b.Height, b.Root, b.Control = h, ledger.Root(nil), sha256.Sum256(b.Records)
+		select {
+		case lies <- struct{}{}:
+		default:
+		}
+		return b, s.ctx.Err()
+	}
+	forge := func(from ledger.Height, _ int) (*ledger.Span, error) {
+		b, err := forgeBlock(from)
+		return &ledger.Span{Blocks: []*ledger.Block{b}, Certificate: ledger.Certificate{Tip: b.Tip()}}, err
+	}
+	on := func(lane peer.Lane) func(ledger.Key, []byte) {
+		return func(to ledger.Key, frame []byte) { network.Send(to, lane, frame) }
+	}
+	liar = relay.New(
+		relay.Config{
+			Lineage: lineage, Read: forge, ReadBlock: forgeBlock,
+			Wake: func() {}, Send: on(peer.Relay), SendStripe: on(peer.Stripes),
+		},
+		&paxos.Status{Leader: ledger.Seat{Life: 1}, Committed: ledger.Header{Height: 1 << 30}, Roster: state.New(c.Genesis).Roster})
+	close(ready)
+	return lies
+}
+
+func TestAHerdOfReplicasCatchesUpFromTheArchive(t *testing.T) {
+	s := beginWith(t, dev.Options{Replicas: 4, Retain: 1 << 20, Archive: "file://" + t.TempDir()}, 300)
+	replicas := s.replicas()
+	s.kill(replicas...)
+	s.erase(replicas[0])
+	away := s.metric("n1", "committed_height")
+	s.await(func() error {
+		if from := s.metric("n1", "held_from_height"); from <= away {
+			return fmt.Errorf("n1 still holds block %v", from)
+		}
+		return nil
+	})
+	s.start(replicas...)
+	s.wantFollowing()
+	s.end(replicas[1])
+}
+
+func TestAReplicaTakesAPart(t *testing.T) {
+	s := beginWith(t, dev.Options{Replicas: 2}, 100)
+	s.replace(swaps(s.acceptors()[:1], "n8"))
+	s.wantHealthy()
+	s.wantFollowing()
+	s.end("n9")
+}
+
+// appendThrough keeps a writer busy at one node until stop is called, which requires a receipt for every entry.
+func (s *story) appendThrough(node string) (stop func()) {
+	writer, err := s.dial(client.Options{Node: node}).NewWriter(s.ctx)
+	s.must(err)
+	stopping, result := make(chan struct{}), make(chan error, 1)
+	go func() {
+		for {
+			_, err := writer.Append(s.ctx, "", []byte("through "+node))
+			select {
+			case <-stopping:
+			default:
+				if err == nil {
+					continue
+				}
+			}
+			result <- err
+			return
+		}
+	}()
+	return func() {
+		s.Helper()
+		close(stopping)
+		s.must(<-result)
+	}
+}
+
+func TestAGatewayOnlyNodeServesWithoutTheLog(t *testing.T) {
+	s := beginWith(t, dev.Options{Spares: 7, Replicas: 1}, 100)
+	const gateway, replica = "n16", "n15"
+	_, err := s.cluster.AddGateway(s.ctx)
+	s.must(err)
+	stops := []func(){s.appendThrough(gateway), s.appendThrough(replica)}
+
+	old := s.acceptors()
+	s.replace(swaps(old, "n8", "n9", "n10", "n11", "n12", "n13", "n14"))
+	s.wantFollowing()
+	s.awaitStatus(func(status *client.Status) bool { return status.Healthy })
+	s.kill(old...)
+	s.kill(s.acceptors()[:3]...)
+	for _, stop := range stops {
+		stop()
+	}
+	s.appendThrough(gateway)()
+	if _, err := s.cluster.Operator.Replace(s.ctx, swaps(s.acceptors()[:1], gateway), nil); err == nil {
+		s.Error("a gateway-only node was given a part")
+	}
+	s.end(gateway)
+	if held := s.metric(gateway, "committed_height"); held > 0 {
+		s.Errorf("the gateway took %v blocks", held)
+	}
+}
+
+// The evidence enters at the far end of the relay, so the alarm must climb it and come down again.
+func TestAForkAlarmReachesEveryReplica(t *testing.T) {
+	s := beginWith(t, dev.Options{Replicas: 10}, 100)
+	s.load.Stop()
+	s.must(s.load.Wait().Err())
+	replicas := s.replicas()
+	last := client.Options{Node: replicas[len(replicas)-1]}
+	c := s.dial(last)
+	writer, err := c.NewWriter(s.ctx)
+	s.must(err)
+	receipt, err := writer.Append(s.ctx, "", []byte("5 mg"))
+	s.must(err)
+
+	// The leader and the voters sign a second block at that height.
+	keys := map[ledger.Key]*config.Node{}
+	for _, name := range s.acceptors() {
+		node, err := config.Load(s.node(name).Config)
+		s.must(err)
+		keys[node.Credentials.Key] = node
+	}
+	proposals := receipt.Commit.Proposals
+	rival, votes := proposals[len(proposals)-1], slices.Clone(receipt.Commit.Certificate.Votes)
+	lineage := ledger.NewLineage(keys[rival.Round.Leader.Node].Genesis)
+	s.must(lineage.Add(c.WithLineage(receipt).Lineage...))
+	sign := func(statement ledger.Statement) ledger.Signature {
+		return statement.Sign(lineage.ID(), keys[statement.By.Node].Credentials.PrivateKey).Signature
+	}
+	rival.Time++
+	rival.Signature = sign(rival.Statement())
+	for i, vote := range votes {
+		votes[i].Signature = sign(ledger.Statement{Kind: ledger.KindVote, By: vote.By, Tip: rival.Tip()})
+	}
+	last.Seen = bytes.NewReader(audit.Exhibit(lineage, &ledger.Commit{
+		Proposals: []ledger.Proposal{rival}, Certificate: ledger.Certificate{Tip: rival.Tip(), Votes: votes},
+	}))
+	for _, err := range s.dial(last).Read(s.ctx, client.Query{Fresh: true}) { // it shows the replica what it has seen
+		if !errors.Is(err, client.ErrForked) {
+			s.Fatalf("the read gave %v", err)
+		}
+	}
+	for _, name := range replicas {
+		s.await(func() error {
+			if s.metric(name, "fork") == 0 {
+				return fmt.Errorf("%s has not raised the alarm", name)
+			}
+			return nil
+		})
+	}
+}

@@ -1,0 +1,26 @@
+package faults
+
+import (
+	"net"
+	"net/http"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/lab/faults/machine"
+)
+
+// Stranger returns the bare API of a node, over a link that no fault of Clients touches.
+func (c *Cluster) Stranger(name string, profile *client.Profile) (api.LogClient, error) {
+	node, err := c.Node(name)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := enrol.NewCredentials(profile.Key, enrol.Grant{Root: profile.Root, Certificate: profile.Certificate})
+	if err != nil {
+		return nil, err
+	}
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(machine.StrangerIP)}}
+	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: credentials.ClientTLS(), DisableKeepAlives: true}
+	return api.NewLogClient(&http.Client{Transport: transport}, node.ClientURL), nil
+}

@@ -1,0 +1,258 @@
+// Package liar is a corrupt node, for the lab. It is never part of `kestrel`.
+//
+// A liar holds a member's real key and speaks the real protocol, with two
+// faces. Each face is an unmodified consensus core, and both have the same seat.
+// They hear the same messages, and so think alike, until the liar is given two
+// sides. From then on each face deals with one side only and is honest with it.
+// Which offence that amounts to depends on what the sides go on to do.
+package liar
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/ledger"
+)
+
+const steerEvery = 50 * time.Millisecond
+
+// Orders say how a liar behaves. With none it passes for an honest node.
+type Orders struct {
+	// Sides names the nodes that each face deals with. A node on both is an
+	// accomplice. Once given, they must be in all later orders.
+	Sides [2][]string
+	// Leaders names the node that each face wants to lead, which may be the liar.
+	Leaders [2]string
+	Forgery *Forgery
+}
+
+// A Forgery holds back the appends of the first side's one writer up to the one that contains
+// Last, and sets them in the middle of one block of Entries. The second side gets that block too, with
+// New in the place of Old, which must be as long.
+type Forgery struct {
+	Old, New, Last      string
+	Entries, EntryBytes int // it fills the block itself, for a gateway sends little to a leader that commits nothing
+}
+
+type liar struct {
+	network *peer.Network
+	seat    ledger.Seat
+	faces   [2]*face
+	orders  Orders
+	held    state.Appends // for the forgery
+	steerAt time.Time
+}
+
+// A face keeps its log in memory, and vouches for it as if it were on a disk.
+type face struct {
+	*paxos.Core
+	index   int
+	commits map[ledger.Height]paxos.Commit // by the height of each of their blocks
+}
+
+type frame struct {
+	from  ledger.Key
+	lane  peer.Lane
+	bytes []byte
+}
+
+func newLiar(c *config.Node, network *peer.Network, life ledger.Life, now time.Time) *liar {
+	l := &liar{network: network, seat: ledger.Seat{Node: c.Credentials.Key, Life: life}}
+	card := state.Card{Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise}
+	for i := range l.faces {
+		core := paxos.New(paxos.Config{
+			Lineage: ledger.NewLineage(c.Genesis), Key: c.Credentials.PrivateKey, Card: card, Life: life,
+			CheckpointBytes: int(c.RetainBytes / 4),
+		}, &paxos.Disk{}, now)
+		l.faces[i] = &face{Core: core, index: i, commits: map[ledger.Height]paxos.Commit{}}
+	}
+	for _, founder := range c.Genesis.Founders {
+		network.Learn(founder.Enrolment.Key, founder.PeerAddress)
+	}
+	return l
+}
+
+func (l *liar) split() bool { return l.orders.Sides[0] != nil }
+
+func (l *liar) onSide(side int, node ledger.Key) bool {
+	return slices.Contains(l.orders.Sides[side], l.faces[side].Status().Roster.NameOf(node))
+}
+
+// turn gives both faces the time and a frame, if there is one, and acts for them.
+func (l *liar) turn(now time.Time, in *frame) {
+	for _, f := range l.faces {
+		f.Observe(paxos.Holding{From: 1, Through: f.Status().Committed.Height, Evidence: true, Dispensable: math.MaxUint64}, 0)
+		f.Tick(now)
+	}
+	if in != nil && !l.forge(*in) {
+		l.route(*in)
+	}
+	steering := now.After(l.steerAt)
+	if steering {
+		l.steerAt = now.Add(steerEvery)
+	}
+	for _, f := range l.faces {
+		if steering {
+			l.steer(f)
+		}
+		l.act(f)
+	}
+}
+
+// route hands a frame to the faces that it is meant for. Accomplices tell each
+// other which on the history lane, for which a liar has no other use.
+func (l *liar) route(in frame) {
+	for _, f := range l.faces {
+		switch {
+		case in.lane == peer.Watch, l.split() && !l.onSide(f.index, in.from):
+		case in.lane != peer.History:
+			l.hear(f, in.from, in.bytes)
+		case l.onSide(1-f.index, in.from) && len(in.bytes) > 0 && int(in.bytes[0]) == f.index:
+			l.hear(f, in.from, in.bytes[1:])
+		}
+	}
+}
+
+func (l *liar) hear(f *face, from ledger.Key, bytes []byte) {
+	m, err := paxos.Decode(bytes)
+	if err != nil {
+		return
+	}
+	// A face that is to give up the lead proposes nothing first. Gateways resend.
+	if _, batch := m.(*paxos.Submit); batch && l.split() && f.Leader() == l.seat && l.wanted(f) != l.seat.Node {
+		return
+	}
+	_ = f.Step(from, m) // a liar has no one to complain to
+}
+
+// forge reports whether it has taken the frame for the forgery.
+func (l *liar) forge(in frame) bool {
+	forgery := l.orders.Forgery
+	if forgery == nil || in.lane != peer.Batches && in.lane != peer.Overflow || !l.onSide(0, in.from) {
+		return false
+	}
+	m, _ := paxos.Decode(in.bytes)
+	if submit, ok := m.(*paxos.Submit); ok {
+		for _, appends := range submit.Batch.Appends {
+			l.hold(appends)
+		}
+	}
+	if n := len(l.held.Entries); n > 0 && bytes.Contains(l.held.Entries[n-1], []byte(forgery.Last)) {
+		id := paxos.BatchID{Gateway: l.seat, Number: 1}
+		appends := []state.Appends{forgery.fill("before", forgery.Entries/2), l.held, forgery.fill("after", forgery.Entries-forgery.Entries/2-n)}
+		l.hear(l.faces[0], l.seat.Node, paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: appends}}))
+		for i, entry := range l.held.Entries { // which appends shares
+			l.held.Entries[i] = bytes.ReplaceAll(entry, []byte(forgery.Old), []byte(forgery.New))
+		}
+		l.hear(l.faces[1], l.seat.Node, paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: appends}}))
+		for _, f := range l.faces { // an honest core orders only what a majority has
+			for _, acceptor := range f.Status().Charter.Acceptors.Nodes() {
+				_ = f.Step(acceptor, &paxos.Have{Batches: []paxos.BatchID{id}})
+			}
+		}
+		l.orders.Forgery = nil
+	}
+	return true
+}
+
+func (f *Forgery) fill(writer string, entries int) state.Appends {
+	a := state.Appends{Writer: state.Writer{Origin: "filler", ID: writer}, First: 1}
+	e := ledger.Entry{Origin: a.Writer.Origin, Writer: writer, Payload: bytes.Repeat([]byte("."), f.EntryBytes)}
+	for range entries {
+		e.Sequence++
+		a.Entries = append(a.Entries, ledger.Marshal(&e))
+	}
+	return a
+}
+
+// hold keeps whatever part of the appends is next, for a gateway resends what is held.
+func (l *liar) hold(a state.Appends) {
+	if l.held.Entries == nil {
+		l.held = state.Appends{Writer: a.Writer, First: a.First}
+	}
+	if next := l.held.First + uint64(len(l.held.Entries)); a.First <= next && next-a.First < uint64(len(a.Entries)) {
+		l.held.Entries = append(l.held.Entries, a.Entries[next-a.First:]...)
+	}
+}
+
+// wanted returns the node that the face wants to lead: the present one, if it has no orders.
+func (l *liar) wanted(f *face) ledger.Key {
+	for _, member := range f.Status().Roster.Members {
+		if member.Name() == l.orders.Leaders[f.index] {
+			return member.Key()
+		}
+	}
+	return f.Leader().Node
+}
+
+// steer moves the lead towards the node that the face wants. It takes the lead
+// by pretending to have been handed it, which no other node can check.
+func (l *liar) steer(f *face) {
+	s, wanted := f.Status(), l.wanted(f)
+	handover := &paxos.Handover{Certified: s.Committed.Charter, Generation: s.Roster.Generation, Acceptors: s.Charter.Acceptors.Nodes()}
+	switch {
+	case s.Leader.Node == wanted || !s.Charter.Acceptors.Has(l.seat) || !s.Charter.Matchmakers().Has(l.seat):
+	case s.Leader == l.seat:
+		l.send(f, paxos.Envelope{To: []ledger.Key{wanted}, Message: handover})
+	default:
+		_ = f.Step(s.Leader.Node, handover)
+	}
+}
+
+// act carries out a face's effects, and those of what it says to itself.
+func (l *liar) act(f *face) {
+	for {
+		effects := f.Effects()
+		for _, commit := range effects.Commits {
+			for _, b := range commit.Blocks {
+				f.commits[b.Height] = commit
+			}
+		}
+		for _, fetch := range effects.Serve {
+			effects.Send = append(effects.Send, fetch.Complete(f.read))
+		}
+		for _, pledge := range effects.AfterSync {
+			effects.Send = append(effects.Send, pledge.Sign())
+		}
+		if len(effects.Send) == 0 {
+			return
+		}
+		for _, e := range effects.Send {
+			l.send(f, e)
+		}
+	}
+}
+
+func (l *liar) send(f *face, e paxos.Envelope) {
+	bytes := paxos.Encode(e.Message)
+	_, booking := e.Message.(*paxos.Book)
+	for _, to := range e.To {
+		switch {
+		case booking && !l.split() && to != l.seat.Node && to == f.Status().Leader.Node:
+			// A leader that hears of the booking before it is asked to yield outbids it.
+		case to == l.seat.Node:
+			l.hear(f, to, bytes)
+		case l.onSide(0, to) && l.onSide(1, to):
+			l.network.Send(to, peer.History, append([]byte{byte(f.index)}, bytes...))
+		case l.onSide(f.index, to), !l.split() && f.index == 0:
+			l.network.Send(to, peer.Blocks, bytes) // the lane that takes any size
+		}
+	}
+}
+
+// read returns the committed blocks from a height to the next certified one.
+func (f *face) read(from ledger.Height) (*ledger.Span, error) {
+	commit, held := f.commits[from]
+	if !held {
+		return nil, store.ErrMissing
+	}
+	commit.Blocks = commit.Blocks[from-commit.Blocks[0].Height:]
+	return commit.Span(), nil
+}

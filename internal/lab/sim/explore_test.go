@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/ledger"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed to explore")
+	seeds     = flag.Uint64("seeds", 100, "how many seeds to explore")
+	trace     = flag.Bool("narrate", false, "print what happens")
+)
+
+// explore plays the seeds on every core, and returns the sum of their counts.
+func explore(t *testing.T, play func(Options) (map[string]int, error)) map[string]int {
+	var mu sync.Mutex
+	total := map[string]int{}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		group.Go(func() error {
+			o := Options{Seed: seed}
+			if *trace {
+				o.Trace = os.Stdout
+			}
+			counts, err := play(o)
+			if err != nil {
+				t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run %s -seed %d -seeds 1 -narrate", seed, err, t.Name(), seed)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for what, n := range counts {
+				total[what] += n
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	for _, what := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%9d %s", total[what], what)
+	}
+	return total
+}
+
+func TestExplore(t *testing.T) {
+	total := explore(t, Explore)
+	for _, what := range []string{"entry", "round", "skip", "erase", "roll back", "released", "partition", "pause"} {
+		if total[what] == 0 && *seeds >= 100 {
+			t.Errorf("no history had a case of %q", what)
+		}
+	}
+}
+
+func TestForks(t *testing.T) {
+	total := explore(t, ExploreFork)
+	if *seeds < 100 {
+		return // a replay
+	}
+	if 2*total["fork"] < total["history"] || *seeds >= 1000 && 3*total["fork"] < 2*total["history"] {
+		t.Errorf("only %d of %d histories forked", total["fork"], total["history"])
+	}
+	for _, offence := range []ledger.Offence{
+		ledger.DoubleProposal, ledger.DoubleVote, ledger.HiddenVote, ledger.BrokenYield,
+		ledger.HiddenRound, ledger.DoubleSuccession, ledger.LostState, ledger.WrongVouch,
+	} {
+		if total[string(offence)] == 0 {
+			t.Errorf("no fork was by %s", offence)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	var first, second bytes.Buffer
+	_, _ = Explore(Options{Seed: 7, Trace: &first})
+	_, _ = Explore(Options{Seed: 7, Trace: &second})
+	if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
+		t.Error("two runs of one seed differ")
+	}
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, bug := range Bugs {
+		t.Run(string(bug), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(400) {
+				if _, err := Explore(Options{Seed: seed, Bug: bug}); err != nil {
+					t.Logf("seed %d: %.200v", seed, err)
+					return
+				}
+			}
+			t.Error("no check noticed")
+		})
+	}
+}

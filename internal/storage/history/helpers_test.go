@@ -1,0 +1,219 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/ledger"
+)
+
+// The tests run on a simulated clock, so waiting costs nothing.
+const patience = time.Minute
+
+const dataDir = "/data"
+
+// A cluster is three acceptors and two spares, with no consensus: the test says who has which blocks.
+type cluster struct {
+	*testing.T
+	log      *ledgertest.Log
+	nodes    []*node
+	keepFrom atomic.Uint64
+	replica  bool // the last node is one
+
+	mu      sync.Mutex
+	running map[ledger.Key]*node
+	tamper  map[ledger.Key]func(frame []byte) []byte // nil loses the frame
+}
+
+type node struct {
+	*History
+	cluster   *cluster
+	key       ledger.Key
+	fs        *vfs.Mem
+	committed atomic.Pointer[ledger.Header]
+	stop      func()
+}
+
+// simulate runs a test on a log of the given height, with a change of round at block 15.
+func simulate(t *testing.T, height int, test func(c *cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{T: t, log: ledgertest.New(1, 3, 2), running: map[ledger.Key]*node{}, tamper: map[ledger.Key]func([]byte) []byte{}}
+		c.keepFrom.Store(1)
+		for h := 2; h <= height; h++ {
+			if h == 15 {
+				c.log.Open(c.log.ByYield(c.log.Seat(1), c.log.Group(0, 1, 2)))
+			} else {
+				c.log.Append(payload(ledger.Height(h)))
+			}
+		}
+		for i := range c.log.Nodes {
+			c.nodes = append(c.nodes, &node{cluster: c, key: c.log.Seat(i).Node, fs: vfs.NewMem()})
+		}
+		test(c)
+	})
+}
+
+// mark begins a block's payload, and can be found on the disk however the rest is compressed.
+func mark(h ledger.Height) string { return fmt.Sprintf("<order %d>", h) }
+
+func payload(h ledger.Height) string { return mark(h) + strings.Repeat(".", 3000) }
+
+func (c *cluster) must(err error) {
+	if c.Helper(); err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *cluster) await(what string, done func() bool) {
+	c.Helper()
+	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			c.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// start runs nodes[i] with the settings in config.
+func (c *cluster) start(i int, config Config) *node {
+	c.Helper()
+	n := c.nodes[i]
+	disk, _, err := store.Open(dataDir, store.Options{Log: c.log.ID, FS: n.fs, SegmentBytes: 16 << 10})
+	c.must(err)
+	n.committed.CompareAndSwap(nil, &ledger.Header{})
+	config.Store, config.Lineage, config.Self, config.Status, config.Send = disk, c.log.Lineage, n.key, n.status, n.send
+	n.History, err = New(config)
+	c.must(err)
+	ctx, cancel := context.WithCancel(c.Context())
+	var running sync.WaitGroup
+	running.Go(func() { n.Run(ctx) })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.running[n.key] = n
+	n.stop = sync.OnceFunc(func() {
+		c.mu.Lock()
+		delete(c.running, n.key)
+		c.mu.Unlock()
+		cancel()
+		running.Wait()
+		c.must(disk.Close())
+	})
+	c.Cleanup(n.stop)
+	return n
+}
+
+func (n *node) status() *paxos.Status {
+	roster := *n.cluster.log.State.Roster
+	roster.KeepFrom = ledger.Height(n.cluster.keepFrom.Load())
+	roster.Members = slices.Clone(roster.Members)
+	roster.Members[len(roster.Members)-1].Replica = n.cluster.replica
+	return &paxos.Status{Following: true, Relayed: roster.Member(n.key).Relayed(), Roster: &roster, Committed: *n.committed.Load()}
+}
+
+func (n *node) send(to ledger.Key, frame []byte) {
+	c := n.cluster
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	frame = bytes.Clone(frame)
+	if tamper := c.tamper[n.key]; tamper != nil {
+		frame = tamper(frame)
+	}
+	if peer := c.running[to]; peer != nil && frame != nil {
+		if err := peer.Receive(n.key, frame); err != nil {
+			c.Error(err)
+		}
+	}
+}
+
+func (n *node) tamperWith(tamper func(frame []byte) []byte) {
+	n.cluster.mu.Lock()
+	defer n.cluster.mu.Unlock()
+	n.cluster.tamper[n.key] = tamper
+}
+
+func (n *node) write(writes ...paxos.Write) {
+	synced := make(chan struct{})
+	n.store.Write(writes, func() { close(synced) })
+	<-synced
+	synctest.Wait() // for the next segment, lest the scheduler decide how large this one gets
+}
+
+// follow commits blocks two at a time, and keeps a snapshot at the last.
+func (n *node) follow(low, high ledger.Height) *node {
+	log := n.cluster.log
+	for h := low; h <= high; h += 2 {
+		span := log.Span(h, min(h+1, high))
+		n.vote(h, span.Certificate.Tip.Height)
+		n.write(paxos.Write{Commit: span})
+	}
+	n.write(paxos.Write{Snapshot: log.State.Snapshot(high)})
+	n.committed.Store(&log.Block(high).Header)
+	return n
+}
+
+func (n *node) vote(low, high ledger.Height) {
+	for _, b := range n.cluster.log.Span(low, high).Blocks {
+		n.write(paxos.Write{Block: b})
+	}
+}
+
+func (n *node) covers(h ledger.Height) bool { return n.Holding().Covers(n.status().Roster, h) }
+
+func (n *node) awaitCovers(h ledger.Height) {
+	n.cluster.Helper()
+	n.cluster.await(fmt.Sprint("the node holds all through block ", h), func() bool { return n.covers(h) })
+}
+
+func (n *node) hasProblem(words string) bool {
+	return strings.Contains(strings.Join(n.Problems(), "\n"), words)
+}
+
+// wantLog requires that the node locates and reads exactly the log's blocks.
+func (n *node) wantLog(low, high ledger.Height) {
+	c := n.cluster
+	c.Helper()
+	for h := low; h <= high; h++ {
+		want := c.log.Block(h)
+		span, err := n.Read(c.Context(), h, 1)
+		c.must(err)
+		if c.must(c.log.Lineage.CheckSpan(span)); span.Blocks[0].Proposal != want.Proposal {
+			c.Fatalf("block %d is not the log's", h)
+		}
+		if want.Count == 0 {
+			continue
+		}
+		if got, err := n.Locate(c.Context(), want.First); got != h {
+			c.Fatalf("located position %d in block %d, want %d: %v", want.First, got, h, err)
+		}
+	}
+}
+
+// rot flips a bit wherever a file in dir holds the given bytes.
+func (n *node) rot(dir string, in []byte) {
+	c, found := n.cluster, false
+	c.Helper()
+	sizes, _ := n.fs.List(dataDir + "/" + dir)
+	for name, size := range sizes {
+		file, _ := n.fs.Open(dataDir+"/"+dir+"/"+name, 0)
+		data := make([]byte, size)
+		_, _ = file.ReadAt(data, 0)
+		if at := bytes.Index(data, in); at >= 0 {
+			_, err := file.WriteAt([]byte{data[at] ^ 1}, int64(at))
+			found = err == nil
+		}
+	}
+	if !found {
+		c.Fatalf("no file in %s holds the bytes", dir)
+	}
+}

@@ -1,0 +1,168 @@
+// Package history looks after the committed log behind the tip. It fills the
+// holes that skips and damage leave, archives and drops old entries, reads
+// through to peers and the archive, and says what this node can be counted on
+// to hold. Nothing here is on the path of a vote.
+//
+// The background work is a set of chores, each on a goroutine of its own:
+//
+//	backfill.go  fills holes
+//	chores.go    checks the disk, and drops what is beyond retention
+//	scrub.go     reads the whole disk again and again, to find damage
+//	archiver.go  uploads volumes and verifies them
+//
+// read.go serves old reads. Whatever comes from another node (peers.go, wire.go) or from
+// the archive (volume.go) is verified before it is believed (verify.go).
+package history
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/archive"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/ledger"
+)
+
+// Config is what a History needs of its node.
+type Config struct {
+	Store   *store.Store
+	Lineage *ledger.Lineage
+	Self    ledger.Key
+	Status  func() *paxos.Status
+	Parents func() []ledger.Key               // a replica's, which are asked first; may be nil
+	Send    func(to ledger.Key, frame []byte) // never blocks, and may lose the frame
+
+	// The node's own retention ends at whichever of these comes first. Zero is no limit.
+	RetainBytes int64
+	RetainAge   time.Duration
+	Discard     bool   // entries beyond the retention may be lost for good
+	Archive     string // a URL, or empty
+
+	Logger *slog.Logger
+}
+
+// A History is safe for concurrent use.
+type History struct {
+	config   Config
+	store    *store.Store
+	archive  *archive.Archive // nil if there is none
+	peers    peers
+	requests chan incoming
+	lent     *rate.Limiter // bytes, to replicas' backfill
+	volumes  volumeCache
+	problems problems
+
+	checked      atomic.Bool   // the store's files have been found to be there
+	discardable  atomic.Uint64 // the height below which the operator lets entries go
+	archived     atomic.Uint64 // the height below which they are in the archive
+	archiveWhole atomic.Bool   // the archive goes back to the first block
+}
+
+// New checks the configuration. It does no I/O.
+func New(c Config) (*History, error) {
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	h := &History{config: c, store: c.Store, requests: make(chan incoming, maxWaitingRequests), lent: rate.NewLimiter(replicaBytesPerSecond, 2*maxAnswerBytes)}
+	h.problems.logger, h.volumes.downloads = c.Logger, semaphore.NewWeighted(cachedVolumes)
+	if c.Archive != "" {
+		var err error
+		if h.archive, err = archive.Open(c.Archive, c.Lineage.ID()); err != nil {
+			return nil, err
+		}
+	}
+	return h, nil
+}
+
+// Run does the background work until ctx ends.
+func (h *History) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for range serveWorkers {
+		tasks.Go(func() { h.serve(ctx) })
+	}
+	chores := []chore{h.check, h.retain, (&backfill{History: h}).step, (&scrub{History: h}).step}
+	if h.archive != nil {
+		a := &archiver{History: h}
+		chores = append(chores, a.step, a.watch)
+		if !h.config.Discard {
+			chores = append(chores, h.probe)
+		}
+	}
+	for _, c := range chores {
+		tasks.Go(func() { c.repeat(ctx) })
+	}
+	tasks.Wait()
+}
+
+// A chore does a little work, and says how long to rest before the next.
+type chore func(context.Context) time.Duration
+
+func (c chore) repeat(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-timer.C:
+			timer.Reset(c(ctx))
+		case <-ctx.Done():
+		}
+	}
+}
+
+// unhurried lengthens a chore's rest on a replica. No vote or release waits for a
+// replica's chores, and an idle replica should cost next to nothing.
+func (h *History) unhurried(rest time.Duration) time.Duration {
+	if h.config.Status().Relayed {
+		return max(rest, replicaRest)
+	}
+	return rest
+}
+
+// Holding says what this node can be counted on for. It is cheap, and never
+// claims what is known to be damaged or gone.
+func (h *History) Holding() paxos.Holding {
+	if !h.checked.Load() {
+		return paxos.Holding{From: 1}
+	}
+	inventory := h.store.Inventory()
+	holding := paxos.Holding{From: 1, Dispensable: ledger.Height(max(h.discardable.Load(), h.archived.Load()))}
+	if n := len(inventory.Held); n > 0 {
+		holding.From, holding.Through = inventory.Held[n-1].Low, inventory.Held[n-1].High
+	}
+	needed := store.Range{Low: 1, High: holding.Through}
+	if h.archiveWhole.Load() {
+		// A majority verified the evidence with the entries before KeepFrom passed them.
+		needed.Low = h.keepFrom()
+	}
+	holding.Evidence = len(inventory.Proven.Holes(needed)) == 0
+	return holding
+}
+
+// Forget lets go of all that is in memory, here and in the store, only to save time.
+func (h *History) Forget() {
+	h.store.Forget()
+	h.volumes.mu.Lock()
+	defer h.volumes.mu.Unlock()
+	h.volumes.volumes = nil
+}
+
+// Problems says, in sentences, what an operator should know. It is cheap.
+func (h *History) Problems() []string { return h.problems.list() }
+
+func (h *History) keepFrom() ledger.Height { return h.config.Status().Roster.KeepFrom }
+
+// self returns this node as a member, if it is one and is following the log.
+func (h *History) self() *state.Member {
+	if status := h.config.Status(); status.Following {
+		return status.Roster.Member(h.config.Self)
+	}
+	return nil
+}

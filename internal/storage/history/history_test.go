@@ -1,0 +1,273 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/ledger"
+)
+
+func TestNewcomerBackfillsPastALiarAndASilentPeer(t *testing.T) {
+	simulate(t, 60, func(c *cluster) {
+		c.start(0, Config{}).follow(1, 60).tamperWith(func(frame []byte) []byte {
+			return bytes.Replace(frame, []byte("<order"), []byte("<forgd"), 1)
+		})
+		c.start(3, Config{}).follow(1, 60).tamperWith(func([]byte) []byte { return nil })
+		newcomer := c.start(2, Config{}).follow(55, 60)
+		c.await("it says what it lacks", func() bool { return newcomer.hasProblem("missing here") })
+		if holding := newcomer.Holding(); holding.From != 55 || holding.Through != 60 {
+			c.Fatalf("with no honest peer it claims %+v", holding)
+		}
+
+		c.start(1, Config{}).follow(1, 60)
+		newcomer.awaitCovers(60)
+		for _, i := range []int{0, 1, 3} {
+			c.nodes[i].stop()
+		}
+		newcomer.stop()
+		c.start(2, Config{}).wantLog(1, 60)
+		evidence, err := newcomer.store.Evidence(store.Range{Low: 1, High: 60})
+		c.must(err)
+		if !slices.ContainsFunc(evidence.Certificates, func(c ledger.Certificate) bool { return c.Tip.Height == 14 }) {
+			c.Error("the certificate that ends the first round was not copied")
+		}
+	})
+}
+
+func TestReplicaBackfillsSeveralPiecesAtOncePastALiar(t *testing.T) {
+	const height = 3 * pieceBlocks
+	simulate(t, height, func(c *cluster) {
+		c.replica = true
+		c.start(0, Config{}).follow(1, height).tamperWith(func(frame []byte) []byte {
+			return bytes.Replace(frame, []byte("<order"), []byte("<forgd"), 1)
+		})
+		honest := c.start(1, Config{}).follow(1, height)
+		honest.tamperWith(func(frame []byte) []byte { // it loses the highest piece
+			if bytes.Contains(frame, []byte(payload(height-4))) {
+				return nil
+			}
+			return frame
+		})
+		replica := c.start(4, Config{}).follow(height-3, height)
+		c.await("it has the lowest piece", func() bool { return replica.store.Inventory().Held.Has(1) })
+		if replica.covers(height) {
+			c.Fatal("it took the liar's blocks")
+		}
+		honest.tamperWith(nil)
+		replica.awaitCovers(height)
+		c.nodes[0].stop()
+		honest.stop()
+		replica.stop()
+		c.start(4, Config{}).wantLog(1, height)
+	})
+}
+
+func TestBackfillHurriesOnlyForASlowRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roster := &state.Roster{Members: []state.Member{{Standing: state.Leaving}}}
+		b := backfill{History: &History{config: Config{Status: func() *paxos.Status { return &paxos.Status{Roster: roster} }}}}
+		if b.awaited() {
+			t.Error("it hurries through the change of round")
+		}
+		if time.Sleep(2 * slowRelease); !b.awaited() {
+			t.Error("it keeps the leaver waiting")
+		}
+		if roster.Members[0].Standing = state.Released; b.awaited() {
+			t.Error("it hurries for no one")
+		}
+	})
+}
+
+func TestBackfillTakesNoOtherBranch(t *testing.T) {
+	simulate(t, 10, func(c *cluster) {
+		branch := c.log.Fork()
+		for range 10 {
+			c.log.Append("dispense")
+			branch.Append("cancel")
+		}
+		other := c.start(0, Config{})
+		for _, b := range branch.Blocks {
+			other.write(paxos.Write{Block: b.Block}, paxos.Write{Commit: branch.Span(b.Height, b.Height)})
+		}
+		n := c.start(1, Config{}).follow(19, 20)
+		if time.Sleep(patience); n.store.Inventory().Proven.Has(18) {
+			c.Fatal("it took signed evidence of another branch")
+		}
+		if _, err := n.Read(c.Context(), 18, 1); err == nil {
+			c.Fatal("it served a certified block of another branch")
+		}
+	})
+}
+
+func TestBackfillPiecesTogetherUndecidedCopies(t *testing.T) {
+	simulate(t, 30, func(c *cluster) {
+		a, b := c.start(0, Config{}).follow(1, 10), c.start(1, Config{})
+		a.vote(11, 20)
+		b.vote(21, 28)
+		a.follow(30, 30)
+		b.follow(29, 30)
+		for _, n := range []*node{a, b} {
+			n.awaitCovers(30)
+			n.wantLog(1, 30)
+		}
+	})
+}
+
+func TestBelowKeepFromOnlyEvidenceIsCopied(t *testing.T) {
+	simulate(t, 40, func(c *cluster) {
+		c.keepFrom.Store(25)
+		old := c.start(0, Config{}).follow(1, 40)
+		old.tamperWith(func(frame []byte) []byte {
+			if i := bytes.Index(frame, c.log.Block(7).Signature[:]); i >= 0 {
+				frame[i] ^= 1
+			}
+			return frame
+		})
+		newcomer, spare := c.start(1, Config{}).follow(39, 40), c.start(3, Config{}).follow(39, 40)
+		c.await("it says what it lacks", func() bool { return newcomer.hasProblem("the evidence of blocks 1 to 24") })
+		if holding := newcomer.Holding(); holding.Evidence || holding.From != 25 {
+			c.Fatalf("given a bad signature, it claims %+v", holding)
+		}
+		old.tamperWith(nil)
+		newcomer.awaitCovers(40)
+		c.await("the problem is closed", func() bool { return len(newcomer.Problems()) == 0 })
+		if newcomer.Holding().From != 25 || spare.Holding().From != 39 {
+			c.Errorf("the newcomer holds %+v and the spare %+v", newcomer.Holding(), spare.Holding())
+		}
+	})
+}
+
+func TestReadsGoThroughToPeers(t *testing.T) {
+	simulate(t, 30, func(c *cluster) {
+		c.start(0, Config{}).follow(1, 30)
+		c.start(1, Config{}).follow(1, 30).tamperWith(func(frame []byte) []byte {
+			if frameKind(frame[0]) == found && len(frame) == envelopeBytes+16 {
+				frame[envelopeBytes+7]++ // a wrong height
+			}
+			return bytes.Replace(frame, []byte("<order"), []byte("<forgd"), 1)
+		})
+		spare := c.start(3, Config{}).follow(29, 30)
+		for range 10 { // peers are asked in random order
+			time.Sleep(silenceTime)
+			spare.wantLog(1, 30)
+		}
+		if _, err := spare.Read(c.Context(), 31, 1); !errors.Is(err, store.ErrMissing) {
+			c.Errorf("reading past the end: %v", err)
+		}
+		c.nodes[0].stop()
+		if _, err := spare.Read(c.Context(), 5, 1); !errors.Is(err, errNoPeer) {
+			c.Errorf("reading what only a liar has: %v", err)
+		}
+	})
+}
+
+func TestScrubFindsRotAndPeersRepairIt(t *testing.T) {
+	simulate(t, 30, func(c *cluster) {
+		n := c.start(0, Config{}).follow(1, 30)
+		n.stop()
+		n = c.start(0, Config{})
+		n.awaitCovers(30)
+		n.rot("segments", []byte(mark(8)))
+		n.rot("segments", []byte(mark(30)))
+		n.rot("evidence", c.log.Block(20).Signature[:])
+		n.rot("evidence", c.log.Certificate(14).Votes[0].Signature[:])
+		c.await("it owns up", func() bool { h := n.Holding(); return h.From == 9 && h.Through == 29 && !h.Evidence })
+
+		peer := c.start(1, Config{}).follow(1, 30)
+		n.awaitCovers(30)
+		peer.stop()
+		time.Sleep(patience)
+		n.awaitCovers(30)
+		n.wantLog(1, 30)
+	})
+}
+
+func TestHoldingDropsWhenAFileVanishes(t *testing.T) {
+	simulate(t, 30, func(c *cluster) {
+		n := c.start(0, Config{}).follow(1, 30)
+		n.stop()
+		c.must(n.fs.Remove(dataDir + "/evidence/0000000000.proposals"))
+		n = c.start(0, Config{})
+		if idle, _ := New(n.config); idle.Holding().Through > 0 {
+			c.Fatal("it makes claims before it has looked at its files")
+		}
+		for range 100 {
+			if time.Sleep(time.Millisecond); n.covers(30) {
+				c.Fatal("it claims evidence that it has lost")
+			}
+		}
+		c.start(1, Config{}).follow(1, 30)
+		n.awaitCovers(30)
+	})
+}
+
+func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
+	simulate(t, 100, func(c *cluster) {
+		const retention = 128 << 10
+		discarding := c.start(0, Config{RetainBytes: retention, Discard: true}).follow(1, 100)
+		careful := c.start(1, Config{RetainBytes: retention}).follow(1, 100)
+		time.Sleep(patience)
+		offer := discarding.Holding()
+		if offer.From != 1 || offer.Dispensable < 50 || offer.Dispensable > 95 || careful.Holding().Dispensable > 1 {
+			c.Fatalf("before KeepFrom rises they say %+v and %+v", offer, careful.Holding())
+		}
+		c.keepFrom.Store(100)
+		c.await("both have dropped", func() bool { return discarding.Holding().From > 1 && careful.Holding().From > 1 })
+		first := discarding.Holding().From
+		if first > offer.Dispensable || !discarding.covers(100) {
+			c.Fatalf("its retention began at %d, and it holds %+v", offer.Dispensable, discarding.Holding())
+		}
+		discarding.wantLog(first, 100)
+
+		spare := c.start(3, Config{Discard: true}).follow(99, 100)
+		for n, want := range map[*node]ledger.Height{discarding: first, spare: 99} {
+			_, readErr := n.Read(c.Context(), 2, 1)
+			_, locateErr := n.Locate(c.Context(), 0)
+			for _, err := range []error{readErr, locateErr} {
+				if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(want).First {
+					c.Errorf("got %v, want the first position of block %d", err, want)
+				}
+			}
+		}
+	})
+}
+
+func TestRetentionByAge(t *testing.T) {
+	simulate(t, 60, func(c *cluster) {
+		n := c.start(0, Config{RetainAge: time.Minute, Discard: true}).follow(1, 30)
+		time.Sleep(50 * time.Second)
+		n.follow(31, 60)
+		if time.Sleep(time.Second); n.Holding().Dispensable > 1 {
+			c.Fatalf("it offers young entries: %+v", n.Holding())
+		}
+		if time.Sleep(30 * time.Second); n.Holding().Dispensable < 20 || n.Holding().Dispensable > 31 {
+			c.Fatalf("only the first 30 blocks are old, and it says %+v", n.Holding())
+		}
+	})
+}
+
+func FuzzReceive(f *testing.F) {
+	for kind := askSpan; kind <= notFound; kind++ {
+		f.Add(ledger.Append(ledger.Marshal(&envelope{kind, 1}), &request{Heights: store.Range{Low: 2, High: 4}, MaxBytes: 1 << 63}))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		simulate(t, 5, func(c *cluster) {
+			n := c.start(0, Config{}).follow(1, 5)
+			_ = n.Receive(c.nodes[1].key, frame)
+			time.Sleep(time.Millisecond)
+			if chain := new(store.Chain); ledger.Unmarshal(frame, chain) == nil {
+				_ = n.checkChain(chain, store.Range{Low: 1, High: 5}, c.log.Block(5).Hash())
+			}
+			if span := new(ledger.Span); ledger.Unmarshal(frame, span) == nil {
+				_ = n.checkSpan(span, 1)
+			}
+		})
+	})
+}

@@ -1,0 +1,172 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/ledger"
+)
+
+// A GoneError reports entries that the operators have chosen to discard.
+type GoneError struct {
+	First ledger.Position // the first that can still be read
+}
+
+func (e *GoneError) Error() string {
+	return fmt.Sprintf("the entries before position %d have been discarded for good", e.First)
+}
+
+// Read returns committed blocks from the given height, as store.Store.Read
+// does, from this node's disk or else, verified, from a peer or the archive.
+func (h *History) Read(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	span, err := h.readAnywhere(ctx, from, maxBytes)
+	if err == nil || ctx.Err() != nil {
+		return span, err
+	}
+	discarded := h.archive == nil && errors.Is(err, errNoPeer) || h.config.Discard && errors.Is(err, errNotArchived)
+	if discarded && from < h.keepFrom() {
+		return nil, h.gone(ctx)
+	}
+	return nil, fmt.Errorf("block %d cannot be read now: %w", from, err)
+}
+
+func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	span, err := h.store.Read(from, maxBytes)
+	if err == nil || from == 0 || from > h.config.Status().Committed.Height {
+		return span, err
+	}
+	// Peers need not keep what is below KeepFrom, and have appends to serve, so try the archive first for that.
+	var archiveErr error
+	archiveFirst := h.archive != nil && from < h.keepFrom()
+	if archiveFirst {
+		span, archiveErr = h.readArchive(ctx, from, maxBytes)
+		if archiveErr == nil {
+			return span, nil
+		}
+	}
+	r := request{Heights: store.Range{Low: from, High: from}, MaxBytes: uint64(max(maxBytes, 0))}
+	span, err = ask(ctx, h, askSpan, r, func(s *ledger.Span) error { return h.checkSpan(s, from) })
+	switch {
+	case err == nil || h.archive == nil:
+		return span, err
+	case archiveFirst:
+		return nil, archiveErr
+	default:
+		return h.readArchive(ctx, from, maxBytes)
+	}
+}
+
+func (h *History) readArchive(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	spans, err := h.volumeAt(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	read := new(ledger.Span)
+	for _, span := range spans {
+		if span.Certificate.Tip.Height < from {
+			continue
+		}
+		maxBytes -= ledger.Size(&span)
+		if maxBytes < 0 && len(read.Blocks) > 0 {
+			break
+		}
+		read.Blocks = append(read.Blocks, span.Blocks[from-span.Blocks[0].Height:]...)
+		read.Certificate, from = span.Certificate, span.Certificate.Tip.Height+1
+	}
+	return read, nil
+}
+
+// gone returns a GoneError, unless the first position that is left cannot be found.
+func (h *History) gone(ctx context.Context) error {
+	first := h.keepFrom()
+	if held, ok := h.store.Inventory().Held.Around(first); ok {
+		first = held.Low
+	}
+	if p, err := h.store.Proposal(first); err == nil {
+		return &GoneError{p.First}
+	}
+	span, err := h.readAnywhere(ctx, first, 1)
+	if err != nil {
+		return fmt.Errorf("the entries before block %d have been discarded, and that block cannot be read now: %w", first, err)
+	}
+	return &GoneError{span.Blocks[0].First}
+}
+
+// Locate returns the height of the committed block that has an entry at p.
+func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height, error) {
+	height, err := h.store.Locate(p)
+	committed := h.config.Status().Committed
+	switch {
+	case err == nil && (height >= h.keepFrom() || h.archive != nil && !h.config.Discard || h.store.Inventory().Held.Has(height)):
+		return height, nil
+	case err == nil:
+		return height, h.confirm(ctx, height, p)
+	case p >= committed.End():
+		return 0, fmt.Errorf("position %d is not committed yet: %w", p, store.ErrMissing)
+	}
+	// A peer's answer is only a hint. The block itself is the proof, and without it there is nothing to read.
+	var unreadable error
+	r := request{Heights: store.Range{Low: 1, High: committed.Height}, Position: p}
+	hint, err := ask(ctx, h, askHeight, r, func(hint *store.Range) error {
+		unreadable = h.confirm(ctx, hint.Low, p)
+		if errors.Is(unreadable, errElsewhere) {
+			return unreadable
+		}
+		return nil
+	})
+	switch {
+	case err == nil:
+		return hint.Low, unreadable
+	case h.archive != nil:
+		return h.locateInArchive(ctx, p)
+	default:
+		return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
+	}
+}
+
+var errElsewhere = errors.New("the position is in another block")
+
+// confirm reads the block at height, and requires that it has an entry at p.
+func (h *History) confirm(ctx context.Context, height ledger.Height, p ledger.Position) error {
+	span, err := h.Read(ctx, height, 1)
+	gone, isGone := errors.AsType[*GoneError](err)
+	switch {
+	case isGone && p >= gone.First:
+		return errElsewhere
+	case err != nil:
+		return err
+	case !holds(span.Blocks[0], p):
+		return errElsewhere
+	}
+	return nil
+}
+
+func holds(b *ledger.Block, p ledger.Position) bool { return b.First <= p && p < b.End() }
+
+// locateInArchive bisects the volumes. It is needed only while no peer has the old evidence.
+func (h *History) locateInArchive(ctx context.Context, p ledger.Position) (ledger.Height, error) {
+	for left := (store.Range{Low: 1, High: h.config.Status().Committed.Height}); left.Len() > 0; {
+		middle := left.Low + (left.High-left.Low)/2
+		spans, err := h.volumeAt(ctx, middle)
+		if errors.Is(err, errNotArchived) {
+			left.High = middle - 1
+			continue
+		} else if err != nil {
+			return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
+		}
+		for _, span := range spans {
+			if i := slices.IndexFunc(span.Blocks, func(b *ledger.Block) bool { return holds(b, p) }); i >= 0 {
+				return span.Blocks[i].Height, nil
+			}
+		}
+		if p < spans[0].Blocks[0].First {
+			left.High = spans.Heights().Low - 1
+		} else {
+			left.Low = spans.Heights().High + 1
+		}
+	}
+	return 0, fmt.Errorf("position %d cannot be found now: %w", p, errNotArchived)
+}

@@ -1,0 +1,135 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/ledger"
+)
+
+// A frame is a kind, an id that the asker chose, and a body. The numbers are part of the format.
+type frameKind uint8
+
+const (
+	askSpan     frameKind = 1 // the answer is a ledger.Span from Heights.Low
+	askChain    frameKind = 2 // a store.Chain down from Heights.High, whose hash is Hash
+	askEvidence frameKind = 3 // a store.Evidence down from Heights.High
+	askHeight   frameKind = 4 // a store.Range of the one block that has Position
+	found       frameKind = 5
+	notFound    frameKind = 6
+)
+
+const envelopeBytes = 9
+
+type envelope struct {
+	Kind frameKind
+	ID   uint64
+}
+
+func (e *envelope) Code(c *ledger.Codec) {
+	ledger.Byte(c, &e.Kind)
+	ledger.Uint64(c, &e.ID)
+}
+
+// A request is the body of every frame that asks.
+type request struct {
+	Heights  store.Range
+	Hash     ledger.Hash
+	Position ledger.Position
+	MaxBytes uint64
+}
+
+func (r *request) Code(c *ledger.Codec) {
+	r.Heights.Code(c)
+	r.Hash.Code(c)
+	ledger.Uint64(c, &r.Position)
+	ledger.Uint64(c, &r.MaxBytes)
+}
+
+const (
+	// So few workers bound what all peers together can take from the disk.
+	serveWorkers       = 2
+	maxWaitingRequests = 64
+	maxAnswerBytes     = 2 << 20
+	maxHeight          = 1 << 62 // keeps arithmetic on a peer's heights from wrapping
+
+	// A node that votes gives this much to the backfill of all replicas together. They have each other too.
+	replicaBytesPerSecond = 40 << 20
+)
+
+type incoming struct {
+	from ledger.Key
+	envelope
+	request
+}
+
+// Receive takes a frame from a peer's History, and keeps it. It never blocks.
+func (h *History) Receive(from ledger.Key, frame []byte) error {
+	in := incoming{from: from}
+	if err := ledger.Unmarshal(frame[:min(envelopeBytes, len(frame))], &in.envelope); err != nil {
+		return fmt.Errorf("history frame: %w", err)
+	}
+	switch body := frame[envelopeBytes:]; in.Kind {
+	case found, notFound:
+		h.peers.deliver(in.ID, answer{from, in.Kind == found, body})
+	case askSpan, askChain, askEvidence, askHeight:
+		if err := ledger.Unmarshal(body, &in.request); err != nil {
+			return fmt.Errorf("history request: %w", err)
+		}
+		if in.Heights.Low == 0 || in.Heights.Low > in.Heights.High || in.Heights.High > maxHeight {
+			return fmt.Errorf("history request: %w: %v", ledger.ErrMalformed, in.Heights)
+		}
+		select {
+		case h.requests <- in:
+		default: // the asker turns to another peer
+		}
+	default:
+		return fmt.Errorf("history frame: %w: unknown kind %d", ledger.ErrMalformed, in.Kind)
+	}
+	return nil
+}
+
+func (h *History) serve(ctx context.Context) {
+	for {
+		select {
+		case in := <-h.requests:
+			if body, err := h.lookUp(&in); err != nil {
+				h.config.Send(in.from, ledger.Marshal(&envelope{notFound, in.ID}))
+			} else {
+				h.config.Send(in.from, ledger.Append(ledger.Marshal(&envelope{found, in.ID}), body))
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// lookUp answers from this node's disk alone.
+func (h *History) lookUp(in *incoming) (ledger.Coder, error) {
+	status := h.config.Status()
+	if status.Roster.Released(in.from) {
+		return nil, store.ErrMissing // its key may have been thrown out with its machine
+	}
+	switch maxBytes := int(min(in.MaxBytes, maxAnswerBytes)); in.Kind {
+	case askSpan:
+		return h.store.Read(in.Heights.Low, maxBytes)
+	case askChain:
+		if m := status.Roster.Member(in.from); status.Relayed || m == nil || !m.Relayed() {
+			return h.store.ReadChain(in.Heights, in.Hash, maxBytes)
+		} else if h.lent.Tokens() < 0 {
+			return nil, store.ErrMissing
+		}
+		chain, err := h.store.ReadChain(in.Heights, in.Hash, maxBytes)
+		if err == nil {
+			h.lent.ReserveN(time.Now(), min(ledger.Size(chain), h.lent.Burst()))
+		}
+		return chain, err
+	case askEvidence:
+		return h.store.Evidence(in.Heights)
+	default:
+		height, err := h.store.Locate(in.Position)
+		return &store.Range{Low: height, High: height}, err
+	}
+}

@@ -1,0 +1,246 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// maxStartBytes bounds the committed blocks that Open returns, and again the
+	// pending ones. Checkpoints are far closer, so it is met only when a snapshot is lost.
+	maxStartBytes = 512 << 20
+	startReadSize = 4 << 20
+
+	// minRoomBytes must fit on the disk for Open to succeed, so that a node with
+	// a full disk stays out until there is room, instead of coming and going.
+	minRoomBytes = 4 << 20
+)
+
+// Create makes the data folder of a node that is being set up.
+func Create(dir string, memory []byte) error {
+	f := folder{fs: vfs.OS{}, dir: dir}
+	lock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	files, err := f.list(".")
+	if err != nil {
+		return err
+	}
+	segments, err := f.list(segmentsDir)
+	if err != nil {
+		return err
+	}
+	if _, ok := files[catalogFile]; ok || len(segments) > 0 {
+		return fmt.Errorf("%s already holds a node's data: choose another folder", dir)
+	}
+	return replaceItems(f, catalogFile, &catalog{Memory: memory})
+}
+
+// Open locks a data folder and returns what it holds. A missing or empty folder
+// is an empty disk. Damage does not stop it, and a folder that it refuses with
+// ErrForeign is left untouched.
+func Open(dir string, o Options) (*Store, *paxos.Disk, error) {
+	s := newStore(dir, o)
+	var err error
+	if s.lock, err = s.folder.lock(); err != nil {
+		return nil, nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	disk, err := s.open()
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("data folder %s: %w", dir, err), s.lock.Close())
+	}
+	return s, disk, nil
+}
+
+func (s *Store) open() (*paxos.Disk, error) {
+	snapshot, err := readItem[state.Snapshot](s.folder, snapshotFile)
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.load()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.tidy(found); err != nil {
+		return nil, err
+	}
+	if found.rebuilt {
+		if err := s.findEvidence(); err != nil {
+			return nil, err
+		}
+	}
+	disk := &paxos.Disk{Snapshot: snapshot, Charters: s.sortedCharters()}
+	next, err := s.readCommitted(disk)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.readPending(disk, next, found.doubt); err != nil {
+		return nil, err
+	}
+	disk.Memory = s.Memory
+	return disk, s.begin(found, next)
+}
+
+// sortedCharters puts each charter after its base's, even one that was lost and written again.
+func (s *Store) sortedCharters() []*ledger.Charter {
+	return slices.SortedFunc(maps.Values(s.charters), func(a, b *ledger.Charter) int { return a.Round.Compare(b.Round) })
+}
+
+// tidy deletes segments that hold nothing, and syncs those that were replayed:
+// a process that was killed may have left its last writes in the page cache only.
+func (s *Store) tidy(found *survey) error {
+	for _, dir := range []string{segmentsDir, indexDir, evidenceDir} {
+		if err := s.folder.fs.MkdirAll(s.folder.path(dir)); err != nil {
+			return err
+		}
+	}
+	used := map[segmentID]bool{}
+	for _, segment := range s.Segments {
+		used[segment.ID] = true
+	}
+	for _, id := range found.segments {
+		var err error
+		if !used[id] {
+			err = s.folder.remove(id.file())
+		} else if id.Number >= found.before[id.Journal].Segment.Number {
+			err = s.folder.update(id.file(), func(vfs.File, int64) error { return nil })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := s.folder.create(scratchFile, make([]byte, min(minRoomBytes, s.segmentBytes)))
+	return errors.Join(err, s.folder.remove(scratchFile))
+}
+
+// readCommitted returns the height after the blocks that it read.
+func (s *Store) readCommitted(disk *paxos.Disk) (next ledger.Height, err error) {
+	s.start = 1
+	if disk.Snapshot != nil {
+		s.start = disk.Snapshot.Height
+	}
+	next = s.start
+	for bytes := 0; bytes < maxStartBytes; {
+		span, err := s.Read(next, startReadSize)
+		if errors.Is(err, ErrMissing) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		for _, b := range span.Blocks {
+			bytes += blockBytes(b)
+		}
+		disk.Committed, next = append(disk.Committed, *span), span.Certificate.Tip.Height+1
+	}
+	if disk.Snapshot != nil && len(disk.Committed) == 0 {
+		s.logger.Warn("the snapshot is of no use without its checkpoint", "height", s.start)
+		disk.Snapshot = nil
+		return s.readCommitted(disk)
+	}
+	s.snapshot, s.savedSnapshot = disk.Snapshot, disk.Snapshot
+	return next, nil
+}
+
+// readPending reads the blocks from next up. Unless they are sure to include the highest
+// block that the node may have voted for, it drops the memory, so that the node signs
+// nothing for its old seats.
+func (s *Store) readPending(disk *paxos.Disk, next, doubt ledger.Height) error {
+	stranded, err := s.readStranded(next)
+	if err != nil {
+		return err
+	}
+	locations := make([]location, len(s.Undecided))
+	for i, u := range s.Undecided {
+		locations[i] = u.At
+	}
+	blocks, err := s.readBlocks(locations)
+	if err != nil {
+		return err
+	}
+	disk.Pending = stranded
+	var readable []undecided
+	for i, u := range s.Undecided {
+		if blocks[i] == nil {
+			doubt = max(doubt, u.Proposal.Height)
+			continue
+		}
+		readable = append(readable, u)
+		if u.Proposal.Height >= next {
+			disk.Pending = append(disk.Pending, blocks[i])
+		}
+	}
+	s.Undecided = readable
+
+	top := s.Top.Tip
+	knowsTip := top.Height < next || slices.ContainsFunc(disk.Pending, func(b *ledger.Block) bool { return !top.Above(b.Tip()) })
+	if doubt > top.Height || !knowsTip {
+		s.logger.Warn("a block that this node may have voted for is lost, so it will not speak for its old seats")
+		s.Memory = nil
+	}
+	return nil
+}
+
+// readStranded returns committed blocks from next up, which the core cannot replay because
+// there is a hole below them. If they are too many, it returns the highest.
+func (s *Store) readStranded(next ledger.Height) ([]*ledger.Block, error) {
+	var parts [][]*ledger.Block
+	room := maxStartBytes
+	for _, held := range slices.Backward(s.Held) {
+		for rest := (Range{max(held.Low, next), held.High}); rest.Len() > 0 && room > 0; {
+			part, err := s.readDown(rest, startReadSize)
+			if err != nil {
+				return nil, err
+			}
+			rest.High -= ledger.Height(len(part.blocks))
+			blocks := slices.DeleteFunc(part.blocks, func(b *ledger.Block) bool { return b == nil })
+			for _, b := range blocks {
+				room -= blockBytes(b)
+			}
+			parts = append(parts, blocks)
+		}
+	}
+	slices.Reverse(parts)
+	return slices.Concat(parts...), nil
+}
+
+// begin starts a new segment, so that no tail is ever cut off or written over,
+// and saves the catalog, so that the next start judges any damage the same way.
+func (s *Store) begin(found *survey, next ledger.Height) error {
+	var numbers [journals]uint64
+	for j := range journals {
+		numbers[j] = s.Cursors[j].Segment.Number
+	}
+	for _, id := range found.segments {
+		numbers[id.Journal] = max(numbers[id.Journal], id.Number)
+	}
+	first, err := s.newSegment(liveJournal, numbers[liveJournal]+1)
+	if err != nil {
+		return err
+	}
+	resume := func(j journalID) journal {
+		return journal{tally: s.Cursors[j].Tally, synced: s.Cursors[j].Tally.Records}
+	}
+	s.fill, s.fillNumber = resume(fillJournal), numbers[fillJournal]
+	w := &writer{store: s, journal: resume(liveJournal), memory: s.Memory, next: next}
+	w.begin(first)
+	if err = w.sync(nil); err == nil {
+		err = s.file()
+	}
+	if err != nil {
+		w.journal.close()
+		return err
+	}
+	s.tasks.Go(w.run)
+	s.tasks.Go(s.keepFiling)
+	s.tasks.Go(func() { s.prepareSpares(first.id.Number + 1) })
+	return nil
+}

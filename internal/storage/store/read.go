@@ -1,0 +1,235 @@
+package store
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	firstReadBlocks = 16
+	maxReadBlocks   = 1024     // looked up in the index at a time
+	maxGapBytes     = 64 << 10 // between two records that one read may cover
+	maxReadsAtOnce  = 2        // so that readers of old blocks cannot crowd out the live writes
+)
+
+// Read returns committed blocks from the given height. They end on a certified
+// block, and pass maxBytes only to reach one. They must not be changed.
+func (s *Store) Read(from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	for {
+		s.mu.Lock()
+		span := s.recent.read(from, maxBytes)
+		held, ok := s.Held.Around(from)
+		s.mu.Unlock()
+		if span != nil {
+			return span, nil
+		} else if !ok {
+			return nil, ErrMissing
+		}
+		// Damage becomes a hole, so each turn has less to read than the last.
+		if span, err := s.readUp(Range{from, held.High}, maxBytes); span != nil || err != nil {
+			return span, err
+		}
+	}
+}
+
+// ReadBlock returns one committed block, which must not be changed.
+func (s *Store) ReadBlock(h ledger.Height) (*ledger.Block, error) {
+	s.mu.Lock()
+	span, held := s.recent.read(h, 0), s.Held.Has(h)
+	s.mu.Unlock()
+	if span != nil {
+		return span.Blocks[0], nil
+	} else if !held {
+		return nil, ErrMissing
+	}
+	read, err := s.readDown(Range{h, h}, 0)
+	if err != nil {
+		return nil, err
+	} else if read.blocks[0] == nil {
+		return nil, ErrMissing
+	}
+	return read.blocks[0], nil
+}
+
+// readUp returns nothing if it met damage.
+func (s *Store) readUp(heights Range, maxBytes int) (*ledger.Span, error) {
+	places, err := s.placesToCertificate(heights, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	read, err := s.readPlaces(heights.Low, places)
+	if err != nil || slices.Contains(read.blocks, nil) {
+		return nil, err
+	}
+	certificate, err := s.readCertificate(&read, len(places)-1)
+	if certificate == nil {
+		return nil, err
+	}
+	return &ledger.Span{Blocks: read.blocks, Certificate: *certificate}, nil
+}
+
+// placesToCertificate returns the places from heights.Low up to a certified
+// block, or up to damage in the index if that comes first.
+func (s *Store) placesToCertificate(heights Range, maxBytes int) ([]*place, error) {
+	var places []*place
+	certified := 0
+	// A few large blocks fill a read, so the first look at the index is a short one.
+	for n, full := firstReadBlocks, false; heights.Len() > 0 && !full; n = maxReadBlocks {
+		more, err := s.places(heights.Bottom(n))
+		heights.Low += ledger.Height(len(more))
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range more {
+			if p == nil && certified == 0 {
+				return append(places, nil), nil
+			}
+			if p == nil || certified > 0 && maxBytes < int(p.Block.Unpacked) {
+				return places[:certified], nil
+			}
+			maxBytes -= int(p.Block.Unpacked)
+			places = append(places, p)
+			if p.certified() {
+				certified = len(places)
+			}
+		}
+		full = certified > 0 && len(places) >= maxReadBlocks
+	}
+	if certified == 0 {
+		return nil, ErrMissing
+	}
+	return places[:certified], nil
+}
+
+// A stretch is consecutive committed blocks as read from the disk, nil where damaged.
+type stretch struct {
+	low    ledger.Height
+	places []*place
+	blocks []*ledger.Block
+}
+
+// readDown reads at least one block from the top of heights, which must be held.
+func (s *Store) readDown(heights Range, maxBytes int) (stretch, error) {
+	places, err := s.places(heights.Top(maxReadBlocks))
+	if err != nil {
+		return stretch{}, err
+	}
+	n := 0
+	for ; n < len(places) && (n == 0 || maxBytes > 0); n++ {
+		if p := places[len(places)-1-n]; p != nil {
+			maxBytes -= int(p.Block.Unpacked)
+		}
+	}
+	return s.readPlaces(heights.Top(n).Low, places[len(places)-n:])
+}
+
+// readPlaces makes a hole of each block that it cannot read.
+func (s *Store) readPlaces(low ledger.Height, places []*place) (stretch, error) {
+	locations := make([]location, len(places))
+	for i, p := range places {
+		if p != nil {
+			locations[i] = p.Block
+		}
+	}
+	blocks, err := s.readBlocks(locations)
+	if err != nil {
+		return stretch{}, err
+	}
+	var damaged Ranges
+	for i, b := range blocks {
+		if h := low + ledger.Height(i); b == nil || b.Height != h {
+			blocks[i], damaged = nil, damaged.with(Range{h, h})
+		}
+	}
+	s.lose(&s.Held, "entries", damaged...)
+	return stretch{low, places, blocks}, nil
+}
+
+// readCertificate makes a hole of a certified block whose certificate it cannot read.
+func (s *Store) readCertificate(read *stretch, i int) (*ledger.Certificate, error) {
+	bodies, err := s.readBodies([]location{read.places[i].Commit})
+	if err != nil {
+		return nil, err
+	}
+	h := read.low + ledger.Height(i)
+	if commit := new(ledger.Commit); ledger.Unmarshal(bodies[0], commit) == nil && commit.Certificate.Tip.Height == h {
+		return &commit.Certificate, nil
+	}
+	s.lose(&s.Held, "entries", Range{h, h})
+	return nil, nil
+}
+
+// lose takes heights out of Held or Proven, so that they are no longer claimed and get repaired.
+func (s *Store) lose(set *Ranges, what string, damaged ...Range) {
+	for _, r := range damaged {
+		s.mu.Lock()
+		before := *set
+		*set = before.without(r)
+		lost := !slices.Equal(before, *set) // retention may have dropped them in the meantime
+		s.changed = s.changed || lost
+		s.mu.Unlock()
+		if lost {
+			s.logger.Warn("damage found on the disk", "what", what, "from", r.Low, "through", r.High)
+		}
+	}
+}
+
+func (s *Store) places(heights Range) ([]*place, error) {
+	return lookUp(s, s.index, s.unfiled.places, heights)
+}
+
+// lookUp reads a table, with the values that are still to be filed in it.
+func lookUp[T any, P ledger.CoderOf[T]](s *Store, t table[T, P], unfiled map[ledger.Height]*T, heights Range) ([]*T, error) {
+	// In this order, a value that is filed meanwhile is seen in one place or the other.
+	newer := make([]*T, heights.Len())
+	s.mu.Lock()
+	for i := range newer {
+		newer[i] = unfiled[heights.Low+ledger.Height(i)]
+	}
+	s.mu.Unlock()
+	values, err := t.read(heights)
+	for i := range values {
+		if newer[i] != nil {
+			values[i] = newer[i]
+		}
+	}
+	return values, err
+}
+
+func (s *Store) readBlocks(locations []location) ([]*ledger.Block, error) {
+	bodies, err := s.readBodies(locations)
+	blocks := make([]*ledger.Block, len(bodies))
+	for i, body := range bodies {
+		blocks[i] = unpackBlock(body)
+	}
+	return blocks, err
+}
+
+// readBodies returns the body of each record, nil where it is damaged. It reads
+// past the page cache, so that old data evicts nothing and a scrub sees the disk itself.
+func (s *Store) readBodies(locations []location) ([][]byte, error) {
+	bodies := make([][]byte, 0, len(locations))
+	for len(locations) > 0 {
+		first, n := locations[0], 1
+		for n < len(locations) && locations[n].Segment == first.Segment && locations[n].Offset-locations[n-1].end() <= maxGapBytes {
+			n++
+		}
+		s.reading <- struct{}{}
+		data, err := s.folder.read(first.Segment.file(), vfs.Direct, int(first.Offset), int(locations[n-1].end()-first.Offset))
+		<-s.reading
+		if err != nil {
+			return nil, err
+		}
+		for _, at := range locations[:n] {
+			r, ok := parseRecord(data[min(int(at.Offset-first.Offset), len(data)):], at.Segment.Salt)
+			if !ok {
+				r.body = nil
+			}
+			bodies = append(bodies, r.body)
+		}
+		locations = locations[n:]
+	}
+	return bodies, nil
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/ledger"
+)
+
+// A replay reads one journal from its cursor on. It writes nothing.
+//
+// Records are numbered, so damage shows as a gap. The gap is rot if a later
+// record says that it had been synced. Otherwise it is a torn tail, and what
+// follows it is left out too, so that the state is that of a prefix of the writes.
+type replay struct {
+	store   *Store
+	journal journalID
+	waiting []replayed // whole records behind a gap that is not yet known to be rot
+	synced  uint64     // the most that any record has claimed
+
+	// doubt is the greatest height that a block lost to rot can have had.
+	doubt ledger.Height
+}
+
+type replayed struct {
+	event
+	before tally
+}
+
+func (r *replay) tally() *tally { return &r.store.Cursors[r.journal].Tally }
+
+func (r *replay) run(segments []segmentID) error {
+	from := r.store.Cursors[r.journal]
+	for _, id := range segments {
+		var err error
+		switch {
+		case id == from.Segment:
+			err = r.readSegment(id, int(from.Offset))
+		case id.Journal == r.journal && id.Number > from.Segment.Number:
+			err = r.readSegment(id, firstOffset)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(r.waiting) > 0 && r.synced > r.tally().Records {
+		r.lose(r.waiting[0].before) // rot that runs on into the torn tail
+	}
+	return nil
+}
+
+func (r *replay) readSegment(id segmentID, offset int) error {
+	f := r.store.folder
+	first, err := f.read(id.file(), vfs.Direct, 0, labelBytes)
+	if err != nil {
+		return err
+	}
+	if err := checkLabel(f.path(id.file()), first, f.log); err != nil {
+		return err
+	}
+	data, err := f.read(id.file(), vfs.Direct, offset, toEnd)
+	if err != nil {
+		return err
+	}
+	now := uint64(time.Now().Unix())
+	for at, record := range records(data, id.Salt) {
+		e, err := decodeEvent(&record)
+		if err != nil {
+			return fmt.Errorf("%s at offset %d: %w", f.path(id.file()), offset+at, err)
+		}
+		e.at, e.written = location{id, uint64(offset + at), uint64(record.size()), e.unpacked}, now
+		e.after = record.Before.after(&e)
+		r.take(replayed{e, record.Before}, record.Synced)
+	}
+	return nil
+}
+
+func (r *replay) take(next replayed, synced uint64) {
+	// A life that began after a torn tail numbers its records from where that began.
+	if n := len(r.waiting); n > 0 && next.before.Records <= r.waiting[n-1].before.Records {
+		r.waiting = nil
+	}
+	r.synced = max(r.synced, synced)
+	for r.waiting = append(r.waiting, next); len(r.waiting) > 0; r.waiting = r.waiting[1:] {
+		first := &r.waiting[0]
+		if first.before.Records > r.tally().Records {
+			if first.before.Records > r.synced {
+				return
+			}
+			r.lose(first.before)
+		}
+		r.store.apply(&first.event)
+	}
+}
+
+// lose notes that the records from the cursor up to the given tally were synced and are gone.
+func (r *replay) lose(until tally) {
+	t := r.tally()
+	r.store.logger.Warn("synced records are missing from the disk",
+		"journal", journalNames[r.journal], "first", t.Records, "count", until.Records-t.Records)
+	if until.Memories > t.Memories {
+		r.store.Memory = nil
+	}
+	if until.Blocks > t.Blocks {
+		r.doubt = max(r.doubt, until.Highest)
+	}
+}
+
+var proposalBytes = ledger.Size(&ledger.Proposal{})
+
+// decodeEvent copies what it keeps, so that the segment's bytes can be let go.
+func decodeEvent(r *record) (e event, err error) {
+	e.kind = r.Kind
+	switch r.Kind {
+	case kindMemory, kindReminder:
+		e.memory = append([]byte(nil), r.body...)
+	case kindCharter:
+		e.charter = new(ledger.Charter)
+		err = ledger.Unmarshal(slices.Clone(r.body), e.charter)
+	case kindBlock:
+		err = ledger.Unmarshal(r.body[:min(blockHeadBytes, len(r.body))], &e.blockHead)
+	case kindCommit:
+		if err = ledger.Unmarshal(r.body, &e.commit); err == nil && len(e.commit.Proposals) == 0 {
+			err = fmt.Errorf("%w: a commit with no block", ledger.ErrMalformed)
+		}
+	default:
+		err = fmt.Errorf("%w: a record of unknown kind %d", ErrForeign, r.Kind)
+	}
+	return e, err
+}
+
+// A survey is what loading a folder found, besides the store's contents.
+type survey struct {
+	segments []segmentID // every file, in order
+	before   [journals]cursor
+	doubt    ledger.Height
+	rebuilt  bool // the catalog was missing or damaged
+}
+
+// load finds the store's contents without changing any file.
+func (s *Store) load() (*survey, error) {
+	saved, err := readItem[catalog](s.folder, catalogFile)
+	if err != nil {
+		return nil, err
+	} else if saved != nil {
+		s.catalog = *saved
+	}
+	charters, _, err := readItems[ledger.Charter](s.folder, chartersFile)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range charters {
+		s.charters[c.Hash()] = c
+	}
+	sizes, err := s.folder.list(segmentsDir)
+	if err != nil {
+		return nil, err
+	}
+	found := &survey{before: s.Cursors, rebuilt: saved == nil}
+	for base := range sizes {
+		if id, ok := parseSegmentName(base); ok {
+			found.segments = append(found.segments, id)
+		}
+	}
+	slices.SortFunc(found.segments, func(a, b segmentID) int { return cmp.Compare(a.Number, b.Number) })
+	if live := s.Cursors[liveJournal]; sizes[live.Segment.base()] < int64(live.Offset) {
+		// The journal once went further than this, and nothing says what it held.
+		s.logger.Warn("a segment is missing or cut short", "file", live.Segment.file())
+		s.Memory = nil
+	}
+	for j := range journals {
+		r := replay{store: s, journal: j}
+		if err := r.run(found.segments); err != nil {
+			return nil, err
+		}
+		if j == liveJournal {
+			found.doubt = r.doubt
+		}
+	}
+	return found, nil
+}

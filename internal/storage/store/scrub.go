@@ -1,0 +1,205 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// Check takes out of the inventory whatever was in files that have vanished or
+// shrunk. It lists the folder and reads no blocks.
+func (s *Store) Check() error {
+	s.filing.Lock()
+	defer s.filing.Unlock()
+	if err := s.err(); err != nil {
+		return err
+	}
+	// The files must hold all that the saved catalog says, since it is saved last.
+	sizes := map[string]int64{}
+	for _, dir := range []string{segmentsDir, indexDir, evidenceDir} {
+		found, err := s.folder.list(dir)
+		if err != nil {
+			return err
+		}
+		for base, size := range found {
+			sizes[path.Join(dir, base)] = size
+		}
+	}
+	for _, held := range s.saved.Held {
+		for p := pageOf(held.Low); p <= pageOf(held.High); p++ {
+			s.lose(&s.Held, "index", held.overlap(s.index.beyond(p, sizes[s.index.file(p)])))
+		}
+	}
+	for _, proven := range s.saved.Proven {
+		for p := pageOf(proven.Low); p <= pageOf(proven.High); p++ {
+			size := sizes[s.proposals.file(p)]
+			if sizes[certificatesFile(p)] < int64(labelBytes) {
+				size = 0
+			}
+			s.lose(&s.Proven, "evidence", proven.overlap(s.proposals.beyond(p, size)))
+		}
+	}
+	for _, segment := range s.saved.Segments {
+		if size := uint64(sizes[segment.ID.file()]); size < segment.Bytes {
+			if err := s.loseTail(segment, size); err != nil {
+				return err
+			}
+		}
+	}
+	return s.fail(s.file())
+}
+
+// loseTail makes holes of the records of a segment that lay beyond size.
+func (s *Store) loseTail(lost segment, size uint64) error {
+	gone := func(at location) bool { return at.Segment == lost.ID && at.end() > size }
+	s.mu.Lock()
+	i := slices.IndexFunc(s.Segments, func(segment segment) bool { return segment.ID == lost.ID })
+	writing := s.Cursors[liveJournal].Segment == lost.ID || slices.ContainsFunc(s.Undecided, func(u undecided) bool {
+		return gone(u.At) && u.Proposal.Height > s.Top.Tip.Height
+	})
+	if i >= 0 && !writing {
+		s.Segments[i].Bytes, s.changed = size, true
+	}
+	s.mu.Unlock()
+	switch {
+	case i < 0: // retention dropped it
+		return nil
+	case writing:
+		return s.fail(fmt.Errorf("%s was removed or cut short while in use", lost.ID.file()))
+	case s.fill.file != nil && s.fill.file.id == lost.ID:
+		s.fill.close()
+	}
+	for rest := lost.Heights; rest.Len() > 0; rest.Low += maxReadBlocks {
+		places, err := s.places(rest.Bottom(maxReadBlocks))
+		if err != nil {
+			return err
+		}
+		var damaged Ranges
+		for i, p := range places {
+			if h := rest.Low + ledger.Height(i); p != nil && (gone(p.Block) || gone(p.Commit)) {
+				damaged = damaged.with(Range{h, h})
+			}
+		}
+		s.lose(&s.Held, "entries", damaged...)
+	}
+	return nil
+}
+
+// Scrub reads about maxBytes of what the disk holds at and below a height, and
+// makes holes of what is damaged. It returns the height to go on from, 0 at the
+// end of a pass, and how much it read.
+func (s *Store) Scrub(from ledger.Height, maxBytes int) (next ledger.Height, bytes int, err error) {
+	heights := Range{1, from}.Top(MaxEvidenceBlocks)
+	for _, held := range slices.Backward(s.Inventory().Held) {
+		if part := held.overlap(heights); part.Len() > 0 {
+			if heights.Low, bytes, err = s.scrubBlocks(part, maxBytes); err != nil {
+				return from, 0, err
+			}
+			break
+		}
+	}
+	if _, err := s.readProposals(heights); err != nil {
+		return from, 0, err
+	}
+	for p := pageOf(heights.Low); p <= pageOf(heights.High); p++ {
+		if heights.Has(p.heights().Low) {
+			if err := s.withFiles(func() error { return s.scrubCertificates(p) }); err != nil {
+				return from, 0, err
+			}
+		}
+	}
+	next = heights.Low - 1
+	if next == 0 {
+		err = s.withFiles(s.mendSmallFiles)
+	}
+	return next, bytes + heights.Len()*proposalBytes, err
+}
+
+func (s *Store) scrubBlocks(heights Range, maxBytes int) (low ledger.Height, bytes int, err error) {
+	read, err := s.readDown(heights, maxBytes)
+	for i := 0; i < len(read.blocks) && err == nil; i++ {
+		if read.blocks[i] == nil {
+			continue
+		}
+		bytes += int(read.places[i].Block.Unpacked)
+		if read.places[i].certified() {
+			_, err = s.readCertificate(&read, i)
+			bytes += certificateCost
+		}
+	}
+	return read.low, bytes, err
+}
+
+// certificateCost is what the separate read of one certificate counts for in a scrub's pace.
+const certificateCost = 32 << 10
+
+// scrubCertificates has a page's evidence fetched again if one of its
+// certificates is damaged, since nothing says which it was.
+func (s *Store) scrubCertificates(p page) error {
+	certificates, whole, err := readItems[ledger.Certificate](s.folder, certificatesFile(p))
+	expected := slices.ContainsFunc(s.saved.Proven, func(r Range) bool { return r.overlap(p.heights()).Len() > 0 })
+	if err != nil || whole || !expected {
+		return err
+	}
+	s.lose(&s.Proven, "certificates", p.heights())
+	if err := s.file(); err != nil {
+		return err
+	}
+	return replaceItems(s.folder, certificatesFile(p), certificates...)
+}
+
+// mendSmallFiles writes again, if they are damaged, the files whose content is also in memory.
+func (s *Store) mendSmallFiles() error {
+	s.mu.Lock()
+	charters := slices.Collect(maps.Values(s.charters))
+	s.mu.Unlock()
+	if saved, err := readItem[catalog](s.folder, catalogFile); err != nil {
+		return err
+	} else if saved == nil {
+		s.logger.Warn("damage found on the disk", "what", catalogFile)
+		if err := replaceItems(s.folder, catalogFile, s.saved); err != nil {
+			return err
+		}
+	}
+	if err := s.file(); err != nil {
+		return err
+	}
+	if err := s.mendCharters(charters); err != nil {
+		return err
+	}
+	return s.mendSnapshot()
+}
+
+func (s *Store) mendCharters(charters []*ledger.Charter) error {
+	filed, _, err := readItems[ledger.Charter](s.folder, chartersFile)
+	if err != nil {
+		return err
+	}
+	present := map[ledger.Hash]bool{}
+	for _, c := range filed {
+		present[c.Hash()] = true
+	}
+	lost := slices.DeleteFunc(charters, func(c *ledger.Charter) bool { return present[c.Hash()] })
+	if len(lost) == 0 {
+		return nil
+	}
+	s.logger.Warn("damage found on the disk", "what", chartersFile)
+	return appendItems(s.folder, chartersFile, lost...)
+}
+
+func (s *Store) mendSnapshot() error {
+	s.snapshotting.Lock()
+	defer s.snapshotting.Unlock()
+	if s.savedSnapshot == nil {
+		return nil
+	}
+	if found, err := readItem[state.Snapshot](s.folder, snapshotFile); err != nil || found != nil {
+		return err
+	}
+	s.logger.Warn("damage found on the disk", "what", snapshotFile)
+	return replaceItems(s.folder, snapshotFile, s.savedSnapshot)
+}

@@ -1,0 +1,95 @@
+// Package noderun is the `node run` command. It stands apart so that any
+// program can start nodes as copies of itself.
+package noderun
+
+import (
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/node"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/cli"
+)
+
+// Divert runs a node and exits, if the program's arguments begin with `node run`.
+// A program or a test that calls it first can be a dev cluster's binary.
+func Divert() { DivertOn(realMachine) }
+
+// A MachineFor returns what the node with the given configuration is to run on.
+type MachineFor func(*config.Node) (node.Machine, error)
+
+func realMachine(*config.Node) (node.Machine, error) { return node.RealMachine(), nil }
+
+// DivertOn is Divert for nodes on machines of the caller's making.
+func DivertOn(machineFor MachineFor) {
+	if len(os.Args) > 2 && slices.Equal(os.Args[1:3], []string{"node", "run"}) {
+		os.Exit(cli.Main(cli.Root("kestrel", "", cli.Group("node", "", command(machineFor)))))
+	}
+}
+
+// Command returns `run`.
+func Command() *cobra.Command { return command(realMachine) }
+
+func command(machineFor MachineFor) *cobra.Command {
+	var path, level string
+	cmd := &cobra.Command{
+		Use:   "run --config FILE",
+		Short: "Run one node, in the foreground",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			logger, err := newLogger(cmd, level)
+			if err != nil {
+				return err
+			}
+			c, err := config.Load(path)
+			if err != nil {
+				return cli.Exit(cli.ExitUsage, err)
+			}
+			tuneRuntime(c)
+			machine, err := machineFor(c)
+			if err != nil {
+				return err
+			}
+			return node.Run(cmd.Context(), machine, c, logger)
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")
+	cmd.Flags().StringVar(&level, "log-level", "info", "the least that is logged: debug, info, warn or error")
+	cli.Require(cmd, "config")
+	return cmd
+}
+
+// tuneRuntime sets what the environment has not. A node is many short hops
+// between goroutines, and every idle processor makes each hop wake a thread. Its
+// heap is mostly payloads that live for a moment, and cost nothing to scan.
+func tuneRuntime(c *config.Node) {
+	const gcPercent, softLimitBytes = 200, 768 << 20
+	maxProcessors := 8
+	if c.Replica {
+		maxProcessors = 4
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
+	}
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(gcPercent)
+		debug.SetMemoryLimit(softLimitBytes)
+	}
+}
+
+func newLogger(cmd *cobra.Command, levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, cli.Usagef("--log-level is %q, and must be debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	if cli.JSON(cmd) {
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
+	}
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
+}

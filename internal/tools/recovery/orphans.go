@@ -1,0 +1,228 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/ledger"
+)
+
+const readBytes = 4 << 20
+
+// A Fate is what has become of an append that was committed on an abandoned branch.
+type Fate string
+
+// The fates. An append that has the same position on both branches is no orphan, and has none.
+const (
+	Lost    Fate = "orphaned" // it is not in the log: review it, and send it again
+	Moved   Fate = "moved"    // it is in the log at another position: do not send it again
+	Unknown Fate = "unknown"  // the entries that would tell have been discarded
+)
+
+// An Orphan is an append whose receipt, if its writer got one, is now void.
+type Orphan struct {
+	Position ledger.Position  `json:"position"` // on the abandoned branch
+	Fate     Fate             `json:"fate"`
+	Now      *ledger.Position `json:"now,omitempty"` // if it has moved
+	ledger.Entry
+}
+
+// Orphans gathers the appends that were committed on the branches that a recovery gave up.
+// It believes only what is certified, so a liar's folder is as good a source as any.
+type Orphans struct {
+	client  *client.Client
+	lineage *ledger.Lineage
+	kept    map[ledger.Hash]bool // the blocks up to the latest recovery's base
+	found   map[placed]*Orphan
+	from    ledger.Position // at or before where any of their branches parts from the kept one
+
+	// Gaps says, in sentences, where a folder shows abandoned blocks but lacks their entries.
+	Gaps []string
+}
+
+// placed is an entry's leaf hash and its position.
+type placed struct {
+	leaf     ledger.Hash
+	position ledger.Position
+}
+
+// NewOrphans learns from the cluster which blocks were kept.
+func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) (*Orphans, error) {
+	o := &Orphans{client: c, lineage: ledger.NewLineage(genesis), kept: map[ledger.Hash]bool{}, found: map[placed]*Orphan{}, from: math.MaxUint64}
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(c.Evidence(ctx, "", w)) }()
+	var latest *ledger.Recovery
+	parents := map[ledger.Hash]ledger.Hash{}
+	_, err := audit.ReadBundle(r, func(record audit.Record) {
+		if c := record.Charter; c != nil && o.lineage.Add(c) == nil && c.Recovery != nil {
+			latest = c.Recovery // they come in order of round
+		} else if record.Commit != nil {
+			for i := range record.Commit.Proposals {
+				parents[record.Commit.Proposals[i].Hash()] = record.Commit.Proposals[i].Parent
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	} else if latest == nil {
+		return nil, errors.New("the log has not gone on from a recovery, so no branch is abandoned")
+	}
+	// The walk stops early if the node is still copying history. That only makes List compare more entries.
+	for hash, ok := latest.Base.Hash, true; ok; hash, ok = parents[hash] {
+		o.kept[hash] = true
+	}
+	return o, nil
+}
+
+// AddReceipt takes a receipt with its lineage.
+func (o *Orphans) AddReceipt(r *ledger.Receipt) error {
+	if err := o.lineage.CheckReceipt(r); err != nil {
+		return err
+	}
+	if block := &r.Commit.Proposals[0].Header; !o.kept[block.Hash()] {
+		o.noteParting(block)
+		o.add(r.Position, r.Entry)
+	}
+	return nil
+}
+
+// noteParting lowers o.from to where an abandoned block's branch may have left the kept one.
+// If the block's parent was kept, that is the block itself. Otherwise all that is known is
+// that it comes after the last kept base in the block's lineage.
+func (o *Orphans) noteParting(block *ledger.Header) {
+	if o.kept[block.Parent] {
+		o.from = min(o.from, block.First)
+		return
+	}
+	for block.Height > 0 && !o.kept[block.Hash()] {
+		block = &o.lineage.Charter(block.Charter).Base.Header
+	}
+	o.from = min(o.from, block.End())
+}
+
+func (o *Orphans) add(position ledger.Position, e ledger.Entry) {
+	o.found[placed{ledger.LeafHash(ledger.Marshal(&e)), position}] = &Orphan{Position: position, Fate: Lost, Entry: e}
+}
+
+// AddFolder takes a data folder that is not in use. It fails with store.ErrNoData for any other folder.
+func (o *Orphans) AddFolder(dir string) error {
+	s, disk, err := openFolder(dir, o.lineage.ID())
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if err := o.lineage.Add(disk.Charters...); err != nil {
+		return err
+	}
+	inventory := s.Inventory()
+	for _, run := range inventory.Proven { // one by one, because a node may have skipped from one branch to another
+		abandoned, err := o.abandoned(s, run)
+		if err != nil {
+			return err
+		}
+		if abandoned.Low > abandoned.High {
+			continue
+		}
+		first, err := s.Proposal(abandoned.Low)
+		if err == nil {
+			err = o.lineage.CheckProposal(first)
+		}
+		if err != nil {
+			return err
+		}
+		o.noteParting(&first.Header)
+		for _, hole := range inventory.Held.Holes(abandoned) {
+			o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks the entries of the abandoned %v", dir, hole))
+		}
+		for _, held := range inventory.Held {
+			if err := o.addBlocks(s, store.Range{Low: max(held.Low, abandoned.Low), High: min(held.High, abandoned.High)}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// abandoned returns the part of a run of blocks that lies above the last kept one.
+func (o *Orphans) abandoned(s *store.Store, run store.Range) (store.Range, error) {
+	for height := run.High; height >= run.Low; height-- {
+		if p, err := s.Proposal(height); err != nil || o.kept[p.Hash()] {
+			return store.Range{Low: height + 1, High: run.High}, err
+		}
+	}
+	return run, nil
+}
+
+func (o *Orphans) addBlocks(s *store.Store, heights store.Range) error {
+	for heights.Low <= heights.High {
+		span, err := s.Read(heights.Low, readBytes)
+		if err == nil {
+			err = o.lineage.CheckSpan(span)
+		}
+		if err != nil {
+			return fmt.Errorf("block %d: %w", heights.Low, err)
+		}
+		for _, b := range span.Blocks {
+			for i, encoded := range b.Entries {
+				var e ledger.Entry
+				if err := ledger.Unmarshal(encoded, &e); err != nil {
+					return fmt.Errorf("block %d: %w", b.Height, err)
+				}
+				o.add(b.First+ledger.Position(i), e)
+			}
+		}
+		heights.Low = span.Certificate.Tip.Height + 1
+	}
+	return nil
+}
+
+// List looks for each append in the log as it is now, and returns the orphans
+// by hospital and position. A liar may have changed one entry of thousands, and
+// to send the others again would double them.
+func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
+	if len(o.found) == 0 {
+		return nil, nil
+	}
+	byLeaf := map[ledger.Hash][]*Orphan{}
+	for at, orphan := range o.found {
+		byLeaf[at.leaf] = append(byLeaf[at.leaf], orphan)
+	}
+	err := o.search(ctx, o.from, byLeaf)
+	if gone, ok := errors.AsType[*client.GoneError](err); ok {
+		for _, orphan := range o.found {
+			orphan.Fate = Unknown
+		}
+		err = o.search(ctx, gone.First, byLeaf)
+	}
+	if err != nil {
+		return nil, err
+	}
+	orphans := slices.DeleteFunc(slices.Collect(maps.Values(o.found)), func(o *Orphan) bool { return o.Now != nil && *o.Now == o.Position })
+	slices.SortFunc(orphans, func(a, b *Orphan) int {
+		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Position, b.Position))
+	})
+	return orphans, nil
+}
+
+// search reads the log from a position, and marks the orphans that it finds there as moved.
+func (o *Orphans) search(ctx context.Context, from ledger.Position, byLeaf map[ledger.Hash][]*Orphan) error {
+	for e, err := range o.client.Read(ctx, client.Query{From: from, Fresh: true}) {
+		if err != nil {
+			return err
+		}
+		for _, orphan := range byLeaf[ledger.LeafHash(ledger.Marshal(&e.Entry))] {
+			orphan.Fate, orphan.Now = Moved, new(e.Position)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package scratch
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.com/kestrel/internal/tools/dev"
+)
+
+// Metrics returns a node's metrics, by name.
+func Metrics(ctx context.Context, node dev.Node) (map[string]float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.MetricsURL, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("the metrics of %s: %w", node.Name, err)
+	}
+	defer response.Body.Close()
+	metrics, lines := map[string]float64{}, bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			metrics[name] = value
+		}
+	}
+	return metrics, lines.Err()
+}
+
+// A Usage is what a node's process holds, and has used so far. It is zero where there is no /proc.
+type Usage struct {
+	CPU           time.Duration
+	ResidentBytes int64 // with the program's text, which all nodes on a machine share
+	Connections   int
+}
+
+// listeners is how many of a node's sockets are not connections.
+const listeners = 3
+
+// UsageOf looks at a node from outside, which costs it nothing.
+func UsageOf(node dev.Node) (u Usage) {
+	dir := fmt.Sprint("/proc/", node.PID)
+	u.CPU, _ = cpuOf(node.PID)
+	if statm, err := os.ReadFile(filepath.Join(dir, "statm")); err == nil {
+		var size int64
+		_, _ = fmt.Sscan(string(statm), &size, &u.ResidentBytes) // it stays 0 on failure
+		u.ResidentBytes *= int64(os.Getpagesize())
+	}
+	files, _ := filepath.Glob(filepath.Join(dir, "fd", "*"))
+	for _, file := range files {
+		if target, _ := os.Readlink(file); strings.HasPrefix(target, "socket:") {
+			u.Connections++
+		}
+	}
+	u.Connections = max(0, u.Connections-listeners)
+	return u
+}
+
+// Yield has a node give way to other processes, as far as the system lets it.
+func Yield(node dev.Node) {
+	const lowestPriority = 19
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, node.PID, lowestPriority)
+}

@@ -1,0 +1,208 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	rootKeyFile = "root-key.pem"
+	issuedDir   = "issued"
+)
+
+// A Consortium is the folder that holds the root key, genesis, and a folder
+// issued/NAME for every key enrolled.
+type Consortium struct {
+	dir       string
+	authority *enrol.Authority
+}
+
+// Found makes a consortium's root key.
+func Found(dir, name string) (*Consortium, error) {
+	if name == "" {
+		return nil, inputf("a consortium needs a name")
+	}
+	if err := refuseToOverwrite(filepath.Join(dir, rootKeyFile)); err != nil {
+		return nil, err
+	}
+	authority, err := enrol.NewAuthority(name, enrol.NewKey())
+	if err != nil {
+		return nil, err
+	}
+	err = writeFiles(dir,
+		file{rootFile, enrol.EncodeCertificate(authority.Root), public},
+		file{rootKeyFile, enrol.EncodeKey(authority.PrivateKey), secret})
+	if err != nil {
+		return nil, err
+	}
+	return &Consortium{dir, authority}, nil
+}
+
+// Open reads a consortium's folder.
+func Open(dir string) (*Consortium, error) {
+	key, err := enrol.ReadKey(filepath.Join(dir, rootKeyFile))
+	if err != nil {
+		return nil, inputf("%w: give the folder that `kestrel consortium found` made", err)
+	}
+	root, err := enrol.ReadCertificate(filepath.Join(dir, rootFile))
+	if err != nil {
+		return nil, err
+	}
+	return &Consortium{dir, &enrol.Authority{PrivateKey: key, Root: root}}, nil
+}
+
+// Authority returns the holder of the root key. What it issues is not recorded in the folder.
+func (c *Consortium) Authority() *enrol.Authority { return c.authority }
+
+// RootKey returns the public half of the root key.
+func (c *Consortium) RootKey() ledger.Key { return c.authority.Key() }
+
+// Issued returns the folder whose files go back to the holder of the named key.
+func (c *Consortium) Issued(name string) string { return filepath.Join(c.dir, issuedDir, name) }
+
+// Enrol grants a request. Granting the same one again renews its certificate.
+func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []string) error {
+	id := enrol.Identity{Name: request.Name, Hospital: hospital, Key: request.Key}
+	if err := id.SetRights(rights); err != nil {
+		return inputError{err}
+	}
+	switch {
+	case request.Node != nil && !id.Node:
+		return inputf("the request of %s is a node's: its rights must be node", id.Name)
+	case request.Node == nil && id.Node:
+		return inputf("the request of %s is a client's: choose its rights from writer, reader and operator", id.Name)
+	}
+	if err := c.checkUnclaimed(id); err != nil {
+		return err
+	}
+	grant, err := c.authority.Issue(id, request.Hosts()...)
+	if err != nil {
+		return inputError{err}
+	}
+	files := []file{
+		{certificateFile, enrol.EncodeCertificate(grant.Certificate), public},
+		{rootFile, enrol.EncodeCertificate(grant.Root), public},
+	}
+	if grant.Enrolment != nil {
+		files = append(files, jsonFile(enrolmentFile, grant.Enrolment))
+	}
+	if err := writeFiles(c.Issued(id.Name), append(files, jsonFile(RequestFile, request))...); err != nil {
+		return err
+	}
+	genesis, err := c.Genesis()
+	if genesis == nil {
+		return err
+	}
+	return c.complete(id, genesis)
+}
+
+// checkUnclaimed keeps a name with one key and hospital for good, because
+// verdicts and the record of operators' actions go by name.
+func (c *Consortium) checkUnclaimed(id enrol.Identity) error {
+	earlier, err := c.holder(id.Name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case earlier.Key != id.Key:
+		return inputf("the name %s belongs to another key, of %s: make a request with a new name", id.Name, earlier.Hospital)
+	case earlier.Hospital != id.Hospital:
+		return inputf("%s belongs to %s: for another hospital, make a new key with a new name", id.Name, earlier.Hospital)
+	}
+	return nil
+}
+
+// A holder is an enrolled key.
+type holder struct {
+	enrol.Identity
+	request *enrol.Request
+}
+
+func (c *Consortium) holder(name string) (holder, error) {
+	request, err := ReadRequest(filepath.Join(c.Issued(name), RequestFile))
+	if err != nil {
+		return holder{}, err
+	}
+	certificate, err := enrol.ReadCertificate(filepath.Join(c.Issued(name), certificateFile))
+	if err != nil {
+		return holder{}, err
+	}
+	id, err := enrol.IdentityOf(certificate)
+	return holder{id, request}, err
+}
+
+func (c *Consortium) holders() ([]holder, error) {
+	entries, err := os.ReadDir(filepath.Join(c.dir, issuedDir))
+	if err != nil {
+		return nil, err
+	}
+	var holders []holder
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			continue
+		}
+		switch h, err := c.holder(entry.Name()); {
+		case err == nil:
+			holders = append(holders, h)
+		case !errors.Is(err, fs.ErrNotExist): // an enrolment that is cut short has no request
+			return nil, err
+		}
+	}
+	return holders, nil
+}
+
+// complete adds what a holder can be given only once there is a genesis.
+func (c *Consortium) complete(id enrol.Identity, genesis *ledger.Genesis) error {
+	files := []file{jsonFile(GenesisFile, genesis)}
+	if !id.Node {
+		profile, err := c.profile(id)
+		if err != nil {
+			return err
+		}
+		files = append(files, file{ProfileFile, profile, public})
+	}
+	return writeFiles(c.Issued(id.Name), files...)
+}
+
+const profileText = `# The profile of %s, of %s. Name it with --profile or KESTREL_PROFILE.
+# Relative paths start from this file's folder.
+key = %q
+genesis = %q
+root = %q
+certificate = %q
+%s
+# Nodes to try first. One that answers is enough: it tells of the others.
+addresses = %s
+`
+
+func (c *Consortium) profile(id enrol.Identity) ([]byte, error) {
+	holders, err := c.holders()
+	if err != nil {
+		return nil, err
+	}
+	var near, far []string
+	for _, h := range holders {
+		switch {
+		case !h.Node:
+		case h.Hospital == id.Hospital:
+			near = append(near, h.request.Node.ClientAddress)
+		default:
+			far = append(far, h.request.Node.ClientAddress)
+		}
+	}
+	addresses, err := config.Value(slices.Concat(near, far))
+	var enrolment string
+	if id.Operator {
+		enrolment = fmt.Sprintf("enrolment = %q\n", enrolmentFile)
+	}
+	return fmt.Appendf(nil, profileText, id.Name, id.Hospital, keyFile, GenesisFile, rootFile, certificateFile, enrolment, addresses), err
+}

@@ -1,0 +1,107 @@
+// Package setup makes the folders that a cluster runs from: the consortium's,
+// and one for each node and each client.
+//
+// Private keys stay in the folders where they are made. Only a request travels to
+// the consortium, and only the files of one issued folder travel back.
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/storage/store"
+)
+
+// The files of a node's or a client's folder.
+const (
+	RequestFile = "request.json"
+	ConfigFile  = "node.toml"
+	ProfileFile = "profile.toml"
+	GenesisFile = "genesis.json"
+
+	keyFile         = "key.pem"
+	rootFile        = "root.pem"
+	certificateFile = "certificate.pem"
+	enrolmentFile   = "enrolment.json"
+)
+
+// ErrInput marks errors that are cured by asking for something else.
+var ErrInput = errors.New("bad input")
+
+type inputError struct{ error }
+
+func (inputError) Is(target error) bool { return target == ErrInput }
+
+func inputf(format string, args ...any) error { return inputError{fmt.Errorf(format, args...)} }
+
+// InitNode makes a node's key, data folder, configuration file and request.
+func InitNode(dir, name string, settings *config.File) error {
+	dataDir := config.Resolve(dir, settings.DataDir)
+	if config.Inside(dataDir, dir) {
+		return inputf("the data folder %s would hold the node's key: give the data a folder of its own", dataDir)
+	}
+	if err := settings.Check(); err != nil {
+		return inputError{err}
+	}
+	key, life := enrol.NewKey(), enrol.NewLife()
+	request, err := enrol.NewRequest(name, key,
+		&enrol.NodeRequest{Life: life, PeerAddress: settings.Peer.Advertise, ClientAddress: settings.Client.Advertise})
+	if err != nil {
+		return inputError{err}
+	}
+	if err := refuseToOverwrite(filepath.Join(dir, keyFile)); err != nil {
+		return err
+	}
+	// The life is on the disk before any request names it.
+	if err := store.Create(dataDir, paxos.NewMemory(life)); err != nil {
+		return err
+	}
+	return writeFiles(dir,
+		file{keyFile, enrol.EncodeKey(key), secret},
+		file{ConfigFile, settings.Encode(), public},
+		jsonFile(RequestFile, request))
+}
+
+// InitClient makes the key and request of a hospital's system or operator.
+func InitClient(dir, name string) error {
+	key := enrol.NewKey()
+	request, err := enrol.NewRequest(name, key, nil)
+	if err != nil {
+		return inputError{err}
+	}
+	if err := refuseToOverwrite(filepath.Join(dir, keyFile)); err != nil {
+		return err
+	}
+	return writeFiles(dir, file{keyFile, enrol.EncodeKey(key), secret}, jsonFile(RequestFile, request))
+}
+
+// ReadRequest reads and checks a request.
+func ReadRequest(path string) (*enrol.Request, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	request, err := enrol.ParseRequest(data)
+	if err != nil {
+		return nil, inputf("%s: %w", path, err)
+	}
+	return request, nil
+}
+
+func refuseToOverwrite(keyPath string) error {
+	_, err := os.Lstat(keyPath)
+	switch {
+	case err == nil:
+		return inputf("%s already exists, and a key is never overwritten: choose another folder", keyPath)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	default:
+		return err
+	}
+}
