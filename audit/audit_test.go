@@ -181,7 +181,7 @@ func TestCertificateCommitsNoParentThatAReaderWouldRefuse(t *testing.T) {
 // recovered goes on from l's last block, with new seats.
 func recovered(l *ledgertest.Log, proof *ledger.Proof) *ledgertest.Log {
 	l = l.Fork()
-	seat := ledger.Seat{Node: l.Seat(2).Node, Life: 2}
+	seat := ledger.Seat{Node: l.Seat(2).Node, Incarnation: 2}
 	l.Open(l.ByRecovery(proof, seat, ledger.Group{seat}, ledger.Group{seat}))
 	l.Append("after")
 	return l

@@ -21,7 +21,7 @@ const (
 	vouchEvery     = 200 * time.Millisecond
 )
 
-// A Swap gives every part of the node named Old to the one named New.
+// A Swap gives every role of the node named Old to the one named New.
 type Swap struct{ Old, New string }
 
 // Progress says how far a replacement has got. The times count from the
@@ -45,7 +45,7 @@ func (c *Client) Replace(ctx context.Context, swaps []Swap, report func(Progress
 		r.request.Swaps, named = append(r.request.Swaps, &api.Swap{Old: s.Old, New: s.New}), append(named, s.Old+"="+s.New)
 	}
 	var err error
-	if r.request.Warrant, err = c.warrant(ctx, ledger.Replacing(named...)); err != nil {
+	if r.request.AdminRequest, err = c.adminRequest(ctx, ledger.Replacing(named...)); err != nil {
 		return Progress{}, err
 	}
 	go r.watchCopies(ctx, swaps)
@@ -139,11 +139,11 @@ func (r *replacement) watch(ctx context.Context, via link) error {
 }
 
 // Cancel gives a node that is being replaced, and is not yet released, its
-// parts back. It needs an operator's credentials.
+// roles back. It needs an operator's credentials.
 func (c *Client) Cancel(ctx context.Context, name string) error {
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	warrant, err := c.warrant(ctx, ledger.Cancelling(name))
+	adminRequest, err := c.adminRequest(ctx, ledger.Cancelling(name))
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func (c *Client) Cancel(ctx context.Context, name string) error {
 	if via.err != nil {
 		return via.err
 	}
-	_, err = via.node.link().admin.Cancel(ctx, &api.CancelRequest{Node: name, Warrant: warrant})
+	_, err = via.node.link().admin.Cancel(ctx, &api.CancelRequest{Node: name, AdminRequest: adminRequest})
 	if err = callError(err); err == nil || final(err) {
 		return err
 	}
@@ -187,14 +187,14 @@ func (c *Client) Vouch(ctx context.Context, name string) (vouched bool, _ error)
 		if err == nil && views[0].value.GetFresh() {
 			// Only the leader hears every node, so another's view cannot say that a silent one is down.
 			partial := !leads(views[0].value) && c.options.Node == ""
-			awaited := slices.ContainsFunc(views, func(v view) bool { return len(c.vouchesFor(member.GetKey(), v.value.GetBid())) > 0 })
+			awaited := slices.ContainsFunc(views, func(v view) bool { return len(c.vouchesFor(member.GetKey(), v.value.GetCampaign())) > 0 })
 			if !awaited && !needsVouch(views[0].value, name, vouched || partial) {
 				return vouched, nil
 			}
 			why = fmt.Errorf("the log is going on, but %s still waits for its seat", name)
 		}
 		for _, v := range views {
-			for _, vouch := range c.vouchesFor(member.GetKey(), v.value.GetBid()) {
+			for _, vouch := range c.vouchesFor(member.GetKey(), v.value.GetCampaign()) {
 				_, err := v.node.link().admin.Vouch(ctx, &api.VouchRequest{Vouch: ledger.Marshal(&vouch)})
 				if err = callError(err); errors.Is(err, ErrDenied) {
 					return vouched, err
@@ -221,11 +221,11 @@ func needsVouch(fresh *api.StatusResponse, name string, vouched bool) bool {
 }
 
 // vouchesFor signs a vouch for each of a node's seats that a candidate waits on.
-func (c *Client) vouchesFor(key []byte, bid *api.Bid) []ledger.Vouch {
+func (c *Client) vouchesFor(key []byte, campaign *api.Campaign) []ledger.Vouch {
 	var vouches []ledger.Vouch
-	for _, recalled := range bid.GetRecalled() {
+	for _, recalled := range campaign.GetRecalled() {
 		v := ledger.Vouch{Operator: *c.credentials.Enrolment}
-		err := errors.Join(ledger.Unmarshal(bid.GetRound(), &v.Round), ledger.Unmarshal(recalled.GetSeat(), &v.Seat))
+		err := errors.Join(ledger.Unmarshal(campaign.GetRound(), &v.Round), ledger.Unmarshal(recalled.GetSeat(), &v.Seat))
 		if err == nil && slices.Equal(v.Seat.Node[:], key) {
 			vouches = append(vouches, v.Sign(c.verifier.lineage.ID(), c.credentials.PrivateKey))
 		}

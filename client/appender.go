@@ -18,13 +18,13 @@ const (
 	tickEvery    = 20 * time.Millisecond
 	usualAnswers = 16
 
-	// The appender's patience is how long it goes without progress before it looks for
+	// The appender's timeout is how long it goes without progress before it looks for
 	// another gateway. Moving means resending, which could swamp a thin link or an
-	// overloaded cluster. So the patience doubles with each such move, is at least twice
+	// overloaded cluster. So the timeout doubles with each such move, is at least twice
 	// what the last answer took, and shrinks again only while there is progress. It can
 	// start short, because nothing is resent unless another gateway answers before this one.
-	minPatience = 60 * time.Millisecond
-	maxPatience = 8 * time.Second
+	minTimeout = 60 * time.Millisecond
+	maxTimeout = 8 * time.Second
 )
 
 var errNoQuorum = errors.New("the cluster may be short of a quorum: see its status")
@@ -49,11 +49,11 @@ type appender struct {
 	// Only run uses the rest.
 	move       *move
 	ready      []*pending // results to hand over
-	patience   time.Duration
+	timeout    time.Duration
 	progressed bool      // an oldest entry has been answered since the last tick
 	progressAt time.Time // the last tick with progress, or with nothing waiting
 	trouble    error     // why the last stream ended
-	rivalry    rivalry
+	hedger     hedger
 }
 
 // A move is the search for the next gateway. The present stream, if there is
@@ -66,7 +66,7 @@ type move struct {
 
 func newAppender(c *Client) *appender {
 	return &appender{
-		client: c, room: semaphore.NewWeighted(MaxInFlightBytes), patience: minPatience,
+		client: c, room: semaphore.NewWeighted(MaxInFlightBytes), timeout: minTimeout,
 		wanted: make(chan struct{}, 1), reconsider: make(chan struct{}, 1),
 	}
 }
@@ -146,13 +146,13 @@ func (a *appender) seek(suits filter, cause error) {
 	ctx, cancel := context.WithCancel(a.client.ctx)
 	m := &move{found: make(chan answer[*stream], 1), cancel: cancel, cause: cause}
 	a.move = m
-	hedge := a.rivalry.hedge()
+	hedge := a.hedger.hedge()
 	find := func(ctx context.Context) answer[*stream] {
 		takes := func(n *node) bool { return a.client.nodes.takesAppends(n) && suits(n) }
 		return pickBy(ctx, a.client.nodes, a.client.nodes.bestGateways, hedge, takes, a.client.openStream)
 	}
 	if errors.Is(cause, errSlow) {
-		find = a.client.racing(a.stream.node, find)
+		find = a.client.hedging(a.stream.node, find)
 	}
 	go func() { m.found <- find(ctx) }()
 }
@@ -170,14 +170,14 @@ func (a *appender) onFound(next answer[*stream]) error {
 	}
 	if next.err != nil && errors.Is(a.move.cause, errSlow) {
 		a.endMove()
-		a.onMembers() // they may have changed during the race
+		a.onMembers() // they may have changed during the hedge
 		return nil
 	} else if next.err != nil {
 		return next.err
 	}
 	if a.move.cause != nil {
 		a.trouble = a.client.nodes.blame(a.stream.node, a.move.cause)
-		a.patience = min(2*a.patience, maxPatience)
+		a.timeout = min(2*a.timeout, maxTimeout)
 	}
 	s := next.value
 	s.close, s.since, a.move = a.move.cancel, time.Now(), nil
@@ -283,9 +283,9 @@ func (a *appender) settle(w *Writer) (err error) {
 func (a *appender) trim() {
 	if len(a.sent) > 0 && a.sent[0].answered {
 		took := time.Since(a.sent[0].sentAt)
-		a.patience = min(max(a.patience, 2*took), maxPatience)
+		a.timeout = min(max(a.timeout, 2*took), maxTimeout)
 		a.usualWait += (took - a.usualWait) / usualAnswers
-		a.rivalry.note(took)
+		a.hedger.note(took)
 	}
 	for len(a.sent) > 0 && a.sent[0].answered {
 		a.sent[0], a.sent = nil, a.sent[1:]
@@ -308,7 +308,7 @@ func (a *appender) onMembers() {
 		return
 	}
 	nodes, present := a.client.nodes, a.stream.node
-	if m := present.view.Load(); m.GetVoting() && !hasPart(m) {
+	if m := present.view.Load(); m.GetVoting() && !hasRole(m) {
 		return // it is a leaver, but its newcomer is still catching up
 	}
 	better := func(n *node) bool { return nodes.rank(n) < nodes.rank(present) && !n.shunned() }
@@ -325,21 +325,21 @@ func (a *appender) onTick() {
 		oldest = time.Since(a.sent[0].sentAt)
 	}
 	a.mu.Unlock()
-	if a.stream != nil && a.move == nil && time.Since(a.stream.since) > stayFor && a.rivalry.due(oldest) {
+	if a.stream != nil && a.move == nil && time.Since(a.stream.since) > stayFor && a.hedger.due(oldest) {
 		a.challenge()
 	}
 	if a.progressed || idle {
 		a.progressed, a.progressAt, a.trouble = false, time.Now(), nil
-		a.patience = max(minPatience, a.patience-a.patience/16)
+		a.timeout = max(minTimeout, a.timeout-a.timeout/16)
 		return
 	}
-	waited, timeout := time.Since(a.progressAt), a.client.options.Timeout
+	waited, limit := time.Since(a.progressAt), a.client.options.Timeout
 	switch {
-	case timeout > 0 && waited > timeout:
-		a.giveUp(noting(stalled(timeout), cmp.Or(a.trouble, errNoQuorum)))
+	case limit > 0 && waited > limit:
+		a.giveUp(noting(stalled(limit), cmp.Or(a.trouble, errNoQuorum)))
 		a.progressAt = time.Now()
 	case a.stream == nil || a.move != nil && errors.Is(a.move.cause, errSilent):
-	case min(waited, time.Since(a.stream.since)) > a.patience:
+	case min(waited, time.Since(a.stream.since)) > a.timeout:
 		_ = a.client.nodes.blame(a.stream.node, errSilent)
 		a.endMove()
 		a.seek(anyNode, errSilent)

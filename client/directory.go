@@ -134,7 +134,7 @@ func (d *directory) claim(m *api.Member) int {
 		return 0
 	case m.GetName() == d.client.options.Node:
 		return 3
-	case hasPart(m), m.GetHospital() == d.client.credentials.Hospital:
+	case hasRole(m), m.GetHospital() == d.client.credentials.Hospital:
 		return 2
 	}
 	return 1
@@ -172,8 +172,8 @@ func memberNamed(members []*api.Member, name string) *api.Member {
 }
 
 func released(m *api.Member) bool { return m.GetStanding() == api.Standing_STANDING_RELEASED }
-func hasPart(m *api.Member) bool  { return m.GetAcceptor() || m.GetMatchmaker() }
-func holdsLog(m *api.Member) bool { return hasPart(m) || m.GetReplica() }
+func hasRole(m *api.Member) bool  { return m.GetAcceptor() || m.GetMatchmaker() }
+func holdsLog(m *api.Member) bool { return hasRole(m) || m.GetReplica() }
 
 func (d *directory) rank(n *node) rank {
 	switch m := n.view.Load(); {
@@ -256,7 +256,7 @@ func (d *directory) following(n *node) bool { return d.rank(n) <= rankServing }
 // takesAppends leaves out the nodes that would need a delegation, and would not be given one.
 func (d *directory) takesAppends(n *node) bool {
 	m := n.view.Load()
-	return d.client.options.Node != "" || hasPart(m) || m.GetStanding() != api.Standing_STANDING_SERVING ||
+	return d.client.options.Node != "" || hasRole(m) || m.GetStanding() != api.Standing_STANDING_SERVING ||
 		m.GetHospital() == d.client.credentials.Hospital
 }
 

@@ -49,20 +49,20 @@ type Status struct {
 
 // A Member is a node that the log has admitted.
 type Member struct {
-	Name        string `json:"name"`
-	Hospital    string `json:"hospital"`
-	Site        string `json:"site,omitempty"`
-	Address     string `json:"address"`
-	Replica     bool   `json:"replica"`
-	GatewayOnly bool   `json:"gateway_only"`
-	Barred      bool   `json:"barred"`              // its key is revoked or convicted
-	Standing    string `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
-	Successor   string `json:"successor,omitempty"` // who took over its parts
-	Pulse       *Pulse `json:"pulse,omitempty"`     // nil if the node that answered does not hear from it
+	Name        string     `json:"name"`
+	Hospital    string     `json:"hospital"`
+	Site        string     `json:"site,omitempty"`
+	Address     string     `json:"address"`
+	Replica     bool       `json:"replica"`
+	GatewayOnly bool       `json:"gateway_only"`
+	Barred      bool       `json:"barred"`              // its key is revoked or convicted
+	Standing    string     `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
+	Successor   string     `json:"successor,omitempty"` // who took over its roles
+	Heartbeat   *Heartbeat `json:"heartbeat,omitempty"` // nil if the node that answered does not hear from it
 }
 
-// A Pulse is what a member last said of itself.
-type Pulse struct {
+// A Heartbeat is what a member last said of itself.
+type Heartbeat struct {
 	Alive   bool   `json:"alive"`
 	Current bool   `json:"current"` // it has not restarted since it got its seats
 	Lag     uint64 `json:"lag"`     // in blocks
@@ -97,7 +97,7 @@ func askStatus(ctx context.Context, n *node) (*api.StatusResponse, error) {
 func (c *Client) views(ctx context.Context) ([]view, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodes := c.nodes.best(func(n *node) bool { return hasPart(n.view.Load()) || c.nodes.rank(n) == rankLeaving })
+	nodes := c.nodes.best(func(n *node) bool { return hasRole(n.view.Load()) || c.nodes.rank(n) == rankLeaving })
 	answers := make(chan view, len(nodes)+1)
 	for _, n := range nodes {
 		go func() {
@@ -139,7 +139,7 @@ func leads(s *api.StatusResponse) bool { return s.GetLeader() == s.GetNode() }
 // merit lists what makes one view better than another, the weightiest first.
 func merit(s *api.StatusResponse) []uint64 {
 	score := map[bool]uint64{true: 1}
-	return []uint64{score[s.GetFresh()], score[s.GetFork()], score[s.GetBid() != nil], score[leads(s)], s.GetHeight(), uint64(len(s.GetProblems()))}
+	return []uint64{score[s.GetFresh()], score[s.GetFork()], score[s.GetCampaign() != nil], score[leads(s)], s.GetHeight(), uint64(len(s.GetProblems()))}
 }
 
 func newStatus(s *api.StatusResponse) *Status {
@@ -151,13 +151,13 @@ func newStatus(s *api.StatusResponse) *Status {
 		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
 		SilentReplicas: list(s.GetSilentReplicas()),
 	}
-	// Pulses are gathered now and then, so lags count from the highest of them.
-	pulses, top := map[string]*Pulse{s.GetNode(): {Alive: true, Current: true}}, uint64(0)
+	// Heartbeats are gathered now and then, so lags count from the highest of them.
+	heartbeats, top := map[string]*Heartbeat{s.GetNode(): {Alive: true, Current: true}}, uint64(0)
 	for _, p := range s.GetPeers() {
 		top = max(top, min(p.GetCommitted(), s.GetHeight()))
 	}
 	for _, p := range s.GetPeers() {
-		pulses[p.GetName()] = &Pulse{
+		heartbeats[p.GetName()] = &Heartbeat{
 			Alive: p.GetAlive(), Current: p.GetCurrent(), Lag: top - min(top, p.GetCommitted()),
 			HoldsFrom: p.GetHoldsFrom(), HoldsThrough: p.GetHoldsThrough(), Whole: p.GetWhole(),
 		}
@@ -167,12 +167,12 @@ func newStatus(s *api.StatusResponse) *Status {
 			Name: m.GetName(), Hospital: m.GetHospital(), Address: m.GetClientAddress(), Replica: m.GetReplica(), Barred: m.GetBarred(),
 			Site: m.GetSite(), GatewayOnly: m.GetGatewayOnly(),
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
-			Successor: m.GetSuccessor(), Pulse: pulses[m.GetName()],
+			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
 		})
 	}
 	if s.Tolerates != nil {
 		status.Tolerates = int(s.GetTolerates())
 	}
-	status.Advice = advise(status, s.GetBid())
+	status.Advice = advise(status, s.GetCampaign())
 	return status
 }

@@ -119,7 +119,7 @@ func TestWriterLeavesAGatewayThatOnlyLags(t *testing.T) {
 	f, payloads := newFakeCluster(t, 2), orders(2000)
 	f.do(func() {
 		f.nodes[0].lags = true
-		f.nodes[1].member.Hospital = f.nodes[0].member.GetHospital() // a rival must be as good to use
+		f.nodes[1].member.Hospital = f.nodes[0].member.GetHospital() // another gateway must be as good to use
 	})
 	c := f.dial(client.Options{})
 	f.wantReceipts(c, send(t, resume(t, c, "w", 1), payloads...)(), 0, payloads)

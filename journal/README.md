@@ -2,7 +2,7 @@
 
 Each page gives a problem, the options, what was measured and what only reasoned about, and the wrong guesses.
 A page tells of the time when it was written. For how things are now, start with [the architecture](../docs/architecture.md).
-The pages assume that, and use the words of [the glossary](../docs/glossary.md).
+The pages assume that, and use the words of [the glossary](../docs/glossary.md), or [older names](#old-names) for them.
 
 ## Consensus
 
@@ -54,3 +54,40 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md).
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
+
+## Old names
+
+Older pages keep the words of their time. The code and the other documents now use the usual words of the field.
+
+| Then | Now |
+|---|---|
+| audience | learners |
+| beacon | head gossip |
+| bid | campaign |
+| canvass | pre-vote |
+| card | node info |
+| conduit | proxy |
+| deed | command |
+| door | connection limiter |
+| glance | probe |
+| guide | primary parent |
+| handover | leadership transfer |
+| life | incarnation |
+| lobby | pending handshakes (package `handshake`) |
+| memory (the core's) | hard state |
+| owed | prior (configuration) |
+| parcel | response |
+| part (a member's) | role |
+| patience | timeout, or backoff |
+| pool | mempool |
+| pulse | heartbeat |
+| race, rival (in the client) | hedge |
+| roster | membership |
+| settle (`settle.go`) | Phase 1 (`phase1.go`) |
+| skip | install a snapshot |
+| spread | dissemination |
+| steward | reconciler |
+| throttle | congestion window |
+| volume | archive object |
+| warrant | admin request |
+| watch | fork detector (package `forkdetector`) |

@@ -67,23 +67,23 @@ func (c *Charter) Since() Round {
 	return c.Base.Round
 }
 
-// Owed lists the bookings that must be settled: that of the base's own charter, which the
+// Prior lists the bookings that must be settled: that of the base's own charter, which the
 // caller supplies, and every one that the matchmakers list from Since up.
-func (c *Charter) Owed(base *Charter) []Booking {
-	var owed []Booking
+func (c *Charter) Prior(base *Charter) []Booking {
+	var prior []Booking
 	if c.Base.Height > 0 && c.Recovery == nil {
-		owed = append(owed, base.Booking())
+		prior = append(prior, base.Booking())
 	}
 	for _, q := range c.Lists() {
 		for _, s := range q.Statements {
 			for _, b := range s.Listed {
-				if !b.Round.Less(c.Since()) && !slices.Contains(owed, b) {
-					owed = append(owed, b)
+				if !b.Round.Less(c.Since()) && !slices.Contains(prior, b) {
+					prior = append(prior, b)
 				}
 			}
 		}
 	}
-	return owed
+	return prior
 }
 
 func (c *Charter) Code(codec *Codec) {
@@ -168,7 +168,7 @@ func (l *Lineage) checkLists(c *Charter, first Group) error {
 	return nil
 }
 
-// checkSettled requires that no owed round can commit anything above the base (C5).
+// checkSettled requires that no prior round can commit anything above the base (C5).
 func (l *Lineage) checkSettled(c, base *Charter) error {
 	baseTip := c.Base.Tip()
 	settles := func(s *Statement, kind Kind) bool {
@@ -194,7 +194,7 @@ func (l *Lineage) checkSettled(c, base *Charter) error {
 		}
 		yielded[y.By] = true
 	}
-	for _, b := range c.Owed(base) {
+	for _, b := range c.Prior(base) {
 		if !promised[b.Acceptors] && !yielded[b.Round.Leader] {
 			return fmt.Errorf("round %v is not settled", b.Round)
 		}

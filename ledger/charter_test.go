@@ -48,7 +48,7 @@ func byStops(l *ledgertest.Log) *ledger.Charter {
 func byRecovery(l *ledgertest.Log) *ledger.Charter {
 	var seats []ledger.Seat
 	for _, n := range l.Nodes[2:] {
-		seats = append(seats, ledger.Seat{Node: n.Seat.Node, Life: 2})
+		seats = append(seats, ledger.Seat{Node: n.Seat.Node, Incarnation: 2})
 	}
 	return l.ByRecovery(doubleVote(l), seats[0], ledger.NewGroup(seats...), ledger.NewGroup(seats...))
 }
@@ -71,7 +71,7 @@ func (d draft) recovery(alter func(*ledger.Recovery)) {
 
 // rival is a booking just below the draft's, of another leader and other acceptors.
 func (d draft) rival(generation ledger.Generation) ledger.Booking {
-	round := ledger.Round{Generation: generation, Number: d.c.Round.Number - 1, Leader: ledger.Seat{Node: d.Seat(0).Node, Life: 9}}
+	round := ledger.Round{Generation: generation, Number: d.c.Round.Number - 1, Leader: ledger.Seat{Node: d.Seat(0).Node, Incarnation: 9}}
 	return ledger.Booking{Round: round, Acceptors: d.Group(3, 4).Hash()}
 }
 
@@ -100,7 +100,7 @@ type charterRule struct {
 var quorumRules = []charterRule{
 	{"too-few", "no quorum", byPromises, func(d draft) { d.Answer(&d.c.Promises[0], 0, d.Seat(0)) }},
 	{"outsider", "not in the group", byPromises, func(d draft) { d.Answer(&d.c.Promises[0], 0, d.Seat(0), d.Seat(1), d.Seat(3)) }},
-	{"other-life", "not in the group", byPromises, func(d draft) { d.promise(func(s *ledger.Statement) { s.By.Life++ }) }},
+	{"other-life", "not in the group", byPromises, func(d draft) { d.promise(func(s *ledger.Statement) { s.By.Incarnation++ }) }},
 	{"repeat", "counted twice", byPromises, func(d draft) { d.Answer(&d.c.Promises[0], 0, d.Seat(0), d.Seat(1), d.Seat(0)) }},
 	{"spare-bad-signature", "bad signature", byPromises, func(d draft) {
 		d.Answer(&d.c.Promises[0], 0, d.Seat(0), d.Seat(1), d.Seat(2))
@@ -149,7 +149,7 @@ var baseRules = []charterRule{
 	}, func(draft) {}},
 	{"acceptors-below-policy", "want 2 to", func(l *ledgertest.Log) *ledger.Charter { return l.ByPromises(l.Seat(1), l.Group(1)) }, func(draft) {}},
 	{"acceptors-repeat-a-node", "repeats node", func(l *ledgertest.Log) *ledger.Charter {
-		return l.ByPromises(l.Seat(1), ledger.Group{l.Seat(1), {Node: l.Seat(1).Node, Life: 2}})
+		return l.ByPromises(l.Seat(1), ledger.Group{l.Seat(1), {Node: l.Seat(1).Node, Incarnation: 2}})
 	}, func(draft) {}},
 	{"matchmakers-below-policy", "want 2 to", func(l *ledgertest.Log) *ledger.Charter {
 		return l.ByStops(l.Seat(1), l.Group(1, 2), l.Group(1))
@@ -209,7 +209,7 @@ var settlingRules = []charterRule{
 	{"yield-above-base", "the yield", byYield, func(d draft) { d.yield(func(s *ledger.Statement) { s.Tip.Height++ }) }},
 	{"yield-recalled", "the yield", byYield, func(d draft) { d.yield(func(s *ledger.Statement) { s.Recalled = true }) }},
 	{"yield-of-other-kind", "the yield", byYield, func(d draft) { d.yield(func(s *ledger.Statement) { s.Kind = ledger.KindPromise }) }},
-	{"yield-of-other-life", "not settled", byYield, func(d draft) { d.yield(func(s *ledger.Statement) { s.By.Life++ }) }},
+	{"yield-of-other-life", "not settled", byYield, func(d draft) { d.yield(func(s *ledger.Statement) { s.By.Incarnation++ }) }},
 	{"yield-forged", "bad signature", byYield, func(d draft) { d.c.Yields[0].Signature[0] ^= 1 }},
 }
 

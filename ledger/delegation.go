@@ -3,7 +3,7 @@ package ledger
 import "crypto/ed25519"
 
 // A Delegation is a client's word that one node may pass its appends on, for a while.
-// Without one, a node that has no part can write only as its own hospital.
+// Without one, a node that has no role can write only as its own hospital.
 type Delegation struct {
 	Until     uint64 // in seconds since 1970
 	Signature Signature

@@ -21,6 +21,6 @@
 //	charter.go, lineage.go, receipt.go      the proof that something is in the log
 //	offence.go, excerpt.go, proof.go        the proof that someone lied
 //	verdict.go, json.go                     the files that people pass around
-//	warrant.go, recovery.go                 what an operator and the root key may decree
+//	adminrequest.go, recovery.go                 what an operator and the root key may decree
 //	delegation.go                           how a client lets a node pass its appends on
 package ledger

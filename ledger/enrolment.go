@@ -8,7 +8,7 @@ import (
 // A Role is what an enrolled key may sign.
 type Role string
 
-// Nodes sign statements. Operators sign vouches and warrants.
+// Nodes sign statements. Operators sign vouches and admin requests.
 const (
 	RoleNode     Role = "node"
 	RoleOperator Role = "operator"

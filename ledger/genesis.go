@@ -22,12 +22,12 @@ type Policy struct {
 
 // A Founder is one of the first members.
 type Founder struct {
-	Enrolment     Enrolment `json:"enrolment"`
-	Life          Life      `json:"life,string"` // drawn when the node was set up
-	Acceptor      bool      `json:"acceptor"`
-	Matchmaker    bool      `json:"matchmaker"`
-	PeerAddress   string    `json:"peer_address"`
-	ClientAddress string    `json:"client_address"`
+	Enrolment     Enrolment   `json:"enrolment"`
+	Incarnation   Incarnation `json:"life,string"` // drawn when the node was set up
+	Acceptor      bool        `json:"acceptor"`
+	Matchmaker    bool        `json:"matchmaker"`
+	PeerAddress   string      `json:"peer_address"`
+	ClientAddress string      `json:"client_address"`
 }
 
 // ParseGenesis reads and checks the JSON form of a genesis.
@@ -49,7 +49,7 @@ func (g *Genesis) ID() Hash { return digest(kindGenesis, g) }
 // Groups returns the first acceptors and matchmakers.
 func (g *Genesis) Groups() (acceptors, matchmakers Group) {
 	for _, f := range g.Founders {
-		seat := Seat{f.Enrolment.Key, f.Life}
+		seat := Seat{f.Enrolment.Key, f.Incarnation}
 		if f.Acceptor {
 			acceptors = append(acceptors, seat)
 		}
@@ -87,7 +87,7 @@ func (g *Genesis) Code(c *Codec) {
 	Byte(c, &g.Policy.Margin)
 	Each(c, &g.Founders, func(f *Founder) {
 		f.Enrolment.Code(c)
-		Uint64(c, &f.Life)
+		Uint64(c, &f.Incarnation)
 		c.Bool(&f.Acceptor)
 		c.Bool(&f.Matchmaker)
 		c.String(&f.PeerAddress)

@@ -6,26 +6,26 @@ import (
 	"slices"
 )
 
-// A Life is a random number that a node draws when it is set up and at every start.
-type Life uint64
+// An Incarnation is a random number that a node draws when it is set up and at every start.
+type Incarnation uint64
 
-// A Seat is one life of one node. Votes are cast by seats, not nodes, because a
+// A Seat is one incarnation of one node. Votes are cast by seats, not nodes, because a
 // process cannot tell that its disk is last week's backup.
 type Seat struct {
-	Node Key
-	Life Life
+	Node        Key
+	Incarnation Incarnation
 }
 
-// Compare orders seats by node, then life.
+// Compare orders seats by node, then incarnation.
 func (s Seat) Compare(o Seat) int {
-	return cmp.Or(s.Node.Compare(o.Node), cmp.Compare(s.Life, o.Life))
+	return cmp.Or(s.Node.Compare(o.Node), cmp.Compare(s.Incarnation, o.Incarnation))
 }
 
-func (s Seat) String() string { return fmt.Sprintf("%v/%04x", s.Node, uint16(s.Life)) }
+func (s Seat) String() string { return fmt.Sprintf("%v/%04x", s.Node, uint16(s.Incarnation)) }
 
 func (s *Seat) Code(c *Codec) {
 	s.Node.Code(c)
-	Uint64(c, &s.Life)
+	Uint64(c, &s.Incarnation)
 }
 
 // MaxGroupSeats bounds a group, and with it the size of every quorum.

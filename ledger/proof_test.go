@@ -158,7 +158,7 @@ func (c court) framingCases() (cases []proofCase) {
 	add("statement-forged", "bad signature", func(p *ledger.Proof) { p.Pair[1].Tip.Hash[0] = 3 })
 	add("needless-gap", honest, func(p *ledger.Proof) { p.Gap = &ledger.Gap{} })
 	add("two-lives", honest, func(p *ledger.Proof) {
-		p.Pair[1].Statement = c.Sign(ledger.Seat{Node: c.Seat(1).Node, Life: 2}, p.Pair[1].Statement)
+		p.Pair[1].Statement = c.Sign(ledger.Seat{Node: c.Seat(1).Node, Incarnation: 2}, p.Pair[1].Statement)
 	})
 	add("two-logs", "bad signature", func(p *ledger.Proof) { p.Pair[1].Statement = p.Pair[1].Sign(ledger.Hash{1}, c.Nodes[1].Private) })
 

@@ -26,11 +26,11 @@ const (
 	KindStop     Kind = 6
 	KindReady    Kind = 7
 
-	kindEnrolment  Kind = 16
-	kindVouch      Kind = 17
-	kindRecovery   Kind = 18
-	kindWarrant    Kind = 19
-	kindDelegation Kind = 20
+	kindEnrolment    Kind = 16
+	kindVouch        Kind = 17
+	kindRecovery     Kind = 18
+	kindAdminRequest Kind = 19
+	kindDelegation   Kind = 20
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

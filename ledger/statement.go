@@ -18,7 +18,7 @@ import (
 type Statement struct {
 	Kind     Kind
 	By       Seat
-	Recalled bool // signed by a later life of the node, from a disk that may be old
+	Recalled bool // signed by a later incarnation of the node, from a disk that may be old
 
 	Header *Header
 	Tip    Tip

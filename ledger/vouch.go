@@ -26,7 +26,7 @@ func vouched(vouches []Vouch, seat Seat) bool {
 }
 
 // covers reports whether s is by the seat that is vouched for, and could be one of its
-// answers to the bid for the vouch's round.
+// answers to the campaign for the vouch's round.
 func (v *Vouch) covers(s *Statement) bool {
 	if s.Kind == KindStop {
 		return s.By == v.Seat && s.Round.Generation < v.Round.Generation

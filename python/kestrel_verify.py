@@ -130,7 +130,7 @@ Bool = Type(read_bool, U8.write)
 Hash, Key, Signature = fixed(32), fixed(32), fixed(64)
 String, Bytes = prefixed(U8), prefixed(U32)
 
-Seat = struct("Seat", node=Key, life=U64)
+Seat = struct("Seat", node=Key, incarnation=U64)
 Group = list_of(Seat)
 Round = struct("Round", generation=U64, number=U64, leader=Seat)
 Booking = struct("Booking", round=Round, acceptors=Hash)
@@ -611,7 +611,7 @@ class Verifier:
         require(all(claim.floor <= since for claim in claims), "C4: a floor is too high")
         return [booking for claim in claims for booking in claim.listed if booking.round >= since]
 
-    def _settling(self, charter, owed):
+    def _settling(self, charter, prior):
         base = tip_of(charter.base.header)
         for quorum in charter.promises:
             self._quorum(quorum, self.genesis.least_acceptors, charter.vouches)
@@ -625,7 +625,7 @@ class Verifier:
             self._excerpt(excerpt_of(s))
         promised = {group_hash(quorum.of) for quorum in charter.promises}
         yielded = {s.by for s in charter.yields}
-        require(all(b.acceptors in promised or b.round.leader in yielded for b in owed),
+        require(all(b.acceptors in promised or b.round.leader in yielded for b in prior),
                 "C5: a round is not settled")
 
     def _named(self, charter):

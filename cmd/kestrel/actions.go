@@ -22,7 +22,7 @@ func actionsCommand() *cobra.Command {
 			cli.Progress(cmd, "%d earlier actions are only in the log's blocks.", forgotten)
 		}
 		for _, a := range actions {
-			err = cmp.Or(err, cli.Print(cmd, a, "%s  %s: %s", a.Time.Format(time.RFC3339), cmp.Or(a.Operator, "(self-healing)"), a.Deed))
+			err = cmp.Or(err, cli.Print(cmd, a, "%s  %s: %s", a.Time.Format(time.RFC3339), cmp.Or(a.Operator, "(self-healing)"), a.Command))
 		}
 		return err
 	})

@@ -68,7 +68,7 @@ func (f *devFlags) upCommand() *cobra.Command {
 	flags.IntVar(&o.Replicas, "replicas", 0, "how many replicas")
 	flags.Var((*config.Size)(&o.Retain), "retain", "how much of the log each node keeps; without --archive, the rest is discarded for good")
 	flags.StringVar(&o.Archive, "archive", "", "where old entries go, such as file:///PATH")
-	flags.DurationVar(&o.ReplaceAfter, "replace-after", 0, "give a spare the parts of a member that is dead for this long (default never)")
+	flags.DurationVar(&o.ReplaceAfter, "replace-after", 0, "give a spare the roles of a member that is dead for this long (default never)")
 	return cmd
 }
 

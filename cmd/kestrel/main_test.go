@@ -94,7 +94,7 @@ func startCluster(t *testing.T, acceptors, spares int) cluster {
 	return cluster{c, t}
 }
 
-// run runs a client command, with patience enough for a busy machine unless it names its own.
+// run runs a client command, with a timeout long enough for a busy machine unless it names its own.
 func (c cluster) run(stdin, line string) outcome {
 	args := append(strings.Fields(line), "--profile", c.ProfilePath())
 	if !strings.Contains(line, "--timeout") {

@@ -72,13 +72,13 @@ func inMilliseconds(d time.Duration) float64 { return float64(d.Microseconds()) 
 func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel OLD",
-		Short: "Give a member that is being replaced, and is not yet released, its parts back",
+		Short: "Give a member that is being replaced, and is not yet released, its roles back",
 		Args:  cobra.ExactArgs(1),
 	}
 	return withClient(cmd, func(c *client.Client, args []string) error {
 		if err := c.Cancel(cmd.Context(), args[0]); err != nil {
 			return err
 		}
-		return cli.Print(cmd, map[string]string{"cancelled": args[0]}, "%s is getting its parts back. Keep it switched on.", args[0])
+		return cli.Print(cmd, map[string]string{"cancelled": args[0]}, "%s is getting its roles back. Keep it switched on.", args[0])
 	})
 }

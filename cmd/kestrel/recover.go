@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/cluster/forkdetector"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
@@ -32,7 +32,7 @@ Stop every node first. See "A fork" in docs/runbook.md.`,
 			if err != nil {
 				return setupError(err)
 			}
-			verdict, err := readVerdict(cmp.Or(proof, filepath.Join(keep, watch.Folder, watch.ProofFile)))
+			verdict, err := readVerdict(cmp.Or(proof, filepath.Join(keep, forkdetector.Folder, forkdetector.ProofFile)))
 			if err != nil {
 				return err
 			}

@@ -21,7 +21,7 @@ func revokeCommand() *cobra.Command {
 connections too. It cannot be undone: the holder needs a new key and a new name.
 
 Name a member, or give the key's certificate (the consortium keeps each one in
-issued/NAME), or the key in hexadecimal. A revoked node keeps its parts, like a
+issued/NAME), or the key in hexadecimal. A revoked node keeps its roles, like a
 dead one, until it is replaced. An operator's key is refused only once operators
 of two hospitals have revoked it.`,
 		Example: "  kestrel revoke n3\n  kestrel revoke consortium/issued/pharmacy/certificate.pem",

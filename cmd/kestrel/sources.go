@@ -18,7 +18,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/cluster/forkdetector"
 	"example.com/kestrel/internal/storage/archive"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/internal/tools/cli"
@@ -130,7 +130,7 @@ func (s *sources) readPath(path string, named bool) error {
 // readFolder reads a data folder with its alarm, or else everything in any other folder.
 func (s *sources) readFolder(dir string) error {
 	if err := store.ReadEvidence(dir, s.log, s.add); !errors.Is(err, store.ErrNoData) {
-		if alarm := s.readPath(filepath.Join(dir, watch.Folder), false); !errors.Is(alarm, fs.ErrNotExist) {
+		if alarm := s.readPath(filepath.Join(dir, forkdetector.Folder), false); !errors.Is(alarm, fs.ErrNotExist) {
 			return errors.Join(err, alarm)
 		}
 		return err

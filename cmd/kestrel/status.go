@@ -103,9 +103,9 @@ func describeMembers(s *client.Status) string {
 
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tHOSPITAL\tADDRESS\tPARTS\tBLOCKS BEHIND")
+	fmt.Fprintln(table, "NODE\tHOSPITAL\tADDRESS\tROLES\tBLOCKS BEHIND")
 	for _, m := range members[:min(len(members), maxStatusRows)] {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Hospital, m.Address, describeParts(s, m), describeLag(s, m))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Hospital, m.Address, describeRoles(s, m), describeLag(s, m))
 	}
 	_ = table.Flush() // a strings.Builder cannot fail
 	if hidden := max(0, len(members)-maxStatusRows); hidden+released > 0 {
@@ -114,11 +114,11 @@ func describeMembers(s *client.Status) string {
 	return strings.TrimSuffix(text.String(), "\n")
 }
 
-func describeParts(s *client.Status, m client.Member) string {
-	var parts []string
-	add := func(part string, has bool) {
+func describeRoles(s *client.Status, m client.Member) string {
+	var roles []string
+	add := func(role string, has bool) {
 		if has {
-			parts = append(parts, part)
+			roles = append(roles, role)
 		}
 	}
 	add("leader", m.Name == s.Leader)
@@ -129,24 +129,24 @@ func describeParts(s *client.Status, m client.Member) string {
 	add("gateway only", m.GatewayOnly)
 	add("spare", slices.Contains(s.Spares, m.Name))
 	add(m.Standing+" for "+m.Successor, m.Standing != "serving")
-	add("joining", len(parts) == 0)
-	return strings.Join(parts, ", ")
+	add("joining", len(roles) == 0)
+	return strings.Join(roles, ", ")
 }
 
 func describeLag(s *client.Status, m client.Member) string {
 	switch {
 	case slices.Contains(s.SilentReplicas, m.Name):
 		return "NOT FOLLOWING"
-	case m.Pulse == nil && m.Replica && s.Fresh:
+	case m.Heartbeat == nil && m.Replica && s.Fresh:
 		return "following"
-	case m.Pulse == nil:
+	case m.Heartbeat == nil:
 		return "-"
-	case !m.Pulse.Alive:
+	case !m.Heartbeat.Alive:
 		return "DOWN"
 	case slices.Contains(s.Spares, m.Name):
 		return "idle"
-	case !m.Pulse.Current:
-		return fmt.Sprint(m.Pulse.Lag, " (restarted, and cannot vote yet)")
+	case !m.Heartbeat.Current:
+		return fmt.Sprint(m.Heartbeat.Lag, " (restarted, and cannot vote yet)")
 	}
-	return fmt.Sprint(m.Pulse.Lag)
+	return fmt.Sprint(m.Heartbeat.Lag)
 }

@@ -490,11 +490,11 @@ func (UnimplementedLogHandler) Status(context.Context, *StatusRequest) (*StatusR
 
 // AdminClient is a client for the kestrel.v1.Admin service.
 type AdminClient interface {
-	// Replace gives every part of some members to others, in one change, and
+	// Replace gives every role of some members to others, in one change, and
 	// reports progress until the old ones are released. The change goes on if the
 	// stream breaks; repeat the request, to any node, to watch it again.
 	Replace(context.Context, *ReplaceRequest) (*connect.ServerStreamForClient[ReplaceResponse], error)
-	// Cancel gives a member that is not yet released its parts back.
+	// Cancel gives a member that is not yet released its roles back.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.
@@ -602,11 +602,11 @@ func (c *adminClient) Actions(ctx context.Context, req *ActionsRequest) (*Action
 
 // AdminHandler is an implementation of the kestrel.v1.Admin service.
 type AdminHandler interface {
-	// Replace gives every part of some members to others, in one change, and
+	// Replace gives every role of some members to others, in one change, and
 	// reports progress until the old ones are released. The change goes on if the
 	// stream breaks; repeat the request, to any node, to watch it again.
 	Replace(context.Context, *ReplaceRequest, *connect.ServerStream[ReplaceResponse]) error
-	// Cancel gives a member that is not yet released its parts back.
+	// Cancel gives a member that is not yet released its roles back.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.

@@ -53,7 +53,7 @@ const (
 	// Retry elsewhere. This node has left the cluster. The outcome of appends that
 	// it had not answered is unknown. (unavailable, 503)
 	Reason_REASON_RELEASED Reason = 9
-	// Retry elsewhere. This node is another hospital's and has no part, so it takes
+	// Retry elsewhere. This node is another hospital's and has no role, so it takes
 	// appends only with a delegation. (permission_denied, 403)
 	Reason_REASON_UNDELEGATED Reason = 11
 	// Call an operator. This node has proof that the log has forked, and serves no
@@ -1684,12 +1684,12 @@ type Member struct {
 	Key      []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// As host:port.
 	ClientAddress string `protobuf:"bytes,4,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
-	// The parts that it should have. One without any is a spare.
+	// The roles that it should have. One without any is a spare.
 	Acceptor   bool     `protobuf:"varint,5,opt,name=acceptor,proto3" json:"acceptor,omitempty"`
 	Matchmaker bool     `protobuf:"varint,6,opt,name=matchmaker,proto3" json:"matchmaker,omitempty"`
 	Replica    bool     `protobuf:"varint,7,opt,name=replica,proto3" json:"replica,omitempty"`
 	Standing   Standing `protobuf:"varint,8,opt,name=standing,proto3,enum=kestrel.v1.Standing" json:"standing,omitempty"`
-	// The name of the member that took over its parts.
+	// The name of the member that took over its roles.
 	Successor string `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Its key is revoked or convicted. Send it nothing.
 	Barred bool `protobuf:"varint,12,opt,name=barred,proto3" json:"barred,omitempty"`
@@ -1904,7 +1904,7 @@ type StatusResponse struct {
 	// What members last said of themselves. Replicas and gateway-only nodes are left out, and only the leader hears from all the rest.
 	Peers []*Peer `protobuf:"bytes,13,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Set if this node is a candidate that is short of a quorum.
-	Bid *Bid `protobuf:"bytes,14,opt,name=bid,proto3" json:"bid,omitempty"`
+	Campaign *Campaign `protobuf:"bytes,14,opt,name=campaign,proto3" json:"campaign,omitempty"`
 	// An encoded ledger.Commit of one block, which ends at next_position. Empty
 	// if the node has seen no commit since it started.
 	Commit        []byte `protobuf:"bytes,15,opt,name=commit,proto3" json:"commit,omitempty"`
@@ -2061,9 +2061,9 @@ func (x *StatusResponse) GetPeers() []*Peer {
 	return nil
 }
 
-func (x *StatusResponse) GetBid() *Bid {
+func (x *StatusResponse) GetCampaign() *Campaign {
 	if x != nil {
-		return x.Bid
+		return x.Campaign
 	}
 	return nil
 }
@@ -2170,8 +2170,8 @@ func (x *Peer) GetWhole() bool {
 	return false
 }
 
-// A Bid is what an operator needs in order to vouch for a disk.
-type Bid struct {
+// A Campaign is what an operator needs in order to vouch for a disk.
+type Campaign struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded ledger.Round.
 	Round []byte `protobuf:"bytes,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -2181,20 +2181,20 @@ type Bid struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Bid) Reset() {
-	*x = Bid{}
+func (x *Campaign) Reset() {
+	*x = Campaign{}
 	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Bid) String() string {
+func (x *Campaign) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Bid) ProtoMessage() {}
+func (*Campaign) ProtoMessage() {}
 
-func (x *Bid) ProtoReflect() protoreflect.Message {
+func (x *Campaign) ProtoReflect() protoreflect.Message {
 	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2206,19 +2206,19 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Bid.ProtoReflect.Descriptor instead.
-func (*Bid) Descriptor() ([]byte, []int) {
+// Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
+func (*Campaign) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
 }
 
-func (x *Bid) GetRound() []byte {
+func (x *Campaign) GetRound() []byte {
 	if x != nil {
 		return x.Round
 	}
 	return nil
 }
 
-func (x *Bid) GetRecalled() []*Seat {
+func (x *Campaign) GetRecalled() []*Seat {
 	if x != nil {
 		return x.Recalled
 	}
@@ -2281,11 +2281,11 @@ func (x *Seat) GetSeat() []byte {
 type ReplaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Swaps []*Swap                `protobuf:"bytes,1,rep,name=swaps,proto3" json:"swaps,omitempty"`
-	// An encoded ledger.Warrant for these swaps, signed with the caller's key. It
+	// An encoded ledger.AdminRequest for these swaps, signed with the caller's key. It
 	// holds ActionsResponse.next, from before the request was first sent, and is void
 	// if an action from there on concerns one of its nodes. So it serves once, and a
 	// late copy cannot undo a later decision.
-	Warrant       []byte `protobuf:"bytes,2,opt,name=warrant,proto3" json:"warrant,omitempty"`
+	AdminRequest  []byte `protobuf:"bytes,2,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2327,9 +2327,9 @@ func (x *ReplaceRequest) GetSwaps() []*Swap {
 	return nil
 }
 
-func (x *ReplaceRequest) GetWarrant() []byte {
+func (x *ReplaceRequest) GetAdminRequest() []byte {
 	if x != nil {
-		return x.Warrant
+		return x.AdminRequest
 	}
 	return nil
 }
@@ -2464,7 +2464,7 @@ type CancelRequest struct {
 	// The name of the member that is leaving.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// As in ReplaceRequest.
-	Warrant       []byte `protobuf:"bytes,2,opt,name=warrant,proto3" json:"warrant,omitempty"`
+	AdminRequest  []byte `protobuf:"bytes,2,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2506,9 +2506,9 @@ func (x *CancelRequest) GetNode() string {
 	return ""
 }
 
-func (x *CancelRequest) GetWarrant() []byte {
+func (x *CancelRequest) GetAdminRequest() []byte {
 	if x != nil {
-		return x.Warrant
+		return x.AdminRequest
 	}
 	return nil
 }
@@ -2745,7 +2745,7 @@ type Action struct {
 	// Empty if the cluster acted by itself.
 	Operator string `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
 	// What was done, in words.
-	Deed          string `protobuf:"bytes,3,opt,name=deed,proto3" json:"deed,omitempty"`
+	Command       string `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2794,17 +2794,17 @@ func (x *Action) GetOperator() string {
 	return ""
 }
 
-func (x *Action) GetDeed() string {
+func (x *Action) GetCommand() string {
 	if x != nil {
-		return x.Deed
+		return x.Command
 	}
 	return ""
 }
 
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded ledger.Warrant for revoking it, signed with the caller's key.
-	Warrant       []byte `protobuf:"bytes,1,opt,name=warrant,proto3" json:"warrant,omitempty"`
+	// An encoded ledger.AdminRequest for revoking it, signed with the caller's key.
+	AdminRequest  []byte `protobuf:"bytes,1,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
 	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2840,9 +2840,9 @@ func (*RevokeRequest) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
-func (x *RevokeRequest) GetWarrant() []byte {
+func (x *RevokeRequest) GetAdminRequest() []byte {
 	if x != nil {
-		return x.Warrant
+		return x.AdminRequest
 	}
 	return nil
 }
@@ -3013,7 +3013,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04site\x18\x0e \x01(\tR\x04site\x12\x1c\n" +
 	"\tenrolment\x18\x0f \x01(\fR\tenrolment\x12\x16\n" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\"\x0f\n" +
-	"\rStatusRequest\"\xd0\x04\n" +
+	"\rStatusRequest\"\xdf\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -3032,8 +3032,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	" \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\v \x01(\tR\x05round\x12,\n" +
 	"\amembers\x18\f \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12&\n" +
-	"\x05peers\x18\r \x03(\v2\x10.kestrel.v1.PeerR\x05peers\x12!\n" +
-	"\x03bid\x18\x0e \x01(\v2\x0f.kestrel.v1.BidR\x03bid\x12\x16\n" +
+	"\x05peers\x18\r \x03(\v2\x10.kestrel.v1.PeerR\x05peers\x120\n" +
+	"\bcampaign\x18\x0e \x01(\v2\x14.kestrel.v1.CampaignR\bcampaign\x12\x16\n" +
 	"\x06commit\x18\x0f \x01(\fR\x06commitB\f\n" +
 	"\n" +
 	"_tolerates\"\xc2\x01\n" +
@@ -3045,16 +3045,16 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"holds_from\x18\x04 \x01(\x04R\tholdsFrom\x12#\n" +
 	"\rholds_through\x18\x05 \x01(\x04R\fholdsThrough\x12\x18\n" +
 	"\acurrent\x18\x06 \x01(\bR\acurrent\x12\x14\n" +
-	"\x05whole\x18\a \x01(\bR\x05whole\"I\n" +
-	"\x03Bid\x12\x14\n" +
+	"\x05whole\x18\a \x01(\bR\x05whole\"N\n" +
+	"\bCampaign\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12,\n" +
 	"\brecalled\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\brecalled\".\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04seat\x18\x02 \x01(\fR\x04seat\"R\n" +
+	"\x04seat\x18\x02 \x01(\fR\x04seat\"]\n" +
 	"\x0eReplaceRequest\x12&\n" +
-	"\x05swaps\x18\x01 \x03(\v2\x10.kestrel.v1.SwapR\x05swaps\x12\x18\n" +
-	"\awarrant\x18\x02 \x01(\fR\awarrant\"*\n" +
+	"\x05swaps\x18\x01 \x03(\v2\x10.kestrel.v1.SwapR\x05swaps\x12#\n" +
+	"\radmin_request\x18\x02 \x01(\fR\fadminRequest\"*\n" +
 	"\x04Swap\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\tR\x03old\x12\x10\n" +
 	"\x03new\x18\x02 \x01(\tR\x03new\"\x94\x01\n" +
@@ -3064,10 +3064,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vswitched_ms\x18\x03 \x01(\x01R\n" +
 	"switchedMs\x12\x1f\n" +
 	"\vreleased_ms\x18\x04 \x01(\x01R\n" +
-	"releasedMs\"=\n" +
+	"releasedMs\"H\n" +
 	"\rCancelRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\awarrant\x18\x02 \x01(\fR\awarrant\"\x10\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12#\n" +
+	"\radmin_request\x18\x02 \x01(\fR\fadminRequest\"\x10\n" +
 	"\x0eCancelResponse\"$\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05vouch\x18\x01 \x01(\fR\x05vouch\"\x0f\n" +
@@ -3078,13 +3078,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fActionsResponse\x12,\n" +
 	"\aactions\x18\x01 \x03(\v2\x12.kestrel.v1.ActionR\aactions\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\x04R\x04next\"Q\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"W\n" +
 	"\x06Action\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x12\x1a\n" +
-	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +
-	"\x04deed\x18\x03 \x01(\tR\x04deed\";\n" +
-	"\rRevokeRequest\x12\x18\n" +
-	"\awarrant\x18\x01 \x01(\fR\awarrant\x12\x10\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
+	"\acommand\x18\x03 \x01(\tR\acommand\"F\n" +
+	"\rRevokeRequest\x12#\n" +
+	"\radmin_request\x18\x01 \x01(\fR\fadminRequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\",\n" +
 	"\x0eRevokeResponse\x12\x1a\n" +
 	"\bseconded\x18\x01 \x01(\bR\bseconded*\x87\x02\n" +
@@ -3178,7 +3178,7 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*StatusRequest)(nil),        // 27: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),       // 28: kestrel.v1.StatusResponse
 	(*Peer)(nil),                 // 29: kestrel.v1.Peer
-	(*Bid)(nil),                  // 30: kestrel.v1.Bid
+	(*Campaign)(nil),             // 30: kestrel.v1.Campaign
 	(*Seat)(nil),                 // 31: kestrel.v1.Seat
 	(*ReplaceRequest)(nil),       // 32: kestrel.v1.ReplaceRequest
 	(*Swap)(nil),                 // 33: kestrel.v1.Swap
@@ -3204,8 +3204,8 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	1,  // 7: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
 	26, // 8: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
 	29, // 9: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	30, // 10: kestrel.v1.StatusResponse.bid:type_name -> kestrel.v1.Bid
-	31, // 11: kestrel.v1.Bid.recalled:type_name -> kestrel.v1.Seat
+	30, // 10: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	31, // 11: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	33, // 12: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
 	2,  // 13: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
 	41, // 14: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action

@@ -42,11 +42,11 @@ func NewKey() ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed)
 }
 
-// NewLife draws a life for a node.
-func NewLife() ledger.Life {
+// NewIncarnation draws an incarnation for a node.
+func NewIncarnation() ledger.Incarnation {
 	var b [8]byte
 	rand.Read(b[:])
-	return ledger.Life(binary.BigEndian.Uint64(b[:]))
+	return ledger.Incarnation(binary.BigEndian.Uint64(b[:]))
 }
 
 // NewAuthority founds a consortium on a root key.

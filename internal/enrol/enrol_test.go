@@ -132,7 +132,7 @@ func TestCurlCanUseTheFiles(t *testing.T) {
 }
 
 func sampleRequest(t testing.TB) []byte {
-	request, err := enrol.NewRequest("n1", enrol.NewKey(), &enrol.NodeRequest{Life: 7, PeerAddress: "a:1", ClientAddress: "b:2"})
+	request, err := enrol.NewRequest("n1", enrol.NewKey(), &enrol.NodeRequest{Incarnation: 7, PeerAddress: "a:1", ClientAddress: "b:2"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,9 +28,9 @@ type Request struct {
 
 // A NodeRequest is what genesis and a certificate need to know of a node.
 type NodeRequest struct {
-	Life          ledger.Life `json:"life,string"`
-	PeerAddress   string      `json:"peer_address"`
-	ClientAddress string      `json:"client_address"`
+	Incarnation   ledger.Incarnation `json:"life,string"`
+	PeerAddress   string             `json:"peer_address"`
+	ClientAddress string             `json:"client_address"`
 }
 
 // NewRequest signs a request. Node is nil unless the key is a node's.
@@ -111,7 +111,7 @@ func (r *claim) Code(c *ledger.Codec) {
 }
 
 func (n *NodeRequest) Code(c *ledger.Codec) {
-	ledger.Uint64(c, &n.Life)
+	ledger.Uint64(c, &n.Incarnation)
 	c.String(&n.PeerAddress)
 	c.String(&n.ClientAddress)
 }

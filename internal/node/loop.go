@@ -24,7 +24,7 @@ const (
 	maxWaitingFetches = 1024
 
 	publishEvery    = 5 * time.Millisecond
-	handoverTimeout = 2 * time.Second
+	transferTimeout = 2 * time.Second
 	aloneAfter      = 250 * time.Millisecond
 )
 
@@ -68,7 +68,7 @@ func (n *node) run(ctx, stop context.Context) error {
 		case <-n.poked:
 		case <-n.timer.C:
 		case <-stopping:
-			stopping, giveUp, led = nil, time.After(handoverTimeout), n.Status().Leads()
+			stopping, giveUp, led = nil, time.After(transferTimeout), n.Status().Leads()
 		case err := <-n.store.Failed():
 			return fmt.Errorf("%w: %w", errDisk, err)
 		case <-giveUp:
@@ -81,7 +81,7 @@ func (n *node) run(ctx, stop context.Context) error {
 			n.core.Retire()
 		}
 		n.turn()
-		more = giveUp == nil || !n.halted() && n.mayHandOver()
+		more = giveUp == nil || !n.halted() && n.mayTransferLeadership()
 		n.endTurn()
 	}
 	return nil
@@ -152,7 +152,7 @@ func (n *node) turn() {
 
 func (n *node) step(from ledger.Key, m paxos.Message) {
 	if err := n.core.Step(from, m); err != nil && n.complaints.Allow() {
-		n.log.Warn("message refused", "from", n.Status().Roster.NameOf(from), "err", err)
+		n.log.Warn("message refused", "from", n.Status().Membership.NameOf(from), "err", err)
 	}
 }
 
@@ -217,7 +217,7 @@ func (n *node) send(e paxos.Envelope) (own bool) {
 	return own
 }
 
-// laneOf keeps votes and pulses from queueing behind payloads.
+// laneOf keeps votes and heartbeats from queueing behind payloads.
 func (n *node) laneOf(m paxos.Message, to ledger.Key) peer.Lane {
 	switch m.(type) {
 	case *paxos.Propose, *paxos.Blocks:
@@ -241,8 +241,8 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 		return nil
 	case lane == peer.History:
 		return n.history.Receive(from, frame)
-	case lane == peer.Watch:
-		return n.watch.Receive(from, frame)
+	case lane == peer.Gossip:
+		return n.forkDetector.Receive(from, frame)
 	case (lane == peer.Relay || lane == peer.Stripes) && n.halted():
 		return nil
 	case lane == peer.Relay, lane == peer.Stripes:
@@ -252,8 +252,8 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	if pulse, ok := m.(*paxos.Pulse); ok && pulse.LeaderAddress != "" && n.Status().Roster.Member(pulse.Leader) == nil {
-		n.network.Learn(pulse.Leader, pulse.LeaderAddress)
+	if heartbeat, ok := m.(*paxos.Heartbeat); ok && heartbeat.LeaderAddress != "" && n.Status().Membership.Member(heartbeat.Leader) == nil {
+		n.network.Learn(heartbeat.Leader, heartbeat.LeaderAddress)
 	}
 	queue := n.bulk
 	if lane == peer.Control {
@@ -291,10 +291,10 @@ func (n *node) publish() {
 	n.store.SetUnhurried(status.Relayed)
 	old := n.status.Swap(status)
 	n.publishedAt = time.Now()
-	roster := status.Roster
+	membership := status.Membership
 	n.route.Store(new(n.core.Route()))
-	if old == nil || old.Roster != roster {
-		n.learnAddresses(old, roster)
+	if old == nil || old.Membership != membership {
+		n.learnAddresses(old, membership)
 	}
 	if old == nil {
 		return
@@ -302,16 +302,16 @@ func (n *node) publish() {
 	if charter := status.Charter; charter != old.Charter {
 		var acceptors []string
 		for _, node := range charter.Acceptors.Nodes() {
-			acceptors = append(acceptors, roster.NameOf(node))
+			acceptors = append(acceptors, membership.NameOf(node))
 		}
 		slices.Sort(acceptors)
 		n.log.Info("round certified", "round", charter.Round, "base", charter.Base.Height, "elected", len(charter.Promises) > 0,
-			"leader", roster.NameOf(charter.Round.Leader.Node), "acceptors", acceptors)
+			"leader", membership.NameOf(charter.Round.Leader.Node), "acceptors", acceptors)
 	}
 	if status.Leader == (ledger.Seat{}) && old.Leader != status.Leader && status.Following && !status.Released() && !status.IsLeaver() {
-		n.log.Warn("no leader heard", "last", roster.NameOf(old.Leader.Node))
+		n.log.Warn("no leader heard", "last", membership.NameOf(old.Leader.Node))
 	}
-	if len(status.Recalled) > 0 && status.Bid != old.Bid && status.Leader == (ledger.Seat{}) {
+	if len(status.Recalled) > 0 && status.Campaign != old.Campaign && status.Leader == (ledger.Seat{}) {
 		n.log.Warn("waiting for a quorum", "problems", status.Problems)
 	}
 	if status.Released() && !old.Released() {
@@ -320,18 +320,18 @@ func (n *node) publish() {
 }
 
 // learnAddresses tells the network of the members that have changed since the old status, if there is one.
-func (n *node) learnAddresses(old *paxos.Status, roster *state.Roster) {
-	for i := range roster.Members {
-		m := &roster.Members[i]
-		if m.Standing != state.Released && (old == nil || i >= len(old.Roster.Members) || old.Roster.Members[i] != *m) {
+func (n *node) learnAddresses(old *paxos.Status, membership *state.Membership) {
+	for i := range membership.Members {
+		m := &membership.Members[i]
+		if m.Standing != state.Released && (old == nil || i >= len(old.Membership.Members) || old.Membership.Members[i] != *m) {
 			n.network.Learn(m.Key(), m.PeerAddress)
 		}
 	}
 }
 
-// mayHandOver reports whether the node leads, and enough others live to go on
+// mayTransferLeadership reports whether the node leads, and enough others live to go on
 // without it. They may be stopping too, but a moment's silence does not show that.
-func (n *node) mayHandOver() bool {
+func (n *node) mayTransferLeadership() bool {
 	status, others := n.Status(), 0
 	for _, node := range status.Charter.Acceptors.Nodes() {
 		if node != n.seat.Node && status.Peers[node].Alive {

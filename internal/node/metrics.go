@@ -69,7 +69,7 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 	s.gauge("disk_size_bytes", "Size of the data folder's file system.", size)
 	s.gauge("disk_backlog_bytes", "Bytes written and not yet synced.", float64(n.store.Backlog()))
 	s.gauge("held_from_height", "The lowest block from which this disk holds all entries.", float64(holding.From))
-	s.gauge("keep_from_height", "The lowest block whose entries acceptors must hold.", float64(status.Roster.KeepFrom))
+	s.gauge("keep_from_height", "The lowest block whose entries acceptors must hold.", float64(status.Membership.KeepFrom))
 
 	certificate, _ := n.config.Credentials.Current() // a bad new one counts among the problems
 	s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(certificate.NotAfter.Unix()))
@@ -81,7 +81,7 @@ func collectCluster(s scrape, status *paxos.Status) {
 		copies += oneIf(status.Whole(node))
 		if p := status.Peers[node]; p.Alive {
 			blocks := status.Committed.Height - min(status.Committed.Height, p.Committed)
-			s <- prometheus.MustNewConstMetric(behind, prometheus.GaugeValue, float64(blocks), status.Roster.NameOf(node))
+			s <- prometheus.MustNewConstMetric(behind, prometheus.GaugeValue, float64(blocks), status.Membership.NameOf(node))
 		}
 	}
 	s.gauge("acceptors", "Certified acceptors. From the leader only.", float64(len(status.Charter.Acceptors)))

@@ -70,7 +70,7 @@ func (n *node) ready() error {
 		return errors.New("released: this machine may be switched off")
 	case status.Leader == ledger.Seat{}:
 		return errors.New("no leader is heard")
-	case status.Roster.Member(n.seat.Node) == nil && status.Following:
+	case status.Membership.Member(n.seat.Node) == nil && status.Following:
 		return errors.New("not yet admitted")
 	case lag(status) > readyLagBlocks:
 		return fmt.Errorf("catching up: %d blocks behind", lag(status))

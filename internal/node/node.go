@@ -1,5 +1,5 @@
 // Package node wires one member together: it gives the consensus core a clock,
-// a disk and a network, and puts the gateway, the history, the relay, the watch
+// a disk and a network, and puts the gateway, the history, the relay, the fork detector
 // and the server around it. It decides nothing about safety.
 package node
 
@@ -17,9 +17,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/cluster/forkdetector"
 	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/cluster/relay"
-	"example.com/kestrel/internal/cluster/watch"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
@@ -36,11 +36,11 @@ const (
 	greetEvery     = time.Second
 )
 
-// errDisk ends a life. After a failed sync nothing is known of what the disk holds,
+// errDisk ends an incarnation. After a failed sync nothing is known of what the disk holds,
 // so the node starts again under a new seat, as it would after a crash.
 var errDisk = errors.New("the disk failed")
 
-// A node is one life of a member.
+// A node is one incarnation of a member.
 type node struct {
 	machine Machine
 	config  *config.Node
@@ -48,12 +48,12 @@ type node struct {
 	lineage *ledger.Lineage
 	seat    ledger.Seat
 
-	store   *store.Store
-	network *peer.Network
-	history *history.History
-	gateway *gateway.Gateway
-	watch   *watch.Watch
-	relay   *relay.Relay
+	store        *store.Store
+	network      *peer.Network
+	history      *history.History
+	gateway      *gateway.Gateway
+	forkDetector *forkdetector.Detector
+	relay        *relay.Relay
 	loop
 
 	status   atomic.Pointer[paxos.Status]
@@ -81,7 +81,7 @@ func Run(ctx context.Context, m Machine, c *config.Node, log *slog.Logger) error
 	}
 }
 
-// live runs one life of the node: it opens the disk and the ports, and starts the core and the tasks around it.
+// live runs one incarnation of the node: it opens the disk and the ports, and starts the core and the tasks around it.
 func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) error {
 	// The tasks go on after stop has ended, because they are needed to hand over the lead.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
@@ -89,7 +89,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	tasks, ctx := errgroup.WithContext(ctx)
 	n := &node{
 		machine: m, config: c, log: log, lineage: ledger.NewLineage(c.Genesis),
-		seat: ledger.Seat{Node: c.Credentials.Key, Life: enrol.NewLife()},
+		seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: enrol.NewIncarnation()},
 		loop: newLoop(), started: make(chan struct{}), done: ctx.Done(),
 	}
 
@@ -134,16 +134,16 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error { n.relay.Run(ctx); return nil })
 	tasks.Go(func() error { n.shrink(ctx); return nil })
 	tasks.Go(func() error { n.history.Run(ctx); return nil })
-	tasks.Go(func() error { n.watch.Run(ctx); return nil })
+	tasks.Go(func() error { n.forkDetector.Run(ctx); return nil })
 	tasks.Go(func() error { n.checkSelf(ctx); return nil })
 	monitor := n.monitor()
 	tasks.Go(func() error { return n.serveLoopback(ctx, monitor) })
 	tasks.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
-			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, Watch: n.watch, Monitor: monitor, Logger: n.log,
+			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
 			GatewayOnly: c.GatewayOnly, Dial: m.Dial,
 			Evidence: func(w io.Writer) error {
-				if _, err := w.Write(n.watch.Compare(nil)); err != nil { // the other side of any fork
+				if _, err := w.Write(n.forkDetector.Compare(nil)); err != nil { // the other side of any fork
 					return err
 				}
 				return store.ExportEvidence(c.DataDir, n.lineage.ID(), w)
@@ -161,15 +161,15 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 // begin starts the core from the disk, and waits until the disk knows the new seat.
 func (n *node) begin(disk *paxos.Disk) (err error) {
 	c := n.config
-	card := state.Card{
+	nodeInfo := state.NodeInfo{
 		Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise,
 		Site: c.Site, Replica: c.Replica, GatewayOnly: c.GatewayOnly,
 	}
 	n.core = paxos.New(paxos.Config{
-		Lineage: n.lineage, Key: c.Credentials.PrivateKey, Card: card, Life: n.seat.Life,
+		Lineage: n.lineage, Key: c.Credentials.PrivateKey, NodeInfo: nodeInfo, Incarnation: n.seat.Incarnation,
 		CheckpointBytes: int(c.RetainBytes / 4), ReplaceAfter: c.ReplaceAfter,
 	}, disk, n.machine.Now())
-	n.relay = n.newRelay(card)
+	n.relay = n.newRelay(nodeInfo)
 	n.publish()
 
 	n.history, err = history.New(history.Config{
@@ -180,7 +180,7 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 	if err != nil {
 		return err
 	}
-	if n.watch, err = n.newWatch(); err != nil {
+	if n.forkDetector, err = n.newForkDetector(); err != nil {
 		return err
 	}
 	n.gateway = gateway.New(gateway.Config{Seat: n.seat, Lineage: n.lineage, Log: n.history, Submit: n.submit, Wake: n.Wake, Logger: n.log})
@@ -193,7 +193,7 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	case <-synced:
 	}
-	n.log.Info("started", "node", c.Name, "seat", n.seat, "height", n.Status().Committed.Height, "knows_old_seats", disk.Memory != nil)
+	n.log.Info("started", "node", c.Name, "seat", n.seat, "height", n.Status().Committed.Height, "knows_old_seats", disk.HardState != nil)
 	close(n.started)
 	return nil
 }
@@ -234,14 +234,14 @@ func (n *node) Request(change state.Change) {
 	})
 }
 
-// Vouch passes an operator's word to the node's bid, and says if that had no use for it.
+// Vouch passes an operator's word to the node's campaign, and says if that had no use for it.
 func (n *node) Vouch(ctx context.Context, v ledger.Vouch) error {
 	outcome := make(chan error, 1)
 	n.wait(ctx, func() { outcome <- n.core.Vouch(v) })
 	select {
 	case err := <-outcome:
 		if err == nil {
-			n.log.Warn("an operator vouches for a disk", "operator", v.Operator.Name, "node", n.Status().Roster.NameOf(v.Seat.Node))
+			n.log.Warn("an operator vouches for a disk", "operator", v.Operator.Name, "node", n.Status().Membership.NameOf(v.Seat.Node))
 		}
 		return err
 	case <-ctx.Done():

@@ -3,8 +3,8 @@ package node
 import (
 	"testing"
 
+	"example.com/kestrel/internal/cluster/forkdetector"
 	"example.com/kestrel/internal/cluster/peer"
-	"example.com/kestrel/internal/cluster/watch"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -20,8 +20,8 @@ func TestARevokedKeysFrameThatCameDuringTheStartIsDropped(t *testing.T) {
 	}
 
 	var err error
-	n.status.Store(&paxos.Status{Roster: &state.Roster{Revoked: []state.Revocation{{Key: thief}}}})
-	if n.watch, err = watch.New(watch.Config{Lineage: log.Lineage, Status: n.Status, FS: vfs.NewMem(), DataDir: "/data"}); err != nil {
+	n.status.Store(&paxos.Status{Membership: &state.Membership{Revoked: []state.Revocation{{Key: thief}}}})
+	if n.forkDetector, err = forkdetector.New(forkdetector.Config{Lineage: log.Lineage, Status: n.Status, FS: vfs.NewMem(), DataDir: "/data"}); err != nil {
 		t.Fatal(err)
 	}
 	close(n.started)

@@ -19,11 +19,11 @@ const (
 	backlogPoll          = 5 * time.Millisecond
 )
 
-func (n *node) newRelay(card state.Card) *relay.Relay {
+func (n *node) newRelay(nodeInfo state.NodeInfo) *relay.Relay {
 	return relay.New(relay.Config{
-		Card: card, Lineage: n.lineage, Read: n.store.Read, ReadBlock: n.store.ReadBlock, Learn: n.network.Learn, Wake: n.Wake, Logger: n.log,
+		NodeInfo: nodeInfo, Lineage: n.lineage, Read: n.store.Read, ReadBlock: n.store.ReadBlock, Learn: n.network.Learn, Wake: n.Wake, Logger: n.log,
 		Send: n.relayOn(peer.Relay), SendStripe: n.relayOn(peer.Stripes),
-		Differs: func(height ledger.Height, hash ledger.Hash) bool { return n.watch.Differs(height, hash) },
+		Differs: func(height ledger.Height, hash ledger.Hash) bool { return n.forkDetector.Differs(height, hash) },
 		Changed: func() { n.do(n.publish) },
 		Admit:   n.admit, Teach: n.teach, Take: n.take,
 	}, n.core.Status())
@@ -37,11 +37,11 @@ func (n *node) relayOn(lane peer.Lane) func(ledger.Key, []byte) {
 	}
 }
 
-func (n *node) admit(cards []state.Card) {
+func (n *node) admit(nodeInfos []state.NodeInfo) {
 	n.do(func() {
-		for _, card := range cards {
-			if err := n.core.Admit(card); err != nil && n.complaints.Allow() {
-				n.log.Warn("node not admitted", "node", card.Enrolment.Name, "err", err)
+		for _, nodeInfo := range nodeInfos {
+			if err := n.core.Admit(nodeInfo); err != nil && n.complaints.Allow() {
+				n.log.Warn("node not admitted", "node", nodeInfo.Enrolment.Name, "err", err)
 			}
 		}
 	})
@@ -86,7 +86,7 @@ func (n *node) inLoop(ctx context.Context, f func() error) (tip ledger.Tip, err 
 	}
 }
 
-// addNews puts in a new status what the core would have had from the leader's pulses.
+// addNews puts in a new status what the core would have had from the leader's heartbeats.
 func addNews(status *paxos.Status, news *relay.News) {
 	if status.Leader, status.HealthyThrough = news.Leader, news.HealthyThrough; news.Leader == (ledger.Seat{}) {
 		return
@@ -102,9 +102,9 @@ func (n *node) Heard() func(member int) bool { return n.relay.Heard() }
 
 // Acceptors lists the nodes that should be acceptors, as far as this one knows.
 func (n *node) Acceptors() []relay.Contact {
-	roster := n.Status().Roster
-	if named := n.relay.News().Acceptors; len(named) > 0 && (n.config.GatewayOnly || roster.Member(n.seat.Node) == nil) {
+	membership := n.Status().Membership
+	if named := n.relay.News().Acceptors; len(named) > 0 && (n.config.GatewayOnly || membership.Member(n.seat.Node) == nil) {
 		return named
 	}
-	return relay.Contacts(roster)
+	return relay.Contacts(membership)
 }

@@ -26,7 +26,7 @@ func (n *Network) accept() {
 			n.warnOfStranger("cannot accept a peer's connection", "error", err)
 			time.Sleep(acceptRetryWait)
 		default:
-			n.lobby.Enter(raw)
+			n.handshakes.Enter(raw)
 			if !n.spawn(func() { n.serve(raw) }) {
 				_ = raw.Close()
 			}
@@ -40,7 +40,7 @@ func (n *Network) serve(raw net.Conn) {
 	defer context.AfterFunc(n.ctx, c.close)()
 
 	theirs, err := c.shakeHands(n.hello(greeting))
-	n.lobby.Leave(raw)
+	n.handshakes.Leave(raw)
 	if err != nil {
 		n.warnOfStranger("refused a connection to the peer port", "from", raw.RemoteAddr().String(), "error", err)
 		return

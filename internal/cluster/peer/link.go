@@ -94,8 +94,8 @@ func (l *link) run() {
 		if ended := l.remote.network.config.Ended; ended != nil && l.lane == Control && address == worked && errors.Is(err, syscall.ECONNREFUSED) {
 			ended(l.remote.key)
 		}
-		// The watch also tries nodes that were rightly switched off long ago.
-		if l.dropStale() && err != nil && l.lane != Watch {
+		// The fork detector also tries nodes that were rightly switched off long ago.
+		if l.dropStale() && err != nil && l.lane != Gossip {
 			l.remote.warn("cannot reach a peer", "error", err)
 		}
 		if err == nil {

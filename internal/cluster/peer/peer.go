@@ -28,7 +28,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/kestrel/internal/cluster/lobby"
+	"example.com/kestrel/internal/cluster/handshake"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
@@ -42,7 +42,7 @@ const (
 	Blocks   Lane = 1 // proposals, and blocks that were fetched
 	Batches  Lane = 2 // entries, from a gateway to the acceptors
 	History  Lane = 3 // backfill and reads of old blocks
-	Watch    Lane = 4 // heads to compare, and evidence of forks
+	Gossip   Lane = 4 // heads to compare, and evidence of forks
 	Relay    Lane = 5 // the committed log, on its way to replicas
 	Stripes  Lane = 6 // the bulk of that, when the log is busy
 	Overflow Lane = 7 // batches that would have had to queue
@@ -51,7 +51,7 @@ const (
 )
 
 func (l Lane) String() string {
-	return [laneCount]string{"control", "blocks", "batches", "history", "watch", "relay", "stripes", "overflow"}[l]
+	return [laneCount]string{"control", "blocks", "batches", "history", "gossip", "relay", "stripes", "overflow"}[l]
 }
 
 // MaxFrameBytes bounds one frame on the lane.
@@ -118,7 +118,7 @@ type Network struct {
 	config               Config
 	serverTLS, clientTLS *tls.Config
 	listener             net.Listener
-	lobby                *lobby.Lobby
+	handshakes           *handshake.Pending
 	strangers            rate.Sometimes
 	sent                 atomic.Uint64
 
@@ -146,12 +146,12 @@ func Listen(config Config) (*Network, error) {
 		config.Barred = func(ledger.Key) bool { return false }
 	}
 	n := &Network{
-		config:    config,
-		listener:  listener,
-		lobby:     lobby.New(maxHandshakes, func(c net.Conn) { _ = c.Close() }),
-		strangers: rate.Sometimes{Interval: warnEvery},
-		remotes:   map[ledger.Key]*remote{},
-		unmet:     map[ledger.Key]string{},
+		config:     config,
+		listener:   listener,
+		handshakes: handshake.New(maxHandshakes, func(c net.Conn) { _ = c.Close() }),
+		strangers:  rate.Sometimes{Interval: warnEvery},
+		remotes:    map[ledger.Key]*remote{},
+		unmet:      map[ledger.Key]string{},
 	}
 	n.serverTLS, n.clientTLS = newTLS(config.Credentials)
 	n.ctx, n.cancel = context.WithCancel(context.Background())

@@ -25,7 +25,7 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-const patience = 30 * time.Second
+const timeout = 30 * time.Second
 
 type delivery struct {
 	from  ledger.Key
@@ -93,7 +93,7 @@ func (s *station) next(t *testing.T) delivery {
 	select {
 	case d := <-s.inbox:
 		return d
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Fatal("nothing arrived")
 		return delivery{}
 	}
@@ -130,7 +130,7 @@ func (s *station) queuedBytes(to ledger.Key, lane Lane) int {
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
@@ -427,7 +427,7 @@ func TestStrangersCannotKeepPeersOut(t *testing.T) {
 		}
 	}
 	north.reach(t, south, Control, "ping")
-	if held := south.lobby.Len(); held > maxHandshakes {
+	if held := south.handshakes.Len(); held > maxHandshakes {
 		t.Errorf("%d strangers are held", held)
 	}
 	if lines := south.logged("\n"); lines != 1 {
@@ -520,8 +520,8 @@ func TestABarredNodeIsHungUpOnBeforeItSendsAnything(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.close()
-	timeout := time.AfterFunc(patience, c.close)
-	if c.awaitHangUp(); !timeout.Stop() {
+	timer := time.AfterFunc(timeout, c.close)
+	if c.awaitHangUp(); !timer.Stop() {
 		t.Error("it was left to send a frame of 128 MiB")
 	}
 }

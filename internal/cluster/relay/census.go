@@ -15,8 +15,8 @@ const (
 	maxReportBytes = 4 << 10
 )
 
-// A census says which replicas are following. Each tells its guide of itself and
-// of those that it guides, and each acceptor tells the others. It is hearsay, and
+// A census says which replicas are following. Each tells its primary parent of itself and
+// of those whose primary parent it is, and each acceptor tells the others. It is hearsay, and
 // only the status uses it.
 type census struct {
 	mu      sync.Mutex
@@ -29,7 +29,7 @@ type report struct {
 	child bool // only a child's word is passed on, or it would go round for ever
 }
 
-// A bitmap is a set of members, by their places in the roster.
+// A bitmap is a set of members, by their places in the membership.
 type bitmap []byte
 
 func (b bitmap) has(i int) bool { return i/8 < len(b) && b[i/8]&(1<<(i%8)) != 0 }
@@ -70,7 +70,7 @@ func (c *census) sum(counts func(report) bool) (all bitmap) {
 	return all
 }
 
-// Heard returns a test of whether the member at a place in the roster has lately
+// Heard returns a test of whether the member at a place in the membership has lately
 // been following. Only a node that is not relayed to hears of all.
 func (r *Relay) Heard() func(member int) bool {
 	return r.census.sum(func(report) bool { return true }).has

@@ -23,7 +23,7 @@ const (
 
 	maxAsks = 2 * maxWindowSpans // in progress, from one node
 
-	// Every node copies the roster for each block that changes it, so newcomers go in together.
+	// Every node copies the membership for each block that changes it, so newcomers go in together.
 	admitEvery = 100 * time.Millisecond
 )
 
@@ -32,12 +32,12 @@ type feeder struct {
 	reading chan struct{} // a token for each read in progress
 	answers sync.WaitGroup
 
-	feeding sync.Mutex
-	closed  bool
-	feeds   map[feed]time.Time // when each was last asked for
-	ranking ranking
-	askers  map[ledger.Key]*asker
-	cards   map[ledger.Key]state.Card // to be admitted
+	feeding   sync.Mutex
+	closed    bool
+	feeds     map[feed]time.Time // when each was last asked for
+	ranking   ranking
+	askers    map[ledger.Key]*asker
+	nodeInfos map[ledger.Key]state.NodeInfo // to be admitted
 }
 
 // A feed is one stripe to one child.
@@ -58,7 +58,7 @@ type asker struct {
 func newFeeder() feeder {
 	return feeder{
 		reading: make(chan struct{}, MaxChildren),
-		feeds:   map[feed]time.Time{}, askers: map[ledger.Key]*asker{}, cards: map[ledger.Key]state.Card{},
+		feeds:   map[feed]time.Time{}, askers: map[ledger.Key]*asker{}, nodeInfos: map[ledger.Key]state.NodeInfo{},
 	}
 }
 
@@ -85,16 +85,16 @@ func room(status *paxos.Status) int {
 	if status.Relayed {
 		return MaxChildren
 	}
-	count := max(len(acceptors(status.Roster)), 1)
+	count := max(len(acceptors(status.Membership)), 1)
 	return max((roots*stripes+count-1)/count+1, stripes)
 }
 
 // adopt reports whether there is room for the feed. A replica displaces one that is later in the
-// plan, which has more nodes to turn to. The roster here says which that is, since any child would claim to be first.
+// plan, which has more nodes to turn to. The membership here says which that is, since any child would claim to be first.
 func (f *feeder) adopt(fed feed, status *paxos.Status) bool {
 	if _, known := f.feeds[fed]; !known {
 		if f.forgetFeeds(); len(f.feeds) >= room(status) {
-			f.ranking.update(status.Roster)
+			f.ranking.update(status.Membership)
 			last := slices.MaxFunc(slices.Collect(maps.Keys(f.feeds)), func(a, b feed) int { return cmp.Compare(f.ranking.of(a.child), f.ranking.of(b.child)) })
 			if f.ranking.of(last.child) <= f.ranking.of(fed.child) {
 				return false
@@ -114,11 +114,11 @@ func (f *feeder) stopFeeding() {
 }
 
 func (r *Relay) onAsk(from ledger.Key, a *ask) error {
-	if a.Card != nil && a.Card.Enrolment.Key != from {
-		return fmt.Errorf("%v shows the card of another", from)
+	if a.NodeInfo != nil && a.NodeInfo.Enrolment.Key != from {
+		return fmt.Errorf("%v shows the node info of another", from)
 	}
 	status := r.status.Load()
-	if status.Roster.Released(from) || status.Roster.IsRevoked(from) {
+	if status.Membership.Released(from) || status.Membership.IsRevoked(from) {
 		return nil
 	}
 	if len(a.Heard) > 0 {
@@ -126,8 +126,8 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 	}
 	r.feeding.Lock()
 	defer r.feeding.Unlock()
-	if a.Card != nil && status.Leader == status.Seat {
-		r.admit(*a.Card)
+	if a.NodeInfo != nil && status.Leader == status.Seat {
+		r.admit(*a.NodeInfo)
 	}
 	by := r.askers[from]
 	if by == nil {
@@ -136,8 +136,8 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 	if a.ID == 0 || r.closed || by.asks >= maxAsks {
 		return nil
 	}
-	needsRoom := a.Card == nil && (len(a.Heights) > 0 || a.From > 0 && !a.Rival)
-	refused := r.config.Card.GatewayOnly || status.Released() || needsRoom && !r.adopt(feed{from, a.Stripe}, status)
+	needsRoom := a.NodeInfo == nil && (len(a.Heights) > 0 || a.From > 0 && !a.Rival)
+	refused := r.config.NodeInfo.GatewayOnly || status.Released() || needsRoom && !r.adopt(feed{from, a.Stripe}, status)
 	if !refused {
 		r.config.Wake()
 	}
@@ -153,16 +153,16 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 	return nil
 }
 
-// admit hands the card to the core, with any others that come within admitEvery.
+// admit hands the node info to the core, with any others that come within admitEvery.
 // The caller must hold r.feeding.
-func (r *Relay) admit(card state.Card) {
-	if len(r.cards) == 0 {
+func (r *Relay) admit(nodeInfo state.NodeInfo) {
+	if len(r.nodeInfos) == 0 {
 		time.AfterFunc(admitEvery, func() {
 			r.feeding.Lock()
 			defer r.feeding.Unlock()
-			r.config.Admit(slices.Collect(maps.Values(r.cards)))
-			clear(r.cards)
+			r.config.Admit(slices.Collect(maps.Values(r.nodeInfos)))
+			clear(r.nodeInfos)
 		})
 	}
-	r.cards[card.Enrolment.Key] = card
+	r.nodeInfos[nodeInfo.Enrolment.Key] = nodeInfo
 }

@@ -13,12 +13,12 @@ const (
 	spanBytes  = 16 << 20  // about the most in one span
 	wholeBytes = 128 << 10 // a smaller span is not worth striping
 
-	// A child further behind than this skips, and backfills at leisure.
+	// A child further behind than this installs a snapshot, and backfills at leisure.
 	maxBehindBlocks = 1 << 13
 )
 
 func (r *Relay) answer(to *asker, a *ask, refused bool) {
-	p := &parcel{ID: a.ID}
+	p := &response{ID: a.ID}
 	switch {
 	case len(a.Heights) > 0:
 		if p.Lacks = refused || r.outpaced(a.Heights[0]) || !r.sendBlocks(to, a.Heights); !p.Lacks {
@@ -31,11 +31,11 @@ func (r *Relay) answer(to *asker, a *ask, refused bool) {
 	}
 	status := r.status.Load()
 	p.Committed, p.Leader, p.HealthyThrough = status.Committed.Height, status.Leader, status.HealthyThrough
-	if a.Card != nil || a.Known.Less(status.Committed.Round) {
-		p.Acceptors = Contacts(status.Roster)
+	if a.NodeInfo != nil || a.Known.Less(status.Committed.Round) {
+		p.Acceptors = Contacts(status.Membership)
 	}
-	if a.Card != nil {
-		p.Admitted = status.Roster.Has(*a.Card)
+	if a.NodeInfo != nil {
+		p.Admitted = status.Membership.Has(*a.NodeInfo)
 	}
 	r.config.Send(to.key, p.frame())
 }
@@ -78,17 +78,17 @@ func (r *Relay) sendBlocks(to *asker, heights []ledger.Height) bool {
 }
 
 // name names the next span once there is one, and puts in its blocks too if it is small.
-func (r *Relay) name(p *parcel, to *asker, a *ask) {
+func (r *Relay) name(p *response, to *asker, a *ask) {
 	var s *span
 	if !r.await(func() bool { s = r.window.join(a.From, spanBytes); return s != nil || r.committed(a.From) }) {
 		return
 	}
 	status := r.status.Load()
-	canSkip := status.Snapshot != nil && status.Snapshot.Height > a.From
-	if s == nil && (!canSkip || a.Card == nil && status.Committed.Height-a.From <= maxBehindBlocks) {
+	canInstall := status.Snapshot != nil && status.Snapshot.Height > a.From
+	if s == nil && (!canInstall || a.NodeInfo == nil && status.Committed.Height-a.From <= maxBehindBlocks) {
 		s = r.read(to, a.From, spanBytes)
 	}
-	if s == nil && canSkip && !r.config.Differs(a.From-1, a.After) { // a skip must not cross a fork
+	if s == nil && canInstall && !r.config.Differs(a.From-1, a.After) { // a snapshot install must not cross a fork
 		s, p.Snapshot = r.read(to, status.Snapshot.Height, wholeBytes), status.Snapshot
 	}
 	if s == nil {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	idleTick = pollFor + 50*time.Millisecond // so that an idle guide's answers leave the timer nothing to do
+	idleTick = pollFor + 50*time.Millisecond // so that an idle primary parent's answers leave the timer nothing to do
 	busyTick = 20 * time.Millisecond         // while blocks are awaited, or a parent is in doubt
 	maxPause = 50 * time.Millisecond         // of this process, that counts against its parents
 
@@ -31,25 +31,25 @@ type follower struct {
 	usual    [stripes]time.Duration // from when a block is named until it comes
 
 	latest    News
-	admitted  bool          // by the guide's word
-	guidedAt  time.Duration // when those came
+	admitted  bool          // by the primary parent's word
+	primaryAt time.Duration // when those came
 	touchedAt time.Duration // when any parent last answered
 	reportAt  time.Duration
 }
 
-// An arrival is a parcel, the height of a block, or what was wrong with either.
+// An arrival is a response, the height of a block, or what was wrong with either.
 type arrival struct {
-	from   ledger.Key
-	parcel *parcel
-	height ledger.Height
-	in     *span // that was missing the block, or nil
-	err    error
+	from     ledger.Key
+	response *response
+	height   ledger.Height
+	in       *span // that was missing the block, or nil
+	err      error
 }
 
 func newFollower(r *Relay) *follower {
-	// An answer to an earlier life must match no ask of this one.
+	// An answer to an earlier incarnation must match no ask of this one.
 	f := &follower{Relay: r, status: r.status.Load(), now: time.Hour}
-	f.lastID, f.parents = uint64(f.status.Seat.Life)>>1, map[ledger.Key]*parent{}
+	f.lastID, f.parents = uint64(f.status.Seat.Incarnation)>>1, map[ledger.Key]*parent{}
 	return f
 }
 
@@ -93,7 +93,7 @@ func (f *follower) step() time.Duration {
 	f.judge()
 	f.choose()
 	wait := f.askNames() - f.now
-	if f.askBlocks() || f.window.full() || f.guide() == nil || slices.ContainsFunc(f.namers, func(p *parent) bool { return !f.proven(p) }) {
+	if f.askBlocks() || f.window.full() || f.primary() == nil || slices.ContainsFunc(f.namers, func(p *parent) bool { return !f.proven(p) }) {
 		return min(wait, busyTick)
 	}
 	return wait
@@ -111,27 +111,27 @@ func (f *follower) onArrival(ctx context.Context, a *arrival) {
 		p.silent, p.shunnedTil = false, 0
 	}
 	p.heardAt, f.touchedAt = f.now, f.now
-	if a.parcel == nil {
+	if a.response == nil {
 		f.onBlock(p, a.height, a.in)
 		return
 	}
-	f.onNews(p, a.parcel)
+	f.onNews(p, a.response)
 	switch {
-	case a.parcel.Refused:
+	case a.response.Refused:
 		f.leave(p, "it is full, or has nothing to give")
-	case a.parcel.Lacks:
+	case a.response.Lacks:
 		p.serving = serving{restsTil: f.now + restFor}
 	default:
-		f.onNames(ctx, p, a.parcel)
+		f.onNames(ctx, p, a.response)
 	}
 }
 
-// onNews takes what every parcel says of the cluster.
-func (f *follower) onNews(p *parent, news *parcel) {
+// onNews takes what every response says of the cluster.
+func (f *follower) onNews(p *parent, news *response) {
 	if len(news.Acceptors) > 0 && !slices.Equal(news.Acceptors, f.latest.Acceptors) && news.Committed >= f.status.Committed.Height {
 		f.latest.Acceptors, f.planned = news.Acceptors, false
 		for _, contact := range news.Acceptors {
-			if f.status.Roster.Member(contact.Key) == nil {
+			if f.status.Membership.Member(contact.Key) == nil {
 				f.config.Learn(contact.Key, contact.PeerAddress)
 			}
 		}
@@ -141,9 +141,9 @@ func (f *follower) onNews(p *parent, news *parcel) {
 	} else if p.unledSince == 0 {
 		p.unledSince = f.now
 	}
-	if p == f.guide() && !news.Refused {
+	if p == f.primary() && !news.Refused {
 		f.latest.Leader, f.latest.HealthyThrough, f.latest.Committed = news.Leader, news.HealthyThrough, news.Committed
-		f.admitted, f.guidedAt = news.Admitted, f.now
+		f.admitted, f.primaryAt = news.Admitted, f.now
 	}
 }
 
@@ -152,7 +152,7 @@ func (f *follower) ask(p *parent, a ask) uint64 {
 	f.lastID++
 	a.ID, a.Known = f.lastID, f.reached().Round
 	if f.guest() {
-		a.Card = &f.config.Card
+		a.NodeInfo = &f.config.NodeInfo
 	}
 	f.config.Send(p.key, a.frame())
 	return a.ID
@@ -166,7 +166,7 @@ func (f *follower) heard() bitmap {
 	return f.census.below().with(f.member)
 }
 
-// report passes on what no parent can: a guest's card to the leader, or a census
+// report passes on what no parent can: a guest's node info to the leader, or a census
 // to all the nodes that are not relayed to, so that any of them can give the status.
 func (f *follower) report() {
 	var a ask
@@ -175,10 +175,10 @@ func (f *follower) report() {
 	case f.now < f.reportAt:
 	case !f.status.Relayed:
 		if a.Heard = f.census.below(); len(a.Heard) > 0 {
-			to = f.status.Roster.Keys(func(m *state.Member) bool { return m.Key() != f.self && m.Standing != state.Released && !m.Relayed() })
+			to = f.status.Membership.Keys(func(m *state.Member) bool { return m.Key() != f.self && m.Standing != state.Released && !m.Relayed() })
 		}
 	case f.guest() && !f.admitted && leader != (ledger.Key{}) && leader != f.self:
-		a.Card, to = &f.config.Card, []ledger.Key{leader}
+		a.NodeInfo, to = &f.config.NodeInfo, []ledger.Key{leader}
 	}
 	for _, node := range to {
 		f.reportAt = f.now + reportEvery
@@ -189,15 +189,15 @@ func (f *follower) report() {
 // announce shows the rest of the node what has changed.
 func (f *follower) announce() {
 	news := f.latest
-	if news.InTouch = f.now < f.touchedAt+newsLife; f.now > f.guidedAt+max(newsLife, f.patience()) {
+	if news.InTouch = f.now < f.touchedAt+newsLife; f.now > f.primaryAt+max(newsLife, f.timeout()) {
 		news.Leader, news.HealthyThrough = ledger.Seat{}, 0
 	}
 	if f.news.Swap(&news).Leader != news.Leader {
 		f.config.Changed()
 	}
 	var keys []ledger.Key
-	if guide := f.guide(); guide != nil {
-		keys = append(keys, guide.key)
+	if primary := f.primary(); primary != nil {
+		keys = append(keys, primary.key)
 		for stripe := range stripes {
 			for p := range f.available(stripe) {
 				if !slices.Contains(keys, p.key) {

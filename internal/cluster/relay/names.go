@@ -9,17 +9,17 @@ import (
 
 const (
 	// Every replica pays for each span: a certificate, some frames and a turn of its core. So those
-	// that acceptors guide ask only this often, and the rest get the same spans.
+	// whose primary parent is an acceptor ask only this often, and the rest get the same spans.
 	quietPace = 80 * time.Millisecond
 	busyPace  = 20 * time.Millisecond
 	heavyPace = 10 * time.Millisecond // appends wait behind a span's blocks, so they should be few
 
 	heavyBytesPerSecond = 64 << 20
 
-	glanceEvery = time.Second // by a node that wants no names
+	probeEvery = time.Second // by a node that wants no names
 )
 
-// rivalry says when each of the guide's rivals is asked for names too, which shows up a guide that
+// rivalry says when each of the primary parent's rivals is asked for names too, which shows up a primary parent that
 // has stalled, lags or holds them back: once when none has come for a while, and now and then in any case.
 var rivalry = [...]struct{ quiet, every time.Duration }{
 	{150 * time.Millisecond, time.Second},
@@ -32,15 +32,15 @@ type naming struct {
 	from     ledger.Height // of the last ask
 	askedAt  time.Duration
 	pacedTil time.Duration // it is not asked before then
-	eager    bool          // a rival that is doing the guide's work, and is asked as often
+	eager    bool          // a rival that is doing the primary parent's work, and is asked as often
 
 	outrunSince time.Duration // since when only its rivals have named any, or 0
 }
 
-// askNames asks the guide and its rivals what comes next, and says when it should next be called.
+// askNames asks the primary parent and its rivals what comes next, and says when it should next be called.
 func (f *follower) askNames() (next time.Duration) {
 	next = f.now + idleTick
-	wanted := !f.config.Card.GatewayOnly && !f.window.full()
+	wanted := !f.config.NodeInfo.GatewayOnly && !f.window.full()
 	for i, p := range f.namers {
 		due := p.pacedTil
 		switch {
@@ -48,7 +48,7 @@ func (f *follower) askNames() (next time.Duration) {
 			continue
 		case !f.proven(p):
 		case !wanted:
-			due = p.askedAt + glanceEvery
+			due = p.askedAt + probeEvery
 		case i > 0 && !p.eager:
 			due = p.askedAt + rivalry[i-1].every
 			if quiet := f.namedAt + rivalry[i-1].quiet; p.askedAt < quiet {
@@ -60,7 +60,7 @@ func (f *follower) askNames() (next time.Duration) {
 			continue
 		}
 		a := ask{Stripe: uint8(f.stripe), Rival: i > 0}
-		if wanted && f.proven(p) { // a glance is answered at once, and so soon shows whether it lives
+		if wanted && f.proven(p) { // a probe is answered at once, and so soon shows whether it lives
 			reached := f.reached()
 			a.From, a.After = reached.Height+1, reached.Hash
 		}
@@ -73,7 +73,7 @@ func (f *follower) askNames() (next time.Duration) {
 }
 
 // onNames takes names from any parent, even one that was given up on, for they are their own proof.
-func (f *follower) onNames(ctx context.Context, p *parent, answer *parcel) {
+func (f *follower) onNames(ctx context.Context, p *parent, answer *response) {
 	if answer.ID == p.asked {
 		p.asked = 0
 	}
@@ -102,12 +102,12 @@ func (f *follower) onNames(ctx context.Context, p *parent, answer *parcel) {
 	}
 	f.window.add(s)
 	f.namedAt = f.now
-	if guide := f.guide(); guide != nil && p != guide {
-		p.eager = answer.More || guide.outrunSince > 0
-		if guide.outrunSince == 0 {
-			guide.outrunSince = f.now
-		} else if f.now > guide.outrunSince+f.patience() {
-			f.leave(guide, "others name the blocks and it does not")
+	if primary := f.primary(); primary != nil && p != primary {
+		p.eager = answer.More || primary.outrunSince > 0
+		if primary.outrunSince == 0 {
+			primary.outrunSince = f.now
+		} else if f.now > primary.outrunSince+f.timeout() {
+			f.leave(primary, "others name the blocks and it does not")
 		}
 	}
 }
@@ -125,7 +125,7 @@ func pace(took time.Duration, bytes uint64) time.Duration {
 }
 
 // newSpan checks what a parent has named, and returns the part that is new here, or nil.
-func (f *follower) newSpan(ctx context.Context, p *parent, answer *parcel) (*span, error) {
+func (f *follower) newSpan(ctx context.Context, p *parent, answer *response) (*span, error) {
 	commit, reached := answer.Commit, f.reached()
 	if len(answer.Charters) > 0 {
 		if err := f.config.Teach(ctx, answer.Charters, commit.Proposals); err != nil {
@@ -138,7 +138,7 @@ func (f *follower) newSpan(ctx context.Context, p *parent, answer *parcel) (*spa
 	last := commit.Certificate.Tip.Height
 	s := &span{Commit: commit, from: p.key, namedAt: f.now, bytes: int(min(answer.Bytes, maxWindowBytes))}
 	switch {
-	case last <= reached.Height || f.config.Card.GatewayOnly:
+	case last <= reached.Height || f.config.NodeInfo.GatewayOnly:
 		return nil, nil
 	case s.has(reached.Height + 1):
 		if s.Proposals = s.Proposals[reached.Height+1-s.first():]; reached.Height > 0 && s.Proposals[0].Parent != reached.Hash {

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// A parent that lives answers within pollFor. One that is not proven has been sent a glance.
-	leastPatience  = 2 * pollFor
-	glancePatience = 300 * time.Millisecond
-	provenFor      = 3 * time.Second // after it was last heard
+	// A parent that lives answers within pollFor. One that is not proven has been sent a probe.
+	leastTimeout = 2 * pollFor
+	probeTimeout = 300 * time.Millisecond
+	provenFor    = 3 * time.Second // after it was last heard
 
 	shunFor    = 10 * time.Second
 	retryAfter = 250 * time.Millisecond // when all are shunned
@@ -26,18 +26,18 @@ const (
 // A parentage is the nodes that a follower may take the log from.
 type parentage struct {
 	parents map[ledger.Key]*parent // every candidate that has been looked at
-	namers  []*parent              // the guide, and then its rivals
-	search  int                    // how often it has run out of candidates since a replica last guided it
+	namers  []*parent              // the primary parent, and then its rivals
+	search  int                    // how often it has run out of candidates since a replica last had it as primary parent
 
 	searchAt time.Duration // when the next search may begin
-	unledAt  time.Duration // when it last left a guide that heard no leader
+	unledAt  time.Duration // when it last left a primary parent that heard no leader
 
-	// These follow from the roster, the seeds and the search.
+	// These follow from the membership, the seeds and the search.
 	place
-	planned   bool
-	member    int // this node's index in the roster, or -1 if that lacks its card
-	roster    *state.Roster
-	seedCount int
+	planned    bool
+	member     int // this node's index in the membership, or -1 if that lacks its node info
+	membership *state.Membership
+	seedCount  int
 }
 
 // A parent is a candidate, and what it has done.
@@ -53,7 +53,7 @@ type parent struct {
 }
 
 // guest reports whether the plan has no place for this node, as far as it knows.
-func (f *follower) guest() bool { return f.config.Card.GatewayOnly || f.member < 0 }
+func (f *follower) guest() bool { return f.config.NodeInfo.GatewayOnly || f.member < 0 }
 
 func (f *follower) proven(p *parent) bool { return f.now < p.heardAt+provenFor }
 
@@ -61,17 +61,17 @@ func (f *follower) led(p *parent) bool { return f.proven(p) && p.unledSince == 0
 
 // relayed reports whether a parent is a replica that takes the log from others.
 func (f *follower) relayed(p *parent) bool {
-	m := f.status.Roster.Member(p.key)
+	m := f.status.Membership.Member(p.key)
 	return m != nil && m.Relayed()
 }
 
-// patience is how long a parent may owe an answer. It is longer when blocks are slow, as on a thin link.
-func (f *follower) patience() time.Duration {
-	return max(leastPatience, lateFactor*slices.Max(f.usual[:]))
+// timeout is how long a parent may owe an answer. It is longer when blocks are slow, as on a thin link.
+func (f *follower) timeout() time.Duration {
+	return max(leastTimeout, lateFactor*slices.Max(f.usual[:]))
 }
 
-// guide returns the parent whose news counts and that is always asked for names, or nil.
-func (f *follower) guide() *parent {
+// primary returns the parent whose news counts and that is always asked for names, or nil.
+func (f *follower) primary() *parent {
 	if len(f.namers) == 0 {
 		return nil
 	}
@@ -79,7 +79,7 @@ func (f *follower) guide() *parent {
 }
 
 // available yields the candidates for a stripe that are not shunned, best first.
-// It glances at silent ones now and then, and they are available once they have answered.
+// It probes silent ones now and then, and they are available once they have answered.
 func (f *follower) available(stripe int) iter.Seq[*parent] {
 	return func(yield func(*parent) bool) {
 		for _, key := range f.candidates[stripe] {
@@ -99,7 +99,7 @@ func (f *follower) available(stripe int) iter.Seq[*parent] {
 }
 
 // choose picks the namers among the sources of this node's own stripe. The first is
-// the guide, unless it hears no leader and another does.
+// the primary parent, unless it hears no leader and another does.
 func (f *follower) choose() {
 	f.plan()
 	f.namers = nil
@@ -111,10 +111,10 @@ func (f *follower) choose() {
 	if i := slices.IndexFunc(f.namers, f.led); i > 0 && f.namers[0].unledSince > 0 {
 		f.namers = slices.Concat(f.namers[i:i+1], f.namers[:i], f.namers[i+1:])
 	}
-	switch guide := f.guide(); {
-	case guide != nil && f.search > 0 && f.led(guide) && f.relayed(guide):
+	switch primary := f.primary(); {
+	case primary != nil && f.search > 0 && f.led(primary) && f.relayed(primary):
 		f.search, f.planned = 0, false
-	case guide == nil && f.now >= f.searchAt:
+	case primary == nil && f.now >= f.searchAt:
 		f.search, f.planned, f.searchAt = f.search+1, false, f.now+retryAfter
 		f.relent()
 	}
@@ -130,15 +130,15 @@ func (f *follower) relent() {
 // judge leaves the parents that have failed to answer.
 func (f *follower) judge() {
 	for _, p := range f.parents {
-		patience := f.patience()
+		timeout := f.timeout()
 		if !f.proven(p) {
-			patience = glancePatience
+			timeout = probeTimeout
 		}
 		switch {
-		case p.asked != 0 && f.now > max(p.askedAt, p.heardAt)+patience, p.stalledFor(f.now) > patience:
+		case p.asked != 0 && f.now > max(p.askedAt, p.heardAt)+timeout, p.stalledFor(f.now) > timeout:
 			f.leave(p, "it has fallen silent")
 			p.silent = true
-		case p == f.guide() && p.unledSince > 0 && f.now > max(p.unledSince, f.unledAt)+leastPatience:
+		case p == f.primary() && p.unledSince > 0 && f.now > max(p.unledSince, f.unledAt)+leastTimeout:
 			f.leave(p, "it hears no leader")
 			f.unledAt = f.now // with no leader anywhere, they are tried one at a time
 		}
@@ -148,23 +148,23 @@ func (f *follower) judge() {
 // leave shuns a parent for a while, and forgets what it owes.
 func (f *follower) leave(p *parent, why string, args ...any) {
 	if f.proven(p) && f.now >= p.shunnedTil && f.latest.Leader != (ledger.Seat{}) {
-		f.config.Logger.Info("left a parent", append([]any{"parent", f.status.Roster.NameOf(p.key), "why", why}, args...)...)
+		f.config.Logger.Info("left a parent", append([]any{"parent", f.status.Membership.NameOf(p.key), "why", why}, args...)...)
 	}
 	*p = parent{key: p.key, shunnedTil: f.now + shunFor}
 }
 
 // plan works out the candidates, if they may have changed.
 func (f *follower) plan() {
-	roster, seeds := f.status.Roster, f.introduced()
-	if f.planned && sameMembers(f.roster, roster) && f.seedCount == len(seeds) {
+	membership, seeds := f.status.Membership, f.introduced()
+	if f.planned && sameMembers(f.membership, membership) && f.seedCount == len(seeds) {
 		return
 	}
-	f.planned, f.roster, f.seedCount, f.member, f.place = true, roster, len(seeds), -1, place{}
-	if roster.Has(f.config.Card) {
-		f.member = roster.Index(f.self)
+	f.planned, f.membership, f.seedCount, f.member, f.place = true, membership, len(seeds), -1, place{}
+	if membership.Has(f.config.NodeInfo) {
+		f.member = membership.Index(f.self)
 	}
 	if !f.guest() {
-		f.place = newPlan(roster).placeOf(f.self)
+		f.place = newPlan(membership).placeOf(f.self)
 	}
 	resorts := f.usable(f.resorts(seeds))
 	switch {
@@ -186,8 +186,8 @@ func (f *follower) resorts(seeds []ledger.Key) []ledger.Key {
 	for _, contact := range f.latest.Acceptors {
 		named = append(named, contact.Key)
 	}
-	named, known := rotate(named, int(f.self[0])), rotate(acceptors(f.roster), int(f.self[0]))
-	spares := f.roster.Keys((*state.Member).Spare) // they may be acceptors by now
+	named, known := rotate(named, int(f.self[0])), rotate(acceptors(f.membership), int(f.self[0]))
+	spares := f.membership.Keys((*state.Member).Spare) // they may be acceptors by now
 	switch {
 	case !f.guest():
 		return slices.Concat(known, named, seeds, spares)
@@ -201,7 +201,7 @@ func (f *follower) resorts(seeds []ledger.Key) []ledger.Key {
 // usable leaves out repeats, this node, and those that are leaving.
 func (f *follower) usable(keys []ledger.Key) (usable []ledger.Key) {
 	for _, key := range keys {
-		m := f.roster.Member(key)
+		m := f.membership.Member(key)
 		if key != f.self && key != (ledger.Key{}) && !slices.Contains(usable, key) && (m == nil || m.Standing != state.Released && !m.IsLeaver()) {
 			usable = append(usable, key)
 		}
@@ -209,7 +209,7 @@ func (f *follower) usable(keys []ledger.Key) (usable []ledger.Key) {
 	return usable
 }
 
-// sameMembers reports whether two rosters share their list, as they do when only retention has moved.
-func sameMembers(a, b *state.Roster) bool {
+// sameMembers reports whether two memberships share their list, as they do when only retention has moved.
+func sameMembers(a, b *state.Membership) bool {
 	return len(a.Members) == len(b.Members) && &a.Members[0] == &b.Members[0]
 }

@@ -27,7 +27,7 @@ const (
 // The trees all have one shape, with a trio at each fork.
 type trio [stripes]ledger.Key
 
-// A plan says who sends what to whom. It follows from the roster, so nothing is negotiated.
+// A plan says who sends what to whom. It follows from the membership, so nothing is negotiated.
 type plan struct {
 	trios   []trio              // each takes what it passes on from an earlier one, or from acceptors
 	odd     []ledger.Key        // too few for a trio; they pass nothing on
@@ -43,19 +43,19 @@ type branch struct {
 
 // newPlan gives each trio the earliest free branch, in its own site if there is one. The trio's
 // three branches feed its own members and the leaves that it displaced, so it moves only those.
-func newPlan(roster *state.Roster) *plan {
+func newPlan(membership *state.Membership) *plan {
 	p := &plan{parents: map[ledger.Key]trio{}}
-	members, odd := formTrios(roster)
+	members, odd := formTrios(membership)
 	for _, i := range odd {
-		p.odd = append(p.odd, roster.Members[i].Key())
+		p.odd = append(p.odd, membership.Members[i].Key())
 	}
-	all, sites := rootBranches(acceptors(roster), p.odd), map[string][]*branch{}
+	all, sites := rootBranches(acceptors(membership), p.odd), map[string][]*branch{}
 	for _, indexes := range members {
 		var t trio
 		for s, i := range indexes {
-			t[s] = roster.Members[i].Key()
+			t[s] = membership.Members[i].Key()
 		}
-		site := roster.Members[indexes[0]].Location()
+		site := membership.Members[indexes[0]].Location()
 		all, sites[site] = untaken(all), untaken(sites[site])
 		above := all[0]
 		if len(sites[site]) > 0 {
@@ -77,11 +77,11 @@ func newPlan(roster *state.Roster) *plan {
 	return p
 }
 
-// formTrios groups the replicas, by their places in the roster. What is left over in each site is pooled.
-func formTrios(roster *state.Roster) (trios [][]int, odd []int) {
+// formTrios groups the replicas, by their places in the membership. What is left over in each site is pooled.
+func formTrios(membership *state.Membership) (trios [][]int, odd []int) {
 	sites := map[string][]int{}
-	for i := range roster.Members {
-		if m := &roster.Members[i]; m.Replica && m.Standing != state.Released {
+	for i := range membership.Members {
+		if m := &membership.Members[i]; m.Replica && m.Standing != state.Released {
 			sites[m.Location()] = append(sites[m.Location()], i)
 		}
 	}
@@ -152,7 +152,7 @@ func (p *plan) placeOf(self ledger.Key) place {
 		}
 	}
 	// Standbys come from any site, since a whole site may fail. They come from the later
-	// half of the earlier trios, or the first would stand by for more as the roster grew.
+	// half of the earlier trios, or the first would stand by for more as the membership grew.
 	draw := rand.New(rand.NewPCG(binary.BigEndian.Uint64(self[:]), 0)) //nolint:gosec // no secret
 	earlier := slices.Clone(p.trios[max(0, min(at.rank/2, at.rank-standbys)):at.rank])
 	draw.Shuffle(len(earlier), func(i, j int) { earlier[i], earlier[j] = earlier[j], earlier[i] })
@@ -169,21 +169,21 @@ func (p *plan) placeOf(self ledger.Key) place {
 	return at
 }
 
-// A ranking holds the rank of every replica in a trio, for one roster.
+// A ranking holds the rank of every replica in a trio, for one membership.
 type ranking struct {
-	roster *state.Roster
-	ranks  map[ledger.Key]int
+	membership *state.Membership
+	ranks      map[ledger.Key]int
 }
 
-func (r *ranking) update(roster *state.Roster) {
-	if r.roster != nil && sameMembers(r.roster, roster) {
+func (r *ranking) update(membership *state.Membership) {
+	if r.membership != nil && sameMembers(r.membership, membership) {
 		return
 	}
-	trios, _ := formTrios(roster)
-	r.roster, r.ranks = roster, map[ledger.Key]int{}
+	trios, _ := formTrios(membership)
+	r.membership, r.ranks = membership, map[ledger.Key]int{}
 	for rank, indexes := range trios {
 		for _, i := range indexes {
-			r.ranks[roster.Members[i].Key()] = rank
+			r.ranks[membership.Members[i].Key()] = rank
 		}
 	}
 }
@@ -197,8 +197,8 @@ func (r *ranking) of(node ledger.Key) int {
 }
 
 // acceptors lists each newcomer where its leaver was, so that a replacement moves only the leaver's children.
-func acceptors(roster *state.Roster) (keys []ledger.Key) {
-	for _, m := range roster.Acceptors() {
+func acceptors(membership *state.Membership) (keys []ledger.Key) {
+	for _, m := range membership.Acceptors() {
 		keys = append(keys, m.Key())
 	}
 	return keys

@@ -2,7 +2,7 @@
 // replicas, by way of each other. docs/scale.md describes it.
 //
 // The log travels in three stripes, each down a tree of its own, and a replica passes on
-// only one (plan.go). Its parent for that one is its guide, which names each span with its
+// only one (plan.go). Its parent for that one is its primary parent, which names each span with its
 // headers and certificate (names.go). A small span comes whole. The blocks of a large
 // one are asked of the parent for each stripe, or of a standby if that is behind (stripes.go).
 // They wait in a window until the core can take them (window.go), and children are fed
@@ -32,16 +32,16 @@ const (
 
 // Config is what a relay needs of its node.
 type Config struct {
-	Card    state.Card
-	Lineage *ledger.Lineage
-	Read    func(from ledger.Height, maxBytes int) (*ledger.Span, error) // from this node's disk
-	Send    func(to ledger.Key, frame []byte)                            // never blocks, and may lose the frame
-	Differs func(ledger.Height, ledger.Hash) bool                        // this node has committed another block there
-	Learn   func(node ledger.Key, address string)
-	Wake    func()             // makes an idle node follow the log
-	Admit   func([]state.Card) // to this node's core, which may be leading; never blocks
-	Changed func()             // the news has another leader; never blocks
-	Logger  *slog.Logger
+	NodeInfo state.NodeInfo
+	Lineage  *ledger.Lineage
+	Read     func(from ledger.Height, maxBytes int) (*ledger.Span, error) // from this node's disk
+	Send     func(to ledger.Key, frame []byte)                            // never blocks, and may lose the frame
+	Differs  func(ledger.Height, ledger.Hash) bool                        // this node has committed another block there
+	Learn    func(node ledger.Key, address string)
+	Wake     func()                 // makes an idle node follow the log
+	Admit    func([]state.NodeInfo) // to this node's core, which may be leading; never blocks
+	Changed  func()                 // the news has another leader; never blocks
+	Logger   *slog.Logger
 
 	// ReadBlock returns one committed block, and reads no others from the disk.
 	ReadBlock func(ledger.Height) (*ledger.Block, error)
@@ -72,11 +72,11 @@ type Relay struct {
 	seeds []ledger.Key
 }
 
-// News is what a node that the leader does not speak to has heard from its guide.
+// News is what a node that the leader does not speak to has heard from its primary parent.
 type News struct {
 	Leader         ledger.Seat // zero if there is none, or no word of one has come lately
 	HealthyThrough ledger.Height
-	Committed      ledger.Height // at the guide
+	Committed      ledger.Height // at the primary parent
 	Acceptors      []Contact     // the latest that any parent has named
 	InTouch        bool          // some parent has answered lately
 }
@@ -84,7 +84,7 @@ type News struct {
 // New returns a relay that starts from the given status.
 func New(config Config, status *paxos.Status) *Relay {
 	r := &Relay{
-		config: config, self: config.Card.Enrolment.Key, feeder: newFeeder(),
+		config: config, self: config.NodeInfo.Enrolment.Key, feeder: newFeeder(),
 		arrivals: make(chan arrival, maxArrivals), window: window{changed: make(chan struct{})}, stopped: make(chan struct{}),
 	}
 	r.status.Store(status)
@@ -104,14 +104,14 @@ func (r *Relay) Publish(status *paxos.Status) {
 // News returns the latest. It must not be changed.
 func (r *Relay) News() *News { return r.news.Load() }
 
-// Parents lists the nodes that this one takes the log from, its guide first.
+// Parents lists the nodes that this one takes the log from, its primary parent first.
 func (r *Relay) Parents() []ledger.Key { return *r.chosen.Load() }
 
 // Neighbours lists the node's parents and children. There are few, and whatever
 // every node passes on to its own reaches all the replicas.
 func (r *Relay) Neighbours() []ledger.Key { return slices.Concat(r.Parents(), r.Children()) }
 
-// Introduce names a node to ask the way, for one whose roster is out of date.
+// Introduce names a node to ask the way, for one whose membership is out of date.
 func (r *Relay) Introduce(node ledger.Key) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -137,8 +137,8 @@ func (r *Relay) Receive(from ledger.Key, frame []byte) error {
 	switch m := m.(type) {
 	case *ask:
 		return r.onAsk(from, m)
-	case *parcel:
-		r.arrive(arrival{from: from, parcel: m})
+	case *response:
+		r.arrive(arrival{from: from, response: m})
 	case *block:
 		in, err := r.window.put(m)
 		r.arrive(arrival{from: from, height: m.Height, in: in, err: err})

@@ -14,34 +14,34 @@ import (
 const smallPayload, largePayload = 10, 50 << 10
 
 func TestAParentThatFailsIsLeftWithinTwoSeconds(t *testing.T) {
-	lie := func(edit func(*parcel)) func(*member) {
-		return func(m *member) { m.twist = func(p *parcel) []byte { edit(p); return p.frame() } }
+	lie := func(edit func(*response)) func(*member) {
+		return func(m *member) { m.twist = func(p *response) []byte { edit(p); return p.frame() } }
 	}
 	eachBlock := func(edit func(*state.Block)) func(*member) {
-		return lie(func(p *parcel) {
+		return lie(func(p *response) {
 			for _, b := range p.Blocks {
 				edit(b)
 			}
 		})
 	}
 	failures := map[string]func(*member){
-		"dies":          func(m *member) { m.twist = func(*parcel) []byte { return nil } },
-		"babbles":       func(m *member) { m.twist = func(*parcel) []byte { return []byte("nonsense") } },
+		"dies":          func(m *member) { m.twist = func(*response) []byte { return nil } },
+		"babbles":       func(m *member) { m.twist = func(*response) []byte { return []byte("nonsense") } },
 		"stalls":        func(m *member) { m.frozen = true },
-		"refuses":       lie(func(p *parcel) { *p = parcel{ID: p.ID, Refused: true} }),
-		"holds back":    lie(func(p *parcel) { p.Commit, p.Blocks = ledger.Commit{}, nil }),
-		"only names":    lie(func(p *parcel) { p.Blocks = nil }),
-		"boasts":        lie(func(p *parcel) { p.Committed, p.Commit, p.Blocks = 1<<40, ledger.Commit{}, nil }),
+		"refuses":       lie(func(p *response) { *p = response{ID: p.ID, Refused: true} }),
+		"holds back":    lie(func(p *response) { p.Commit, p.Blocks = ledger.Commit{}, nil }),
+		"only names":    lie(func(p *response) { p.Blocks = nil }),
+		"boasts":        lie(func(p *response) { p.Committed, p.Commit, p.Blocks = 1<<40, ledger.Commit{}, nil }),
 		"alters a dose": eachBlock(func(b *state.Block) { b.Entries[0][len(b.Entries[0])-5] ^= 1 }),
 		"forges blocks": eachBlock(func(b *state.Block) { b.Time++ }),
-		"forges votes":  lie(func(p *parcel) { p.Commit.Certificate.Votes = nil }),
+		"forges votes":  lie(func(p *response) { p.Commit.Certificate.Votes = nil }),
 	}
 	for name, fail := range failures {
 		for _, bytes := range []int{smallPayload, largePayload} {
 			t.Run(fmt.Sprint(name, "/", bytes), func(t *testing.T) {
 				t.Parallel()
 				play(t, 12, bytes, func(w *world) {
-					// The first replica guides some others, and sends stripes to more.
+					// The first replica is the primary parent of some others, and sends stripes to more.
 					w.locked(func() { fail(w.nodes[worldAcceptors]) })
 					w.pass(4 * time.Second)
 					w.wantAll(2 * time.Second)
@@ -60,13 +60,13 @@ func TestNoLinkCarriesTheWholeLog(t *testing.T) {
 		w.locked(func() {
 			for link, bytes := range w.sent {
 				if sent[link[0]] += bytes; bytes > whole*4/10 {
-					t.Errorf("%s sent %s %d bytes of a log of %d", link[0].card.Enrolment.Name, link[1].card.Enrolment.Name, bytes, whole)
+					t.Errorf("%s sent %s %d bytes of a log of %d", link[0].nodeInfo.Enrolment.Name, link[1].nodeInfo.Enrolment.Name, bytes, whole)
 				}
 			}
 		})
 		for m, bytes := range sent {
 			if times := float64(bytes) / float64(whole); times > 1.1 {
-				t.Errorf("%s sent the log %.1f times", m.card.Enrolment.Name, times)
+				t.Errorf("%s sent the log %.1f times", m.nodeInfo.Enrolment.Name, times)
 			}
 		}
 	})
@@ -101,14 +101,14 @@ func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
 		first := w.nodes[worldAcceptors:][:9] // the acceptors' children and grandchildren
 		w.locked(func() {
 			for _, m := range first {
-				m.twist = func(*parcel) []byte { return nil }
+				m.twist = func(*response) []byte { return nil }
 			}
 		})
 		w.pass(8 * time.Second)
 		w.wantAll(6 * time.Second)
 		for _, m := range w.nodes {
 			if n := len(m.Children()); n > MaxChildren {
-				t.Errorf("%s has %d children", m.card.Enrolment.Name, n)
+				t.Errorf("%s has %d children", m.nodeInfo.Enrolment.Name, n)
 			}
 		}
 		w.locked(func() {
@@ -119,7 +119,7 @@ func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
 		w.pass(shunFor + childLife + 4*time.Second)
 		for _, m := range w.nodes[:worldAcceptors] {
 			if n := len(m.Children()); n != roots*stripes/worldAcceptors {
-				t.Errorf("%s has %d children, long after the plan's parents came back", m.card.Enrolment.Name, n)
+				t.Errorf("%s has %d children, long after the plan's parents came back", m.nodeInfo.Enrolment.Name, n)
 			}
 		}
 		w.wantHeard()
@@ -137,7 +137,7 @@ func TestAGreedyReplicaDisplacesNoEarlierOne(t *testing.T) {
 				}
 				children := slices.DeleteFunc(m.Children(), func(child ledger.Key) bool { return child == greedy.self })
 				if len(children) < roots*stripes/worldAcceptors {
-					t.Fatalf("%s has only %d other children", m.card.Enrolment.Name, len(children))
+					t.Fatalf("%s has only %d other children", m.nodeInfo.Enrolment.Name, len(children))
 				}
 			}
 			w.pass(commitEvery)
@@ -165,7 +165,7 @@ func TestAnOutageDoesNotEndInACrowdAtTheAcceptors(t *testing.T) {
 			w.pass(commitEvery)
 			for _, m := range w.nodes[:worldAcceptors] {
 				if n := len(m.Children()); n > stripes+1 {
-					t.Fatalf("%s has %d children", m.card.Enrolment.Name, n)
+					t.Fatalf("%s has %d children", m.nodeInfo.Enrolment.Name, n)
 				}
 			}
 		}
@@ -173,7 +173,7 @@ func TestAnOutageDoesNotEndInACrowdAtTheAcceptors(t *testing.T) {
 		asked := 0
 		w.locked(func() {
 			for link := range w.sent {
-				if link[0].card.Replica && !link[1].card.Replica {
+				if link[0].nodeInfo.Replica && !link[1].nodeInfo.Replica {
 					asked++
 				}
 			}
@@ -240,28 +240,28 @@ func TestASlowParentIsGivenLess(t *testing.T) {
 func TestPlanIsBoundedShallowAndLocal(t *testing.T) {
 	for _, sites := range []int{1, 4, 60, 1000} {
 		site := func(i int) string { return fmt.Sprint("site-", i%sites) }
-		roster := withReplicas(ledgertest.New(1, 7, 2), 1000, site)
-		plan := newPlan(roster)
+		membership := withReplicas(ledgertest.New(1, 7, 2), 1000, site)
+		plan := newPlan(membership)
 		children, deepest, foreign := map[ledger.Key]int{}, 0, 0
 		if len(plan.parents) != 1000 {
 			t.Fatalf("%d replicas have parents", len(plan.parents))
 		}
 		for replica, parents := range plan.parents {
 			if distinct := slices.Compact(slices.SortedFunc(slices.Values(parents[:]), ledger.Key.Compare)); len(distinct) != stripes {
-				t.Fatalf("%s has parents %v", roster.NameOf(replica), parents)
+				t.Fatalf("%s has parents %v", membership.NameOf(replica), parents)
 			}
 			for stripe, p := range parents {
-				m := roster.Member(p)
+				m := membership.Member(p)
 				if children[p]++; children[p] > stripes {
-					t.Fatalf("%s is child %d of %s", roster.NameOf(replica), children[p], m.Name())
+					t.Fatalf("%s is child %d of %s", membership.NameOf(replica), children[p], m.Name())
 				}
-				if m.Site != roster.Member(replica).Site {
+				if m.Site != membership.Member(replica).Site {
 					foreign++
 				}
 				depth := 1
-				for ; roster.Member(p).Replica; p = plan.parents[p][stripe] {
+				for ; membership.Member(p).Replica; p = plan.parents[p][stripe] {
 					if depth++; depth > len(plan.parents) {
-						t.Fatalf("stripe %d of %s goes round in a circle", stripe, roster.NameOf(replica))
+						t.Fatalf("stripe %d of %s goes round in a circle", stripe, membership.NameOf(replica))
 					}
 				}
 				deepest = max(deepest, depth)
@@ -278,8 +278,8 @@ func FuzzDecode(f *testing.F) {
 	log := ledgertest.New(1, 3, 0)
 	b := log.Append("5 mg")
 	f.Add((&block{Block: b}).frame())
-	f.Add((&ask{ID: 1, From: 2, Heights: []ledger.Height{3}, Card: &state.Card{}, Heard: bitmap{7}}).frame())
-	f.Add((&parcel{Charters: log.Charters, Commit: *log.Commit(2, 2), Blocks: []*state.Block{b}, Acceptors: Contacts(log.State.Roster)}).frame())
+	f.Add((&ask{ID: 1, From: 2, Heights: []ledger.Height{3}, NodeInfo: &state.NodeInfo{}, Heard: bitmap{7}}).frame())
+	f.Add((&response{Charters: log.Charters, Commit: *log.Commit(2, 2), Blocks: []*state.Block{b}, Acceptors: Contacts(log.State.Membership)}).frame())
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if m, err := decode(frame); err == nil && !slices.Equal(m.(interface{ frame() []byte }).frame(), frame) {
 			t.Error("a frame has two encodings")
@@ -290,7 +290,7 @@ func FuzzDecode(f *testing.F) {
 func TestARevokedAcceptorIsNoContact(t *testing.T) {
 	log := ledgertest.New(1, 3, 0)
 	log.Add(state.Controls{Changes: []state.Change{{Kind: state.Revoke, Node: log.Seat(1).Node}}})
-	if contacts := Contacts(log.State.Roster); len(contacts) != 2 {
+	if contacts := Contacts(log.State.Membership); len(contacts) != 2 {
 		t.Errorf("the contacts are %v", contacts)
 	}
 }

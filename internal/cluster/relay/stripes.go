@@ -26,8 +26,8 @@ const (
 
 	restFor = 2 * time.Second
 
-	// The window is dropped when no block has come for this many times the follower's patience.
-	// Retention may have passed them, and the guide will then offer a snapshot.
+	// The window is dropped when no block has come for this many times the follower's timeout.
+	// Retention may have passed them, and the primary parent will then offer a snapshot.
 	giveUpFactor = 2
 )
 
@@ -81,7 +81,7 @@ func (f *follower) askBlocks() (waiting bool) {
 	}
 	if !waiting {
 		f.filledAt = f.now
-	} else if f.now > f.filledAt+giveUpFactor*f.patience() {
+	} else if f.now > f.filledAt+giveUpFactor*f.timeout() {
 		f.window.empty()
 	}
 	return waiting
@@ -112,13 +112,13 @@ func (f *follower) askStripe(stripe int, missing []want) {
 	}
 	for p, heights := range asks {
 		if !f.proven(p) && len(p.owed) == len(heights) {
-			f.ask(p, ask{}) // the blocks may be a while, and a glance shows that it lives
+			f.ask(p, ask{}) // the blocks may be a while, and a probe shows that it lives
 		}
 		f.ask(p, ask{Stripe: uint8(stripe), Heights: heights})
 	}
 }
 
-// sources returns the first few parents that may be asked for a stripe. The guide
+// sources returns the first few parents that may be asked for a stripe. The primary parent
 // comes last, since it will have all that it names.
 func (f *follower) sources(stripe int) (sources []*parent) {
 	consider := func(p *parent) {
@@ -131,8 +131,8 @@ func (f *follower) sources(stripe int) (sources []*parent) {
 			break
 		}
 	}
-	if guide := f.guide(); guide != nil && len(sources) < sourcesAtOnce {
-		consider(guide)
+	if primary := f.primary(); primary != nil && len(sources) < sourcesAtOnce {
+		consider(primary)
 	}
 	if len(sources) == 0 {
 		f.relent()

@@ -8,11 +8,11 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A frame is one of these bytes, and then an ask, a parcel or a block.
+// A frame is one of these bytes, and then an ask, a response or a block.
 const (
-	askFrame    = 1
-	parcelFrame = 2
-	blockFrame  = 3
+	askFrame      = 1
+	responseFrame = 2
+	blockFrame    = 3
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 )
 
 // An ask goes from a child to a parent. With From it wants the next span named, and with
-// Heights it wants those blocks. With neither it is a glance, and wants only the news.
+// Heights it wants those blocks. With neither it is a probe, and wants only the news.
 type ask struct {
 	ID    uint64       // 0 wants no answer
 	Known ledger.Round // the child has the lineage up to this round
@@ -31,17 +31,17 @@ type ask struct {
 	Heights []ledger.Height
 
 	Stripe uint8 // of the Heights, or else the child's own
-	Rival  bool  // the child has another guide
+	Rival  bool  // the child has another primary parent
 
-	// Card comes from a guest: a node that the plan gives no parents, since it
+	// NodeInfo comes from a guest: a node that the plan gives no parents, since it
 	// has not seen itself admitted or is a gateway only.
-	Card *state.Card
+	NodeInfo *state.NodeInfo
 	// Heard is the census: the replicas that follow by way of the sender.
 	Heard bitmap
 }
 
-// A parcel answers an ask, unless that is for blocks and they can be sent.
-type parcel struct {
+// A response answers an ask, unless that is for blocks and they can be sent.
+type response struct {
 	ID        uint64
 	Refused   bool // the parent is full, or has no log to give
 	Lacks     bool // it cannot send the blocks: it has waited for them, has lost them, or is full
@@ -50,7 +50,7 @@ type parcel struct {
 	Leader         ledger.Seat
 	HealthyThrough ledger.Height
 	Acceptors      []Contact // for a guest, and a child in another round
-	Admitted       bool      // the parent's roster has the guest's card
+	Admitted       bool      // the parent's membership has the guest's node info
 
 	Charters []*ledger.Charter
 	Snapshot *state.Snapshot // if Commit starts at its checkpoint, not where asked
@@ -79,19 +79,19 @@ type Contact struct {
 	PeerAddress, ClientAddress string
 }
 
-// Contacts lists the acceptors that the roster wants, and that may be spoken to.
-func Contacts(roster *state.Roster) []Contact {
+// Contacts lists the acceptors that the membership wants, and that may be spoken to.
+func Contacts(membership *state.Membership) []Contact {
 	var contacts []Contact
-	for _, m := range roster.Acceptors() {
-		if !roster.IsRevoked(m.Key()) {
+	for _, m := range membership.Acceptors() {
+		if !membership.IsRevoked(m.Key()) {
 			contacts = append(contacts, Contact{m.Key(), m.PeerAddress, m.ClientAddress})
 		}
 	}
 	return contacts
 }
 
-func (a *ask) frame() []byte    { return ledger.Append([]byte{askFrame}, a) }
-func (p *parcel) frame() []byte { return ledger.Append([]byte{parcelFrame}, p) }
+func (a *ask) frame() []byte      { return ledger.Append([]byte{askFrame}, a) }
+func (p *response) frame() []byte { return ledger.Append([]byte{responseFrame}, p) }
 
 func (b *block) frame() []byte {
 	if b.encoded != nil {
@@ -104,14 +104,14 @@ func (b *block) frame() []byte {
 	return ledger.Append([]byte{blockFrame}, packed)
 }
 
-// decode returns an *ask, a *parcel or a *block. The bodies of blocks match their headers.
+// decode returns an *ask, a *response or a *block. The bodies of blocks match their headers.
 func decode(frame []byte) (any, error) {
 	switch {
 	case len(frame) > 0 && frame[0] == askFrame:
 		a := new(ask)
 		return a, ledger.Unmarshal(frame[1:], a)
-	case len(frame) > 0 && frame[0] == parcelFrame:
-		p := new(parcel)
+	case len(frame) > 0 && frame[0] == responseFrame:
+		p := new(response)
 		return p, ledger.Unmarshal(frame[1:], p)
 	case len(frame) > 0 && frame[0] == blockFrame:
 		return decodeBlock(frame)
@@ -154,11 +154,11 @@ func (a *ask) Code(c *ledger.Codec) {
 		c.Reject("too many heights, or no such stripe")
 	}
 	c.Bool(&a.Rival)
-	ledger.Optional(c, &a.Card)
+	ledger.Optional(c, &a.NodeInfo)
 	c.Bytes((*[]byte)(&a.Heard))
 }
 
-func (p *parcel) Code(c *ledger.Codec) {
+func (p *response) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &p.ID)
 	c.Bool(&p.Refused)
 	c.Bool(&p.Lacks)

@@ -28,11 +28,11 @@ const (
 // A world is relays on a virtual clock. Their cores take only what is in the one true log.
 type world struct {
 	*testing.T
-	ctx     context.Context
-	running sync.WaitGroup
-	roster  *state.Roster
-	nodes   []*member
-	payload string
+	ctx        context.Context
+	running    sync.WaitGroup
+	membership *state.Membership
+	nodes      []*member
+	payload    string
 
 	mu             sync.Mutex
 	log            *ledgertest.Log
@@ -46,15 +46,15 @@ type world struct {
 // A member's fields are guarded by the world's lock.
 type member struct {
 	*Relay
-	card     state.Card
-	roster   *state.Roster
-	height   ledger.Height
-	worstLag time.Duration
-	dead     bool                 // it sends nothing at all
-	slowness int                  // its links take this many times longer, besides the usual
-	lag      time.Duration        // it commits no block sooner than this after the acceptors
-	frozen   bool                 // it commits nothing more, but goes on answering
-	twist    func(*parcel) []byte // stands for each parcel that it sends; nil is silence
+	nodeInfo   state.NodeInfo
+	membership *state.Membership
+	height     ledger.Height
+	worstLag   time.Duration
+	dead       bool                   // it sends nothing at all
+	slowness   int                    // its links take this many times longer, besides the usual
+	lag        time.Duration          // it commits no block sooner than this after the acceptors
+	frozen     bool                   // it commits nothing more, but goes on answering
+	twist      func(*response) []byte // stands for each response that it sends; nil is silence
 }
 
 // play runs a story. Payloads of a few bytes travel whole, and large ones in stripes.
@@ -70,9 +70,9 @@ func play(t *testing.T, replicas, payloadBytes int, story func(*world)) {
 		}
 		defer w.running.Wait()
 		defer cancel()
-		w.roster = withReplicas(w.log, replicas, func(int) string { return "" })
-		for _, m := range w.roster.Members {
-			w.nodes = append(w.nodes, w.newMember(m.Card))
+		w.membership = withReplicas(w.log, replicas, func(int) string { return "" })
+		for _, m := range w.membership.Members {
+			w.nodes = append(w.nodes, w.newMember(m.NodeInfo))
 		}
 		for _, m := range w.nodes {
 			w.running.Go(func() { m.Run(ctx) })
@@ -82,21 +82,21 @@ func play(t *testing.T, replicas, payloadBytes int, story func(*world)) {
 	})
 }
 
-func withReplicas(log *ledgertest.Log, replicas int, site func(int) string) *state.Roster {
-	roster := *log.State.Roster
+func withReplicas(log *ledgertest.Log, replicas int, site func(int) string) *state.Membership {
+	membership := *log.State.Membership
 	for i := range replicas {
 		name := fmt.Sprint("r", i)
-		card := state.Card{Enrolment: ledger.Enrolment{Name: name, Hospital: name, Key: ledger.Key(ledger.LeafHash([]byte(name)))}, Site: site(i), Replica: true}
-		roster.Members = append(slices.Clip(roster.Members), state.Member{Card: card})
+		nodeInfo := state.NodeInfo{Enrolment: ledger.Enrolment{Name: name, Hospital: name, Key: ledger.Key(ledger.LeafHash([]byte(name)))}, Site: site(i), Replica: true}
+		membership.Members = append(slices.Clip(membership.Members), state.Member{NodeInfo: nodeInfo})
 	}
-	return &roster
+	return &membership
 }
 
-func (w *world) newMember(card state.Card) *member {
-	m := &member{card: card, roster: w.roster}
+func (w *world) newMember(nodeInfo state.NodeInfo) *member {
+	m := &member{nodeInfo: nodeInfo, membership: w.membership}
 	m.Relay = New(Config{
-		Card: card, Lineage: w.log.Lineage, Logger: slog.New(slog.NewTextHandler(w.Output(), nil)).With("node", card.Enrolment.Name),
-		Learn: func(ledger.Key, string) {}, Wake: func() {}, Admit: func([]state.Card) {}, Changed: func() {},
+		NodeInfo: nodeInfo, Lineage: w.log.Lineage, Logger: slog.New(slog.NewTextHandler(w.Output(), nil)).With("node", nodeInfo.Enrolment.Name),
+		Learn: func(ledger.Key, string) {}, Wake: func() {}, Admit: func([]state.NodeInfo) {}, Changed: func() {},
 		Differs:    func(ledger.Height, ledger.Hash) bool { return false },
 		Send:       func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
 		SendStripe: func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
@@ -108,10 +108,10 @@ func (w *world) newMember(card state.Card) *member {
 	return m
 }
 
-func (w *world) member(key ledger.Key) *member { return w.nodes[w.roster.Index(key)] }
+func (w *world) member(key ledger.Key) *member { return w.nodes[w.membership.Index(key)] }
 
 func (w *world) status(m *member) *paxos.Status {
-	s := &paxos.Status{Seat: ledger.Seat{Node: m.card.Enrolment.Key}, Relayed: m.card.Replica, Leader: w.log.Seat(0), Roster: m.roster}
+	s := &paxos.Status{Seat: ledger.Seat{Node: m.nodeInfo.Enrolment.Key}, Relayed: m.nodeInfo.Replica, Leader: w.log.Seat(0), Membership: m.membership}
 	if m.height > 0 {
 		s.Committed = w.log.Block(m.height).Header
 	}
@@ -136,17 +136,17 @@ func (w *world) send(from, to *member, frame []byte) {
 		start = w.freeAt[link]
 	}
 	w.freeAt[link] = start.Add(time.Duration(len(frame)*(1+from.slowness)) * time.Second / time.Duration(w.bytesPerSecond))
-	time.AfterFunc(time.Until(w.freeAt[link])+linkDelay, func() { _ = to.Receive(from.card.Enrolment.Key, frame) })
+	time.AfterFunc(time.Until(w.freeAt[link])+linkDelay, func() { _ = to.Receive(from.nodeInfo.Enrolment.Key, frame) })
 }
 
-// twisted shows twist a block as a parcel that holds nothing else.
-func twisted(frame []byte, twist func(*parcel) []byte) []byte {
+// twisted shows twist a block as a response that holds nothing else.
+func twisted(frame []byte, twist func(*response) []byte) []byte {
 	m, _ := decode(slices.Clone(frame))
 	b, ok := m.(*block)
 	if !ok {
-		return twist(m.(*parcel))
+		return twist(m.(*response))
 	}
-	p := &parcel{Blocks: []*state.Block{b.Block}}
+	p := &response{Blocks: []*state.Block{b.Block}}
 	if frame = twist(p); len(p.Blocks) == 1 && bytes.Equal(frame, p.frame()) {
 		return (&block{Block: p.Blocks[0]}).frame()
 	}
@@ -236,7 +236,7 @@ func (w *world) wantAll(within time.Duration) {
 	w.locked(func() {
 		for _, m := range w.nodes[worldAcceptors:] {
 			if m.twist == nil && !m.frozen && !m.dead && m.lag == 0 && (m.height != w.log.Head().Height || m.worstLag > within) {
-				w.Errorf("%s has %d blocks of %d, and waited %v for one", m.card.Enrolment.Name, m.height, w.log.Head().Height, m.worstLag)
+				w.Errorf("%s has %d blocks of %d, and waited %v for one", m.nodeInfo.Enrolment.Name, m.height, w.log.Head().Height, m.worstLag)
 			}
 		}
 	})
@@ -248,8 +248,8 @@ func (w *world) wantHeard() {
 	for _, acceptor := range w.nodes[:worldAcceptors] {
 		heard := acceptor.Heard()
 		for i, m := range w.nodes {
-			if m.card.Replica && heard(i) == m.dead {
-				w.Errorf("%s is wrong about %s", acceptor.card.Enrolment.Name, m.card.Enrolment.Name)
+			if m.nodeInfo.Replica && heard(i) == m.dead {
+				w.Errorf("%s is wrong about %s", acceptor.nodeInfo.Enrolment.Name, m.nodeInfo.Enrolment.Name)
 			}
 		}
 	}

@@ -27,8 +27,8 @@ func (c *Core) accept(b *state.Block) error {
 // they are all synced by the time that the vote is signed.
 func (c *Core) vote(p *ledger.Proposal) {
 	switch {
-	case !c.memory.raiseTip(p): // it has held a higher block
-	case p.Round.Less(c.memory.promised): // it has promised a higher round
+	case !c.hardState.raiseTip(p): // it has held a higher block
+	case p.Round.Less(c.hardState.promised): // it has promised a higher round
 	case !c.Lineage.Charter(p.Charter).Acceptors.Has(c.seat): // it has no seat in this round
 	default:
 		c.voted = p.Tip()
@@ -59,7 +59,7 @@ func (c *Core) onCertificate(certificate *ledger.Certificate) error {
 
 // afterCommit brings the other parts up to date with the chain.
 func (c *Core) afterCommit() {
-	c.memory.raiseTip(&c.chain.committed)
+	c.hardState.raiseTip(&c.chain.committed)
 	c.noteOpened(c.chain.committed.Round, c.chain.charter())
 	c.follow.grewAt = c.now
 	if c.lead != nil {
@@ -68,15 +68,15 @@ func (c *Core) afterCommit() {
 	c.answerPolls()
 }
 
-// onCanvass says that this seat is ready for a round or a generation. It is
+// onPreVote says that this seat is ready for a round or a generation. It is
 // also the question that keeps a cut-off node from ousting a leader: unless the
 // leader consents, a node is ready only if it misses the leader too.
-func (c *Core) onCanvass(from ledger.Key, m *Canvass) {
+func (c *Core) onPreVote(from ledger.Key, m *PreVote) {
 	c.Wake()
-	self := c.roster().Member(c.seat.Node)
+	self := c.membership().Member(c.seat.Node)
 	switch {
 	case m.Certified != c.chain.committed.Charter, m.Round.Less(c.view.highest):
-		c.sendPulse(from, false) // one of the two is behind, and learns so
+		c.sendHeartbeat(from, false) // one of the two is behind, and learns so
 	case self == nil || self.Standing == state.Released:
 	case !m.Planned && from != c.seat.Node && c.spokenFor():
 	default:
@@ -94,11 +94,11 @@ func (c *Core) onCanvass(from ledger.Key, m *Canvass) {
 func (c *Core) onPrepare(from ledger.Key, m *Prepare) error {
 	c.Wake()
 	round := m.Booking.Round
-	if round.Generation != c.roster().Generation || round.Less(c.view.highest) {
-		c.sendPulse(from, false)
+	if round.Generation != c.membership().Generation || round.Less(c.view.highest) {
+		c.sendHeartbeat(from, false)
 		return nil
 	}
-	if from != round.Leader.Node || !slices.Equal(m.Matches.Of, c.roster().Matchmakers) || c.wild(round) {
+	if from != round.Leader.Node || !slices.Equal(m.Matches.Of, c.membership().Matchmakers) || c.wild(round) {
 		return fmt.Errorf("round %v is not the sender's, not booked with its generation, or a wild jump", round)
 	}
 	if err := c.Lineage.CheckBooked(m.Booking, &m.Matches, m.Vouches); err != nil {
@@ -118,15 +118,15 @@ func (c *Core) onPrepare(from ledger.Key, m *Prepare) error {
 
 // promise binds the node to vote in no lower round, and tells the candidate its tip.
 func (c *Core) promise(seat ledger.Seat, round ledger.Round) {
-	if round.Less(c.memory.promised) || !c.memory.tip.Round.Less(round) {
+	if round.Less(c.hardState.promised) || !c.hardState.tip.Round.Less(round) {
 		return
 	}
-	if round != c.memory.promised {
-		c.memory.promised = round
+	if round != c.hardState.promised {
+		c.hardState.promised = round
 		c.remember()
 	}
-	promise := ledger.Statement{Kind: ledger.KindPromise, Round: round, Tip: c.memory.tip.Tip()}
-	c.pledge(seat, Answer{Round: round, Statement: promise, Tip: c.memory.tip}, round.Leader.Node)
+	promise := ledger.Statement{Kind: ledger.KindPromise, Round: round, Tip: c.hardState.tip.Tip()}
+	c.pledge(seat, Answer{Round: round, Statement: promise, Tip: c.hardState.tip}, round.Leader.Node)
 }
 
 // yield binds the seat to propose in no lower round, and tells the candidate its last

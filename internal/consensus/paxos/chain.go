@@ -40,8 +40,8 @@ type chain struct {
 	working   *state.State
 	workingAt ledger.Hash // that block, or zero
 
-	snapshot  *state.Snapshot // of the last committed checkpoint
-	skipBelow ledger.Height   // a node that lacks blocks below this is given the snapshot
+	snapshot     *state.Snapshot // of the last committed checkpoint
+	installBelow ledger.Height   // a node that lacks blocks below this is given the snapshot
 }
 
 // A link is a pending block.
@@ -170,33 +170,33 @@ func (ch *chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot
 		}
 	}
 	for i := range b.Changes {
-		if err := ch.checkChange(&b.Changes[i], s.Roster, &b.Header); err != nil {
+		if err := ch.checkChange(&b.Changes[i], s.Membership, &b.Header); err != nil {
 			return nil, fmt.Errorf("block %d: %w", b.Height, err)
 		}
 	}
 	return snapshot, s.Apply(b)
 }
 
-// checkChange makes the checks that need the lineage or the header, which the roster
+// checkChange makes the checks that need the lineage or the header, which the membership
 // lacks. They keep a corrupt leader from making a change that is not its to make.
-func (ch *chain) checkChange(change *state.Change, roster *state.Roster, in *ledger.Header) error {
+func (ch *chain) checkChange(change *state.Change, membership *state.Membership, in *ledger.Header) error {
 	switch charter := ch.lineage.Charter(in.Charter); {
 	case change.Kind == state.Admit:
-		return change.Card.Enrolment.Verify(ch.lineage.Genesis().Root, ledger.RoleNode)
+		return change.NodeInfo.Enrolment.Verify(ch.lineage.Genesis().Root, ledger.RoleNode)
 	case change.Kind == state.Trim && change.KeepFrom > in.Height:
 		return errors.New("it trims blocks that are yet to come")
-	case change.Warrant != nil, change.Kind == state.Cancel,
+	case change.AdminRequest != nil, change.Kind == state.Cancel,
 		change.Kind == state.Revoke && (charter.Recovery == nil || in.Height > charter.Base.Height+1):
-		return ch.lineage.CheckWarrant(change.Warrant, roster.Deed(change))
+		return ch.lineage.CheckAdminRequest(change.AdminRequest, membership.Command(change))
 	case change.Kind == state.Succeed:
-		ready, err := readySeats(ch.lineage.ID(), change.Ready, func(round ledger.Round) bool { return round.Generation == roster.Generation+1 })
+		ready, err := readySeats(ch.lineage.ID(), change.Ready, func(round ledger.Round) bool { return round.Generation == membership.Generation+1 })
 		switch {
 		case err != nil:
 			return err
-		case !isReady(change.Matchmakers, ready, roster.Matchmakers):
+		case !isReady(change.Matchmakers, ready, membership.Matchmakers):
 			return errors.New("its matchmakers are not ready")
-		case !roster.Allows(change.Matchmakers, roster.Matchmakers, func(m *state.Member) bool { return m.Matchmaker || m.IsLeaver() }):
-			return errors.New("its matchmakers are not the roster's")
+		case !membership.Allows(change.Matchmakers, membership.Matchmakers, func(m *state.Member) bool { return m.Matchmaker || m.IsLeaver() }):
+			return errors.New("its matchmakers are not the membership's")
 		}
 	}
 	return nil
@@ -234,8 +234,8 @@ func (ch *chain) commit(certificate *ledger.Certificate) error {
 	return nil
 }
 
-// skip goes on from a snapshot, given a checked span that begins at its checkpoint.
-func (ch *chain) skip(snapshot *state.Snapshot, blocks []*state.Block, certificate *ledger.Certificate) error {
+// installSnapshot goes on from a snapshot, given a checked span that begins at its checkpoint.
+func (ch *chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block, certificate *ledger.Certificate) error {
 	commit := Commit{Blocks: blocks, Certificate: *certificate}
 	if !ch.leadsTo(&blocks[0].Header) || ch.writtenOff(blocks[0].Round) {
 		return fmt.Errorf("the snapshot at height %d is of a branch that leaves the committed log", snapshot.Height)
@@ -276,7 +276,7 @@ func (ch *chain) advance(commit Commit, snapshot *state.Snapshot) {
 	ch.out.Commits = append(ch.out.Commits, commit)
 	ch.out.Write = append(ch.out.Write, Write{Commit: commit.Span()})
 	if snapshot != nil {
-		ch.skipBelow, ch.snapshot = ch.checkpoint(), snapshot
+		ch.installBelow, ch.snapshot = ch.checkpoint(), snapshot
 		ch.out.Write = append(ch.out.Write, Write{Snapshot: snapshot})
 	}
 }
@@ -300,7 +300,7 @@ func (ch *chain) take(snapshot *state.Snapshot, blocks []*state.Block, certifica
 		return err
 	}
 	if snapshot != nil && blocks[0].Height > ch.committed.Height+1 {
-		return ch.skip(snapshot, blocks, certificate)
+		return ch.installSnapshot(snapshot, blocks, certificate)
 	}
 	for _, b := range blocks {
 		if _, err := ch.add(b); err != nil {

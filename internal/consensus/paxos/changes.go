@@ -8,31 +8,31 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A change to the roster comes from a node's card, an operator's request or the
-// steward. It waits in the leader's queue for the next block.
+// A change to the membership comes from a node's node info, an operator's request or the
+// reconciler. It waits in the leader's queue for the next block.
 
-// Admit asks for a node to be made a member, given a card that it has shown. It does nothing
+// Admit asks for a node to be made a member, given node info that it has shown. It does nothing
 // unless this node leads.
-func (c *Core) Admit(card state.Card) error {
+func (c *Core) Admit(nodeInfo state.NodeInfo) error {
 	if c.lead == nil {
 		return nil
 	}
-	return c.admit(card)
+	return c.admit(nodeInfo)
 }
 
-// admit adds a node that shows its enrolment to the roster, or updates its card unless it is released.
-func (c *Core) admit(card state.Card) error {
-	if c.proposedRoster().Has(card) || c.released(card.Enrolment.Key) {
+// admit adds a node that shows its enrolment to the membership, or updates its node info unless it is released.
+func (c *Core) admit(nodeInfo state.NodeInfo) error {
+	if c.proposedMembership().Has(nodeInfo) || c.released(nodeInfo.Enrolment.Key) {
 		return nil
 	}
-	if err := card.Enrolment.Verify(c.Lineage.Genesis().Root, ledger.RoleNode); err != nil {
+	if err := nodeInfo.Enrolment.Verify(c.Lineage.Genesis().Root, ledger.RoleNode); err != nil {
 		return err
 	}
-	change := state.Change{Kind: state.Admit, Card: card}
-	if _, err := c.proposedRoster().With(&change, c.lead.charter.Round); err != nil {
+	change := state.Change{Kind: state.Admit, NodeInfo: nodeInfo}
+	if _, err := c.proposedMembership().With(&change, c.lead.charter.Round); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Card.Enrolment.Key == card.Enrolment.Key }) {
+	if !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.NodeInfo.Enrolment.Key == nodeInfo.Enrolment.Key }) {
 		c.change(change) // one at a time, so that no node fills the queue
 	}
 	return nil
@@ -40,18 +40,18 @@ func (c *Core) admit(card state.Card) error {
 
 // onRequest takes an operator's change. Its sender watches the log for the outcome.
 func (c *Core) onRequest(m *Request) error {
-	change, roster := &m.Change, c.proposedRoster()
-	if change.Warrant == nil {
+	change, membership := &m.Change, c.proposedMembership()
+	if change.AdminRequest == nil {
 		return fmt.Errorf("no operator has asked for this change of kind %d", change.Kind)
 	}
-	if _, refused := roster.With(change, c.chain.committed.Round); refused != nil {
+	if _, refused := membership.With(change, c.chain.committed.Round); refused != nil {
 		return nil //nolint:nilerr // it may only be early or late
 	}
-	if err := c.Lineage.CheckWarrant(change.Warrant, roster.Deed(change)); err != nil || c.lead == nil {
+	if err := c.Lineage.CheckAdminRequest(change.AdminRequest, membership.Command(change)); err != nil || c.lead == nil {
 		return err
 	}
-	unmade := change.Kind != state.Replace || slices.ContainsFunc(change.Swaps, func(s state.Swap) bool { return !roster.Made(s) })
-	if unmade && !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.Warrant != nil && *o.Warrant == *change.Warrant }) {
+	unmade := change.Kind != state.Replace || slices.ContainsFunc(change.Swaps, func(s state.Swap) bool { return !membership.Made(s) })
+	if unmade && !slices.ContainsFunc(c.lead.changes, func(o state.Change) bool { return o.AdminRequest != nil && *o.AdminRequest == *change.AdminRequest }) {
 		c.change(*change)
 	}
 	return nil

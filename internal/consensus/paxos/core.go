@@ -23,12 +23,12 @@ const (
 	maxBacklogBytes = 96 << 20
 )
 
-// Config is what a core needs to know for one life.
+// Config is what a core needs to know for one incarnation.
 type Config struct {
-	Lineage *ledger.Lineage // the core adds to it
-	Key     ed25519.PrivateKey
-	Card    state.Card
-	Life    ledger.Life // drawn at random for this start
+	Lineage     *ledger.Lineage // the core adds to it
+	Key         ed25519.PrivateKey
+	NodeInfo    state.NodeInfo
+	Incarnation ledger.Incarnation // drawn at random for this start
 
 	// CheckpointBytes is how much log may go by between checkpoints; 0 means the most
 	// allowed. A disk must keep all that follows the last one, however small its retention.
@@ -54,40 +54,40 @@ type Core struct {
 	retiring   bool // the process is stopping
 	complaints []string
 
-	memory memory
-	chain  chain
+	hardState hardState
+	chain     chain
 
 	// What the present seat has signed. It needs no disk, because a seat ends with its process.
 	yielded  ledger.Round    // it proposes in no round below this
 	proposed ledger.Proposal // its last proposal
 	voted    ledger.Tip      // its last vote
 
-	pool   pool
-	lone   loneBlock // the latest
-	view   view
-	follow follower
-	bid    *bid    // while it tries to open a round
-	lead   *leader // while it owns one
-	report report
+	mempool  mempool
+	lone     loneBlock // the latest
+	view     view
+	follow   follower
+	campaign *campaign // while it tries to open a round
+	lead     *leader   // while it owns one
+	report   report
 }
 
-// New starts a life from what the disk holds. The caller must make the first
+// New starts an incarnation from what the disk holds. The caller must make the first
 // Effects durable before it does anything else, for they record the new seat.
 func New(config Config, disk *Disk, now time.Time) *Core {
 	if config.CheckpointBytes <= 0 || config.CheckpointBytes > maxCheckpointBytes {
 		config.CheckpointBytes = maxCheckpointBytes
 	}
-	c := &Core{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Life: config.Life}, wall: now}
+	c := &Core{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Incarnation: config.Incarnation}, wall: now}
 	c.proposed = c.Lineage.Start()
-	c.memory = recall(disk, c.Lineage.Start())
+	c.hardState = recall(disk, c.Lineage.Start())
 	c.chain = newChain(c.Lineage, &c.out)
-	c.chain.replay(disk, c.memory.recovery)
-	if r := c.memory.recovery; r != nil && c.chain.committed.Round.Generation >= r.Signed.Generation {
-		c.memory.recovery = nil
+	c.chain.replay(disk, c.hardState.recovery)
+	if r := c.hardState.recovery; r != nil && c.chain.committed.Round.Generation >= r.Signed.Generation {
+		c.hardState.recovery = nil
 	}
-	c.memory.begin(c.seat, c.chain.charter())
+	c.hardState.begin(c.seat, c.chain.charter())
 	c.view = newView()
-	c.noteRound(c.memory.highest())
+	c.noteRound(c.hardState.highest())
 	c.postponeElection(electionTimeout)
 	c.remember()
 	return c
@@ -112,18 +112,18 @@ func (c *Core) Step(from ledger.Key, message Message) error {
 		return c.onVote(m)
 	case *Certify:
 		return c.onCertificate(&m.Certificate)
-	case *Pulse:
-		return c.onPulse(from, m)
+	case *Heartbeat:
+		return c.onHeartbeat(from, m)
 	case *Fetch:
 		c.onFetch(from, m)
 	case *Blocks:
 		return c.onBlocks(from, m)
 	case *Request:
 		return c.onRequest(m)
-	case *Handover:
-		c.onHandover(from, m)
-	case *Canvass:
-		c.onCanvass(from, m)
+	case *Transfer:
+		c.onTransfer(from, m)
+	case *PreVote:
+		c.onPreVote(from, m)
 	case *Book:
 		return c.onBook(from, m)
 	case *Stop:
@@ -150,11 +150,11 @@ func (c *Core) Tick(now time.Time) {
 		c.review()
 		return
 	}
-	c.pulse()
-	c.steward()
-	c.campaign()
-	c.pursueBid()
-	c.tendPool()
+	c.heartbeat()
+	c.reconcile()
+	c.runForLeader()
+	c.pursueCampaign()
+	c.tendMempool()
 	c.answerPolls()
 	c.fetch()
 }
@@ -165,8 +165,8 @@ func (c *Core) Deadline() time.Duration {
 		return restFor
 	}
 	at := c.choresAt
-	if c.pool.news {
-		at = min(at, c.pool.sayAt)
+	if c.mempool.news {
+		at = min(at, c.mempool.sayAt)
 	}
 	if c.canPropose() {
 		at = min(at, c.lead.proposeAt)
@@ -216,5 +216,5 @@ func (c *Core) pledge(by ledger.Seat, answer Answer, to ...ledger.Key) {
 	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, c.Lineage.ID(), c.Key})
 }
 
-// roster returns the committed roster.
-func (c *Core) roster() *state.Roster { return c.chain.state.Roster }
+// membership returns the committed membership.
+func (c *Core) membership() *state.Membership { return c.chain.state.Membership }

@@ -26,23 +26,23 @@ const (
 // stay hold the whole log up to their last block. While they still send
 // batches it waits, for at most drainFor, since a released key's are not taken.
 func (c *Core) release() {
-	certified, roster := c.chain.charter(), c.roster()
-	leavers := c.proposedRoster().Keys((*state.Member).IsLeaver)
-	if len(leavers) == 0 || c.proposedRoster() != roster && !slices.Equal(leavers, roster.Keys((*state.Member).IsLeaver)) {
+	certified, membership := c.chain.charter(), c.membership()
+	leavers := c.proposedMembership().Keys((*state.Member).IsLeaver)
+	if len(leavers) == 0 || c.proposedMembership() != membership && !slices.Equal(leavers, membership.Keys((*state.Member).IsLeaver)) {
 		return // there are no leavers, or a change to them has yet to be committed
 	}
 	leavers = slices.DeleteFunc(leavers, func(node ledger.Key) bool {
 		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
 	})
-	sending := slices.ContainsFunc(leavers, func(node ledger.Key) bool { return c.pool.hasWritten(node, c.now-drainedAfter) })
+	sending := slices.ContainsFunc(leavers, func(node ledger.Key) bool { return c.mempool.hasWritten(node, c.now-drainedAfter) })
 	if len(leavers) == 0 || sending && c.now < c.lead.beganAt+drainFor {
 		return
 	}
-	holders := c.count(certified.Acceptors, func(p *Pulse) bool {
-		return c.proposedRoster().Member(p.Seat().Node).Acceptor && p.Holding.Covers(roster, certified.Base.Height+1)
+	holders := c.count(certified.Acceptors, func(p *Heartbeat) bool {
+		return c.proposedMembership().Member(p.Seat().Node).Acceptor && p.Holding.Covers(membership, certified.Base.Height+1)
 	})
 	// Matchmakers that have committed a block of this round will book no more groups with a leaver's seat.
-	informed := c.count(certified.Matchmakers(), func(p *Pulse) bool { return p.Committed > certified.Base.Height })
+	informed := c.count(certified.Matchmakers(), func(p *Heartbeat) bool { return p.Committed > certified.Base.Height })
 	if holders < certified.Acceptors.Majority() || informed < certified.Matchmakers().Majority() || c.queued(state.Release) {
 		return
 	}
@@ -53,7 +53,7 @@ func (c *Core) release() {
 		if c.now > l.beganAt+planTimeout {
 			l.leap = c.nextRound()
 			l.leap.Number += leapRounds
-			c.bidFor(l.leap, certified.Acceptors.Nodes(), c.seat)
+			c.campaignFor(l.leap, certified.Acceptors.Nodes(), c.seat)
 		}
 		return
 	}
@@ -65,13 +65,13 @@ func (c *Core) release() {
 // trim raises KeepFrom to what a majority of acceptors can do without, so that
 // no other node's clock, setting or lie is enough to discard anything.
 func (c *Core) trim() {
-	l, keepFrom := c.lead, c.proposedRoster().KeepFrom
+	l, keepFrom := c.lead, c.proposedMembership().KeepFrom
 	if c.now < l.trimAt {
 		return
 	}
 	l.trimAt = c.now + trimEvery
 	var heights []ledger.Height
-	for _, p := range c.currentPulses(l.charter.Acceptors) {
+	for _, p := range c.currentHeartbeats(l.charter.Acceptors) {
 		heights = append(heights, min(p.Holding.Dispensable, c.chain.committed.Height))
 	}
 	slices.Sort(heights)
@@ -80,19 +80,19 @@ func (c *Core) trim() {
 	}
 }
 
-// currentPulses returns the last pulse of each of the group's seats that is alive and has not restarted.
-func (c *Core) currentPulses(group ledger.Group) (pulses []*Pulse) {
+// currentHeartbeats returns the last heartbeat of each of the group's seats that is alive and has not restarted.
+func (c *Core) currentHeartbeats(group ledger.Group) (heartbeats []*Heartbeat) {
 	for _, seat := range group {
 		if p := c.peer(seat.Node); p != nil && p.Seat() == seat {
-			pulses = append(pulses, p)
+			heartbeats = append(heartbeats, p)
 		}
 	}
-	return pulses
+	return heartbeats
 }
 
-// count counts those of the group's current pulses that pass the test.
-func (c *Core) count(group ledger.Group, test func(*Pulse) bool) (n int) {
-	for _, p := range c.currentPulses(group) {
+// count counts those of the group's current heartbeats that pass the test.
+func (c *Core) count(group ledger.Group, test func(*Heartbeat) bool) (n int) {
+	for _, p := range c.currentHeartbeats(group) {
 		if test(p) {
 			n++
 		}

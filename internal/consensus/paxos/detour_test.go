@@ -87,11 +87,11 @@ func checkPlan(t *testing.T, traffic *traffic, detours []Detour) {
 }
 
 func TestTheLeaderWaitsForABatchThatWasOvertaken(t *testing.T) {
-	var p pool
+	var p mempool
 	gateway := ledger.Seat{Node: ledger.Key{1}}
 	come := func(number uint64, now time.Duration) {
 		p.add(&Submit{ID: BatchID{gateway, number}}, now)
-		p.queue(gateway.Node).spread = 9
+		p.queue(gateway.Node).disseminated = 9
 	}
 	want := func(now time.Duration, numbers ...uint64) {
 		t.Helper()

@@ -13,7 +13,7 @@
 // leader proposes blocks, and votes from a majority of the acceptors are a
 // certificate, which commits a block and all before it.
 //
-// To change the leader or the acceptors, a node bids for a higher round. It books
+// To change the leader or the acceptors, a node campaigns for a higher round. It books
 // the round with the matchmakers, who answer with the earlier rounds that they have
 // booked. It settles each of those, by a yield from that round's leader or by
 // promises from its acceptors, and builds on the highest block that their answers
@@ -26,10 +26,10 @@
 //
 //  1. A committed block is never abandoned. The chain takes only blocks that descend
 //     from the committed one, and whose charter package ledger has found valid (chain.go).
-//     A skip does not see the blocks between, so in a log that liars have forked it may
+//     A snapshot install does not see the blocks between, so in a log that liars have forked it may
 //     land on another branch.
 //  2. A node's tip, the highest block that it has held, never goes down, even across
-//     a crash (memory.go). It votes only for a block that raises its tip, and never
+//     a crash (hardstate.go). It votes only for a block that raises its tip, and never
 //     in a round below its promise (acceptor.go).
 //  3. A vote, promise, match or stop is signed only after the disk bears it out.
 //     Until then it is a [Pledge], which has no signature to leak.
@@ -39,7 +39,7 @@
 //     floor up, and names one successor for a generation (matchmaker.go).
 //  6. Only the present seat votes, proposes or yields. A node speaks for an old seat
 //     only if its disk records that seat, and marks what it says as recalled, because
-//     the disk may be an old one (memory.go).
+//     the disk may be an old one (hardstate.go).
 //  7. A leader releases a leaver, or lets entries go, only when a majority of the
 //     acceptors say that they can do without them. No other node checks this (custody.go).
 //
@@ -56,28 +56,28 @@
 // Safety:
 //
 //	chain.go       the committed block, and the pending blocks above it
-//	memory.go      what a node must not forget
+//	hardstate.go      what a node must not forget
 //	acceptor.go    when to vote, promise and yield
 //	matchmaker.go  when to book a round, and to end a generation
 //	leader.go      making blocks and counting votes
-//	bid.go         opening a round: canvass.go is its first step, and settle.go its last
+//	campaign.go         opening a round: prevote.go is its first step, and phase1.go its last
 //
 // Changing the members:
 //
-//	changes.go     how a change gets into the roster
-//	steward.go     how the leader makes the groups match the roster
+//	changes.go     how a change gets into the membership
+//	reconciler.go     how the leader makes the groups match the membership
 //	heal.go        replacing a dead member without an operator
 //	custody.go     when a copy of the log may go
 //	heed.go        who has a say, and what becomes of a released node
 //
 // Progress. The files on safety check every block that these hand them:
 //
-//	spread.go      how batches reach the acceptors; pool.go is where they wait
+//	dissemination.go      how batches reach the acceptors; mempool.go is where they wait
 //	route.go       which way each gateway's go; detour.go plans that
 //	pace.go        how often blocks are made
 //	quiet.go       two short cuts for a log that is nearly idle
-//	pulse.go       heartbeats; view.go is what a node concludes from them
-//	election.go    when to bid for the lead
+//	heartbeat.go       heartbeats; view.go is what a node concludes from them
+//	election.go    when to campaign for the lead
 //	follow.go      fetching the blocks that a node lacks; serve.go answers
 //
 // The rest:

@@ -40,17 +40,17 @@ func (p Pledge) Sign() Envelope {
 // A Write is one step of the node's durable state. Exactly one field is set, but for Packs.
 // A crash must keep a prefix of the writes.
 type Write struct {
-	// Memory replaces the last one. It is the node's lives, promise and bookings.
-	Memory []byte
+	// HardState replaces the last one. It is the node's incarnations, promise and bookings.
+	HardState []byte
 	// Charter joins the lineage, which is kept for ever.
 	Charter *ledger.Charter
 	// Block is not yet known to be committed, and may never be. Its parent was
-	// written before it, unless it begins a skip.
+	// written before it, unless it begins a snapshot install.
 	Block *ledger.Block
 	// Packs, if not nil, holds Block's entries, and spares the disk packing them again.
 	Packs []pack.Pack
-	// Commit is blocks written before, perhaps in an earlier life. They follow
-	// the last commit, unless they begin a skip.
+	// Commit is blocks written before, perhaps in an earlier incarnation. They follow
+	// the last commit, unless they begin a snapshot install.
 	Commit *ledger.Span
 	// Snapshot is where the next start may begin. It comes after the commit that
 	// holds its checkpoint. If that commit skipped heights, the snapshot is all
@@ -61,12 +61,12 @@ type Write struct {
 
 // Disk is what a node finds of its writes when it starts.
 type Disk struct {
-	// Memory is nil on an empty disk. It is also nil if the disk is known to have
-	// lost a synced memory or a synced block above its last certificate, for
+	// HardState is nil on an empty disk. It is also nil if the disk is known to have
+	// lost a synced hard state or a synced block above its last certificate, for
 	// then the node must not speak for its old seats.
-	Memory   []byte
-	Charters []*ledger.Charter // in the order written
-	Snapshot *state.Snapshot   // nil means genesis
+	HardState []byte
+	Charters  []*ledger.Charter // in the order written
+	Snapshot  *state.Snapshot   // nil means genesis
 	// Committed runs from the snapshot's checkpoint, or height 1, as far as it
 	// can be read without a gap. Its first span may start at the checkpoint.
 	Committed []ledger.Span
@@ -77,7 +77,7 @@ type Disk struct {
 // A Commit tells the node's gateway and readers of newly committed blocks.
 type Commit struct {
 	// Sessions is set when the blocks do not follow the last commit, after a
-	// start or a skip. It is the table just before them, and the caller's to keep.
+	// start or a snapshot install. It is the table just before them, and the caller's to keep.
 	Sessions    *state.Sessions
 	Blocks      []*state.Block
 	Certificate ledger.Certificate
@@ -105,9 +105,9 @@ type Holding struct {
 	Dispensable ledger.Height
 }
 
-// Covers reports whether the holder has all that the roster says to keep, up to height.
-func (h Holding) Covers(roster *state.Roster, height ledger.Height) bool {
-	return h.Evidence && h.From <= roster.KeepFrom && h.Through >= height
+// Covers reports whether the holder has all that the membership says to keep, up to height.
+func (h Holding) Covers(membership *state.Membership, height ledger.Height) bool {
+	return h.Evidence && h.From <= membership.KeepFrom && h.Through >= height
 }
 
 // An Envelope addresses a message. It may be addressed to its own sender.

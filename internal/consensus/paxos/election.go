@@ -9,34 +9,34 @@ import (
 
 const (
 	// Acceptors stand for election one after another, so that they seldom collide.
-	electionTimeout = aliveFor + pulseEvery
+	electionTimeout = aliveFor + heartbeatEvery
 	electionStagger = 30 * time.Millisecond
 
 	// A candidate that is alive but getting nowhere is left alone for this long,
 	// and each one after it for twice as long as the last.
-	firstPatience = 4 * grace
-	maxPatience   = 8 * firstPatience
+	firstBackoff = 4 * grace
+	maxBackoff   = 8 * firstBackoff
 	// In a long outage it is left alone for the time so far divided by this. Each candidate
 	// leaves a booking behind, and days of them would make the lists too long to send.
 	outageShares = 16
 )
 
-// campaign stands for election when its time has come. Only the certified acceptors do, and
-// they bid for the same nodes, since only a leader changes the members.
-func (c *Core) campaign() {
+// runForLeader stands for election when its time has come. Only the certified acceptors do, and
+// they campaign for the same nodes, since only a leader changes the members.
+func (c *Core) runForLeader() {
 	nodes := c.chain.charter().Acceptors.Nodes()
 	fit := !c.retiring && !c.congested && !c.dismissed() && slices.Contains(nodes, c.seat.Node)
-	if fit && c.bid == nil && c.now >= c.view.electAt && !c.spokenFor() {
-		c.startBid(nodes, ledger.Seat{})
+	if fit && c.campaign == nil && c.now >= c.view.electAt && !c.spokenFor() {
+		c.startCampaign(nodes, ledger.Seat{})
 	}
 }
 
 // spokenFor reports whether a leader or a candidate should be left to its work.
 func (c *Core) spokenFor() bool {
-	return c.leaderAlive() || c.now < min(c.view.candidateUntil, c.view.patientUntil)
+	return c.leaderAlive() || c.now < min(c.view.candidateUntil, c.view.backoffUntil)
 }
 
-// postponeElection puts this node's next bid off, and further by its rank among the acceptors.
+// postponeElection puts this node's next campaign off, and further by its rank among the acceptors.
 func (c *Core) postponeElection(by time.Duration) {
 	rank := slices.Index(c.chain.charter().Acceptors.Nodes(), c.seat.Node)
 	c.view.electAt = c.now + by + time.Duration(max(rank, 0))*electionStagger
@@ -50,11 +50,11 @@ func (c *Core) hearCandidate(round ledger.Round) {
 		return
 	}
 	if round != v.candidate {
-		patience := max(v.patience, (c.now-v.leaderUntil)/outageShares)
-		v.candidate, v.patientUntil, v.patience = round, c.now+patience, min(2*v.patience, maxPatience)
+		backoff := max(v.backoff, (c.now-v.leaderUntil)/outageShares)
+		v.candidate, v.backoffUntil, v.backoff = round, c.now+backoff, min(2*v.backoff, maxBackoff)
 	}
 	v.candidateUntil = c.now + aliveFor
-	if c.now < v.patientUntil {
+	if c.now < v.backoffUntil {
 		c.postponeElection(electionTimeout)
 	}
 }

@@ -12,9 +12,9 @@ import (
 const (
 	wakeFor = 10 * time.Second // a spare follows the log this long after it was last wanted
 
-	// stuckAfter is how long a node waits for a block that a pulse has named before it
-	// fetches it. The block may simply be on its way, behind the pulse.
-	stuckAfter = 3 * pulseEvery
+	// stuckAfter is how long a node waits for a block that a heartbeat has named before it
+	// fetches it. The block may simply be on its way, behind the heartbeat.
+	stuckAfter = 3 * heartbeatEvery
 
 	fetchTimeout = time.Second
 	maxSlowness  = 4 // how often that timeout may double
@@ -26,10 +26,10 @@ const (
 )
 
 // A follower keeps a node's chain up with the log. There are three ways to get blocks.
-// The leader sends its proposals to its audience, who fetch only to fill gaps. Other
+// The leader sends its proposals to its learners, who fetch only to fill gaps. Other
 // nodes poll for commits. A replica leaves it all to the relay.
 type follower struct {
-	wantedUntil time.Duration // it follows until then, even if it has no part
+	wantedUntil time.Duration // it follows until then, even if it has no role
 	fedUntil    time.Duration // until then it counts on the leader's proposals
 	grewAt      time.Duration // when the chain last took a block or a commit
 
@@ -48,18 +48,18 @@ type follower struct {
 	polls []poll // other nodes', waiting for a commit
 }
 
-// Wake makes the node follow the log for a while, even if it has no part.
+// Wake makes the node follow the log for a while, even if it has no role.
 func (c *Core) Wake() { c.follow.wantedUntil = c.now + wakeFor }
 
 // relayed reports whether the node leaves it to its caller to find the log, and
 // to step it with Blocks. Such a core sends nothing unless it is spoken to, so
 // any number of them cost the acceptors nothing.
 func (c *Core) relayed() bool {
-	if !c.Card.Replica && !c.Card.GatewayOnly || c.now < c.follow.wantedUntil || c.dismissed() {
+	if !c.NodeInfo.Replica && !c.NodeInfo.GatewayOnly || c.now < c.follow.wantedUntil || c.dismissed() {
 		return false
 	}
-	self := c.roster().Member(c.seat.Node)
-	return self == nil || self.Standing == state.Serving && !self.HasPart()
+	self := c.membership().Member(c.seat.Node)
+	return self == nil || self.Standing == state.Serving && !self.HasRole()
 }
 
 // following reports whether the node should keep up with the log. An idle spare and a
@@ -68,11 +68,11 @@ func (c *Core) following() bool {
 	if c.dismissed() {
 		return false
 	}
-	self := c.roster().Member(c.seat.Node)
-	if self != nil && (self.HasPart() || self.IsLeaver()) || c.now < c.follow.wantedUntil {
+	self := c.membership().Member(c.seat.Node)
+	if self != nil && (self.HasRole() || self.IsLeaver()) || c.now < c.follow.wantedUntil {
 		return true
 	}
-	return c.Card.Replica && (self == nil || self.Standing != state.Released)
+	return c.NodeInfo.Replica && (self == nil || self.Standing != state.Released)
 }
 
 // keepEarly keeps a block whose parent or charter has not come, at the cost of the oldest such.
@@ -112,7 +112,7 @@ func (c *Core) retryEarly() error {
 	for _, certificate := range certificates {
 		errs = append(errs, c.onCertificate(certificate))
 	}
-	c.pursueBid()
+	c.pursueCampaign()
 	return errors.Join(errs...)
 }
 
@@ -133,7 +133,7 @@ func (c *Core) fetch() {
 		return
 	}
 	m := &Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: higher(f.known, c.chain.committed.Round)}
-	if tip := c.memory.tip.Hash(); c.chain.holds(tip) {
+	if tip := c.hardState.tip.Hash(); c.chain.holds(tip) {
 		m.Have = tip
 	}
 	if source := c.chooseSource(m); source == c.seat.Node {
@@ -144,16 +144,16 @@ func (c *Core) fetch() {
 	}
 }
 
-// needsBaseElsewhere reports whether the fetch in flight, perhaps to a dead leader, holds up a bid.
+// needsBaseElsewhere reports whether the fetch in flight, perhaps to a dead leader, holds up a campaign.
 func (c *Core) needsBaseElsewhere() bool {
 	_, holder, missing := c.missingBase()
 	return missing && holder != c.follow.source
 }
 
-// missingBase returns the block that a bid must build on, a node that has it, and
+// missingBase returns the block that a campaign must build on, a node that has it, and
 // whether this node lacks it.
 func (c *Core) missingBase() (base ledger.Hash, holder ledger.Key, missing bool) {
-	if c.bid == nil {
+	if c.campaign == nil {
 		return base, holder, false
 	}
 	best, holder := c.bestTip()
@@ -163,7 +163,7 @@ func (c *Core) missingBase() (base ledger.Hash, holder ledger.Key, missing bool)
 // fetchFailed gives up on the present source.
 func (c *Core) fetchFailed() {
 	f := &c.follow
-	if c.bid != nil {
+	if c.campaign != nil {
 		c.dropHolder(f.source)
 	}
 	f.source, f.failures = ledger.Key{}, f.failures+1
@@ -219,8 +219,8 @@ func (c *Core) inTurn(nodes []ledger.Key) ledger.Key {
 	return nodes[(c.follow.failures+int(c.seat.Node[0]))%len(nodes)]
 }
 
-// reached reports whether this node has all that the leader had at its last pulse.
-func (c *Core) reached(leader *Pulse) bool {
+// reached reports whether this node has all that the leader had at its last heartbeat.
+func (c *Core) reached(leader *Heartbeat) bool {
 	tip, committed := leader.Leading.Tip, c.chain.committed.Height
 	return committed >= leader.Committed && (committed >= tip.Height || c.chain.holds(tip.Hash))
 }

@@ -8,15 +8,15 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// heal gives the parts of a member that stays dead or behind to a spare. The
+// heal gives the roles of a member that stays dead or behind to a spare. The
 // member ends up released, and is not used again unless an operator asks.
 func (c *Core) heal() {
-	l, roster := c.lead, c.proposedRoster()
+	l, membership := c.lead, c.proposedMembership()
 	if c.ReplaceAfter == 0 || c.queued(state.Replace) {
 		return
 	}
 	var failed ledger.Key
-	for _, node := range roster.Keys((*state.Member).HasPart) {
+	for _, node := range membership.Keys((*state.Member).HasRole) {
 		if _, known := l.soundAt[node]; !known || c.keepsUp(node) {
 			l.soundAt[node] = c.now
 		}
@@ -27,16 +27,16 @@ func (c *Core) heal() {
 	if failed == (ledger.Key{}) {
 		return
 	}
-	// Prefer the hospital that has the fewest parts, not counting the failed member's.
+	// Prefer the hospital that has the fewest roles, not counting the failed member's.
 	held := func(spare ledger.Key) int {
-		at := roster.Member(spare).Enrolment.Hospital
-		if at == roster.Member(failed).Enrolment.Hospital {
-			return roster.PartsAt(at) - 1
+		at := membership.Member(spare).Enrolment.Hospital
+		if at == membership.Member(failed).Enrolment.Hospital {
+			return membership.RolesAt(at) - 1
 		}
-		return roster.PartsAt(at)
+		return membership.RolesAt(at)
 	}
-	spares := roster.Keys(func(m *state.Member) bool {
-		return c.alive(m.Key()) && roster.Heals(state.Swap{Old: failed, New: m.Key()})
+	spares := membership.Keys(func(m *state.Member) bool {
+		return c.alive(m.Key()) && membership.Heals(state.Swap{Old: failed, New: m.Key()})
 	})
 	if len(spares) > 0 {
 		spare := slices.MinFunc(spares, func(a, b ledger.Key) int { return cmp.Compare(held(a), held(b)) })

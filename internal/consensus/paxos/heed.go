@@ -9,24 +9,24 @@ import (
 
 // Every hospital holds a node's key, and a released machine may be thrown out with
 // its key still on it. So only seated members have a say in who leads, and a released
-// key no longer reads or writes the log. Each node goes by the roster that it has
-// committed. If that is too old to seat a true leader or candidate, their pulses show
+// key no longer reads or writes the log. Each node goes by the membership that it has
+// committed. If that is too old to seat a true leader or candidate, their heartbeats show
 // that they are ahead, and it fetches the blocks that say so.
 
 // dismissedFor is how long a node believes the leader that it is released. The belief
-// lapses because the node may be given parts again.
+// lapses because the node may be given roles again.
 const dismissedFor = 5 * time.Second
 
-// seated reports whether a node has a part, or still holds a certified seat.
+// seated reports whether a node has a role, or still holds a certified seat.
 func (c *Core) seated(node ledger.Key) bool {
-	if m := c.roster().Member(node); m != nil && m.Seated() {
+	if m := c.membership().Member(node); m != nil && m.Seated() {
 		return true
 	}
-	certified := c.chain.charter() // a recovery's seats are not in the roster yet
+	certified := c.chain.charter() // a recovery's seats are not in the membership yet
 	return slices.Contains(certified.Acceptors.Nodes(), node)
 }
 
-func (c *Core) released(node ledger.Key) bool { return c.roster().Released(node) }
+func (c *Core) released(node ledger.Key) bool { return c.membership().Released(node) }
 
 // heeds reports whether the sender may send such a message.
 // Revoked and convicted keys are turned away before they reach the core.
@@ -34,22 +34,22 @@ func (c *Core) heeds(from ledger.Key, message Message) bool {
 	switch message.(type) {
 	case *Submit, *Fetch, *Request:
 		return !c.released(from)
-	case *Propose, *Certify, *Handover, *Missing:
+	case *Propose, *Certify, *Transfer, *Missing:
 		return c.seated(from)
-	case *Canvass, *Book, *Stop, *Prepare:
+	case *PreVote, *Book, *Stop, *Prepare:
 		if !c.seated(from) {
 			c.Wake()
-			c.sendPulse(from, false) // one of the two is behind, and learns so
+			c.sendHeartbeat(from, false) // one of the two is behind, and learns so
 			return false
 		}
 	}
 	return true
 }
 
-// doubt takes the pulse of a leader that this node's roster does not seat. A node that was down
+// doubt takes the heartbeat of a leader that this node's membership does not seat. A node that was down
 // when it was released can fetch nothing, so such a leader may be the only one who can tell it.
 // If no seated leader is heard, the status passes that news on. The core does not act on it.
-func (c *Core) doubt(m *Pulse) {
+func (c *Core) doubt(m *Heartbeat) {
 	c.Wake()
 	if m.Dismissed && !c.leaderAlive() {
 		c.view.rumouredUntil = c.now + dismissedFor
@@ -60,13 +60,13 @@ func (c *Core) doubt(m *Pulse) {
 // no leader would speak to anyway, nor for a candidate that a majority has answered, since operators
 // need that candidate's status in order to vouch.
 func (c *Core) rumoured() bool {
-	unspokenTo := (c.Card.Replica || c.Card.GatewayOnly) && !c.seated(c.seat.Node)
-	backed := c.bid != nil && c.bid.book != nil
+	unspokenTo := (c.NodeInfo.Replica || c.NodeInfo.GatewayOnly) && !c.seated(c.seat.Node)
+	backed := c.campaign != nil && c.campaign.book != nil
 	return c.now < c.view.rumouredUntil && !c.leaderAlive() && !unspokenTo && !backed
 }
 
 // askRival fetches, now and then, from a leader that is ahead of this node and is not the
-// one that it believes. That one may be a released key, which an old roster still seats.
+// one that it believes. That one may be a released key, which an old membership still seats.
 func (c *Core) askRival(node ledger.Key) {
 	p := c.view.peers[node]
 	if p != nil && c.leaderAlive() && node != c.view.leader.Leader.Node && p.Committed > c.chain.committed.Height && c.now >= p.askAt {

@@ -25,18 +25,18 @@ type victim struct {
 // newVictim returns one that sits in its founding seat, and has committed the log so far.
 func newVictim(t *testing.T, l *ledgertest.Log) *victim {
 	v := &victim{t: t, log: l}
-	v.start(l.Seat(1).Life)
+	v.start(l.Seat(1).Incarnation)
 	v.mustHear(committed(l, 1))
 	return v
 }
 
-// start begins a life from every write so far, of which a disk keeps no block at a decided height.
-func (v *victim) start(life ledger.Life) {
+// start begins an incarnation from every write so far, of which a disk keeps no block at a decided height.
+func (v *victim) start(incarnation ledger.Incarnation) {
 	disk, top := &Disk{}, ledger.Height(0)
 	for _, w := range v.writes {
 		switch {
-		case w.Memory != nil:
-			disk.Memory = w.Memory
+		case w.HardState != nil:
+			disk.HardState = w.HardState
 		case w.Charter != nil:
 			disk.Charters = append(disk.Charters, w.Charter)
 		case w.Block != nil:
@@ -47,7 +47,7 @@ func (v *victim) start(life ledger.Life) {
 	}
 	disk.Pending = slices.DeleteFunc(disk.Pending, func(b *ledger.Block) bool { return b.Height <= top })
 	self := v.log.Nodes[1]
-	config := Config{Lineage: ledger.NewLineage(v.log.Genesis), Key: self.Private, Card: state.Card{Enrolment: self.Enrolment}, Life: life}
+	config := Config{Lineage: ledger.NewLineage(v.log.Genesis), Key: self.Private, NodeInfo: state.NodeInfo{Enrolment: self.Enrolment}, Incarnation: incarnation}
 	v.Core = New(config, disk, time.Unix(0, 0))
 }
 
@@ -116,7 +116,7 @@ func changing(change state.Change) state.Controls {
 }
 
 func replacing(l *ledgertest.Log, old, heir int) state.Controls {
-	return changing(l.Warranted(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: l.Seat(old).Node, New: l.Seat(heir).Node}}}))
+	return changing(l.Requested(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: l.Seat(old).Node, New: l.Seat(heir).Node}}}))
 }
 
 // succession names the next matchmakers, of whom the given seats are ready.
@@ -128,7 +128,7 @@ func succession(l *ledgertest.Log, next ledger.Group, ready ...ledger.Seat) stat
 	return changing(change)
 }
 
-func TestASkipToAnotherBranchBringsNoSecondStop(t *testing.T) {
+func TestASnapshotOfAnotherBranchBringsNoSecondStop(t *testing.T) {
 	one := ledgertest.New(1, 3, 2)
 	other, stop := one.Fork(), &Stop{Round: ledger.Round{Generation: 1}}
 	one.Add(replacing(one, 2, 3))
@@ -175,7 +175,7 @@ func TestMatchmakersThatAreNotReadyGetNoVote(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	ghosts := l.Group(0, 1, 2)
 	for i := range ghosts {
-		ghosts[i].Life = 99 // no disk knows these seats, so no round could ever be booked again
+		ghosts[i].Incarnation = 99 // no disk knows these seats, so no round could ever be booked again
 	}
 	own, _ := ghosts.SeatOf(l.Seat(0).Node)
 	forged, stale := succession(l, ghosts, ghosts...), succession(l, l.Group(0, 1, 2))
@@ -247,11 +247,11 @@ func TestAGatewayCannotSendAnothersBarrier(t *testing.T) {
 	newVictim(t, l).mustRefuse(submit, "barrier")
 }
 
-// Nor here. Each bid that fails leaves a booking in every later list, and a list must fit in a message.
+// Nor here. Each campaign that fails leaves a booking in every later list, and a list must fit in a message.
 func TestAWeekWithoutAQuorumLeavesFewBookings(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	v, round := newVictim(t, l), l.Head().Round
-	for ; v.now < 7*24*time.Hour; v.now = v.view.patientUntil {
+	for ; v.now < 7*24*time.Hour; v.now = v.view.backoffUntil {
 		round.Number++
 		v.hearCandidate(round)
 	}
@@ -293,7 +293,7 @@ func TestALongLineageComesInPages(t *testing.T) {
 	}
 }
 
-func TestEveryActionNeedsAnOperatorsWarrant(t *testing.T) {
+func TestEveryActionNeedsAnOperatorsAdminRequest(t *testing.T) {
 	l := ledgertest.New(1, 3, 3)
 	swap := func(old, heir int) state.Swap { return state.Swap{Old: l.Seat(old).Node, New: l.Seat(heir).Node} }
 	l.Add(replacing(l, 2, 3))
@@ -306,32 +306,32 @@ func TestEveryActionNeedsAnOperatorsWarrant(t *testing.T) {
 	}
 	impostor := &ledgertest.Member{Enrolment: l.Operator.Enrolment, Private: l.Nodes[0].Private}
 	for i, action := range actions {
-		borrowed, redated := action, l.Warranted(l.Operator, action)
-		borrowed.Warrant = l.Warranted(l.Operator, actions[(i+1)%len(actions)]).Warrant
-		redated.Warrant.Unseen--
+		borrowed, redated := action, l.Requested(l.Operator, action)
+		borrowed.AdminRequest = l.Requested(l.Operator, actions[(i+1)%len(actions)]).AdminRequest
+		redated.AdminRequest.Unseen--
 		newVictim(t, l).mustRefuse(&Request{action}, "no operator")
 		if action.Kind == state.Cancel {
-			redated = borrowed // the roster refuses that one first
+			redated = borrowed // the membership refuses that one first
 		}
 		for _, c := range []struct {
 			why    string
 			change state.Change
 		}{
 			{"bad signature", borrowed}, {"bad signature", redated},
-			{"bad signature", l.Warranted(impostor, action)}, {"not enrolled", l.Warranted(l.Nodes[0], action)},
+			{"bad signature", l.Requested(impostor, action)}, {"not enrolled", l.Requested(l.Nodes[0], action)},
 		} {
 			v, branch := newVictim(t, l), l.Fork()
 			branch.Add(changing(c.change))
 			v.mustRefuse(&Request{c.change}, c.why)
 			v.mustRefuse(pending(branch, 3), c.why)
 		}
-		if action.Kind != state.Replace { // no roster takes that one, so no test can put it in a block
+		if action.Kind != state.Replace { // no membership takes that one, so no test can put it in a block
 			v, branch := newVictim(t, l), l.Fork()
 			branch.Add(changing(action))
 			v.mustRefuse(pending(branch, 3), "no operator")
 		}
 		v, branch := newVictim(t, l), l.Fork()
-		branch.Add(changing(l.Warranted(l.Operator, action)))
+		branch.Add(changing(l.Requested(l.Operator, action)))
 		v.mustHear(pending(branch, 3))
 	}
 }
@@ -345,8 +345,8 @@ func TestAReleasedKeyThatClaimsToLeadIsSentNoBatches(t *testing.T) {
 	l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 3)))
 	v := newVictim(t, l)
 	round := ledger.Round{Number: l.Head().Round.Number + 1, Leader: thief}
-	pulse := &Pulse{Card: state.Card{Enrolment: l.Nodes[2].Enrolment}, Life: thief.Life, Leading: &Leading{Tip: ledger.Tip{Round: round}}}
-	if err := v.Step(thief.Node, pulse); err != nil || slices.Contains(v.Route().Direct, thief.Node) {
+	heartbeat := &Heartbeat{NodeInfo: state.NodeInfo{Enrolment: l.Nodes[2].Enrolment}, Incarnation: thief.Incarnation, Leading: &Leading{Tip: ledger.Tip{Round: round}}}
+	if err := v.Step(thief.Node, heartbeat); err != nil || slices.Contains(v.Route().Direct, thief.Node) {
 		t.Errorf("it is sent every batch: %v", err)
 	}
 }
@@ -361,28 +361,28 @@ func TestALeaderCannotPickItsOwnGroups(t *testing.T) {
 		}
 		v.mustHear(m)
 	}
-	if book(8, own); len(v.memory.bookings) > 0 {
+	if book(8, own); len(v.hardState.bookings) > 0 {
 		t.Error("spares were booked as acceptors")
 	}
 	book(9, l.Group(0, 1, 2))
 	v.wantConsistent(ledger.KindMatch)
 	l.Add(succession(l, own, own...))
-	v.mustRefuse(pending(l, 2), "not the roster's")
+	v.mustRefuse(pending(l, 2), "not the membership's")
 }
 
-// Its tip would be the base, and the bid would wait for blocks that do not exist.
+// Its tip would be the base, and the campaign would wait for blocks that do not exist.
 func TestAnAnswerThatWasNotAskedForIsNoBase(t *testing.T) {
 	l := ledgertest.New(1, 3, 1)
 	v, spare := newVictim(t, l), l.Seat(3)
-	v.startBid(l.Group(0, 1, 2).Nodes(), ledger.Seat{})
-	answer := &Answer{Round: v.bid.round, Tip: l.Head()}
+	v.startCampaign(l.Group(0, 1, 2).Nodes(), ledger.Seat{})
+	answer := &Answer{Round: v.campaign.round, Tip: l.Head()}
 	answer.Tip.Height = math.MaxUint32
 	answer.Statement = l.Sign(spare, ledger.Statement{Kind: ledger.KindPromise, Round: answer.Round, Tip: answer.Tip.Tip()})
 	if err := v.Step(spare.Node, answer); err != nil {
 		t.Fatal(err)
 	}
 	if _, holder := v.bestTip(); holder == spare.Node {
-		t.Error("the bid builds on a spare's word")
+		t.Error("the campaign builds on a spare's word")
 	}
 }
 
@@ -390,10 +390,10 @@ func TestAnAnswerThatWasNotAskedForIsNoBase(t *testing.T) {
 func TestANodeThatIsBehindFetchesFromARivalLeader(t *testing.T) {
 	l := ledgertest.New(1, 3, 1)
 	v, head := newVictim(t, l), l.Head()
-	leading := func(i int, committed ledger.Height) *Pulse {
+	leading := func(i int, committed ledger.Height) *Heartbeat {
 		tip := head.Tip()
 		tip.Round.Leader = l.Seat(i)
-		return &Pulse{Card: state.Card{Enrolment: l.Nodes[i].Enrolment}, Life: l.Seat(i).Life, Committed: committed, Leading: &Leading{Tip: tip}, Reply: true}
+		return &Heartbeat{NodeInfo: state.NodeInfo{Enrolment: l.Nodes[i].Enrolment}, Incarnation: l.Seat(i).Incarnation, Committed: committed, Leading: &Leading{Tip: tip}, Reply: true}
 	}
 	v.mustHear(leading(0, head.Height))
 	fetches := 0
@@ -416,19 +416,19 @@ func TestANodeThatIsBehindFetchesFromARivalLeader(t *testing.T) {
 func TestAReplicaTakesNoUnseatedWordThatItIsReleased(t *testing.T) {
 	l := ledgertest.New(1, 3, 2)
 	self, thief := l.Nodes[3], l.Seat(4)
-	c := New(Config{Lineage: ledger.NewLineage(l.Genesis), Key: self.Private, Card: state.Card{Enrolment: self.Enrolment, Replica: true}}, &Disk{}, time.Unix(0, 0))
+	c := New(Config{Lineage: ledger.NewLineage(l.Genesis), Key: self.Private, NodeInfo: state.NodeInfo{Enrolment: self.Enrolment, Replica: true}}, &Disk{}, time.Unix(0, 0))
 	leading := &Leading{Tip: ledger.Tip{Round: ledger.Round{Leader: thief}}}
-	err := c.Step(thief.Node, &Pulse{Card: state.Card{Enrolment: l.Nodes[4].Enrolment}, Life: thief.Life, Leading: leading, Dismissed: true})
+	err := c.Step(thief.Node, &Heartbeat{NodeInfo: state.NodeInfo{Enrolment: l.Nodes[4].Enrolment}, Incarnation: thief.Incarnation, Leading: leading, Dismissed: true})
 	if err != nil || c.Status().Released() {
 		t.Errorf("it believes a spare: %v", err)
 	}
 }
 
 // The core would keep them, and walk through the empty runs while all else waited.
-func TestABatchOrAPulseCannotBePaddedWithEmptyParts(t *testing.T) {
+func TestABatchOrAHeartbeatCannotBePaddedWithEmptyParts(t *testing.T) {
 	for _, m := range []Message{
 		&Submit{Batch: state.Batch{Appends: make([]state.Appends, 2)}},
-		&Pulse{Leading: &Leading{Problems: make([]string, maxProblems+1)}},
+		&Heartbeat{Leading: &Leading{Problems: make([]string, maxProblems+1)}},
 	} {
 		if _, err := Decode(Encode(m)); err == nil {
 			t.Errorf("a padded %T was taken", m)
@@ -444,7 +444,7 @@ func TestAGatewayWithNoSeatIsNotTrustedToReachAMajority(t *testing.T) {
 		if err := v.Step(gateway.Node, &Submit{ID: BatchID{gateway, 1}}); err != nil {
 			t.Fatal(err)
 		}
-		if got, want := v.pool.waiting(), v.seated(gateway.Node); got != want {
+		if got, want := v.mempool.waiting(), v.seated(gateway.Node); got != want {
 			t.Errorf("seated: %v, but ordered at once: %v", want, got)
 		}
 	}

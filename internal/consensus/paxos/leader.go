@@ -36,7 +36,7 @@ type leader struct {
 	sinceCheckpoint int           // bytes
 
 	movedAt time.Duration // when it last committed, or had nothing to commit
-	stewardship
+	reconciler
 }
 
 // A draft is a block being put together.
@@ -51,12 +51,12 @@ type draft struct {
 }
 
 func newLeader(now time.Duration) *leader {
-	return &leader{stewardship: stewardship{since: now, laggedAt: map[ledger.Key]time.Duration{}, soundAt: map[ledger.Key]time.Duration{}}}
+	return &leader{reconciler: reconciler{since: now, laggedAt: map[ledger.Key]time.Duration{}, soundAt: map[ledger.Key]time.Duration{}}}
 }
 
 func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
 	l.charter, l.hash, l.movedAt = charter, charter.Hash(), now
-	l.beganAt, l.succession, l.handover = now, nil, nil
+	l.beganAt, l.succession, l.transfer = now, nil, nil
 }
 
 // stepDown gives up the lead, with any changes that were waiting for a block.
@@ -71,7 +71,7 @@ func (c *Core) stepDown() {
 // of its certificates.
 func (c *Core) canPropose() bool {
 	l := c.lead
-	if l == nil || len(l.changes) == 0 && !c.pool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
+	if l == nil || len(l.changes) == 0 && !c.mempool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
 		return false
 	}
 	uncertified, ok := c.chain.path(c.proposed.Hash())
@@ -96,12 +96,12 @@ func (c *Core) propose() {
 		d.controls.Checkpoint = new(d.snapshot.Hash())
 	}
 	for d.bytes < fullBlockBytes {
-		b := c.pool.next(c.now)
+		b := c.mempool.next(c.now)
 		if b == nil {
 			break
 		}
 		before := len(d.entries)
-		if s.Roster.Member(b.ID.Gateway.Node).MaySend(&b.Batch) {
+		if s.Membership.Member(b.ID.Gateway.Node).MaySend(&b.Batch) {
 			for _, appends := range b.Batch.Appends {
 				d.admit(appends, s.Sessions, place)
 			}
@@ -112,8 +112,8 @@ func (c *Core) propose() {
 		d.controls.Barriers = append(d.controls.Barriers, b.Batch.Barriers...)
 	}
 	for _, change := range l.changes {
-		if roster, err := s.Roster.With(&change, l.charter.Round); err == nil {
-			s.Roster, d.controls.Changes = roster, append(d.controls.Changes, change)
+		if membership, err := s.Membership.With(&change, l.charter.Round); err == nil {
+			s.Membership, d.controls.Changes = membership, append(d.controls.Changes, change)
 		}
 	}
 	l.changes = nil
@@ -159,14 +159,14 @@ func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) 
 
 	c.proposed = b.Proposal
 	c.chain.extend(block, d.snapshot)
-	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening}, c.audience(l.charter)...)
+	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening}, c.learners(l.charter)...)
 	c.noteIfLone(block, d.batches)
 	c.vote(&b.Proposal)
 }
 
-// audience lists the other nodes that are sent each proposal of a round.
-func (c *Core) audience(charter *ledger.Charter) []ledger.Key {
-	return c.others(charter.Acceptors.Nodes(), c.roster().Keys(inAudience))
+// learners lists the other nodes that are sent each proposal of a round.
+func (c *Core) learners(charter *ledger.Charter) []ledger.Key {
+	return c.others(charter.Acceptors.Nodes(), c.membership().Keys(isLearner))
 }
 
 // others merges lists of nodes, leaving out this one.
@@ -199,7 +199,7 @@ func (c *Core) onVote(m *Vote) error {
 	}
 	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}
 	if block.Round.Leader == c.seat {
-		c.send(certify, c.audience(charter)...)
+		c.send(certify, c.learners(charter)...)
 		c.adjustPace(&block.Header)
 	}
 	return c.onCertificate(&certify.Certificate)

@@ -19,16 +19,16 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 		return fmt.Errorf("round %v is not the sender's, or is a wild jump", m.Round)
 	}
 	c.raiseFloor()
-	seat, seated := c.speaksFor(c.roster().Matchmakers)
-	memory := &c.memory
+	seat, seated := c.speaksFor(c.membership().Matchmakers)
+	hardState := &c.hardState
 	var last booked
-	if n := len(memory.bookings); n > 0 {
-		last = memory.bookings[n-1]
+	if n := len(hardState.bookings); n > 0 {
+		last = hardState.bookings[n-1]
 	}
 	switch {
-	case m.Round.Generation != c.roster().Generation, m.Round.Generation < memory.stopped,
-		m.Round.Less(last.round), !memory.floor.Less(m.Round):
-		c.sendPulse(from, false) // one of the two is behind, and learns so
+	case m.Round.Generation != c.membership().Generation, m.Round.Generation < hardState.stopped,
+		m.Round.Less(last.round), !hardState.floor.Less(m.Round):
+		c.sendHeartbeat(from, false) // one of the two is behind, and learns so
 		return nil
 	case !seated:
 		return nil
@@ -40,7 +40,7 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 		if ok, err := c.mayBook(m); !ok {
 			return err
 		}
-		memory.bookings = append(memory.bookings, booked{m.Round, m.Acceptors})
+		hardState.bookings = append(hardState.bookings, booked{m.Round, m.Acceptors})
 		c.remember()
 	}
 	c.hearCandidate(m.Round)
@@ -51,7 +51,7 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 
 // mayBook reports whether later elections can count on finding the acceptors. Until a
 // higher round has a certificate, each election will need a quorum of them, so a
-// booking of absent nodes could stall the log for good. They must also be the roster's.
+// booking of absent nodes could stall the log for good. They must also be the membership's.
 func (c *Core) mayBook(m *Book) (bool, error) {
 	if err := m.Acceptors.Check(c.Lineage.Genesis().Policy.LeastAcceptors); err != nil {
 		return false, err
@@ -61,15 +61,15 @@ func (c *Core) mayBook(m *Book) (bool, error) {
 		return false, fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
 	certified := c.chain.charter().Acceptors
-	return c.roster().Allows(m.Acceptors, certified, inAudience) && isReady(m.Acceptors, ready, certified), nil
+	return c.membership().Allows(m.Acceptors, certified, isLearner) && isReady(m.Acceptors, ready, certified), nil
 }
 
 // onStop ends a generation whose successor the log has decided on.
 func (c *Core) onStop(from ledger.Key, m *Stop) {
 	c.Wake()
-	certified, roster := c.chain.charter(), c.roster()
-	if m.Round.Generation != roster.Generation || certified.Round.Generation+1 != roster.Generation {
-		c.sendPulse(from, false)
+	certified, membership := c.chain.charter(), c.membership()
+	if m.Round.Generation != membership.Generation || certified.Round.Generation+1 != membership.Generation {
+		c.sendHeartbeat(from, false)
 		return
 	}
 	seat, seated := c.speaksFor(certified.Matchmakers())
@@ -77,14 +77,14 @@ func (c *Core) onStop(from ledger.Key, m *Stop) {
 		return
 	}
 	c.raiseFloor()
-	successor := roster.Matchmakers.Hash()
-	if c.memory.stopped < roster.Generation {
-		c.memory.stopped, c.memory.successor = roster.Generation, successor
+	successor := membership.Matchmakers.Hash()
+	if c.hardState.stopped < membership.Generation {
+		c.hardState.stopped, c.hardState.successor = membership.Generation, successor
 		c.remember()
 	}
-	// The memory decides, not the roster. In a forked log a skip can land on a branch with
+	// The hardState decides, not the membership. In a forked log a snapshot install can land on a branch with
 	// another successor, and to name both would convict this node.
-	if c.memory.stopped != roster.Generation || c.memory.successor != successor {
+	if c.hardState.stopped != membership.Generation || c.hardState.successor != successor {
 		return
 	}
 	stop := ledger.Statement{Kind: ledger.KindStop, Round: ledger.Round{Generation: certified.Round.Generation}, Group: successor}
@@ -94,17 +94,17 @@ func (c *Core) onStop(from ledger.Key, m *Stop) {
 // raiseFloor forgets the bookings below the last certified round, which has settled them.
 // This needs no write: if a crash brings back the old floor, it brings back its bookings too.
 func (c *Core) raiseFloor() {
-	floor := higher(c.memory.floor, c.chain.committed.Round)
-	c.memory.floor = floor
-	c.memory.bookings = slices.DeleteFunc(c.memory.bookings, func(b booked) bool { return b.round.Less(floor) })
+	floor := higher(c.hardState.floor, c.chain.committed.Round)
+	c.hardState.floor = floor
+	c.hardState.bookings = slices.DeleteFunc(c.hardState.bookings, func(b booked) bool { return b.round.Less(floor) })
 }
 
 // answerWithList completes a match or a stop with the floor, and with every booking of its
 // generation below the round asked for. It pledges that as the answer.
 func (c *Core) answerWithList(seat ledger.Seat, s ledger.Statement, asked ledger.Round, to ledger.Key) {
 	answer := Answer{Round: asked}
-	s.Floor = c.memory.floor
-	for _, b := range c.memory.bookings {
+	s.Floor = c.hardState.floor
+	for _, b := range c.hardState.bookings {
 		if b.round.Generation == s.Round.Generation && b.round.Less(asked) {
 			s.Listed = append(s.Listed, ledger.Booking{Round: b.round, Acceptors: b.acceptors.Hash()})
 			answer.Groups = append(answer.Groups, b.acceptors)

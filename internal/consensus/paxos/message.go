@@ -46,30 +46,32 @@ type Vote struct {
 // Certify announces a commit.
 type Certify struct{ Certificate ledger.Certificate }
 
-// Pulse says that a node is alive, and how far it has got.
-type Pulse struct {
-	Card      state.Card
-	Life      ledger.Life
-	Committed ledger.Height
-	Holding   Holding
-	Unfit     bool         // its disk lags or it is stopping, so it should be given no more to do
-	Problems  []string     // its own, for operators
-	Highest   ledger.Round // that it knows to be booked
-	Bidding   ledger.Round // its own, once it has asked to book it
+// Heartbeat says that a node is alive, and how far it has got.
+type Heartbeat struct {
+	NodeInfo    state.NodeInfo
+	Incarnation ledger.Incarnation
+	Committed   ledger.Height
+	Holding     Holding
+	Unfit       bool         // its disk lags or it is stopping, so it should be given no more to do
+	Problems    []string     // its own, for operators
+	Highest     ledger.Round // that it knows to be booked
+	Campaigning ledger.Round // its own, once it has asked to book it
 
 	Leading       *Leading   // from the leader
-	InAudience    bool       // from the leader: the receiver is in its audience
+	IsLearner     bool       // from the leader: the receiver is one of its learners
 	Dismissed     bool       // from the leader: the receiver has been released
 	Leader        ledger.Key // from others: who leads, and where
 	LeaderAddress string
 
-	Reply bool // it answers a pulse, and wants no answer
+	Reply bool // it answers a heartbeat, and wants no answer
 }
 
 // Seat returns the sender's present seat.
-func (p *Pulse) Seat() ledger.Seat { return ledger.Seat{Node: p.Card.Enrolment.Key, Life: p.Life} }
+func (p *Heartbeat) Seat() ledger.Seat {
+	return ledger.Seat{Node: p.NodeInfo.Enrolment.Key, Incarnation: p.Incarnation}
+}
 
-// Leading is the leader's part of a pulse.
+// Leading is the leader's part of a heartbeat.
 type Leading struct {
 	Tip            ledger.Tip // its last proposal
 	Certificate    *ledger.Certificate
@@ -101,15 +103,15 @@ type Blocks struct {
 // Request carries an operator's change to the leader.
 type Request struct{ Change state.Change }
 
-// Handover asks a node to open the next round, to which the sender will yield.
-type Handover struct {
+// Transfer asks a node to open the next round, to which the sender will yield.
+type Transfer struct {
 	Certified  ledger.Hash // the sender's charter
 	Generation ledger.Generation
 	Acceptors  []ledger.Key
 }
 
-// Canvass asks a node whether it is ready for a round, or for the round's generation.
-type Canvass struct {
+// PreVote asks a node whether it is ready for a round, or for the round's generation.
+type PreVote struct {
 	Round     ledger.Round
 	Certified ledger.Hash // the sender's last certified charter
 	Planned   bool        // the leader consents

@@ -8,7 +8,7 @@ import (
 
 // Signatures, messages and syncs cost by the block, so the leader paces blocks: one goes in about the
 // time that one takes to be certified. Machines that are short of time are thus given less to do,
-// and distant ones lose little by it. The other nodes learn the pace from the leader's pulse.
+// and distant ones lose little by it. The other nodes learn the pace from the leader's heartbeat.
 
 const (
 	minPace       = 4 * time.Millisecond

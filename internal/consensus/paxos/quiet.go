@@ -24,11 +24,11 @@ const (
 // trusted again until a majority has said that it has its last, so a slow one seldom delays others.
 // One with no seat is never trusted, since it could pass for a new gateway with each batch.
 func (c *Core) trust(id BatchID) {
-	b := c.pool.find(id)
+	b := c.mempool.find(id)
 	if b == nil || b.bytes > maxQuietBytes || c.lead == nil || c.now < c.lead.proposeAt+minPace || !c.seated(id.Gateway.Node) {
 		return
 	}
-	if q := c.pool.queue(id.Gateway.Node); id.Number == q.spread+1 || len(q.batches) == 1 {
+	if q := c.mempool.queue(id.Gateway.Node); id.Number == q.disseminated+1 || len(q.batches) == 1 {
 		q.trusted = id.Number
 	}
 }

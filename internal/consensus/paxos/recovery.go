@@ -12,20 +12,20 @@ import (
 // seats that have never signed, and an ordinary election among them opens a round.
 type Recovery struct {
 	Signed ledger.Recovery // by the root key
-	// Changes bring the roster into the era. The node acts on them at once, and its
+	// Changes bring the membership into the era. The node acts on them at once, and its
 	// first block repeats them for those who only follow the log.
 	Changes []state.Change
 }
 
-// Memory returns the new memory for a node whose disk ends at the recovery's base. It
+// HardState returns the new hard state for a node whose disk ends at the recovery's base. It
 // knows none of the node's old seats, so leaving a branch contradicts nothing that they
 // signed. If seated is set, it holds the node's seat in the recovery. The caller must
 // set that at most once for a node, or the seat could forget what it has signed.
-func (r *Recovery) Memory(node ledger.Key, seated bool) []byte {
+func (r *Recovery) HardState(node ledger.Key, seated bool) []byte {
 	generation := r.Signed.Generation
-	m := memory{recovery: r, promised: ledger.Round{Generation: generation}, stopped: generation}
+	m := hardState{recovery: r, promised: ledger.Round{Generation: generation}, stopped: generation}
 	if seat, ok := r.Signed.Matchmakers.SeatOf(node); ok && seated {
-		m.lives = []ledger.Life{seat.Life}
+		m.incarnations = []ledger.Incarnation{seat.Incarnation}
 	}
 	return ledger.Marshal(&m)
 }
@@ -41,17 +41,17 @@ func (r *Recovery) writesOff(b *ledger.Block) bool {
 	return r != nil && b.Round.Generation < r.Signed.Generation
 }
 
-// Roster returns the roster with which the era begins, given that of the base.
-func (r *Recovery) Roster(roster *state.Roster) (_ *state.Roster, err error) {
+// Membership returns the membership with which the era begins, given that of the base.
+func (r *Recovery) Membership(membership *state.Membership) (_ *state.Membership, err error) {
 	for i := range r.Changes {
-		if roster, err = roster.With(&r.Changes[i], ledger.Round{Generation: r.Signed.Generation}); err != nil {
+		if membership, err = membership.With(&r.Changes[i], ledger.Round{Generation: r.Signed.Generation}); err != nil {
 			return nil, err
 		}
 	}
-	if roster.Generation != r.Signed.Generation {
+	if membership.Generation != r.Signed.Generation {
 		return nil, errors.New("the changes do not begin the recovery's era")
 	}
-	return roster, nil
+	return membership, nil
 }
 
 // beginEra puts the chain in the new era, if it stands at the base.
@@ -59,9 +59,9 @@ func (ch *chain) beginEra(r *Recovery) {
 	if r == nil || ch.hash != r.Signed.Base.Hash {
 		return
 	}
-	if roster, err := r.Roster(ch.state.Roster); err == nil {
+	if membership, err := r.Membership(ch.state.Membership); err == nil {
 		seats := r.Signed.Matchmakers
-		ch.state.Roster, ch.workingAt = roster, ledger.Hash{}
+		ch.state.Membership, ch.workingAt = membership, ledger.Hash{}
 		ch.founding = &ledger.Charter{
 			Round: ledger.Round{Generation: r.Signed.Generation}, Acceptors: seats, Base: ch.committed, Matches: ledger.Quorum{Of: seats},
 		}
@@ -70,7 +70,7 @@ func (ch *chain) beginEra(r *Recovery) {
 
 // writtenOff reports whether a round is of an era that the chain has left.
 func (ch *chain) writtenOff(round ledger.Round) bool {
-	return round.Generation.Era() < ch.state.Roster.Generation.Era()
+	return round.Generation.Era() < ch.state.Membership.Generation.Era()
 }
 
 // opening returns the first block of a round, which is empty unless it begins an era.
@@ -78,7 +78,7 @@ func (c *Core) opening(charter *ledger.Charter) *draft {
 	if charter.Recovery == nil {
 		return &draft{}
 	}
-	return &draft{controls: state.Controls{Changes: c.memory.recovery.Changes}}
+	return &draft{controls: state.Controls{Changes: c.hardState.recovery.Changes}}
 }
 
 func (r *Recovery) Code(c *ledger.Codec) {

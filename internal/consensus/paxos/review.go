@@ -12,12 +12,12 @@ import (
 // maxProblems bounds the sentences in one status.
 const maxProblems = 16
 
-// A report is the part of the status that is worked out once a pulse, not at each call.
+// A report is the part of the status that is worked out once a heartbeat, not at each call.
 type report struct {
 	healthyThrough ledger.Height
 	problems       []string
 	peers          map[ledger.Key]PeerStatus
-	bid            ledger.Round
+	campaign       ledger.Round
 	recalled       []ledger.Seat
 }
 
@@ -25,7 +25,7 @@ type report struct {
 // nodes repeat its verdict.
 func (c *Core) review() {
 	r := report{peers: map[ledger.Key]PeerStatus{}}
-	for _, node := range c.roster().Keys(func(m *state.Member) bool {
+	for _, node := range c.membership().Keys(func(m *state.Member) bool {
 		return m.Standing != state.Released && !m.Relayed() || m.Key() == c.seat.Node
 	}) {
 		if p := c.peer(node); p != nil {
@@ -42,8 +42,8 @@ func (c *Core) review() {
 	default:
 		r.say("there is no leader")
 	}
-	if c.bid != nil && (c.lead == nil || c.now > c.bid.startedAt+planTimeout) {
-		c.reviewBid(&r)
+	if c.campaign != nil && (c.lead == nil || c.now > c.campaign.startedAt+planTimeout) {
+		c.reviewCampaign(&r)
 	}
 	c.report = r
 }
@@ -61,11 +61,11 @@ func (r *report) say(format string, args ...any) {
 // reviewMembers is the leader's verdict: what is wrong with each member, or else the
 // height through which all of them have synced.
 func (c *Core) reviewMembers(r *report) {
-	certified, roster := c.chain.charter(), c.roster()
+	certified, membership := c.chain.charter(), c.membership()
 	through := c.chain.committed.Height
-	for i := range roster.Members {
-		m := &roster.Members[i]
-		if !m.HasPart() {
+	for i := range membership.Members {
+		m := &membership.Members[i]
+		if !m.HasRole() {
 			if m.IsLeaver() {
 				r.say("%s is leaving, and is not yet released", m.Name())
 			}
@@ -76,7 +76,7 @@ func (c *Core) reviewMembers(r *report) {
 			r.say("%s is not answering", m.Name())
 		case m.Acceptor && !certified.Acceptors.Has(p.Seat()), m.Matchmaker && !certified.Matchmakers().Has(p.Seat()):
 			r.say("%s is catching up, and waits for its seat", m.Name())
-		case m.Acceptor && !p.Holding.Covers(roster, 0):
+		case m.Acceptor && !p.Holding.Covers(membership, 0):
 			r.say("%s is copying history", m.Name())
 		case m.Acceptor:
 			through = min(through, p.Holding.Through)
@@ -84,7 +84,7 @@ func (c *Core) reviewMembers(r *report) {
 			through = min(through, p.Committed)
 		}
 	}
-	if certified.Round != c.view.highest || certified.Round.Generation != roster.Generation {
+	if certified.Round != c.view.highest || certified.Round.Generation != membership.Generation {
 		r.say("a new round is being opened")
 	}
 	if len(r.problems) == 0 {
@@ -92,13 +92,13 @@ func (c *Core) reviewMembers(r *report) {
 	}
 }
 
-// reviewBid says whose answers a bid is waiting for.
-func (c *Core) reviewBid(r *report) {
-	b := c.bid
+// reviewCampaign says whose answers a campaign is waiting for.
+func (c *Core) reviewCampaign(r *report) {
+	b := c.campaign
 	names := func(nodes []ledger.Key) string {
 		var names []string
 		for _, node := range nodes {
-			names = append(names, c.roster().NameOf(node))
+			names = append(names, c.membership().NameOf(node))
 		}
 		slices.Sort(names)
 		return strings.Join(names, ", ")
@@ -117,12 +117,12 @@ func (c *Core) reviewBid(r *report) {
 		r.say("round %v is short of a quorum: no answer from %s", b.round, names(silent.Nodes()))
 		if len(recalled) > 0 {
 			r.say("these have restarted, and their disks could be old: %s; start another node, or vouch for a disk", names(recalled.Nodes()))
-			r.bid, r.recalled = b.round, addSeats(r.recalled, recalled...)
+			r.campaign, r.recalled = b.round, addSeats(r.recalled, recalled...)
 		}
 	}
 }
 
-// maxOwnProblems bounds what one member may say of itself in a pulse.
+// maxOwnProblems bounds what one member may say of itself in a heartbeat.
 const maxOwnProblems = 4
 
 // Complain sets what the node tells the leader of its own troubles, in sentences.

@@ -10,7 +10,7 @@ import (
 
 // A gateway's link carries each of its batches once for every receiver, so the busiest gateway's
 // fills while others are idle. The leader sees what all of them send. It plans detours that even
-// out the links (detour.go), and puts them in its pulses.
+// out the links (detour.go), and puts them in its heartbeats.
 //
 // The leader, and a majority of the acceptors, are still sent every batch directly.
 // So a detour that fails delays only its own receiver, which asks for what it lacks.
@@ -45,7 +45,7 @@ func (c *Core) Route() Route {
 
 // receivers lists the nodes that every batch should reach, perhaps including this one.
 func (c *Core) receivers() []ledger.Key {
-	nodes := append(c.chain.charter().Acceptors.Nodes(), c.roster().Keys(inAudience)...)
+	nodes := append(c.chain.charter().Acceptors.Nodes(), c.membership().Keys(isLearner)...)
 	if leader := c.Leader().Node; leader != (ledger.Key{}) {
 		nodes = append(nodes, leader)
 	}
@@ -73,7 +73,7 @@ func (c *Core) passOn(m *Submit, detours []Detour) {
 // warmsUp reports whether this node, as a newcomer to a busy log, should pass the batch on to all. They have no need
 // of it. But it is about to be given a leaver's writers, and an unused connection takes many round trips to get up to speed.
 func (c *Core) warmsUp(m *Submit) bool {
-	p, self := &c.pool, c.roster().Member(c.seat.Node)
+	p, self := &c.mempool, c.membership().Member(c.seat.Node)
 	if self == nil || !self.Acceptor || c.chain.charter().Acceptors.Has(c.seat) {
 		p.warmed = 0
 		return false
@@ -95,9 +95,9 @@ func (c *Core) planDetours() {
 	t := traffic{leader: c.seat.Node, nodes: c.receivers(), acceptors: l.charter.Acceptors.Nodes(), intake: map[ledger.Key]int{}}
 	c.promptFirst(t.nodes)
 	// A leaver that has lost its seat may be released at any moment.
-	staying := slices.Concat(t.acceptors, c.roster().Keys((*state.Member).HasPart))
+	staying := slices.Concat(t.acceptors, c.membership().Keys((*state.Member).HasRole))
 	for _, node := range t.nodes {
-		t.intake[node] = c.pool.intake(node)
+		t.intake[node] = c.mempool.intake(node)
 		p := c.peer(node)
 		switch at, lagged := l.laggedAt[node]; {
 		case node == t.leader, !slices.Contains(staying, node):

@@ -61,7 +61,7 @@ func (c *Core) serve(to ledger.Key, m *Fetch) {
 		reply.Charters = reply.Charters[:maxFetchCharters]
 	case m.From <= ch.committed.Height:
 		c.out.Serve = append(c.out.Serve, Serve{
-			to: to, from: m.From, after: m.After, far: m.From < ch.skipBelow, snapshot: ch.snapshot, reply: reply,
+			to: to, from: m.From, after: m.After, far: m.From < ch.installBelow, snapshot: ch.snapshot, reply: reply,
 		})
 		return
 	default:
@@ -79,7 +79,7 @@ type Serve struct {
 	to       ledger.Key
 	from     ledger.Height
 	after    ledger.Hash
-	far      bool // the asker is so far behind that it should skip to the snapshot
+	far      bool // the asker is so far behind that it should install the snapshot
 	snapshot *state.Snapshot
 	reply    *Blocks
 }

@@ -7,18 +7,18 @@ import (
 
 // Status is a node's view of the cluster. Nothing in it is changed afterwards.
 type Status struct {
-	Seat      ledger.Seat
-	Following bool            // false while it idles as a spare or a released node
-	Relayed   bool            // it gets blocks and news of the leader from the relay, not from the acceptors
-	Dismissed bool            // the leader says that it is released, though its roster may not
-	Leader    ledger.Seat     // zero if none has been heard lately
-	Committed ledger.Header   // the last committed block
-	Charter   *ledger.Charter // that block's: the certified acceptors and matchmakers
-	Roster    *state.Roster   // as of that block
-	Snapshot  *state.Snapshot // of the last committed checkpoint, if there is one
+	Seat       ledger.Seat
+	Following  bool              // false while it idles as a spare or a released node
+	Relayed    bool              // it gets blocks and news of the leader from the relay, not from the acceptors
+	Dismissed  bool              // the leader says that it is released, though its membership may not
+	Leader     ledger.Seat       // zero if none has been heard lately
+	Committed  ledger.Header     // the last committed block
+	Charter    *ledger.Charter   // that block's: the certified acceptors and matchmakers
+	Membership *state.Membership // as of that block
+	Snapshot   *state.Snapshot   // of the last committed checkpoint, if there is one
 
 	// HealthyThrough is 0 unless the leader found every seat current, the groups
-	// as the roster wants them, and every copy whole. It is then the height that
+	// as the membership wants them, and every copy whole. It is then the height that
 	// all of those seats had synced, so that a stale verdict can be told from a fresh one.
 	HealthyThrough ledger.Height
 	// Problems says, in sentences, what stands in the way. The leader or a candidate
@@ -30,11 +30,11 @@ type Status struct {
 
 	// A candidate that is short of a quorum names its round and the seats that
 	// answered only from their disks, for an operator to vouch for.
-	Bid      ledger.Round
+	Campaign ledger.Round
 	Recalled []ledger.Seat
 }
 
-// PeerStatus is a member's last pulse.
+// PeerStatus is a member's last heartbeat.
 type PeerStatus struct {
 	Alive     bool
 	Seat      ledger.Seat
@@ -47,9 +47,9 @@ type PeerStatus struct {
 func (c *Core) Status() *Status {
 	s := &Status{
 		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed() || c.rumoured(),
-		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Roster: c.roster(), Snapshot: c.chain.snapshot,
+		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Membership: c.membership(), Snapshot: c.chain.snapshot,
 		HealthyThrough: c.report.healthyThrough, Problems: c.report.problems, Peers: c.report.peers,
-		Bid: c.report.bid, Recalled: c.report.recalled,
+		Campaign: c.report.campaign, Recalled: c.report.recalled,
 	}
 	if c.lead != nil {
 		s.Leader = c.seat
@@ -59,7 +59,7 @@ func (c *Core) Status() *Status {
 	return s
 }
 
-// Leads reports whether the node is the leader, which alone hears from every member with a part.
+// Leads reports whether the node is the leader, which alone hears from every member with a role.
 func (s *Status) Leads() bool { return s.Leader == s.Seat }
 
 // Current reports whether a member is alive, and every certified seat that it
@@ -90,17 +90,17 @@ func (s *Status) Tolerates() int {
 
 // Whole reports whether a member is alive, and holds all the history that it should.
 func (s *Status) Whole(node ledger.Key) bool {
-	return s.Peers[node].Alive && s.Peers[node].Holding.Covers(s.Roster, 0)
+	return s.Peers[node].Alive && s.Peers[node].Holding.Covers(s.Membership, 0)
 }
 
 // Released reports whether the node may be switched off, as far as it knows.
 func (s *Status) Released() bool {
-	return s.Dismissed || s.Roster.Released(s.Seat.Node)
+	return s.Dismissed || s.Membership.Released(s.Seat.Node)
 }
 
-// IsLeaver reports whether the node has lost its parts, and awaits release.
+// IsLeaver reports whether the node has lost its roles, and awaits release.
 func (s *Status) IsLeaver() bool {
-	self := s.Roster.Member(s.Seat.Node)
+	self := s.Membership.Member(s.Seat.Node)
 	return self != nil && self.IsLeaver()
 }
 

@@ -29,32 +29,32 @@ type view struct {
 	rumouredUntil  time.Duration // the same, from a leader that is not known to be seated
 	hint           ledger.Key    // the leader, according to some other node
 
-	candidate      ledger.Round  // the last one heard bidding
+	candidate      ledger.Round  // the last one heard campaigning
 	candidateUntil time.Duration // it is taken to be alive until then
-	patientUntil   time.Duration // and is left alone until then
-	patience       time.Duration // how long the next candidate will be left alone
+	backoffUntil   time.Duration // and is left alone until then
+	backoff        time.Duration // how long the next candidate will be left alone
 
-	madeWayFor ledger.Round  // the highest canvass for which this node has put off its own bid
-	electAt    time.Duration // when this node may bid
-	pulseAt    time.Duration
-	pulses     int
+	madeWayFor  ledger.Round  // the highest pre-vote for which this node has put off its own campaign
+	electAt     time.Duration // when this node may campaign
+	heartbeatAt time.Duration
+	heartbeats  int
 
 	peers    map[ledger.Key]*peer
 	contacts []ledger.Key // every node heard of, in order
 }
 
-// A peer is another node's last pulse.
+// A peer is another node's last heartbeat.
 type peer struct {
-	*Pulse
+	*Heartbeat
 	aliveUntil time.Duration
 	askAt      time.Duration // when askRival may next fetch from it
 }
 
 func newView() view {
-	return view{peers: map[ledger.Key]*peer{}, patience: firstPatience, pace: minPace}
+	return view{peers: map[ledger.Key]*peer{}, backoff: firstBackoff, pace: minPace}
 }
 
-// Introduce names a node that may know who leads, in case the roster here is out of date.
+// Introduce names a node that may know who leads, in case the membership here is out of date.
 func (c *Core) Introduce(node ledger.Key) {
 	if v := &c.view; node != c.seat.Node && len(v.contacts) < maxPeers && !slices.Contains(v.contacts, node) {
 		v.contacts = append(v.contacts, node)
@@ -62,12 +62,12 @@ func (c *Core) Introduce(node ledger.Key) {
 }
 
 // peer returns what a node last said of itself, or nil if it has been silent.
-func (c *Core) peer(node ledger.Key) *Pulse {
+func (c *Core) peer(node ledger.Key) *Heartbeat {
 	if node == c.seat.Node {
-		return c.ownPulse()
+		return c.ownHeartbeat()
 	}
 	if p := c.view.peers[node]; p != nil && c.now < p.aliveUntil {
-		return p.Pulse
+		return p.Heartbeat
 	}
 	return nil
 }
@@ -82,10 +82,10 @@ func (c *Core) wild(round ledger.Round) bool {
 	return round.Number > c.view.highest.Number+maxRoundJump
 }
 
-// noteRound notes a booked round, which this node's next bid must exceed. It ignores one of a
-// generation that it has not committed yet, because it could not outbid that.
+// noteRound notes a booked round, which this node's next campaign must exceed. It ignores one of a
+// generation that it has not committed yet, because it could not outrank that.
 func (c *Core) noteRound(round ledger.Round) {
-	if round.Generation <= c.roster().Generation && !c.wild(round) {
+	if round.Generation <= c.membership().Generation && !c.wild(round) {
 		c.view.highest = higher(c.view.highest, round)
 	}
 }
@@ -98,16 +98,16 @@ func (c *Core) noteOpened(round ledger.Round, charter *ledger.Charter) {
 		// Gateways must resend, unless the round was opened by yields alone. Then no block
 		// was given up, and the new leader already holds every batch that waits.
 		c.out.Resend = c.out.Resend || charter == nil || len(charter.Promises) > 0 || c.view.opened == ledger.Round{}
-		c.view.opened, c.pool.news = round, true
+		c.view.opened, c.mempool.news = round, true
 	}
 	if c.lead != nil && c.lead.charter.Round.Less(round) {
 		c.stepDown()
 	}
 }
 
-// hearLeader notes a live leader, and whether this node is in its audience.
+// hearLeader notes a live leader, and whether this node is one of its learners.
 // It reports false for one that has been superseded.
-func (c *Core) hearLeader(round ledger.Round, inAudience bool) bool {
+func (c *Core) hearLeader(round ledger.Round, isLearner bool) bool {
 	v := &c.view
 	if round.Less(c.chain.charter().Round) || round.Less(v.leader) && c.now < v.leaderUntil || c.wild(round) {
 		return false
@@ -116,8 +116,8 @@ func (c *Core) hearLeader(round ledger.Round, inAudience bool) bool {
 	if round != v.leader {
 		v.healthyThrough, v.problems = 0, nil
 	}
-	v.leader, v.leaderUntil, v.patience = round, c.now+aliveFor*slowPulses, firstPatience
-	if inAudience {
+	v.leader, v.leaderUntil, v.backoff = round, c.now+aliveFor*slowHeartbeats, firstBackoff
+	if isLearner {
 		v.leaderUntil, c.follow.fedUntil = c.now+aliveFor, c.now+aliveFor
 		c.Wake()
 	}

@@ -11,8 +11,8 @@ import (
 // messageTypes gives each message its first byte on the wire. Add only at the end.
 var messageTypes = []reflect.Type{
 	reflect.TypeFor[Submit](), reflect.TypeFor[Propose](), reflect.TypeFor[Vote](), reflect.TypeFor[Certify](),
-	reflect.TypeFor[Pulse](), reflect.TypeFor[Fetch](), reflect.TypeFor[Blocks](),
-	reflect.TypeFor[Request](), reflect.TypeFor[Handover](), reflect.TypeFor[Canvass](),
+	reflect.TypeFor[Heartbeat](), reflect.TypeFor[Fetch](), reflect.TypeFor[Blocks](),
+	reflect.TypeFor[Request](), reflect.TypeFor[Transfer](), reflect.TypeFor[PreVote](),
 	reflect.TypeFor[Book](), reflect.TypeFor[Stop](), reflect.TypeFor[Prepare](), reflect.TypeFor[Answer](),
 	reflect.TypeFor[Missing](), reflect.TypeFor[Have](),
 }
@@ -74,9 +74,9 @@ func (m *Vote) Code(c *ledger.Codec) {
 	m.Vote.Code(c)
 }
 
-func (p *Pulse) Code(c *ledger.Codec) {
-	p.Card.Code(c)
-	ledger.Uint64(c, &p.Life)
+func (p *Heartbeat) Code(c *ledger.Codec) {
+	p.NodeInfo.Code(c)
+	ledger.Uint64(c, &p.Incarnation)
 	ledger.Uint64(c, &p.Committed)
 	ledger.Uint64(c, &p.Holding.From)
 	ledger.Uint64(c, &p.Holding.Through)
@@ -85,9 +85,9 @@ func (p *Pulse) Code(c *ledger.Codec) {
 	c.Bool(&p.Unfit)
 	codeProblems(c, &p.Problems, maxOwnProblems)
 	p.Highest.Code(c)
-	p.Bidding.Code(c)
+	p.Campaigning.Code(c)
 	ledger.Optional(c, &p.Leading)
-	c.Bool(&p.InAudience)
+	c.Bool(&p.IsLearner)
 	c.Bool(&p.Dismissed)
 	p.Leader.Code(c)
 	c.String(&p.LeaderAddress)
@@ -133,13 +133,13 @@ func (m *Blocks) Code(c *ledger.Codec) {
 	ledger.Pointers(c, &m.Pending)
 }
 
-func (m *Handover) Code(c *ledger.Codec) {
+func (m *Transfer) Code(c *ledger.Codec) {
 	m.Certified.Code(c)
 	ledger.Uint64(c, &m.Generation)
 	ledger.List(c, &m.Acceptors)
 }
 
-func (m *Canvass) Code(c *ledger.Codec) {
+func (m *PreVote) Code(c *ledger.Codec) {
 	m.Round.Code(c)
 	m.Certified.Code(c)
 	c.Bool(&m.Planned)

@@ -25,12 +25,12 @@ func FuzzStep(f *testing.F) {
 		&Blocks{Charters: log.Charters, Snapshot: &state.Snapshot{Height: 2}, Committed: blocks[1:], Certificate: certificate},
 		&Vote{Tip: certificate.Tip, Vote: certificate.Votes[0]},
 		&Certify{certificate},
-		&Pulse{Card: state.Card{Enrolment: log.Genesis.Founders[0].Enrolment}, Leading: &Leading{}},
+		&Heartbeat{NodeInfo: state.NodeInfo{Enrolment: log.Genesis.Founders[0].Enrolment}, Leading: &Leading{}},
 		&Fetch{From: 1},
 		&Submit{},
 		&Request{state.Change{Kind: state.Replace}},
-		&Handover{},
-		&Canvass{Round: charter.Round, Certified: log.Lineage.ID()},
+		&Transfer{},
+		&PreVote{Round: charter.Round, Certified: log.Lineage.ID()},
 		&Book{Round: charter.Round, Acceptors: charter.Acceptors},
 		&Stop{Round: charter.Round},
 		&Prepare{Booking: charter.Booking(), Matches: charter.Matches},
@@ -47,9 +47,9 @@ func FuzzStep(f *testing.F) {
 			t.Fatalf("%T has two encodings", m)
 		}
 		founder := log.Genesis.Founders[1]
-		config := Config{Lineage: ledger.NewLineage(log.Genesis), Key: log.Nodes[1].Private, Card: state.Card{Enrolment: founder.Enrolment}, Life: 9}
+		config := Config{Lineage: ledger.NewLineage(log.Genesis), Key: log.Nodes[1].Private, NodeInfo: state.NodeInfo{Enrolment: founder.Enrolment}, Incarnation: 9}
 		now := time.Unix(0, 0)
-		c := New(config, &Disk{Memory: NewMemory(founder.Life)}, now)
+		c := New(config, &Disk{HardState: NewHardState(founder.Incarnation)}, now)
 		for range 8 {
 			_ = c.Step(charter.Round.Leader.Node, m)
 			now = now.Add(maxClockStep)

@@ -8,7 +8,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// maxActions bounds those that a roster remembers. Older ones are only in their blocks.
+// maxActions bounds those that a membership remembers. Older ones are only in their blocks.
 const maxActions = 1024
 
 // Actions is the latest changes that operators asked for, and the replacements
@@ -21,10 +21,10 @@ type Actions struct {
 // Next returns the number of the next action.
 func (a *Actions) Next() uint64 { return a.Forgotten + uint64(len(a.Latest)) + 1 }
 
-// add records a change, unless another that concerns the same nodes has overtaken it. So a
-// warrant serves once, and a replacement that was held up does not undo its own cancelling.
+// add records a change, unless another that concerns the same nodes has overtaken it. So an
+// admin request serves once, and a replacement that was held up does not undo its own cancelling.
 func (a *Actions) add(change *Change) error {
-	w := change.Warrant
+	w := change.AdminRequest
 	if w == nil && change.Kind != Replace {
 		return nil
 	}
@@ -47,14 +47,14 @@ func (a *Actions) add(change *Change) error {
 
 // Operator names who asked for an action, or is empty if the cluster acted by itself.
 func (change *Change) Operator() string {
-	if change.Warrant == nil {
+	if change.AdminRequest == nil {
 		return ""
 	}
-	return change.Warrant.Operator.Name
+	return change.AdminRequest.Operator.Name
 }
 
-// Deed returns what the warrant of an action must be signed for.
-func (r *Roster) Deed(action *Change) ledger.Deed {
+// Command returns what the admin request of an action must be signed for.
+func (r *Membership) Command(action *Change) ledger.Command {
 	switch action.Kind {
 	case Cancel:
 		return ledger.Cancelling(r.NameOf(action.Node))

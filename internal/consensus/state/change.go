@@ -8,19 +8,19 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A Change is a control record that alters the roster.
+// A Change is a control record that alters the membership.
 type Change struct {
 	Kind ChangeKind
 
-	Card        Card          // Admit
+	NodeInfo    NodeInfo      // Admit
 	Swaps       []Swap        // Replace
 	Node        ledger.Key    // Cancel, Release, Revoke
 	Time        uint64        // by the leader's clock, as in a header
 	Matchmakers ledger.Group  // Succeed, Recover
 	KeepFrom    ledger.Height // Trim
 
-	Ready   []ledger.Statement // Succeed: the matchmakers' own word that they are there
-	Warrant *ledger.Warrant    // Replace, Cancel, Revoke: nil only for self-healing and in a recovery
+	Ready        []ledger.Statement   // Succeed: the matchmakers' own word that they are there
+	AdminRequest *ledger.AdminRequest // Replace, Cancel, Revoke: nil only for self-healing and in a recovery
 }
 
 // A ChangeKind says which of a change's fields count.
@@ -28,27 +28,27 @@ type ChangeKind uint8
 
 // The numbers are part of the format.
 const (
-	Admit   ChangeKind = 1 // add a member, or update its card
-	Replace ChangeKind = 2 // hand members' parts to others
-	Cancel  ChangeKind = 3 // give a leaving member its parts back
+	Admit   ChangeKind = 1 // add a member, or update its node info
+	Replace ChangeKind = 2 // hand members' roles to others
+	Cancel  ChangeKind = 3 // give a leaving member its roles back
 	Release ChangeKind = 4 // the log no longer needs a leaver
 	Succeed ChangeKind = 5 // decide the next generation of matchmakers
 	Trim    ChangeKind = 6 // raise KeepFrom
 	Revoke  ChangeKind = 7 // refuse a key from now on
-	Recover ChangeKind = 8 // begin an era after a fork, with every part given to the named seats
+	Recover ChangeKind = 8 // begin an era after a fork, with every role given to the named seats
 )
 
-// A Swap gives every part of one member to another.
+// A Swap gives every role of one member to another.
 type Swap struct{ Old, New ledger.Key }
 
-// With returns the roster after a change made in the given round, or says why
+// With returns the membership after a change made in the given round, or says why
 // the change cannot be made.
-func (r *Roster) With(change *Change, round ledger.Round) (*Roster, error) {
+func (r *Membership) With(change *Change, round ledger.Round) (*Membership, error) {
 	return r.withAll([]Change{*change}, round)
 }
 
 // withAll copies the members once at most, for there may be thousands.
-func (r *Roster) withAll(changes []Change, round ledger.Round) (*Roster, error) {
+func (r *Membership) withAll(changes []Change, round ledger.Round) (*Membership, error) {
 	next := *r
 	if slices.ContainsFunc(changes, func(change Change) bool { return change.Kind != Trim }) {
 		next.Members = append(make([]Member, 0, len(r.Members)+len(changes)), r.Members...)
@@ -61,15 +61,15 @@ func (r *Roster) withAll(changes []Change, round ledger.Round) (*Roster, error) 
 	return &next, nil
 }
 
-func (r *Roster) make(change *Change, round ledger.Round) (err error) {
-	if w := change.Warrant; w != nil && r.Deposed(w.Operator.Key) {
+func (r *Membership) make(change *Change, round ledger.Round) (err error) {
+	if w := change.AdminRequest; w != nil && r.Deposed(w.Operator.Key) {
 		return fmt.Errorf("operator %s is revoked", w.Operator.Name)
 	}
 	switch change.Kind {
 	case Admit:
-		err = r.admit(change.Card)
+		err = r.admit(change.NodeInfo)
 	case Replace:
-		if change.Warrant == nil && !r.Heals(change.Swaps...) {
+		if change.AdminRequest == nil && !r.Heals(change.Swaps...) {
 			return errors.New("no operator has asked for the replacement, and self-healing may not make it")
 		}
 		err = r.replace(change.Swaps)
@@ -82,7 +82,7 @@ func (r *Roster) make(change *Change, round ledger.Round) (err error) {
 	case Trim:
 		r.KeepFrom = max(r.KeepFrom, change.KeepFrom)
 	case Revoke:
-		err = r.revoke(change.Node, change.Warrant)
+		err = r.revoke(change.Node, change.AdminRequest)
 	case Recover:
 		err = r.recover(round.Generation, change.Matchmakers)
 	default:
@@ -94,32 +94,32 @@ func (r *Roster) make(change *Change, round ledger.Round) (err error) {
 	return r.Actions.add(change)
 }
 
-func (r *Roster) admit(card Card) error {
-	m := r.Member(card.Enrolment.Key)
-	switch named := r.Named(card.Enrolment.Name); {
-	case r.IsRevoked(card.Enrolment.Key):
-		return fmt.Errorf("the key of %s is revoked", card.Enrolment.Name)
-	case !card.plain():
-		return fmt.Errorf("the addresses and the site of %s must be UTF-8, with no control characters", card.Enrolment.Name)
+func (r *Membership) admit(nodeInfo NodeInfo) error {
+	m := r.Member(nodeInfo.Enrolment.Key)
+	switch named := r.Named(nodeInfo.Enrolment.Name); {
+	case r.IsRevoked(nodeInfo.Enrolment.Key):
+		return fmt.Errorf("the key of %s is revoked", nodeInfo.Enrolment.Name)
+	case !nodeInfo.plain():
+		return fmt.Errorf("the addresses and the site of %s must be UTF-8, with no control characters", nodeInfo.Enrolment.Name)
 	case named != m:
-		return fmt.Errorf("the name %s and its key do not go together in this log", card.Enrolment.Name)
+		return fmt.Errorf("the name %s and its key do not go together in this log", nodeInfo.Enrolment.Name)
 	case m == nil:
-		r.Members = append(r.Members, Member{Card: card})
+		r.Members = append(r.Members, Member{NodeInfo: nodeInfo})
 	default:
-		m.Card = card
+		m.NodeInfo = nodeInfo
 	}
 	return nil
 }
 
 // Made reports whether the swap has been made already, so that a request can be repeated.
-func (r *Roster) Made(s Swap) bool {
+func (r *Membership) Made(s Swap) bool {
 	old := r.Member(s.Old)
-	return old != nil && !old.HasPart() && old.Successor == s.New
+	return old != nil && !old.HasRole() && old.Successor == s.New
 }
 
 // Heals reports whether a leader may make the swaps unasked: one, to a spare. Losing
 // one hospital must not come to cost a quorum where it did not before.
-func (r *Roster) Heals(swaps ...Swap) bool {
+func (r *Membership) Heals(swaps ...Swap) bool {
 	if len(swaps) != 1 {
 		return false
 	}
@@ -128,10 +128,10 @@ func (r *Roster) Heals(swaps ...Swap) bool {
 		return false
 	}
 	at, acceptors := newcomer.Enrolment.Hospital, r.Keys(func(m *Member) bool { return m.Acceptor })
-	return at == old.Enrolment.Hospital || r.PartsAt(at) < len(acceptors)/2
+	return at == old.Enrolment.Hospital || r.RolesAt(at) < len(acceptors)/2
 }
 
-func (r *Roster) replace(swaps []Swap) error {
+func (r *Membership) replace(swaps []Swap) error {
 	named := map[ledger.Key]bool{}
 	for _, s := range swaps {
 		old, newcomer := r.Member(s.Old), r.Member(s.New)
@@ -141,13 +141,13 @@ func (r *Roster) replace(swaps []Swap) error {
 		case old == newcomer || named[s.Old] || named[s.New]:
 			return errors.New("a node may appear only once in a replacement")
 		case r.Made(s):
-		case !old.HasPart():
+		case !old.HasRole():
 			return fmt.Errorf("%s is neither an acceptor nor a matchmaker", old.Name())
 		case r.IsRevoked(s.New):
 			return fmt.Errorf("the key of %s is revoked", newcomer.Name())
 		case newcomer.GatewayOnly:
 			return fmt.Errorf("%s is a gateway only", newcomer.Name())
-		case newcomer.HasPart():
+		case newcomer.HasRole():
 			return fmt.Errorf("%s is already an acceptor or a matchmaker", newcomer.Name())
 		default:
 			handOver(old, newcomer, Leaving)
@@ -157,7 +157,7 @@ func (r *Roster) replace(swaps []Swap) error {
 	return nil
 }
 
-func (r *Roster) cancel(node ledger.Key) error {
+func (r *Membership) cancel(node ledger.Key) error {
 	old := r.Member(node)
 	if old == nil || old.Standing != Leaving {
 		return fmt.Errorf("%s is not being replaced", r.NameOf(node))
@@ -166,7 +166,7 @@ func (r *Roster) cancel(node ledger.Key) error {
 		return fmt.Errorf("the key of %s is revoked", old.Name())
 	}
 	newcomer := r.Member(old.Successor)
-	if !newcomer.HasPart() {
+	if !newcomer.HasRole() {
 		return fmt.Errorf("%s has been replaced in its turn: cancel that first", newcomer.Name())
 	}
 	handOver(newcomer, old, Withdrawing)
@@ -174,23 +174,23 @@ func (r *Roster) cancel(node ledger.Key) error {
 }
 
 func handOver(from, to *Member, standing Standing) {
-	*to = Member{Card: to.Card, Acceptor: from.Acceptor, Matchmaker: from.Matchmaker}
-	*from = Member{Card: from.Card, Standing: standing, Successor: to.Key()}
+	*to = Member{NodeInfo: to.NodeInfo, Acceptor: from.Acceptor, Matchmaker: from.Matchmaker}
+	*from = Member{NodeInfo: from.NodeInfo, Standing: standing, Successor: to.Key()}
 }
 
-func (r *Roster) release(node ledger.Key) error {
+func (r *Membership) release(node ledger.Key) error {
 	switch m := r.Member(node); {
 	case m == nil || !m.IsLeaver():
 		return fmt.Errorf("%s is not a leaver", r.NameOf(node))
 	case m.Standing == Withdrawing && !r.IsRevoked(node):
-		*m = Member{Card: m.Card}
+		*m = Member{NodeInfo: m.NodeInfo}
 	default:
 		m.Standing = Released
 	}
 	return nil
 }
 
-func (r *Roster) succeed(old ledger.Generation, next ledger.Group) error {
+func (r *Membership) succeed(old ledger.Generation, next ledger.Group) error {
 	if old != r.Generation {
 		return fmt.Errorf("generation %d already has a successor", old)
 	}
@@ -209,18 +209,18 @@ func (change *Change) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &change.Time)
 	switch change.Kind {
 	case Admit:
-		change.Card.Code(c)
+		change.NodeInfo.Code(c)
 	case Replace:
 		ledger.Each(c, &change.Swaps, func(s *Swap) {
 			s.Old.Code(c)
 			s.New.Code(c)
 		})
-		ledger.Optional(c, &change.Warrant)
+		ledger.Optional(c, &change.AdminRequest)
 	case Release:
 		change.Node.Code(c)
 	case Cancel, Revoke:
 		change.Node.Code(c)
-		ledger.Optional(c, &change.Warrant)
+		ledger.Optional(c, &change.AdminRequest)
 	case Succeed:
 		change.Matchmakers.Code(c)
 		ledger.List(c, &change.Ready)

@@ -10,38 +10,40 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A Card is what a node says of itself.
-type Card struct {
+// A NodeInfo is what a node says of itself.
+type NodeInfo struct {
 	Enrolment     ledger.Enrolment
 	PeerAddress   string
 	ClientAddress string
 	Site          string // where it runs, if that is shared with other hospitals' nodes
-	Replica       bool   // it follows the log even when it has no part
+	Replica       bool   // it follows the log even when it has no role
 	GatewayOnly   bool   // it holds no log, and takes no part
 }
 
 // Location names the nodes that are near this one.
-func (card *Card) Location() string { return cmp.Or(card.Site, card.Enrolment.Hospital) }
+func (nodeInfo *NodeInfo) Location() string {
+	return cmp.Or(nodeInfo.Site, nodeInfo.Enrolment.Hospital)
+}
 
-// plain reports whether the card's words can be given to every client, and shown on a terminal.
-func (card *Card) plain() bool {
-	return !slices.ContainsFunc([]string{card.PeerAddress, card.ClientAddress, card.Site}, func(s string) bool {
+// plain reports whether the node info's words can be given to every client, and shown on a terminal.
+func (nodeInfo *NodeInfo) plain() bool {
+	return !slices.ContainsFunc([]string{nodeInfo.PeerAddress, nodeInfo.ClientAddress, nodeInfo.Site}, func(s string) bool {
 		return !utf8.ValidString(s) || strings.ContainsFunc(s, unicode.IsControl)
 	})
 }
 
 // A Member is a node that the log has admitted.
 type Member struct {
-	Card
-	Acceptor, Matchmaker bool // the parts that it should have
+	NodeInfo
+	Acceptor, Matchmaker bool // the roles that it should have
 	Standing             Standing
-	Successor            ledger.Key // who took over its parts
+	Successor            ledger.Key // who took over its roles
 }
 
 // A Standing is where a member is in its service.
 type Standing uint8
 
-// A serving member without parts is a spare or a replica.
+// A serving member without roles is a spare or a replica.
 const (
 	Serving     Standing = iota
 	Leaving              // replaced, but the log may still need its vote or its copy
@@ -55,22 +57,22 @@ func (m *Member) Key() ledger.Key { return m.Enrolment.Key }
 // Name returns what operators call the member.
 func (m *Member) Name() string { return m.Enrolment.Name }
 
-// HasPart reports whether the member should be an acceptor or a matchmaker.
-func (m *Member) HasPart() bool { return m.Acceptor || m.Matchmaker }
+// HasRole reports whether the member should be an acceptor or a matchmaker.
+func (m *Member) HasRole() bool { return m.Acceptor || m.Matchmaker }
 
 // Spare reports whether the member stands by to replace another.
-func (m *Member) Spare() bool { return m.Standing == Serving && !m.HasPart() && !m.Relayed() }
+func (m *Member) Spare() bool { return m.Standing == Serving && !m.HasRole() && !m.Relayed() }
 
 // Relayed reports whether the member hears of the log through others, and never from the leader.
 func (m *Member) Relayed() bool {
-	return (m.Replica || m.GatewayOnly) && m.Standing == Serving && !m.HasPart()
+	return (m.Replica || m.GatewayOnly) && m.Standing == Serving && !m.HasRole()
 }
 
-// IsLeaver reports whether the member has lost its parts and awaits release.
+// IsLeaver reports whether the member has lost its roles and awaits release.
 func (m *Member) IsLeaver() bool { return m.Standing == Leaving || m.Standing == Withdrawing }
 
-// Seated reports whether the member has a part, or has yet to be released from one.
-func (m *Member) Seated() bool { return m.HasPart() || m.IsLeaver() }
+// Seated reports whether the member has a role, or has yet to be released from one.
+func (m *Member) Seated() bool { return m.HasRole() || m.IsLeaver() }
 
 // SpeaksFor reports whether the member's word is taken that an entry is from the hospital. It may be nil.
 func (m *Member) SpeaksFor(hospital string) bool {
@@ -87,11 +89,11 @@ func (m *Member) MaySend(batch *Batch) bool {
 	return true
 }
 
-func (card *Card) Code(c *ledger.Codec) {
-	card.Enrolment.Code(c)
-	c.String(&card.PeerAddress)
-	c.String(&card.ClientAddress)
-	c.String(&card.Site)
-	c.Bool(&card.Replica)
-	c.Bool(&card.GatewayOnly)
+func (nodeInfo *NodeInfo) Code(c *ledger.Codec) {
+	nodeInfo.Enrolment.Code(c)
+	c.String(&nodeInfo.PeerAddress)
+	c.String(&nodeInfo.ClientAddress)
+	c.String(&nodeInfo.Site)
+	c.Bool(&nodeInfo.Replica)
+	c.Bool(&nodeInfo.GatewayOnly)
 }

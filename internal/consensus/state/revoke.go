@@ -18,11 +18,11 @@ var ErrQuorumRevoked = errors.New("without that node there would be no quorum: r
 // A Revocation is one hospital's word that a key is to be refused, for good. A key has two at most.
 type Revocation struct {
 	Key ledger.Key
-	By  string // the hospital of the warrant's operator, or empty in a recovery
+	By  string // the hospital of the admin request's operator, or empty in a recovery
 }
 
 // revocations returns a key's, and the place for one more.
-func (r *Roster) revocations(key ledger.Key) (of []Revocation, end int) {
+func (r *Membership) revocations(key ledger.Key) (of []Revocation, end int) {
 	i, _ := slices.BinarySearchFunc(r.Revoked, key, func(v Revocation, key ledger.Key) int { return v.Key.Compare(key) })
 	for end = i; end < len(r.Revoked) && r.Revoked[end].Key == key; {
 		end++
@@ -31,25 +31,25 @@ func (r *Roster) revocations(key ledger.Key) (of []Revocation, end int) {
 }
 
 // IsRevoked reports whether the log has revoked the key of a node, a writer or a reader.
-func (r *Roster) IsRevoked(key ledger.Key) bool {
+func (r *Membership) IsRevoked(key ledger.Key) bool {
 	of, _ := r.revocations(key)
 	return len(of) > 0
 }
 
 // Deposed reports whether the log has revoked an operator's key. That takes operators
 // of two hospitals, so that none can rid itself of those who could revoke it.
-func (r *Roster) Deposed(key ledger.Key) bool {
+func (r *Membership) Deposed(key ledger.Key) bool {
 	of, _ := r.revocations(key)
 	return len(of) > 1
 }
 
 // RevokedBy reports whether a revocation by the hospital would add nothing.
-func (r *Roster) RevokedBy(key ledger.Key, hospital string) bool {
+func (r *Membership) RevokedBy(key ledger.Key, hospital string) bool {
 	of, _ := r.revocations(key)
 	return len(of) > 1 || slices.Contains(of, Revocation{key, hospital})
 }
 
-func (r *Roster) countRevokedBy(hospital string) (n int) {
+func (r *Membership) countRevokedBy(hospital string) (n int) {
 	for i := range r.Revoked {
 		if r.Revoked[i].By == hospital {
 			n++
@@ -59,24 +59,24 @@ func (r *Roster) countRevokedBy(hospital string) (n int) {
 }
 
 // Outlasts reports whether a majority of the nodes is left if key is revoked too.
-func (r *Roster) Outlasts(nodes []ledger.Key, key ledger.Key) bool {
+func (r *Membership) Outlasts(nodes []ledger.Key, key ledger.Key) bool {
 	left := slices.DeleteFunc(slices.Clone(nodes), func(node ledger.Key) bool { return node == key || r.IsRevoked(node) })
 	return len(left) > len(nodes)/2
 }
 
-// revoke leaves a member its parts. It is then like a dead one, and is replaced in the same way.
-func (r *Roster) revoke(key ledger.Key, warrant *ledger.Warrant) error {
+// revoke leaves a member its roles. It is then like a dead one, and is replaced in the same way.
+func (r *Membership) revoke(key ledger.Key, adminRequest *ledger.AdminRequest) error {
 	revocation := Revocation{Key: key}
-	if warrant != nil {
-		revocation.By = warrant.Operator.Hospital
+	if adminRequest != nil {
+		revocation.By = adminRequest.Operator.Hospital
 	}
 	of, end := r.revocations(key)
 	switch {
-	case warrant == nil && len(of) > 0:
+	case adminRequest == nil && len(of) > 0:
 		return nil
 	case r.RevokedBy(key, revocation.By):
 		return errors.New("the key is revoked already")
-	case warrant != nil && warrant.Operator.Key == key: // so one operator is always left
+	case adminRequest != nil && adminRequest.Operator.Key == key: // so one operator is always left
 		return errors.New("that is your own key: have other operators revoke it")
 	case r.countRevokedBy(revocation.By) >= maxRevoked:
 		return fmt.Errorf("your hospital has revoked %d keys, which is the most: ask an operator of another", maxRevoked)
@@ -85,16 +85,16 @@ func (r *Roster) revoke(key ledger.Key, warrant *ledger.Warrant) error {
 		return ErrQuorumRevoked
 	}
 	r.Revoked = slices.Insert(slices.Clone(r.Revoked), end, revocation)
-	if m := r.Member(key); m != nil && m.Standing == Serving && !m.HasPart() {
+	if m := r.Member(key); m != nil && m.Standing == Serving && !m.HasRole() {
 		m.Standing = Released
 	}
 	return nil
 }
 
-// recover takes the roster into the era of the given generation, unless it is
-// there already. The other members that had parts become spares: all that they
+// recover takes the membership into the era of the given generation, unless it is
+// there already. The other members that had roles become spares: all that they
 // owed has been written off.
-func (r *Roster) recover(generation ledger.Generation, seats ledger.Group) error {
+func (r *Membership) recover(generation ledger.Generation, seats ledger.Group) error {
 	if generation.Era() <= r.Generation.Era() {
 		return nil
 	}
@@ -103,12 +103,12 @@ func (r *Roster) recover(generation ledger.Generation, seats ledger.Group) error
 		_, seated := seats.SeatOf(m.Key())
 		switch {
 		case r.IsRevoked(m.Key()):
-			*m = Member{Card: m.Card, Standing: Released}
+			*m = Member{NodeInfo: m.NodeInfo, Standing: Released}
 		case seated || m.Standing != Released:
-			*m = Member{Card: m.Card, Acceptor: seated, Matchmaker: seated}
+			*m = Member{NodeInfo: m.NodeInfo, Acceptor: seated, Matchmaker: seated}
 		}
 	}
-	if len(r.Keys((*Member).HasPart)) != len(seats) {
+	if len(r.Keys((*Member).HasRole)) != len(seats) {
 		return errors.New("a recovery may seat only members that are not revoked")
 	}
 	r.Generation, r.Matchmakers = generation, seats

@@ -1,6 +1,6 @@
 // Package state is the replicated state: what every node computes from the
 // control records of the log, and what a newcomer needs in place of history.
-// It is the session table, which makes appends exactly-once, and the roster.
+// It is the session table, which makes appends exactly-once, and the membership.
 package state
 
 import (
@@ -13,17 +13,17 @@ import (
 
 // State is a function of the blocks applied so far.
 type State struct {
-	Sessions *Sessions
-	Roster   *Roster // replaced, never changed, so that it can be shared
+	Sessions   *Sessions
+	Membership *Membership // replaced, never changed, so that it can be shared
 }
 
 // New returns the state at genesis.
 func New(genesis *ledger.Genesis) *State {
-	return &State{Sessions: &Sessions{}, Roster: newRoster(genesis)}
+	return &State{Sessions: &Sessions{}, Membership: newMembership(genesis)}
 }
 
 // Clone returns a copy that can be applied to separately.
-func (s *State) Clone() *State { return &State{s.Sessions.Clone(), s.Roster} }
+func (s *State) Clone() *State { return &State{s.Sessions.Clone(), s.Membership} }
 
 // Apply moves the state past b. After an error the state must be thrown away.
 func (s *State) Apply(b *Block) error {
@@ -31,18 +31,18 @@ func (s *State) Apply(b *Block) error {
 		return err
 	}
 	if len(b.Changes) > 0 {
-		roster, err := s.Roster.withAll(b.Changes, b.Round)
+		membership, err := s.Membership.withAll(b.Changes, b.Round)
 		if err != nil {
 			return fmt.Errorf("block %d: %w", b.Height, err)
 		}
-		s.Roster = roster
+		s.Membership = membership
 	}
 	return nil
 }
 
 func (s *State) Code(c *ledger.Codec) {
 	ledger.Pointer(c, &s.Sessions)
-	ledger.Pointer(c, &s.Roster)
+	ledger.Pointer(c, &s.Membership)
 }
 
 // A Snapshot is the encoded state just before a checkpoint: a block whose

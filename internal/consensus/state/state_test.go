@@ -45,8 +45,8 @@ func TestSnapshotStandsInForHistory(t *testing.T) {
 			check(t, ledger.Unmarshal(ledger.Marshal(b), &received))
 			check(t, s.Apply(&received))
 		}
-		if !bytes.Equal(ledger.Marshal(s), ledger.Marshal(l.State)) || sketch(s.Roster) != "PrPwsP" {
-			t.Errorf("the state after %d blocks differs: its roster is %s", len(blocks), sketch(s.Roster))
+		if !bytes.Equal(ledger.Marshal(s), ledger.Marshal(l.State)) || sketch(s.Membership) != "PrPwsP" {
+			t.Errorf("the state after %d blocks differs: its membership is %s", len(blocks), sketch(s.Membership))
 		}
 	}
 }

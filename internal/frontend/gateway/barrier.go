@@ -84,7 +84,7 @@ func (g *Gateway) takeBarrier() []state.Barrier {
 }
 
 func (g *Gateway) checkBarriers() {
-	if len(g.barriers.sent) > 0 && g.now.Sub(g.barriers.lastSent) > firstPatience {
+	if len(g.barriers.sent) > 0 && g.now.Sub(g.barriers.lastSent) > firstBackoff {
 		g.barriers.resend = true
 	}
 }

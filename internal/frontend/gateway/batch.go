@@ -18,9 +18,9 @@ const (
 	maxBatchInterval = 7 * time.Millisecond
 	batchBurst       = 8
 
-	// What seems lost is sent again after firstPatience, doubling up to maxPatience.
-	firstPatience = 300 * time.Millisecond
-	maxPatience   = 2 * time.Second
+	// What seems lost is sent again after firstBackoff, doubling up to maxBackoff.
+	firstBackoff = 300 * time.Millisecond
+	maxBackoff   = 2 * time.Second
 )
 
 // A pace decides when batches go, and when they are taken for lost.
@@ -39,18 +39,18 @@ func (p *pace) progress(now, sent time.Time) {
 }
 
 // lost reports whether to send w's entries again. Age alone will not do: a long
-// queue in the pools would be answered with a second copy of itself. But the
+// queue in the mempools would be answered with a second copy of itself. But the
 // queue is in order, so they are lost if later entries have overtaken them, or
 // if nothing is moving at all.
 func (p *pace) lost(w *writer, now time.Time) bool {
-	stalled := now.Sub(p.progressed) > max(w.patience, min(3*p.took, 2*maxPatience))
-	return now.Sub(w.since) > w.patience && (p.newest.After(w.since) || stalled)
+	stalled := now.Sub(p.progressed) > max(w.backoff, min(3*p.took, 2*maxBackoff))
+	return now.Sub(w.since) > w.backoff && (p.newest.After(w.since) || stalled)
 }
 
 // resendAll sends everything again, as if for the first time.
 func (g *Gateway) resendAll() {
 	for _, w := range g.writers {
-		w.patience = firstPatience
+		w.backoff = firstBackoff
 		g.rewind(w)
 	}
 	g.barriers.resend = true
@@ -58,15 +58,15 @@ func (g *Gateway) resendAll() {
 
 // flush sends all that can be sent, or says how long it is too early to.
 func (g *Gateway) flush() (wait time.Duration) {
-	if (len(g.due) == 0 || !g.throttle.hasRoom()) && !g.barrierDue() {
+	if (len(g.due) == 0 || !g.congestionWindow.hasRoom()) && !g.barrierDue() {
 		return 0
 	}
 	if wait := g.pace.nextBatch.Sub(g.now); wait > 0 {
 		return wait
 	}
-	b := batcher{submit: g.submit, throttle: &g.throttle, entries: make([][]byte, 0, len(g.due))}
-	// A writer that the throttle cuts short goes to the back, so that all get their turn.
-	for len(g.due) > 0 && g.throttle.hasRoom() {
+	b := batcher{submit: g.submit, congestionWindow: &g.congestionWindow, entries: make([][]byte, 0, len(g.due))}
+	// A writer that the congestion window cuts short goes to the back, so that all get their turn.
+	for len(g.due) > 0 && g.congestionWindow.hasRoom() {
 		w := g.due[0]
 		g.due[0], g.due, w.due = nil, g.due[1:], false
 		if len(w.queue) > 0 && !g.early(w) && !b.addUnsent(w, g.now) {
@@ -89,15 +89,15 @@ func (g *Gateway) submit(batch *state.Batch) {
 
 // A batcher cuts entries into batches.
 type batcher struct {
-	submit   func(*state.Batch)
-	throttle *throttle
-	batch    state.Batch
-	bytes    int
-	entries  [][]byte // shared by the appends, to save an allocation each
+	submit           func(*state.Batch)
+	congestionWindow *congestionWindow
+	batch            state.Batch
+	bytes            int
+	entries          [][]byte // shared by the appends, to save an allocation each
 }
 
 // addUnsent adds w's unsent entries as far as the first gap, one of each
-// number. It reports whether the throttle had room for them all.
+// number. It reports whether the congestion window had room for them all.
 func (b *batcher) addUnsent(w *writer, now time.Time) bool {
 	if w.sent == w.next {
 		w.since = now
@@ -105,11 +105,11 @@ func (b *batcher) addUnsent(w *writer, now time.Time) bool {
 	_, unsent := w.queue.split(w.sent)
 	for i := 0; i < len(unsent) && unsent[i].sequence <= w.sent; i++ {
 		if p := &unsent[i]; p.sequence == w.sent {
-			if !b.throttle.hasRoom() {
+			if !b.congestionWindow.hasRoom() {
 				return false
 			}
 			b.add(w.id, p)
-			b.throttle.send(cost(p.entry), now)
+			b.congestionWindow.send(cost(p.entry), now)
 			w.sent, p.sentAt = w.sent+1, now
 		}
 	}

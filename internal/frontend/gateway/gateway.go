@@ -61,16 +61,16 @@ type Gateway struct {
 	nextBarrier *barrier // wanted, and not yet sent
 
 	// The rest belongs to Run.
-	now      time.Time
-	sessions *state.Sessions
-	end      ledger.Position // of the blocks applied to sessions
-	writers  map[state.Writer]*writer
-	due      []*writer // may have something to send
-	answered []*Stream // have answers to hand over
-	pace     pace
-	throttle throttle
-	barriers barriers
-	searches searches
+	now              time.Time
+	sessions         *state.Sessions
+	end              ledger.Position // of the blocks applied to sessions
+	writers          map[state.Writer]*writer
+	due              []*writer // may have something to send
+	answered         []*Stream // have answers to hand over
+	pace             pace
+	congestionWindow congestionWindow
+	barriers         barriers
+	searches         searches
 }
 
 // An inbox is what has happened since Run last looked. Room bounds the arrivals.
@@ -86,14 +86,14 @@ type inbox struct {
 // New returns a gateway that takes the log to be empty until Commit says otherwise.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		config:   config,
-		room:     newRoom(),
-		throttle: throttle{bytes: firstThrottleBytes},
-		poked:    make(chan struct{}, 1),
-		stopped:  make(chan struct{}),
-		sessions: &state.Sessions{},
-		writers:  map[state.Writer]*writer{},
-		searches: searches{at: map[ledger.Height]sought{}, reading: map[ledger.Height]bool{}},
+		config:           config,
+		room:             newRoom(),
+		congestionWindow: congestionWindow{bytes: firstWindowBytes},
+		poked:            make(chan struct{}, 1),
+		stopped:          make(chan struct{}),
+		sessions:         &state.Sessions{},
+		writers:          map[state.Writer]*writer{},
+		searches:         searches{at: map[ledger.Height]sought{}, reading: map[ledger.Height]bool{}},
 	}
 	g.head.Store(&Head{Header: config.Lineage.Start().Header, moved: make(chan struct{})})
 	return g
@@ -144,7 +144,7 @@ func (g *Gateway) Run(ctx context.Context) {
 			g.takeInbox()
 		case <-tick:
 			g.takeInbox()
-			g.throttle.review(g.now)
+			g.congestionWindow.review(g.now)
 			g.checkWriters()
 			g.checkBarriers()
 		}
@@ -182,7 +182,7 @@ func (g *Gateway) takeInbox() {
 
 func (g *Gateway) onCommit(c *paxos.Commit) {
 	if c.Sessions != nil {
-		g.onSkip(c.Sessions)
+		g.onSnapshotInstall(c.Sessions)
 	}
 	if len(c.Blocks) == 0 {
 		return

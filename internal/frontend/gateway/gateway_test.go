@@ -154,7 +154,7 @@ func TestEntriesCommittedInSkippedBlocksAreFound(t *testing.T) {
 		w.leader.Order(w.sent()...)
 		c.more(entries("a", 3, 3)...)
 		w.sent()
-		w.Skip()
+		w.InstallSnapshot()
 		w.commit()
 		c.want(0, 1, 2)
 		if fresh.Load() == nil {
@@ -425,7 +425,7 @@ func TestClientThatTakesNoAnswersHoldsUpOnlyItself(t *testing.T) {
 }
 
 // Writers move between two gateways and resend freely, while batches are lost,
-// repeated and reordered, and the gateways lag and skip.
+// repeated and reordered, and the gateways lag and install snapshots.
 func TestEveryEntryOnceAndInOrderUnderFaults(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -454,7 +454,7 @@ func randomStory(w *world, r *rand.Rand) {
 		case action < 9:
 			g.Hear()
 		case action == 9:
-			g.Skip()
+			g.InstallSnapshot()
 		case action == 10:
 			g.Resend()
 		case len(clients) > 0:

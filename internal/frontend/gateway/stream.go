@@ -180,7 +180,7 @@ func (s *Stream) deliver(answers []Answer) {
 }
 
 func (g *Gateway) answer(p *pending, a Answer) {
-	g.unthrottle(p)
+	g.releaseWindow(p)
 	s := p.stream
 	if len(s.staged) == 0 {
 		g.answered = append(g.answered, s)

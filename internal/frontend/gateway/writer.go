@@ -22,7 +22,7 @@ type pending struct {
 	stream   *Stream
 	index    uint64 // on its stream
 	arrived  time.Time
-	sentAt   time.Time // zero unless it takes room in the throttle
+	sentAt   time.Time // zero unless it takes room in the congestion window
 }
 
 // An arrival is an entry that has passed its checks.
@@ -64,8 +64,8 @@ type writer struct {
 	sent  uint64 // entries from next up to this are on their way; never below next
 	due   bool   // it is in Gateway.due
 
-	since    time.Time     // those on their way were sent, or some were committed
-	patience time.Duration // from then until they are taken for lost
+	since   time.Time     // those on their way were sent, or some were committed
+	backoff time.Duration // from then until they are taken for lost
 }
 
 func (g *Gateway) onArrivals(arrivals []arrival) {
@@ -82,7 +82,7 @@ func (g *Gateway) onArrivals(arrivals []arrival) {
 				g.search(a.writer, session, queue{a.pending})
 				continue
 			}
-			w = &writer{id: a.writer, next: session.Next, sent: session.Next, patience: firstPatience}
+			w = &writer{id: a.writer, next: session.Next, sent: session.Next, backoff: firstBackoff}
 			g.writers[w.id] = w
 		}
 		w.queue = w.queue.merge(queue{a.pending})
@@ -104,14 +104,14 @@ func (g *Gateway) onBlock(b *state.Block, commit ledger.Commit) {
 			used, w.queue = w.queue.split(w.next)
 			for i := range used {
 				if p := &used[i]; !p.sentAt.IsZero() {
-					g.throttle.committed(cost(p.entry), g.now.Sub(p.sentAt), g.now)
+					g.congestionWindow.committed(cost(p.entry), g.now.Sub(p.sentAt), g.now)
 					g.pace.progress(g.now, p.sentAt)
 					p.sentAt = time.Time{}
 				}
 			}
 			g.settle(used, b.Block, proof, offset-run.First)
 			clear(used) // the rest of the queue would keep their payloads alive
-			w.sent, w.since, w.patience = max(w.sent, w.next), g.now, firstPatience
+			w.sent, w.since, w.backoff = max(w.sent, w.next), g.now, firstBackoff
 			g.review(w)
 		}
 		offset += run.Count
@@ -132,8 +132,8 @@ func (g *Gateway) settle(entries queue, b *ledger.Block, proof *Proof, shift uin
 	}
 }
 
-// onSkip takes a session table from beyond blocks that were never seen here.
-func (g *Gateway) onSkip(sessions *state.Sessions) {
+// onSnapshotInstall takes a session table from beyond blocks that were never seen here.
+func (g *Gateway) onSnapshotInstall(sessions *state.Sessions) {
 	g.sessions = sessions
 	for _, w := range g.writers {
 		g.rewind(w)
@@ -144,7 +144,7 @@ func (g *Gateway) onSkip(sessions *state.Sessions) {
 // rewind starts w again from its session, so that all its entries are sent again.
 func (g *Gateway) rewind(w *writer) {
 	for i := range w.queue {
-		g.unthrottle(&w.queue[i])
+		g.releaseWindow(&w.queue[i])
 	}
 	session, err := g.sessions.Lookup(w.id)
 	if err != nil {
@@ -160,10 +160,10 @@ func (g *Gateway) rewind(w *writer) {
 	g.review(w)
 }
 
-// unthrottle frees the entry's room in the throttle, if it has any.
-func (g *Gateway) unthrottle(p *pending) {
+// releaseWindow frees the entry's room in the congestion window, if it has any.
+func (g *Gateway) releaseWindow(p *pending) {
 	if !p.sentAt.IsZero() {
-		g.throttle.used, p.sentAt = g.throttle.used-cost(p.entry), time.Time{}
+		g.congestionWindow.used, p.sentAt = g.congestionWindow.used-cost(p.entry), time.Time{}
 	}
 }
 
@@ -208,7 +208,7 @@ func (g *Gateway) checkWriters() {
 	overdue := func(p pending) bool { return g.now.Sub(p.arrived) > gapHold }
 	for _, w := range g.writers {
 		if w.sent > w.next && g.pace.lost(w, g.now) {
-			w.patience = min(2*w.patience, maxPatience)
+			w.backoff = min(2*w.backoff, maxBackoff)
 			g.rewind(w)
 		}
 		g.review(w)

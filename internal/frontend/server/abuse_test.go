@@ -23,7 +23,7 @@ import (
 )
 
 // A front is a gateway-only node of the hospital "north", which passes calls on
-// to the test's node. It has no roster of its own, so it knows of no revocation.
+// to the test's node. It has no membership of its own, so it knows of no revocation.
 type front struct {
 	*node
 	calm
@@ -40,12 +40,12 @@ func (f *front) Barred(key ledger.Key) bool { return key == f.key(0) && f.convic
 
 func (n *node) front(adjust ...func(*server.Config)) *front {
 	credentials := enroltest.Credentials(n, n.authority, enrol.Identity{Name: "front", Hospital: "north", Node: true})
-	n.change(state.Change{Kind: state.Admit, Card: state.Card{Enrolment: *credentials.Enrolment, GatewayOnly: true}})
+	n.change(state.Change{Kind: state.Admit, NodeInfo: state.NodeInfo{Enrolment: *credentials.Enrolment, GatewayOnly: true}})
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
 	f := &front{node: n, address: "https://" + listener.Addr().String(), credentials: credentials}
 	config := server.Config{
-		Credentials: credentials, Lineage: n.leader.Lineage, Gateway: n.gateway.Gateway, Node: f, Watch: f, GatewayOnly: true,
+		Credentials: credentials, Lineage: n.leader.Lineage, Gateway: n.gateway.Gateway, Node: f, ForkDetector: f, GatewayOnly: true,
 		Logger: slog.New(slog.DiscardHandler), Monitor: http.NotFoundHandler(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -71,7 +71,7 @@ func (f *front) client(hospital string) (*caller, ledger.Key) {
 // revoke has operators of two hospitals revoke a key.
 func (n *node) revoke(key ledger.Key) {
 	for _, hospital := range []string{"east", "west"} {
-		n.change(state.Change{Kind: state.Revoke, Node: key, Warrant: &ledger.Warrant{Operator: ledger.Enrolment{Hospital: hospital}}})
+		n.change(state.Change{Kind: state.Revoke, Node: key, AdminRequest: &ledger.AdminRequest{Operator: ledger.Enrolment{Hospital: hospital}}})
 	}
 }
 
@@ -107,7 +107,7 @@ func TestOneOperatorCannotShutOutTheOthers(t *testing.T) {
 	}
 	revoke := func(by, whom *caller) (seconded bool) {
 		key := whom.credentials.Key
-		res, err := by.admin.Revoke(t.Context(), &api.RevokeRequest{Key: key[:], Warrant: by.warrant(ledger.Revoking(key))})
+		res, err := by.admin.Revoke(t.Context(), &api.RevokeRequest{Key: key[:], AdminRequest: by.adminRequest(ledger.Revoking(key))})
 		n.must(err)
 		return res.Seconded
 	}
@@ -209,7 +209,7 @@ func TestNothingIsPassedOnToABarredAcceptor(t *testing.T) {
 	c.wantUnavailable("Log/Append", order(1, "one"))
 }
 
-// A slow watch takes for ever over a report that has an exhibit.
+// A slow fork detector takes for ever over a report that has an exhibit.
 type slow struct {
 	calm
 	judging chan struct{}
@@ -226,7 +226,7 @@ func (s slow) Report(exhibit []byte, _ ledger.Verdict) error {
 
 func TestAKeyHasOneReportJudgedAtATime(t *testing.T) {
 	judging := make(chan struct{}, 2)
-	n := start(t, func(c *server.Config) { c.Watch = slow{c.Watch.(calm), judging, t.Context().Done()} })
+	n := start(t, func(c *server.Config) { c.ForkDetector = slow{c.ForkDetector.(calm), judging, t.Context().Done()} })
 	c := n.system("north")
 	go func() { _, _ = c.log.Report(t.Context(), &api.ReportRequest{Exhibit: []byte{1}}) }()
 	<-judging
@@ -273,23 +273,23 @@ func TestAMessageOfEmptyEntriesIsNotDecoded(t *testing.T) {
 
 // The schema's strings must be UTF-8, so one stray byte would fail the whole answer, for every client.
 func TestNoNodesOwnWordsSpoilTheMembersOrTheStatus(t *testing.T) {
-	for name, say := range map[string]func(*node, state.Card){
-		"site": func(n *node, card state.Card) {
-			card.Site = "\xff"
-			n.change(state.Change{Kind: state.Admit, Card: card})
+	for name, say := range map[string]func(*node, state.NodeInfo){
+		"site": func(n *node, nodeInfo state.NodeInfo) {
+			nodeInfo.Site = "\xff"
+			n.change(state.Change{Kind: state.Admit, NodeInfo: nodeInfo})
 		},
-		"address": func(n *node, card state.Card) {
-			card.ClientAddress = "\xff"
-			n.change(state.Change{Kind: state.Admit, Card: card})
+		"address": func(n *node, nodeInfo state.NodeInfo) {
+			nodeInfo.ClientAddress = "\xff"
+			n.change(state.Change{Kind: state.Admit, NodeInfo: nodeInfo})
 		},
-		"problem": func(n *node, card state.Card) {
-			n.change(state.Change{Kind: state.Admit, Card: card})
-			n.peers.Store(&map[ledger.Key]paxos.PeerStatus{card.Enrolment.Key: {Alive: true, Problems: []string{"\xff"}}})
+		"problem": func(n *node, nodeInfo state.NodeInfo) {
+			n.change(state.Change{Kind: state.Admit, NodeInfo: nodeInfo})
+			n.peers.Store(&map[ledger.Key]paxos.PeerStatus{nodeInfo.Enrolment.Key: {Alive: true, Problems: []string{"\xff"}}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
-			say(n, state.Card{Enrolment: *enroltest.Credentials(n, n.authority, enrol.Identity{Name: "spare", Hospital: "south", Node: true}).Enrolment})
+			say(n, state.NodeInfo{Enrolment: *enroltest.Credentials(n, n.authority, enrol.Identity{Name: "spare", Hospital: "south", Node: true}).Enrolment})
 			c := n.grpc()
 			_, err := c.log.Members(t.Context(), &api.MembersRequest{})
 			n.must(err)

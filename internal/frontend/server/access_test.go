@@ -156,7 +156,7 @@ func TestStreamsAreLimitedForEachClient(t *testing.T) {
 
 func TestSilentStrangersKeepNoOneOut(t *testing.T) {
 	n := start(t)
-	for range server.MaxLobby + 1 {
+	for range server.MaxPendingHandshakes + 1 {
 		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(n.url, "https://"))
 		n.must(err)
 		defer conn.Close()
@@ -218,11 +218,11 @@ func TestALateReplacementDoesNotUndoItsCancelling(t *testing.T) {
 
 	// One copy was held up on its way to the leader, and another on its way to this node.
 	c.change(*c.requested.Load())
-	c.wantRefusal(c.replaceBy(ledger.Marshal(c.requested.Load().Warrant), "n2", "n4"))
-	if m := c.Status().Roster.Named("n2"); m.Standing != state.Serving {
+	c.wantRefusal(c.replaceBy(ledger.Marshal(c.requested.Load().AdminRequest), "n2", "n4"))
+	if m := c.Status().Membership.Named("n2"); m.Standing != state.Serving {
 		t.Fatalf("n2 is %+v", m)
 	}
-	c.post("Admin/Actions", `{}`, 200, `"next":"3"`, `"deed":"replace n2=n4","operator":"pharmacy"`, `"deed":"cancel the replacement of n2"`)
+	c.post("Admin/Actions", `{}`, 200, `"next":"3"`, `"command":"replace n2=n4","operator":"pharmacy"`, `"command":"cancel the replacement of n2"`)
 	c.wantStage(c.replace("n2", "n4"), api.Stage_STAGE_COMMITTED)
 }
 

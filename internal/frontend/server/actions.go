@@ -18,21 +18,21 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 		if err != nil {
 			return err
 		}
-		roster := status.Roster
-		res.Next, res.Forgotten = roster.Actions.Next(), roster.Actions.Forgotten
+		membership := status.Membership
+		res.Next, res.Forgotten = membership.Actions.Next(), membership.Actions.Forgotten
 		if req.OnlyCount {
 			return nil
 		}
-		for i := range roster.Actions.Latest {
-			change := &roster.Actions.Latest[i]
-			res.Actions = append(res.Actions, &api.Action{UnixMs: change.Time, Operator: change.Operator(), Deed: deed(change, roster)})
+		for i := range membership.Actions.Latest {
+			change := &membership.Actions.Latest[i]
+			res.Actions = append(res.Actions, &api.Action{UnixMs: change.Time, Operator: change.Operator(), Command: command(change, membership)})
 		}
 		// A vouch counts only if a round was opened with it, and is then in that round's charter.
 		for _, charter := range s.lineage.Path(status.Committed.Charter, ledger.Round{}) {
 			for _, v := range charter.Vouches {
 				res.Actions = append(res.Actions, &api.Action{
 					UnixMs: charter.Base.Time, Operator: v.Operator.Name,
-					Deed: fmt.Sprintf("vouch for the disk of %s, in round %v", roster.NameOf(v.Seat.Node), v.Round),
+					Command: fmt.Sprintf("vouch for the disk of %s, in round %v", membership.NameOf(v.Seat.Node), v.Round),
 				})
 			}
 		}
@@ -41,9 +41,9 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 	})
 }
 
-func deed(change *state.Change, roster *state.Roster) string {
+func command(change *state.Change, membership *state.Membership) string {
 	if change.Kind == state.Revoke {
-		return "revoke the key of " + roster.NameOf(change.Node)
+		return "revoke the key of " + membership.NameOf(change.Node)
 	}
-	return string(roster.Deed(change))
+	return string(membership.Command(change))
 }

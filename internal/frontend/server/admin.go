@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// admissionTimeout is how long a node that was just started has to appear in the roster.
+	// admissionTimeout is how long a node that was just started has to appear in the membership.
 	admissionTimeout = 3 * time.Second
 	// requestInterval is how often a change is sent to the leader until it is in the log.
 	requestInterval = 200 * time.Millisecond
@@ -34,7 +34,7 @@ func (s *server) Replace(ctx context.Context, req *api.ReplaceRequest, client *c
 	if len(named) == 0 || len(req.Swaps) > maxSwaps {
 		return wire(invalid("give 1 to %d swaps", maxSwaps))
 	}
-	warrant, err := s.warrant(ctx, req.Warrant, ledger.Replacing(named...))
+	adminRequest, err := s.adminRequest(ctx, req.AdminRequest, ledger.Replacing(named...))
 	if err != nil {
 		return err
 	}
@@ -43,8 +43,8 @@ func (s *server) Replace(ctx context.Context, req *api.ReplaceRequest, client *c
 		if err != nil {
 			return err
 		}
-		change := state.Change{Kind: state.Replace, Swaps: swaps, Warrant: warrant}
-		err = s.change(ctx, change, func(r *state.Roster) bool {
+		change := state.Change{Kind: state.Replace, Swaps: swaps, AdminRequest: adminRequest}
+		err = s.change(ctx, change, func(r *state.Membership) bool {
 			return !slices.ContainsFunc(swaps, func(swap state.Swap) bool { return !r.Made(swap) })
 		})
 		if err != nil {
@@ -54,19 +54,19 @@ func (s *server) Replace(ctx context.Context, req *api.ReplaceRequest, client *c
 	})
 }
 
-// warrant decodes one that the caller has signed for the deed.
-func (s *server) warrant(ctx context.Context, encoded []byte, deed ledger.Deed) (*ledger.Warrant, error) {
-	w := new(ledger.Warrant)
-	switch err := cmp.Or(ledger.Unmarshal(encoded, w), s.lineage.CheckWarrant(w, deed)); {
+// adminRequest decodes one that the caller has signed for the command.
+func (s *server) adminRequest(ctx context.Context, encoded []byte, command ledger.Command) (*ledger.AdminRequest, error) {
+	w := new(ledger.AdminRequest)
+	switch err := cmp.Or(ledger.Unmarshal(encoded, w), s.lineage.CheckAdminRequest(w, command)); {
 	case err != nil:
-		return nil, wire(invalid("warrant: %w", err))
+		return nil, wire(invalid("admin request: %w", err))
 	case w.Operator.Key != caller(ctx).Key:
-		return nil, wire(invalid("the warrant is signed by %s, who must hand it in", w.Operator.Name))
+		return nil, wire(invalid("the admin request is signed by %s, who must hand it in", w.Operator.Name))
 	}
 	return w, nil
 }
 
-// resolve turns names into keys, by a fresh roster.
+// resolve turns names into keys, by a fresh membership.
 func (s *server) resolve(ctx context.Context, named []*api.Swap) ([]state.Swap, error) {
 	if _, err := s.freshStatus(ctx); err != nil {
 		return nil, err
@@ -75,8 +75,8 @@ func (s *server) resolve(ctx context.Context, named []*api.Swap) ([]state.Swap, 
 	defer cancel()
 	var swaps []state.Swap
 	for _, swap := range named {
-		status, err := s.await(admission, func(status *paxos.Status) bool { return status.Roster.Named(swap.New) != nil })
-		old := status.Roster.Named(swap.Old)
+		status, err := s.await(admission, func(status *paxos.Status) bool { return status.Membership.Named(swap.New) != nil })
+		old := status.Membership.Named(swap.Old)
 		switch {
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
@@ -85,22 +85,22 @@ func (s *server) resolve(ctx context.Context, named []*api.Swap) ([]state.Swap, 
 		case err != nil:
 			return nil, invalid("no member is named %.255q: enrol and start that node, and it joins by itself", swap.New)
 		}
-		swaps = append(swaps, state.Swap{Old: old.Key(), New: status.Roster.Named(swap.New).Key()})
+		swaps = append(swaps, state.Swap{Old: old.Key(), New: status.Membership.Named(swap.New).Key()})
 	}
 	return swaps, nil
 }
 
-// change asks the leader for a change until made finds it in the roster. The
-// caller has had a fresh status, so a roster that refuses it is not an old one.
-func (s *server) change(ctx context.Context, change state.Change, made func(*state.Roster) bool) error {
+// change asks the leader for a change until made finds it in the membership. The
+// caller has had a fresh status, so a membership that refuses it is not an old one.
+func (s *server) change(ctx context.Context, change state.Change, made func(*state.Membership) bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
 	defer cancel()
 	var asked time.Time
 	var refused error
 	_, err := s.await(ctx, func(status *paxos.Status) bool {
-		_, refused = status.Roster.With(&change, status.Committed.Round)
+		_, refused = status.Membership.With(&change, status.Committed.Round)
 		switch {
-		case made(status.Roster):
+		case made(status.Membership):
 			refused = nil
 			return true
 		case refused == nil && time.Since(asked) > requestInterval:
@@ -162,8 +162,8 @@ func (s *server) report(ctx context.Context, swaps []state.Swap, start time.Time
 func progress(status *paxos.Status, swaps []state.Swap) (api.Stage, string, error) {
 	var voting, leaving []string
 	for _, swap := range swaps {
-		old := status.Roster.Member(swap.Old)
-		if !status.Roster.Made(swap) {
+		old := status.Membership.Member(swap.Old)
+		if !status.Membership.Made(swap) {
 			return 0, "", invalid("the replacement of %s was cancelled, or undone by a later one", old.Name())
 		}
 		if _, seated := status.Charter.Acceptors.SeatOf(swap.Old); seated {
@@ -188,7 +188,7 @@ func progress(status *paxos.Status, swaps []state.Swap) (api.Stage, string, erro
 }
 
 func (s *server) Cancel(ctx context.Context, req *api.CancelRequest) (*api.CancelResponse, error) {
-	warrant, err := s.warrant(ctx, req.Warrant, ledger.Cancelling(req.Node))
+	adminRequest, err := s.adminRequest(ctx, req.AdminRequest, ledger.Cancelling(req.Node))
 	if err != nil {
 		return nil, err
 	}
@@ -197,13 +197,13 @@ func (s *server) Cancel(ctx context.Context, req *api.CancelRequest) (*api.Cance
 		if err != nil {
 			return err
 		}
-		m := status.Roster.Named(req.Node)
+		m := status.Membership.Named(req.Node)
 		if m == nil {
 			return invalid("no member is named %.255q", req.Node)
 		}
-		// A member that has its parts is what was asked for, so the request can be repeated.
-		change := state.Change{Kind: state.Cancel, Node: m.Key(), Warrant: warrant}
-		return s.change(ctx, change, func(r *state.Roster) bool { return r.Member(m.Key()).HasPart() })
+		// A member that has its roles is what was asked for, so the request can be repeated.
+		change := state.Change{Kind: state.Cancel, Node: m.Key(), AdminRequest: adminRequest}
+		return s.change(ctx, change, func(r *state.Membership) bool { return r.Member(m.Key()).HasRole() })
 	})
 }
 

@@ -9,15 +9,15 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/cluster/watch"
+	"example.com/kestrel/internal/cluster/forkdetector"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
 
-// A Watch is what a server needs of [watch.Watch].
-type Watch interface {
-	Alarm() *watch.Alarm
+// A ForkDetector is what a server needs of [forkdetector.Detector].
+type ForkDetector interface {
+	Alarm() *forkdetector.Alarm
 	Barred(ledger.Key) bool
 	Compare(seen []ledger.Header) (exhibit []byte)
 	Report(exhibit []byte, proofs ledger.Verdict) error
@@ -25,11 +25,11 @@ type Watch interface {
 
 var errForked = errors.New("the log has forked, and this node serves no appends or reads until operators have recovered it: see `kestrel status`")
 
-func (s *server) halted() bool { return s.watcher.Alarm().Fork != nil }
+func (s *server) halted() bool { return s.forkDetector.Alarm().Fork != nil }
 
 // barred reports whether a key is refused. One hospital's revocation does not hold against an operator.
 func (s *server) barred(id enrol.Identity) bool {
-	return s.watcher.Barred(id.Key) && (!id.Operator || s.node.Status().Roster.Deposed(id.Key))
+	return s.forkDetector.Barred(id.Key) && (!id.Operator || s.node.Status().Membership.Deposed(id.Key))
 }
 
 // checkKey is asked at each call and each write, so that a revocation reaches calls that are open.
@@ -40,7 +40,7 @@ func (s *server) checkKey(ctx context.Context) error {
 	return nil
 }
 
-// checkWriter is checkKey by a roster that is up to date. A node that has idled may not know yet.
+// checkWriter is checkKey by a membership that is up to date. A node that has idled may not know yet.
 func (s *server) checkWriter(ctx context.Context) error {
 	if _, err := s.head(ctx, false); err != nil {
 		return err
@@ -52,8 +52,8 @@ func (s *server) checkWriter(ctx context.Context) error {
 func (s *server) compare(seen [][]byte) ([]byte, error) {
 	if len(seen) == 0 {
 		return nil, nil
-	} else if len(seen) > watch.MaxHeads {
-		return nil, wire(invalid("give at most %d headers", watch.MaxHeads))
+	} else if len(seen) > forkdetector.MaxHeads {
+		return nil, wire(invalid("give at most %d headers", forkdetector.MaxHeads))
 	}
 	headers := make([]ledger.Header, len(seen))
 	for i := range seen {
@@ -61,11 +61,11 @@ func (s *server) compare(seen [][]byte) ([]byte, error) {
 			return nil, wire(invalid("seen: %w", err))
 		}
 	}
-	return s.watcher.Compare(headers), nil
+	return s.forkDetector.Compare(headers), nil
 }
 
 func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
-	turn := s.allowance(ctx, reports) // the watch judges one at a time, and word of a fork waits behind them
+	turn := s.allowance(ctx, reports) // the fork detector judges one at a time, and word of a fork waits behind them
 	if err := turn.await(ctx); err != nil {
 		return nil, wire(err)
 	}
@@ -77,17 +77,17 @@ func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.Repor
 			return nil, wire(invalid("proof: %w", err))
 		}
 	}
-	if err := s.watcher.Report(req.Exhibit, proofs); err != nil {
+	if err := s.forkDetector.Report(req.Exhibit, proofs); err != nil {
 		return nil, wire(invalid("%w", err))
 	}
 	return &api.ReportResponse{}, nil
 }
 
 // addAlarm completes a status with what the node has proof of, and whom it refuses.
-func (s *server) addAlarm(res *api.StatusResponse, roster *state.Roster) {
-	alarm := s.watcher.Alarm()
-	res.Problems = append(alarm.Problems(roster), res.Problems...)
-	for _, f := range alarm.Findings(roster) {
+func (s *server) addAlarm(res *api.StatusResponse, membership *state.Membership) {
+	alarm := s.forkDetector.Alarm()
+	res.Problems = append(alarm.Problems(membership), res.Problems...)
+	for _, f := range alarm.Findings(membership) {
 		if n := len(res.Convicted); n == 0 || res.Convicted[n-1] != f.Node {
 			res.Convicted = append(res.Convicted, f.Node)
 		}
@@ -101,7 +101,7 @@ func (s *server) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revok
 	if err := ledger.Unmarshal(req.Key, &key); err != nil {
 		return nil, wire(invalid("key: %w", err))
 	}
-	warrant, err := s.warrant(ctx, req.Warrant, ledger.Revoking(key))
+	adminRequest, err := s.adminRequest(ctx, req.AdminRequest, ledger.Revoking(key))
 	if err != nil {
 		return nil, err
 	}
@@ -111,13 +111,13 @@ func (s *server) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revok
 		if err != nil {
 			return err
 		}
-		// The roster guards the groups that it wants. During a replacement, others are still in office.
-		if r, c := status.Roster, status.Charter; !r.Outlasts(c.Acceptors.Nodes(), key) || !r.Outlasts(c.Matchmakers().Nodes(), key) {
+		// The membership guards the groups that it wants. During a replacement, others are still in office.
+		if r, c := status.Membership, status.Charter; !r.Outlasts(c.Acceptors.Nodes(), key) || !r.Outlasts(c.Matchmakers().Nodes(), key) {
 			return invalid("%w", state.ErrQuorumRevoked)
 		}
-		return s.change(ctx, state.Change{Kind: state.Revoke, Node: key, Warrant: warrant}, func(r *state.Roster) bool {
+		return s.change(ctx, state.Change{Kind: state.Revoke, Node: key, AdminRequest: adminRequest}, func(r *state.Membership) bool {
 			res.Seconded = r.Deposed(key)
-			return r.RevokedBy(key, warrant.Operator.Hospital)
+			return r.RevokedBy(key, adminRequest.Operator.Hospital)
 		})
 	})
 }

@@ -2,7 +2,7 @@ package server
 
 import "time"
 
-const MaxLobby = maxLobby
+const MaxPendingHandshakes = maxPendingHandshakes
 
 // The limits of one hospital.
 var (

@@ -27,19 +27,19 @@ func (s *server) relayed() bool { return s.gatewayOnly || s.node.Status().Relaye
 func (s *server) passesAppends(ctx context.Context) bool { return s.relayed() || !s.speaksFor(ctx) }
 
 // pass makes a call that has one response upstream.
-func pass[Req, Res any](ctx context.Context, s *server, patience time.Duration, method func(api.LogClient, context.Context, *Req) (*Res, error), req *Req) (res *Res, err error) {
+func pass[Req, Res any](ctx context.Context, s *server, timeout time.Duration, method func(api.LogClient, context.Context, *Req) (*Res, error), req *Req) (res *Res, err error) {
 	err = s.use(ctx, func(ctx context.Context) error {
-		res, err = forward(ctx, s.upstream, patience, func(ctx context.Context, a *acceptor) (*Res, error) { return method(a, ctx, req) })
+		res, err = forward(ctx, s.upstream, timeout, func(ctx context.Context, a *acceptor) (*Res, error) { return method(a, ctx, req) })
 		return err
 	})
 	return res, err
 }
 
-// confirmed has an acceptor judge the caller's key first, if this node has no roster to do it by.
+// confirmed has an acceptor judge the caller's key first, if this node has no membership to do it by.
 func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if s.gatewayOnly {
-			if _, err := pass(r.Context(), s, upstreamPatience, api.LogClient.Members, &api.MembersRequest{}); err != nil {
+			if _, err := pass(r.Context(), s, upstreamTimeout, api.LogClient.Members, &api.MembersRequest{}); err != nil {
 				_ = connect.NewErrorWriter().Write(w, r, err) // it fails only if the client has gone
 				return
 			}
@@ -55,7 +55,7 @@ func (s *server) barrier(ctx context.Context) (*gateway.Head, error) {
 	} else if !s.relayed() {
 		return s.gateway.Barrier(ctx)
 	}
-	height, err := forward(ctx, s.upstream, upstreamPatience, func(ctx context.Context, a *acceptor) (ledger.Height, error) {
+	height, err := forward(ctx, s.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (ledger.Height, error) {
 		var commit ledger.Commit
 		res, err := a.Head(ctx, &api.HeadRequest{Fresh: true})
 		if err == nil {
@@ -81,7 +81,7 @@ func (f forwarder) Append(ctx context.Context, req *api.AppendRequest) (*api.App
 	if !f.passesAppends(ctx) {
 		return f.server.Append(ctx, req)
 	}
-	return pass(ctx, f.server, upstreamPatience, api.LogClient.Append, req)
+	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Append, req)
 }
 
 func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
@@ -91,7 +91,7 @@ func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRes
 	if exhibit, err := f.compare(req.Seen); err != nil || exhibit != nil { // this node's branch may not be the upstream's
 		return &api.HeadResponse{Exhibit: exhibit}, err
 	}
-	return pass(ctx, f.server, upstreamPatience, api.LogClient.Head, req)
+	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Head, req)
 }
 
 // Lineage may be asked for the charter of a receipt that has outrun the relay.
@@ -101,14 +101,14 @@ func (f forwarder) Lineage(ctx context.Context, req *api.LineageRequest) (*api.L
 			return res, err
 		}
 	}
-	return pass(ctx, f.server, upstreamPatience, api.LogClient.Lineage, req)
+	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Lineage, req)
 }
 
 func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
 	if !f.gatewayOnly {
 		return f.server.Members(ctx, req)
 	}
-	res, err := pass(ctx, f.server, upstreamPatience, api.LogClient.Members, req)
+	res, err := pass(ctx, f.server, upstreamTimeout, api.LogClient.Members, req)
 	if err == nil {
 		res.Node = f.credentials.Name
 	}
@@ -120,16 +120,16 @@ func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.Sta
 	if !f.relayed() {
 		return f.server.Status(ctx, req)
 	}
-	const patience = statusTimeout + verdictTimeout + upstreamPatience
-	asking, cancel := context.WithTimeout(ctx, patience)
+	const timeout = statusTimeout + verdictTimeout + upstreamTimeout
+	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	res, err := pass(asking, f.server, patience, api.LogClient.Status, req)
+	res, err := pass(asking, f.server, timeout, api.LogClient.Status, req)
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		return nil, err
 	} else if err != nil {
 		return f.server.Status(ctx, req)
 	}
-	res.Node, res.Bid = f.credentials.Name, nil
+	res.Node, res.Campaign = f.credentials.Name, nil
 	res.Problems = append(res.Problems, ownProblems(f.node.Status())...)
 	return res, nil
 }
@@ -138,7 +138,7 @@ func (f forwarder) Report(ctx context.Context, req *api.ReportRequest) (*api.Rep
 	if !f.gatewayOnly {
 		return f.server.Report(ctx, req)
 	}
-	return pass(ctx, f.server, upstreamPatience, api.LogClient.Report, req)
+	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Report, req)
 }
 
 func (f forwarder) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.ReceiptResponse, error) {
@@ -161,7 +161,7 @@ func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *conne
 	}
 	return f.use(ctx, func(ctx context.Context) error {
 		var from *acceptor
-		call, err := forward(ctx, f.upstream, upstreamPatience, func(ctx context.Context, a *acceptor) (*connect.ServerStreamForClient[api.ReadResponse], error) {
+		call, err := forward(ctx, f.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (*connect.ServerStreamForClient[api.ReadResponse], error) {
 			call, err := a.Read(ctx, req)
 			from = a
 			if err == nil && !call.Receive() {

@@ -55,7 +55,7 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.Handler {
 	return http.HandlerFunc(func(plain http.ResponseWriter, r *http.Request) {
 		conn := r.Context().Value(connKey{}).(net.Conn)
-		entrant, admitted := s.door.admitted(conn)
+		entrant, admitted := s.connLimiter.admitted(conn)
 		if !admitted {
 			return // it has been hung up on
 		}

@@ -19,8 +19,8 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/cluster/forkdetector"
 	"example.com/kestrel/internal/cluster/relay"
-	"example.com/kestrel/internal/cluster/watch"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
@@ -60,7 +60,7 @@ func start(t *testing.T, adjust ...func(*server.Config)) *node {
 	n.url = "https://" + listener.Addr().String()
 	config := server.Config{
 		Credentials: enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n1", Hospital: "north", Node: true}),
-		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Node: n, Watch: calm{n}, Logger: slog.New(slog.DiscardHandler),
+		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Node: n, ForkDetector: calm{n}, Logger: slog.New(slog.DiscardHandler),
 		Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
 	}
 	for _, f := range adjust {
@@ -104,7 +104,7 @@ func (n *node) Status() *paxos.Status {
 	l.Lock()
 	defer l.Unlock()
 	status := &paxos.Status{
-		Seat: l.Seat(0), Following: !n.idle.Load(), Committed: l.Head().Header, Charter: l.Charter(), Roster: l.State.Roster,
+		Seat: l.Seat(0), Following: !n.idle.Load(), Committed: l.Head().Header, Charter: l.Charter(), Membership: l.State.Membership,
 		Leader: l.Seat(1), HealthyThrough: l.Head().Height,
 	}
 	if peers := n.peers.Load(); peers != nil {
@@ -114,7 +114,7 @@ func (n *node) Status() *paxos.Status {
 		status.HealthyThrough-- // a verdict from before the call
 	}
 	if n.cutOff.Load() {
-		status.Leader, status.Bid, status.Recalled = ledger.Seat{}, ledger.Round{Number: 9}, []ledger.Seat{l.Seat(2)}
+		status.Leader, status.Campaign, status.Recalled = ledger.Seat{}, ledger.Round{Number: 9}, []ledger.Seat{l.Seat(2)}
 	}
 	return status
 }
@@ -132,7 +132,7 @@ func (n *node) Request(change state.Change) {
 func (n *node) change(change state.Change) {
 	n.leader.Lock()
 	defer n.leader.Unlock()
-	if _, err := n.leader.State.Roster.With(&change, n.leader.Head().Round); err == nil {
+	if _, err := n.leader.State.Membership.With(&change, n.leader.Head().Round); err == nil {
 		n.leader.Add(state.Controls{Changes: []state.Change{change}})
 	}
 }
@@ -150,7 +150,7 @@ func (n *node) Wake() {
 // Vouch has a use for only the first.
 func (n *node) Vouch(context.Context, ledger.Vouch) error {
 	if n.vouches.Add(1) > 1 {
-		return errors.New("no bid")
+		return errors.New("no campaign")
 	}
 	return nil
 }
@@ -189,15 +189,15 @@ func (n *node) with(credentials *enrol.Credentials, http2 bool) *caller {
 	return &caller{n, client, api.NewLogClient(client, n.url, connect.WithGRPC()), api.NewAdminClient(client, n.url, connect.WithGRPC()), credentials}
 }
 
-// warrant signs for a deed, as of now.
-func (c *caller) warrant(deed ledger.Deed) []byte {
-	w := ledger.Warrant{Operator: *c.credentials.Enrolment, Unseen: c.Status().Roster.Actions.Next()}
-	return ledger.Marshal(w.Sign(c.leader.ID, deed, c.credentials.PrivateKey))
+// adminRequest signs for a command, as of now.
+func (c *caller) adminRequest(command ledger.Command) []byte {
+	w := ledger.AdminRequest{Operator: *c.credentials.Enrolment, Unseen: c.Status().Membership.Actions.Next()}
+	return ledger.Marshal(w.Sign(c.leader.ID, command, c.credentials.PrivateKey))
 }
 
 // cancelling returns a request in JSON.
 func (c *caller) cancelling(name string) string {
-	return fmt.Sprintf(`{"node":%q,"warrant":%q}`, name, base64.StdEncoding.EncodeToString(c.warrant(ledger.Cancelling(name))))
+	return fmt.Sprintf(`{"node":%q,"adminRequest":%q}`, name, base64.StdEncoding.EncodeToString(c.adminRequest(ledger.Cancelling(name))))
 }
 
 // A reply is the answer to a JSON request.
@@ -254,10 +254,10 @@ func (n *node) wantReason(err error, reason api.Reason) {
 	}
 }
 
-// calm is a watch that meets no fork.
+// calm is a fork detector that meets no fork.
 type calm struct{ n *node }
 
-func (calm) Alarm() *watch.Alarm                 { return new(watch.Alarm) }
-func (c calm) Barred(key ledger.Key) bool        { return c.n.Status().Roster.IsRevoked(key) }
+func (calm) Alarm() *forkdetector.Alarm          { return new(forkdetector.Alarm) }
+func (c calm) Barred(key ledger.Key) bool        { return c.n.Status().Membership.IsRevoked(key) }
 func (calm) Compare([]ledger.Header) []byte      { return nil }
 func (calm) Report([]byte, ledger.Verdict) error { return nil }

@@ -20,9 +20,9 @@ import (
 // A newcomer has that long to catch up.
 const awayFor = 10 * time.Second
 
-// rankOf returns a node's turn in the deal. One that holds no roster goes by its key.
-func rankOf(roster *state.Roster, node ledger.Key) int {
-	if i := roster.Index(node); i >= 0 {
+// rankOf returns a node's turn in the deal. One that holds no membership goes by its key.
+func rankOf(membership *state.Membership, node ledger.Key) int {
+	if i := membership.Index(node); i >= 0 {
 		return i
 	}
 	return int(binary.BigEndian.Uint16(node[:]))
@@ -43,7 +43,7 @@ func (u *upstream) home() *acceptor { return u.reach(choice(u.acceptors(), u.ran
 // goHome opens a leg at the home and makes that the upstream again, if it can get
 // something committed in good time. Otherwise it returns nil.
 func (u *upstream) goHome(ctx context.Context, a *acceptor) *leg {
-	l, err := within(ctx, upstreamPatience, func(ctx context.Context) (*leg, error) {
+	l, err := within(ctx, upstreamTimeout, func(ctx context.Context) (*leg, error) {
 		if u.barred(a.Key) {
 			return nil, errBarred
 		}

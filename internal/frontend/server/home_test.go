@@ -70,7 +70,7 @@ func (c countedConn) Write(p []byte) (int, error) {
 func TestAStreamGoesHomeWithoutLosingAnAnswer(t *testing.T) {
 	n, ways := start(t), new(twoWays)
 	f := n.front(func(c *server.Config) {
-		home := server.Choice(contacts(2), n.Status().Roster.Index(c.Credentials.Key), 0)
+		home := server.Choice(contacts(2), n.Status().Membership.Index(c.Credentials.Key), 0)
 		dial, address := c.Dial, c.Node.Acceptors()[0].ClientAddress
 		ways.Node, c.Node = c.Node, ways
 		c.SetAwayFor(10 * time.Millisecond)

@@ -22,7 +22,7 @@ import (
 const clientHeader = "Kestrel-Client"
 
 var (
-	errUndelegated = errors.New("this node is another hospital's, and has no part: append at a node of your own hospital, at an acceptor, or with a delegation")
+	errUndelegated = errors.New("this node is another hospital's, and has no role: append at a node of your own hospital, at an acceptor, or with a delegation")
 	errLapsed      = errors.New("the delegation has run out: make a new one, by a clock that is right")
 )
 
@@ -63,8 +63,8 @@ func (s *server) identify(r *http.Request) (*call, error) {
 	if !c.sender.Node || shown == "" {
 		return c, nil
 	}
-	roster := s.node.Status().Roster
-	if self := roster.Member(s.node.Status().Seat.Node); self == nil || !self.Seated() || !roster.Member(c.sender.Key).SpeaksFor(c.sender.Hospital) {
+	membership := s.node.Status().Membership
+	if self := membership.Member(s.node.Status().Seat.Node); self == nil || !self.Seated() || !membership.Member(c.sender.Key).SpeaksFor(c.sender.Hospital) {
 		return nil, fmt.Errorf("%s does not take calls from %s: one of the two is behind", s.credentials.Name, c.sender.Name)
 	}
 	if c.certificate, err = s.vet(shown); err == nil {
@@ -98,7 +98,7 @@ func (s *server) vet(shown string) (*x509.Certificate, error) {
 // speaksFor reports whether the leader takes this node's word for the caller's entries.
 func (s *server) speaksFor(ctx context.Context) bool {
 	status, hospital := s.node.Status(), caller(ctx).Hospital
-	return hospital == s.credentials.Hospital || status.Roster.Member(status.Seat.Node).SpeaksFor(hospital)
+	return hospital == s.credentials.Hospital || status.Membership.Member(status.Seat.Node).SpeaksFor(hospital)
 }
 
 // lapse returns when an append's call must end, or the zero time if it rests on no delegation.
@@ -124,7 +124,7 @@ func (s *server) lapse(ctx context.Context) (until time.Time, _ error) {
 
 // checkOrigin ends an open call once this node, or the one that passed it on, has lost its standing.
 func (s *server) checkOrigin(ctx context.Context) error {
-	if c := callOf(ctx); !s.speaksFor(ctx) || c.passedOn() && s.node.Status().Roster.Released(c.sender.Key) {
+	if c := callOf(ctx); !s.speaksFor(ctx) || c.passedOn() && s.node.Status().Membership.Released(c.sender.Key) {
 		return errReleased
 	}
 	return nil

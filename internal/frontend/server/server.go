@@ -3,7 +3,7 @@
 // leaves the outcome of appends and barriers to a gateway: this node's, or on a
 // replica or a gateway-only node, an acceptor's (forward.go).
 //
-// A connection comes in through door.go. For each call, origin.go works out whose it is,
+// A connection comes in through connlimiter.go. For each call, origin.go works out whose it is,
 // and guard.go checks its rights and its limits (limits.go). Only then does it reach its
 // handler, in append.go, read.go, status.go, admin.go and their like.
 package server
@@ -24,7 +24,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/cluster/lobby"
+	"example.com/kestrel/internal/cluster/handshake"
 	"example.com/kestrel/internal/cluster/relay"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
@@ -50,14 +50,14 @@ const (
 
 // Config is what a server needs of its node.
 type Config struct {
-	Credentials *enrol.Credentials
-	Lineage     *ledger.Lineage
-	Gateway     *gateway.Gateway
-	Node        Node
-	Watch       Watch
-	Evidence    func(io.Writer) error // writes the disk's evidence as a bundle
-	Monitor     http.Handler          // serves metrics and health checks
-	Logger      *slog.Logger
+	Credentials  *enrol.Credentials
+	Lineage      *ledger.Lineage
+	Gateway      *gateway.Gateway
+	Node         Node
+	ForkDetector ForkDetector
+	Evidence     func(io.Writer) error // writes the disk's evidence as a bundle
+	Monitor      http.Handler          // serves metrics and health checks
+	Logger       *slog.Logger
 
 	GatewayOnly bool                                                        // the node holds no log
 	Dial        func(ctx context.Context, address string) (net.Conn, error) // to an acceptor's client port
@@ -71,24 +71,24 @@ type Node interface {
 	Request(state.Change) // to the leader; may be lost
 	Vouch(context.Context, ledger.Vouch) error
 	Wake()                        // makes an idle node follow the log for some seconds
-	Heard() func(member int) bool // which replicas are following, by their places in the roster
+	Heard() func(member int) bool // which replicas are following, by their places in the membership
 	Acceptors() []relay.Contact   // to pass calls on to; a newcomer is where its leaver was
 }
 
 type server struct {
-	credentials *enrol.Credentials
-	lineage     *ledger.Lineage
-	gateway     *gateway.Gateway
-	node        Node
-	watcher     Watch
-	evidence    func(io.Writer) error
-	upstream    *upstream
-	gatewayOnly bool
+	credentials  *enrol.Credentials
+	lineage      *ledger.Lineage
+	gateway      *gateway.Gateway
+	node         Node
+	forkDetector ForkDetector
+	evidence     func(io.Writer) error
+	upstream     *upstream
+	gatewayOnly  bool
 
 	stallTimeout time.Duration
 	usages       usages
 	vetted       sync.Map // certificates that nodes have shown, by their base64
-	door         door
+	connLimiter  connLimiter
 
 	exports  chan struct{} // holds one item for each Evidence call that is reading the disk
 	users    atomic.Int64  // calls that need the node to follow the log
@@ -101,18 +101,18 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
 		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway,
-		node: config.Node, watcher: config.Watch, evidence: config.Evidence,
+		node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
 		upstream: newUpstream(&config), gatewayOnly: config.GatewayOnly,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}
 	defer s.upstream.close()
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
-	s.door = door{usages: &s.usages, barred: s.barred, lobby: lobby.New(maxLobby, hangUp), inside: map[net.Conn]entrant{}}
+	s.connLimiter = connLimiter{usages: &s.usages, barred: s.barred, handshakes: handshake.New(maxPendingHandshakes, hangUp), inside: map[net.Conn]entrant{}}
 	s.service.Store(newService())
 	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	web := &http.Server{
 		Handler:           s.handler(config.Monitor),
-		ConnState:         s.door.onState,
+		ConnState:         s.connLimiter.onState,
 		ConnContext:       withConn,
 		TLSConfig:         config.Credentials.ServerTLS(),
 		BaseContext:       func(net.Listener) context.Context { return calls },

@@ -69,7 +69,7 @@ func TestBadRequestsAreRefusedWithoutQuotingThem(t *testing.T) {
 		{"Log/Lineage", `{"charter":"AAAA"}`, "charter"},
 		{"Admin/Cancel", c.cancelling("nobody"), "no member"},
 		{"Admin/Cancel", c.cancelling("n4"), "not being replaced"},
-		{"Admin/Cancel", `{"node":"n4"}`, "warrant"},
+		{"Admin/Cancel", `{"node":"n4"}`, "admin request"},
 		{"Admin/Cancel", c.curl().cancelling("n4"), "must hand it in"},
 		{"Admin/Vouch", `{"vouch":"AAAA"}`, "malformed"},
 	} {
@@ -262,11 +262,11 @@ func TestStreamsEndAtShutdown(t *testing.T) {
 }
 
 func (c *caller) replace(old, heir string) *connect.ServerStreamForClient[api.ReplaceResponse] {
-	return c.replaceBy(c.warrant(ledger.Replacing(old+"="+heir)), old, heir)
+	return c.replaceBy(c.adminRequest(ledger.Replacing(old+"="+heir)), old, heir)
 }
 
-func (c *caller) replaceBy(warrant []byte, old, heir string) *connect.ServerStreamForClient[api.ReplaceResponse] {
-	stream, err := c.admin.Replace(c.Context(), &api.ReplaceRequest{Swaps: []*api.Swap{{Old: old, New: heir}}, Warrant: warrant})
+func (c *caller) replaceBy(adminRequest []byte, old, heir string) *connect.ServerStreamForClient[api.ReplaceResponse] {
+	stream, err := c.admin.Replace(c.Context(), &api.ReplaceRequest{Swaps: []*api.Swap{{Old: old, New: heir}}, AdminRequest: adminRequest})
 	c.must(err)
 	return stream
 }
@@ -319,7 +319,7 @@ func TestReplacedNodeFinishesItsReplacementAndSendsClientsAway(t *testing.T) {
 	}
 
 	l.Lock()
-	l.Add(state.Controls{Changes: []state.Change{l.Warranted(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: c.key(1), New: c.key(0)}}})}})
+	l.Add(state.Controls{Changes: []state.Change{l.Requested(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: c.key(1), New: c.key(0)}}})}})
 	l.Unlock()
 	c.post("Log/Append", order(1, "one"), 200)
 }
@@ -342,7 +342,7 @@ func TestReplaceWaitsForANewcomer(t *testing.T) {
 		for head := c.gateway.Head(); head.Height <= height; head = c.gateway.Head() {
 			<-head.Moved() // with the request's barrier
 		}
-		c.change(state.Change{Kind: state.Admit, Card: state.Card{Enrolment: newcomer.Enrolment}})
+		c.change(state.Change{Kind: state.Admit, NodeInfo: state.NodeInfo{Enrolment: newcomer.Enrolment}})
 	}()
 	c.wantStage(c.replace("n2", "n6"), api.Stage_STAGE_COMMITTED)
 	c.wantRefusal(c.replace("n3", "n7"))

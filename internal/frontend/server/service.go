@@ -23,7 +23,7 @@ const (
 )
 
 // A service is a stretch of time in which the node takes appends and reads. It
-// ends when the node is released or halts. Another begins if the node is given parts again.
+// ends when the node is released or halts. Another begins if the node is given roles again.
 type service struct {
 	context.Context
 	end context.CancelFunc
@@ -38,7 +38,7 @@ func newService() *service {
 func (s *server) watch(ctx context.Context) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	var roster *state.Roster
+	var membership *state.Membership
 	var woken time.Time
 	for {
 		var tick <-chan time.Time
@@ -57,8 +57,8 @@ func (s *server) watch(ctx context.Context) {
 			if s.halted() {
 				s.service.Swap(newService()).end()
 			}
-			if status := s.node.Status(); status.Roster != roster || status.Dismissed {
-				roster = status.Roster
+			if status := s.node.Status(); status.Membership != membership || status.Dismissed {
+				membership = status.Membership
 				if status.Released() {
 					s.service.Swap(newService()).end()
 				}
@@ -145,7 +145,7 @@ func (s *server) freshStatus(ctx context.Context) (*paxos.Status, error) {
 	return status, cmp.Or(err, s.checkKey(ctx))
 }
 
-// A heartbeat times a stream's signs of life.
+// A heartbeat times a stream's signs of incarnation.
 type heartbeat struct {
 	*time.Ticker
 	node    Node

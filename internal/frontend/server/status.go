@@ -30,7 +30,7 @@ func (s *server) Members(ctx context.Context, _ *api.MembersRequest) (*api.Membe
 	}
 	if caller(ctx).Operator {
 		for i, m := range res.Members {
-			m.Enrolment = ledger.Marshal(&status.Roster.Members[i].Enrolment)
+			m.Enrolment = ledger.Marshal(&status.Membership.Members[i].Enrolment)
 		}
 	}
 	return res, nil
@@ -45,7 +45,7 @@ func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.Sta
 			res.Tolerates = new(uint32(status.Tolerates()))
 		}
 		if fresh {
-			res.SilentReplicas = s.silentReplicas(status.Roster)
+			res.SilentReplicas = s.silentReplicas(status.Membership)
 		}
 		switch {
 		case !fresh:
@@ -59,10 +59,10 @@ func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.Sta
 	status := s.node.Status()
 	if s.halted() {
 		res, err = s.describe(status), nil
-		res.Problems, res.Peers, res.Bid = nil, nil, nil // they are as of the halt
+		res.Problems, res.Peers, res.Campaign = nil, nil, nil // they are as of the halt
 	}
 	if err == nil {
-		s.addAlarm(res, status.Roster)
+		s.addAlarm(res, status.Membership)
 	}
 	return res, err
 }
@@ -85,12 +85,12 @@ func (s *server) verdict(ctx context.Context) (status *paxos.Status, fresh, heal
 }
 
 func (s *server) describe(status *paxos.Status) *api.StatusResponse {
-	roster, charter, head := status.Roster, status.Charter, s.gateway.Head()
+	membership, charter, head := status.Membership, status.Charter, s.gateway.Head()
 	res := &api.StatusResponse{
 		Node: s.credentials.Name, Problems: slices.Clone(status.Problems), Leader: s.leaderName(status),
-		Acceptors:   names(roster, charter.Acceptors.Nodes()),
-		Matchmakers: names(roster, charter.Matchmakers().Nodes()),
-		Spares:      names(roster, roster.Keys((*state.Member).Spare)),
+		Acceptors:   names(membership, charter.Acceptors.Nodes()),
+		Matchmakers: names(membership, charter.Matchmakers().Nodes()),
+		Spares:      names(membership, membership.Keys((*state.Member).Spare)),
 		Members:     s.members(status),
 	}
 	last := status.Committed
@@ -98,8 +98,8 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 		last, res.Commit = head.Header, ledger.Marshal(&head.Commit)
 	}
 	res.NextPosition, res.Height, res.Round = uint64(last.End()), uint64(last.Height), last.Round.String()
-	for i := range roster.Members {
-		m := &roster.Members[i]
+	for i := range membership.Members {
+		m := &membership.Members[i]
 		if p, ok := status.Peers[m.Key()]; ok {
 			res.Peers = append(res.Peers, &api.Peer{
 				Name: m.Name(), Alive: p.Alive, Committed: uint64(p.Committed),
@@ -108,19 +108,19 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 			})
 		}
 	}
-	if bid := status.Bid; bid != (ledger.Round{}) {
-		res.Bid = &api.Bid{Round: ledger.Marshal(&bid)}
+	if campaign := status.Campaign; campaign != (ledger.Round{}) {
+		res.Campaign = &api.Campaign{Round: ledger.Marshal(&campaign)}
 		for _, seat := range status.Recalled {
-			res.Bid.Recalled = append(res.Bid.Recalled, &api.Seat{Name: roster.NameOf(seat.Node), Seat: ledger.Marshal(&seat)})
+			res.Campaign.Recalled = append(res.Campaign.Recalled, &api.Seat{Name: membership.NameOf(seat.Node), Seat: ledger.Marshal(&seat)})
 		}
 	}
 	return res
 }
 
-func (s *server) silentReplicas(roster *state.Roster) (names []string) {
+func (s *server) silentReplicas(membership *state.Membership) (names []string) {
 	heard := s.node.Heard()
-	for i := range roster.Members {
-		if m := &roster.Members[i]; m.Replica && m.Relayed() && !heard(i) {
+	for i := range membership.Members {
+		if m := &membership.Members[i]; m.Replica && m.Relayed() && !heard(i) {
 			names = append(names, m.Name())
 		}
 	}
@@ -130,8 +130,8 @@ func (s *server) silentReplicas(roster *state.Roster) (names []string) {
 // ownProblems gathers what members say of themselves. It is each one's word, so
 // it is put under its name and cannot steer a terminal.
 func ownProblems(status *paxos.Status) (problems []string) {
-	for i := range status.Roster.Members {
-		m := &status.Roster.Members[i]
+	for i := range status.Membership.Members {
+		m := &status.Membership.Members[i]
 		for _, problem := range status.Peers[m.Key()].Problems {
 			problem = strings.Join(strings.FieldsFunc(strings.ToValidUTF8(problem, ""), func(r rune) bool { return !unicode.IsPrint(r) }), " ")
 			problems = append(problems, m.Name()+": "+strings.TrimPrefix(problem, m.Name()+": "))
@@ -144,14 +144,14 @@ func (s *server) leaderName(status *paxos.Status) string {
 	if status.Leader == (ledger.Seat{}) || s.halted() {
 		return ""
 	}
-	return status.Roster.NameOf(status.Leader.Node)
+	return status.Membership.NameOf(status.Leader.Node)
 }
 
 // names lists the given members in order of admission, which reads better than the order of keys.
-func names(roster *state.Roster, keys []ledger.Key) []string {
+func names(membership *state.Membership, keys []ledger.Key) []string {
 	var names []string
-	for i := range roster.Members {
-		if m := &roster.Members[i]; slices.Contains(keys, m.Key()) {
+	for i := range membership.Members {
+		if m := &membership.Members[i]; slices.Contains(keys, m.Key()) {
 			names = append(names, m.Name())
 		}
 	}
@@ -166,17 +166,17 @@ var standings = map[state.Standing]api.Standing{
 }
 
 func (s *server) members(status *paxos.Status) []*api.Member {
-	roster, voting := status.Roster, status.Charter.Acceptors.Nodes()
-	list := make([]*api.Member, len(roster.Members))
-	for i := range roster.Members {
-		m := &roster.Members[i]
+	membership, voting := status.Membership, status.Charter.Acceptors.Nodes()
+	list := make([]*api.Member, len(membership.Members))
+	for i := range membership.Members {
+		m := &membership.Members[i]
 		list[i] = &api.Member{
 			Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
 			Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
-			GatewayOnly: m.GatewayOnly, Barred: s.watcher.Barred(m.Key()), Voting: slices.Contains(voting, m.Key()),
+			GatewayOnly: m.GatewayOnly, Barred: s.forkDetector.Barred(m.Key()), Voting: slices.Contains(voting, m.Key()),
 		}
 		if m.Successor != (ledger.Key{}) {
-			list[i].Successor = roster.NameOf(m.Successor)
+			list[i].Successor = membership.NameOf(m.Successor)
 		}
 	}
 	return list

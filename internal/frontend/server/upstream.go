@@ -26,8 +26,8 @@ import (
 
 const (
 	// An upstream is left when it has not answered for this long, which doubles with each one tried.
-	upstreamPatience = time.Second
-	upstreamPause    = 25 * time.Millisecond // after one that failed
+	upstreamTimeout = time.Second
+	upstreamPause   = 25 * time.Millisecond // after one that failed
 )
 
 var (
@@ -59,9 +59,9 @@ type acceptor struct {
 
 func newUpstream(config *Config) *upstream {
 	return &upstream{
-		acceptors: config.Node.Acceptors, barred: config.Watch.Barred,
+		acceptors: config.Node.Acceptors, barred: config.ForkDetector.Barred,
 		awayFor:      cmp.Or(config.awayFor, awayFor),
-		rank:         func() int { return rankOf(config.Node.Status().Roster, config.Credentials.Key) },
+		rank:         func() int { return rankOf(config.Node.Status().Membership, config.Credentials.Key) },
 		newTransport: func() *http.Transport { return newTransport(config) },
 	}
 }
@@ -144,12 +144,12 @@ func (u *upstream) judge(a *acceptor, err error) (_ error, outcome bool) { //nol
 
 // forward tries one acceptor after another, so the call must be safe to repeat.
 // The context of the try that succeeds lasts as long as ctx.
-func forward[T any](ctx context.Context, u *upstream, patience time.Duration, call func(context.Context, *acceptor) (T, error)) (none T, _ error) {
-	for giveUp := time.Now().Add(max(quorumTimeout, patience)); ; {
+func forward[T any](ctx context.Context, u *upstream, timeout time.Duration, call func(context.Context, *acceptor) (T, error)) (none T, _ error) {
+	for giveUp := time.Now().Add(max(quorumTimeout, timeout)); ; {
 		a := u.pick()
 		value, err := none, errBarred
 		if !u.barred(a.Key) {
-			value, err = within(ctx, min(patience, time.Until(giveUp)), func(ctx context.Context) (T, error) { return call(ctx, a) })
+			value, err = within(ctx, min(timeout, time.Until(giveUp)), func(ctx context.Context) (T, error) { return call(ctx, a) })
 		}
 		switch {
 		case err == nil:
@@ -157,7 +157,7 @@ func forward[T any](ctx context.Context, u *upstream, patience time.Duration, ca
 		case ctx.Err() != nil:
 			return none, context.Cause(ctx)
 		case errors.Is(err, errSilent):
-			patience *= 2
+			timeout *= 2
 		}
 		if err, outcome := u.judge(a, err); outcome || time.Now().After(giveUp) {
 			return none, err
@@ -167,9 +167,9 @@ func forward[T any](ctx context.Context, u *upstream, patience time.Duration, ca
 }
 
 // within ends a call that fails, or has not returned in time. Otherwise its context lasts as long as ctx.
-func within[T any](ctx context.Context, patience time.Duration, call func(context.Context) (T, error)) (T, error) {
+func within[T any](ctx context.Context, timeout time.Duration, call func(context.Context) (T, error)) (T, error) {
 	try, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(patience, cancel)
+	timer := time.AfterFunc(timeout, cancel)
 	value, err := call(try)
 	if !timer.Stop() {
 		err = errSilent

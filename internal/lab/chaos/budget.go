@@ -31,7 +31,7 @@ func (b *budget) reset(acceptors []string) {
 	}
 }
 
-// placeOf returns nil for a node that has no part.
+// placeOf returns nil for a node that has no role.
 func (b *budget) placeOf(name string) *place {
 	for _, p := range b.places {
 		if slices.Contains(p.nodes, name) {

@@ -25,7 +25,7 @@ func (r *run) halfSent(ctx context.Context, f *fault) error {
 func (r *run) killSending(ctx context.Context, f *fault, missed []string, limit time.Duration) error {
 	gateway := f.at[0]
 	s := r.traffic.newScript(r.rand, pick(r.rand, hospitals), "half-sent")
-	c := r.traffic.dial(s.hospital, gateway, max(limit, patience))
+	c := r.traffic.dial(s.hospital, gateway, max(limit, timeout))
 	f.at = nil
 	if c == nil {
 		return nil // another fault keeps clients from it

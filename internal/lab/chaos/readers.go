@@ -29,7 +29,7 @@ type reader struct {
 }
 
 func (t *traffic) newReader(r *rand.Rand, node string) *reader {
-	if c := t.dial(pick(r, hospitals), node, patience); c != nil {
+	if c := t.dial(pick(r, hospitals), node, timeout); c != nil {
 		return &reader{traffic: t, client: c, node: node}
 	}
 	return nil

@@ -46,7 +46,7 @@ func (w *ward) write(r *rand.Rand) {
 	s := w.newScript(r, pick(r, hospitals), "ward")
 	s.striped = true
 	for w.rest(r, 1) {
-		c := w.dial(s.hospital, w.replica, patience)
+		c := w.dial(s.hospital, w.replica, timeout)
 		if c == nil {
 			continue
 		}

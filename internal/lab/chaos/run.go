@@ -94,7 +94,7 @@ type run struct {
 	unseated []string        // acceptors of that round whose processes have ended since
 	unsound  map[string]bool // nodes whose disks nobody may vouch for until it is healthy again
 	backedUp map[string]bool
-	roster
+	membership
 }
 
 // Run returns an error if the lab itself failed. Broken promises are in the result.
@@ -229,7 +229,7 @@ func (r *run) watch(ctx context.Context) {
 }
 
 func (r *run) ask(ctx context.Context) (*client.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, 5*patience)
+	ctx, cancel := context.WithTimeout(ctx, 5*timeout)
 	defer cancel()
 	return r.operator.Status(ctx)
 }

@@ -18,8 +18,8 @@ const (
 	calmRest = 120 * time.Millisecond
 	rushRest = 6 * time.Millisecond
 
-	// patience is how long a client that is pinned to a node waits for it.
-	patience = 2 * time.Second
+	// timeout is how long a client that is pinned to a node waits for it.
+	timeout = 2 * time.Second
 )
 
 // hospitals are those whose systems write and read.

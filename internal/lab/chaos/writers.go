@@ -140,7 +140,7 @@ func (t *traffic) pipeline(drain context.Context, r *rand.Rand, hospital string)
 func (t *traffic) oneAtATime(r *rand.Rand) {
 	s := t.newScript(r, pick(r, hospitals), "single")
 	for t.rest(r, 1) {
-		if c := t.dial(s.hospital, "", patience); c != nil {
+		if c := t.dial(s.hospital, "", timeout); c != nil {
 			for range 100 {
 				if t.rest(r, 1) {
 					s.sendRun(c, "", s.acked.Load()+1, 1)
@@ -158,7 +158,7 @@ func (t *traffic) restarting(r *rand.Rand) {
 	s := t.newScript(r, pick(r, hospitals), "restarting")
 	for t.rest(r, 1) {
 		node := t.anyNode(r)
-		c := t.dial(s.hospital, node, patience)
+		c := t.dial(s.hospital, node, timeout)
 		if c == nil {
 			continue
 		}
@@ -177,7 +177,7 @@ func (t *traffic) restarting(r *rand.Rand) {
 	}
 }
 
-// storm sends the same entries to several nodes at once, over and over, with little patience.
+// storm sends the same entries to several nodes at once, over and over, with a short timeout.
 func (t *traffic) storm(r *rand.Rand) {
 	s := t.newScript(r, pick(r, hospitals), "storm")
 	for sleep(t.ctx, upTo(r, 3*time.Second)) {
@@ -204,7 +204,7 @@ func (t *traffic) careless(r *rand.Rand) {
 	early := t.newScript(r, s.hospital, "early")
 	for sleep(t.ctx, upTo(r, 2*time.Second)) {
 		node := t.anyNode(r)
-		c := t.dial(s.hospital, node, patience)
+		c := t.dial(s.hospital, node, timeout)
 		if c == nil {
 			continue
 		}

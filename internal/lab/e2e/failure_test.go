@@ -30,7 +30,7 @@ func (s *story) needs(name string) {
 	}
 }
 
-// Each replacement leaves a checkpoint, so the node must skip and then backfill.
+// Each replacement leaves a checkpoint, so the node must install a snapshot and then backfill.
 func TestALeaderComesBackWithAnEmptyDisk(t *testing.T) {
 	s := begin(t, 2)
 	others := s.acceptors()[1:]

@@ -137,7 +137,7 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 			Lineage: lineage, Read: forge, ReadBlock: forgeBlock,
 			Wake: func() {}, Send: on(peer.Relay), SendStripe: on(peer.Stripes),
 		},
-		&paxos.Status{Leader: ledger.Seat{Life: 1}, Committed: ledger.Header{Height: 1 << 30}, Roster: state.New(c.Genesis).Roster})
+		&paxos.Status{Leader: ledger.Seat{Incarnation: 1}, Committed: ledger.Header{Height: 1 << 30}, Membership: state.New(c.Genesis).Membership})
 	close(ready)
 	return lies
 }
@@ -159,7 +159,7 @@ func TestAHerdOfReplicasCatchesUpFromTheArchive(t *testing.T) {
 	s.end(replicas[1])
 }
 
-func TestAReplicaTakesAPart(t *testing.T) {
+func TestAReplicaTakesARole(t *testing.T) {
 	s := beginWith(t, dev.Options{Replicas: 2}, 100)
 	s.replace(swaps(s.acceptors()[:1], "n8"))
 	s.wantHealthy()
@@ -211,7 +211,7 @@ func TestAGatewayOnlyNodeServesWithoutTheLog(t *testing.T) {
 	}
 	s.appendThrough(gateway)()
 	if _, err := s.cluster.Operator.Replace(s.ctx, swaps(s.acceptors()[:1], gateway), nil); err == nil {
-		s.Error("a gateway-only node was given a part")
+		s.Error("a gateway-only node was given a role")
 	}
 	s.end(gateway)
 	if held := s.metric(gateway, "committed_height"); held > 0 {

@@ -22,8 +22,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// patience bounds a whole test. It tells a hang from a slow machine, and says nothing of speed.
-const patience = 2 * time.Minute
+// timeout bounds a whole test. It tells a hang from a slow machine, and says nothing of speed.
+const timeout = 2 * time.Minute
 
 func TestMain(m *testing.M) {
 	noderun.Divert()
@@ -51,7 +51,7 @@ func beginWith(t *testing.T, options dev.Options, rate float64) *story {
 		t.Skip("starts real processes")
 	}
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	s := &story{T: t, ctx: ctx, down: map[string]bool{}}
 	var err error
@@ -60,7 +60,7 @@ func beginWith(t *testing.T, options dev.Options, rate float64) *story {
 	s.must(err)
 	t.Cleanup(s.cleanUp)
 	config := bench.Defaults()
-	config.Rate, config.Clients, config.Duration, config.Drain, config.History = rate, 3, patience, patience, &s.history
+	config.Rate, config.Clients, config.Duration, config.Drain, config.History = rate, 3, timeout, timeout, &s.history
 	if options.Retain > 0 {
 		config.Payload = bench.Random // so that entries take their full size on the disks
 	}

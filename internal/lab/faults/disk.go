@@ -30,7 +30,7 @@ func (c *Cluster) SetDisk(disk Disk, names ...string) error {
 }
 
 // PowerOff kills the nodes at one instant, and drops what they had not synced, even
-// in an earlier life. By the seed, each disk either loses all of that or keeps some
+// in an earlier incarnation. By the seed, each disk either loses all of that or keeps some
 // sectors and names of it, torn. It returns the bytes that were unsynced. The nodes stay off.
 //
 // A SyncDelay beforehand leaves more unsynced.

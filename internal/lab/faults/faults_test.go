@@ -18,8 +18,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// patience bounds a whole test. It tells a hang from a slow machine, and says nothing of speed.
-const patience = 2 * time.Minute
+// timeout bounds a whole test. It tells a hang from a slow machine, and says nothing of speed.
+const timeout = 2 * time.Minute
 
 func TestMain(m *testing.M) {
 	faults.Divert()
@@ -42,7 +42,7 @@ func begin(t *testing.T, o faults.Options) *trial {
 		t.Skip("starts real processes")
 	}
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	r := &trial{T: t, ctx: ctx}
 	var err error

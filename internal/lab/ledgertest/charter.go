@@ -26,7 +26,7 @@ func (l *Log) ByPromises(leader ledger.Seat, acceptors ledger.Group) *ledger.Cha
 }
 
 // ByStops returns a charter for the first round of the next generation. It
-// does not put the generation in the roster: that takes a state.Succeed.
+// does not put the generation in the membership: that takes a state.Succeed.
 func (l *Log) ByStops(leader ledger.Seat, acceptors, matchmakers ledger.Group) *ledger.Charter {
 	round := l.nextRound(leader)
 	stop := ledger.Statement{Kind: ledger.KindStop, Round: ledger.Round{Generation: round.Generation}, Group: matchmakers.Hash()}

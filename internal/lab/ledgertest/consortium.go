@@ -43,7 +43,7 @@ func NewConsortium(seed uint64, acceptors, spares int) *Consortium {
 		n := c.Enrol(ledger.RoleNode, name)
 		c.Nodes = append(c.Nodes, n)
 		c.Genesis.Founders = append(c.Genesis.Founders, ledger.Founder{
-			Enrolment: n.Enrolment, Life: n.Seat.Life, Acceptor: i < acceptors, Matchmaker: i < acceptors,
+			Enrolment: n.Enrolment, Incarnation: n.Seat.Incarnation, Acceptor: i < acceptors, Matchmaker: i < acceptors,
 			PeerAddress: name + ".invalid:7001", ClientAddress: name + ".invalid:7002",
 		})
 	}
@@ -64,7 +64,7 @@ func (c *Consortium) Enrol(role ledger.Role, name string) *Member {
 	m := &Member{
 		Private:   private,
 		Enrolment: ledger.Enrolment{Role: role, Name: name, Hospital: "hospital-" + name, Key: key}.Sign(c.Root),
-		Seat:      ledger.Seat{Node: key, Life: 1},
+		Seat:      ledger.Seat{Node: key, Incarnation: 1},
 	}
 	c.members[key] = m
 	return m

@@ -161,9 +161,9 @@ func must(err error) {
 	}
 }
 
-// Warranted returns an action with an operator's warrant, as of the log's head.
-func (l *Log) Warranted(by *Member, action state.Change) state.Change {
-	roster := l.State.Roster
-	action.Warrant = ledger.Warrant{Operator: by.Enrolment, Unseen: roster.Actions.Next()}.Sign(l.ID, roster.Deed(&action), by.Private)
+// Requested returns an action with an operator's admin request, as of the log's head.
+func (l *Log) Requested(by *Member, action state.Change) state.Change {
+	membership := l.State.Membership
+	action.AdminRequest = ledger.AdminRequest{Operator: by.Enrolment, Unseen: membership.Actions.Next()}.Sign(l.ID, membership.Command(&action), by.Private)
 	return action
 }

@@ -63,12 +63,12 @@ type frame struct {
 	bytes []byte
 }
 
-func newLiar(c *config.Node, network *peer.Network, life ledger.Life, now time.Time) *liar {
-	l := &liar{network: network, seat: ledger.Seat{Node: c.Credentials.Key, Life: life}}
-	card := state.Card{Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise}
+func newLiar(c *config.Node, network *peer.Network, incarnation ledger.Incarnation, now time.Time) *liar {
+	l := &liar{network: network, seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: incarnation}}
+	nodeInfo := state.NodeInfo{Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise}
 	for i := range l.faces {
 		core := paxos.New(paxos.Config{
-			Lineage: ledger.NewLineage(c.Genesis), Key: c.Credentials.PrivateKey, Card: card, Life: life,
+			Lineage: ledger.NewLineage(c.Genesis), Key: c.Credentials.PrivateKey, NodeInfo: nodeInfo, Incarnation: incarnation,
 			CheckpointBytes: int(c.RetainBytes / 4),
 		}, &paxos.Disk{}, now)
 		l.faces[i] = &face{Core: core, index: i, commits: map[ledger.Height]paxos.Commit{}}
@@ -82,7 +82,7 @@ func newLiar(c *config.Node, network *peer.Network, life ledger.Life, now time.T
 func (l *liar) split() bool { return l.orders.Sides[0] != nil }
 
 func (l *liar) onSide(side int, node ledger.Key) bool {
-	return slices.Contains(l.orders.Sides[side], l.faces[side].Status().Roster.NameOf(node))
+	return slices.Contains(l.orders.Sides[side], l.faces[side].Status().Membership.NameOf(node))
 }
 
 // turn gives both faces the time and a frame, if there is one, and acts for them.
@@ -111,7 +111,7 @@ func (l *liar) turn(now time.Time, in *frame) {
 func (l *liar) route(in frame) {
 	for _, f := range l.faces {
 		switch {
-		case in.lane == peer.Watch, l.split() && !l.onSide(f.index, in.from):
+		case in.lane == peer.Gossip, l.split() && !l.onSide(f.index, in.from):
 		case in.lane != peer.History:
 			l.hear(f, in.from, in.bytes)
 		case l.onSide(1-f.index, in.from) && len(in.bytes) > 0 && int(in.bytes[0]) == f.index:
@@ -184,7 +184,7 @@ func (l *liar) hold(a state.Appends) {
 
 // wanted returns the node that the face wants to lead: the present one, if it has no orders.
 func (l *liar) wanted(f *face) ledger.Key {
-	for _, member := range f.Status().Roster.Members {
+	for _, member := range f.Status().Membership.Members {
 		if member.Name() == l.orders.Leaders[f.index] {
 			return member.Key()
 		}
@@ -196,13 +196,13 @@ func (l *liar) wanted(f *face) ledger.Key {
 // by pretending to have been handed it, which no other node can check.
 func (l *liar) steer(f *face) {
 	s, wanted := f.Status(), l.wanted(f)
-	handover := &paxos.Handover{Certified: s.Committed.Charter, Generation: s.Roster.Generation, Acceptors: s.Charter.Acceptors.Nodes()}
+	transfer := &paxos.Transfer{Certified: s.Committed.Charter, Generation: s.Membership.Generation, Acceptors: s.Charter.Acceptors.Nodes()}
 	switch {
 	case s.Leader.Node == wanted || !s.Charter.Acceptors.Has(l.seat) || !s.Charter.Matchmakers().Has(l.seat):
 	case s.Leader == l.seat:
-		l.send(f, paxos.Envelope{To: []ledger.Key{wanted}, Message: handover})
+		l.send(f, paxos.Envelope{To: []ledger.Key{wanted}, Message: transfer})
 	default:
-		_ = f.Step(s.Leader.Node, handover)
+		_ = f.Step(s.Leader.Node, transfer)
 	}
 }
 
@@ -236,7 +236,7 @@ func (l *liar) send(f *face, e paxos.Envelope) {
 	for _, to := range e.To {
 		switch {
 		case booking && !l.split() && to != l.seat.Node && to == f.Status().Leader.Node:
-			// A leader that hears of the booking before it is asked to yield outbids it.
+			// A leader that hears of the booking before it is asked to yield outranks it.
 		case to == l.seat.Node:
 			l.hear(f, to, bytes)
 		case l.onSide(0, to) && l.onSide(1, to):

@@ -88,7 +88,7 @@ func run(configPath string) error {
 	if err != nil {
 		return err
 	}
-	l := newLiar(c, network, ledger.Life(rand.Uint64()), time.Now()) //nolint:gosec // a life need only be new
+	l := newLiar(c, network, ledger.Incarnation(rand.Uint64()), time.Now()) //nolint:gosec // an incarnation need only be new
 	orders, ticks := readOrders(), time.Tick(tickEvery)
 	for {
 		select {

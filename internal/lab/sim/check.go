@@ -14,10 +14,10 @@ import (
 type checker struct {
 	err error // the first failure
 
-	log     []*ledger.Block   // each block that anyone has committed, from height 1
-	next    map[string]uint64 // each writer's next sequence number in that log
-	roster  *state.Roster     // at its end
-	charter *ledger.Charter
+	log        []*ledger.Block   // each block that anyone has committed, from height 1
+	next       map[string]uint64 // each writer's next sequence number in that log
+	membership *state.Membership // at its end
+	charter    *ledger.Charter
 
 	lineage  *ledger.Lineage
 	syncedBy map[ledger.Hash][]*Machine
@@ -30,7 +30,7 @@ type checker struct {
 func newChecker(genesis *ledger.Genesis) checker {
 	lineage := ledger.NewLineage(genesis)
 	return checker{
-		next: map[string]uint64{}, roster: state.New(genesis).Roster, charter: lineage.Charter(lineage.ID()),
+		next: map[string]uint64{}, membership: state.New(genesis).Membership, charter: lineage.Charter(lineage.ID()),
 		lineage: lineage, syncedBy: map[ledger.Hash][]*Machine{}, record: newRecord(lineage),
 	}
 }
@@ -63,7 +63,7 @@ func (w *World) synced(m *Machine, b *ledger.Block) {
 func (w *World) observe(m *Machine, commits []paxos.Commit) {
 	for _, commit := range commits {
 		if commit.Sessions != nil && commit.Blocks[0].Height > 1 && !m.booting {
-			w.Counts["skip"]++
+			w.Counts["snapshot install"]++
 		}
 		for _, b := range commit.Blocks {
 			switch height := int(b.Height); {
@@ -106,20 +106,20 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 		w.next[e.Writer] = e.Sequence
 	}
 	for i := range b.Changes {
-		roster, err := w.roster.With(&b.Changes[i], b.Round)
+		membership, err := w.membership.With(&b.Changes[i], b.Round)
 		if err != nil {
 			w.fail("%v holds a change that cannot be made: %v", b.Tip(), err)
 			return
 		}
-		w.roster = roster
+		w.membership = membership
 		if b.Changes[i].Kind == state.Release {
 			w.checkRelease(m, b)
 		}
-		agree := slices.DeleteFunc(slices.Clone(w.machines), func(m *Machine) bool { return max(m.dispensable, 1) < roster.KeepFrom })
+		agree := slices.DeleteFunc(slices.Clone(w.machines), func(m *Machine) bool { return max(m.dispensable, 1) < membership.KeepFrom })
 		if len(agree) <= w.Acceptors/2 {
-			w.fail("%v trims to %d, which only %d nodes can do without", b.Tip(), roster.KeepFrom, len(agree))
+			w.fail("%v trims to %d, which only %d nodes can do without", b.Tip(), membership.KeepFrom, len(agree))
 		}
-		w.trace("%v changes the roster: kind %d", b.Tip(), b.Changes[i].Kind)
+		w.trace("%v changes the membership: kind %d", b.Tip(), b.Changes[i].Kind)
 	}
 	w.log = append(w.log, b.Block)
 	w.Counts["entry"] += len(b.Entries)
@@ -129,7 +129,7 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 // all that a leaver could hold and that must be kept. Some may have lost it since, unknown to the leader.
 func (w *World) checkRelease(by *Machine, release *state.Block) {
 	charter := by.lineage.Charter(release.Charter)
-	for _, b := range w.log[w.roster.KeepFrom-1 : max(w.roster.KeepFrom-1, min(charter.Base.Height, ledger.Height(len(w.log))))] {
+	for _, b := range w.log[w.membership.KeepFrom-1 : max(w.membership.KeepFrom-1, min(charter.Base.Height, ledger.Height(len(w.log))))] {
 		holders := slices.DeleteFunc(slices.Clone(w.syncedBy[b.Hash()]), func(m *Machine) bool {
 			return !slices.Contains(charter.Acceptors.Nodes(), m.Key())
 		})
@@ -162,8 +162,8 @@ func (w *World) Leader() *Machine {
 // Members returns the machines that the log wants as acceptors, in order of name.
 func (w *World) Members() []*Machine {
 	return slices.DeleteFunc(slices.Clone(w.machines), func(m *Machine) bool {
-		member := w.roster.Member(m.Key())
-		return member == nil || !member.HasPart()
+		member := w.membership.Member(m.Key())
+		return member == nil || !member.HasRole()
 	})
 }
 
@@ -174,7 +174,7 @@ func (w *World) Healthy() bool {
 		return false
 	}
 	status := leader.Status()
-	if status.HealthyThrough == 0 || status.HealthyThrough <= w.charter.Base.Height || len(w.roster.Keys((*state.Member).IsLeaver)) > 0 {
+	if status.HealthyThrough == 0 || status.HealthyThrough <= w.charter.Base.Height || len(w.membership.Keys((*state.Member).IsLeaver)) > 0 {
 		return false
 	}
 	for _, m := range w.Members() {
@@ -182,5 +182,5 @@ func (w *World) Healthy() bool {
 			return false
 		}
 	}
-	return w.charter.Round.Generation == w.roster.Generation
+	return w.charter.Round.Generation == w.membership.Generation
 }

@@ -99,18 +99,18 @@ func (w *World) Append(limit time.Duration) bool {
 func (w *World) request(change state.Change) {
 	live := slices.DeleteFunc(w.Members(), func(m *Machine) bool { return m.core == nil })
 	if len(live) > 0 {
-		change.Warrant = w.warrant(&change)
+		change.AdminRequest = w.adminRequest(&change)
 		m := live[w.rng.IntN(len(live))]
 		m.act(func() { m.toLeader(&paxos.Request{Change: change}) })
 	}
 }
 
-func (w *World) warrant(change *state.Change) *ledger.Warrant {
-	var names state.Roster // a newcomer may not be in the log's yet
+func (w *World) adminRequest(change *state.Change) *ledger.AdminRequest {
+	var names state.Membership // a newcomer may not be in the log's yet
 	for _, m := range w.machines {
-		names.Members = append(names.Members, state.Member{Card: m.card})
+		names.Members = append(names.Members, state.Member{NodeInfo: m.nodeInfo})
 	}
-	return ledger.Warrant{Operator: w.operatorEnrolment(), Unseen: w.roster.Actions.Next()}.Sign(w.lineage.ID(), names.Deed(change), w.operator)
+	return ledger.AdminRequest{Operator: w.operatorEnrolment(), Unseen: w.membership.Actions.Next()}.Sign(w.lineage.ID(), names.Command(change), w.operator)
 }
 
 func (w *World) operatorEnrolment() ledger.Enrolment {
@@ -127,7 +127,7 @@ func (w *World) Replace(old ...*Machine) (heirs []*Machine) {
 	}
 	var ask func(times int)
 	ask = func(times int) {
-		if times > 0 && !w.roster.Made(change.Swaps[0]) {
+		if times > 0 && !w.membership.Made(change.Swaps[0]) {
 			w.request(change)
 			w.after(resendAfter, func() { ask(times - 1) })
 		}
@@ -138,7 +138,7 @@ func (w *World) Replace(old ...*Machine) (heirs []*Machine) {
 
 // Released reports whether the log has released the machine.
 func (w *World) Released(m *Machine) bool {
-	member := w.roster.Member(m.Key())
+	member := w.membership.Member(m.Key())
 	return member != nil && member.Standing == state.Released
 }
 
@@ -150,7 +150,7 @@ func (w *World) Vouch(sound ...*Machine) {
 			status := m.Status()
 			for _, seat := range status.Recalled {
 				if slices.Contains(sound, w.byKey[seat.Node]) {
-					vouch := ledger.Vouch{Operator: operator, Seat: seat, Round: status.Bid}
+					vouch := ledger.Vouch{Operator: operator, Seat: seat, Round: status.Campaign}
 					if m.core.Vouch(vouch.Sign(w.lineage.ID(), w.operator)) == nil {
 						w.note("vouch", w.byKey[seat.Node])
 					}

@@ -49,11 +49,11 @@ func TestOnlyAMajorityTrimsAndNewcomersNeedNothingTrimmed(t *testing.T) {
 	}
 	members, keepFrom := s.Members(), ledger.Height(len(s.log)-retention)
 	members[0].dispensable, members[1].dispensable = keepFrom, keepFrom
-	if s.Run(time.Second); s.roster.KeepFrom != 1 {
-		t.Fatalf("two of five trimmed the log to %d", s.roster.KeepFrom)
+	if s.Run(time.Second); s.membership.KeepFrom != 1 {
+		t.Fatalf("two of five trimmed the log to %d", s.membership.KeepFrom)
 	}
 	members[2].dispensable = keepFrom
-	s.await("trimmed", func() bool { return s.roster.KeepFrom == keepFrom })
+	s.await("trimmed", func() bool { return s.membership.KeepFrom == keepFrom })
 	for _, m := range members {
 		m.loseBlocks(func(h ledger.Height) bool { return h < keepFrom })
 		m.Start()

@@ -98,8 +98,8 @@ func (d *disk) open() *paxos.Disk {
 	found := &paxos.Disk{}
 	for _, write := range d.durable {
 		switch {
-		case write.Memory != nil:
-			found.Memory = write.Memory
+		case write.HardState != nil:
+			found.HardState = write.HardState
 		case write.Charter != nil:
 			found.Charters = append(found.Charters, write.Charter)
 		case write.Snapshot != nil:

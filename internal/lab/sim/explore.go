@@ -62,11 +62,11 @@ func (e *explorer) storm() {
 		loss: sometimes(0.2), duplication: sometimes(0.1), straggling: sometimes(0.02),
 		delay: time.Millisecond + e.upTo(25*time.Millisecond), syncTime: time.Millisecond + e.upTo(20*time.Millisecond),
 	}
-	// Faults at random times seldom fall inside a bid, which lasts milliseconds.
+	// Faults at random times seldom fall inside a campaign, which lasts milliseconds.
 	aim := sometimes(0.02)
 	e.Intercept = func(from, to *Machine, m paxos.Message) bool {
 		switch m.(type) {
-		case *paxos.Book, *paxos.Stop, *paxos.Prepare, *paxos.Answer, *paxos.Handover:
+		case *paxos.Book, *paxos.Stop, *paxos.Prepare, *paxos.Answer, *paxos.Transfer:
 			if e.chance(aim) {
 				victim := []*Machine{from, to}[e.rng.IntN(2)]
 				e.after(0, func() { e.harm(victim) })
@@ -116,7 +116,7 @@ func (e *explorer) fault() {
 	case k < 96:
 		e.replaceSome(victim)
 	default:
-		if leaving := e.roster.Keys((*state.Member).IsLeaver); len(leaving) > 0 {
+		if leaving := e.membership.Keys((*state.Member).IsLeaver); len(leaving) > 0 {
 			e.note("cancel", e.byKey[leaving[0]])
 			e.request(state.Change{Kind: state.Cancel, Node: leaving[0]})
 		}
@@ -253,7 +253,7 @@ func (w *World) describe() string {
 		if s := m.Status(); s != nil && s.Following {
 			seated := func(g ledger.Group) bool { return g.Has(s.Seat) }
 			fmt.Fprintf(&b, "%s: at %d in %v, acceptor %v, matchmaker %v, leader %s\n", m.Name, s.Committed.Height, s.Committed.Round,
-				seated(w.charter.Acceptors), seated(w.roster.Matchmakers), s.Roster.NameOf(s.Leader.Node))
+				seated(w.charter.Acceptors), seated(w.membership.Matchmakers), s.Membership.NameOf(s.Leader.Node))
 			if s.Leader == s.Seat || s.Leader == (ledger.Seat{}) {
 				fmt.Fprintf(&b, "    %q\n", s.Problems)
 			}

@@ -54,7 +54,7 @@ func explore(t *testing.T, play func(Options) (map[string]int, error)) map[strin
 
 func TestExplore(t *testing.T) {
 	total := explore(t, Explore)
-	for _, what := range []string{"entry", "round", "skip", "erase", "roll back", "released", "partition", "pause"} {
+	for _, what := range []string{"entry", "round", "snapshot install", "erase", "roll back", "released", "partition", "pause"} {
 		if total[what] == 0 && *seeds >= 100 {
 			t.Errorf("no history had a case of %q", what)
 		}

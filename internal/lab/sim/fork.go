@@ -183,7 +183,7 @@ func (f *fork) run(limit time.Duration, done func() bool) {
 func (w *World) hearOf(other *World) {
 	for _, m := range other.machines {
 		if w.byKey[m.Key()] == nil {
-			away := &Machine{w: w, Name: m.Name, card: m.card, disk: newDisk(nil), destroyed: true, elsewhere: true}
+			away := &Machine{w: w, Name: m.Name, nodeInfo: m.nodeInfo, disk: newDisk(nil), destroyed: true, elsewhere: true}
 			w.machines, w.byKey[m.Key()] = append(w.machines, away), away
 		}
 	}
@@ -197,7 +197,7 @@ func (w *World) move() {
 	case k < 20:
 		w.Append(0)
 	case k < 50 && leader != nil && m != leader && (w.liars[m.Key()] || w.liars[leader.Key()]):
-		w.handOver(leader, m) // a liar can give the lead away, or act as if it had been given it
+		w.transferLeadership(leader, m) // a liar can give the lead away, or act as if it had been given it
 	case k < 60 && leader != nil:
 		leader.Pause(w.upTo(time.Second))
 	case k < 88:
@@ -210,10 +210,10 @@ func (w *World) move() {
 	}
 }
 
-func (w *World) handOver(leader, heir *Machine) {
+func (w *World) transferLeadership(leader, heir *Machine) {
 	w.note("hand over", heir)
 	s := leader.Status()
-	heir.step(leader, &paxos.Handover{Certified: s.Committed.Charter, Generation: s.Roster.Generation, Acceptors: s.Charter.Acceptors.Nodes()})
+	heir.step(leader, &paxos.Transfer{Certified: s.Committed.Charter, Generation: s.Membership.Generation, Acceptors: s.Charter.Acceptors.Nodes()})
 }
 
 // meddle is a world's Intercept.
@@ -225,7 +225,7 @@ func (f *fork) meddle(w, other *World, from, to *Machine, message paxos.Message)
 	if liar := other.byKey[to.Key()]; w == f.ambushed && w.liars[to.Key()] && !w.liars[from.Key()] && statementIn(message) != nil && w.chance(0.2) {
 		w.after(0, func() {
 			showLog(liar, from)
-			from.step(liar, &paxos.Stop{Round: ledger.Round{Generation: other.roster.Generation}})
+			from.step(liar, &paxos.Stop{Round: ledger.Round{Generation: other.membership.Generation}})
 		})
 	}
 	if twin := other.byKey[to.Key()]; (to.elsewhere || w.liars[to.Key()]) && to != from && w.chance(f.leak) {

@@ -62,11 +62,11 @@ func TestASnapshotCannotMakeAMatchmakerStopTwice(t *testing.T) {
 	for _, s := range []story{f.first, f.second} {
 		lose(s.World, func(m paxos.Message) bool { _, booking := m.(*paxos.Book); return booking })
 		s.Replace(s.followers()[0])
-		s.await("a successor", func() bool { return s.roster.Generation > s.charter.Round.Generation })
+		s.await("a successor", func() bool { return s.membership.Generation > s.charter.Round.Generation })
 		s.Run(200 * time.Millisecond)
 	}
 	f.showSecondBranch()
-	f.victim.step(f.faces[0], &paxos.Stop{Round: ledger.Round{Generation: f.second.roster.Generation}})
+	f.victim.step(f.faces[0], &paxos.Stop{Round: ledger.Round{Generation: f.second.membership.Generation}})
 	f.first.Run(100 * time.Millisecond)
 }
 
@@ -79,7 +79,7 @@ func TestAnotherBranchCannotMakeANodeForgetItsVote(t *testing.T) {
 	}
 	voted := false
 	lose(f.first.World, func(m paxos.Message) bool { _, vote := m.(*paxos.Vote); voted = voted || vote; return vote })
-	f.first.handOver(f.faces[0], f.victim)
+	f.first.transferLeadership(f.faces[0], f.victim)
 	f.first.await("a vote in a new round", func() bool { return voted })
 	f.first.Run(20 * time.Millisecond)
 	f.faces[0].Destroy()
@@ -96,7 +96,7 @@ func TestAnotherBranchCannotMakeANodeForgetItsVote(t *testing.T) {
 			return s.Kind == ledger.KindPromise && s.By.Node == f.victim.Key() && s.Round.Generation > 0
 		})
 	}
-	if f.run(patience, promised); !promised() {
+	if f.run(timeout, promised); !promised() {
 		t.Fatal("the victim was not asked for a promise")
 	}
 }

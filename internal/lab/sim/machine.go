@@ -11,26 +11,26 @@ import (
 )
 
 const (
-	checkpointBytes = 2000 // small, so that skips are common
+	checkpointBytes = 2000 // small, so that snapshot installs are common
 	backfillEvery   = 40 * time.Millisecond
 )
 
 // A Machine is a node's disk, and its process while it has one.
 type Machine struct {
-	Name string
-	w    *World
-	key  ed25519.PrivateKey
-	card state.Card
-	disk *disk
+	Name     string
+	w        *World
+	key      ed25519.PrivateKey
+	nodeInfo state.NodeInfo
+	disk     *disk
 
-	core     *paxos.Core // nil while it is off
-	lineage  *ledger.Lineage
-	lives    []ledger.Life
-	batches  uint64
-	booting  bool // its first write is not yet durable
-	resumeAt time.Duration
-	tickAt   time.Duration
-	skew     time.Duration // of its clock
+	core         *paxos.Core // nil while it is off
+	lineage      *ledger.Lineage
+	incarnations []ledger.Incarnation
+	batches      uint64
+	booting      bool // its first write is not yet durable
+	resumeAt     time.Duration
+	tickAt       time.Duration
+	skew         time.Duration // of its clock
 
 	dispensable  ledger.Height // what it has verified in an archive, which is not simulated
 	crashAtWrite int           // if above 0, counts down the writes until it loses power
@@ -40,7 +40,7 @@ type Machine struct {
 }
 
 // Key returns the node's identity.
-func (m *Machine) Key() ledger.Key { return m.card.Enrolment.Key }
+func (m *Machine) Key() ledger.Key { return m.nodeInfo.Enrolment.Key }
 
 // Status returns the node's view, or nil if it is off.
 func (m *Machine) Status() *paxos.Status {
@@ -60,15 +60,15 @@ func (m *Machine) Start() {
 	}
 	w.note("start", m)
 	found := m.disk.open()
-	if w.Bug == GuessOldSeats && found.Memory == nil && len(m.lives) > 0 {
-		found.Memory = paxos.NewMemory(m.lives[len(m.lives)-1])
+	if w.Bug == GuessOldSeats && found.HardState == nil && len(m.incarnations) > 0 {
+		found.HardState = paxos.NewHardState(m.incarnations[len(m.incarnations)-1])
 	}
-	if w.Bug != KeepSeat || len(m.lives) == 0 {
-		m.lives = append(m.lives, ledger.Life(w.rng.Uint64()))
+	if w.Bug != KeepSeat || len(m.incarnations) == 0 {
+		m.incarnations = append(m.incarnations, ledger.Incarnation(w.rng.Uint64()))
 	}
 	m.lineage = ledger.NewLineage(w.genesis)
 	core := paxos.New(paxos.Config{
-		Lineage: m.lineage, Key: m.key, Card: m.card, Life: m.lives[len(m.lives)-1],
+		Lineage: m.lineage, Key: m.key, NodeInfo: m.nodeInfo, Incarnation: m.incarnations[len(m.incarnations)-1],
 		CheckpointBytes: checkpointBytes, ReplaceAfter: w.ReplaceAfter,
 	}, found, m.clock())
 	for _, other := range w.machines {
@@ -154,8 +154,8 @@ func (m *Machine) act(f func()) {
 	effects := core.Effects()
 	w.signed(m, &effects)
 	w.observe(m, effects.Commits)
-	if w.Bug == ForgetMemory {
-		effects.Write = slices.DeleteFunc(effects.Write, func(write paxos.Write) bool { return write.Memory != nil })
+	if w.Bug == ForgetHardState {
+		effects.Write = slices.DeleteFunc(effects.Write, func(write paxos.Write) bool { return write.HardState != nil })
 	}
 	if w.Bug == SendBeforeSync {
 		m.sendPledges(effects.AfterSync)
@@ -196,7 +196,7 @@ func (m *Machine) sendPledges(pledges []paxos.Pledge) {
 	}
 }
 
-// later runs f after d, if this life lasts that long.
+// later runs f after d, if this incarnation lasts that long.
 func (m *Machine) later(d time.Duration, f func()) {
 	core := m.core
 	m.w.after(d, func() {
@@ -235,8 +235,8 @@ func (m *Machine) persist(writes int) {
 func (m *Machine) backfill(core *paxos.Core) {
 	w := m.w
 	m.later(backfillEvery, func() { m.backfill(core) })
-	self := core.Status().Roster.Member(m.Key())
-	if self == nil || !self.HasPart() || w.now < m.resumeAt {
+	self := core.Status().Membership.Member(m.Key())
+	if self == nil || !self.HasRole() || w.now < m.resumeAt {
 		return
 	}
 	height := m.disk.holding().From - 1

@@ -14,7 +14,7 @@ import (
 // usurp has a thief with a machine's key say, over and over, all that a leader or a candidate might.
 func (s story) usurp(m *Machine) {
 	m.PowerOff()
-	seat := ledger.Seat{Node: m.Key(), Life: 7}
+	seat := ledger.Seat{Node: m.Key(), Incarnation: 7}
 	sign := func(statement ledger.Statement) ledger.Statement {
 		statement.By = seat
 		return statement.Sign(s.lineage.ID(), m.key)
@@ -34,18 +34,18 @@ func (s story) usurp(m *Machine) {
 	var again func()
 	again = func() {
 		s.after(10*time.Millisecond, again)
-		round := ledger.Round{Generation: s.roster.Generation, Number: uint64(s.now), Leader: seat}
+		round := ledger.Round{Generation: s.membership.Generation, Number: uint64(s.now), Leader: seat}
 		propose := &paxos.Propose{}
 		propose.Round = round
 		for _, to := range s.machines {
-			if to.core == nil || s.roster.Member(to.Key()) == nil { // it learns addresses from the roster
+			if to.core == nil || s.membership.Member(to.Key()) == nil { // it learns addresses from the membership
 				continue
 			}
-			say(to, &paxos.Pulse{Card: m.card, Life: seat.Life, Highest: round, Bidding: round})
-			say(to, &paxos.Pulse{Card: m.card, Life: seat.Life, Leading: &paxos.Leading{Tip: ledger.Tip{Round: round}}, InAudience: true, Dismissed: true})
-			say(to, &paxos.Canvass{Round: round, Certified: to.Status().Committed.Charter})
+			say(to, &paxos.Heartbeat{NodeInfo: m.nodeInfo, Incarnation: seat.Incarnation, Highest: round, Campaigning: round})
+			say(to, &paxos.Heartbeat{NodeInfo: m.nodeInfo, Incarnation: seat.Incarnation, Leading: &paxos.Leading{Tip: ledger.Tip{Round: round}}, IsLearner: true, Dismissed: true})
+			say(to, &paxos.PreVote{Round: round, Certified: to.Status().Committed.Charter})
 			say(to, propose)
-			if member := to.Status().Roster.Member(m.Key()); to.core.Leader() == seat && (member == nil || !member.Seated()) {
+			if member := to.Status().Membership.Member(m.Key()); to.core.Leader() == seat && (member == nil || !member.Seated()) {
 				s.fail("%s takes %s for the leader", to.Name, m.Name)
 			}
 		}
@@ -103,11 +103,11 @@ func TestANodeThatWasDownLearnsOfItsReleaseFromALeaderThatItNeverKnew(t *testing
 	s.await("it knows", func() bool { return absent.core != nil && absent.Status().Released() })
 }
 
-func TestANodeWithNoPartWritesOnlyAsItsOwnHospital(t *testing.T) {
+func TestANodeWithNoRoleWritesOnlyAsItsOwnHospital(t *testing.T) {
 	s := tell(t, Options{Seed: 1, Acceptors: 3})
 	spare := s.AddSpare()
-	s.await("it is admitted", func() bool { return s.roster.Member(spare.Key()) != nil })
-	for origin, want := range map[string]int{"mercy": 0, spare.card.Enrolment.Hospital: 1} {
+	s.await("it is admitted", func() bool { return s.membership.Member(spare.Key()) != nil })
+	for origin, want := range map[string]int{"mercy": 0, spare.nodeInfo.Enrolment.Hospital: 1} {
 		before, wr := s.Counts["entry"], &writer{w: s.World, id: state.Writer{Origin: origin, ID: origin}, gateway: spare, sent: 1}
 		for range 10 {
 			wr.submit(1)
@@ -134,16 +134,16 @@ func TestAKeyWithNoSeatCannotKeepOperatorsFromVouching(t *testing.T) {
 	})
 }
 
-func TestAReleasedKeyCannotAddToTheLogByItsCard(t *testing.T) {
+func TestAReleasedKeyCannotAddToTheLogByItsNodeInfo(t *testing.T) {
 	s := tell(t, Options{Seed: 1, Acceptors: 3})
 	thief := s.followers()[0]
 	s.Replace(thief)
 	s.await("released", func() bool { return s.Released(thief) })
 	s.awaitHealth()
-	thief.card.Site = "elsewhere"
-	s.Leader().step(thief, &paxos.Pulse{Card: thief.card})
+	thief.nodeInfo.Site = "elsewhere"
+	s.Leader().step(thief, &paxos.Heartbeat{NodeInfo: thief.nodeInfo})
 	s.Run(time.Second)
-	if s.roster.Has(thief.card) {
-		t.Error("its new card was committed")
+	if s.membership.Has(thief.nodeInfo) {
+		t.Error("its new node info was committed")
 	}
 }

@@ -13,7 +13,7 @@ func TestAQuietLogsGatewayWaitsForNoHaveAndNoCertify(t *testing.T) {
 	s.writers[0].gateway = s.followers()[0]
 	s.Intercept = func(_, _ *Machine, m paxos.Message) bool {
 		switch m.(type) {
-		case *paxos.Have, *paxos.Certify, *paxos.Pulse: // a pulse brings a certificate too
+		case *paxos.Have, *paxos.Certify, *paxos.Heartbeat: // a heartbeat brings a certificate too
 			return false
 		}
 		return true

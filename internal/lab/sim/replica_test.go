@@ -12,8 +12,8 @@ import (
 // addReplica starts a replica, and a stand-in for package relay that fetches from any machine.
 func (s story) addReplica() *Machine {
 	m := s.enrol()
-	m.card.Replica = true
-	s.auditor.AddEnrolment(m.card.Enrolment)
+	m.nodeInfo.Replica = true
+	s.auditor.AddEnrolment(m.nodeInfo.Enrolment)
 	m.Start()
 	var relay func()
 	relay = func() {
@@ -22,8 +22,8 @@ func (s story) addReplica() *Machine {
 		if status == nil || !status.Relayed {
 			return
 		}
-		if leader != nil && !status.Roster.Has(m.card) {
-			leader.act(func() { _ = leader.core.Admit(m.card) }) // it is asked again
+		if leader != nil && !status.Membership.Has(m.nodeInfo) {
+			leader.act(func() { _ = leader.core.Admit(m.nodeInfo) }) // it is asked again
 		}
 		fetch := &paxos.Fetch{From: status.Committed.Height + 1, After: status.Committed.Hash(), Known: status.Committed.Round}
 		s.send(m, paxos.Envelope{To: []ledger.Key{s.machines[s.rng.IntN(len(s.machines))].Key()}, Message: fetch})
@@ -36,18 +36,18 @@ func (s story) awaitFollowing(m *Machine) {
 	s.t.Helper()
 	s.append()
 	height := ledger.Height(len(s.log))
-	s.await(m.Name+" follows", func() bool { return m.Status().Committed.Height >= height && m.Status().Roster.Has(m.card) })
+	s.await(m.Name+" follows", func() bool { return m.Status().Committed.Height >= height && m.Status().Membership.Has(m.nodeInfo) })
 }
 
-func TestReplicaIsSilentUntilItIsGivenAPart(t *testing.T) {
+func TestReplicaIsSilentUntilItIsGivenARole(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
 	replica := s.addReplica()
 	s.Intercept = func(from, to *Machine, m paxos.Message) bool {
 		switch m := m.(type) {
 		case *paxos.Fetch, *paxos.Blocks:
-		case *paxos.Pulse: // here every node is a seed of every other, and so is asked the way
+		case *paxos.Heartbeat: // here every node is a seed of every other, and so is asked the way
 			if from == replica && !m.Reply || to == replica && m.Leading != nil {
-				t.Errorf("%s pulsed %s", from.Name, to.Name)
+				t.Errorf("%s sent a heartbeat to %s", from.Name, to.Name)
 			}
 		default:
 			if from == replica || to == replica {
@@ -67,11 +67,11 @@ func TestReplicaIsSilentUntilItIsGivenAPart(t *testing.T) {
 	s.awaitHealth()
 	s.awaitFollowing(replica)
 
-	// It is given a part while it is down and has lost its disk, and is then needed for a quorum.
+	// It is given a role while it is down and has lost its disk, and is then needed for a quorum.
 	s.Intercept = nil
 	replica.Restore(0)
 	s.request(state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: s.followers()[0].Key(), New: replica.Key()}}})
-	s.await("it has a part", func() bool { return s.roster.Member(replica.Key()).Acceptor })
+	s.await("it has a role", func() bool { return s.membership.Member(replica.Key()).Acceptor })
 	replica.Start()
 	s.awaitHealth()
 	for _, m := range s.Members() {

@@ -10,7 +10,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-const patience = 20 * time.Second
+const timeout = 20 * time.Second
 
 // A story is a healthy world that fails its test when a check does.
 type story struct {
@@ -33,7 +33,7 @@ func tell(t *testing.T, o Options) story {
 
 func (s story) await(what string, condition func() bool) {
 	s.t.Helper()
-	if !s.Await(patience, condition) {
+	if !s.Await(timeout, condition) {
 		s.t.Fatalf("never came true: %s\n%s", what, s.describe())
 	}
 }
@@ -42,7 +42,7 @@ func (s story) awaitHealth() { s.t.Helper(); s.await("healthy", s.Healthy) }
 
 func (s story) append() {
 	s.t.Helper()
-	if !s.Append(patience) {
+	if !s.Append(timeout) {
 		s.t.Fatalf("an append was not acknowledged\n%s", s.describe())
 	}
 }
@@ -128,7 +128,7 @@ func TestFiftyReplacementsLoseNothing(t *testing.T) {
 	for range 50 {
 		oldest := s.Members()[0]
 		s.Replace(oldest)
-		s.await("released", func() bool { return s.Append(patience) && s.Released(oldest) })
+		s.await("released", func() bool { return s.Append(timeout) && s.Released(oldest) })
 		oldest.Destroy()
 	}
 	for _, m := range s.Members()[:3] {
@@ -224,7 +224,7 @@ func TestABareMajorityOfRestartedNodesWaitsForAVouch(t *testing.T) {
 		m.Destroy()
 	}
 	s.restart(all[:4]...)
-	if s.Append(patience) {
+	if s.Append(timeout) {
 		t.Fatal("four disks that could be old made a quorum")
 	}
 	if !strings.Contains(s.describe(), "vouch") {
@@ -282,7 +282,7 @@ func TestAPromiseWhoseBlockIsLostDoesNotHoldUpTheElection(t *testing.T) {
 	for _, m := range all {
 		m.PowerOff()
 	}
-	leader.Start() // which writes its tip into its memory
+	leader.Start() // which writes its tip into its hard state
 	s.Run(100 * time.Millisecond)
 	leader.PowerOff()
 	kept := slices.DeleteFunc(slices.Clone(leader.disk.durable), func(w paxos.Write) bool { return w.Block != nil && w.Block.Height > leader.disk.top })
@@ -295,7 +295,7 @@ func TestAPromiseWhoseBlockIsLostDoesNotHoldUpTheElection(t *testing.T) {
 	s.append()
 }
 
-// Chaos seeds 21 and 27 found this: the deaf node's canvasses put off every other election.
+// Chaos seeds 21 and 27 found this: the deaf node's pre-votes put off every other election.
 func TestADeafLeaderIsSucceeded(t *testing.T) {
 	s := tell(t, Options{Acceptors: 5})
 	leader := s.Leader()
@@ -303,8 +303,8 @@ func TestADeafLeaderIsSucceeded(t *testing.T) {
 		s.Cut(m, leader)
 	}
 	s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
-		_, canvass := m.(*paxos.Canvass)
-		return !canvass || from == leader || s.Now() > 2*time.Second // it is the first to stand
+		_, preVote := m.(*paxos.PreVote)
+		return !preVote || from == leader || s.Now() > 2*time.Second // it is the first to stand
 	}
 	s.append()
 }

@@ -22,7 +22,7 @@ func (s story) loseThreeDisks() *Machine {
 // vouchUntil plays the client, which looks at the cluster five times a second.
 func (s story) vouchUntil(sound *Machine, what string, done func() bool) {
 	s.t.Helper()
-	for end := s.Now() + 6*patience; !done(); s.Run(200 * time.Millisecond) {
+	for end := s.Now() + 6*timeout; !done(); s.Run(200 * time.Millisecond) {
 		if s.Now() > end {
 			s.t.Fatalf("never came true: %s\n%s", what, s.describe())
 		}
@@ -46,7 +46,7 @@ func TestAVouchThatEndsWhenTheLogGoesOnMustBeRepeated(t *testing.T) {
 	s := tell(t, Options{Acceptors: 7})
 	round, sound := s.charter.Round, s.loseThreeDisks()
 	s.vouchUntil(sound, "the log goes on", func() bool { return s.charter.Round != round })
-	if s.append(); s.Await(patience, s.Healthy) || s.reseated(sound) {
+	if s.append(); s.Await(timeout, s.Healthy) || s.reseated(sound) {
 		t.Fatal("the matchmakers were renewed on three firm stops")
 	}
 	if problems := strings.Join(s.Leader().Status().Problems, "\n"); !strings.Contains(problems, "vouch") {

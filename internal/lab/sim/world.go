@@ -41,14 +41,14 @@ type Bug string
 const (
 	SendBeforeSync   Bug = "send before sync"
 	KeepSeat         Bug = "keep the seat on restart"
-	ForgetMemory     Bug = "forget promises and bookings"
+	ForgetHardState  Bug = "forget promises and bookings"
 	GuessOldSeats    Bug = "an empty disk speaks for old seats"
 	OverstateHolding Bug = "claim history that was never copied"
 	LoseAnswers      Bug = "lose every stop"
 )
 
 // Bugs lists every planted bug.
-var Bugs = []Bug{SendBeforeSync, KeepSeat, ForgetMemory, GuessOldSeats, OverstateHolding, LoseAnswers}
+var Bugs = []Bug{SendBeforeSync, KeepSeat, ForgetHardState, GuessOldSeats, OverstateHolding, LoseAnswers}
 
 // A World is a cluster and all around it.
 type World struct {
@@ -96,11 +96,11 @@ func New(o Options) *World {
 	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Policy: ledger.Policy{Margin: 1}}
 	for range o.Acceptors {
 		m := w.enrol()
-		life := ledger.Life(w.rng.Uint64())
-		m.lives = append(m.lives, life)
-		m.disk.durable = []paxos.Write{{Memory: paxos.NewMemory(life)}}
+		incarnation := ledger.Incarnation(w.rng.Uint64())
+		m.incarnations = append(m.incarnations, incarnation)
+		m.disk.durable = []paxos.Write{{HardState: paxos.NewHardState(incarnation)}}
 		w.genesis.Founders = append(w.genesis.Founders, ledger.Founder{
-			Enrolment: m.card.Enrolment, Life: life, Acceptor: true, Matchmaker: true,
+			Enrolment: m.nodeInfo.Enrolment, Incarnation: incarnation, Acceptor: true, Matchmaker: true,
 		})
 	}
 	w.checker = newChecker(w.genesis)
@@ -118,7 +118,7 @@ func (w *World) newKey() ed25519.PrivateKey {
 
 func (w *World) enrol() *Machine {
 	m := &Machine{w: w, Name: fmt.Sprintf("n%d", len(w.machines)+1), key: w.newKey(), disk: newDisk(nil)}
-	m.card.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: m.Name, Hospital: m.Name, Key: ledger.KeyOf(m.key)}.Sign(w.root)
+	m.nodeInfo.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: m.Name, Hospital: m.Name, Key: ledger.KeyOf(m.key)}.Sign(w.root)
 	w.machines, w.byKey[m.Key()] = append(w.machines, m), m
 	return m
 }
@@ -126,7 +126,7 @@ func (w *World) enrol() *Machine {
 // AddSpare enrols and starts an empty machine.
 func (w *World) AddSpare() *Machine {
 	m := w.enrol()
-	w.auditor.AddEnrolment(m.card.Enrolment)
+	w.auditor.AddEnrolment(m.nodeInfo.Enrolment)
 	m.Start()
 	return m
 }
@@ -227,11 +227,11 @@ func (w *World) send(from *Machine, e paxos.Envelope) {
 			continue
 		}
 		w.traceMessage(from, to, e.Message)
-		life := from.core
+		incarnation := from.core
 		deliver := func() {
 			if m, err := paxos.Decode(frame); err != nil {
 				w.fail("%s cannot decode what %s sent: %v", to.Name, from.Name, err)
-			} else if to != from || to.core == life {
+			} else if to != from || to.core == incarnation {
 				to.step(from, m)
 			}
 			if to.core == nil && to.refuses && !w.cut[[2]*Machine{to, from}] {
@@ -268,14 +268,14 @@ func (w *World) traceMessage(from, to *Machine, message paxos.Message) {
 		return
 	}
 	switch m := message.(type) {
-	case *paxos.Canvass:
-		w.trace("%s > %s canvass %v planned=%v", from.Name, to.Name, m.Round, m.Planned)
+	case *paxos.PreVote:
+		w.trace("%s > %s pre-vote %v planned=%v", from.Name, to.Name, m.Round, m.Planned)
 	case *paxos.Book:
 		w.trace("%s > %s book %v", from.Name, to.Name, m.Round)
 	case *paxos.Prepare:
 		w.trace("%s > %s prepare %v", from.Name, to.Name, m.Booking.Round)
-	case *paxos.Handover:
-		w.trace("%s > %s handover", from.Name, to.Name)
+	case *paxos.Transfer:
+		w.trace("%s > %s leadership transfer", from.Name, to.Name)
 	case *paxos.Answer:
 		w.trace("%s > %s %v %v recalled=%v, %v", from.Name, to.Name, m.Statement.Kind, m.Round, m.Statement.Recalled, m.Statement.Tip)
 	case *paxos.Fetch:

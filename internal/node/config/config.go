@@ -27,7 +27,7 @@ type Node struct {
 	MetricsListen                 string   // empty if metrics are off
 	Seeds                         []string // peer addresses to try besides the founders'
 
-	Replica      bool          // follow the log even without a part
+	Replica      bool          // follow the log even without a role
 	GatewayOnly  bool          // serve clients through the acceptors, and hold no log
 	Site         string        // replicas prefer parents of their own; empty means the hospital
 	ReplaceAfter time.Duration // how long a member may be dead before a spare takes over; 0 is never

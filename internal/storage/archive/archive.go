@@ -25,7 +25,7 @@ type bucket interface {
 }
 
 const (
-	// maxObjectBytes is far above any volume, and guards against a hostile archive.
+	// maxObjectBytes is far above any archive object, and guards against a hostile archive.
 	maxObjectBytes = 1 << 30
 	maxListed      = 32
 
@@ -33,8 +33,8 @@ const (
 	evidenceDir = "evidence"
 )
 
-// An Archive holds one log as volumes: consecutive committed blocks that end on
-// a certified one. A volume is named by its heights, and volumes may overlap.
+// An Archive holds one log as archive objects: consecutive committed blocks that end on
+// a certified one. An archive object is named by its heights, and archive objects may overlap.
 type Archive struct {
 	bucket bucket
 	log    ledger.Hash
@@ -61,43 +61,43 @@ func Open(address string, log ledger.Hash) (*Archive, error) {
 	return a, nil
 }
 
-// Spans is a volume's blocks.
+// Spans is an archive object's blocks.
 type Spans []ledger.Span
 
 func (s *Spans) Code(c *ledger.Codec) { ledger.List(c, (*[]ledger.Span)(s)) }
 
-// Heights names the volume. Neither it nor any span may be empty.
+// Heights names the archive object. Neither it nor any span may be empty.
 func (s Spans) Heights() store.Range {
 	last := s[len(s)-1].Blocks
 	return store.Range{Low: s[0].Blocks[0].Height, High: last[len(last)-1].Height}
 }
 
-// Put stores a volume, and may be repeated. The evidence goes first, so that a
-// volume whose entries can be found is whole.
+// Put stores an archive object, and may be repeated. The evidence goes first, so that an
+// archive object whose entries can be found is whole.
 func (a *Archive) Put(ctx context.Context, spans Spans, evidence *store.Evidence) error {
-	volume := spans.Heights()
-	if err := a.bucket.put(ctx, a.name(evidenceDir, volume), ledger.Append(a.label(), evidence)); err != nil {
+	archiveObject := spans.Heights()
+	if err := a.bucket.put(ctx, a.name(evidenceDir, archiveObject), ledger.Append(a.label(), evidence)); err != nil {
 		return err
 	}
-	return a.bucket.put(ctx, a.name(entriesDir, volume), ledger.Append(a.label(), &spans))
+	return a.bucket.put(ctx, a.name(entriesDir, archiveObject), ledger.Append(a.label(), &spans))
 }
 
-// From lists the first few volumes that end at or after h, by where they end.
+// From lists the first few archive objects that end at or after h, by where they end.
 func (a *Archive) From(ctx context.Context, h ledger.Height) ([]store.Range, error) {
 	return a.list(ctx, entriesDir, store.Range{High: h})
 }
 
-// Entries returns a volume's blocks, unverified.
-func (a *Archive) Entries(ctx context.Context, volume store.Range) (Spans, error) {
+// Entries returns an archive object's blocks, unverified.
+func (a *Archive) Entries(ctx context.Context, archiveObject store.Range) (Spans, error) {
 	var spans Spans
-	err := a.get(ctx, a.name(entriesDir, volume), &spans)
+	err := a.get(ctx, a.name(entriesDir, archiveObject), &spans)
 	return spans, err
 }
 
-// Evidence returns a volume's evidence, unverified.
-func (a *Archive) Evidence(ctx context.Context, volume store.Range) (*store.Evidence, error) {
+// Evidence returns an archive object's evidence, unverified.
+func (a *Archive) Evidence(ctx context.Context, archiveObject store.Range) (*store.Evidence, error) {
 	evidence := new(store.Evidence)
-	return evidence, a.get(ctx, a.name(evidenceDir, volume), evidence)
+	return evidence, a.get(ctx, a.name(evidenceDir, archiveObject), evidence)
 }
 
 // label begins every object: the project's name, the format's version and the log's id.
@@ -118,35 +118,35 @@ func (a *Archive) get(ctx context.Context, name string, v ledger.Coder) error {
 	return nil
 }
 
-// A volume's name begins with its last height, so that one listing finds the
-// volume for any height. The digits are split so that no folder grows large.
-const volumeFormat = "%06d/%03d/%03d/%03d-%015d"
+// An archive object's name begins with its last height, so that one listing finds the
+// archive object for any height. The digits are split so that no folder grows large.
+const archiveObjectFormat = "%06d/%03d/%03d/%03d-%015d"
 
 func (a *Archive) dir(kind string) string { return fmt.Sprintf("%x/%s", a.log[:], kind) }
 
 func (a *Archive) name(kind string, v store.Range) string {
-	return a.dir(kind) + "/" + fmt.Sprintf(volumeFormat, v.High/1e9, v.High/1e6%1e3, v.High/1e3%1e3, v.High%1e3, v.Low)
+	return a.dir(kind) + "/" + fmt.Sprintf(archiveObjectFormat, v.High/1e9, v.High/1e6%1e3, v.High/1e3%1e3, v.High%1e3, v.Low)
 }
 
-// list passes over objects that are not volumes.
+// list passes over objects that are not archive objects.
 func (a *Archive) list(ctx context.Context, kind string, after store.Range) ([]store.Range, error) {
 	for last := a.name(kind, after); ; {
 		names, err := a.bucket.list(ctx, a.dir(kind), last, maxListed)
 		if err != nil {
 			return nil, err
 		}
-		var volumes []store.Range
+		var archiveObjects []store.Range
 		for _, last = range names {
 			var v store.Range
 			var d [4]ledger.Height
-			_, err := fmt.Sscanf(last, a.dir(kind)+"/"+volumeFormat, &d[0], &d[1], &d[2], &d[3], &v.Low)
+			_, err := fmt.Sscanf(last, a.dir(kind)+"/"+archiveObjectFormat, &d[0], &d[1], &d[2], &d[3], &v.Low)
 			v.High = d[0]*1e9 + d[1]*1e6 + d[2]*1e3 + d[3]
 			if err == nil && v.Low > 0 && v.Len() > 0 && a.name(kind, v) == last {
-				volumes = append(volumes, v)
+				archiveObjects = append(archiveObjects, v)
 			}
 		}
-		if len(volumes) > 0 || len(names) < maxListed {
-			return volumes, nil
+		if len(archiveObjects) > 0 || len(names) < maxListed {
+			return archiveObjects, nil
 		}
 	}
 }

@@ -36,15 +36,15 @@ func eachKind(t *testing.T, test func(t *testing.T, address string)) {
 	})
 }
 
-// volume has only what names it.
-func volume(low, high ledger.Height) Spans {
+// archiveObject has only what names it.
+func archiveObject(low, high ledger.Height) Spans {
 	at := func(h ledger.Height) *ledger.Block {
 		return &ledger.Block{Proposal: ledger.Proposal{Header: ledger.Header{Height: h}}}
 	}
 	return Spans{{Blocks: []*ledger.Block{at(low), at(high)}}}
 }
 
-func TestVolumesAreFoundByHeight(t *testing.T) {
+func TestArchiveObjectsAreFoundByHeight(t *testing.T) {
 	eachKind(t, func(t *testing.T, address string) {
 		a, err := Open(address, ledger.Hash{1})
 		check(t, err)
@@ -54,7 +54,7 @@ func TestVolumesAreFoundByHeight(t *testing.T) {
 			all, low = append(all, store.Range{Low: low, High: high}), high+1
 		}
 		for _, v := range all {
-			check(t, a.Put(t.Context(), volume(v.Low, v.High), &store.Evidence{}))
+			check(t, a.Put(t.Context(), archiveObject(v.Low, v.High), &store.Evidence{}))
 		}
 		check(t, a.bucket.put(t.Context(), a.dir(entriesDir)+"/000000/000/000/500-notes.txt", []byte("stray")))
 		for i, v := range all {
@@ -72,7 +72,7 @@ func TestVolumesAreFoundByHeight(t *testing.T) {
 }
 
 func TestWhatIsPutComesBack(t *testing.T) {
-	const volumes, damaged = maxListed + 3, 7
+	const archiveObjects, damaged = maxListed + 3, 7
 	eachKind(t, func(t *testing.T, address string) {
 		log := ledgertest.New(1, 3, 0)
 		a, err := Open(address, log.ID)
@@ -80,7 +80,7 @@ func TestWhatIsPutComesBack(t *testing.T) {
 		if err := ReadEvidence(t.Context(), address, log.ID, nil); err == nil {
 			t.Error("an empty archive passes for one with no fork")
 		}
-		for h := ledger.Height(1); h <= volumes; h++ {
+		for h := ledger.Height(1); h <= archiveObjects; h++ {
 			log.Append("order")
 			check(t, a.Put(t.Context(), Spans{*log.Span(h, h)}, &store.Evidence{Proposals: log.Commit(h, h).Proposals}))
 		}
@@ -98,8 +98,8 @@ func TestWhatIsPutComesBack(t *testing.T) {
 			got = append(got, e.Proposals...)
 			return nil
 		}))
-		if !slices.Equal(got, slices.Delete(log.Commit(1, volumes).Proposals, damaged-1, damaged)) {
-			t.Errorf("read %d proposals of %d volumes, one damaged", len(got), volumes)
+		if !slices.Equal(got, slices.Delete(log.Commit(1, archiveObjects).Proposals, damaged-1, damaged)) {
+			t.Errorf("read %d proposals of %d archive objects, one damaged", len(got), archiveObjects)
 		}
 	})
 }

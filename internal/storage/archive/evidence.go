@@ -9,7 +9,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// ReadEvidence hands visit the evidence of each volume, by height. It reads no
+// ReadEvidence hands visit the evidence of each archive object, by height. It reads no
 // entries. Nothing is verified, and an object that cannot be decoded is left out.
 func ReadEvidence(ctx context.Context, address string, log ledger.Hash, visit func(*store.Evidence) error) error {
 	a, err := Open(address, log)
@@ -17,16 +17,16 @@ func ReadEvidence(ctx context.Context, address string, log ledger.Hash, visit fu
 		return err
 	}
 	for last := (store.Range{}); ; {
-		volumes, err := a.list(ctx, evidenceDir, last)
+		archiveObjects, err := a.list(ctx, evidenceDir, last)
 		switch {
 		case err != nil:
 			return err
-		case len(volumes) == 0 && last.High == 0:
+		case len(archiveObjects) == 0 && last.High == 0:
 			return fmt.Errorf("the archive %s holds nothing of log %v", address, log)
-		case len(volumes) == 0:
+		case len(archiveObjects) == 0:
 			return nil
 		}
-		for _, last = range volumes {
+		for _, last = range archiveObjects {
 			evidence, err := a.Evidence(ctx, last)
 			if err == nil {
 				err = visit(evidence)

@@ -38,7 +38,7 @@ func (f folder) put(_ context.Context, name string, data []byte) error {
 
 func (f folder) get(_ context.Context, name string) ([]byte, error) {
 	if info, err := os.Stat(f.path(name)); err == nil && info.Size() > maxObjectBytes {
-		return nil, fmt.Errorf("%s has %d bytes, too many for a volume", name, info.Size())
+		return nil, fmt.Errorf("%s has %d bytes, too many for an archive object", name, info.Size())
 	}
 	// A reader may count on the object before its writer has made the name durable.
 	if err := (vfs.OS{}).SyncDir(filepath.Dir(f.path(name))); errors.Is(err, fs.ErrNotExist) {

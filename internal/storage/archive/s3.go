@@ -43,7 +43,7 @@ func openS3(u *url.URL) (*s3, error) {
 }
 
 func (b *s3) put(ctx context.Context, name string, data []byte) error {
-	// The body needs no digest of its own, since every volume is read back and verified.
+	// The body needs no digest of its own, since every archive object is read back and verified.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true}
 	_, err := b.client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
 	return err
@@ -56,7 +56,7 @@ func (b *s3) get(ctx context.Context, name string) ([]byte, error) {
 	}
 	defer body.Close()
 	if info.Size < 0 || info.Size > maxObjectBytes {
-		return nil, fmt.Errorf("%s claims %d bytes, which no volume has", name, info.Size)
+		return nil, fmt.Errorf("%s claims %d bytes, which no archive object has", name, info.Size)
 	}
 	data := make([]byte, info.Size)
 	_, err = io.ReadFull(body, data)

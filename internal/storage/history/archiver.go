@@ -17,27 +17,27 @@ import (
 )
 
 const (
-	volumeBytes     = 8 << 20
-	volumeSpanBytes = 512 << 10
-	volumesAtOnce   = 4
+	archiveObjectBytes     = 8 << 20
+	archiveObjectSpanBytes = 512 << 10
+	archiveObjectsAtOnce   = 4
 
 	archivePoll   = 100 * time.Millisecond
 	archiveRetry  = time.Second
-	flushTime     = 2 * time.Second // before entries go up in a volume that is not full
+	flushTime     = 2 * time.Second // before entries go up in an archive object that is not full
 	turnTime      = 3 * time.Second // how long each acceptor waits for the one before it to upload
 	behindTime    = 30 * time.Second
 	probeInterval = 10 * time.Second
 )
 
-// An archiver runs on every acceptor. Each verifies every volume by reading it
+// An archiver runs on every acceptor. Each verifies every archive object by reading it
 // back, and only its own verdict counts towards KeepFrom. Uploading goes by
 // turns: an acceptor steps in only when those before it have done nothing for a while.
 type archiver struct {
 	*History
 	waitingSince time.Time     // for the archive to grow; zero if no entry is waiting
-	uploading    bool          // the last volumes were this node's
+	uploading    bool          // the last archive objects were this node's
 	own          []store.Range // its last upload
-	rejected     []store.Range // volumes that have failed its check since then
+	rejected     []store.Range // archive objects that have failed its check since then
 
 	// Only watch uses these. The archive is behind if it is long in reaching mark, the top height at markedAt.
 	mark     ledger.Height
@@ -80,7 +80,7 @@ func (a *archiver) step(ctx context.Context) time.Duration {
 	}
 }
 
-// advance verifies the next volumes if the archive has them, and otherwise uploads them when
+// advance verifies the next archive objects if the archive has them, and otherwise uploads them when
 // this node's turn has come.
 func (a *archiver) advance(ctx context.Context) (progress bool, err error) {
 	if a.waitingSince.IsZero() {
@@ -91,18 +91,18 @@ func (a *archiver) advance(ctx context.Context) (progress bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if volumes := a.chain(listed, next); len(volumes) > 0 {
-		return true, a.verify(ctx, volumes)
+	if archiveObjects := a.chain(listed, next); len(archiveObjects) > 0 {
+		return true, a.verify(ctx, archiveObjects)
 	}
 	usable := func(v store.Range) bool { return v.Has(next) && !slices.Contains(a.rejected, v) }
 	if slices.ContainsFunc(listed, usable) && time.Since(a.waitingSince) < flushTime+turnTime {
 		return false, nil // it ends on a block that is not yet durable here
 	}
-	patience := time.Duration(0)
+	timeout := time.Duration(0)
 	if turn := a.turn(); turn > 0 && !a.uploading {
-		patience = flushTime + time.Duration(turn)*turnTime
+		timeout = flushTime + time.Duration(turn)*turnTime
 	}
-	if waited := time.Since(a.waitingSince); waited >= patience {
+	if waited := time.Since(a.waitingSince); waited >= timeout {
 		return a.upload(ctx, next, waited >= flushTime)
 	}
 	a.rejected = nil // the uploader may have mended them
@@ -112,45 +112,45 @@ func (a *archiver) advance(ctx context.Context) (progress bool, err error) {
 // turn is this node's place among the acceptors, with the leader last.
 func (a *archiver) turn() int {
 	status := a.config.Status()
-	others := status.Roster.Keys(func(m *state.Member) bool { return m.Acceptor && m.Key() != status.Leader.Node })
+	others := status.Membership.Keys(func(m *state.Member) bool { return m.Acceptor && m.Key() != status.Leader.Node })
 	if i := slices.Index(others, a.config.Self); i >= 0 {
 		return i
 	}
 	return len(others)
 }
 
-// chain picks volumes that lead on from next with no gap, and that this node has the evidence to check.
+// chain picks archive objects that lead on from next with no gap, and that this node has the evidence to check.
 func (a *archiver) chain(listed []store.Range, next ledger.Height) []store.Range {
-	var volumes []store.Range
+	var archiveObjects []store.Range
 	top := a.store.Inventory().Top.Height
 	for _, v := range listed {
-		if v.Has(next) && v.High <= top && len(volumes) < volumesAtOnce && !slices.Contains(a.rejected, v) {
-			volumes, next = append(volumes, v), v.High+1
+		if v.Has(next) && v.High <= top && len(archiveObjects) < archiveObjectsAtOnce && !slices.Contains(a.rejected, v) {
+			archiveObjects, next = append(archiveObjects, v), v.High+1
 		}
 	}
-	return volumes
+	return archiveObjects
 }
 
-// verify checks volumes, and moves the archived height past them as far as they are sound.
-func (a *archiver) verify(ctx context.Context, volumes []store.Range) error {
-	for i, err := range together(volumes, func(v store.Range) error { return a.checkVolume(ctx, v) }) {
+// verify checks archive objects, and moves the archived height past them as far as they are sound.
+func (a *archiver) verify(ctx context.Context, archiveObjects []store.Range) error {
+	for i, err := range together(archiveObjects, func(v store.Range) error { return a.checkArchiveObject(ctx, v) }) {
 		if err != nil {
-			a.rejected = append(a.rejected, volumes[i])
-			return fmt.Errorf("its copy of %v: %w", volumes[i], err)
+			a.rejected = append(a.rejected, archiveObjects[i])
+			return fmt.Errorf("its copy of %v: %w", archiveObjects[i], err)
 		}
-		a.archived.Store(uint64(volumes[i].High + 1))
-		a.waitingSince, a.uploading = time.Time{}, slices.Contains(a.own, volumes[i])
+		a.archived.Store(uint64(archiveObjects[i].High + 1))
+		a.waitingSince, a.uploading = time.Time{}, slices.Contains(a.own, archiveObjects[i])
 	}
 	a.report(archiveFailing, nil)
 	return nil
 }
 
-func (a *archiver) checkVolume(ctx context.Context, volume store.Range) error {
-	spans, err := a.download(ctx, volume)
+func (a *archiver) checkArchiveObject(ctx context.Context, archiveObject store.Range) error {
+	spans, err := a.download(ctx, archiveObject)
 	if err != nil {
 		return err
 	}
-	evidence, err := a.archive.Evidence(ctx, volume)
+	evidence, err := a.archive.Evidence(ctx, archiveObject)
 	if err != nil {
 		return err
 	}
@@ -160,31 +160,31 @@ func (a *archiver) checkVolume(ctx context.Context, volume store.Range) error {
 	return nil
 }
 
-// upload puts the next full volumes, or with flush one that is not full.
+// upload puts the next full archive objects, or with flush one that is not full.
 func (a *archiver) upload(ctx context.Context, next ledger.Height, flush bool) (progress bool, err error) {
-	var volumes []archive.Spans
-	for full := true; full && len(volumes) < volumesAtOnce; {
+	var archiveObjects []archive.Spans
+	for full := true; full && len(archiveObjects) < archiveObjectsAtOnce; {
 		var spans archive.Spans
 		spans, full = a.cut(next)
 		if full || flush && len(spans) > 0 {
-			volumes, next = append(volumes, spans), spans.Heights().High+1
+			archiveObjects, next = append(archiveObjects, spans), spans.Heights().High+1
 		}
 	}
-	if len(volumes) == 0 {
+	if len(archiveObjects) == 0 {
 		return false, nil
 	}
 	a.own, a.rejected = nil, nil
-	for _, spans := range volumes {
+	for _, spans := range archiveObjects {
 		a.own = append(a.own, spans.Heights())
 	}
-	return true, cmp.Or(together(volumes, func(s archive.Spans) error { return a.archive.Put(ctx, s, a.evidenceOf(s)) })...)
+	return true, cmp.Or(together(archiveObjects, func(s archive.Spans) error { return a.archive.Put(ctx, s, a.evidenceOf(s)) })...)
 }
 
-// cut reads one volume from this node's disk.
+// cut reads one archive object from this node's disk.
 func (a *archiver) cut(next ledger.Height) (spans archive.Spans, full bool) {
 	top := a.store.Inventory().Top.Height
-	for size := 0; size < volumeBytes; {
-		span, err := a.store.Read(next, volumeSpanBytes)
+	for size := 0; size < archiveObjectBytes; {
+		span, err := a.store.Read(next, archiveObjectSpanBytes)
 		if err != nil || next > top {
 			return spans, false
 		}

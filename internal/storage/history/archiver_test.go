@@ -41,7 +41,7 @@ func TestOneAcceptorUploadsAndAnotherStepsIn(t *testing.T) {
 			n := c.start(i, Config{Archive: "file://" + dir})
 			byTurn[(&archiver{History: n.History}).turn()] = n
 		}
-		// Were another to upload, its volume would end on another block.
+		// Were another to upload, its archive object would end on another block.
 		for i, n := range byTurn {
 			n.follow(1, 20+ledger.Height(i))
 		}
@@ -87,7 +87,7 @@ func TestNewcomerLivesOffTheArchive(t *testing.T) {
 	})
 }
 
-func TestDamagedVolumeIsNeitherCountedNorServed(t *testing.T) {
+func TestDamagedArchiveObjectIsNeitherCountedNorServed(t *testing.T) {
 	for _, kind := range []string{"entries", "evidence"} {
 		simulate(t, 22, func(c *cluster) {
 			dir := c.TempDir()
@@ -99,7 +99,7 @@ func TestDamagedVolumeIsNeitherCountedNorServed(t *testing.T) {
 				c.spoil(c.objects(dir, kind)[0], []byte(payload(5)))
 				_, err := c.start(3, config).follow(21, 22).Read(c.Context(), 5, 1)
 				if _, gone := errors.AsType[*GoneError](err); err == nil || gone {
-					c.Fatalf("reading a damaged volume: %v", err)
+					c.Fatalf("reading a damaged archive object: %v", err)
 				}
 			} else {
 				c.spoil(c.objects(dir, kind)[0], c.log.Block(5).Signature[:])

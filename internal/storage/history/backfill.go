@@ -41,7 +41,7 @@ type backfill struct {
 // It does without the rest while a leaver is kept waiting, but still has only one request on its way.
 func (b *backfill) step(ctx context.Context) time.Duration {
 	self, awaited := b.self(), b.awaited()
-	if self == nil || !self.HasPart() && !self.Replica {
+	if self == nil || !self.HasRole() && !self.Replica {
 		b.report(holes, nil)
 		return b.unhurried(backfillPoll)
 	}
@@ -72,7 +72,7 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 // awaited reports whether some leaver's release is slow.
 func (b *backfill) awaited() bool {
 	switch {
-	case !slices.ContainsFunc(b.config.Status().Roster.Members, func(m state.Member) bool { return m.IsLeaver() }):
+	case !slices.ContainsFunc(b.config.Status().Membership.Members, func(m state.Member) bool { return m.IsLeaver() }):
 		b.leaverSince = time.Time{}
 	case b.leaverSince.IsZero():
 		b.leaverSince = time.Now()
@@ -175,7 +175,7 @@ func (b *backfill) fillEvidence(ctx context.Context, hole store.Range) error {
 }
 
 func (b *backfill) archivedChain(ctx context.Context, hole store.Range, hash ledger.Hash) (*store.Chain, error) {
-	spans, err := b.volumeAt(ctx, hole.High)
+	spans, err := b.archiveObjectAt(ctx, hole.High)
 	if err != nil {
 		return nil, err
 	}
@@ -197,8 +197,8 @@ func (b *backfill) archivedChain(ctx context.Context, hole store.Range, hash led
 }
 
 func (b *backfill) archivedEvidence(ctx context.Context, hole store.Range, hash ledger.Hash) (*store.Evidence, error) {
-	return fromArchive(ctx, b.History, hole.High, func(ctx context.Context, volume store.Range) (*store.Evidence, error) {
-		e, err := b.archive.Evidence(ctx, volume)
+	return fromArchive(ctx, b.History, hole.High, func(ctx context.Context, archiveObject store.Range) (*store.Evidence, error) {
+		e, err := b.archive.Evidence(ctx, archiveObject)
 		if err != nil {
 			return nil, err
 		}

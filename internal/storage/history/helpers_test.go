@@ -20,7 +20,7 @@ import (
 )
 
 // The tests run on a simulated clock, so waiting costs nothing.
-const patience = time.Minute
+const timeout = time.Minute
 
 const dataDir = "/data"
 
@@ -79,7 +79,7 @@ func (c *cluster) must(err error) {
 func (c *cluster) await(what string, done func() bool) {
 	c.Helper()
 	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > patience {
+		if time.Since(began) > timeout {
 			c.Fatalf("gave up waiting until %s", what)
 		}
 	}
@@ -114,11 +114,11 @@ func (c *cluster) start(i int, config Config) *node {
 }
 
 func (n *node) status() *paxos.Status {
-	roster := *n.cluster.log.State.Roster
-	roster.KeepFrom = ledger.Height(n.cluster.keepFrom.Load())
-	roster.Members = slices.Clone(roster.Members)
-	roster.Members[len(roster.Members)-1].Replica = n.cluster.replica
-	return &paxos.Status{Following: true, Relayed: roster.Member(n.key).Relayed(), Roster: &roster, Committed: *n.committed.Load()}
+	membership := *n.cluster.log.State.Membership
+	membership.KeepFrom = ledger.Height(n.cluster.keepFrom.Load())
+	membership.Members = slices.Clone(membership.Members)
+	membership.Members[len(membership.Members)-1].Replica = n.cluster.replica
+	return &paxos.Status{Following: true, Relayed: membership.Member(n.key).Relayed(), Membership: &membership, Committed: *n.committed.Load()}
 }
 
 func (n *node) send(to ledger.Key, frame []byte) {
@@ -168,7 +168,7 @@ func (n *node) vote(low, high ledger.Height) {
 	}
 }
 
-func (n *node) covers(h ledger.Height) bool { return n.Holding().Covers(n.status().Roster, h) }
+func (n *node) covers(h ledger.Height) bool { return n.Holding().Covers(n.status().Membership, h) }
 
 func (n *node) awaitCovers(h ledger.Height) {
 	n.cluster.Helper()

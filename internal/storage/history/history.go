@@ -1,5 +1,5 @@
 // Package history looks after the committed log behind the tip. It fills the
-// holes that skips and damage leave, archives and drops old entries, reads
+// holes that snapshot installs and damage leave, archives and drops old entries, reads
 // through to peers and the archive, and says what this node can be counted on
 // to hold. Nothing here is on the path of a vote.
 //
@@ -8,10 +8,10 @@
 //	backfill.go  fills holes
 //	chores.go    checks the disk, and drops what is beyond retention
 //	scrub.go     reads the whole disk again and again, to find damage
-//	archiver.go  uploads volumes and verifies them
+//	archiver.go  uploads archive objects and verifies them
 //
 // read.go serves old reads. Whatever comes from another node (peers.go, wire.go) or from
-// the archive (volume.go) is verified before it is believed (verify.go).
+// the archive (archiveobject.go) is verified before it is believed (verify.go).
 package history
 
 import (
@@ -51,14 +51,14 @@ type Config struct {
 
 // A History is safe for concurrent use.
 type History struct {
-	config   Config
-	store    *store.Store
-	archive  *archive.Archive // nil if there is none
-	peers    peers
-	requests chan incoming
-	lent     *rate.Limiter // bytes, to replicas' backfill
-	volumes  volumeCache
-	problems problems
+	config         Config
+	store          *store.Store
+	archive        *archive.Archive // nil if there is none
+	peers          peers
+	requests       chan incoming
+	lent           *rate.Limiter // bytes, to replicas' backfill
+	archiveObjects archiveObjectCache
+	problems       problems
 
 	checked      atomic.Bool   // the store's files have been found to be there
 	discardable  atomic.Uint64 // the height below which the operator lets entries go
@@ -72,7 +72,7 @@ func New(c Config) (*History, error) {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	h := &History{config: c, store: c.Store, requests: make(chan incoming, maxWaitingRequests), lent: rate.NewLimiter(replicaBytesPerSecond, 2*maxAnswerBytes)}
-	h.problems.logger, h.volumes.downloads = c.Logger, semaphore.NewWeighted(cachedVolumes)
+	h.problems.logger, h.archiveObjects.downloads = c.Logger, semaphore.NewWeighted(cachedArchiveObjects)
 	if c.Archive != "" {
 		var err error
 		if h.archive, err = archive.Open(c.Archive, c.Lineage.ID()); err != nil {
@@ -149,20 +149,20 @@ func (h *History) Holding() paxos.Holding {
 // Forget lets go of all that is in memory, here and in the store, only to save time.
 func (h *History) Forget() {
 	h.store.Forget()
-	h.volumes.mu.Lock()
-	defer h.volumes.mu.Unlock()
-	h.volumes.volumes = nil
+	h.archiveObjects.mu.Lock()
+	defer h.archiveObjects.mu.Unlock()
+	h.archiveObjects.archiveObjects = nil
 }
 
 // Problems says, in sentences, what an operator should know. It is cheap.
 func (h *History) Problems() []string { return h.problems.list() }
 
-func (h *History) keepFrom() ledger.Height { return h.config.Status().Roster.KeepFrom }
+func (h *History) keepFrom() ledger.Height { return h.config.Status().Membership.KeepFrom }
 
 // self returns this node as a member, if it is one and is following the log.
 func (h *History) self() *state.Member {
 	if status := h.config.Status(); status.Following {
-		return status.Roster.Member(h.config.Self)
+		return status.Membership.Member(h.config.Self)
 	}
 	return nil
 }

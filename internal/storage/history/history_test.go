@@ -71,15 +71,15 @@ func TestReplicaBackfillsSeveralPiecesAtOncePastALiar(t *testing.T) {
 
 func TestBackfillHurriesOnlyForASlowRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		roster := &state.Roster{Members: []state.Member{{Standing: state.Leaving}}}
-		b := backfill{History: &History{config: Config{Status: func() *paxos.Status { return &paxos.Status{Roster: roster} }}}}
+		membership := &state.Membership{Members: []state.Member{{Standing: state.Leaving}}}
+		b := backfill{History: &History{config: Config{Status: func() *paxos.Status { return &paxos.Status{Membership: membership} }}}}
 		if b.awaited() {
 			t.Error("it hurries through the change of round")
 		}
 		if time.Sleep(2 * slowRelease); !b.awaited() {
 			t.Error("it keeps the leaver waiting")
 		}
-		if roster.Members[0].Standing = state.Released; b.awaited() {
+		if membership.Members[0].Standing = state.Released; b.awaited() {
 			t.Error("it hurries for no one")
 		}
 	})
@@ -97,7 +97,7 @@ func TestBackfillTakesNoOtherBranch(t *testing.T) {
 			other.write(paxos.Write{Block: b.Block}, paxos.Write{Commit: branch.Span(b.Height, b.Height)})
 		}
 		n := c.start(1, Config{}).follow(19, 20)
-		if time.Sleep(patience); n.store.Inventory().Proven.Has(18) {
+		if time.Sleep(timeout); n.store.Inventory().Proven.Has(18) {
 			c.Fatal("it took signed evidence of another branch")
 		}
 		if _, err := n.Read(c.Context(), 18, 1); err == nil {
@@ -183,7 +183,7 @@ func TestScrubFindsRotAndPeersRepairIt(t *testing.T) {
 		peer := c.start(1, Config{}).follow(1, 30)
 		n.awaitCovers(30)
 		peer.stop()
-		time.Sleep(patience)
+		time.Sleep(timeout)
 		n.awaitCovers(30)
 		n.wantLog(1, 30)
 	})
@@ -213,7 +213,7 @@ func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 		const retention = 128 << 10
 		discarding := c.start(0, Config{RetainBytes: retention, Discard: true}).follow(1, 100)
 		careful := c.start(1, Config{RetainBytes: retention}).follow(1, 100)
-		time.Sleep(patience)
+		time.Sleep(timeout)
 		offer := discarding.Holding()
 		if offer.From != 1 || offer.Dispensable < 50 || offer.Dispensable > 95 || careful.Holding().Dispensable > 1 {
 			c.Fatalf("before KeepFrom rises they say %+v and %+v", offer, careful.Holding())

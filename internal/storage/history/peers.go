@@ -37,7 +37,7 @@ type peers struct {
 	silent  map[ledger.Key]time.Time
 }
 
-// expect opens a request. Its id is random, so that an answer meant for an earlier life of
+// expect opens a request. Its id is random, so that an answer meant for an earlier incarnation of
 // this node matches nothing.
 func (p *peers) expect() (id uint64, answers <-chan answer) {
 	p.mu.Lock()
@@ -75,10 +75,10 @@ func (p *peers) demote(node ledger.Key) {
 // Peers are asked in the order of these ranks.
 const (
 	rankParent = iota - 1
-	_          // the default: a member that has a part, or is leaving one
+	_          // the default: a member that has a role, or is leaving one
 	rankLeader
 	rankSilent // would be one of those, but was lately slow or wrong
-	rankIdle   // has no part, and may hold nothing
+	rankIdle   // has no role, and may hold nothing
 )
 
 // whomToAsk lists peers, best first. Equals come in random order, which spreads the load.
@@ -90,8 +90,8 @@ func (h *History) whomToAsk() []ledger.Key {
 		parents = h.config.Parents()
 	}
 	h.peers.mu.Lock()
-	for i := range status.Roster.Members {
-		m := &status.Roster.Members[i]
+	for i := range status.Membership.Members {
+		m := &status.Membership.Members[i]
 		switch node := m.Key(); {
 		case node == h.config.Self || m.Standing == state.Released:
 			continue
@@ -99,9 +99,9 @@ func (h *History) whomToAsk() []ledger.Key {
 			ranks[node] = rankParent // a replica's parents come first, to save the acceptors the work
 		case m.GatewayOnly, m.Relayed() && i >= maxPeersAsked: // the rest would make connections without bound
 			continue
-		case time.Since(h.peers.silent[node]) < silenceTime && (m.HasPart() || m.IsLeaver()):
+		case time.Since(h.peers.silent[node]) < silenceTime && (m.HasRole() || m.IsLeaver()):
 			ranks[node] = rankSilent
-		case !m.HasPart() && !m.IsLeaver():
+		case !m.HasRole() && !m.IsLeaver():
 			ranks[node] = rankIdle
 		case node == status.Leader.Node: // the leader is the busiest
 			ranks[node] = rankLeader
@@ -155,7 +155,7 @@ func ask[T any, P ledger.CoderOf[T]](ctx context.Context, h *History, kind frame
 			continue // more likely this node is behind than that the peer lies
 		}
 		h.peers.demote(a.from)
-		h.config.Logger.Warn("a peer sent history that does not verify", "peer", h.config.Status().Roster.NameOf(a.from), "err", err)
+		h.config.Logger.Warn("a peer sent history that does not verify", "peer", h.config.Status().Membership.NameOf(a.from), "err", err)
 	}
 	return nil, errNoPeer
 }

@@ -55,5 +55,5 @@ func (p *problems) list() []string {
 }
 
 func (h *History) report(t topic, err error) {
-	h.problems.report(t, h.config.Status().Roster.NameOf(h.config.Self), err)
+	h.problems.report(t, h.config.Status().Membership.NameOf(h.config.Self), err)
 }

@@ -60,7 +60,7 @@ func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes
 }
 
 func (h *History) readArchive(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
-	spans, err := h.volumeAt(ctx, from)
+	spans, err := h.archiveObjectAt(ctx, from)
 	if err != nil {
 		return nil, err
 	}
@@ -146,11 +146,11 @@ func (h *History) confirm(ctx context.Context, height ledger.Height, p ledger.Po
 
 func holds(b *ledger.Block, p ledger.Position) bool { return b.First <= p && p < b.End() }
 
-// locateInArchive bisects the volumes. It is needed only while no peer has the old evidence.
+// locateInArchive bisects the archive objects. It is needed only while no peer has the old evidence.
 func (h *History) locateInArchive(ctx context.Context, p ledger.Position) (ledger.Height, error) {
 	for left := (store.Range{Low: 1, High: h.config.Status().Committed.Height}); left.Len() > 0; {
 		middle := left.Low + (left.High-left.Low)/2
-		spans, err := h.volumeAt(ctx, middle)
+		spans, err := h.archiveObjectAt(ctx, middle)
 		if errors.Is(err, errNotArchived) {
 			left.High = middle - 1
 			continue

@@ -38,7 +38,7 @@ func (h *History) checkEvidence(e *store.Evidence, heights store.Range, hash led
 	if n == 0 || n > heights.Len() || e.Proposals[n-1].Hash() != hash {
 		return fmt.Errorf("it does not end in block %d of this log", heights.High)
 	}
-	// A hole must close on the block below it, or a skip has crossed to another branch.
+	// A hole must close on the block below it, or a snapshot install has crossed to another branch.
 	first := &e.Proposals[0]
 	if below, err := h.store.Proposal(first.Height - 1); err == nil && below.Hash() != first.Parent {
 		return fmt.Errorf("its block %d does not follow this node's: the log has forked", first.Height)

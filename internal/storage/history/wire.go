@@ -109,14 +109,14 @@ func (h *History) serve(ctx context.Context) {
 // lookUp answers from this node's disk alone.
 func (h *History) lookUp(in *incoming) (ledger.Coder, error) {
 	status := h.config.Status()
-	if status.Roster.Released(in.from) {
+	if status.Membership.Released(in.from) {
 		return nil, store.ErrMissing // its key may have been thrown out with its machine
 	}
 	switch maxBytes := int(min(in.MaxBytes, maxAnswerBytes)); in.Kind {
 	case askSpan:
 		return h.store.Read(in.Heights.Low, maxBytes)
 	case askChain:
-		if m := status.Roster.Member(in.from); status.Relayed || m == nil || !m.Relayed() {
+		if m := status.Membership.Member(in.from); status.Relayed || m == nil || !m.Relayed() {
 			return h.store.ReadChain(in.Heights, in.Hash, maxBytes)
 		} else if h.lent.Tokens() < 0 {
 			return nil, store.ErrMissing

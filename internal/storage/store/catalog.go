@@ -10,7 +10,7 @@ import (
 // A catalog is what the journals add up to. It speaks only of durable records.
 // It is saved now and then, so that a start replays only what came after.
 type catalog struct {
-	Memory    []byte
+	HardState []byte
 	Cursors   [journals]cursor
 	Segments  []segment
 	Undecided []undecided        // in the order written
@@ -53,8 +53,8 @@ type event struct {
 	after   tally
 	written uint64
 
-	memory  []byte
-	charter *ledger.Charter
+	hardState []byte
+	charter   *ledger.Charter
 	blockHead
 	commit ledger.Commit
 }
@@ -97,8 +97,8 @@ func (c *contents) apply(e *event) {
 	segment := c.segment(e.at.Segment)
 	segment.Bytes, segment.Written = e.at.end(), e.written
 	switch e.kind {
-	case kindMemory, kindReminder:
-		c.Memory = e.memory
+	case kindHardState, kindReminder:
+		c.HardState = e.hardState
 	case kindCharter:
 		if hash := e.charter.Hash(); c.charters[hash] == nil {
 			c.charters[hash] = e.charter
@@ -140,7 +140,7 @@ func (c *contents) decide(commit *ledger.Commit, at location) {
 		}
 	}
 	// A certificate commits its block's ancestors too. Those that were left
-	// undecided, by a skip or by a lost record, may be the last copies.
+	// undecided, by a snapshot install or by a lost record, may be the last copies.
 	for parent := commit.Proposals[0].Parent; !c.Held.Has(decided.Low - 1); decided.Low-- {
 		u := c.findNamed(decided.Low-1, parent)
 		if u == nil {
@@ -223,7 +223,7 @@ func (c *catalog) clone() *catalog {
 }
 
 func (c *catalog) Code(codec *ledger.Codec) {
-	codec.Bytes(&c.Memory)
+	codec.Bytes(&c.HardState)
 	for i := range c.Cursors {
 		cursor := &c.Cursors[i]
 		cursor.Segment.Code(codec)

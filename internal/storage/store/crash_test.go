@@ -14,7 +14,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A story is the life of one node: it follows, has a tail superseded, and skips.
+// A story is the history of one node: it follows, has a tail superseded, and installs a snapshot.
 type story struct {
 	log    *ledgertest.Log
 	groups [][]paxos.Write
@@ -32,15 +32,15 @@ func newStory() *story {
 	second := log.Checkpoint() // 21
 	grow(log, 26)
 	return &story{log: log, skip: second.Height, groups: [][]paxos.Write{
-		{memory("a"), {Charter: log.Charters[0]}},
+		{hardState("a"), {Charter: log.Charters[0]}},
 		committed(log, 1, 3),
-		slices.Concat(blocks(log, 4, 6), []paxos.Write{memory("b")}, blocks(log, 7, 8)),
+		slices.Concat(blocks(log, 4, 6), []paxos.Write{hardState("b")}, blocks(log, 7, 8)),
 		{{Commit: log.Span(4, 7)}, {Snapshot: first}},
 		slices.Concat(blocks(log, 9, 9), blocks(superseded, 10, 12)),
-		slices.Concat([]paxos.Write{memory("c"), {Charter: charter}}, blocks(log, 10, 11)),
+		slices.Concat([]paxos.Write{hardState("c"), {Charter: charter}}, blocks(log, 10, 11)),
 		append(blocks(log, 12, 14), paxos.Write{Commit: log.Span(8, 12)}),
-		slices.Concat(skipTo(log, second), blocks(log, 22, 22)),
-		{{Commit: log.Span(22, 22)}, memory("d")},
+		slices.Concat(installSnapshot(log, second), blocks(log, 22, 22)),
+		{{Commit: log.Span(22, 22)}, hardState("d")},
 		committed(log, 23, 24),
 		blocks(log, 25, 26),
 	}}
@@ -48,14 +48,14 @@ func newStory() *story {
 
 // A view is what the core relies on after a start.
 type view struct {
-	memory    string
+	hardState string
 	charters  int
 	tip       ledger.Tip
 	committed ledger.Height // the highest that can be replayed
 }
 
 func viewOf(disk *paxos.Disk) view {
-	return view{string(disk.Memory), len(disk.Charters), tipOf(disk), committedHeights(disk).High}
+	return view{string(disk.HardState), len(disk.Charters), tipOf(disk), committedHeights(disk).High}
 }
 
 // views returns the view after each prefix of the writes, beginning with the empty one.
@@ -63,8 +63,8 @@ func (s *story) views() []view {
 	views := []view{{}}
 	for _, w := range slices.Concat(s.groups...) {
 		switch v := views[len(views)-1]; {
-		case w.Memory != nil:
-			v.memory = string(w.Memory)
+		case w.HardState != nil:
+			v.hardState = string(w.HardState)
 			views = append(views, v)
 		case w.Charter != nil:
 			v.charters++
@@ -212,15 +212,15 @@ func TestFlippedBitNeverMisleads(t *testing.T) {
 				damaged, what := fs.Crash(keepAll), fmt.Sprintf("%s, bit flipped at %d of %s", how, at, name)
 				flipBit(t, damaged, name, at)
 				got := checkDamaged(t, story, damaged, what)
-				if flips++; got.memory == "" {
+				if flips++; got.hardState == "" {
 					silenced++
-				} else if got.memory != want.memory || got.tip != want.tip {
+				} else if got.hardState != want.hardState || got.tip != want.tip {
 					t.Fatalf("%s: speaks from %+v, but had synced %+v", what, got, want)
 				}
 			}
 		}
 		if t.Logf("%s: %d flips, %d silenced the node", how, flips, silenced); silenced == 0 || silenced > flips/8 {
-			t.Errorf("only the two uncertified blocks and the memory should silence it")
+			t.Errorf("only the two uncertified blocks and the hard state should silence it")
 		}
 	}
 }
@@ -243,7 +243,7 @@ func TestTruncationLeavesAnOlderDiskAtWorst(t *testing.T) {
 					possible = views
 				}
 				got := checkDamaged(t, story, damaged, what)
-				if got.memory != "" && !slices.ContainsFunc(possible, func(v view) bool { return v.memory == got.memory && v.tip == got.tip }) {
+				if got.hardState != "" && !slices.ContainsFunc(possible, func(v view) bool { return v.hardState == got.hardState && v.tip == got.tip }) {
 					t.Fatalf("%s: speaks from %+v", what, got)
 				}
 			}

@@ -17,25 +17,25 @@ import (
 func TestWhatRotSilences(t *testing.T) {
 	log := newLog(8)
 	for _, c := range []struct {
-		name       string
-		damaged    []byte
-		wantMemory string
-		wantTip    ledger.Height
+		name          string
+		damaged       []byte
+		wantHardState string
+		wantTip       ledger.Height
 	}{
-		{"a block below a certified one", []byte(mark(3)), "second memory", 8},
-		{"the certified block, under later ones", []byte(mark(5)), "second memory", 8},
-		{"a memory that was replaced", []byte("first memory"), "second memory", 8},
-		{"a charter", log.Charters[0].Matches.Statements[0].Signature[:], "second memory", 8},
-		{"the memory", []byte("second memory"), "", 8},
+		{"a block below a certified one", []byte(mark(3)), "second hard state", 8},
+		{"the certified block, under later ones", []byte(mark(5)), "second hard state", 8},
+		{"a hard state that was replaced", []byte("first hard state"), "second hard state", 8},
+		{"a charter", log.Charters[0].Matches.Statements[0].Signature[:], "second hard state", 8},
+		{"the hard state", []byte("second hard state"), "", 8},
 		{"a synced block above the certificate", []byte(mark(7)), "", 8},
-		{"the last write, which counts as torn", []byte(mark(8)), "second memory", 7},
+		{"the last write, which counts as torn", []byte(mark(8)), "second hard state", 7},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			r := openRig(t, log, vfs.NewMem())
 			r.filing.Lock()
-			r.sync(memory("first memory"), paxos.Write{Charter: log.Charters[0]})
+			r.sync(hardState("first hard state"), paxos.Write{Charter: log.Charters[0]})
 			r.sync(committed(log, 1, 5)...)
-			r.sync(append(blocks(log, 6, 7), memory("second memory"))...)
+			r.sync(append(blocks(log, 6, 7), hardState("second hard state"))...)
 			r.sync(blocks(log, 8, 8)...)
 			fs := r.fs.Crash(keepNone)
 			r.filing.Unlock()
@@ -43,14 +43,14 @@ func TestWhatRotSilences(t *testing.T) {
 
 			r = openRig(t, log, fs)
 			for range 2 { // the verdict must stand at the next start
-				if got := viewOf(r.disk); got.memory != c.wantMemory || got.tip.Height != c.wantTip {
-					t.Fatalf("memory %q and tip %d, want %q and %d", got.memory, got.tip.Height, c.wantMemory, c.wantTip)
+				if got := viewOf(r.disk); got.hardState != c.wantHardState || got.tip.Height != c.wantTip {
+					t.Fatalf("hard state %q and tip %d, want %q and %d", got.hardState, got.tip.Height, c.wantHardState, c.wantTip)
 				}
 				r = r.reopen()
 			}
-			r.sync(memory("new seat"))
-			if r = r.reopen(); string(r.disk.Memory) != "new seat" {
-				t.Fatalf("a memory written after the damage came back as %q", r.disk.Memory)
+			r.sync(hardState("new seat"))
+			if r = r.reopen(); string(r.disk.HardState) != "new seat" {
+				t.Fatalf("a hard state written after the damage came back as %q", r.disk.HardState)
 			}
 		})
 	}
@@ -85,24 +85,24 @@ func (b badSectorFile) ReadAt(p []byte, offset int64) (int, error) {
 func TestUnreadableSectorIsRotAndNotTheEnd(t *testing.T) {
 	r := openRig(t, newLog(3), vfs.NewMem())
 	r.filing.Lock()
-	r.sync(memory("old"))
-	r.sync(memory("new"))
+	r.sync(hardState("old"))
+	r.sync(hardState("new"))
 	r.commit(1, 1)
 	fs := badSectorFS{r.fs.Crash(keepNone), firstOffset + vfs.Alignment}
 	r.filing.Unlock()
 	s, disk, err := Open(testDir, Options{Log: r.log.ID, FS: fs})
 	check(t, err)
-	if check(t, s.Close()); string(disk.Memory) != "new" {
+	if check(t, s.Close()); string(disk.HardState) != "new" {
 		t.Fatalf("found %+v", viewOf(disk))
 	}
 }
 
 func TestRottenTipSilencesEvenIfCertified(t *testing.T) {
 	r := openRig(t, newLog(4), vfs.NewMem())
-	r.sync(append(committed(r.log, 1, 4), memory("seat"))...)
+	r.sync(append(committed(r.log, 1, 4), hardState("seat"))...)
 	check(t, r.Close())
 	rotBlock(t, r.fs, 4)
-	if r = r.reopen(); r.disk.Memory != nil {
+	if r = r.reopen(); r.disk.HardState != nil {
 		t.Fatal("the node would promise a tip below its vote")
 	}
 }
@@ -139,12 +139,12 @@ func TestLostSnapshotLeavesTheTipPending(t *testing.T) {
 	snapshot := log.Checkpoint()
 	grow(log, 8)
 	r := openRig(t, log, vfs.NewMem())
-	r.sync(slices.Concat(committed(log, 1, 2), skipTo(log, snapshot), committed(log, 7, 8), []paxos.Write{memory("seat")})...)
+	r.sync(slices.Concat(committed(log, 1, 2), installSnapshot(log, snapshot), committed(log, 7, 8), []paxos.Write{hardState("seat")})...)
 	check(t, r.Close())
 	flipBit(t, r.fs, snapshotFile, labelBytes+headBytes)
 
 	r = r.reopen()
-	if d := r.disk; d.Snapshot != nil || d.Memory == nil || committedHeights(d) != (Range{1, 2}) ||
+	if d := r.disk; d.Snapshot != nil || d.HardState == nil || committedHeights(d) != (Range{1, 2}) ||
 		!slices.Equal(pendingHeights(d), []ledger.Height{6, 7, 8}) {
 		t.Fatalf("found %+v and pending %v", viewOf(d), pendingHeights(d))
 	}
@@ -158,7 +158,7 @@ func TestScrubRewritesSmallFiles(t *testing.T) {
 	log := newLog(2)
 	snapshot := log.Checkpoint()
 	r := openRig(t, log, vfs.NewMem())
-	r.sync(slices.Concat([]paxos.Write{{Charter: log.Charters[0]}}, skipTo(log, snapshot))...)
+	r.sync(slices.Concat([]paxos.Write{{Charter: log.Charters[0]}}, installSnapshot(log, snapshot))...)
 	r.settle()
 	for _, name := range []string{catalogFile, snapshotFile, chartersFile} {
 		flipBit(t, r.fs, name, labelBytes+headBytes)
@@ -202,7 +202,7 @@ func TestFullDiskFailsTheStoreUntilThereIsRoom(t *testing.T) {
 
 func testFullDiskFailsTheStoreUntilThereIsRoom(t *testing.T) {
 	r := openRig(t, newLog(3), vfs.NewMem())
-	r.sync(append(committed(r.log, 1, 2), memory("seat"))...)
+	r.sync(append(committed(r.log, 1, 2), hardState("seat"))...)
 	synctest.Wait() // so that it is the next write that meets the full disk
 	var full atomic.Bool
 	full.Store(true)
@@ -247,7 +247,7 @@ func TestARunOfDamagedProposalsIsFoundAtOnce(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	log := newLog(3)
 	r := openRig(f, log, vfs.NewMem())
-	r.sync(append(committed(log, 1, 2), memory("seat"), paxos.Write{Charter: log.Charters[0]})...)
+	r.sync(append(committed(log, 1, 2), hardState("seat"), paxos.Write{Charter: log.Charters[0]})...)
 	check(f, r.Close())
 	var names []string
 	for name, data := range files(r.fs) {

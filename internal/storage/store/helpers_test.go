@@ -155,7 +155,7 @@ func checkSpan(log *ledgertest.Log, span *ledger.Span, from ledger.Height) error
 
 func sameBlock(a, b *ledger.Block) bool { return bytes.Equal(ledger.Marshal(a), ledger.Marshal(b)) }
 
-func memory(s string) paxos.Write { return paxos.Write{Memory: []byte(s)} }
+func hardState(s string) paxos.Write { return paxos.Write{HardState: []byte(s)} }
 
 func blocks(log *ledgertest.Log, low, high ledger.Height) []paxos.Write {
 	var writes []paxos.Write
@@ -169,8 +169,8 @@ func committed(log *ledgertest.Log, low, high ledger.Height) []paxos.Write {
 	return append(blocks(log, low, high), paxos.Write{Commit: log.Span(low, high)})
 }
 
-// skipTo begins at the snapshot's checkpoint.
-func skipTo(log *ledgertest.Log, snapshot *state.Snapshot) []paxos.Write {
+// installSnapshot begins at the snapshot's checkpoint.
+func installSnapshot(log *ledgertest.Log, snapshot *state.Snapshot) []paxos.Write {
 	return append(committed(log, snapshot.Height, snapshot.Height), paxos.Write{Snapshot: snapshot})
 }
 

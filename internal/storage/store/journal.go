@@ -154,8 +154,8 @@ func (j *journal) addCharter(c *ledger.Charter) {
 	j.add(event{kind: kindCharter, charter: c}, c, ledger.Size(c))
 }
 
-func (j *journal) addMemory(k kind, memory []byte) {
-	j.add(event{kind: k, memory: memory}, raw(memory), len(memory))
+func (j *journal) addHardState(k kind, hardState []byte) {
+	j.add(event{kind: k, hardState: hardState}, raw(hardState), len(hardState))
 }
 
 // add encodes a body of the given size straight into the buffer. A failure is kept for sync.
@@ -176,8 +176,8 @@ func (j *journal) add(e event, body ledger.Coder, size int) {
 func (t tally) after(e *event) tally {
 	t.Records++
 	switch e.kind {
-	case kindMemory:
-		t.Memories++
+	case kindHardState:
+		t.HardStates++
 	case kindBlock:
 		t.Blocks++
 		t.Highest = max(t.Highest, e.proposal.Height)

@@ -24,7 +24,7 @@ const (
 )
 
 // Create makes the data folder of a node that is being set up.
-func Create(dir string, memory []byte) error {
+func Create(dir string, hardState []byte) error {
 	f := folder{fs: vfs.OS{}, dir: dir}
 	lock, err := f.lock()
 	if err != nil {
@@ -42,7 +42,7 @@ func Create(dir string, memory []byte) error {
 	if _, ok := files[catalogFile]; ok || len(segments) > 0 {
 		return fmt.Errorf("%s already holds a node's data: choose another folder", dir)
 	}
-	return replaceItems(f, catalogFile, &catalog{Memory: memory})
+	return replaceItems(f, catalogFile, &catalog{HardState: hardState})
 }
 
 // Open locks a data folder and returns what it holds. A missing or empty folder
@@ -86,7 +86,7 @@ func (s *Store) open() (*paxos.Disk, error) {
 	if err := s.readPending(disk, next, found.doubt); err != nil {
 		return nil, err
 	}
-	disk.Memory = s.Memory
+	disk.HardState = s.HardState
 	return disk, s.begin(found, next)
 }
 
@@ -151,7 +151,7 @@ func (s *Store) readCommitted(disk *paxos.Disk) (next ledger.Height, err error) 
 }
 
 // readPending reads the blocks from next up. Unless they are sure to include the highest
-// block that the node may have voted for, it drops the memory, so that the node signs
+// block that the node may have voted for, it drops the hard state, so that the node signs
 // nothing for its old seats.
 func (s *Store) readPending(disk *paxos.Disk, next, doubt ledger.Height) error {
 	stranded, err := s.readStranded(next)
@@ -184,7 +184,7 @@ func (s *Store) readPending(disk *paxos.Disk, next, doubt ledger.Height) error {
 	knowsTip := top.Height < next || slices.ContainsFunc(disk.Pending, func(b *ledger.Block) bool { return !top.Above(b.Tip()) })
 	if doubt > top.Height || !knowsTip {
 		s.logger.Warn("a block that this node may have voted for is lost, so it will not speak for its old seats")
-		s.Memory = nil
+		s.HardState = nil
 	}
 	return nil
 }
@@ -230,7 +230,7 @@ func (s *Store) begin(found *survey, next ledger.Height) error {
 		return journal{tally: s.Cursors[j].Tally, synced: s.Cursors[j].Tally.Records}
 	}
 	s.fill, s.fillNumber = resume(fillJournal), numbers[fillJournal]
-	w := &writer{store: s, journal: resume(liveJournal), memory: s.Memory, next: next}
+	w := &writer{store: s, journal: resume(liveJournal), hardState: s.HardState, next: next}
 	w.begin(first)
 	if err = w.sync(nil); err == nil {
 		err = s.file()

@@ -67,24 +67,24 @@ var plainSalt = salt([]byte("\x00record\x00"))
 type kind uint8
 
 const (
-	kindMemory   kind = 1 // the core's memory
-	kindReminder kind = 2 // the same again, at the head of a segment; empty if it was lost
-	kindCharter  kind = 3
-	kindBlock    kind = 4 // a packedBlock
-	kindCommit   kind = 5 // a ledger.Commit; in the fill journal its certificate may be empty
-	kindItem     kind = 6 // outside segments: whatever its file holds
+	kindHardState kind = 1 // the core's hard state
+	kindReminder  kind = 2 // the same again, at the head of a segment; empty if it was lost
+	kindCharter   kind = 3
+	kindBlock     kind = 4 // a packedBlock
+	kindCommit    kind = 5 // a ledger.Commit; in the fill journal its certificate may be empty
+	kindItem      kind = 6 // outside segments: whatever its file holds
 )
 
 // A tally counts what a journal held before a record. The tallies on the two
 // sides of damage say what the damage took.
 type tally struct {
-	Records, Memories, Blocks uint64
-	Highest                   ledger.Height // of any block
+	Records, HardStates, Blocks uint64
+	Highest                     ledger.Height // of any block
 }
 
 func (t *tally) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &t.Records)
-	ledger.Uint64(c, &t.Memories)
+	ledger.Uint64(c, &t.HardStates)
 	ledger.Uint64(c, &t.Blocks)
 	ledger.Uint64(c, &t.Highest)
 }

@@ -79,7 +79,7 @@ func (r *replay) readSegment(id segmentID, offset int) error {
 }
 
 func (r *replay) take(next replayed, synced uint64) {
-	// A life that began after a torn tail numbers its records from where that began.
+	// An incarnation that began after a torn tail numbers its records from where that began.
 	if n := len(r.waiting); n > 0 && next.before.Records <= r.waiting[n-1].before.Records {
 		r.waiting = nil
 	}
@@ -101,8 +101,8 @@ func (r *replay) lose(until tally) {
 	t := r.tally()
 	r.store.logger.Warn("synced records are missing from the disk",
 		"journal", journalNames[r.journal], "first", t.Records, "count", until.Records-t.Records)
-	if until.Memories > t.Memories {
-		r.store.Memory = nil
+	if until.HardStates > t.HardStates {
+		r.store.HardState = nil
 	}
 	if until.Blocks > t.Blocks {
 		r.doubt = max(r.doubt, until.Highest)
@@ -115,8 +115,8 @@ var proposalBytes = ledger.Size(&ledger.Proposal{})
 func decodeEvent(r *record) (e event, err error) {
 	e.kind = r.Kind
 	switch r.Kind {
-	case kindMemory, kindReminder:
-		e.memory = append([]byte(nil), r.body...)
+	case kindHardState, kindReminder:
+		e.hardState = append([]byte(nil), r.body...)
 	case kindCharter:
 		e.charter = new(ledger.Charter)
 		err = ledger.Unmarshal(slices.Clone(r.body), e.charter)
@@ -169,7 +169,7 @@ func (s *Store) load() (*survey, error) {
 	if live := s.Cursors[liveJournal]; sizes[live.Segment.base()] < int64(live.Offset) {
 		// The journal once went further than this, and nothing says what it held.
 		s.logger.Warn("a segment is missing or cut short", "file", live.Segment.file())
-		s.Memory = nil
+		s.HardState = nil
 	}
 	for j := range journals {
 		r := replay{store: s, journal: j}

@@ -39,7 +39,7 @@ func segmentBytes(fs vfs.FS) (total int64) {
 func TestRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
 	const retention = 16 * testSegmentBytes
 	r := openRig(t, newLog(1), vfs.NewMem())
-	r.sync(memory("seat"), paxos.Write{Charter: r.log.Charters[0]})
+	r.sync(hardState("seat"), paxos.Write{Charter: r.log.Charters[0]})
 	for range 100 {
 		low := r.Inventory().Top.Height + 1
 		snapshot := grow(r.log, len(r.log.Blocks)+5).Checkpoint()

@@ -27,8 +27,8 @@ func TestOnARealDisk(t *testing.T) {
 		t.Fatal("a second set-up overwrote the first")
 	}
 	s, disk, err := Open(dir, Options{Log: log.ID})
-	if check(t, err); string(disk.Memory) != "set up" {
-		t.Fatalf("the memory is %q", disk.Memory)
+	if check(t, err); string(disk.HardState) != "set up" {
+		t.Fatalf("the hard state is %q", disk.HardState)
 	}
 	if _, _, err := Open(dir, Options{Log: log.ID}); !errors.Is(err, vfs.ErrLocked) {
 		t.Fatalf("a second open: %v", err)
@@ -71,7 +71,7 @@ func TestForeignFolderIsRefusedUntouched(t *testing.T) {
 }
 
 func TestFormatIsPinned(t *testing.T) {
-	got := appendRecord(label(ledger.Hash{0xaa}), head{salt{1, 2}, tally{3, 4, 5, 6}, 7, kindMemory, 0}, raw("hi"))
+	got := appendRecord(label(ledger.Hash{0xaa}), head{salt{1, 2}, tally{3, 4, 5, 6}, 7, kindHardState, 0}, raw("hi"))
 	const want = "6b65737472656c02" + "aa00000000000000000000000000000000000000000000000000000000000000" + "af8228e5" +
 		"0102000000000000" + "0000000000000003000000000000000400000000000000050000000000000006" +
 		"0000000000000007" + "01" + "0000000000000002" + "6869" + "b5164f50"
@@ -132,7 +132,7 @@ func TestVotesWaitForNoOtherFile(t *testing.T) {
 	r.commit(1, 1)
 	stall(t, r.fs, func(name string) bool { return !strings.Contains(name, live[:len("live-")]) })
 	r.commit(2, 31)
-	r.sync(paxos.Write{Snapshot: snapshot}, memory("promise"), paxos.Write{Charter: log.Charters[0]})
+	r.sync(paxos.Write{Snapshot: snapshot}, hardState("promise"), paxos.Write{Charter: log.Charters[0]})
 	r.commit(32, 40)
 	r.wantHeld(Range{1, 40})
 }
@@ -176,11 +176,11 @@ func TestBlockIsWrittenOnceAndReadUpToACertificate(t *testing.T) {
 	}
 }
 
-func TestBlocksLeftUndecidedByASkipAreKeptAndAdopted(t *testing.T) {
+func TestBlocksLeftUndecidedByASnapshotInstallAreKeptAndAdopted(t *testing.T) {
 	log := newLog(9)
 	snapshot := log.Checkpoint()
 	r := openRig(t, log, vfs.NewMem())
-	r.sync(slices.Concat(committed(log, 1, 2), blocks(log, 3, 5), skipTo(log, snapshot))...)
+	r.sync(slices.Concat(committed(log, 1, 2), blocks(log, 3, 5), installSnapshot(log, snapshot))...)
 	r = r.reopen().reopen()
 	if r.wantHeld(Range{1, 2}, Range{10, 10}); len(r.disk.Pending) > 0 {
 		t.Fatalf("blocks %v, below the snapshot, are pending", pendingHeights(r.disk))

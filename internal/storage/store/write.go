@@ -38,7 +38,7 @@ func (s *Store) Write(writes []paxos.Write, synced func()) {
 	}
 	bytes := 0
 	for _, w := range writes {
-		if bytes += len(w.Memory); w.Block != nil {
+		if bytes += len(w.HardState); w.Block != nil {
 			bytes += blockBytes(w.Block)
 		} else if w.Commit != nil {
 			s.recent.add(w.Commit)
@@ -80,11 +80,11 @@ func (s *Store) Backlog() int { return int(s.backlog.Load()) }
 
 // A writer is the goroutine that owns the live journal.
 type writer struct {
-	store   *Store
-	journal journal
-	memory  []byte
-	next    ledger.Height // after the core's last commit
-	skipped bool          // since the last snapshot
+	store     *Store
+	journal   journal
+	hardState []byte
+	next      ledger.Height // after the core's last commit
+	skipped   bool          // since the last snapshot
 }
 
 func (w *writer) run() {
@@ -141,12 +141,12 @@ func (w *writer) write(writes []paxos.Write) error {
 		case write.Charter != nil:
 			w.journal.addCharter(write.Charter)
 		case write.Snapshot == nil:
-			w.memory = write.Memory
-			w.journal.addMemory(kindMemory, w.memory)
+			w.hardState = write.HardState
+			w.journal.addHardState(kindHardState, w.hardState)
 		case !w.skipped:
 			snapshot = write.Snapshot
 		default:
-			// Nothing after a skip's snapshot may be durable before it.
+			// Nothing after an installed snapshot may be durable before it.
 			if err := w.sync(write.Snapshot); err != nil {
 				return err
 			}
@@ -201,10 +201,10 @@ func (w *writer) rollIfReady() {
 	}
 }
 
-// begin repeats the memory in each segment, so that retention never drops the last record of it.
+// begin repeats the hard state in each segment, so that retention never drops the last record of it.
 func (w *writer) begin(next *segmentFile) {
 	w.journal.roll(next)
-	w.journal.addMemory(kindReminder, w.memory)
+	w.journal.addHardState(kindReminder, w.hardState)
 }
 
 // prepareSpares keeps the live journal's next segment ready.

@@ -23,7 +23,7 @@ import (
 	"example.com/kestrel/internal/tools/setup"
 )
 
-const patience = 90 * time.Second
+const timeout = 90 * time.Second
 
 func TestMain(m *testing.M) {
 	noderun.Divert()
@@ -43,7 +43,7 @@ type rig struct {
 
 func up(t *testing.T, o dev.Options) *rig {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	o.Dir, o.DieWithParent = t.TempDir(), true
 	r := &rig{t: t, ctx: ctx, options: o}
@@ -104,7 +104,7 @@ func (r *rig) wantLog(want ...string) {
 	}
 }
 
-func TestUpGivesEachNodeItsPartAndAppendsNothing(t *testing.T) {
+func TestUpGivesEachNodeItsRoleAndAppendsNothing(t *testing.T) {
 	r := up(t, dev.Options{Acceptors: 3, Spares: 1, Replicas: 1, Retain: 1 << 30})
 	status, err := r.dial(r.ProfilePath()).Status(r.ctx)
 	r.must(err)
@@ -211,7 +211,7 @@ func TestUnusedPortsStayReserved(t *testing.T) {
 func beParent(dir string) {
 	_, err := dev.Up(context.Background(), dev.Options{Dir: dir, Acceptors: 1, DieWithParent: true})
 	fmt.Println(err)
-	time.Sleep(patience)
+	time.Sleep(timeout)
 	os.Exit(1)
 }
 
@@ -237,7 +237,7 @@ func TestNodesDieWithTheirParent(t *testing.T) {
 	}
 	r.must(parent.Process.Kill())
 	_ = parent.Wait()
-	for deadline := time.Now().Add(patience); r.node("n1").PID != 0; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); r.node("n1").PID != 0; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("n1 outlived its parent")
 		}

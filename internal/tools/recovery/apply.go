@@ -33,9 +33,9 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir string) (Outc
 	if disk.Era() >= p.Era() {
 		return Outcome{Already: true}, s.Close()
 	}
-	// A disk with no memory gets no seat. It may have had this seat before, and lost the record of what it signed.
+	// A disk with no hard state gets no seat. It may have had this seat before, and lost the record of what it signed.
 	_, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
-	outcome := Outcome{Seated: named && disk.Memory != nil}
+	outcome := Outcome{Seated: named && disk.HardState != nil}
 	if !p.extends(s.Inventory()) {
 		if err := s.Close(); err != nil {
 			return Outcome{}, err
@@ -47,8 +47,8 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir string) (Outc
 			return outcome, err
 		}
 	}
-	// The memory comes last, so the old seats are given up in the step that takes the new one.
-	writes := append(p.writesAbove(s.Inventory().Top.Height), paxos.Write{Memory: p.Recovery.Memory(node, outcome.Seated)})
+	// The hard state comes last, so the old seats are given up in the step that takes the new one.
+	writes := append(p.writesAbove(s.Inventory().Top.Height), paxos.Write{HardState: p.Recovery.HardState(node, outcome.Seated)})
 	synced := make(chan struct{})
 	s.Write(writes, func() { close(synced) })
 	select {

@@ -33,9 +33,9 @@ type Plan struct {
 
 // A Choice is what the consortium has decided.
 type Choice struct {
-	Keep    string         // the data folder of a stopped node on the branch to keep
-	Nodes   []state.Card   // the next acceptors and matchmakers
-	Verdict ledger.Verdict // whose liars are revoked
+	Keep    string           // the data folder of a stopped node on the branch to keep
+	Nodes   []state.NodeInfo // the next acceptors and matchmakers
+	Verdict ledger.Verdict   // whose liars are revoked
 	// LeastEra keeps a second plan from sharing an era with one that went before.
 	LeastEra uint64
 }
@@ -54,14 +54,14 @@ func Make(genesis *ledger.Genesis, root ed25519.PrivateKey, choice Choice) (*Pla
 	base := p.replay(lineage)
 	top := base.Committed.Height
 	// This folder must be whole, because every other one may be set aside.
-	holes := slices.Concat(inventory.Held.Holes(store.Range{Low: base.Roster.KeepFrom, High: top}), inventory.Proven.Holes(store.Range{Low: 1, High: top}))
+	holes := slices.Concat(inventory.Held.Holes(store.Range{Low: base.Membership.KeepFrom, High: top}), inventory.Proven.Holes(store.Range{Low: 1, High: top}))
 	switch {
 	case top == 0 || top != inventory.Top.Height:
 		return nil, fmt.Errorf("%s is empty or damaged: choose another node of its branch", choice.Keep)
 	case len(holes) > 0:
 		return nil, fmt.Errorf("%s lacks %v: choose an acceptor of its branch, or run it until it has copied them", choice.Keep, holes[0])
 	}
-	generation := base.Roster.Generation.NextEra()
+	generation := base.Membership.Generation.NextEra()
 	for generation.Era() < choice.LeastEra {
 		generation = generation.NextEra()
 	}
@@ -76,9 +76,9 @@ func Make(genesis *ledger.Genesis, root ed25519.PrivateKey, choice Choice) (*Pla
 func (c *Choice) recovery(base ledger.Tip, generation ledger.Generation) (paxos.Recovery, error) {
 	r := paxos.Recovery{Signed: ledger.Recovery{Base: base, Generation: generation, Proof: *c.Verdict[0]}}
 	var seats []ledger.Seat
-	for _, card := range c.Nodes {
-		seats = append(seats, ledger.Seat{Node: card.Enrolment.Key, Life: enrol.NewLife()})
-		r.Changes = append(r.Changes, state.Change{Kind: state.Admit, Card: card})
+	for _, nodeInfo := range c.Nodes {
+		seats = append(seats, ledger.Seat{Node: nodeInfo.Enrolment.Key, Incarnation: enrol.NewIncarnation()})
+		r.Changes = append(r.Changes, state.Change{Kind: state.Admit, NodeInfo: nodeInfo})
 	}
 	r.Signed.Matchmakers = ledger.NewGroup(seats...)
 	r.Changes = append(r.Changes, state.Change{Kind: state.Recover, Matchmakers: r.Signed.Matchmakers})
@@ -121,8 +121,8 @@ func (p *Plan) check(genesis *ledger.Genesis) error {
 	if base.Committed.Tip() != recovery.Base || base.Committed.Height == 0 || *p.Base() != base.Committed {
 		return errors.New("its blocks do not lead to the recovery's base")
 	}
-	roster, err := p.Recovery.Roster(base.Roster)
-	if err == nil && !slices.Equal(roster.Matchmakers, recovery.Matchmakers) {
+	membership, err := p.Recovery.Membership(base.Membership)
+	if err == nil && !slices.Equal(membership.Matchmakers, recovery.Matchmakers) {
 		return errors.New("its changes seat other nodes than the recovery does")
 	}
 	return err

@@ -104,7 +104,7 @@ func (c *Cluster) Load(ctx context.Context, config bench.Config) (*bench.Load, e
 	return bench.Start(ctx, config)
 }
 
-// LeaderAndAnother returns the swaps that give the leader's parts, and then another acceptor's, to spares.
+// LeaderAndAnother returns the swaps that give the leader's roles, and then another acceptor's, to spares.
 func (c *Cluster) LeaderAndAnother(ctx context.Context) ([]client.Swap, error) {
 	s, err := c.Operator.Status(ctx)
 	if err != nil {

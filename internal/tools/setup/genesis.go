@@ -101,5 +101,5 @@ func (c *Consortium) founder(name string) (ledger.Founder, error) {
 		return ledger.Founder{}, err
 	}
 	node := h.request.Node
-	return ledger.Founder{Enrolment: *enrolment, Life: node.Life, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress}, nil
+	return ledger.Founder{Enrolment: *enrolment, Incarnation: node.Incarnation, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress}, nil
 }

@@ -25,7 +25,7 @@ func (c *Consortium) Recover(keep string, names []string, verdict ledger.Verdict
 		if err != nil {
 			return nil, "", err
 		}
-		choice.Nodes = append(choice.Nodes, state.Card{Enrolment: f.Enrolment, PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress})
+		choice.Nodes = append(choice.Nodes, state.NodeInfo{Enrolment: f.Enrolment, PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress})
 	}
 	const fileName = "recovery-%d"
 	earlier, _ := filepath.Glob(filepath.Join(c.dir, "recovery-*")) // the pattern is sound

@@ -49,17 +49,17 @@ func InitNode(dir, name string, settings *config.File) error {
 	if err := settings.Check(); err != nil {
 		return inputError{err}
 	}
-	key, life := enrol.NewKey(), enrol.NewLife()
+	key, incarnation := enrol.NewKey(), enrol.NewIncarnation()
 	request, err := enrol.NewRequest(name, key,
-		&enrol.NodeRequest{Life: life, PeerAddress: settings.Peer.Advertise, ClientAddress: settings.Client.Advertise})
+		&enrol.NodeRequest{Incarnation: incarnation, PeerAddress: settings.Peer.Advertise, ClientAddress: settings.Client.Advertise})
 	if err != nil {
 		return inputError{err}
 	}
 	if err := refuseToOverwrite(filepath.Join(dir, keyFile)); err != nil {
 		return err
 	}
-	// The life is on the disk before any request names it.
-	if err := store.Create(dataDir, paxos.NewMemory(life)); err != nil {
+	// The incarnation is on the disk before any request names it.
+	if err := store.Create(dataDir, paxos.NewHardState(incarnation)); err != nil {
 		return err
 	}
 	return writeFiles(dir,

@@ -84,7 +84,7 @@ func TestWhatIsIssuedBeforeOrAfterGenesisLoads(t *testing.T) {
 		w.must(Deliver(w.Issued(name), w.path(name)))
 		node, err := config.Load(w.path(name, ConfigFile))
 		w.must(err)
-		if node.Name != name || node.DataDir != w.path(name, "data") || node.Genesis.Founders[0].Life != w.request("n1").Node.Life {
+		if node.Name != name || node.DataDir != w.path(name, "data") || node.Genesis.Founders[0].Incarnation != w.request("n1").Node.Incarnation {
 			t.Errorf("%s loaded as %+v", name, node)
 		}
 	}

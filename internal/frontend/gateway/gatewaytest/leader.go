@@ -136,8 +136,8 @@ func (f *Follower) Hear() {
 	}
 }
 
-// Skip takes the gateway to a new checkpoint, past the blocks that it has not heard of.
-func (f *Follower) Skip() {
+// InstallSnapshot takes the gateway to a new checkpoint, past the blocks that it has not heard of.
+func (f *Follower) InstallSnapshot() {
 	l := f.leader
 	l.Lock()
 	defer l.Unlock()

@@ -23,7 +23,7 @@ import (
 //	in-FOLDER/INODE       a link that keeps each of those files, even if it has been removed
 //
 // It is on disk because unsynced writes outlive a killed process, and can still be lost
-// in its next life. Each change leaves it true, at whatever point the process is killed.
+// in its next incarnation. Each change leaves it true, at whatever point the process is killed.
 type shadow string
 
 // An inode is a file's number, in decimal.
@@ -120,7 +120,7 @@ func readUndos(path string) (undos []undo, whole int64, err error) {
 	}
 }
 
-// reopen readies the shadow for another life.
+// reopen readies the shadow for another incarnation.
 func (s shadow) reopen() error {
 	paths, _ := filepath.Glob(s.undoPath("*"))
 	for _, path := range paths {

@@ -31,15 +31,15 @@ var bugs = []Bug{
 		Exposure: "back up one acceptor; cut off as many others as may fail; append; then roll the first back, " +
 			"restart it on their side of the partition, and append there from a client that has seen nothing",
 		edits: []edit{
-			{"internal/consensus/paxos/memory.go", "func (m *memory) begin(", `
-				func LastLife(disk *Disk, life ledger.Life) ledger.Life {
-					if lives := recall(disk, ledger.Proposal{}).lives; len(lives) > 0 {
-						return lives[len(lives)-1]
+			{"internal/consensus/paxos/hardstate.go", "func (m *hardState) begin(", `
+				func LastIncarnation(disk *Disk, incarnation ledger.Incarnation) ledger.Incarnation {
+					if incarnations := recall(disk, ledger.Proposal{}).incarnations; len(incarnations) > 0 {
+						return incarnations[len(incarnations)-1]
 					}
-					return life
+					return incarnation
 				}
-				func (m *memory) begin(`},
-			{"internal/node/node.go", "c := n.config\n", "c := n.config; n.seat.Life = paxos.LastLife(disk, n.seat.Life)\n"},
+				func (m *hardState) begin(`},
+			{"internal/node/node.go", "c := n.config\n", "c := n.config; n.seat.Incarnation = paxos.LastIncarnation(disk, n.seat.Incarnation)\n"},
 		},
 	},
 	{
@@ -47,7 +47,7 @@ var bugs = []Bug{
 		Breaks: "two appends are acknowledged at one position",
 		Exposure: "cut off as many acceptors as may fail; append; then erase two of the others, " +
 			"restart those on the far side of the partition, and append there from a client that has seen nothing",
-		edits: []edit{{"internal/consensus/paxos/memory.go", "ok && slices.Contains(c.memory.lives, seat.Life)", "ok"}},
+		edits: []edit{{"internal/consensus/paxos/hardstate.go", "ok && slices.Contains(c.hardState.incarnations, seat.Incarnation)", "ok"}},
 	},
 	{
 		Name:     "resend-applied-twice",
@@ -77,7 +77,7 @@ var bugs = []Bug{
 		Breaks: "acknowledged appends can never be read again",
 		Exposure: "with no archive and some seconds of log, slow the disks of as many spares as there are acceptors by 100 ms, " +
 			"replace all the acceptors in one request, and erase them the moment that it returns",
-		edits: []edit{{"internal/consensus/paxos/custody.go", " && p.Holding.Covers(roster, certified.Base.Height+1)", ""}},
+		edits: []edit{{"internal/consensus/paxos/custody.go", " && p.Holding.Covers(membership, certified.Base.Height+1)", ""}},
 	},
 	{
 		Name:     "outage-counts-as-archived",

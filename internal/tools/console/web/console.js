@@ -1,7 +1,7 @@
 // Draws view.json once a second. Text from nodes only ever becomes text nodes.
 import { plot } from "./plot.js";
 
-const inStepBlocks = 50; // a pulse can be this old
+const inStepBlocks = 50; // a heartbeat can be this old
 
 const $ = (id) => document.getElementById(id);
 const count = (n) => Math.round(n).toLocaleString("en");
@@ -40,11 +40,11 @@ function showFigures({ status: s, samples }) {
   ].map(([name, value]) => h("div", "", h("dt", "", name), h("dd", "", value))));
 }
 
-function partsOf(s, m) {
+function rolesOf(s, m) {
   return Object.entries({
     leader: m.name === s.leader, acceptor: s.acceptors.includes(m.name), matchmaker: s.matchmakers.includes(m.name),
     replica: m.replica, gateway: m.gateway_only, spare: s.spares.includes(m.name), barred: m.barred, [m.standing]: m.standing !== "serving",
-  }).filter(([, has]) => has).map(([part]) => h("span", `part ${part}`, part));
+  }).filter(([, has]) => has).map(([role]) => h("span", `role ${role}`, role));
 }
 
 function condition(s, m) {
@@ -52,11 +52,11 @@ function condition(s, m) {
   if (s.fresh && m.replica && !s.acceptors.includes(m.name) && !s.matchmakers.includes(m.name)) {
     return s.silent_replicas.includes(m.name) ? ["bad", "not following"] : ["good", "following"];
   }
-  if (!m.pulse && (s.node !== s.leader || m.gateway_only || m.replica)) return ["", "unknown"];
-  if (!m.pulse?.alive) return ["bad", "down"];
+  if (!m.heartbeat && (s.node !== s.leader || m.gateway_only || m.replica)) return ["", "unknown"];
+  if (!m.heartbeat?.alive) return ["bad", "down"];
   if (s.spares.includes(m.name)) return ["good", "idle"];
-  if (!m.pulse.current) return ["warn", "restarted"];
-  return m.pulse.lag > inStepBlocks ? ["warn", some(m.pulse.lag, "block")] : ["good", "in step"];
+  if (!m.heartbeat.current) return ["warn", "restarted"];
+  return m.heartbeat.lag > inStepBlocks ? ["warn", some(m.heartbeat.lag, "block")] : ["good", "in step"];
 }
 
 function showMembers(s) {
@@ -65,23 +65,23 @@ function showMembers(s) {
   const sites = Map.groupBy(s.members.filter((m) => m.standing !== "released").concat(released), (m) => m.site || m.hospital);
   const rows = [...sites].flatMap(([site, members]) => members.map((m, i) => {
     const [tone, lag] = condition(s, m);
-    return h("tr", "", h("td", "faint", i === 0 && site), h("td", `name ${tone}`, m.name), h("td", "", partsOf(s, m)),
+    return h("tr", "", h("td", "faint", i === 0 && site), h("td", `name ${tone}`, m.name), h("td", "", rolesOf(s, m)),
       h("td", tone === "good" ? "" : tone, lag));
   }));
-  $("members").replaceChildren(table(["Site", "Node", "Parts", "Lag"], rows));
+  $("members").replaceChildren(table(["Site", "Node", "Roles", "Lag"], rows));
 }
 
 function showCustody(s) {
   const keepers = s.members.filter((m) => s.acceptors.includes(m.name) || m.standing === "leaving");
   const known = s.node === s.leader;
-  const rows = keepers.map(({ name, pulse: p }) => {
+  const rows = keepers.map(({ name, heartbeat: p }) => {
     const [tone, word] = !known ? ["", "unknown"] : !p?.alive ? ["bad", "down"] : p.whole ? ["good", "whole"] : ["warn", "copying"];
     const bar = h("div", tone), percent = (blocks) => `${(100 * Math.max(0, blocks)) / Math.max(1, s.height)}%`;
     bar.style.marginLeft = percent(known && p ? p.holds_from - 1 : 0);
     bar.style.width = percent(known && p ? p.holds_through - p.holds_from + 1 : 0);
     return h("tr", "", h("td", `name ${tone}`, name), h("td", "span", h("div", "track", bar)), h("td", tone, word));
   });
-  const whole = keepers.filter((m) => s.acceptors.includes(m.name) && m.pulse?.whole).length;
+  const whole = keepers.filter((m) => s.acceptors.includes(m.name) && m.heartbeat?.whole).length;
   const summary = known
     ? `${whole} of ${s.acceptors.length} acceptors hold all the history that they should. A member is released only when a majority does.`
     : "Only a leader hears what every acceptor holds.";
@@ -95,7 +95,7 @@ function showFork(fork) {
   const branch = (b, i) => h("div", "branch", h("h3", "", `Branch ${"AB"[i]}`),
     h("p", "", `Block ${count(b.height)}, `, h("code", "", b.hash), `, ${entries(b)}.`),
     h("p", "", `Proposed by ${b.leader} in round ${b.round}.`),
-    h("p", "", "Certified by ", b.signers.map((name) => h("span", named.has(name) ? "part barred" : "part", name))));
+    h("p", "", "Certified by ", b.signers.map((name) => h("span", named.has(name) ? "role barred" : "role", name))));
   $("fork").replaceChildren(
     h("p", "", "Both of these blocks are committed, and they cannot be in one log. This console has checked both against genesis."),
     h("div", "pair", fork.branches.map(branch)),

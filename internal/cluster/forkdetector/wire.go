@@ -1,0 +1,41 @@
+package forkdetector
+
+import "example.com/kestrel/ledger"
+
+// MaxHeads bounds the headers that one call or gossip message may ask to have compared.
+const MaxHeads = 16
+
+// A message is head gossip, or else evidence.
+type message struct {
+	Gossip  *Gossip
+	Exhibit []byte // see audit.Exhibit
+	Proofs  ledger.Verdict
+}
+
+// A Gossip is a node's unproven word on what it knows. A false one can only draw evidence, or fail to.
+type Gossip struct {
+	Heads     []ledger.Header
+	Era       uint64 // the latest that it needs no proof of
+	Forked    bool
+	Convicted []ledger.Key
+	Revoked   uint64 // how many keys
+	Reply     bool   // it answers head gossip, and wants none back
+}
+
+func (m *message) Code(c *ledger.Codec) {
+	ledger.Optional(c, &m.Gossip)
+	c.Bytes(&m.Exhibit)
+	ledger.Pointers(c, (*[]*ledger.Proof)(&m.Proofs))
+}
+
+func (b *Gossip) Code(c *ledger.Codec) {
+	ledger.List(c, &b.Heads)
+	if len(b.Heads) > MaxHeads {
+		c.Reject("head gossip with too many heads")
+	}
+	ledger.Uint64(c, &b.Era)
+	c.Bool(&b.Forked)
+	ledger.List(c, &b.Convicted)
+	ledger.Uint64(c, &b.Revoked)
+	c.Bool(&b.Reply)
+}

@@ -1,0 +1,131 @@
+package paxos
+
+import (
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// settled is the last step of a campaign. It opens the round once every prior round is settled
+// and the node holds the base, and reports whether the campaign is over. Each call starts
+// from the booked charter again, because a new answer may name a higher base.
+func (c *Core) settled() bool {
+	b := c.campaign
+	charter := *b.charter
+	charter.Base, _ = c.bestTip()
+	if c.chain.founding != nil && charter.Base == c.chain.committed { // the first round after a fork
+		charter.Recovery = &c.hardState.recovery.Signed
+	}
+	charter.Vouches = slices.Clone(b.vouches)
+	base := c.Lineage.Charter(charter.Base.Charter)
+	if base == nil || !c.chain.holds(charter.Base.Hash()) {
+		c.fetch()
+		if base == nil {
+			return false
+		}
+	}
+	if base.Round.Generation == b.round.Generation {
+		charter.Stops = nil // the base's own lineage holds them
+	}
+	b.groups[base.Acceptors.Hash()] = base.Acceptors
+
+	prepare := &Prepare{Booking: charter.Booking(), Matches: charter.Matches, Vouches: charter.Vouches}
+	done := c.chain.holds(charter.Base.Hash())
+	for _, prior := range charter.Prior(base) {
+		done = c.settle(prior, &charter, prepare) && done
+	}
+	if done {
+		c.open(&charter)
+	} else if c.due(&b.askAt) {
+		seats := ledger.NewGroup(slices.Concat(prepare.Yield, prepare.Promise)...)
+		b.asked = addSeats(b.asked, seats...)
+		c.send(prepare, slices.Compact(seats.Nodes())...)
+	}
+	return done
+}
+
+// settle reports whether one prior round is settled. If it is, the yield or the promises
+// that settle it go into the charter. If not, the seats to ask go into prepare.
+func (c *Core) settle(prior ledger.Booking, charter *ledger.Charter, prepare *Prepare) bool {
+	b, leader := c.campaign, prior.Round.Leader
+	if yield := b.answer(ledger.KindYield, leader); yield != nil && !yield.Statement.Recalled {
+		if !slices.ContainsFunc(charter.Yields, func(s ledger.Statement) bool { return s.By == leader }) {
+			charter.Yields = append(charter.Yields, yield.Statement)
+		}
+		return true
+	}
+	prepare.Yield = addSeats(prepare.Yield, leader)
+	if leader == b.consenting || leader == c.seat {
+		return false // its yield will come, and promises would stop its round sooner than need be
+	}
+	promises, silent := b.gather(ledger.KindPromise, b.groups[prior.Acceptors])
+	if !c.enough(&promises) {
+		prepare.Promise = addSeats(prepare.Promise, silent...)
+		return false
+	}
+	if !slices.ContainsFunc(charter.Promises, func(q ledger.Quorum) bool { return slices.Equal(q.Of, promises.Of) }) {
+		charter.Promises = append(charter.Promises, promises)
+	}
+	return true
+}
+
+// addSeats appends the seats that are not there yet.
+func addSeats(to []ledger.Seat, seats ...ledger.Seat) []ledger.Seat {
+	for _, seat := range seats {
+		if !slices.Contains(to, seat) {
+			to = append(to, seat)
+		}
+	}
+	return to
+}
+
+// bestTip returns the highest block that any answer names, and who named it.
+// Rounds below it need no settling, so a high tip spares asking their acceptors.
+func (c *Core) bestTip() (best ledger.Proposal, holder ledger.Key) {
+	best, holder = c.chain.committed, c.seat.Node
+	for _, a := range c.campaign.answers {
+		if above(&a.Tip.Header, &best.Header) {
+			best, holder = a.Tip, a.Statement.By.Node
+		}
+	}
+	return best, holder
+}
+
+// dropHolder forgets the answers of a node whose tip could not be fetched.
+// Other promises then settle its rounds, or another holder of that tip is asked.
+func (c *Core) dropHolder(node ledger.Key) {
+	b := c.campaign
+	if best, holder := c.bestTip(); holder != node || c.chain.holds(best.Hash()) {
+		return
+	}
+	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return a.Statement.By.Node == node && a.Tip.Height > 0 })
+	if !slices.Contains(b.dropped, node) { // the first time, the grace begins again so that it can answer anew
+		b.dropped, b.answerAt = append(b.dropped, node), c.now
+	}
+	if b.consenting.Node == node {
+		b.consenting = ledger.Seat{}
+	}
+}
+
+// open completes the charter and proposes the round's first block.
+func (c *Core) open(charter *ledger.Charter) {
+	membership := c.chain.stateAfter(charter.Base.Hash()).Membership
+	for _, node := range charter.Nodes() {
+		if member := membership.Member(node); member != nil {
+			charter.Enrolments = append(charter.Enrolments, member.Enrolment)
+		}
+	}
+	// Answers are checked one by one as they come, so only a liar's can fail
+	// here. The campaign ends, and another follows.
+	if charter.Round.Less(c.yielded) || c.chain.learn(charter) != nil {
+		c.postponeElection(electionTimeout)
+		return
+	}
+	if c.lead == nil {
+		c.lead = newLeader(c.now)
+		c.mempool.assumeDisseminated()
+	}
+	c.lead.begin(charter, c.now)
+	c.noteOpened(charter.Round, charter)
+	c.extend(&charter.Base.Header, c.opening(charter), charter)
+}

@@ -1,0 +1,89 @@
+package paxos
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+// A preVote finds the present seats of the nodes that are to form a group. Each node
+// that is up answers with a signed statement that its seat is ready. Those statements
+// then show others that the group can be counted on.
+type preVote struct {
+	round     ledger.Round
+	nodes     []ledger.Key
+	ready     []ledger.Statement
+	startedAt time.Duration
+}
+
+// add keeps the first answer of each node that was asked.
+func (v *preVote) add(s *ledger.Statement) {
+	if s.Round == v.round && !s.Recalled && slices.Contains(v.silent(), s.By.Node) {
+		v.ready = append(v.ready, *s)
+	}
+}
+
+// silent lists the nodes that have not answered.
+func (v *preVote) silent() []ledger.Key {
+	return slices.DeleteFunc(slices.Clone(v.nodes), func(node ledger.Key) bool {
+		return slices.ContainsFunc(v.ready, func(s ledger.Statement) bool { return s.By.Node == node })
+	})
+}
+
+// group returns the new seats of the nodes that have answered, and the old seats in the
+// certified group of those that have not. It returns nil if that group is not ready.
+func (v *preVote) group(certified ledger.Group) ledger.Group {
+	var ready, carried []ledger.Seat
+	for _, s := range v.ready {
+		ready = append(ready, s.By)
+	}
+	for _, node := range v.silent() {
+		seat, ok := certified.SeatOf(node)
+		if !ok {
+			return nil
+		}
+		carried = append(carried, seat)
+	}
+	if group := ledger.NewGroup(slices.Concat(ready, carried)...); isReady(group, ready, certified) {
+		return group
+	}
+	return nil
+}
+
+// awaited reports whether a planned change should wait for a live node that has
+// yet to answer, so as not to need a second change for it.
+func (c *Core) awaited(v *preVote) bool {
+	return c.now < v.startedAt+planTimeout/2 && slices.ContainsFunc(v.silent(), c.alive)
+}
+
+// readySeats returns the seats that signed the statements. Each must be a genuine
+// statement of readiness, for a round that fits.
+func readySeats(log ledger.Hash, statements []ledger.Statement, fits func(ledger.Round) bool) ([]ledger.Seat, error) {
+	var ready []ledger.Seat
+	for _, s := range statements {
+		if s.Kind != ledger.KindReady || !fits(s.Round) || s.Recalled || len(ready) == ledger.MaxGroupSeats {
+			return nil, fmt.Errorf("it holds a stray %v", s.Kind)
+		}
+		if err := s.Verify(log); err != nil {
+			return nil, err
+		}
+		ready = append(ready, s.By)
+	}
+	return ready, nil
+}
+
+// isReady reports whether a majority of the group is ready, and every other
+// seat is carried over from the certified group.
+func isReady(group ledger.Group, ready []ledger.Seat, certified ledger.Group) bool {
+	count := 0
+	for _, seat := range group {
+		if slices.Contains(ready, seat) {
+			count++
+		} else if !certified.Has(seat) {
+			return false
+		}
+	}
+	return count >= group.Majority()
+}

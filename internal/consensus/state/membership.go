@@ -1,0 +1,148 @@
+package state
+
+import (
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// A Membership says who the members are and which roles they should play. The
+// leader works to make the certified groups match it, so a change that is
+// committed gets finished whoever leads.
+type Membership struct {
+	Members []Member // in order of admission
+
+	Generation  ledger.Generation // the newest that the log has decided on
+	Matchmakers ledger.Group      // that generation's
+
+	// KeepFrom is the lowest height whose entries acceptors must hold. Those
+	// below are in the archive, or discarded by the operators' choice.
+	KeepFrom ledger.Height
+
+	Revoked []Revocation // in order of keys
+	Actions Actions
+}
+
+func newMembership(genesis *ledger.Genesis) *Membership {
+	r := &Membership{KeepFrom: 1}
+	_, r.Matchmakers = genesis.Groups()
+	for _, f := range genesis.Founders {
+		nodeInfo := NodeInfo{Enrolment: f.Enrolment, PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress}
+		r.Members = append(r.Members, Member{NodeInfo: nodeInfo, Acceptor: f.Acceptor, Matchmaker: f.Matchmaker})
+	}
+	return r
+}
+
+// Member returns the member with the given key, or nil.
+func (r *Membership) Member(key ledger.Key) *Member {
+	if i := r.Index(key); i >= 0 {
+		return &r.Members[i]
+	}
+	return nil
+}
+
+// Index returns the member's place, which never changes, or -1.
+func (r *Membership) Index(key ledger.Key) int {
+	for i := range r.Members {
+		if k := &r.Members[i].Enrolment.Key; k[0] == key[0] && *k == key { // the first byte nearly always decides
+			return i
+		}
+	}
+	return -1
+}
+
+// Has reports whether the node info is a member's present one.
+func (r *Membership) Has(nodeInfo NodeInfo) bool {
+	m := r.Member(nodeInfo.Enrolment.Key)
+	return m != nil && m.NodeInfo == nodeInfo
+}
+
+// Named returns the member with the given name, or nil.
+func (r *Membership) Named(name string) *Member {
+	for i := range r.Members {
+		if r.Members[i].Name() == name {
+			return &r.Members[i]
+		}
+	}
+	return nil
+}
+
+// Released reports whether the key is that of a member that has been let go.
+func (r *Membership) Released(key ledger.Key) bool {
+	m := r.Member(key)
+	return m != nil && m.Standing == Released
+}
+
+// NameOf returns the member's name, or its key if it is no member.
+func (r *Membership) NameOf(key ledger.Key) string {
+	if m := r.Member(key); m != nil {
+		return m.Name()
+	}
+	return key.String()
+}
+
+// Keys lists, in key order, the members that want accepts.
+func (r *Membership) Keys(want func(*Member) bool) []ledger.Key {
+	var keys []ledger.Key
+	for i := range r.Members {
+		if want(&r.Members[i]) {
+			keys = append(keys, r.Members[i].Key())
+		}
+	}
+	slices.SortFunc(keys, ledger.Key.Compare)
+	return keys
+}
+
+// Acceptors lists the members that should be acceptors, each newcomer where its leaver was.
+func (r *Membership) Acceptors() (acceptors []*Member) {
+	unlisted, successors := map[ledger.Key]*Member{}, map[ledger.Key]ledger.Key{}
+	for i := range r.Members {
+		if m := &r.Members[i]; m.Acceptor {
+			unlisted[m.Key()] = m
+		} else if m.Successor != (ledger.Key{}) {
+			successors[m.Key()] = m.Successor
+		}
+	}
+	for i := 0; len(unlisted) > 0; i++ {
+		key := r.Members[i].Key()
+		for next, ok := successors[key]; ok; next, ok = successors[key] {
+			delete(successors, key)
+			key = next
+		}
+		if m := unlisted[key]; m != nil {
+			acceptors = append(acceptors, m)
+			delete(unlisted, key)
+		}
+	}
+	return acceptors
+}
+
+// Allows reports whether next may follow the present group: it is as large, and
+// each of its nodes is wanted or in that group already. So a leader cannot pick its own.
+func (r *Membership) Allows(next, present ledger.Group, wanted func(*Member) bool) bool {
+	return len(next) == len(present) && !slices.ContainsFunc(next, func(seat ledger.Seat) bool {
+		_, stays := present.SeatOf(seat.Node)
+		m := r.Member(seat.Node)
+		return m == nil || !stays && !wanted(m)
+	})
+}
+
+// RolesAt counts a hospital's members that have roles.
+func (r *Membership) RolesAt(hospital string) int {
+	return len(r.Keys(func(m *Member) bool { return m.HasRole() && m.Enrolment.Hospital == hospital }))
+}
+
+func (r *Membership) Code(c *ledger.Codec) {
+	ledger.Each(c, &r.Members, func(m *Member) {
+		m.NodeInfo.Code(c) //nolint:staticcheck // m.Code would seem to cover the whole member
+		c.Bool(&m.Acceptor)
+		c.Bool(&m.Matchmaker)
+		ledger.Byte(c, &m.Standing)
+		m.Successor.Code(c)
+	})
+	ledger.Uint64(c, &r.Generation)
+	r.Matchmakers.Code(c)
+	ledger.Uint64(c, &r.KeepFrom)
+	ledger.List(c, &r.Revoked)
+	r.Actions.Code(c)
+}

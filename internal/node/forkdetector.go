@@ -1,0 +1,50 @@
+package node
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/cluster/forkdetector"
+	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/ledger"
+)
+
+// haltPoll is how often a halted loop looks whether it may go on.
+const haltPoll = 100 * time.Millisecond
+
+func (n *node) newForkDetector() (*forkdetector.Detector, error) {
+	return forkdetector.New(forkdetector.Config{
+		Store: n.store, Lineage: n.lineage, Status: n.Status, Wake: n.Wake, Parents: n.relay.Parents, Neighbours: n.relay.Neighbours,
+		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.Gossip, frame) }, Learn: n.network.Learn,
+		FS: n.machine.FS, DataDir: n.config.DataDir, Logger: n.log,
+	})
+}
+
+// halted reports whether the node has proof of a fork. Its core then stands
+// still, as if paused, so it neither extends its branch nor leaves it.
+func (n *node) halted() bool { return n.forkDetector.Alarm().Fork != nil }
+
+// barred is safe to call from the moment that the network is up.
+func (n *node) barred(key ledger.Key) bool {
+	select {
+	case <-n.started:
+		return n.forkDetector.Barred(key)
+	default:
+		return false // nothing is sent yet, and receive asks again
+	}
+}
+
+// crosses reports whether a reply would have its asker install a snapshot of another branch.
+// Within one round, only a node that has the header at the asker's height can tell.
+func (n *node) crosses(fetch paxos.Serve, reply paxos.Envelope) bool {
+	return reply.Message.(*paxos.Blocks).Snapshot != nil && n.forkDetector.Differs(fetch.Asker())
+}
+
+func (n *node) collectAlarm(s scrape, status *paxos.Status) {
+	alarm, accused := n.forkDetector.Alarm(), map[ledger.Key]bool{}
+	for _, f := range alarm.Findings(status.Membership) {
+		accused[f.Key] = true
+	}
+	s.gauge("fork", "1 if this node has proof that the log has forked, and has halted.", oneIf(alarm.Fork != nil))
+	s.gauge("convicted_keys", "Keys that this node has proof against, and that operators have yet to deal with.", float64(len(accused)))
+}
