@@ -3,7 +3,9 @@ package ledger
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"slices"
 )
 
 // A Height counts blocks. Genesis stands at 0.
@@ -21,7 +23,7 @@ type Header struct {
 	First   Position
 	Count   uint64
 	Time    uint64 // the leader's clock in Unix milliseconds; no rule depends on it
-	Root    Hash   // the RFC 6962 root of the entries
+	Root    Hash   // of the tree over the listings
 	Control Hash   // of the control records, which take no position
 }
 
@@ -83,32 +85,57 @@ func (p *Proposal) Code(c *Codec) {
 }
 
 // A Block is a proposal with what it orders. It is not changed once shared.
+//
+// A copy of a block may carry any of its packs' bodies. One with all of them is whole.
+// One without them is an outline, which is enough to follow the log.
 type Block struct {
 	Proposal
-	Records []byte   // the control records, which only nodes interpret
-	Entries [][]byte // each an encoded Entry
-
-	// Leaves holds the entries' leaf hashes once CheckBody has passed. It is not encoded.
-	Leaves []Hash
+	Packs   []Listing
+	Records []byte // the control records, which only nodes interpret
 }
 
-// CheckBody requires the records and entries that the header names, and fills Leaves.
+// CheckBody requires the listings and the records that the header names. It compares
+// summaries and bodies with their hashes, and does not look inside them.
 func (b *Block) CheckBody() error {
-	if uint64(len(b.Entries)) != b.Count || sha256.Sum256(b.Records) != b.Control {
-		return fmt.Errorf("block %d: its count or control records differ from its header", b.Height)
+	for i := range b.Packs {
+		l := &b.Packs[i]
+		if err := errors.Join(l.CheckHashes(), l.Skips.check(l.Count)); err != nil {
+			return fmt.Errorf("block %d: %w", b.Height, err)
+		}
 	}
-	leaves := LeafHashes(b.Entries)
-	if Root(leaves) != b.Root {
-		return fmt.Errorf("block %d: its entries differ from its header", b.Height)
+	if NewPackTree(b.Packs).Root() != (Subtree{b.Root, b.Count}) || sha256.Sum256(b.Records) != b.Control {
+		return fmt.Errorf("block %d: its packs or control records differ from its header", b.Height)
 	}
-	b.Leaves = leaves
 	return nil
+}
+
+// Whole reports whether the block carries the body of every pack.
+func (b *Block) Whole() bool {
+	return !slices.ContainsFunc(b.Packs, func(l Listing) bool { return l.Body == nil })
+}
+
+// Outline returns a copy of the block that carries no bodies.
+func (b *Block) Outline() *Block {
+	outline := &Block{b.Proposal, slices.Clone(b.Packs), b.Records}
+	for i := range outline.Packs {
+		outline.Packs[i].Body = nil
+	}
+	return outline
+}
+
+// Find returns the listing, and the index in it, of the entry at a position that the block holds.
+func (b *Block) Find(position Position) (listing int, index uint64) {
+	offset := uint64(position - b.First)
+	for ; offset >= b.Packs[listing].Taken(); listing++ {
+		offset -= b.Packs[listing].Taken()
+	}
+	return listing, b.Packs[listing].Skips.Index(offset)
 }
 
 func (b *Block) Code(c *Codec) {
 	b.Proposal.Code(c)
+	List(c, &b.Packs)
 	c.Bytes(&b.Records)
-	Each(c, &b.Entries, c.Bytes)
 }
 
 // A Vote is one acceptor's signature in a certificate.

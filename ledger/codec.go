@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 )
 
@@ -73,6 +74,9 @@ func (c *Codec) end() error {
 
 // Decoding reports whether fields are being filled rather than read.
 func (c *Codec) Decoding() bool { return c.mode == decoding }
+
+// Left returns how many bytes have yet to be decoded.
+func (c *Codec) Left() int { return len(c.buf) }
 
 // Reject ends decoding with an error. Encoding such a value is the caller's bug.
 func (c *Codec) Reject(why string) {
@@ -241,5 +245,23 @@ func Optional[T any, P CoderOf[T]](c *Codec, v **T) {
 	c.Bool(&present)
 	if present {
 		Pointer[T, P](c, v)
+	}
+}
+
+// Varint codes a number in as few bytes as it needs. It serves summaries and control
+// records, which are sent to every node. Nothing that a verifier reads has one.
+func Varint[T ~uint64](c *Codec, v *T) {
+	switch c.mode {
+	case measuring:
+		c.size += (bits.Len64(uint64(*v)|1) + 6) / 7
+	case encoding:
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+	case decoding:
+		x, n := binary.Uvarint(c.buf)
+		if n <= 0 || n > 1 && c.buf[n-1] == 0 {
+			c.Reject("a number is cut short, too large or padded")
+			return
+		}
+		*v, c.buf = T(x), c.buf[n:]
 	}
 }

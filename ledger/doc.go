@@ -16,11 +16,11 @@
 //	codec.go, key.go, sign.go, merkle.go    bytes, hashes and signatures
 //	group.go, round.go                      seats, groups, rounds and bookings
 //	enrolment.go, genesis.go                whose each key is, and where trust starts
-//	entry.go, block.go                      what the log is made of
+//	entry.go, pack.go                       what a hospital sends, and signs
+//	listing.go, block.go                    how a block gives entries their positions
 //	statement.go, quorum.go, vouch.go       what seats sign, and when enough have signed
 //	charter.go, lineage.go, receipt.go      the proof that something is in the log
 //	offence.go, excerpt.go, proof.go        the proof that someone lied
 //	verdict.go, json.go                     the files that people pass around
-//	adminrequest.go, recovery.go                 what an operator and the root key may decree
-//	delegation.go                           how a client lets a node pass its appends on
+//	adminrequest.go, recovery.go            what an operator and the root key may decree
 package ledger

@@ -8,10 +8,11 @@ import (
 // A Role is what an enrolled key may sign.
 type Role string
 
-// Nodes sign statements. Operators sign vouches and admin requests.
+// Nodes sign statements and packs. Operators sign vouches and admin requests. Writers sign packs.
 const (
 	RoleNode     Role = "node"
 	RoleOperator Role = "operator"
+	RoleWriter   Role = "writer"
 )
 
 // An Enrolment is the root key's word on whose a key is. It has no dates, so

@@ -3,6 +3,8 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -14,24 +16,28 @@ var ErrEntry = errors.New("invalid entry")
 
 // An Entry is one append.
 type Entry struct {
-	Origin   string `json:"origin"`   // the hospital, as its gateway authenticated it
-	Writer   string `json:"writer"`   // unique within the origin
+	Origin   string `json:"origin"`   // the hospital that signed the entry's pack
+	System   string `json:"system"`   // the name in the certificate of the hospital's system that sent the entry
+	Writer   string `json:"writer"`   // unique within the system
 	Sequence uint64 `json:"sequence"` // counts the writer's entries, from 1
 	Key      string `json:"key,omitempty"`
-	Payload  []byte `json:"payload"`
 
-	// Signature is room for a writer's own signature. Kestrel keeps it and does not read it.
-	Signature []byte `json:"signature,omitempty"`
+	// Condition, if set, gives the entry a position only if no entry with its key is at or after the mark.
+	Condition *Mark `json:"unchanged_since,omitempty"`
+
+	Payload []byte `json:"payload"`
 }
 
 // Check requires an entry that can be encoded and appended.
 func (e *Entry) Check() error {
-	name := func(s string) bool { return len(s) <= MaxStringBytes && utf8.ValidString(s) }
+	text := func(s string) bool { return len(s) <= MaxStringBytes && utf8.ValidString(s) }
 	switch {
-	case e.Origin == "" || e.Writer == "" || !name(e.Origin) || !name(e.Writer):
-		return fmt.Errorf("%w: origin and writer must be 1 to %d bytes of UTF-8", ErrEntry, MaxStringBytes)
-	case !name(e.Key) || len(e.Signature) > MaxStringBytes:
-		return fmt.Errorf("%w: the key must be UTF-8, and key and signature at most %d bytes", ErrEntry, MaxStringBytes)
+	case e.Origin == "" || e.System == "" || e.Writer == "" || !text(e.Origin) || !text(e.System) || !text(e.Writer):
+		return fmt.Errorf("%w: origin, system and writer must be 1 to %d bytes of UTF-8", ErrEntry, MaxStringBytes)
+	case !text(e.Key):
+		return fmt.Errorf("%w: the key must be at most %d bytes of UTF-8", ErrEntry, MaxStringBytes)
+	case e.Condition != nil && e.Key == "":
+		return fmt.Errorf("%w: a condition needs a key", ErrEntry)
 	case e.Sequence == 0:
 		return fmt.Errorf("%w: sequence numbers start at 1", ErrEntry)
 	case len(e.Payload) == 0 || len(e.Payload) > MaxPayloadBytes:
@@ -40,9 +46,9 @@ func (e *Entry) Check() error {
 	return nil
 }
 
-// Decode is [Unmarshal] for an entry. Every node decodes every entry, and this way allocates less.
+// Decode is [Unmarshal] for an entry. Holders and readers decode every entry, and this way allocates less.
 func (e *Entry) Decode(data []byte) error {
-	*e = Entry{Origin: e.Origin, Writer: e.Writer} // which often stay the same
+	*e = Entry{Origin: e.Origin, System: e.System, Writer: e.Writer} // which often stay the same
 	c := Codec{mode: decoding, buf: data}
 	e.Code(&c)
 	return c.end()
@@ -50,9 +56,52 @@ func (e *Entry) Decode(data []byte) error {
 
 func (e *Entry) Code(c *Codec) {
 	c.String(&e.Origin)
+	c.String(&e.System)
 	c.String(&e.Writer)
 	Uint64(c, &e.Sequence)
 	c.String(&e.Key)
-	c.Bytes(&e.Signature)
+	Optional(c, &e.Condition)
 	c.Bytes(&e.Payload)
+}
+
+// A Mark is the log's length at some moment. It names its era, because a
+// recovery may give the same positions to other entries.
+type Mark struct {
+	Era      uint64
+	Position Position
+}
+
+// String returns "POSITION" in the first era, and "ERA:POSITION" after it.
+func (m Mark) String() string {
+	if m.Era == 0 {
+		return strconv.FormatUint(uint64(m.Position), 10)
+	}
+	return fmt.Sprintf("%d:%d", m.Era, m.Position)
+}
+
+// ParseMark reads exactly what String writes.
+func ParseMark(text string) (Mark, error) {
+	era, position, found := strings.Cut(text, ":")
+	if !found {
+		era, position = "0", text
+	}
+	// A number that does not parse fails the comparison below.
+	e, _ := strconv.ParseUint(era, 10, 64)
+	p, _ := strconv.ParseUint(position, 10, 64)
+	if m := (Mark{e, Position(p)}); m.String() == text {
+		return m, nil
+	}
+	return Mark{}, fmt.Errorf("%w: %q is not a mark: want POSITION or ERA:POSITION, as a lookup gives it", ErrMalformed, text)
+}
+
+func (m Mark) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+func (m *Mark) UnmarshalText(text []byte) (err error) {
+	*m, err = ParseMark(string(text))
+	return err
+}
+
+func (m *Mark) Code(c *Codec) {
+	Uint64(c, &m.Era)
+	Uint64(c, &m.Position)
 }

@@ -81,11 +81,6 @@ func (t Tree) Path(index int) []Hash {
 	return path
 }
 
-// Holds reports whether path shows that the block has leaf at position.
-func (h *Header) Holds(position Position, leaf Hash, path []Hash) bool {
-	return position >= h.First && includes(h.Root, h.Count, uint64(position-h.First), leaf, path)
-}
-
 // includes reports whether path shows leaf at index, in the tree of count leaves under root.
 func includes(root Hash, count, index uint64, leaf Hash, path []Hash) bool {
 	if index >= count {

@@ -30,16 +30,17 @@ const (
 	kindVouch        Kind = 17
 	kindRecovery     Kind = 18
 	kindAdminRequest Kind = 19
-	kindDelegation   Kind = 20
+	kindPack         Kind = 20
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33
 	kindHeader  Kind = 34
 	kindCharter Kind = 35
+	kindPackID  Kind = 36
 )
 
 // prefix starts every message: the project's name and the format's version.
-const prefix = "kestrel\x01"
+const prefix = "kestrel\x02"
 
 // fields lets a function stand as a Coder.
 type fields func(*Codec)
