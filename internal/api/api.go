@@ -16,14 +16,12 @@ const (
 	MaxRequestBytes = 4 << 20
 	// MaxResponseAnswers keeps a response to appends under the 4 MiB that gRPC clients expect.
 	MaxResponseAnswers = 2048
+	// MaxBatchEntries bounds one AppendBatch.
+	MaxBatchEntries = 1024
 	// MaxResponseBytes is how large a message from a node a client should accept.
 	// A span runs to a certified block, so it can be many blocks long.
 	MaxResponseBytes = 256 << 20
 )
-
-// DelegationHeader holds an encoded ledger.Delegation, in base64. An append needs
-// one at a node of another hospital, unless that node is an acceptor or a matchmaker.
-const DelegationHeader = "Kestrel-Delegation"
 
 // FailureOf returns the failure that a call's error carries, or nil.
 func FailureOf(err error) *Failure {

@@ -42,8 +42,16 @@ const (
 const (
 	// LogAppendProcedure is the fully-qualified name of the Log's Append RPC.
 	LogAppendProcedure = "/kestrel.v1.Log/Append"
+	// LogAppendBatchProcedure is the fully-qualified name of the Log's AppendBatch RPC.
+	LogAppendBatchProcedure = "/kestrel.v1.Log/AppendBatch"
 	// LogAppendStreamProcedure is the fully-qualified name of the Log's AppendStream RPC.
 	LogAppendStreamProcedure = "/kestrel.v1.Log/AppendStream"
+	// LogLastSequenceProcedure is the fully-qualified name of the Log's LastSequence RPC.
+	LogLastSequenceProcedure = "/kestrel.v1.Log/LastSequence"
+	// LogPackStreamProcedure is the fully-qualified name of the Log's PackStream RPC.
+	LogPackStreamProcedure = "/kestrel.v1.Log/PackStream"
+	// LogTraceProcedure is the fully-qualified name of the Log's Trace RPC.
+	LogTraceProcedure = "/kestrel.v1.Log/Trace"
 	// LogReadProcedure is the fully-qualified name of the Log's Read RPC.
 	LogReadProcedure = "/kestrel.v1.Log/Read"
 	// LogReadPageProcedure is the fully-qualified name of the Log's ReadPage RPC.
@@ -76,17 +84,29 @@ const (
 
 // LogClient is a client for the kestrel.v1.Log service.
 type LogClient interface {
-	// Append adds one entry and waits for its receipt. Sending the same request
-	// again, to any node, is always safe and gets the same position. Writer.
+	// Append adds one entry and waits for its receipt. The node signs for the caller, so it
+	// must be one of the caller's own hospital. Sending the same request again, to any such
+	// node, is always safe and gets the same answer. Writer.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
-	// AppendStream carries many writers' entries at once. Each entry gets one
-	// answer, in no set order, and a refusal does not end the stream. A busy node
+	// AppendBatch is Append for up to 1,024 entries. It is not atomic: each has its own outcome. Writer.
+	AppendBatch(context.Context, *AppendBatchRequest) (*AppendBatchResponse, error)
+	// AppendStream carries many writers' entries to a node of their own hospital. Each entry
+	// gets one answer, in no set order, and a refusal does not end the stream. A busy node
 	// pushes back by not reading. If the stream ends, the outcome of each
 	// unanswered entry is unknown: send it again. After the client closes its
 	// side, the node answers what is left and ends the stream. An empty response
-	// comes at once, and then each second in which there is no other. A node that
-	// has had no leader for some seconds ends the stream. Writer.
+	// comes at once, and then whenever there has been no other for a second, or for 25 ms
+	// while entries wait. A node that has had no leader for some seconds ends the stream. Writer.
 	AppendStream(context.Context) (*connect.BidiStreamForClientSimple[AppendStreamRequest, AppendStreamResponse], error)
+	// LastSequence says how far a writer of the caller's has got, as of a moment during the call. Writer.
+	LastSequence(context.Context, *LastSequenceRequest) (*LastSequenceResponse, error)
+	// PackStream carries signed packs to an acceptor, their home, which stores them, offers them to
+	// the leader and reports what became of each. Another node passes the stream on to an acceptor.
+	// A response comes at once, and then at least each second. Writer, or node.
+	PackStream(context.Context) (*connect.BidiStreamForClientSimple[PackStreamRequest, PackStreamResponse], error)
+	// Trace finds the entries that first used some sequence numbers, after a block
+	// has skipped a pack's entries as resent. Writer, or node.
+	Trace(context.Context, *TraceRequest) (*TraceResponse, error)
 	// Read streams a range of the log. The first response has no entries, and
 	// says where the range starts. While the read follows an idle log, an empty
 	// response comes about once a second. Reader.
@@ -132,10 +152,34 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("Append")),
 			connect.WithClientOptions(opts...),
 		),
+		appendBatch: connect.NewClient[AppendBatchRequest, AppendBatchResponse](
+			httpClient,
+			baseURL+LogAppendBatchProcedure,
+			connect.WithSchema(logMethods.ByName("AppendBatch")),
+			connect.WithClientOptions(opts...),
+		),
 		appendStream: connect.NewClient[AppendStreamRequest, AppendStreamResponse](
 			httpClient,
 			baseURL+LogAppendStreamProcedure,
 			connect.WithSchema(logMethods.ByName("AppendStream")),
+			connect.WithClientOptions(opts...),
+		),
+		lastSequence: connect.NewClient[LastSequenceRequest, LastSequenceResponse](
+			httpClient,
+			baseURL+LogLastSequenceProcedure,
+			connect.WithSchema(logMethods.ByName("LastSequence")),
+			connect.WithClientOptions(opts...),
+		),
+		packStream: connect.NewClient[PackStreamRequest, PackStreamResponse](
+			httpClient,
+			baseURL+LogPackStreamProcedure,
+			connect.WithSchema(logMethods.ByName("PackStream")),
+			connect.WithClientOptions(opts...),
+		),
+		trace: connect.NewClient[TraceRequest, TraceResponse](
+			httpClient,
+			baseURL+LogTraceProcedure,
+			connect.WithSchema(logMethods.ByName("Trace")),
 			connect.WithClientOptions(opts...),
 		),
 		read: connect.NewClient[ReadRequest, ReadResponse](
@@ -198,7 +242,11 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 // logClient implements LogClient.
 type logClient struct {
 	append       *connect.Client[AppendRequest, AppendResponse]
+	appendBatch  *connect.Client[AppendBatchRequest, AppendBatchResponse]
 	appendStream *connect.Client[AppendStreamRequest, AppendStreamResponse]
+	lastSequence *connect.Client[LastSequenceRequest, LastSequenceResponse]
+	packStream   *connect.Client[PackStreamRequest, PackStreamResponse]
+	trace        *connect.Client[TraceRequest, TraceResponse]
 	read         *connect.Client[ReadRequest, ReadResponse]
 	readPage     *connect.Client[ReadRequest, ReadResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
@@ -219,9 +267,41 @@ func (c *logClient) Append(ctx context.Context, req *AppendRequest) (*AppendResp
 	return nil, err
 }
 
+// AppendBatch calls kestrel.v1.Log.AppendBatch.
+func (c *logClient) AppendBatch(ctx context.Context, req *AppendBatchRequest) (*AppendBatchResponse, error) {
+	response, err := c.appendBatch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AppendStream calls kestrel.v1.Log.AppendStream.
 func (c *logClient) AppendStream(ctx context.Context) (*connect.BidiStreamForClientSimple[AppendStreamRequest, AppendStreamResponse], error) {
 	return c.appendStream.CallBidiStreamSimple(ctx)
+}
+
+// LastSequence calls kestrel.v1.Log.LastSequence.
+func (c *logClient) LastSequence(ctx context.Context, req *LastSequenceRequest) (*LastSequenceResponse, error) {
+	response, err := c.lastSequence.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PackStream calls kestrel.v1.Log.PackStream.
+func (c *logClient) PackStream(ctx context.Context) (*connect.BidiStreamForClientSimple[PackStreamRequest, PackStreamResponse], error) {
+	return c.packStream.CallBidiStreamSimple(ctx)
+}
+
+// Trace calls kestrel.v1.Log.Trace.
+func (c *logClient) Trace(ctx context.Context, req *TraceRequest) (*TraceResponse, error) {
+	response, err := c.trace.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Read calls kestrel.v1.Log.Read.
@@ -299,17 +379,29 @@ func (c *logClient) Status(ctx context.Context, req *StatusRequest) (*StatusResp
 
 // LogHandler is an implementation of the kestrel.v1.Log service.
 type LogHandler interface {
-	// Append adds one entry and waits for its receipt. Sending the same request
-	// again, to any node, is always safe and gets the same position. Writer.
+	// Append adds one entry and waits for its receipt. The node signs for the caller, so it
+	// must be one of the caller's own hospital. Sending the same request again, to any such
+	// node, is always safe and gets the same answer. Writer.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
-	// AppendStream carries many writers' entries at once. Each entry gets one
-	// answer, in no set order, and a refusal does not end the stream. A busy node
+	// AppendBatch is Append for up to 1,024 entries. It is not atomic: each has its own outcome. Writer.
+	AppendBatch(context.Context, *AppendBatchRequest) (*AppendBatchResponse, error)
+	// AppendStream carries many writers' entries to a node of their own hospital. Each entry
+	// gets one answer, in no set order, and a refusal does not end the stream. A busy node
 	// pushes back by not reading. If the stream ends, the outcome of each
 	// unanswered entry is unknown: send it again. After the client closes its
 	// side, the node answers what is left and ends the stream. An empty response
-	// comes at once, and then each second in which there is no other. A node that
-	// has had no leader for some seconds ends the stream. Writer.
+	// comes at once, and then whenever there has been no other for a second, or for 25 ms
+	// while entries wait. A node that has had no leader for some seconds ends the stream. Writer.
 	AppendStream(context.Context, *connect.BidiStream[AppendStreamRequest, AppendStreamResponse]) error
+	// LastSequence says how far a writer of the caller's has got, as of a moment during the call. Writer.
+	LastSequence(context.Context, *LastSequenceRequest) (*LastSequenceResponse, error)
+	// PackStream carries signed packs to an acceptor, their home, which stores them, offers them to
+	// the leader and reports what became of each. Another node passes the stream on to an acceptor.
+	// A response comes at once, and then at least each second. Writer, or node.
+	PackStream(context.Context, *connect.BidiStream[PackStreamRequest, PackStreamResponse]) error
+	// Trace finds the entries that first used some sequence numbers, after a block
+	// has skipped a pack's entries as resent. Writer, or node.
+	Trace(context.Context, *TraceRequest) (*TraceResponse, error)
 	// Read streams a range of the log. The first response has no entries, and
 	// says where the range starts. While the read follows an idle log, an empty
 	// response comes about once a second. Reader.
@@ -351,10 +443,34 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("Append")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logAppendBatchHandler := connect.NewUnaryHandlerSimple(
+		LogAppendBatchProcedure,
+		svc.AppendBatch,
+		connect.WithSchema(logMethods.ByName("AppendBatch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logAppendStreamHandler := connect.NewBidiStreamHandler(
 		LogAppendStreamProcedure,
 		svc.AppendStream,
 		connect.WithSchema(logMethods.ByName("AppendStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	logLastSequenceHandler := connect.NewUnaryHandlerSimple(
+		LogLastSequenceProcedure,
+		svc.LastSequence,
+		connect.WithSchema(logMethods.ByName("LastSequence")),
+		connect.WithHandlerOptions(opts...),
+	)
+	logPackStreamHandler := connect.NewBidiStreamHandler(
+		LogPackStreamProcedure,
+		svc.PackStream,
+		connect.WithSchema(logMethods.ByName("PackStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	logTraceHandler := connect.NewUnaryHandlerSimple(
+		LogTraceProcedure,
+		svc.Trace,
+		connect.WithSchema(logMethods.ByName("Trace")),
 		connect.WithHandlerOptions(opts...),
 	)
 	logReadHandler := connect.NewServerStreamHandlerSimple(
@@ -415,8 +531,16 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		switch r.URL.Path {
 		case LogAppendProcedure:
 			logAppendHandler.ServeHTTP(w, r)
+		case LogAppendBatchProcedure:
+			logAppendBatchHandler.ServeHTTP(w, r)
 		case LogAppendStreamProcedure:
 			logAppendStreamHandler.ServeHTTP(w, r)
+		case LogLastSequenceProcedure:
+			logLastSequenceHandler.ServeHTTP(w, r)
+		case LogPackStreamProcedure:
+			logPackStreamHandler.ServeHTTP(w, r)
+		case LogTraceProcedure:
+			logTraceHandler.ServeHTTP(w, r)
 		case LogReadProcedure:
 			logReadHandler.ServeHTTP(w, r)
 		case LogReadPageProcedure:
@@ -448,8 +572,24 @@ func (UnimplementedLogHandler) Append(context.Context, *AppendRequest) (*AppendR
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Append is not implemented"))
 }
 
+func (UnimplementedLogHandler) AppendBatch(context.Context, *AppendBatchRequest) (*AppendBatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.AppendBatch is not implemented"))
+}
+
 func (UnimplementedLogHandler) AppendStream(context.Context, *connect.BidiStream[AppendStreamRequest, AppendStreamResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.AppendStream is not implemented"))
+}
+
+func (UnimplementedLogHandler) LastSequence(context.Context, *LastSequenceRequest) (*LastSequenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.LastSequence is not implemented"))
+}
+
+func (UnimplementedLogHandler) PackStream(context.Context, *connect.BidiStream[PackStreamRequest, PackStreamResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.PackStream is not implemented"))
+}
+
+func (UnimplementedLogHandler) Trace(context.Context, *TraceRequest) (*TraceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Trace is not implemented"))
 }
 
 func (UnimplementedLogHandler) Read(context.Context, *ReadRequest, *connect.ServerStream[ReadResponse]) error {

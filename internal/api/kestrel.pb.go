@@ -36,14 +36,17 @@ const (
 	Reason_REASON_INVALID Reason = 1
 	// Final. The log holds other bytes under this sequence number. (already_exists, 409)
 	Reason_REASON_CONFLICT Reason = 2
-	// Final. The log holds an entry under this sequence number, too far back to
-	// find its position or to compare it with this one. (already_exists, 409)
-	Reason_REASON_ALREADY_APPLIED Reason = 3
+	// Stop. The outcome is unknown for good: the sequence number is used, but too far back
+	// to tell whether by this entry or by another. (failed_precondition, 400)
+	Reason_REASON_UNTRACEABLE Reason = 3
 	// Final. The log has forgotten this writer, so an entry that was sent before
 	// may or may not be in it. Go on under a new id. (failed_precondition, 400)
 	Reason_REASON_EXPIRED Reason = 4
 	// Final. The position was discarded for good. (not_found, 404)
 	Reason_REASON_GONE Reason = 5
+	// Final. The entry's condition failed. It took no position, and used up its
+	// sequence number. (failed_precondition, 400)
+	Reason_REASON_CONDITION_FAILED Reason = 12
 	// Retry, with the earlier entries first. The log lacks some. (aborted, 409)
 	Reason_REASON_GAP Reason = 6
 	// Retry after a pause. The node did not take this request. (resource_exhausted, 429)
@@ -53,9 +56,8 @@ const (
 	// Retry elsewhere. This node has left the cluster. The outcome of appends that
 	// it had not answered is unknown. (unavailable, 503)
 	Reason_REASON_RELEASED Reason = 9
-	// Retry elsewhere. This node is another hospital's and has no role, so it takes
-	// appends only with a delegation. (permission_denied, 403)
-	Reason_REASON_UNDELEGATED Reason = 11
+	// Retry elsewhere. This node is another hospital's, so it cannot sign for the caller. (permission_denied, 403)
+	Reason_REASON_OTHER_HOSPITAL Reason = 11
 	// Call an operator. This node has proof that the log has forked, and serves no
 	// appends or reads until it is recovered. The outcome of appends that it had
 	// not answered is unknown. (failed_precondition, 400)
@@ -68,29 +70,31 @@ var (
 		0:  "REASON_UNSPECIFIED",
 		1:  "REASON_INVALID",
 		2:  "REASON_CONFLICT",
-		3:  "REASON_ALREADY_APPLIED",
+		3:  "REASON_UNTRACEABLE",
 		4:  "REASON_EXPIRED",
 		5:  "REASON_GONE",
+		12: "REASON_CONDITION_FAILED",
 		6:  "REASON_GAP",
 		7:  "REASON_BUSY",
 		8:  "REASON_OUTCOME_UNKNOWN",
 		9:  "REASON_RELEASED",
-		11: "REASON_UNDELEGATED",
+		11: "REASON_OTHER_HOSPITAL",
 		10: "REASON_FORKED",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":     0,
-		"REASON_INVALID":         1,
-		"REASON_CONFLICT":        2,
-		"REASON_ALREADY_APPLIED": 3,
-		"REASON_EXPIRED":         4,
-		"REASON_GONE":            5,
-		"REASON_GAP":             6,
-		"REASON_BUSY":            7,
-		"REASON_OUTCOME_UNKNOWN": 8,
-		"REASON_RELEASED":        9,
-		"REASON_UNDELEGATED":     11,
-		"REASON_FORKED":          10,
+		"REASON_UNSPECIFIED":      0,
+		"REASON_INVALID":          1,
+		"REASON_CONFLICT":         2,
+		"REASON_UNTRACEABLE":      3,
+		"REASON_EXPIRED":          4,
+		"REASON_GONE":             5,
+		"REASON_CONDITION_FAILED": 12,
+		"REASON_GAP":              6,
+		"REASON_BUSY":             7,
+		"REASON_OUTCOME_UNKNOWN":  8,
+		"REASON_RELEASED":         9,
+		"REASON_OTHER_HOSPITAL":   11,
+		"REASON_FORKED":           10,
 	}
 )
 
@@ -245,6 +249,10 @@ type Failure struct {
 	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	// With REASON_GONE: the first position that can still be read.
 	FirstPosition uint64 `protobuf:"varint,4,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// With REASON_CONDITION_FAILED: the position of the entry that won. Unset if the mark was too old or bad.
+	ConflictPosition *uint64 `protobuf:"varint,5,opt,name=conflict_position,json=conflictPosition,proto3,oneof" json:"conflict_position,omitempty"`
+	// With REASON_CONDITION_FAILED: the JSON document that `kestrel verify` reads.
+	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,10 +315,24 @@ func (x *Failure) GetFirstPosition() uint64 {
 	return 0
 }
 
-// The entry's origin is the hospital in the client's certificate.
+func (x *Failure) GetConflictPosition() uint64 {
+	if x != nil && x.ConflictPosition != nil {
+		return *x.ConflictPosition
+	}
+	return 0
+}
+
+func (x *Failure) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+// The entry's origin and system are the hospital and the name in the client's certificate.
 type AppendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique within the hospital. An id should end in "@POSITION", where POSITION
+	// Unique within the system. An id should end in "@POSITION", where POSITION
 	// is the log's length, or less, when the id was made up: see docs/api.md.
 	Writer string `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
 	// Counts the writer's entries, from 1.
@@ -319,9 +341,10 @@ type AppendRequest struct {
 	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// 1 byte to 1 MiB.
 	Payload []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
-	// Optional; at most 255 bytes. Kestrel keeps it and does not read it.
-	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
-	// Include the lineage in the receipt, so that genesis alone can check it.
+	// Optional; needs a key. The entry takes a position only if no entry with its key is at or
+	// after this mark: the log's length as of the read that the caller decided on, as text.
+	UnchangedSince string `protobuf:"bytes,5,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	// Include the lineage in the receipt or the refusal, so that genesis alone can check it.
 	WithLineage   bool `protobuf:"varint,6,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -385,11 +408,11 @@ func (x *AppendRequest) GetPayload() []byte {
 	return nil
 }
 
-func (x *AppendRequest) GetSignature() []byte {
+func (x *AppendRequest) GetUnchangedSince() string {
 	if x != nil {
-		return x.Signature
+		return x.UnchangedSince
 	}
-	return nil
+	return ""
 }
 
 func (x *AppendRequest) GetWithLineage() bool {
@@ -452,12 +475,181 @@ func (x *AppendResponse) GetReceipt() string {
 	return ""
 }
 
+type AppendBatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If one is invalid, the call fails and none is sent. None may ask for the lineage.
+	Entries []*AppendRequest `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Give each entry's receipt as well as its position.
+	WithReceipts bool `protobuf:"varint,2,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	// Allow an entry behind a conditional one of its writer. It is appended even if that condition fails.
+	PastConditions bool `protobuf:"varint,3,opt,name=past_conditions,json=pastConditions,proto3" json:"past_conditions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AppendBatchRequest) Reset() {
+	*x = AppendBatchRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendBatchRequest) ProtoMessage() {}
+
+func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
+func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AppendBatchRequest) GetEntries() []*AppendRequest {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *AppendBatchRequest) GetWithReceipts() bool {
+	if x != nil {
+		return x.WithReceipts
+	}
+	return false
+}
+
+func (x *AppendBatchRequest) GetPastConditions() bool {
+	if x != nil {
+		return x.PastConditions
+	}
+	return false
+}
+
+type AppendBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each entry, in order.
+	Outcomes      []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendBatchResponse) Reset() {
+	*x = AppendBatchResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendBatchResponse) ProtoMessage() {}
+
+func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
+func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AppendBatchResponse) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+// An Outcome has either a position or a failure.
+type Outcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *uint64                `protobuf:"varint,1,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	Receipt       string                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Failure       *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outcome) Reset() {
+	*x = Outcome{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outcome) ProtoMessage() {}
+
+func (x *Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
+func (*Outcome) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Outcome) GetPosition() uint64 {
+	if x != nil && x.Position != nil {
+		return *x.Position
+	}
+	return 0
+}
+
+func (x *Outcome) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
+func (x *Outcome) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 // A request is at most 4 MiB. A stream's entries are numbered from 0 in the
 // order sent, across requests, and answers name them by that index.
 type AppendStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each is an encoded ledger.Entry whose origin is the hospital in the client's
-	// certificate. Send each writer's entries in order.
+	// Each is an encoded ledger.Entry whose origin and system are the hospital and the
+	// name in the client's certificate. Send each writer's entries in order.
 	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -465,7 +657,7 @@ type AppendStreamRequest struct {
 
 func (x *AppendStreamRequest) Reset() {
 	*x = AppendStreamRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[3]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +669,7 @@ func (x *AppendStreamRequest) String() string {
 func (*AppendStreamRequest) ProtoMessage() {}
 
 func (x *AppendStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[3]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +682,7 @@ func (x *AppendStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStreamRequest.ProtoReflect.Descriptor instead.
 func (*AppendStreamRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{3}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendStreamRequest) GetEntries() [][]byte {
@@ -513,7 +705,7 @@ type AppendStreamResponse struct {
 
 func (x *AppendStreamResponse) Reset() {
 	*x = AppendStreamResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[4]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +717,7 @@ func (x *AppendStreamResponse) String() string {
 func (*AppendStreamResponse) ProtoMessage() {}
 
 func (x *AppendStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[4]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +730,7 @@ func (x *AppendStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStreamResponse.ProtoReflect.Descriptor instead.
 func (*AppendStreamResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{4}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendStreamResponse) GetAcknowledgements() []*Acknowledgement {
@@ -562,15 +754,19 @@ func (x *AppendStreamResponse) GetLeaving() bool {
 	return false
 }
 
-// An Acknowledgement holds the receipts for entries of one block. Its
-// lists are of one length.
+// An Acknowledgement proves where a block lists some entries of one pack. Each has a position,
+// unless the placement skips it because its condition failed. The first three lists are of one length.
 type Acknowledgement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded ledger.Commit whose first block holds the entries.
-	Commit    []byte   `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
-	Indexes   []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	Positions []uint64 `protobuf:"varint,3,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	// Each is the start of a Merkle path: 32-byte hashes, from the bottom up.
+	// An encoded ledger.Commit whose first block lists the pack.
+	Commit []byte `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// An encoded ledger.Placement.
+	Placement []byte `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Which of the caller's entries these are.
+	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// Their indexes in the pack.
+	PackIndexes []uint64 `protobuf:"varint,3,rep,packed,name=pack_indexes,json=packIndexes,proto3" json:"pack_indexes,omitempty"`
+	// Each is the start of a Merkle path to the pack's root: 32-byte hashes, from the bottom up.
 	Paths [][]byte `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
 	// Each path ends with this many of the last hashes of the whole path before it.
 	// Neighbours share most of their paths. An empty list stands for all zeros.
@@ -581,7 +777,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[5]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +789,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[5]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,12 +802,19 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Acknowledgement) GetCommit() []byte {
 	if x != nil {
 		return x.Commit
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetPlacement() []byte {
+	if x != nil {
+		return x.Placement
 	}
 	return nil
 }
@@ -623,9 +826,9 @@ func (x *Acknowledgement) GetIndexes() []uint64 {
 	return nil
 }
 
-func (x *Acknowledgement) GetPositions() []uint64 {
+func (x *Acknowledgement) GetPackIndexes() []uint64 {
 	if x != nil {
-		return x.Positions
+		return x.PackIndexes
 	}
 	return nil
 }
@@ -644,7 +847,7 @@ func (x *Acknowledgement) GetShared() []uint32 {
 	return nil
 }
 
-// A Refusal answers an entry that gets no receipt. The writer's later entries
+// A Refusal answers an entry that gets no acknowledgement. The writer's later entries
 // are answered on their own merits: often with REASON_GAP.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -656,7 +859,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[6]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +871,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[6]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +884,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetIndex() uint64 {
@@ -694,6 +897,534 @@ func (x *Refusal) GetIndex() uint64 {
 func (x *Refusal) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+type LastSequenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writer        string                 `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastSequenceRequest) Reset() {
+	*x = LastSequenceRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastSequenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastSequenceRequest) ProtoMessage() {}
+
+func (x *LastSequenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastSequenceRequest.ProtoReflect.Descriptor instead.
+func (*LastSequenceRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LastSequenceRequest) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+type LastSequenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last sequence number that is used, or 0 if the writer is new.
+	Sequence      uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastSequenceResponse) Reset() {
+	*x = LastSequenceResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastSequenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastSequenceResponse) ProtoMessage() {}
+
+func (x *LastSequenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastSequenceResponse.ProtoReflect.Descriptor instead.
+func (*LastSequenceResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LastSequenceResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// A request may have a pack, a ping and a probe. A stream's packs should be of one run.
+type PackStreamRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ledger.PackHeader. The signer must be the caller, unless that is a node.
+	Header  []byte `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Summary []byte `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	Body    []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// If not 0, the home sends it back at once.
+	Ping uint64 `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`
+	// If not 0, the home sends it back once it has had a barrier committed.
+	Probe         uint64 `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackStreamRequest) Reset() {
+	*x = PackStreamRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackStreamRequest) ProtoMessage() {}
+
+func (x *PackStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackStreamRequest.ProtoReflect.Descriptor instead.
+func (*PackStreamRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PackStreamRequest) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *PackStreamRequest) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *PackStreamRequest) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *PackStreamRequest) GetPing() uint64 {
+	if x != nil {
+		return x.Ping
+	}
+	return 0
+}
+
+func (x *PackStreamRequest) GetProbe() uint64 {
+	if x != nil {
+		return x.Probe
+	}
+	return 0
+}
+
+// Only the commits and the placements in a response can be checked. The rest is hints.
+type PackStreamResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Listed []*Listed              `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The numbers of packs that no block will list from now on. A block may have listed one before.
+	Void []uint64 `protobuf:"varint,2,rep,packed,name=void,proto3" json:"void,omitempty"`
+	// An encoded ledger.Commit of the home's last block, now and then. A pack's last height is counted from it.
+	Head []byte `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	// The height of the home's last block.
+	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	// The bytes a second that the home has lately taken from all makers, and that it can take with ease.
+	// The capacity is small at the leader, and 0 at a node that should be a home only for want of others.
+	Intake   uint64 `protobuf:"varint,5,opt,name=intake,proto3" json:"intake,omitempty"`
+	Capacity uint64 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// The bytes of the summaries and bodies that the home has taken from this stream.
+	Received uint64 `protobuf:"varint,7,opt,name=received,proto3" json:"received,omitempty"`
+	// The latest of each that is answered.
+	Ping          uint64 `protobuf:"varint,8,opt,name=ping,proto3" json:"ping,omitempty"`
+	Probe         uint64 `protobuf:"varint,9,opt,name=probe,proto3" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackStreamResponse) Reset() {
+	*x = PackStreamResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackStreamResponse) ProtoMessage() {}
+
+func (x *PackStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackStreamResponse.ProtoReflect.Descriptor instead.
+func (*PackStreamResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PackStreamResponse) GetListed() []*Listed {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *PackStreamResponse) GetVoid() []uint64 {
+	if x != nil {
+		return x.Void
+	}
+	return nil
+}
+
+func (x *PackStreamResponse) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *PackStreamResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *PackStreamResponse) GetIntake() uint64 {
+	if x != nil {
+		return x.Intake
+	}
+	return 0
+}
+
+func (x *PackStreamResponse) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *PackStreamResponse) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+func (x *PackStreamResponse) GetPing() uint64 {
+	if x != nil {
+		return x.Ping
+	}
+	return 0
+}
+
+func (x *PackStreamResponse) GetProbe() uint64 {
+	if x != nil {
+		return x.Probe
+	}
+	return 0
+}
+
+// Listed proves that a block lists some packs.
+type Listed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ledger.Commit whose first block lists them.
+	Commit []byte `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Each is an encoded ledger.Placement.
+	Placements    [][]byte `protobuf:"bytes,2,rep,name=placements,proto3" json:"placements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listed) Reset() {
+	*x = Listed{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listed) ProtoMessage() {}
+
+func (x *Listed) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listed.ProtoReflect.Descriptor instead.
+func (*Listed) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Listed) GetCommit() []byte {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *Listed) GetPlacements() [][]byte {
+	if x != nil {
+		return x.Placements
+	}
+	return nil
+}
+
+type TraceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 2,048, of the caller's hospital. A writer may ask only about its own system.
+	Entries       []*Resent `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraceRequest) Reset() {
+	*x = TraceRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraceRequest) ProtoMessage() {}
+
+func (x *TraceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
+func (*TraceRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TraceRequest) GetEntries() []*Resent {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// Resent names an entry that a block has skipped as resent.
+type Resent struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	System   string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Writer   string                 `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The leaf hash of the entry.
+	Leaf []byte `protobuf:"bytes,4,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	// The skip's detail: the height of the writer's latest run.
+	Height        uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resent) Reset() {
+	*x = Resent{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resent) ProtoMessage() {}
+
+func (x *Resent) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resent.ProtoReflect.Descriptor instead.
+func (*Resent) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Resent) GetSystem() string {
+	if x != nil {
+		return x.System
+	}
+	return ""
+}
+
+func (x *Resent) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *Resent) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Resent) GetLeaf() []byte {
+	if x != nil {
+		return x.Leaf
+	}
+	return nil
+}
+
+func (x *Resent) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// A TraceResponse names entries by their indexes in the request. It may leave some out: ask again.
+type TraceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the entries are that used the sequence numbers.
+	Acknowledgements []*Acknowledgement `protobuf:"bytes,1,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	// Each acknowledged entry whose leaf is not the request's, encoded.
+	Others map[uint64][]byte `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The entries that are too far back to find, or discarded.
+	Untraceable   []uint64 `protobuf:"varint,3,rep,packed,name=untraceable,proto3" json:"untraceable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraceResponse) Reset() {
+	*x = TraceResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraceResponse) ProtoMessage() {}
+
+func (x *TraceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
+func (*TraceResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TraceResponse) GetAcknowledgements() []*Acknowledgement {
+	if x != nil {
+		return x.Acknowledgements
+	}
+	return nil
+}
+
+func (x *TraceResponse) GetOthers() map[uint64][]byte {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *TraceResponse) GetUntraceable() []uint64 {
+	if x != nil {
+		return x.Untraceable
 	}
 	return nil
 }
@@ -724,7 +1455,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[7]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +1467,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[7]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +1480,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -830,7 +1561,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[8]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1573,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[8]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1586,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadResponse) GetFrom() uint64 {
@@ -917,7 +1648,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1660,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1673,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Selection) GetCommit() []byte {
@@ -975,21 +1706,23 @@ func (x *Selection) GetPaths() [][]byte {
 
 // An Entry is a decoded entry. Unlike a span or a receipt it proves nothing.
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Origin        string                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
-	Writer        string                 `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Origin   string                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Writer   string                 `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	Sequence uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Key      string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Payload  []byte                 `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	System   string                 `protobuf:"bytes,7,opt,name=system,proto3" json:"system,omitempty"`
+	// The entry's condition, if it had one.
+	UnchangedSince string `protobuf:"bytes,8,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1734,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1747,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -1059,11 +1792,18 @@ func (x *Entry) GetPayload() []byte {
 	return nil
 }
 
-func (x *Entry) GetSignature() []byte {
+func (x *Entry) GetSystem() string {
 	if x != nil {
-		return x.Signature
+		return x.System
 	}
-	return nil
+	return ""
+}
+
+func (x *Entry) GetUnchangedSince() string {
+	if x != nil {
+		return x.UnchangedSince
+	}
+	return ""
 }
 
 type ReceiptRequest struct {
@@ -1077,7 +1817,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1829,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1842,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -1129,7 +1869,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1881,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1894,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -1176,7 +1916,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1928,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1941,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -1233,7 +1973,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1985,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1998,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -1294,7 +2034,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +2046,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +2059,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -1344,7 +2084,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +2096,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +2109,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
 }
 
 type LineageRequest struct {
@@ -1384,7 +2124,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +2136,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +2149,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -1438,7 +2178,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +2190,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +2203,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -1488,7 +2228,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +2240,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +2253,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 type EvidenceResponse struct {
@@ -1526,7 +2266,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +2278,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +2291,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -1569,7 +2309,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +2321,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +2334,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 type MembersResponse struct {
@@ -1614,7 +2354,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +2366,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +2379,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -1707,7 +2447,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +2459,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +2472,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Member) GetName() string {
@@ -1841,7 +2581,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2593,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2606,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 type StatusResponse struct {
@@ -1914,7 +2654,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2666,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2679,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -2093,7 +2833,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2845,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2858,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Peer) GetName() string {
@@ -2183,7 +2923,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2935,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2948,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -2236,7 +2976,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2988,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +3001,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Seat) GetName() string {
@@ -2292,7 +3032,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +3044,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +3057,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplaceRequest) GetSwaps() []*Swap {
@@ -2345,7 +3085,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +3097,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +3110,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Swap) GetOld() string {
@@ -2403,7 +3143,7 @@ type ReplaceResponse struct {
 
 func (x *ReplaceResponse) Reset() {
 	*x = ReplaceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +3155,7 @@ func (x *ReplaceResponse) String() string {
 func (*ReplaceResponse) ProtoMessage() {}
 
 func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +3168,7 @@ func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplaceResponse) GetStage() Stage {
@@ -2471,7 +3211,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +3223,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +3236,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CancelRequest) GetNode() string {
@@ -2521,7 +3261,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +3273,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +3286,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 type VouchRequest struct {
@@ -2559,7 +3299,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +3311,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +3324,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -2602,7 +3342,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +3354,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +3367,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 type ActionsRequest struct {
@@ -2640,7 +3380,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +3392,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +3405,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ActionsRequest) GetOnlyCount() bool {
@@ -2689,7 +3429,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +3441,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +3454,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -2752,7 +3492,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +3504,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +3517,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -2812,7 +3552,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3564,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3577,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevokeRequest) GetAdminRequest() []byte {
@@ -2864,7 +3604,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +3616,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3629,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RevokeResponse) GetSeconded() bool {
@@ -2904,37 +3644,92 @@ var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
 const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/kestrel.proto\x12\n" +
-	"kestrel.v1\"\x9b\x01\n" +
+	"kestrel.v1\"\xfd\x01\n" +
 	"\aFailure\x12*\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12%\n" +
-	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\"\xb0\x01\n" +
+	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x120\n" +
+	"\x11conflict_position\x18\x05 \x01(\x04H\x00R\x10conflictPosition\x88\x01\x01\x12\x18\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusalB\x14\n" +
+	"\x12_conflict_position\"\xbb\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
-	"\apayload\x18\x04 \x01(\fR\apayload\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\x12!\n" +
+	"\apayload\x18\x04 \x01(\fR\apayload\x12'\n" +
+	"\x0funchanged_since\x18\x05 \x01(\tR\x0eunchangedSince\x12!\n" +
 	"\fwith_lineage\x18\x06 \x01(\bR\vwithLineage\"F\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
-	"\areceipt\x18\x02 \x01(\tR\areceipt\"/\n" +
+	"\areceipt\x18\x02 \x01(\tR\areceipt\"\x97\x01\n" +
+	"\x12AppendBatchRequest\x123\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.kestrel.v1.AppendRequestR\aentries\x12#\n" +
+	"\rwith_receipts\x18\x02 \x01(\bR\fwithReceipts\x12'\n" +
+	"\x0fpast_conditions\x18\x03 \x01(\bR\x0epastConditions\"F\n" +
+	"\x13AppendBatchResponse\x12/\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\x80\x01\n" +
+	"\aOutcome\x12\x1f\n" +
+	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x88\x01\x01\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\tR\areceipt\x12-\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailureB\v\n" +
+	"\t_position\"/\n" +
 	"\x13AppendStreamRequest\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\"\xaa\x01\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
-	"\aleaving\x18\x03 \x01(\bR\aleaving\"\x8f\x01\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\"\xb2\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
-	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
-	"\tpositions\x18\x03 \x03(\x04R\tpositions\x12\x14\n" +
+	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
+	"\tplacement\x18\x06 \x01(\fR\tplacement\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12!\n" +
+	"\fpack_indexes\x18\x03 \x03(\x04R\vpackIndexes\x12\x14\n" +
 	"\x05paths\x18\x04 \x03(\fR\x05paths\x12\x16\n" +
 	"\x06shared\x18\x05 \x03(\rR\x06shared\"N\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12-\n" +
-	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\"\xb9\x01\n" +
+	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\"-\n" +
+	"\x13LastSequenceRequest\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\tR\x06writer\"2\n" +
+	"\x14LastSequenceResponse\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\x83\x01\n" +
+	"\x11PackStreamRequest\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
+	"\asummary\x18\x02 \x01(\fR\asummary\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12\x12\n" +
+	"\x04ping\x18\x04 \x01(\x04R\x04ping\x12\x14\n" +
+	"\x05probe\x18\x05 \x01(\x04R\x05probe\"\xfa\x01\n" +
+	"\x12PackStreamResponse\x12*\n" +
+	"\x06listed\x18\x01 \x03(\v2\x12.kestrel.v1.ListedR\x06listed\x12\x12\n" +
+	"\x04void\x18\x02 \x03(\x04R\x04void\x12\x12\n" +
+	"\x04head\x18\x03 \x01(\fR\x04head\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06intake\x18\x05 \x01(\x04R\x06intake\x12\x1a\n" +
+	"\bcapacity\x18\x06 \x01(\x04R\bcapacity\x12\x1a\n" +
+	"\breceived\x18\a \x01(\x04R\breceived\x12\x12\n" +
+	"\x04ping\x18\b \x01(\x04R\x04ping\x12\x14\n" +
+	"\x05probe\x18\t \x01(\x04R\x05probe\"@\n" +
+	"\x06Listed\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1e\n" +
+	"\n" +
+	"placements\x18\x02 \x03(\fR\n" +
+	"placements\"<\n" +
+	"\fTraceRequest\x12,\n" +
+	"\aentries\x18\x01 \x03(\v2\x12.kestrel.v1.ResentR\aentries\"\x80\x01\n" +
+	"\x06Resent\x12\x16\n" +
+	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
+	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04leaf\x18\x04 \x01(\fR\x04leaf\x12\x16\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\"\xf4\x01\n" +
+	"\rTraceResponse\x12G\n" +
+	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12=\n" +
+	"\x06others\x18\x02 \x03(\v2%.kestrel.v1.TraceResponse.OthersEntryR\x06others\x12 \n" +
+	"\vuntraceable\x18\x03 \x03(\x04R\vuntraceable\x1a9\n" +
+	"\vOthersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb9\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -2955,15 +3750,16 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12\x14\n" +
-	"\x05paths\x18\x04 \x03(\fR\x05paths\"\xb9\x01\n" +
+	"\x05paths\x18\x04 \x03(\fR\x05paths\"\xdc\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
 	"\x06writer\x18\x03 \x01(\tR\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12\x18\n" +
-	"\apayload\x18\x06 \x01(\fR\apayload\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"O\n" +
+	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
+	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
+	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
@@ -3087,20 +3883,21 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\radmin_request\x18\x01 \x01(\fR\fadminRequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\",\n" +
 	"\x0eRevokeResponse\x12\x1a\n" +
-	"\bseconded\x18\x01 \x01(\bR\bseconded*\x87\x02\n" +
+	"\bseconded\x18\x01 \x01(\bR\bseconded*\xa3\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +
-	"\x0fREASON_CONFLICT\x10\x02\x12\x1a\n" +
-	"\x16REASON_ALREADY_APPLIED\x10\x03\x12\x12\n" +
+	"\x0fREASON_CONFLICT\x10\x02\x12\x16\n" +
+	"\x12REASON_UNTRACEABLE\x10\x03\x12\x12\n" +
 	"\x0eREASON_EXPIRED\x10\x04\x12\x0f\n" +
-	"\vREASON_GONE\x10\x05\x12\x0e\n" +
+	"\vREASON_GONE\x10\x05\x12\x1b\n" +
+	"\x17REASON_CONDITION_FAILED\x10\f\x12\x0e\n" +
 	"\n" +
 	"REASON_GAP\x10\x06\x12\x0f\n" +
 	"\vREASON_BUSY\x10\a\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\b\x12\x13\n" +
-	"\x0fREASON_RELEASED\x10\t\x12\x16\n" +
-	"\x12REASON_UNDELEGATED\x10\v\x12\x11\n" +
+	"\x0fREASON_RELEASED\x10\t\x12\x19\n" +
+	"\x15REASON_OTHER_HOSPITAL\x10\v\x12\x11\n" +
 	"\rREASON_FORKED\x10\n" +
 	"*\x81\x01\n" +
 	"\bStanding\x12\x18\n" +
@@ -3113,10 +3910,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTAGE_COMMITTED\x10\x01\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x02\x12\x12\n" +
-	"\x0eSTAGE_RELEASED\x10\x032\xeb\x05\n" +
+	"\x0eSTAGE_RELEASED\x10\x032\x9d\b\n" +
 	"\x03Log\x12?\n" +
-	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12U\n" +
-	"\fAppendStream\x12\x1f.kestrel.v1.AppendStreamRequest\x1a .kestrel.v1.AppendStreamResponse(\x010\x01\x12;\n" +
+	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
+	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
+	"\fAppendStream\x12\x1f.kestrel.v1.AppendStreamRequest\x1a .kestrel.v1.AppendStreamResponse(\x010\x01\x12Q\n" +
+	"\fLastSequence\x12\x1f.kestrel.v1.LastSequenceRequest\x1a .kestrel.v1.LastSequenceResponse\x12O\n" +
+	"\n" +
+	"PackStream\x12\x1d.kestrel.v1.PackStreamRequest\x1a\x1e.kestrel.v1.PackStreamResponse(\x010\x01\x12<\n" +
+	"\x05Trace\x12\x18.kestrel.v1.TraceRequest\x1a\x19.kestrel.v1.TraceResponse\x12;\n" +
 	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse0\x01\x12=\n" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
@@ -3146,7 +3948,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Standing)(0),                // 1: kestrel.v1.Standing
@@ -3154,98 +3956,125 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*Failure)(nil),              // 3: kestrel.v1.Failure
 	(*AppendRequest)(nil),        // 4: kestrel.v1.AppendRequest
 	(*AppendResponse)(nil),       // 5: kestrel.v1.AppendResponse
-	(*AppendStreamRequest)(nil),  // 6: kestrel.v1.AppendStreamRequest
-	(*AppendStreamResponse)(nil), // 7: kestrel.v1.AppendStreamResponse
-	(*Acknowledgement)(nil),      // 8: kestrel.v1.Acknowledgement
-	(*Refusal)(nil),              // 9: kestrel.v1.Refusal
-	(*ReadRequest)(nil),          // 10: kestrel.v1.ReadRequest
-	(*ReadResponse)(nil),         // 11: kestrel.v1.ReadResponse
-	(*Selection)(nil),            // 12: kestrel.v1.Selection
-	(*Entry)(nil),                // 13: kestrel.v1.Entry
-	(*ReceiptRequest)(nil),       // 14: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 15: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 16: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 17: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 18: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 19: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 20: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 21: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 22: kestrel.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),     // 23: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 24: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 25: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 26: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 27: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 28: kestrel.v1.StatusResponse
-	(*Peer)(nil),                 // 29: kestrel.v1.Peer
-	(*Campaign)(nil),             // 30: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 31: kestrel.v1.Seat
-	(*ReplaceRequest)(nil),       // 32: kestrel.v1.ReplaceRequest
-	(*Swap)(nil),                 // 33: kestrel.v1.Swap
-	(*ReplaceResponse)(nil),      // 34: kestrel.v1.ReplaceResponse
-	(*CancelRequest)(nil),        // 35: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),       // 36: kestrel.v1.CancelResponse
-	(*VouchRequest)(nil),         // 37: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 38: kestrel.v1.VouchResponse
-	(*ActionsRequest)(nil),       // 39: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 40: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 41: kestrel.v1.Action
-	(*RevokeRequest)(nil),        // 42: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 43: kestrel.v1.RevokeResponse
+	(*AppendBatchRequest)(nil),   // 6: kestrel.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),  // 7: kestrel.v1.AppendBatchResponse
+	(*Outcome)(nil),              // 8: kestrel.v1.Outcome
+	(*AppendStreamRequest)(nil),  // 9: kestrel.v1.AppendStreamRequest
+	(*AppendStreamResponse)(nil), // 10: kestrel.v1.AppendStreamResponse
+	(*Acknowledgement)(nil),      // 11: kestrel.v1.Acknowledgement
+	(*Refusal)(nil),              // 12: kestrel.v1.Refusal
+	(*LastSequenceRequest)(nil),  // 13: kestrel.v1.LastSequenceRequest
+	(*LastSequenceResponse)(nil), // 14: kestrel.v1.LastSequenceResponse
+	(*PackStreamRequest)(nil),    // 15: kestrel.v1.PackStreamRequest
+	(*PackStreamResponse)(nil),   // 16: kestrel.v1.PackStreamResponse
+	(*Listed)(nil),               // 17: kestrel.v1.Listed
+	(*TraceRequest)(nil),         // 18: kestrel.v1.TraceRequest
+	(*Resent)(nil),               // 19: kestrel.v1.Resent
+	(*TraceResponse)(nil),        // 20: kestrel.v1.TraceResponse
+	(*ReadRequest)(nil),          // 21: kestrel.v1.ReadRequest
+	(*ReadResponse)(nil),         // 22: kestrel.v1.ReadResponse
+	(*Selection)(nil),            // 23: kestrel.v1.Selection
+	(*Entry)(nil),                // 24: kestrel.v1.Entry
+	(*ReceiptRequest)(nil),       // 25: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 26: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 27: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 28: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 29: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 30: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 31: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 32: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 33: kestrel.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 34: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 35: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 36: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 37: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 38: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 39: kestrel.v1.StatusResponse
+	(*Peer)(nil),                 // 40: kestrel.v1.Peer
+	(*Campaign)(nil),             // 41: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 42: kestrel.v1.Seat
+	(*ReplaceRequest)(nil),       // 43: kestrel.v1.ReplaceRequest
+	(*Swap)(nil),                 // 44: kestrel.v1.Swap
+	(*ReplaceResponse)(nil),      // 45: kestrel.v1.ReplaceResponse
+	(*CancelRequest)(nil),        // 46: kestrel.v1.CancelRequest
+	(*CancelResponse)(nil),       // 47: kestrel.v1.CancelResponse
+	(*VouchRequest)(nil),         // 48: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 49: kestrel.v1.VouchResponse
+	(*ActionsRequest)(nil),       // 50: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 51: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 52: kestrel.v1.Action
+	(*RevokeRequest)(nil),        // 53: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 54: kestrel.v1.RevokeResponse
+	nil,                          // 55: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
-	8,  // 1: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	9,  // 2: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
-	3,  // 3: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
-	13, // 4: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	12, // 5: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	26, // 6: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	1,  // 7: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	26, // 8: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	29, // 9: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	30, // 10: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	31, // 11: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	33, // 12: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
-	2,  // 13: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
-	41, // 14: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	4,  // 15: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	6,  // 16: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	10, // 17: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	10, // 18: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	14, // 19: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	16, // 20: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	18, // 21: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	20, // 22: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	22, // 23: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	24, // 24: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	27, // 25: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	32, // 26: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
-	35, // 27: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
-	37, // 28: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	42, // 29: kestrel.v1.Admin.Revoke:input_type -> kestrel.v1.RevokeRequest
-	39, // 30: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	5,  // 31: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	7,  // 32: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	11, // 33: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	11, // 34: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	15, // 35: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	17, // 36: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	19, // 37: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	21, // 38: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	23, // 39: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	25, // 40: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	28, // 41: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	34, // 42: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
-	36, // 43: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
-	38, // 44: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	43, // 45: kestrel.v1.Admin.Revoke:output_type -> kestrel.v1.RevokeResponse
-	40, // 46: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	31, // [31:47] is the sub-list for method output_type
-	15, // [15:31] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 1: kestrel.v1.AppendBatchRequest.entries:type_name -> kestrel.v1.AppendRequest
+	8,  // 2: kestrel.v1.AppendBatchResponse.outcomes:type_name -> kestrel.v1.Outcome
+	3,  // 3: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
+	11, // 4: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	12, // 5: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
+	3,  // 6: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
+	17, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
+	19, // 8: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
+	11, // 9: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	55, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	24, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	23, // 12: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
+	37, // 13: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	1,  // 14: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	37, // 15: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	40, // 16: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	41, // 17: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	42, // 18: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	44, // 19: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
+	2,  // 20: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
+	52, // 21: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	4,  // 22: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	6,  // 23: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	9,  // 24: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	13, // 25: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	15, // 26: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
+	18, // 27: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	21, // 28: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	21, // 29: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	25, // 30: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	27, // 31: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	29, // 32: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	31, // 33: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	33, // 34: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	35, // 35: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	38, // 36: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	43, // 37: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
+	46, // 38: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
+	48, // 39: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	53, // 40: kestrel.v1.Admin.Revoke:input_type -> kestrel.v1.RevokeRequest
+	50, // 41: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	5,  // 42: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	7,  // 43: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	10, // 44: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	14, // 45: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	16, // 46: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
+	20, // 47: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	22, // 48: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	22, // 49: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	26, // 50: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	28, // 51: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	30, // 52: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	32, // 53: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	34, // 54: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	36, // 55: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	39, // 56: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	45, // 57: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
+	47, // 58: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
+	49, // 59: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	54, // 60: kestrel.v1.Admin.Revoke:output_type -> kestrel.v1.RevokeResponse
+	51, // 61: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	42, // [42:62] is the sub-list for method output_type
+	22, // [22:42] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -3253,14 +4082,16 @@ func file_kestrel_v1_kestrel_proto_init() {
 	if File_kestrel_v1_kestrel_proto != nil {
 		return
 	}
-	file_kestrel_v1_kestrel_proto_msgTypes[25].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[0].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

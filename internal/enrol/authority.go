@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"net/url"
 	"time"
 
 	"example.com/kestrel/ledger"
@@ -32,7 +33,7 @@ type Authority struct {
 type Grant struct {
 	Root        *x509.Certificate
 	Certificate *x509.Certificate
-	Enrolment   *ledger.Enrolment // nodes and operators only
+	Enrolment   *ledger.Enrolment // nodes and operators only; a writer's is in its certificate
 }
 
 // NewKey draws a private key.
@@ -84,13 +85,16 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
+	if id.Writer {
+		template.URIs = []*url.URL{writerURI(id.enrolment(ledger.RoleWriter).Sign(a.PrivateKey))}
+	}
 	certificate, err := certify(template, id.Key, a.Root, a.PrivateKey)
 	if err != nil {
 		return nil, err
 	}
 	grant := &Grant{Root: a.Root, Certificate: certificate}
 	if role := id.role(); role != "" {
-		enrolment := ledger.Enrolment{Role: role, Name: id.Name, Hospital: id.Hospital, Key: id.Key}.Sign(a.PrivateKey)
+		enrolment := id.enrolment(role).Sign(a.PrivateKey)
 		grant.Enrolment = &enrolment
 	}
 	return grant, nil

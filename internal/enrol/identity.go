@@ -7,7 +7,8 @@
 //
 // A grant's X.509 certificate opens connections, and expires. Its subject holds
 // the name (CN), the hospital (O) and the rights (OU). Nodes and operators also
-// get a [ledger.Enrolment], which backs what they sign, for ever.
+// get a [ledger.Enrolment], which backs what they sign, for ever. So does a writer,
+// which signs packs: its enrolment is inside its certificate (writer.go).
 package enrol
 
 import (
@@ -28,7 +29,7 @@ type Identity struct {
 	Key      ledger.Key
 
 	Node     bool // may join the cluster and serve clients
-	Writer   bool // may append, with its hospital as the origin
+	Writer   bool // may append, with its hospital as the origin and its name as the system
 	Reader   bool // may read
 	Operator bool // may change the members, revoke keys and vouch for disks
 }
