@@ -22,7 +22,7 @@ import (
 type Advance func(key KeyHash, since ledger.Mark) (position ledger.Position, lost bool)
 
 // Make signs a pack of encoded entries, and returns the tree over them too. The caller sets the
-// header's Signer, Era, Run, Number and Last, and keeps within the bounds of a pack. Advance may be nil.
+// header's Signer, Era, Run, Number and Last, and keeps within the bounds of a pack. Advance is nil unless the signer is a node.
 func Make(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, entries [][]byte, advance Advance) (*ledger.Pack, ledger.Tree, error) {
 	h.Count, h.Bytes = uint64(len(entries)), uint64(PlainBytes(entries))
 	summary, err := summarize(&h, entries)
@@ -74,7 +74,7 @@ func Check(lineage *ledger.Lineage, p *ledger.Pack) error {
 		return err
 	}
 	found, err := summarize(&p.PackHeader, entries)
-	if err == nil && !said.describes(found) {
+	if err == nil && !said.describes(found, p.Signer.Role == ledger.RoleNode) {
 		return fmt.Errorf("the summary of pack %d of %s does not describe its entries", p.Number, p.Signer.Name)
 	}
 	return err

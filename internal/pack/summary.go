@@ -115,12 +115,12 @@ func summarize(h *ledger.PackHeader, entries [][]byte) (*Summary, error) {
 	return s, nil
 }
 
-// describes reports whether s is the true summary, apart from conditions that the maker has judged.
-// The maker is believed about those, since it could as well have left a condition out.
-func (s *Summary) describes(found *Summary) bool {
+// describes reports whether s is the true summary, apart from conditions that a node has judged.
+// A hospital's own node is believed about those.
+func (s *Summary) describes(found *Summary, byNode bool) bool {
 	return slices.Equal(s.Systems, found.Systems) && slices.Equal(s.Runs, found.Runs) &&
 		slices.EqualFunc(s.Keys, found.Keys, func(said, k Key) bool {
-			if k.Kind != Conditional {
+			if k.Kind != Conditional || !byNode {
 				return said == k
 			}
 			return said.Kind >= Conditional && said.Hash == k.Hash && said.Mark.Era == k.Mark.Era && said.Mark.Position >= k.Mark.Position

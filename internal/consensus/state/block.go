@@ -1,39 +1,38 @@
 package state
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"iter"
 
-	"example.com/kestrel/internal/consensus/pack"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
-// A Block is a ledger block whose body has been checked and whose control
-// records have been decoded.
+// These bound one block. The bytes are those of its packs' entries, unpacked.
+const (
+	MaxBlockPacks = 1024
+	MaxBlockBytes = 2 * ledger.MaxPackBytes
+)
+
+// A Block is a ledger block that has been checked against its header, and whose
+// control records and summaries have been decoded. It is usually an outline.
 type Block struct {
 	*ledger.Block
 	Controls
 
-	Tree  ledger.Tree // over its leaves, if it was put together here, or nil; not encoded
-	Packs []pack.Pack // its entries as they came from their gateways, or nil; not encoded
+	Summaries []*pack.Summary // of its packs; not encoded
 }
 
 // Controls is a block's control records.
 type Controls struct {
 	Checkpoint *ledger.Hash // of the state just before this block
-	Runs       []Run        // cover the entries, in order
 	Barriers   []Barrier
 	Changes    []Change
-}
 
-// A Run is consecutive entries of one writer.
-type Run struct {
-	Writer Writer
-	First  uint64 // sequence number
-	Count  uint64
-
-	// Previous is the height of the writer's run before this one, or 0. It lets a
-	// resend find its first position in the log, so the table need not keep any.
-	Previous ledger.Height
+	// Previous has a number for each of the block's Runs: how many blocks back the writer's run before
+	// it is. That lets a resend find its first outcome in the log, so the session table need not keep any.
+	Previous []ledger.Height
 }
 
 // A Barrier is a fresh read's marker. Once it is committed, everything
@@ -43,46 +42,87 @@ type Barrier struct {
 	Number  uint64
 }
 
-// Open checks b's body against its header, and its runs against its entries.
-// This reads every payload, so it is done before a block reaches the core.
+// Open checks b against its header, and decodes it. It hashes whatever bodies
+// b carries, so it is done before a block reaches the core.
 func Open(b *ledger.Block) (*Block, error) {
 	if err := b.CheckBody(); err != nil {
 		return nil, err
 	}
-	opened := &Block{Block: b}
-	if err := ledger.Unmarshal(b.Records, &opened.Controls); err != nil {
-		return nil, fmt.Errorf("control records of block %d: %w", b.Height, err)
+	opened := &Block{Block: b, Summaries: make([]*pack.Summary, len(b.Packs))}
+	if len(b.Packs) > MaxBlockPacks || opened.Bytes() > MaxBlockBytes {
+		return nil, fmt.Errorf("block %d lists too many packs or bytes", b.Height)
 	}
-	entries := b.Entries
-	for _, run := range opened.Runs {
-		if run.Count == 0 || run.Count > uint64(len(entries)) {
-			return nil, fmt.Errorf("block %d: a run is empty or passes the last entry", b.Height)
-		}
-		if err := checkRun(run.Writer, run.First, entries[:run.Count]); err != nil {
-			return nil, fmt.Errorf("block %d: %w", b.Height, err)
-		}
-		entries = entries[run.Count:]
+	err := ledger.Unmarshal(b.Records, &opened.Controls)
+	for i := 0; i < len(b.Packs) && err == nil; i++ {
+		opened.Summaries[i], err = pack.ParseSummary(&b.Packs[i].Pack)
 	}
-	if len(entries) > 0 {
-		return nil, fmt.Errorf("block %d: %d entries are in no run", b.Height, len(entries))
+	if err != nil {
+		return nil, fmt.Errorf("block %d: %w", b.Height, err)
 	}
 	return opened, nil
 }
 
-func checkRun(w Writer, first uint64, entries [][]byte) error {
-	e := ledger.Entry{Origin: w.Origin, Writer: w.ID}
-	for i, encoded := range entries {
-		if err := e.Decode(encoded); err != nil {
-			return err
-		}
-		if (Writer{e.Origin, e.Writer}) != w || e.Sequence != first+uint64(i) {
-			return fmt.Errorf("entry %d of %v is not what its run says", first+uint64(i), w)
-		}
-		if err := e.Check(); err != nil {
-			return err
+// Seal encodes the control records of a block that is being made, and puts their hash and the root in its header.
+func (b *Block) Seal() {
+	b.Records = ledger.Marshal(&b.Controls)
+	b.Root, b.Control = ledger.NewPackTree(b.Packs).Root().Hash, sha256.Sum256(b.Records)
+}
+
+// Bytes returns the size of the entries that the block lists, whether it carries them or not.
+func (b *Block) Bytes() (n int) {
+	for i := range b.Packs {
+		n += int(b.Packs[i].Bytes)
+	}
+	return n
+}
+
+// A Run is consecutive sequence numbers of one writer that a block uses up. Each
+// of its entries has a position, or was skipped because its condition failed.
+type Run struct {
+	Writer       Writer
+	First, Count uint64
+	Pack         int           // an index into the block's Packs
+	Index        uint64        // of the run's first entry in that pack
+	Previous     ledger.Height // of the writer's run before this one, or 0
+}
+
+// Runs yields the block's runs in order.
+func (b *Block) Runs() iter.Seq[Run] {
+	return func(yield func(Run) bool) {
+		previous := b.Previous
+		for i, summary := range b.Summaries {
+			skips, end := b.Packs[i].Skips, uint64(0)
+			for _, r := range summary.Runs {
+				index := end
+				end += r.Count
+				for len(skips) > 0 && skips[0].Index+skips[0].Count <= index {
+					skips = skips[1:]
+				}
+				unused := uint64(0) // only the beginning of a run can be skipped without being used up
+				if len(skips) > 0 && skips[0].Index <= index && !skips[0].Reason.Final() {
+					unused = skips[0].Index + skips[0].Count - index
+				}
+				if unused >= r.Count || len(previous) == 0 {
+					continue
+				}
+				w := Writer{b.Packs[i].Signer.Hospital, summary.Systems[r.System], r.Writer}
+				if !yield(Run{w, r.First + unused, r.Count - unused, i, index + unused, b.Height - previous[0]}) {
+					return
+				}
+				previous = previous[1:]
+			}
 		}
 	}
-	return nil
+}
+
+// RunsOf returns one writer's runs in the block, in order.
+func (b *Block) RunsOf(w Writer) (runs []Run) {
+	for run := range b.Runs() {
+		if run.Writer == w {
+			runs = append(runs, run)
+		}
+	}
+	return runs
 }
 
 // Code codes the ledger block, and opens it when decoding.
@@ -100,14 +140,9 @@ func (b *Block) Code(c *ledger.Codec) {
 
 func (r *Controls) Code(c *ledger.Codec) {
 	ledger.Optional(c, &r.Checkpoint)
-	ledger.Each(c, &r.Runs, func(run *Run) {
-		run.Writer.Code(c)
-		ledger.Uint64(c, &run.First)
-		ledger.Uint64(c, &run.Count)
-		ledger.Uint64(c, &run.Previous)
-	})
 	ledger.List(c, &r.Barriers)
 	ledger.List(c, &r.Changes)
+	ledger.Each(c, &r.Previous, func(back *ledger.Height) { ledger.Varint(c, back) })
 }
 
 func (b *Barrier) Code(c *ledger.Codec) {

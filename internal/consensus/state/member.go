@@ -74,21 +74,6 @@ func (m *Member) IsLeaver() bool { return m.Standing == Leaving || m.Standing ==
 // Seated reports whether the member has a role, or has yet to be released from one.
 func (m *Member) Seated() bool { return m.HasRole() || m.IsLeaver() }
 
-// SpeaksFor reports whether the member's word is taken that an entry is from the hospital. It may be nil.
-func (m *Member) SpeaksFor(hospital string) bool {
-	return m != nil && (m.Seated() || m.Standing == Serving && m.Enrolment.Hospital == hospital)
-}
-
-// MaySend reports whether the member speaks for every origin in the batch.
-func (m *Member) MaySend(batch *Batch) bool {
-	for i := range batch.Appends {
-		if !m.SpeaksFor(batch.Appends[i].Writer.Origin) {
-			return false
-		}
-	}
-	return true
-}
-
 func (nodeInfo *NodeInfo) Code(c *ledger.Codec) {
 	nodeInfo.Enrolment.Code(c)
 	c.String(&nodeInfo.PeerAddress)

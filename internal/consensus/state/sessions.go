@@ -3,16 +3,14 @@ package state
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
-// MaxSessions bounds one origin's dated writers, and separately its undated
+// MaxSessions bounds one system's dated writers, and separately its undated
 // ones. Past it, the least recently used eighth expire.
 const MaxSessions = 1 << 14
 
@@ -21,31 +19,13 @@ const MaxSessions = 1 << 14
 var ErrExpired = errors.New("the writer's session has expired")
 
 // A Writer is the source of one ordered sequence of entries.
-//
-// An id may end in "@POSITION": the log's length, or less, when the id was made
-// up. That date lets a bounded table tell an expired writer from a new one,
-// because it need only remember the latest date that it has forgotten.
-type Writer struct{ Origin, ID string }
-
-func (w Writer) String() string { return w.Origin + "/" + w.ID }
-
-// Date returns the position in the writer's id, or 0 if it has none.
-func (w Writer) Date() (_ ledger.Position, dated bool) {
-	at := strings.LastIndexByte(w.ID, '@')
-	if at < 0 {
-		return 0, false
-	}
-	date, err := strconv.ParseUint(w.ID[at+1:], 10, 64)
-	if err != nil {
-		return 0, false
-	}
-	return ledger.Position(date), true
+type Writer struct {
+	Origin, System string
+	ID             pack.WriterID
 }
 
-func (w *Writer) Code(c *ledger.Codec) {
-	c.String(&w.Origin)
-	c.String(&w.ID)
-}
+// WriterOf returns the entry's writer.
+func WriterOf(e *ledger.Entry) Writer { return Writer{e.Origin, e.System, pack.HashWriter(e.Writer)} }
 
 // A Session is how far a writer has got.
 type Session struct {
@@ -60,65 +40,41 @@ type Sessions struct {
 }
 
 type cohortID struct {
-	origin string
-	dated  bool
+	origin, system string
+	dated          bool
 }
 
-// A cohort is one origin's dated writers, or its undated ones. Writers expire within their
-// cohort, so that no origin can expire another's.
+// A cohort is one system's dated writers, or its undated ones. Writers expire within their
+// cohort, so that no system can expire another's.
 type cohort struct {
 	cohortID
-	horizon ledger.Position // an unknown writer dated below this may have expired
+	horizon uint64 // an unknown writer dated below this may have expired
 	rows    []row
-	index   map[string]int
+	index   map[pack.WriterID]int
 }
 
 type row struct {
-	id string
+	id pack.WriterID
 	Session
 }
 
+func (w *Writer) cohort() cohortID { return cohortID{w.Origin, w.System, w.ID.Date > 0} }
+
 // Lookup returns the writer's session, which for a new writer starts at 1.
 func (s *Sessions) Lookup(w Writer) (Session, error) {
-	date, dated := w.Date()
-	if i, ok := s.index[cohortID{w.Origin, dated}]; ok {
+	if i, ok := s.index[w.cohort()]; ok {
 		co := s.cohorts[i]
 		if j, ok := co.index[w.ID]; ok {
 			return co.rows[j].Session, nil
 		}
-		if date < co.horizon {
+		if w.ID.Date < co.horizon {
 			return Session{}, ErrExpired
 		}
 	}
 	return Session{Next: 1}, nil
 }
 
-// Apply moves the table past b's runs.
-func (s *Sessions) Apply(b *Block) error {
-	for _, run := range b.Runs {
-		if err := s.Admit(run, &b.Header); err != nil {
-			return fmt.Errorf("block %d: %v: %w", b.Height, run.Writer, err)
-		}
-	}
-	return nil
-}
-
-// Admit records one run of the block with the given height and first position,
-// or changes nothing and says why not.
-func (s *Sessions) Admit(run Run, in *ledger.Header) error {
-	session, err := s.Lookup(run.Writer)
-	date, dated := run.Writer.Date()
-	switch {
-	case err != nil:
-		return err
-	case run.First != session.Next || run.Previous != session.Last:
-		return fmt.Errorf("sequence number %d is not next", run.First)
-	case date > in.First:
-		return errors.New("the writer is dated beyond the end of the log")
-	}
-	s.cohort(cohortID{run.Writer.Origin, dated}).put(row{run.Writer.ID, Session{run.First + run.Count, in.Height}})
-	return nil
-}
+func (s *Sessions) put(w Writer, session Session) { s.cohort(w.cohort()).put(row{w.ID, session}) }
 
 func (s *Sessions) cohort(id cohortID) *cohort {
 	if i, ok := s.index[id]; ok {
@@ -127,7 +83,7 @@ func (s *Sessions) cohort(id cohortID) *cohort {
 	if s.index == nil {
 		s.index = map[cohortID]int{}
 	}
-	co := &cohort{cohortID: id, index: map[string]int{}}
+	co := &cohort{cohortID: id, index: map[pack.WriterID]int{}}
 	s.index[id], s.cohorts = len(s.cohorts), append(s.cohorts, co)
 	return co
 }
@@ -146,15 +102,14 @@ func (co *cohort) put(r row) {
 func (co *cohort) expire(n int) {
 	slices.SortStableFunc(co.rows, func(a, b row) int { return cmp.Compare(a.Last, b.Last) })
 	for _, r := range co.rows[:n] {
-		date, _ := Writer{ID: r.id}.Date()
-		co.horizon = max(co.horizon, date+1)
+		co.horizon = max(co.horizon, r.id.Date+1)
 	}
 	co.rows = slices.Delete(co.rows, 0, n)
 	co.reindex()
 }
 
 func (co *cohort) reindex() {
-	co.index = make(map[string]int, len(co.rows))
+	co.index = make(map[pack.WriterID]int, len(co.rows))
 	for i, r := range co.rows {
 		co.index[r.id] = i
 	}
@@ -183,11 +138,12 @@ func (s *Sessions) Code(c *ledger.Codec) {
 
 func (co *cohort) Code(c *ledger.Codec) {
 	c.String(&co.origin)
+	c.String(&co.system)
 	c.Bool(&co.dated)
 	ledger.Uint64(c, &co.horizon)
 	ledger.Each(c, &co.rows, func(r *row) {
-		c.String(&r.id)
-		ledger.Uint64(c, &r.Next)
-		ledger.Uint64(c, &r.Last)
+		r.id.Code(c)
+		ledger.Varint(c, &r.Next)
+		ledger.Varint(c, &r.Last)
 	})
 }

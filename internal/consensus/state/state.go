@@ -1,6 +1,11 @@
-// Package state is the replicated state: what every node computes from the
-// control records of the log, and what a newcomer needs in place of history.
-// It is the session table, which makes appends exactly-once, and the membership.
+// Package state is the replicated state: what every node computes from the outlines of
+// the log's blocks, and what a newcomer needs in place of history. It never reads a payload.
+//
+//	listing.go     which entries of a pack take a position
+//	sessions.go    the session table, which makes appends exactly-once
+//	makers.go      which packs may still be listed
+//	keys.go        the window of keys against which conditions are judged
+//	membership.go  the members and their roles; change.go alters them
 package state
 
 import (
@@ -14,22 +19,37 @@ import (
 // State is a function of the blocks applied so far.
 type State struct {
 	Sessions   *Sessions
+	Makers     *Makers
+	Keys       *Keys
 	Membership *Membership // replaced, never changed, so that it can be shared
 }
 
 // New returns the state at genesis.
 func New(genesis *ledger.Genesis) *State {
-	return &State{Sessions: &Sessions{}, Membership: newMembership(genesis)}
+	return &State{Sessions: &Sessions{}, Makers: &Makers{}, Keys: &Keys{}, Membership: newMembership(genesis)}
 }
 
 // Clone returns a copy that can be applied to separately.
-func (s *State) Clone() *State { return &State{s.Sessions.Clone(), s.Membership} }
+func (s *State) Clone() *State {
+	return &State{Sessions: s.Sessions.Clone(), Makers: s.Makers.clone(), Keys: s.Keys.clone(), Membership: s.Membership}
+}
 
-// Apply moves the state past b. After an error the state must be thrown away.
-func (s *State) Apply(b *Block) error {
-	if err := s.Sessions.Apply(b); err != nil {
-		return err
+// Apply checks b, and moves the state past it. After an error the state must be thrown away.
+func (s *State) Apply(b *Block) error { return s.apply(b, false) }
+
+// Reapply is Apply for a block that has been applied to an equal state, or is certified. It saves judging conditions.
+func (s *State) Reapply(b *Block) error { return s.apply(b, true) }
+
+func (s *State) apply(b *Block, checked bool) error {
+	if err := s.applyPacks(b, checked); err != nil {
+		return fmt.Errorf("block %d: %w", b.Height, err)
 	}
+	return s.Finish(b)
+}
+
+// Finish moves the state past the rest of a block whose packs it has been moved past.
+func (s *State) Finish(b *Block) error {
+	s.Makers.sweep(b.Height)
 	if len(b.Changes) > 0 {
 		membership, err := s.Membership.withAll(b.Changes, b.Round)
 		if err != nil {
@@ -42,6 +62,8 @@ func (s *State) Apply(b *Block) error {
 
 func (s *State) Code(c *ledger.Codec) {
 	ledger.Pointer(c, &s.Sessions)
+	ledger.Pointer(c, &s.Makers)
+	ledger.Pointer(c, &s.Keys)
 	ledger.Pointer(c, &s.Membership)
 }
 
@@ -50,15 +72,33 @@ func (s *State) Code(c *ledger.Codec) {
 type Snapshot struct {
 	Height ledger.Height // the checkpoint's
 	State  []byte
+	Chunks []Chunk
+}
+
+// A Chunk is a part of the state that does not change, so that snapshots share it and its hash.
+type Chunk struct {
+	Data []byte
+	Hash ledger.Hash // not encoded
 }
 
 // Snapshot returns the state as the snapshot for a checkpoint at height.
 func (s *State) Snapshot(height ledger.Height) *Snapshot {
-	return &Snapshot{height, ledger.Marshal(s)}
+	snapshot := &Snapshot{Height: height, State: ledger.Marshal(s)}
+	for _, page := range s.Keys.full {
+		snapshot.Chunks = append(snapshot.Chunks, Chunk{page.records, page.hash})
+	}
+	return snapshot
 }
 
 // Hash is what the checkpoint holds.
-func (s *Snapshot) Hash() ledger.Hash { return sha256.Sum256(s.State) }
+func (s *Snapshot) Hash() ledger.Hash {
+	hash := sha256.Sum256(s.State)
+	hashes := hash[:]
+	for i := range s.Chunks {
+		hashes = append(hashes, s.Chunks[i].Hash[:]...)
+	}
+	return sha256.Sum256(hashes)
+}
 
 // Restore returns the state just before checkpoint, which must name the snapshot.
 func (s *Snapshot) Restore(checkpoint *Block) (*State, error) {
@@ -66,10 +106,21 @@ func (s *Snapshot) Restore(checkpoint *Block) (*State, error) {
 		return nil, errors.New("the snapshot is not the one that its checkpoint names")
 	}
 	state := new(State)
-	return state, ledger.Unmarshal(s.State, state)
+	if err := ledger.Unmarshal(s.State, state); err != nil {
+		return nil, err
+	}
+	return state, state.Keys.restore(s.Chunks)
 }
 
 func (s *Snapshot) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &s.Height)
 	c.Bytes(&s.State)
+	ledger.Each(c, &s.Chunks, func(chunk *Chunk) {
+		if c.Bytes(&chunk.Data); c.Decoding() {
+			if len(s.Chunks) > windowPages {
+				c.Reject("too many chunks")
+			}
+			chunk.Hash = sha256.Sum256(chunk.Data)
+		}
+	})
 }

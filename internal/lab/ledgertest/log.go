@@ -1,15 +1,20 @@
 package ledgertest
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
+// Entry returns an entry of the writer that Append uses.
+func Entry(sequence uint64, payload string) ledger.Entry {
+	return ledger.Entry{Origin: "hospital-n1", System: "pharmacy", Writer: "writer", Sequence: sequence, Payload: []byte(payload)}
+}
+
 // Writer is the writer that Append uses.
-var Writer = state.Writer{Origin: "hospital-n1", ID: "writer"}
+var Writer = state.WriterOf(new(Entry(1, "")))
 
 // startTime dates block 0. Each block is a millisecond after its parent.
 const startTime = 1_800_000_000_000
@@ -19,8 +24,9 @@ type Log struct {
 	*Consortium
 	Lineage  *ledger.Lineage
 	Charters []*ledger.Charter // oldest first
-	Blocks   []*state.Block    // Blocks[i] has height i+1
+	Blocks   []*state.Block    // whole; Blocks[i] has height i+1
 	State    *state.State      // after the last block
+	packs    uint64            // made so far
 }
 
 // New founds a log and opens its first round, led by Nodes[0], with the empty block 1.
@@ -39,7 +45,7 @@ func (c *Consortium) Start() *Log {
 
 // Fork returns a copy that grows separately. Growing both makes liars.
 func (l *Log) Fork() *Log {
-	return &Log{l.Consortium, l.Lineage, slices.Clone(l.Charters), slices.Clone(l.Blocks), l.State.Clone()}
+	return &Log{l.Consortium, l.Lineage, slices.Clone(l.Charters), slices.Clone(l.Blocks), l.State.Clone(), l.packs}
 }
 
 // Head returns the last block's proposal.
@@ -62,15 +68,44 @@ func (l *Log) Append(payloads ...string) *state.Block {
 	must(err)
 	entries := make([]ledger.Entry, len(payloads))
 	for i, p := range payloads {
-		entries[i] = ledger.Entry{Origin: Writer.Origin, Writer: Writer.ID, Sequence: session.Next + uint64(i), Payload: []byte(p)}
+		entries[i] = Entry(session.Next+uint64(i), p)
 	}
 	return l.Add(state.Controls{}, entries...)
 }
 
-// Add adds one block. It works out the runs from the entries.
+// Add adds one block, with a pack for each stretch of entries that have one origin.
 func (l *Log) Add(controls state.Controls, entries ...ledger.Entry) *state.Block {
+	var packs []*ledger.Pack
+	for len(entries) > 0 {
+		n := 1
+		for n < min(len(entries), ledger.MaxPackEntries) && entries[n].Origin == entries[0].Origin {
+			n++
+		}
+		packs, entries = append(packs, l.Pack(entries[:n]...)), entries[n:]
+	}
+	return l.List(controls, packs...)
+}
+
+// Pack signs the entries' pack, for the next block, with the key of a node of their hospital.
+func (l *Log) Pack(entries ...ledger.Entry) *ledger.Pack {
+	origin := entries[0].Origin
+	key := l.key("maker of " + origin)
+	signer := ledger.Enrolment{Role: ledger.RoleNode, Name: "maker", Hospital: origin, Key: ledger.KeyOf(key)}.Sign(l.Root)
+	encoded := make([][]byte, len(entries))
+	for i := range entries {
+		encoded[i] = ledger.Marshal(&entries[i])
+	}
+	l.packs++
+	h := ledger.PackHeader{Signer: signer, Era: l.State.Membership.Generation.Era(), Run: 1, Number: l.packs, Last: l.Head().Height + 100}
+	p, _, err := pack.Make(l.ID, key, h, encoded, nil)
+	must(err)
+	return p
+}
+
+// List adds one block that lists the packs.
+func (l *Log) List(controls state.Controls, packs ...*ledger.Pack) *state.Block {
 	head := l.Head()
-	return l.add(head.Round, head.Charter, controls, entries)
+	return l.add(head.Round, head.Charter, controls, packs)
 }
 
 // Checkpoint adds an empty block that is a checkpoint, and returns its snapshot.
@@ -81,43 +116,23 @@ func (l *Log) Checkpoint() *state.Snapshot {
 	return snapshot
 }
 
-func (l *Log) add(round ledger.Round, charter ledger.Hash, controls state.Controls, entries []ledger.Entry) *state.Block {
+func (l *Log) add(round ledger.Round, charter ledger.Hash, controls state.Controls, packs []*ledger.Pack) *state.Block {
 	parent := l.Head()
-	b := &ledger.Block{}
-	for i := range entries {
-		b.Entries = append(b.Entries, ledger.Marshal(&entries[i]))
-	}
-	controls.Runs = l.runs(entries, parent.Height+1)
-	b.Records = ledger.Marshal(&controls)
-	b.Proposal = l.Propose(ledger.Header{
+	b := &state.Block{Block: &ledger.Block{}, Controls: controls}
+	b.Header = ledger.Header{
 		Round: round, Charter: charter, Height: parent.Height + 1, Parent: parent.Hash(),
-		First: parent.End(), Count: uint64(len(entries)), Time: startTime + uint64(parent.Height) + 1,
-		Root: ledger.Root(ledger.LeafHashes(b.Entries)), Control: sha256.Sum256(b.Records),
-	})
-	opened, err := state.Open(b)
-	must(err)
-	must(l.State.Apply(opened))
-	l.Blocks = append(l.Blocks, opened)
-	return opened
-}
-
-func (l *Log) runs(entries []ledger.Entry, height ledger.Height) []state.Run {
-	var runs []state.Run
-	seen := map[state.Writer]bool{}
-	for _, e := range entries {
-		w := state.Writer{Origin: e.Origin, ID: e.Writer}
-		if n := len(runs); n > 0 && runs[n-1].Writer == w {
-			runs[n-1].Count++
-			continue
-		}
-		session, err := l.State.Sessions.Lookup(w)
-		must(err)
-		if seen[w] {
-			session.Last = height
-		}
-		seen[w], runs = true, append(runs, state.Run{Writer: w, First: e.Sequence, Count: 1, Previous: session.Last})
+		First: parent.End(), Time: startTime + uint64(parent.Height) + 1,
 	}
-	return runs
+	for _, p := range packs {
+		summary, err := pack.ParseSummary(p)
+		must(err)
+		must(l.State.List(b, p, summary))
+	}
+	b.Seal()
+	b.Proposal = l.Propose(b.Header)
+	must(l.State.Finish(b))
+	l.Blocks = append(l.Blocks, b)
+	return b
 }
 
 // Certificate returns the votes of the first majority for the block at height.
@@ -146,12 +161,22 @@ func (l *Log) Commit(from, through ledger.Height) *ledger.Commit {
 // certificate is that of the last block.
 func (l *Log) Receipt(position ledger.Position) *ledger.Receipt {
 	b := l.Blocks[slices.IndexFunc(l.Blocks, func(b *state.Block) bool { return position < b.End() })]
-	index := int(position - b.First)
+	listing, index := b.Find(position)
+	r := l.Listed(b.Height, listing, index)
+	r.Position = position
+	return r
+}
+
+// Listed is Receipt, without a position, for any entry of one of a block's packs.
+func (l *Log) Listed(height ledger.Height, listing int, index uint64) *ledger.Receipt {
+	b := l.Block(height)
+	entries, tree, err := pack.Open(&b.Packs[listing].Pack)
+	must(err)
 	r := &ledger.Receipt{
-		Position: position, Path: ledger.NewTree(b.Leaves).Path(index),
+		Index: index, Path: tree.Path(int(index)), Pack: ledger.NewPackTree(b.Packs).Place(listing),
 		Commit: *l.Commit(b.Height, l.Head().Height), Lineage: slices.Clone(l.Charters),
 	}
-	must(ledger.Unmarshal(b.Entries[index], &r.Entry))
+	must(ledger.Unmarshal(entries[index], &r.Entry))
 	return r
 }
 

@@ -1,0 +1,169 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+// Which entries of a pack take a position is a function of the pack's summary and the
+// state. The leader works it out with List, and every voter works it out again in Apply.
+
+var (
+	// ErrVoid reports a pack that no later block may list. An earlier one may have.
+	ErrVoid = errors.New("the pack is void")
+	// ErrAhead reports a pack whose last height or era is too far ahead to be listed yet.
+	ErrAhead = errors.New("the pack is too far ahead of the log")
+)
+
+// CanList says why the next block, of the given height, may not list the pack.
+func (s *State) CanList(h *ledger.PackHeader, height ledger.Height) error {
+	switch era := s.Membership.Generation.Era(); {
+	case h.Era > era, h.Last > height+ledger.PackWindow:
+		return ErrAhead
+	case h.Era < era, h.Last < height, !s.Makers.admits(h):
+		return ErrVoid
+	case s.Membership.IsRevoked(h.Signer.Key), s.Membership.Released(h.Signer.Key):
+		return fmt.Errorf("%w: the key of %s is revoked or released", ErrVoid, h.Signer.Name)
+	}
+	return nil
+}
+
+// List adds a pack to a block that is being made, and moves the state past the pack. The block's
+// Height and First must be set, and its Count is kept up to date. After an error nothing has changed.
+func (s *State) List(b *Block, p *ledger.Pack, summary *pack.Summary) error {
+	if err := s.CanList(&p.PackHeader, b.Height); err != nil {
+		return err
+	}
+	l := lister{State: s, height: b.Height, first: b.First, next: b.End(), previous: b.Previous}
+	l.judge = l.judgeCondition
+	b.Packs = append(b.Packs, ledger.Listing{Pack: *p, Skips: l.list(&p.PackHeader, summary)})
+	b.Summaries, b.Previous, b.Count = append(b.Summaries, summary), l.previous, uint64(l.next-b.First)
+	return nil
+}
+
+// applyPacks moves the state past the block's packs. It requires the skips that List would
+// have made, except that a block that was checked before is believed about its conditions.
+func (s *State) applyPacks(b *Block, checked bool) error {
+	l := lister{State: s, height: b.Height, first: b.First, next: b.First, previous: make([]ledger.Height, 0, len(b.Previous))}
+	for i := range b.Packs {
+		listing := &b.Packs[i]
+		if err := s.CanList(&listing.PackHeader, b.Height); err != nil {
+			return fmt.Errorf("pack %d of %s: %w", listing.Number, listing.Signer.Name, err)
+		}
+		if l.judge = l.judgeCondition; checked {
+			l.judge = judgeAsListed(listing.Skips)
+		}
+		if !slices.Equal(l.list(&listing.PackHeader, b.Summaries[i]), listing.Skips) {
+			return fmt.Errorf("pack %d of %s has the wrong entries skipped", listing.Number, listing.Signer.Name)
+		}
+	}
+	if !slices.Equal(l.previous, b.Previous) {
+		return errors.New("its runs do not point to the runs before them")
+	}
+	return nil
+}
+
+// A lister takes the packs of one block through the state.
+type lister struct {
+	*State
+	height      ledger.Height
+	first, next ledger.Position // the block's first position, and the next that is free
+	previous    []ledger.Height
+	skips       ledger.Skips // of the present pack
+
+	// judge returns why an entry's condition fails, or 0.
+	judge func(index uint64, k *pack.Key) (reason ledger.Reason, detail uint64)
+}
+
+func (l *lister) list(h *ledger.PackHeader, summary *pack.Summary) ledger.Skips {
+	l.Makers.note(h)
+	l.skips = nil
+	var end uint64
+	for _, run := range summary.Runs {
+		index := end
+		end += run.Count
+		index += l.admit(Writer{h.Signer.Hospital, summary.Systems[run.System], run.Writer}, run, index)
+		for ; index < end; index++ {
+			l.place(index, &summary.Keys[index])
+		}
+	}
+	return l.skips
+}
+
+// admit uses up those of the run's sequence numbers that are next for its writer. It
+// skips the entries before those, and returns how many they are.
+func (l *lister) admit(w Writer, run pack.Run, index uint64) (skipped uint64) {
+	session, err := l.Sessions.Lookup(w)
+	switch {
+	case err != nil:
+		return l.skip(index, run.Count, ledger.Expired, 0)
+	case w.ID.Date > uint64(l.first)+1:
+		return l.skip(index, run.Count, ledger.Postdated, 0)
+	case run.First > session.Next:
+		return l.skip(index, run.Count, ledger.OutOfTurn, session.Next)
+	case run.First < session.Next:
+		skipped = l.skip(index, min(session.Next-run.First, run.Count), ledger.Resent, uint64(session.Last))
+	}
+	if skipped < run.Count {
+		l.Sessions.put(w, Session{run.First + run.Count, l.height})
+		l.previous = append(l.previous, l.height-session.Last)
+	}
+	return skipped
+}
+
+// place gives an entry the next position, unless its condition fails.
+func (l *lister) place(index uint64, k *pack.Key) {
+	if k.Kind >= pack.Conditional {
+		if reason, detail := l.judge(index, k); reason != 0 {
+			l.skip(index, 1, reason, detail)
+			return
+		}
+	}
+	if k.Kind != pack.NoKey {
+		l.Keys.add(k.Hash, l.next)
+	}
+	l.next++
+}
+
+func (l *lister) judgeCondition(_ uint64, k *pack.Key) (ledger.Reason, uint64) {
+	switch {
+	case k.Mark.Era != l.Membership.Generation.Era(), k.Mark.Position > l.next:
+		return ledger.BadMark, 0
+	case k.Kind == pack.Lost:
+		return ledger.Conflict, uint64(k.Mark.Position)
+	}
+	if winner, found := l.Keys.find(k.Hash, k.Mark.Position); found {
+		return ledger.Conflict, uint64(winner)
+	}
+	if k.Mark.Position < l.Keys.start {
+		return ledger.TooOld, uint64(l.Keys.start)
+	}
+	return 0, 0
+}
+
+// judgeAsListed reads the verdicts off a listing's skips. It must be asked in the order of the entries.
+func judgeAsListed(skips ledger.Skips) func(uint64, *pack.Key) (ledger.Reason, uint64) {
+	return func(index uint64, _ *pack.Key) (ledger.Reason, uint64) {
+		for len(skips) > 0 && skips[0].Index+skips[0].Count <= index {
+			skips = skips[1:]
+		}
+		if len(skips) > 0 && skips[0].Index <= index {
+			return skips[0].Reason, skips[0].Detail
+		}
+		return 0, 0
+	}
+}
+
+// skip records a skip, as part of the last one if it can be, and returns count.
+func (l *lister) skip(index, count uint64, reason ledger.Reason, detail uint64) uint64 {
+	if n := len(l.skips) - 1; n >= 0 && l.skips[n].Index+l.skips[n].Count == index && l.skips[n].Reason == reason && l.skips[n].Detail == detail {
+		l.skips[n].Count += count
+	} else {
+		l.skips = append(l.skips, ledger.Skip{Index: index, Count: count, Reason: reason, Detail: detail})
+	}
+	return count
+}
