@@ -26,6 +26,7 @@ import (
 	"example.com/kestrel/internal/frontend/gateway"
 	"example.com/kestrel/internal/frontend/server"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/history"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
@@ -93,10 +94,10 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 		loop: newLoop(), started: make(chan struct{}), done: ctx.Done(),
 	}
 
-	var disk *paxos.Disk
+	var durable *paxos.Disk
 	var err error
-	n.store, disk, err = store.Open(c.DataDir, store.Options{
-		FS: m.FS, Log: n.lineage.ID(), Logger: log, SegmentBytes: store.SegmentBytesFor(c.RetainBytes),
+	n.store, durable, err = store.Open(c.DataDir, store.Options{
+		FS: m.FS, Log: n.lineage.ID(), Logger: log, SegmentBytes: disk.SegmentBytesFor(c.RetainBytes),
 	})
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", errDisk, err)
@@ -119,7 +120,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	defer n.network.Close()
 	defer cancel() // first, so that receive returns
 
-	if err := n.begin(disk); err != nil {
+	if err := n.begin(durable); err != nil {
 		return err
 	}
 	tasks.Go(func() error { defer cancel(); return n.run(ctx, stop) })
@@ -159,7 +160,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 }
 
 // begin starts the core from the disk, and waits until the disk knows the new seat.
-func (n *node) begin(disk *paxos.Disk) (err error) {
+func (n *node) begin(durable *paxos.Disk) (err error) {
 	c := n.config
 	nodeInfo := state.NodeInfo{
 		Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise,
@@ -168,7 +169,7 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 	n.core = paxos.New(paxos.Config{
 		Lineage: n.lineage, Key: c.Credentials.PrivateKey, NodeInfo: nodeInfo, Incarnation: n.seat.Incarnation,
 		CheckpointBytes: int(c.RetainBytes / 4), ReplaceAfter: c.ReplaceAfter,
-	}, disk, n.machine.Now())
+	}, durable, n.machine.Now())
 	n.relay = n.newRelay(nodeInfo)
 	n.publish()
 
@@ -193,7 +194,7 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	case <-synced:
 	}
-	n.log.Info("started", "node", c.Name, "seat", n.seat, "height", n.Status().Committed.Height, "knows_old_seats", disk.HardState != nil)
+	n.log.Info("started", "node", c.Name, "seat", n.seat, "height", n.Status().Committed.Height, "knows_old_seats", durable.HardState != nil)
 	close(n.started)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
@@ -35,7 +36,7 @@ func emptyNode(t *testing.T, l *ledgertest.Log) *node {
 	n, dir := &node{t: t}, t.TempDir()
 	copy(n.key[:], dir[len(dir)-8:])
 	logger, lineage := slog.New(slog.DiscardHandler), ledger.NewLineage(l.Genesis)
-	s, _, err := store.Open(dir, store.Options{Log: l.ID, Logger: logger, SegmentBytes: store.SegmentBytesFor(1)})
+	s, _, err := store.Open(dir, store.Options{Log: l.ID, Logger: logger, SegmentBytes: disk.SegmentBytesFor(1)})
 	n.must(err)
 	t.Cleanup(func() { n.must(s.Close()) })
 	n.status = paxos.Status{Committed: lineage.Start().Header, Membership: state.New(l.Genesis).Membership}

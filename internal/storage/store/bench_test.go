@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -71,7 +72,7 @@ func benchmarkWrite(b *testing.B, fs vfs.FS, reuse bool) {
 	const stores, entries, warmUpBlocks = 7, 240, 4 * feedCheckpointBlocks
 	var feeds []*feed
 	for range stores {
-		feeds = append(feeds, newFeed(b, b.TempDir(), Options{FS: fs, SegmentBytes: maxSegmentBytes}, entries))
+		feeds = append(feeds, newFeed(b, b.TempDir(), Options{FS: fs, SegmentBytes: disk.SegmentBytesFor(0)}, entries))
 	}
 	run := func(blocks int) []time.Duration {
 		waits := make([]time.Duration, stores*blocks)
@@ -82,7 +83,7 @@ func benchmarkWrite(b *testing.B, fs vfs.FS, reuse bool) {
 					began := time.Now()
 					f.next()
 					if waits[i*blocks+n] = time.Since(began); reuse && n%64 == 0 {
-						wg.Go(func() { _ = f.Drop(f.RetainFrom(maxSegmentBytes, time.Time{})) })
+						wg.Go(func() { _ = f.Drop(f.RetainFrom(int64(disk.SegmentBytesFor(0)), time.Time{})) })
 					}
 				}
 			})

@@ -27,7 +27,7 @@ func TestCompressedBlocksAreSmallOnTheDiskAndReadByTheirFullSize(t *testing.T) {
 		if span := must(r.Read(2, 5*entryBytes/2)); len(span.Blocks) != 2 {
 			t.Errorf("a read gave %d blocks, of %d bytes", len(span.Blocks), ledger.Size(span))
 		}
-		if chain := must(r.ReadChain(Range{1, height}, log.Block(height).Hash(), entryBytes)); len(chain.Blocks) != 1 {
+		if chain := must(r.ReadChain(Range{Low: 1, High: height}, log.Block(height).Hash(), entryBytes)); len(chain.Blocks) != 1 {
 			t.Errorf("a chain has %d blocks, of %d bytes", len(chain.Blocks), ledger.Size(chain))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -11,7 +12,7 @@ import (
 // It is saved now and then, so that a start replays only what came after.
 type catalog struct {
 	HardState []byte
-	Cursors   [journals]cursor
+	Cursors   [disk.Journals]cursor
 	Segments  []segment
 	Undecided []undecided        // in the order written
 	Top       ledger.Certificate // of the highest committed block
@@ -21,15 +22,15 @@ type catalog struct {
 
 // A cursor is the end of a journal.
 type cursor struct {
-	Segment segmentID
+	Segment disk.SegmentID
 	Offset  uint64
-	Tally   tally
+	Tally   disk.Tally
 	Last    ledger.Certificate // the last one written, which may turn out to end its round
 }
 
 // A segment is what retention needs to know of one file of a journal.
 type segment struct {
-	ID      segmentID
+	ID      disk.SegmentID
 	Bytes   uint64
 	Heights Range  // spans every block and commit in it
 	Written uint64 // when it was last written, by this node's clock, in Unix seconds
@@ -48,9 +49,9 @@ func (p *place) certified() bool { return p.Commit.Length > 0 }
 
 // An event is a durable record, without a block's body.
 type event struct {
-	kind    kind
+	kind    disk.Kind
 	at      location
-	after   tally
+	after   disk.Tally
 	written uint64
 
 	hardState []byte
@@ -121,7 +122,7 @@ func (c *contents) apply(e *event) {
 }
 
 func heightsOf(proposals []ledger.Proposal) Range {
-	return Range{proposals[0].Height, proposals[len(proposals)-1].Height}
+	return Range{Low: proposals[0].Height, High: proposals[len(proposals)-1].Height}
 }
 
 // decide gives the committed blocks their places, and forgets their rivals.
@@ -150,13 +151,13 @@ func (c *contents) decide(commit *ledger.Commit, at location) {
 		c.unfiled.proposals[p.Height], parent = &p, p.Parent
 		c.hold(p.Height, &place{Block: u.At})
 	}
-	c.Proven = c.Proven.with(decided)
+	c.Proven = c.Proven.With(decided)
 	c.Undecided = slices.DeleteFunc(c.Undecided, func(u undecided) bool { return decided.Has(u.Proposal.Height) })
 }
 
 func (c *contents) hold(h ledger.Height, p *place) {
 	c.unfiled.places[h] = p
-	c.Held = c.Held.with(Range{h, h})
+	c.Held = c.Held.With(Range{Low: h, High: h})
 }
 
 // evidenceInterval is how many heights apart certificates are kept as evidence.
@@ -199,7 +200,7 @@ func (c *catalog) findNamed(height ledger.Height, hash ledger.Hash) *undecided {
 }
 
 // segment returns the entry for id, which it adds if need be.
-func (c *catalog) segment(id segmentID) *segment {
+func (c *catalog) segment(id disk.SegmentID) *segment {
 	for i := len(c.Segments) - 1; i >= 0; i-- {
 		if c.Segments[i].ID == id {
 			return &c.Segments[i]

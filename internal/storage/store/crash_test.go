@@ -54,8 +54,8 @@ type view struct {
 	committed ledger.Height // the highest that can be replayed
 }
 
-func viewOf(disk *paxos.Disk) view {
-	return view{string(disk.HardState), len(disk.Charters), tipOf(disk), committedHeights(disk).High}
+func viewOf(durable *paxos.Disk) view {
+	return view{string(durable.HardState), len(durable.Charters), tipOf(durable), committedHeights(durable).High}
 }
 
 // views returns the view after each prefix of the writes, beginning with the empty one.
@@ -122,7 +122,7 @@ func TestCrashAtEveryWriteKeepsAPrefix(t *testing.T) {
 			r = r.reopen()
 		case 8:
 			check(t, r.Fill(chainOf(story.log, 15, story.skip-1)))
-			r.wantHeld(Range{1, 22})
+			r.wantHeld(Range{Low: 1, High: 22})
 			claim(Ranges{{story.skip, 22}})
 			r.settle()
 			check(t, r.Drop(story.skip))
@@ -133,15 +133,15 @@ func TestCrashAtEveryWriteKeepsAPrefix(t *testing.T) {
 	views := story.views()
 	for i, c := range crashes {
 		after := openRig(t, story.log, c.fs)
-		if got := viewOf(after.disk); !slices.Contains(views[c.synced:], got) {
+		if got := viewOf(after.durable); !slices.Contains(views[c.synced:], got) {
 			t.Fatalf("crash %d, after %d synced writes: found %+v, which is no later prefix", i, c.synced, got)
 		}
 		check(t, after.Check())
 		for _, held := range c.held {
 			after.wantReadable(held.Low, held.High)
 		}
-		if again := after.reopen(); viewOf(again.disk) != viewOf(after.disk) {
-			t.Fatalf("crash %d: a second start found %+v, the first %+v", i, viewOf(again.disk), viewOf(after.disk))
+		if again := after.reopen(); viewOf(again.durable) != viewOf(after.durable) {
+			t.Fatalf("crash %d: a second start found %+v, the first %+v", i, viewOf(again.durable), viewOf(after.durable))
 		} else {
 			check(t, again.Close())
 		}
@@ -170,12 +170,12 @@ func checkDamaged(t *testing.T, story *story, fs *vfs.Mem, what string) view {
 	t.Helper()
 	r := openRig(t, story.log, fs)
 	defer r.Close()
-	for _, span := range r.disk.Committed {
+	for _, span := range r.durable.Committed {
 		if err := checkSpan(story.log, &span, span.Blocks[0].Height); err != nil {
 			t.Fatalf("%s: %v", what, err)
 		}
 	}
-	for _, b := range r.disk.Pending {
+	for _, b := range r.durable.Pending {
 		if story.log.Lineage.CheckProposal(&b.Proposal) != nil || b.CheckBody() != nil {
 			t.Fatalf("%s: pending block %d is damaged", what, b.Height)
 		}
@@ -185,7 +185,7 @@ func checkDamaged(t *testing.T, story *story, fs *vfs.Mem, what string) view {
 	for h := ledger.Height(1); h <= inventory.Top.Height; h++ {
 		want := story.log.Block(h)
 		if inventory.Held.Has(h) {
-			if chain, err := r.ReadChain(Range{h, h}, want.Hash(), 1); err != nil || !sameBlock(chain.Blocks[0], want.Block) {
+			if chain, err := r.ReadChain(Range{Low: h, High: h}, want.Hash(), 1); err != nil || !sameBlock(chain.Blocks[0], want.Block) {
 				t.Fatalf("%s: claims block %d and cannot give it: %v", what, h, err)
 			}
 		}
@@ -195,7 +195,7 @@ func checkDamaged(t *testing.T, story *story, fs *vfs.Mem, what string) view {
 			}
 		}
 	}
-	return viewOf(r.disk)
+	return viewOf(r.durable)
 }
 
 func TestFlippedBitNeverMisleads(t *testing.T) {

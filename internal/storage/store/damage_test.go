@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -39,18 +40,18 @@ func TestWhatRotSilences(t *testing.T) {
 			r.sync(blocks(log, 8, 8)...)
 			fs := r.fs.Crash(keepNone)
 			r.filing.Unlock()
-			rot(t, fs, segmentsDir, c.damaged)
+			rot(t, fs, disk.SegmentsDir, c.damaged)
 
 			r = openRig(t, log, fs)
 			for range 2 { // the verdict must stand at the next start
-				if got := viewOf(r.disk); got.hardState != c.wantHardState || got.tip.Height != c.wantTip {
+				if got := viewOf(r.durable); got.hardState != c.wantHardState || got.tip.Height != c.wantTip {
 					t.Fatalf("hard state %q and tip %d, want %q and %d", got.hardState, got.tip.Height, c.wantHardState, c.wantTip)
 				}
 				r = r.reopen()
 			}
 			r.sync(hardState("new seat"))
-			if r = r.reopen(); string(r.disk.HardState) != "new seat" {
-				t.Fatalf("a hard state written after the damage came back as %q", r.disk.HardState)
+			if r = r.reopen(); string(r.durable.HardState) != "new seat" {
+				t.Fatalf("a hard state written after the damage came back as %q", r.durable.HardState)
 			}
 		})
 	}
@@ -88,12 +89,12 @@ func TestUnreadableSectorIsRotAndNotTheEnd(t *testing.T) {
 	r.sync(hardState("old"))
 	r.sync(hardState("new"))
 	r.commit(1, 1)
-	fs := badSectorFS{r.fs.Crash(keepNone), firstOffset + vfs.Alignment}
+	fs := badSectorFS{r.fs.Crash(keepNone), disk.FirstOffset + vfs.Alignment}
 	r.filing.Unlock()
-	s, disk, err := Open(testDir, Options{Log: r.log.ID, FS: fs})
+	s, durable, err := Open(testDir, Options{Log: r.log.ID, FS: fs})
 	check(t, err)
-	if check(t, s.Close()); string(disk.HardState) != "new" {
-		t.Fatalf("found %+v", viewOf(disk))
+	if check(t, s.Close()); string(durable.HardState) != "new" {
+		t.Fatalf("found %+v", viewOf(durable))
 	}
 }
 
@@ -102,7 +103,7 @@ func TestRottenTipSilencesEvenIfCertified(t *testing.T) {
 	r.sync(append(committed(r.log, 1, 4), hardState("seat"))...)
 	check(t, r.Close())
 	rotBlock(t, r.fs, 4)
-	if r = r.reopen(); r.disk.HardState != nil {
+	if r = r.reopen(); r.durable.HardState != nil {
 		t.Fatal("the node would promise a tip below its vote")
 	}
 }
@@ -115,22 +116,22 @@ func TestRotBecomesAHoleThatFillMends(t *testing.T) {
 	r.sync(paxos.Write{Snapshot: snapshot})
 	r = r.reopen()
 	rotBlock(t, r.fs, 4)
-	rot(t, r.fs, segmentsDir, log.Certificate(6).Votes[0].Signature[:])
+	rot(t, r.fs, disk.SegmentsDir, log.Certificate(6).Votes[0].Signature[:])
 	rot(t, r.fs, evidenceDir, log.Block(8).Signature[:])
 
 	if _, err := r.Read(4, 1<<20); !errors.Is(err, ErrMissing) {
 		t.Fatalf("reading a rotten block: %v", err)
 	}
 	r.scrubAll()
-	r.wantHeld(Range{1, 3}, Range{5, 5}, Range{7, 11})
-	r.wantProven(Range{1, 7}, Range{9, 11})
+	r.wantHeld(Range{Low: 1, High: 3}, Range{Low: 5, High: 5}, Range{Low: 7, High: 11})
+	r.wantProven(Range{Low: 1, High: 7}, Range{Low: 9, High: 11})
 
 	check(t, r.Fill(&Chain{Blocks: log.Span(4, 4).Blocks}))
 	check(t, r.Fill(chainOf(log, 6, 6)))
 	check(t, r.FillEvidence(&Evidence{Proposals: log.Commit(8, 8).Proposals}))
 	r = r.reopen()
 	r.scrubAll()
-	r.wantProven(Range{1, 11})
+	r.wantProven(Range{Low: 1, High: 11})
 	r.wantReadable(1, 11)
 }
 
@@ -141,16 +142,16 @@ func TestLostSnapshotLeavesTheTipPending(t *testing.T) {
 	r := openRig(t, log, vfs.NewMem())
 	r.sync(slices.Concat(committed(log, 1, 2), installSnapshot(log, snapshot), committed(log, 7, 8), []paxos.Write{hardState("seat")})...)
 	check(t, r.Close())
-	flipBit(t, r.fs, snapshotFile, labelBytes+headBytes)
+	flipBit(t, r.fs, snapshotFile, disk.LabelBytes+disk.HeadBytes)
 
 	r = r.reopen()
-	if d := r.disk; d.Snapshot != nil || d.HardState == nil || committedHeights(d) != (Range{1, 2}) ||
+	if d := r.durable; d.Snapshot != nil || d.HardState == nil || committedHeights(d) != (Range{Low: 1, High: 2}) ||
 		!slices.Equal(pendingHeights(d), []ledger.Height{6, 7, 8}) {
 		t.Fatalf("found %+v and pending %v", viewOf(d), pendingHeights(d))
 	}
 	r.sync(paxos.Write{Commit: log.Span(6, 8)}, paxos.Write{Snapshot: snapshot})
-	if r = openRig(t, log, r.fs.Crash(keepNone)); committedHeights(r.disk) != (Range{6, 8}) {
-		t.Fatalf("after committing again, it starts with %v", committedHeights(r.disk))
+	if r = openRig(t, log, r.fs.Crash(keepNone)); committedHeights(r.durable) != (Range{Low: 6, High: 8}) {
+		t.Fatalf("after committing again, it starts with %v", committedHeights(r.durable))
 	}
 }
 
@@ -161,36 +162,36 @@ func TestScrubRewritesSmallFiles(t *testing.T) {
 	r.sync(slices.Concat([]paxos.Write{{Charter: log.Charters[0]}}, installSnapshot(log, snapshot))...)
 	r.settle()
 	for _, name := range []string{catalogFile, snapshotFile, chartersFile} {
-		flipBit(t, r.fs, name, labelBytes+headBytes)
+		flipBit(t, r.fs, name, disk.LabelBytes+disk.HeadBytes)
 	}
 	r.scrubAll()
-	if must(readItem[catalog](r.folder, catalogFile)) == nil {
+	if must(disk.ReadItem[catalog](r.folder, catalogFile)) == nil {
 		t.Error("the catalog is still damaged")
 	}
-	if r = r.reopen(); r.disk.Snapshot == nil || len(r.disk.Charters) != 1 {
-		t.Errorf("found snapshot %v and %d charters", r.disk.Snapshot != nil, len(r.disk.Charters))
+	if r = r.reopen(); r.durable.Snapshot == nil || len(r.durable.Charters) != 1 {
+		t.Errorf("found snapshot %v and %d charters", r.durable.Snapshot != nil, len(r.durable.Charters))
 	}
 }
 
 func TestCheckNoticesVanishedFiles(t *testing.T) {
 	r := openRig(t, newLog(5), vfs.NewMem())
 	r.commit(1, 3)
-	first := r.Cursors[liveJournal].Segment
+	first := r.Cursors[disk.LiveJournal].Segment
 	r = r.reopen()
 	r.commit(4, 5)
 	r.settle()
 
-	check(t, r.folder.remove(first.file()))
+	check(t, r.folder.Remove(first.File()))
 	if check(t, r.Check()); r.Inventory().Held.Has(3) || !r.Inventory().Held.Has(4) {
 		t.Fatalf("holds %v without the segment of block 3", r.Inventory().Held)
 	}
-	check(t, r.folder.remove(certificatesFile(0)))
-	check(t, r.folder.remove(r.index.file(0)))
+	check(t, r.folder.Remove(certificatesFile(0)))
+	check(t, r.folder.Remove(r.index.file(0)))
 	check(t, r.Check())
 	r.wantProven()
 	r.wantHeld()
 
-	check(t, r.folder.remove(r.Cursors[liveJournal].Segment.file()))
+	check(t, r.folder.Remove(r.Cursors[disk.LiveJournal].Segment.File()))
 	if r.Check() == nil || <-r.Failed() == nil {
 		t.Fatal("the store goes on writing to a file that has no name")
 	}
@@ -225,8 +226,8 @@ func testFullDiskFailsTheStoreUntilThereIsRoom(t *testing.T) {
 		t.Fatalf("opening a full disk: %v", err)
 	}
 	full.Store(false)
-	if r = r.reopen(); viewOf(r.disk) != (view{"seat", 0, r.log.Block(2).Tip(), 2}) {
-		t.Fatalf("found %+v", viewOf(r.disk))
+	if r = r.reopen(); viewOf(r.durable) != (view{"seat", 0, r.log.Block(2).Tip(), 2}) {
+		t.Fatalf("found %+v", viewOf(r.durable))
 	}
 }
 
@@ -241,7 +242,7 @@ func TestARunOfDamagedProposalsIsFoundAtOnce(t *testing.T) {
 	if _, err := r.Proposal(5); !errors.Is(err, ErrMissing) {
 		t.Fatalf("reading a damaged proposal: %v", err)
 	}
-	r.wantProven(Range{1, 4}, Range{16, 20})
+	r.wantProven(Range{Low: 1, High: 4}, Range{Low: 16, High: 20})
 }
 
 func FuzzOpen(f *testing.F) {

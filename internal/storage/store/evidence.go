@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -50,14 +51,14 @@ func (s *Store) Evidence(heights Range) (*Evidence, error) {
 // Proposal returns the committed proposal at a height.
 func (s *Store) Proposal(h ledger.Height) (*ledger.Proposal, error) {
 	proven := s.Inventory().Proven.Has(h)
-	proposals, err := s.readProposals(Range{h, h})
+	proposals, err := s.readProposals(Range{Low: h, High: h})
 	switch {
 	case err != nil:
 		return nil, err
 	case proposals[0] != nil:
 		return proposals[0], nil
 	case proven: // damage comes in runs, and a repair can begin only from above the whole run
-		_, err = s.readProposals(Range{h, h + MaxEvidenceBlocks})
+		_, err = s.readProposals(Range{Low: h, High: h + MaxEvidenceBlocks})
 	}
 	return nil, cmp.Or(err, ErrMissing)
 }
@@ -69,7 +70,7 @@ func (s *Store) readProposals(heights Range) ([]*ledger.Proposal, error) {
 	var damaged Ranges
 	for i, p := range proposals {
 		if h := heights.Low + ledger.Height(i); p == nil && proven.Has(h) {
-			damaged = damaged.with(Range{h, h})
+			damaged = damaged.With(Range{Low: h, High: h})
 		}
 	}
 	s.lose(&s.Proven, "evidence", damaged...)
@@ -78,11 +79,11 @@ func (s *Store) readProposals(heights Range) ([]*ledger.Proposal, error) {
 
 func (s *Store) readCertificates(heights Range) ([]ledger.Certificate, error) {
 	s.mu.Lock()
-	live, fill := s.Cursors[liveJournal].Last, s.Cursors[fillJournal].Last
+	live, fill := s.Cursors[disk.LiveJournal].Last, s.Cursors[disk.FillJournal].Last
 	all := append(slices.Clone(s.unfiled.certificates), &live, &fill)
 	s.mu.Unlock()
 	for p := pageOf(heights.Low); p <= pageOf(heights.High); p++ {
-		filed, _, err := readItems[ledger.Certificate](s.folder, certificatesFile(p))
+		filed, _, err := disk.ReadItems[ledger.Certificate](s.folder, certificatesFile(p))
 		if err != nil {
 			return nil, err
 		}
@@ -114,7 +115,7 @@ func (s *Store) FillEvidence(e *Evidence) error {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.Proven, s.changed = s.Proven.with(heightsOf(e.Proposals)), true
+		s.Proven, s.changed = s.Proven.With(heightsOf(e.Proposals)), true
 		return nil
 	})
 }
@@ -151,7 +152,7 @@ func (s *Store) Locate(p ledger.Position) (ledger.Height, error) {
 
 // eachEvidence visits every run of proposals that the evidence files or the journals hold.
 func (s *Store) eachEvidence(visit func(*Evidence) error) error {
-	sizes, err := s.folder.list(evidenceDir)
+	sizes, err := s.folder.List(evidenceDir)
 	if err != nil {
 		return err
 	}
@@ -159,11 +160,11 @@ func (s *Store) eachEvidence(visit func(*Evidence) error) error {
 	for base, size := range sizes {
 		var p page
 		if _, err := fmt.Sscanf(base, "%d."+s.proposals.suffix, &p); err == nil {
-			extent = extent.with(p.heights()).without(s.proposals.beyond(p, size))
+			extent = extent.With(p.heights()).Without(s.proposals.beyond(p, size))
 		}
 	}
 	for h := range s.unfiled.proposals {
-		extent = extent.with(Range{h, h})
+		extent = extent.With(Range{Low: h, High: h})
 	}
 	for _, rest := range extent {
 		for ; rest.Len() > 0; rest.Low += MaxEvidenceBlocks {
@@ -192,7 +193,7 @@ func (s *Store) eachEvidence(visit func(*Evidence) error) error {
 func (s *Store) findEvidence() error {
 	return s.eachEvidence(func(e *Evidence) error {
 		for i := range e.Proposals {
-			s.Proven = s.Proven.with(heightsOf(e.Proposals[i : i+1]))
+			s.Proven = s.Proven.With(heightsOf(e.Proposals[i : i+1]))
 		}
 		return nil
 	})

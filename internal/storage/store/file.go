@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -51,7 +52,7 @@ func (s *Store) file() error {
 	if err := s.fileAway(&work); err != nil {
 		return err
 	}
-	if err := replaceItems(s.folder, catalogFile, catalog); err != nil {
+	if err := disk.ReplaceItems(s.folder, catalogFile, catalog); err != nil {
 		return err
 	}
 	s.saved = catalog
@@ -60,7 +61,7 @@ func (s *Store) file() error {
 
 func (s *Store) fileAway(work *unfiled) error {
 	if len(work.charters) > 0 {
-		if err := appendItems(s.folder, chartersFile, work.charters...); err != nil {
+		if err := disk.AppendItems(s.folder, chartersFile, work.charters...); err != nil {
 			return err
 		}
 	}
@@ -89,7 +90,7 @@ func (s *Store) fileEvidence(proposals map[ledger.Height]*ledger.Proposal, certi
 		byPage[pageOf(c.Tip.Height)] = append(byPage[pageOf(c.Tip.Height)], c)
 	}
 	for _, p := range slices.Sorted(maps.Keys(byPage)) {
-		if err := appendItems(s.folder, certificatesFile(p), byPage[p]...); err != nil {
+		if err := disk.AppendItems(s.folder, certificatesFile(p), byPage[p]...); err != nil {
 			return err
 		}
 	}
@@ -106,7 +107,7 @@ func (s *Store) saveSnapshot() error {
 	if snapshot == s.savedSnapshot {
 		return nil
 	}
-	if err := replaceItems(s.folder, snapshotFile, snapshot); err != nil {
+	if err := disk.ReplaceItems(s.folder, snapshotFile, snapshot); err != nil {
 		return err
 	}
 	s.savedSnapshot = snapshot

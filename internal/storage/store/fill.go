@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -47,7 +48,7 @@ func (s *Store) ReadChain(heights Range, hash ledger.Hash, maxBytes int) (*Chain
 	if !ok {
 		return s.readUndecided(heights, hash, maxBytes)
 	}
-	read, err := s.readDown(Range{max(held.Low, heights.Low), heights.High}, maxBytes)
+	read, err := s.readDown(Range{Low: max(held.Low, heights.Low), High: heights.High}, maxBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -102,13 +103,13 @@ func (s *Store) readUndecided(heights Range, hash ledger.Hash, maxBytes int) (*C
 // undecided blocks here that lead up to it are adopted.
 func (s *Store) Fill(chain *Chain) error {
 	return s.withFiles(func() error {
-		if s.fill.file == nil || s.fill.offset >= s.segmentBytes {
+		if s.fill.Segment() == (disk.SegmentID{}) || s.fill.Offset() >= s.pool.SegmentBytes {
 			s.fillNumber++
-			next, err := s.newSegment(fillJournal, s.fillNumber)
+			next, err := s.pool.New(disk.FillJournal, s.fillNumber)
 			if err != nil {
 				return err
 			}
-			s.fill.roll(next)
+			s.fill.Roll(next)
 		}
 		var span ledger.Span
 		certificates := chain.Certificates

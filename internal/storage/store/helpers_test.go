@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -41,10 +42,10 @@ func check(t testing.TB, err error) {
 // A rig is a store, and the log that a test writes to it.
 type rig struct {
 	*Store
-	t    testing.TB
-	log  *ledgertest.Log
-	fs   *vfs.Mem
-	disk *paxos.Disk
+	t       testing.TB
+	log     *ledgertest.Log
+	fs      *vfs.Mem
+	durable *paxos.Disk
 }
 
 // newLog returns a log of the given height, whose blocks have one entry of about 1 KB.
@@ -64,10 +65,10 @@ func payload(h ledger.Height) string { return mark(h) + strings.Repeat(".", 1000
 
 func openRig(t testing.TB, log *ledgertest.Log, fs *vfs.Mem) *rig {
 	t.Helper()
-	s, disk, err := Open(testDir, Options{Log: log.ID, FS: fs, SegmentBytes: testSegmentBytes})
+	s, durable, err := Open(testDir, Options{Log: log.ID, FS: fs, SegmentBytes: testSegmentBytes})
 	check(t, err)
 	t.Cleanup(func() { s.Close() })
-	return &rig{s, t, log, fs, disk}
+	return &rig{s, t, log, fs, durable}
 }
 
 func (r *rig) reopen() *rig {
@@ -182,10 +183,10 @@ func chainOf(log *ledgertest.Log, low, high ledger.Height) *Chain {
 // files returns the content of each file in the data folder.
 func files(fs vfs.FS) map[string][]byte {
 	all := map[string][]byte{}
-	f := folder{fs: fs, dir: testDir}
-	for _, dir := range []string{".", segmentsDir, indexDir, evidenceDir} {
-		for base := range must(f.list(dir)) {
-			all[path.Join(dir, base)] = must(f.read(path.Join(dir, base), 0, 0, toEnd))
+	f := disk.Folder{FS: fs, Dir: testDir}
+	for _, dir := range []string{".", disk.SegmentsDir, indexDir, evidenceDir} {
+		for base := range must(f.List(dir)) {
+			all[path.Join(dir, base)] = must(f.Read(path.Join(dir, base), 0, 0, disk.ToEnd))
 		}
 	}
 	return all
@@ -193,7 +194,7 @@ func files(fs vfs.FS) map[string][]byte {
 
 func setFile(t testing.TB, fs vfs.FS, name string, data []byte) {
 	t.Helper()
-	check(t, folder{fs: fs, dir: testDir}.replace(name, data))
+	check(t, disk.Folder{FS: fs, Dir: testDir}.Replace(name, data))
 }
 
 func flipBit(t testing.TB, fs vfs.FS, name string, offset int) {
@@ -223,13 +224,13 @@ func rot(t testing.TB, fs vfs.FS, dir string, in []byte) {
 
 func rotBlock(t testing.TB, fs vfs.FS, h ledger.Height) {
 	t.Helper()
-	rot(t, fs, segmentsDir, []byte(mark(h)))
+	rot(t, fs, disk.SegmentsDir, []byte(mark(h)))
 }
 
 // tipOf is the highest block that the core would find.
-func tipOf(disk *paxos.Disk) (tip ledger.Tip) {
-	all := slices.Clone(disk.Pending)
-	for _, span := range disk.Committed {
+func tipOf(durable *paxos.Disk) (tip ledger.Tip) {
+	all := slices.Clone(durable.Pending)
+	for _, span := range durable.Committed {
 		all = append(all, span.Blocks...)
 	}
 	for _, b := range all {
@@ -240,16 +241,16 @@ func tipOf(disk *paxos.Disk) (tip ledger.Tip) {
 	return tip
 }
 
-func committedHeights(disk *paxos.Disk) Range {
-	if len(disk.Committed) == 0 {
-		return Range{1, 0}
+func committedHeights(durable *paxos.Disk) Range {
+	if len(durable.Committed) == 0 {
+		return Range{Low: 1, High: 0}
 	}
-	return Range{disk.Committed[0].Blocks[0].Height, disk.Committed[len(disk.Committed)-1].Certificate.Tip.Height}
+	return Range{Low: durable.Committed[0].Blocks[0].Height, High: durable.Committed[len(durable.Committed)-1].Certificate.Tip.Height}
 }
 
-func pendingHeights(disk *paxos.Disk) []ledger.Height {
+func pendingHeights(durable *paxos.Disk) []ledger.Height {
 	var heights []ledger.Height
-	for _, b := range disk.Pending {
+	for _, b := range durable.Pending {
 		heights = append(heights, b.Height)
 	}
 	return heights

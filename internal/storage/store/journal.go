@@ -1,64 +1,25 @@
 package store
 
 import (
-	"crypto/rand"
-	"errors"
-	"fmt"
-	"io/fs"
 	"time"
 
 	"example.com/kestrel/internal/consensus/pack"
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
 )
 
-// A store has two journals, so that copying history never queues ahead of a vote.
-type journalID uint8
-
+// The kinds of record in a segment. The numbers are part of the format.
 const (
-	liveJournal journalID = iota // the core's writes
-	fillJournal                  // backfill and repair
-	journals
+	kindHardState disk.Kind = 1 // the core's hard state
+	kindReminder  disk.Kind = 2 // the same again, at the head of a segment; empty if it was lost
+	kindCharter   disk.Kind = 3
+	kindBlock     disk.Kind = 4 // a packedBlock
+	kindCommit    disk.Kind = 5 // a ledger.Commit; in the fill journal its certificate may be empty
 )
-
-var journalNames = [journals]string{"live", "fill"}
-
-// A segmentID is all that is needed to find and read a segment.
-type segmentID struct {
-	Journal journalID
-	Number  uint64
-	Salt    salt
-}
-
-func (id segmentID) base() string {
-	return fmt.Sprintf("%s-%012d-%x", journalNames[id.Journal], id.Number, id.Salt[:])
-}
-
-func (id segmentID) file() string { return segmentsDir + "/" + id.base() }
-
-func parseSegmentName(base string) (segmentID, bool) {
-	for j := range journals {
-		id, s := segmentID{Journal: j}, []byte(nil)
-		if _, err := fmt.Sscanf(base, journalNames[j]+"-%d-%x", &id.Number, &s); err == nil {
-			copy(id.Salt[:], s)
-			return id, id.base() == base
-		}
-	}
-	return segmentID{}, false
-}
-
-func (id *segmentID) Code(c *ledger.Codec) {
-	ledger.Byte(c, &id.Journal)
-	if id.Journal >= journals {
-		c.Reject("unknown journal")
-	}
-	ledger.Uint64(c, &id.Number)
-	c.Fixed(id.Salt[:])
-}
 
 // A location is where a record is.
 type location struct {
-	Segment        segmentID
+	Segment        disk.SegmentID
 	Offset, Length uint64
 	Unpacked       uint64 // if it is a block: its size in memory, which is what bounds a read
 }
@@ -72,108 +33,46 @@ func (l *location) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &l.Unpacked)
 }
 
-// A segmentFile is a segment that is ready to be written.
-type segmentFile struct {
-	vfs.File
-	id segmentID
-}
-
-// firstOffset is where a segment's records begin, after its label.
-const firstOffset = vfs.Alignment
-
-// newSegment makes a segment, from a file that retention has freed if there is
-// one: overwriting spares the file system a change of size at every sync.
-func (s *Store) newSegment(j journalID, number uint64) (*segmentFile, error) {
-	id := segmentID{Journal: j, Number: number}
-	rand.Read(id.Salt[:])
-	select {
-	case old := <-s.free:
-		err := s.folder.fs.Rename(s.folder.path(old.file()), s.folder.path(id.file()))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-	default:
-	}
-	file, err := s.folder.fs.Open(s.folder.path(id.file()), vfs.Write|vfs.Direct)
-	if err != nil {
-		return nil, err
-	}
-	first := vfs.Aligned(firstOffset)
-	copy(first, label(s.folder.log))
-	if _, err = file.WriteAt(first, 0); err == nil {
-		err = errors.Join(file.Sync(), s.folder.fs.SyncDir(s.folder.path(segmentsDir)))
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &segmentFile{file, id}, nil
-}
-
-// flushBytes is how much a journal gathers before it writes, with or without a sync.
-const flushBytes = 4 << 20
-
-// A journal appends records to segments. Every write begins on a new sector,
-// so a torn one cannot harm what was synced before it.
+// A journal numbers its records, and remembers those that are not yet synced.
 type journal struct {
-	file   *segmentFile
-	offset int    // of buf in the file
-	buf    []byte // aligned
-	tally  tally
+	disk.Journal
+	tally  disk.Tally
 	synced uint64
 	events []event // since the last sync
-	err    error
-}
-
-// roll moves on to the next segment. All that was added must have been synced.
-func (j *journal) roll(next *segmentFile) {
-	j.close()
-	j.file, j.offset = next, firstOffset
 }
 
 // shrink lets go of buffers that may have grown large. All that was added must have been synced.
-func (j *journal) shrink() { j.buf, j.events = nil, nil }
-
-func (j *journal) close() {
-	if j.file != nil {
-		j.err = errors.Join(j.err, j.file.Close())
-		j.file = nil
-	}
+func (j *journal) shrink() {
+	j.Shrink()
+	j.events = nil
 }
 
 func (j *journal) addBlock(b *ledger.Block, packs []pack.Pack) {
 	packed := packBlock(b, packs)
-	j.add(event{kind: kindBlock, blockHead: packed.blockHead}, packed, ledger.Size(packed))
+	j.add(event{kind: kindBlock, blockHead: packed.blockHead}, packed)
 }
 
 func (j *journal) addCommit(span *ledger.Span) {
 	commit := span.Commit(0)
-	j.add(event{kind: kindCommit, commit: commit}, &commit, ledger.Size(&commit))
+	j.add(event{kind: kindCommit, commit: commit}, &commit)
 }
 
 func (j *journal) addCharter(c *ledger.Charter) {
-	j.add(event{kind: kindCharter, charter: c}, c, ledger.Size(c))
+	j.add(event{kind: kindCharter, charter: c}, c)
 }
 
-func (j *journal) addHardState(k kind, hardState []byte) {
-	j.add(event{kind: k, hardState: hardState}, raw(hardState), len(hardState))
+func (j *journal) addHardState(k disk.Kind, hardState []byte) {
+	j.add(event{kind: k, hardState: hardState}, disk.Raw(hardState))
 }
 
-// add encodes a body of the given size straight into the buffer. A failure is kept for sync.
-func (j *journal) add(e event, body ledger.Coder, size int) {
-	start := len(j.buf)
-	if need := vfs.AlignUp(start + headBytes + size + checksumBytes); need > cap(j.buf) {
-		j.buf = append(vfs.Contiguous(2 * need)[:0], j.buf...)
-	}
-	j.buf = appendRecord(j.buf, head{Salt: j.file.id.Salt, Before: j.tally, Synced: j.synced, Kind: e.kind}, body)
-	j.tally = j.tally.after(&e)
-	e.at, e.after = location{j.file.id, uint64(j.offset + start), uint64(len(j.buf) - start), e.unpacked}, j.tally
+func (j *journal) add(e event, body ledger.Coder) {
+	offset, length := j.Add(disk.Head{Before: j.tally, Synced: j.synced, Kind: e.kind}, body)
+	j.tally = tallyAfter(j.tally, &e)
+	e.at, e.after = location{j.Segment(), uint64(offset), uint64(length), e.unpacked}, j.tally
 	j.events = append(j.events, e)
-	if len(j.buf) >= flushBytes {
-		j.flush()
-	}
 }
 
-func (t tally) after(e *event) tally {
+func tallyAfter(t disk.Tally, e *event) disk.Tally {
 	t.Records++
 	switch e.kind {
 	case kindHardState:
@@ -185,27 +84,14 @@ func (t tally) after(e *event) tally {
 	return t
 }
 
-func (j *journal) flush() {
-	padded := j.buf[:vfs.AlignUp(len(j.buf))]
-	clear(padded[len(j.buf):])
-	if j.err == nil && len(padded) > 0 {
-		_, j.err = j.file.WriteAt(padded, int64(j.offset))
-	}
-	j.offset, j.buf = j.offset+len(padded), j.buf[:0]
-}
-
 // sync makes durable, and returns, what was added since the last one. The
 // events are good until the next add. After an error the journal stays failed.
 func (j *journal) sync() ([]event, error) {
-	events := j.events
-	j.flush()
-	if j.err == nil && len(events) > 0 {
-		j.err = j.file.Sync()
-	}
+	events, err := j.events, j.Sync()
 	j.synced, j.events = j.tally.Records, events[:0]
 	now := uint64(time.Now().Unix())
 	for i := range events {
 		events[i].written = now
 	}
-	return events, j.err
+	return events, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -25,24 +26,24 @@ const (
 
 // Create makes the data folder of a node that is being set up.
 func Create(dir string, hardState []byte) error {
-	f := folder{fs: vfs.OS{}, dir: dir}
-	lock, err := f.lock()
+	f := disk.Folder{FS: vfs.OS{}, Dir: dir}
+	lock, err := f.Lock()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	files, err := f.list(".")
+	files, err := f.List(".")
 	if err != nil {
 		return err
 	}
-	segments, err := f.list(segmentsDir)
+	segments, err := f.List(disk.SegmentsDir)
 	if err != nil {
 		return err
 	}
 	if _, ok := files[catalogFile]; ok || len(segments) > 0 {
 		return fmt.Errorf("%s already holds a node's data: choose another folder", dir)
 	}
-	return replaceItems(f, catalogFile, &catalog{HardState: hardState})
+	return disk.ReplaceItems(f, catalogFile, &catalog{HardState: hardState})
 }
 
 // Open locks a data folder and returns what it holds. A missing or empty folder
@@ -51,18 +52,18 @@ func Create(dir string, hardState []byte) error {
 func Open(dir string, o Options) (*Store, *paxos.Disk, error) {
 	s := newStore(dir, o)
 	var err error
-	if s.lock, err = s.folder.lock(); err != nil {
+	if s.lock, err = s.folder.Lock(); err != nil {
 		return nil, nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
-	disk, err := s.open()
+	durable, err := s.open()
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("data folder %s: %w", dir, err), s.lock.Close())
 	}
-	return s, disk, nil
+	return s, durable, nil
 }
 
 func (s *Store) open() (*paxos.Disk, error) {
-	snapshot, err := readItem[state.Snapshot](s.folder, snapshotFile)
+	snapshot, err := disk.ReadItem[state.Snapshot](s.folder, snapshotFile)
 	if err != nil {
 		return nil, err
 	}
@@ -78,16 +79,16 @@ func (s *Store) open() (*paxos.Disk, error) {
 			return nil, err
 		}
 	}
-	disk := &paxos.Disk{Snapshot: snapshot, Charters: s.sortedCharters()}
-	next, err := s.readCommitted(disk)
+	durable := &paxos.Disk{Snapshot: snapshot, Charters: s.sortedCharters()}
+	next, err := s.readCommitted(durable)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.readPending(disk, next, found.doubt); err != nil {
+	if err := s.readPending(durable, next, found.doubt); err != nil {
 		return nil, err
 	}
-	disk.HardState = s.HardState
-	return disk, s.begin(found, next)
+	durable.HardState = s.HardState
+	return durable, s.begin(found, next)
 }
 
 // sortedCharters puts each charter after its base's, even one that was lost and written again.
@@ -98,35 +99,35 @@ func (s *Store) sortedCharters() []*ledger.Charter {
 // tidy deletes segments that hold nothing, and syncs those that were replayed:
 // a process that was killed may have left its last writes in the page cache only.
 func (s *Store) tidy(found *survey) error {
-	for _, dir := range []string{segmentsDir, indexDir, evidenceDir} {
-		if err := s.folder.fs.MkdirAll(s.folder.path(dir)); err != nil {
+	for _, dir := range []string{disk.SegmentsDir, indexDir, evidenceDir} {
+		if err := s.folder.FS.MkdirAll(s.folder.Path(dir)); err != nil {
 			return err
 		}
 	}
-	used := map[segmentID]bool{}
+	used := map[disk.SegmentID]bool{}
 	for _, segment := range s.Segments {
 		used[segment.ID] = true
 	}
 	for _, id := range found.segments {
 		var err error
 		if !used[id] {
-			err = s.folder.remove(id.file())
+			err = s.folder.Remove(id.File())
 		} else if id.Number >= found.before[id.Journal].Segment.Number {
-			err = s.folder.update(id.file(), func(vfs.File, int64) error { return nil })
+			err = s.folder.Update(id.File(), func(vfs.File, int64) error { return nil })
 		}
 		if err != nil {
 			return err
 		}
 	}
-	err := s.folder.create(scratchFile, make([]byte, min(minRoomBytes, s.segmentBytes)))
-	return errors.Join(err, s.folder.remove(scratchFile))
+	err := s.folder.Create(scratchFile, make([]byte, min(minRoomBytes, s.pool.SegmentBytes)))
+	return errors.Join(err, s.folder.Remove(scratchFile))
 }
 
 // readCommitted returns the height after the blocks that it read.
-func (s *Store) readCommitted(disk *paxos.Disk) (next ledger.Height, err error) {
+func (s *Store) readCommitted(durable *paxos.Disk) (next ledger.Height, err error) {
 	s.start = 1
-	if disk.Snapshot != nil {
-		s.start = disk.Snapshot.Height
+	if durable.Snapshot != nil {
+		s.start = durable.Snapshot.Height
 	}
 	next = s.start
 	for bytes := 0; bytes < maxStartBytes; {
@@ -139,21 +140,21 @@ func (s *Store) readCommitted(disk *paxos.Disk) (next ledger.Height, err error) 
 		for _, b := range span.Blocks {
 			bytes += blockBytes(b)
 		}
-		disk.Committed, next = append(disk.Committed, *span), span.Certificate.Tip.Height+1
+		durable.Committed, next = append(durable.Committed, *span), span.Certificate.Tip.Height+1
 	}
-	if disk.Snapshot != nil && len(disk.Committed) == 0 {
+	if durable.Snapshot != nil && len(durable.Committed) == 0 {
 		s.logger.Warn("the snapshot is of no use without its checkpoint", "height", s.start)
-		disk.Snapshot = nil
-		return s.readCommitted(disk)
+		durable.Snapshot = nil
+		return s.readCommitted(durable)
 	}
-	s.snapshot, s.savedSnapshot = disk.Snapshot, disk.Snapshot
+	s.snapshot, s.savedSnapshot = durable.Snapshot, durable.Snapshot
 	return next, nil
 }
 
 // readPending reads the blocks from next up. Unless they are sure to include the highest
 // block that the node may have voted for, it drops the hard state, so that the node signs
 // nothing for its old seats.
-func (s *Store) readPending(disk *paxos.Disk, next, doubt ledger.Height) error {
+func (s *Store) readPending(durable *paxos.Disk, next, doubt ledger.Height) error {
 	stranded, err := s.readStranded(next)
 	if err != nil {
 		return err
@@ -166,7 +167,7 @@ func (s *Store) readPending(disk *paxos.Disk, next, doubt ledger.Height) error {
 	if err != nil {
 		return err
 	}
-	disk.Pending = stranded
+	durable.Pending = stranded
 	var readable []undecided
 	for i, u := range s.Undecided {
 		if blocks[i] == nil {
@@ -175,13 +176,13 @@ func (s *Store) readPending(disk *paxos.Disk, next, doubt ledger.Height) error {
 		}
 		readable = append(readable, u)
 		if u.Proposal.Height >= next {
-			disk.Pending = append(disk.Pending, blocks[i])
+			durable.Pending = append(durable.Pending, blocks[i])
 		}
 	}
 	s.Undecided = readable
 
 	top := s.Top.Tip
-	knowsTip := top.Height < next || slices.ContainsFunc(disk.Pending, func(b *ledger.Block) bool { return !top.Above(b.Tip()) })
+	knowsTip := top.Height < next || slices.ContainsFunc(durable.Pending, func(b *ledger.Block) bool { return !top.Above(b.Tip()) })
 	if doubt > top.Height || !knowsTip {
 		s.logger.Warn("a block that this node may have voted for is lost, so it will not speak for its old seats")
 		s.HardState = nil
@@ -195,7 +196,7 @@ func (s *Store) readStranded(next ledger.Height) ([]*ledger.Block, error) {
 	var parts [][]*ledger.Block
 	room := maxStartBytes
 	for _, held := range slices.Backward(s.Held) {
-		for rest := (Range{max(held.Low, next), held.High}); rest.Len() > 0 && room > 0; {
+		for rest := (Range{Low: max(held.Low, next), High: held.High}); rest.Len() > 0 && room > 0; {
 			part, err := s.readDown(rest, startReadSize)
 			if err != nil {
 				return nil, err
@@ -215,32 +216,32 @@ func (s *Store) readStranded(next ledger.Height) ([]*ledger.Block, error) {
 // begin starts a new segment, so that no tail is ever cut off or written over,
 // and saves the catalog, so that the next start judges any damage the same way.
 func (s *Store) begin(found *survey, next ledger.Height) error {
-	var numbers [journals]uint64
-	for j := range journals {
+	var numbers [disk.Journals]uint64
+	for j := range disk.Journals {
 		numbers[j] = s.Cursors[j].Segment.Number
 	}
 	for _, id := range found.segments {
 		numbers[id.Journal] = max(numbers[id.Journal], id.Number)
 	}
-	first, err := s.newSegment(liveJournal, numbers[liveJournal]+1)
+	first, err := s.pool.New(disk.LiveJournal, numbers[disk.LiveJournal]+1)
 	if err != nil {
 		return err
 	}
-	resume := func(j journalID) journal {
+	resume := func(j disk.JournalID) journal {
 		return journal{tally: s.Cursors[j].Tally, synced: s.Cursors[j].Tally.Records}
 	}
-	s.fill, s.fillNumber = resume(fillJournal), numbers[fillJournal]
-	w := &writer{store: s, journal: resume(liveJournal), hardState: s.HardState, next: next}
+	s.fill, s.fillNumber = resume(disk.FillJournal), numbers[disk.FillJournal]
+	w := &writer{store: s, journal: resume(disk.LiveJournal), hardState: s.HardState, next: next}
 	w.begin(first)
 	if err = w.sync(nil); err == nil {
 		err = s.file()
 	}
 	if err != nil {
-		w.journal.close()
+		w.journal.Close()
 		return err
 	}
 	s.tasks.Go(w.run)
 	s.tasks.Go(s.keepFiling)
-	s.tasks.Go(func() { s.prepareSpares(first.id.Number + 1) })
+	s.tasks.Go(func() { s.prepareSpares(first.ID.Number + 1) })
 	return nil
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -28,7 +29,7 @@ func (s *Store) Read(from ledger.Height, maxBytes int) (*ledger.Span, error) {
 			return nil, ErrMissing
 		}
 		// Damage becomes a hole, so each turn has less to read than the last.
-		if span, err := s.readUp(Range{from, held.High}, maxBytes); span != nil || err != nil {
+		if span, err := s.readUp(Range{Low: from, High: held.High}, maxBytes); span != nil || err != nil {
 			return span, err
 		}
 	}
@@ -44,7 +45,7 @@ func (s *Store) ReadBlock(h ledger.Height) (*ledger.Block, error) {
 	} else if !held {
 		return nil, ErrMissing
 	}
-	read, err := s.readDown(Range{h, h}, 0)
+	read, err := s.readDown(Range{Low: h, High: h}, 0)
 	if err != nil {
 		return nil, err
 	} else if read.blocks[0] == nil {
@@ -140,7 +141,7 @@ func (s *Store) readPlaces(low ledger.Height, places []*place) (stretch, error) 
 	var damaged Ranges
 	for i, b := range blocks {
 		if h := low + ledger.Height(i); b == nil || b.Height != h {
-			blocks[i], damaged = nil, damaged.with(Range{h, h})
+			blocks[i], damaged = nil, damaged.With(Range{Low: h, High: h})
 		}
 	}
 	s.lose(&s.Held, "entries", damaged...)
@@ -157,7 +158,7 @@ func (s *Store) readCertificate(read *stretch, i int) (*ledger.Certificate, erro
 	if commit := new(ledger.Commit); ledger.Unmarshal(bodies[0], commit) == nil && commit.Certificate.Tip.Height == h {
 		return &commit.Certificate, nil
 	}
-	s.lose(&s.Held, "entries", Range{h, h})
+	s.lose(&s.Held, "entries", Range{Low: h, High: h})
 	return nil, nil
 }
 
@@ -166,7 +167,7 @@ func (s *Store) lose(set *Ranges, what string, damaged ...Range) {
 	for _, r := range damaged {
 		s.mu.Lock()
 		before := *set
-		*set = before.without(r)
+		*set = before.Without(r)
 		lost := !slices.Equal(before, *set) // retention may have dropped them in the meantime
 		s.changed = s.changed || lost
 		s.mu.Unlock()
@@ -217,17 +218,17 @@ func (s *Store) readBodies(locations []location) ([][]byte, error) {
 			n++
 		}
 		s.reading <- struct{}{}
-		data, err := s.folder.read(first.Segment.file(), vfs.Direct, int(first.Offset), int(locations[n-1].end()-first.Offset))
+		data, err := s.folder.Read(first.Segment.File(), vfs.Direct, int(first.Offset), int(locations[n-1].end()-first.Offset))
 		<-s.reading
 		if err != nil {
 			return nil, err
 		}
 		for _, at := range locations[:n] {
-			r, ok := parseRecord(data[min(int(at.Offset-first.Offset), len(data)):], at.Segment.Salt)
+			r, ok := disk.ParseRecord(data[min(int(at.Offset-first.Offset), len(data)):], at.Segment.Salt)
 			if !ok {
-				r.body = nil
+				r.Body = nil
 			}
-			bodies = append(bodies, r.body)
+			bodies = append(bodies, r.Body)
 		}
 		locations = locations[n:]
 	}

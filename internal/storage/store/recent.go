@@ -77,7 +77,7 @@ func (r *recent) read(from ledger.Height, maxBytes int) *ledger.Span {
 	var read *ledger.Span
 	first := sort.Search(len(r.spans), func(i int) bool { return r.spans[i].Certificate.Tip.Height >= from })
 	for _, s := range r.spans[first:] {
-		heights := Range{s.Blocks[0].Height, s.Certificate.Tip.Height}
+		heights := Range{Low: s.Blocks[0].Height, High: s.Certificate.Tip.Height}
 		if maxBytes -= s.bytes; !heights.Has(from) || read != nil && maxBytes < 0 {
 			break
 		}

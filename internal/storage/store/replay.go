@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -17,7 +18,7 @@ import (
 // follows it is left out too, so that the state is that of a prefix of the writes.
 type replay struct {
 	store   *Store
-	journal journalID
+	journal disk.JournalID
 	waiting []replayed // whole records behind a gap that is not yet known to be rot
 	synced  uint64     // the most that any record has claimed
 
@@ -27,12 +28,12 @@ type replay struct {
 
 type replayed struct {
 	event
-	before tally
+	before disk.Tally
 }
 
-func (r *replay) tally() *tally { return &r.store.Cursors[r.journal].Tally }
+func (r *replay) tally() *disk.Tally { return &r.store.Cursors[r.journal].Tally }
 
-func (r *replay) run(segments []segmentID) error {
+func (r *replay) run(segments []disk.SegmentID) error {
 	from := r.store.Cursors[r.journal]
 	for _, id := range segments {
 		var err error
@@ -40,7 +41,7 @@ func (r *replay) run(segments []segmentID) error {
 		case id == from.Segment:
 			err = r.readSegment(id, int(from.Offset))
 		case id.Journal == r.journal && id.Number > from.Segment.Number:
-			err = r.readSegment(id, firstOffset)
+			err = r.readSegment(id, disk.FirstOffset)
 		}
 		if err != nil {
 			return err
@@ -52,27 +53,27 @@ func (r *replay) run(segments []segmentID) error {
 	return nil
 }
 
-func (r *replay) readSegment(id segmentID, offset int) error {
+func (r *replay) readSegment(id disk.SegmentID, offset int) error {
 	f := r.store.folder
-	first, err := f.read(id.file(), vfs.Direct, 0, labelBytes)
+	first, err := f.Read(id.File(), vfs.Direct, 0, disk.LabelBytes)
 	if err != nil {
 		return err
 	}
-	if err := checkLabel(f.path(id.file()), first, f.log); err != nil {
+	if err := disk.CheckLabel(f.Path(id.File()), first, f.Log); err != nil {
 		return err
 	}
-	data, err := f.read(id.file(), vfs.Direct, offset, toEnd)
+	data, err := f.Read(id.File(), vfs.Direct, offset, disk.ToEnd)
 	if err != nil {
 		return err
 	}
 	now := uint64(time.Now().Unix())
-	for at, record := range records(data, id.Salt) {
+	for at, record := range disk.Records(data, id.Salt) {
 		e, err := decodeEvent(&record)
 		if err != nil {
-			return fmt.Errorf("%s at offset %d: %w", f.path(id.file()), offset+at, err)
+			return fmt.Errorf("%s at offset %d: %w", f.Path(id.File()), offset+at, err)
 		}
-		e.at, e.written = location{id, uint64(offset + at), uint64(record.size()), e.unpacked}, now
-		e.after = record.Before.after(&e)
+		e.at, e.written = location{id, uint64(offset + at), uint64(record.Size()), e.unpacked}, now
+		e.after = tallyAfter(record.Before, &e)
 		r.take(replayed{e, record.Before}, record.Synced)
 	}
 	return nil
@@ -97,10 +98,10 @@ func (r *replay) take(next replayed, synced uint64) {
 }
 
 // lose notes that the records from the cursor up to the given tally were synced and are gone.
-func (r *replay) lose(until tally) {
+func (r *replay) lose(until disk.Tally) {
 	t := r.tally()
 	r.store.logger.Warn("synced records are missing from the disk",
-		"journal", journalNames[r.journal], "first", t.Records, "count", until.Records-t.Records)
+		"journal", r.journal.String(), "first", t.Records, "count", until.Records-t.Records)
 	if until.HardStates > t.HardStates {
 		r.store.HardState = nil
 	}
@@ -112,18 +113,18 @@ func (r *replay) lose(until tally) {
 var proposalBytes = ledger.Size(&ledger.Proposal{})
 
 // decodeEvent copies what it keeps, so that the segment's bytes can be let go.
-func decodeEvent(r *record) (e event, err error) {
+func decodeEvent(r *disk.Record) (e event, err error) {
 	e.kind = r.Kind
 	switch r.Kind {
 	case kindHardState, kindReminder:
-		e.hardState = append([]byte(nil), r.body...)
+		e.hardState = append([]byte(nil), r.Body...)
 	case kindCharter:
 		e.charter = new(ledger.Charter)
-		err = ledger.Unmarshal(slices.Clone(r.body), e.charter)
+		err = ledger.Unmarshal(slices.Clone(r.Body), e.charter)
 	case kindBlock:
-		err = ledger.Unmarshal(r.body[:min(blockHeadBytes, len(r.body))], &e.blockHead)
+		err = ledger.Unmarshal(r.Body[:min(blockHeadBytes, len(r.Body))], &e.blockHead)
 	case kindCommit:
-		if err = ledger.Unmarshal(r.body, &e.commit); err == nil && len(e.commit.Proposals) == 0 {
+		if err = ledger.Unmarshal(r.Body, &e.commit); err == nil && len(e.commit.Proposals) == 0 {
 			err = fmt.Errorf("%w: a commit with no block", ledger.ErrMalformed)
 		}
 	default:
@@ -134,49 +135,49 @@ func decodeEvent(r *record) (e event, err error) {
 
 // A survey is what loading a folder found, besides the store's contents.
 type survey struct {
-	segments []segmentID // every file, in order
-	before   [journals]cursor
+	segments []disk.SegmentID // every file, in order
+	before   [disk.Journals]cursor
 	doubt    ledger.Height
 	rebuilt  bool // the catalog was missing or damaged
 }
 
 // load finds the store's contents without changing any file.
 func (s *Store) load() (*survey, error) {
-	saved, err := readItem[catalog](s.folder, catalogFile)
+	saved, err := disk.ReadItem[catalog](s.folder, catalogFile)
 	if err != nil {
 		return nil, err
 	} else if saved != nil {
 		s.catalog = *saved
 	}
-	charters, _, err := readItems[ledger.Charter](s.folder, chartersFile)
+	charters, _, err := disk.ReadItems[ledger.Charter](s.folder, chartersFile)
 	if err != nil {
 		return nil, err
 	}
 	for _, c := range charters {
 		s.charters[c.Hash()] = c
 	}
-	sizes, err := s.folder.list(segmentsDir)
+	sizes, err := s.folder.List(disk.SegmentsDir)
 	if err != nil {
 		return nil, err
 	}
 	found := &survey{before: s.Cursors, rebuilt: saved == nil}
 	for base := range sizes {
-		if id, ok := parseSegmentName(base); ok {
+		if id, ok := disk.ParseSegmentName(base); ok {
 			found.segments = append(found.segments, id)
 		}
 	}
-	slices.SortFunc(found.segments, func(a, b segmentID) int { return cmp.Compare(a.Number, b.Number) })
-	if live := s.Cursors[liveJournal]; sizes[live.Segment.base()] < int64(live.Offset) {
+	slices.SortFunc(found.segments, func(a, b disk.SegmentID) int { return cmp.Compare(a.Number, b.Number) })
+	if live := s.Cursors[disk.LiveJournal]; sizes[live.Segment.Base()] < int64(live.Offset) {
 		// The journal once went further than this, and nothing says what it held.
-		s.logger.Warn("a segment is missing or cut short", "file", live.Segment.file())
+		s.logger.Warn("a segment is missing or cut short", "file", live.Segment.File())
 		s.HardState = nil
 	}
-	for j := range journals {
+	for j := range disk.Journals {
 		r := replay{store: s, journal: j}
 		if err := r.run(found.segments); err != nil {
 			return nil, err
 		}
-		if j == liveJournal {
+		if j == disk.LiveJournal {
 			found.doubt = r.doubt
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -32,15 +33,18 @@ func (s *Store) Drop(below ledger.Height) error {
 	return s.withFiles(func() error {
 		dropped, heights := s.forgetSegments(below)
 		for _, segment := range dropped {
-			if err := s.release(segment); err != nil {
+			if s.fill.Segment() == segment.ID {
+				s.fill.Close()
+			}
+			if err := s.pool.Release(segment.ID, segment.Bytes); err != nil {
 				return err
 			}
 		}
-		if err := s.makeUpForOverrun(); err != nil {
+		if err := s.pool.MakeUpFor(s.largestSegment()); err != nil {
 			return err
 		}
 		for p := pageOf(heights.Low); p.heights().High <= heights.High; p++ {
-			if err := s.folder.remove(s.index.file(p)); err != nil {
+			if err := s.folder.Remove(s.index.file(p)); err != nil {
 				return err
 			}
 		}
@@ -48,58 +52,33 @@ func (s *Store) Drop(below ledger.Height) error {
 	})
 }
 
-// release keeps a dropped segment's file for reuse, or deletes it. One that ran
-// well over its size is deleted, for a reused file never shrinks.
-func (s *Store) release(dropped segment) error {
-	if s.fill.file != nil && s.fill.file.id == dropped.ID {
-		s.fill.close()
-	}
-	if int(dropped.Bytes) <= s.segmentBytes+s.segmentBytes/8 {
-		select {
-		case s.free <- dropped.ID:
-			return nil
-		default:
-		}
-	}
-	return s.folder.remove(dropped.ID.file())
-}
-
-// makeUpForOverrun deletes the files that are kept for reuse while some segment takes their room.
-func (s *Store) makeUpForOverrun() error {
+func (s *Store) largestSegment() (bytes uint64) {
 	s.mu.Lock()
-	overran := slices.ContainsFunc(s.Segments, func(held segment) bool { return int(held.Bytes) > maxFreeSegments*s.segmentBytes })
-	s.mu.Unlock()
-	for overran {
-		select {
-		case id := <-s.free:
-			if err := s.folder.remove(id.file()); err != nil {
-				return err
-			}
-		default:
-			return nil
-		}
+	defer s.mu.Unlock()
+	for _, segment := range s.Segments {
+		bytes = max(bytes, segment.Bytes)
 	}
-	return nil
+	return bytes
 }
 
 // forgetSegments returns the segments that it took out of the catalog, and the heights that they span.
-func (s *Store) forgetSegments(below ledger.Height) (dropped map[segmentID]segment, heights Range) {
+func (s *Store) forgetSegments(below ledger.Height) (dropped map[disk.SegmentID]segment, heights Range) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	dropped, heights.Low = map[segmentID]segment{}, below
+	dropped, heights.Low = map[disk.SegmentID]segment{}, below
 	s.Segments = slices.DeleteFunc(s.Segments, func(segment segment) bool {
-		replayed := segment.ID.Journal == liveJournal && segment.ID.Number >= s.saved.Cursors[liveJournal].Segment.Number
+		replayed := segment.ID.Journal == disk.LiveJournal && segment.ID.Number >= s.saved.Cursors[disk.LiveJournal].Segment.Number
 		if replayed || segment.Heights.High >= min(below, s.start) {
 			return false
 		}
 		dropped[segment.ID] = segment
 		if segment.Heights.High > 0 {
-			heights = Range{min(heights.Low, segment.Heights.Low), max(heights.High, segment.Heights.High)}
+			heights = Range{Low: min(heights.Low, segment.Heights.Low), High: max(heights.High, segment.Heights.High)}
 		}
 		return true
 	})
 	if len(dropped) > 0 {
-		s.Held, s.changed = s.Held.without(Range{1, heights.High}), true
+		s.Held, s.changed = s.Held.Without(Range{Low: 1, High: heights.High}), true
 		s.recent.trim(heights.High)
 		s.Undecided = slices.DeleteFunc(s.Undecided, func(u undecided) bool {
 			_, gone := dropped[u.At.Segment]

@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -29,7 +30,7 @@ func (r *rig) advance(n int) {
 }
 
 func segmentBytes(fs vfs.FS) (total int64) {
-	for _, size := range must(fs.List(testDir + "/" + segmentsDir)) {
+	for _, size := range must(fs.List(testDir + "/" + disk.SegmentsDir)) {
 		total += size
 	}
 	return total
@@ -57,13 +58,13 @@ func TestRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
 	}
 	// With the catalog gone too, all must be found again from reused segments.
 	check(t, r.Close())
-	check(t, r.folder.remove(catalogFile))
+	check(t, r.folder.Remove(catalogFile))
 	r = r.reopen()
-	if got := viewOf(r.disk); got != (view{"seat", 1, r.log.Block(top).Tip(), top}) {
+	if got := viewOf(r.durable); got != (view{"seat", 1, r.log.Block(top).Tip(), top}) {
 		t.Fatalf("found %+v", got)
 	}
 	r.scrubAll()
-	r.wantProven(Range{1, top})
+	r.wantProven(Range{Low: 1, High: top})
 	r.wantReadable(top-20, top)
 }
 
@@ -89,8 +90,8 @@ func testRetentionKeepsWhatTheStartNeeds(t *testing.T) {
 	if _, err := r.Read(2, 1); !errors.Is(err, ErrMissing) {
 		t.Errorf("reading a dropped block: %v", err)
 	}
-	if r = r.reopen(); committedHeights(r.disk) != (Range{start, 60}) {
-		t.Errorf("starts with %v", committedHeights(r.disk))
+	if r = r.reopen(); committedHeights(r.durable) != (Range{Low: start, High: 60}) {
+		t.Errorf("starts with %v", committedHeights(r.durable))
 	}
 }
 
@@ -98,14 +99,14 @@ func TestSegmentThatOverranIsNotReused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := openRig(t, newLog(1), vfs.NewMem())
 		synctest.Wait()
-		release := stall(t, r.fs, func(name string) bool { return strings.HasSuffix(name, segmentsDir) })
+		release := stall(t, r.fs, func(name string) bool { return strings.HasSuffix(name, disk.SegmentsDir) })
 		r.advance(50)
 		release()
 		for range 4 {
 			r.advance(5)
 			check(t, r.Drop(r.RetainFrom(1, time.Time{})))
 		}
-		for name, size := range must(r.fs.List(testDir + "/" + segmentsDir)) {
+		for name, size := range must(r.fs.List(testDir + "/" + disk.SegmentsDir)) {
 			if size > 2*testSegmentBytes {
 				t.Errorf("%s still takes %d bytes", name, size)
 			}
@@ -119,7 +120,7 @@ func TestWritesWaitForTheNextSegmentBeforeOneOutgrowsTheRetention(t *testing.T) 
 		const blocks = 200
 		r := openRig(t, newLog(blocks), vfs.NewMem())
 		synctest.Wait()
-		release := stall(t, r.fs, func(name string) bool { return strings.HasSuffix(name, segmentsDir) })
+		release := stall(t, r.fs, func(name string) bool { return strings.HasSuffix(name, disk.SegmentsDir) })
 		for h := ledger.Height(1); h <= blocks; h++ {
 			r.Write(committed(r.log, h, h), func() {})
 			synctest.Wait()
@@ -129,7 +130,7 @@ func TestWritesWaitForTheNextSegmentBeforeOneOutgrowsTheRetention(t *testing.T) 
 		}
 		release()
 		r.sync()
-		r.wantHeld(Range{1, blocks})
+		r.wantHeld(Range{Low: 1, High: blocks})
 	})
 }
 

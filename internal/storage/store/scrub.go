@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -20,8 +21,8 @@ func (s *Store) Check() error {
 	}
 	// The files must hold all that the saved catalog says, since it is saved last.
 	sizes := map[string]int64{}
-	for _, dir := range []string{segmentsDir, indexDir, evidenceDir} {
-		found, err := s.folder.list(dir)
+	for _, dir := range []string{disk.SegmentsDir, indexDir, evidenceDir} {
+		found, err := s.folder.List(dir)
 		if err != nil {
 			return err
 		}
@@ -31,20 +32,20 @@ func (s *Store) Check() error {
 	}
 	for _, held := range s.saved.Held {
 		for p := pageOf(held.Low); p <= pageOf(held.High); p++ {
-			s.lose(&s.Held, "index", held.overlap(s.index.beyond(p, sizes[s.index.file(p)])))
+			s.lose(&s.Held, "index", held.Overlap(s.index.beyond(p, sizes[s.index.file(p)])))
 		}
 	}
 	for _, proven := range s.saved.Proven {
 		for p := pageOf(proven.Low); p <= pageOf(proven.High); p++ {
 			size := sizes[s.proposals.file(p)]
-			if sizes[certificatesFile(p)] < int64(labelBytes) {
+			if sizes[certificatesFile(p)] < int64(disk.LabelBytes) {
 				size = 0
 			}
-			s.lose(&s.Proven, "evidence", proven.overlap(s.proposals.beyond(p, size)))
+			s.lose(&s.Proven, "evidence", proven.Overlap(s.proposals.beyond(p, size)))
 		}
 	}
 	for _, segment := range s.saved.Segments {
-		if size := uint64(sizes[segment.ID.file()]); size < segment.Bytes {
+		if size := uint64(sizes[segment.ID.File()]); size < segment.Bytes {
 			if err := s.loseTail(segment, size); err != nil {
 				return err
 			}
@@ -58,7 +59,7 @@ func (s *Store) loseTail(lost segment, size uint64) error {
 	gone := func(at location) bool { return at.Segment == lost.ID && at.end() > size }
 	s.mu.Lock()
 	i := slices.IndexFunc(s.Segments, func(segment segment) bool { return segment.ID == lost.ID })
-	writing := s.Cursors[liveJournal].Segment == lost.ID || slices.ContainsFunc(s.Undecided, func(u undecided) bool {
+	writing := s.Cursors[disk.LiveJournal].Segment == lost.ID || slices.ContainsFunc(s.Undecided, func(u undecided) bool {
 		return gone(u.At) && u.Proposal.Height > s.Top.Tip.Height
 	})
 	if i >= 0 && !writing {
@@ -69,9 +70,9 @@ func (s *Store) loseTail(lost segment, size uint64) error {
 	case i < 0: // retention dropped it
 		return nil
 	case writing:
-		return s.fail(fmt.Errorf("%s was removed or cut short while in use", lost.ID.file()))
-	case s.fill.file != nil && s.fill.file.id == lost.ID:
-		s.fill.close()
+		return s.fail(fmt.Errorf("%s was removed or cut short while in use", lost.ID.File()))
+	case s.fill.Segment() == lost.ID:
+		s.fill.Close()
 	}
 	for rest := lost.Heights; rest.Len() > 0; rest.Low += maxReadBlocks {
 		places, err := s.places(rest.Bottom(maxReadBlocks))
@@ -81,7 +82,7 @@ func (s *Store) loseTail(lost segment, size uint64) error {
 		var damaged Ranges
 		for i, p := range places {
 			if h := rest.Low + ledger.Height(i); p != nil && (gone(p.Block) || gone(p.Commit)) {
-				damaged = damaged.with(Range{h, h})
+				damaged = damaged.With(Range{Low: h, High: h})
 			}
 		}
 		s.lose(&s.Held, "entries", damaged...)
@@ -93,9 +94,9 @@ func (s *Store) loseTail(lost segment, size uint64) error {
 // makes holes of what is damaged. It returns the height to go on from, 0 at the
 // end of a pass, and how much it read.
 func (s *Store) Scrub(from ledger.Height, maxBytes int) (next ledger.Height, bytes int, err error) {
-	heights := Range{1, from}.Top(MaxEvidenceBlocks)
+	heights := Range{Low: 1, High: from}.Top(MaxEvidenceBlocks)
 	for _, held := range slices.Backward(s.Inventory().Held) {
-		if part := held.overlap(heights); part.Len() > 0 {
+		if part := held.Overlap(heights); part.Len() > 0 {
 			if heights.Low, bytes, err = s.scrubBlocks(part, maxBytes); err != nil {
 				return from, 0, err
 			}
@@ -140,8 +141,8 @@ const certificateCost = 32 << 10
 // scrubCertificates has a page's evidence fetched again if one of its
 // certificates is damaged, since nothing says which it was.
 func (s *Store) scrubCertificates(p page) error {
-	certificates, whole, err := readItems[ledger.Certificate](s.folder, certificatesFile(p))
-	expected := slices.ContainsFunc(s.saved.Proven, func(r Range) bool { return r.overlap(p.heights()).Len() > 0 })
+	certificates, whole, err := disk.ReadItems[ledger.Certificate](s.folder, certificatesFile(p))
+	expected := slices.ContainsFunc(s.saved.Proven, func(r Range) bool { return r.Overlap(p.heights()).Len() > 0 })
 	if err != nil || whole || !expected {
 		return err
 	}
@@ -149,7 +150,7 @@ func (s *Store) scrubCertificates(p page) error {
 	if err := s.file(); err != nil {
 		return err
 	}
-	return replaceItems(s.folder, certificatesFile(p), certificates...)
+	return disk.ReplaceItems(s.folder, certificatesFile(p), certificates...)
 }
 
 // mendSmallFiles writes again, if they are damaged, the files whose content is also in memory.
@@ -157,11 +158,11 @@ func (s *Store) mendSmallFiles() error {
 	s.mu.Lock()
 	charters := slices.Collect(maps.Values(s.charters))
 	s.mu.Unlock()
-	if saved, err := readItem[catalog](s.folder, catalogFile); err != nil {
+	if saved, err := disk.ReadItem[catalog](s.folder, catalogFile); err != nil {
 		return err
 	} else if saved == nil {
 		s.logger.Warn("damage found on the disk", "what", catalogFile)
-		if err := replaceItems(s.folder, catalogFile, s.saved); err != nil {
+		if err := disk.ReplaceItems(s.folder, catalogFile, s.saved); err != nil {
 			return err
 		}
 	}
@@ -175,7 +176,7 @@ func (s *Store) mendSmallFiles() error {
 }
 
 func (s *Store) mendCharters(charters []*ledger.Charter) error {
-	filed, _, err := readItems[ledger.Charter](s.folder, chartersFile)
+	filed, _, err := disk.ReadItems[ledger.Charter](s.folder, chartersFile)
 	if err != nil {
 		return err
 	}
@@ -188,7 +189,7 @@ func (s *Store) mendCharters(charters []*ledger.Charter) error {
 		return nil
 	}
 	s.logger.Warn("damage found on the disk", "what", chartersFile)
-	return appendItems(s.folder, chartersFile, lost...)
+	return disk.AppendItems(s.folder, chartersFile, lost...)
 }
 
 func (s *Store) mendSnapshot() error {
@@ -197,9 +198,9 @@ func (s *Store) mendSnapshot() error {
 	if s.savedSnapshot == nil {
 		return nil
 	}
-	if found, err := readItem[state.Snapshot](s.folder, snapshotFile); err != nil || found != nil {
+	if found, err := disk.ReadItem[state.Snapshot](s.folder, snapshotFile); err != nil || found != nil {
 		return err
 	}
 	s.logger.Warn("damage found on the disk", "what", snapshotFile)
-	return replaceItems(s.folder, snapshotFile, s.savedSnapshot)
+	return disk.ReplaceItems(s.folder, snapshotFile, s.savedSnapshot)
 }

@@ -6,7 +6,7 @@
 // and saves a catalog, so that a start replays only the last moments.
 // docs/storage.md gives the formats.
 //
-//	write.go, journal.go, record.go   the path of a write
+//	write.go, journal.go              the path of a write
 //	catalog.go, file.go, table.go     what the records add up to, and filing that
 //	open.go, replay.go                starting, and judging what a crash or rot has left
 //	read.go, recent.go, evidence.go   reading blocks and evidence
@@ -22,9 +22,29 @@ import (
 	"sync/atomic"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
+
+// The names in a data folder.
+const (
+	catalogFile  = "catalog"
+	snapshotFile = "snapshot"
+	scratchFile  = "scratch"
+	indexDir     = "index"
+	evidenceDir  = "evidence"
+	chartersFile = evidenceDir + "/charters"
+)
+
+// A Range is consecutive heights, and Ranges a set of heights.
+type (
+	Range  = disk.Range
+	Ranges = disk.Ranges
+)
+
+// ErrForeign reports a file of another log, or in a format that this program does not know.
+var ErrForeign = disk.ErrForeign
 
 // ErrMissing reports a block that is not committed yet, or not on this disk.
 var ErrMissing = errors.New("the block is not on this disk")
@@ -39,30 +59,14 @@ type Options struct {
 	FS           vfs.FS // nil for the machine's
 }
 
-const (
-	minSegmentBytes      = 256 << 10
-	maxSegmentBytes      = 64 << 20
-	segmentsPerRetention = 16
-	maxFreeSegments      = 4 // kept for reuse when retention drops them
-)
-
-// SegmentBytesFor returns the size of segment that suits a node which keeps
-// retainBytes of entries, or all of them if that is 0.
-func SegmentBytesFor(retainBytes int64) int {
-	if retainBytes == 0 {
-		return maxSegmentBytes
-	}
-	return int(min(max(retainBytes/segmentsPerRetention, minSegmentBytes), maxSegmentBytes))
-}
-
 // A Store is an open data folder. It is safe for concurrent use.
 type Store struct {
-	folder       folder
-	index        table[place, *place]
-	proposals    table[ledger.Proposal, *ledger.Proposal]
-	logger       *slog.Logger
-	segmentBytes int
-	lock         io.Closer
+	folder    disk.Folder
+	index     table[place, *place]
+	proposals table[ledger.Proposal, *ledger.Proposal]
+	logger    *slog.Logger
+	pool      *disk.Pool
+	lock      io.Closer
 
 	// mu is never held across I/O, so that Write never blocks.
 	mu sync.Mutex
@@ -78,8 +82,7 @@ type Store struct {
 	unhurried     atomic.Bool
 	reading       chan struct{} // one token for each read of a segment
 	queued, hurry chan struct{}
-	spare         chan *segmentFile
-	free          chan segmentID
+	spare         chan *disk.SegmentFile
 
 	// filing orders all that changes files outside the live journal and the snapshot.
 	filing     sync.Mutex
@@ -103,24 +106,20 @@ func newStore(dir string, o Options) *Store {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	if o.SegmentBytes == 0 {
-		o.SegmentBytes = maxSegmentBytes
-	}
-	f := folder{o.FS, dir, o.Log}
+	f := disk.Folder{FS: o.FS, Dir: dir, Log: o.Log}
 	s := &Store{
-		folder:       f,
-		index:        table[place, *place]{f, indexDir, "places"},
-		proposals:    table[ledger.Proposal, *ledger.Proposal]{f, evidenceDir, "proposals"},
-		logger:       o.Logger,
-		segmentBytes: o.SegmentBytes,
-		contents:     contents{unfiled: newUnfiled(), charters: map[ledger.Hash]*ledger.Charter{}},
-		reading:      make(chan struct{}, maxReadsAtOnce),
-		queued:       make(chan struct{}, 1),
-		hurry:        make(chan struct{}, 1),
-		spare:        make(chan *segmentFile),
-		free:         make(chan segmentID, maxFreeSegments),
-		failed:       make(chan error, 1),
-		closing:      make(chan struct{}),
+		folder:    f,
+		index:     table[place, *place]{f, indexDir, "places"},
+		proposals: table[ledger.Proposal, *ledger.Proposal]{f, evidenceDir, "proposals"},
+		logger:    o.Logger,
+		pool:      disk.NewPool(f, o.SegmentBytes),
+		contents:  contents{unfiled: newUnfiled(), charters: map[ledger.Hash]*ledger.Charter{}},
+		reading:   make(chan struct{}, maxReadsAtOnce),
+		queued:    make(chan struct{}, 1),
+		hurry:     make(chan struct{}, 1),
+		spare:     make(chan *disk.SegmentFile),
+		failed:    make(chan error, 1),
+		closing:   make(chan struct{}),
 	}
 	s.close = sync.OnceValue(s.shutDown)
 	return s
@@ -138,7 +137,7 @@ func (s *Store) fail(err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failure == nil {
-		s.failure = fmt.Errorf("the disk under %s has failed or is full; free space or replace it: %w", s.folder.dir, err)
+		s.failure = fmt.Errorf("the disk under %s has failed or is full; free space or replace it: %w", s.folder.Dir, err)
 		s.failed <- s.failure
 	}
 	return err
@@ -162,7 +161,7 @@ func (s *Store) shutDown() error {
 	if s.err() == nil {
 		err = errors.Join(s.file(), s.saveSnapshot())
 	}
-	s.fill.close()
+	s.fill.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.failure = errClosed

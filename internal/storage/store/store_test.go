@@ -14,6 +14,7 @@ import (
 	"go.uber.org/goleak"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -26,9 +27,9 @@ func TestOnARealDisk(t *testing.T) {
 	if Create(dir, []byte("again")) == nil {
 		t.Fatal("a second set-up overwrote the first")
 	}
-	s, disk, err := Open(dir, Options{Log: log.ID})
-	if check(t, err); string(disk.HardState) != "set up" {
-		t.Fatalf("the hard state is %q", disk.HardState)
+	s, durable, err := Open(dir, Options{Log: log.ID})
+	if check(t, err); string(durable.HardState) != "set up" {
+		t.Fatalf("the hard state is %q", durable.HardState)
 	}
 	if _, _, err := Open(dir, Options{Log: log.ID}); !errors.Is(err, vfs.ErrLocked) {
 		t.Fatalf("a second open: %v", err)
@@ -36,10 +37,10 @@ func TestOnARealDisk(t *testing.T) {
 	s.Write(append(committed(log, 1, 3), blocks(log, 4, 4)...), nil)
 	check(t, s.Close())
 
-	s, disk, err = Open(dir, Options{Log: log.ID})
+	s, durable, err = Open(dir, Options{Log: log.ID})
 	check(t, err)
 	defer s.Close()
-	if got := viewOf(disk); got != (view{"set up", 0, log.Block(4).Tip(), 3}) {
+	if got := viewOf(durable); got != (view{"set up", 0, log.Block(4).Tip(), 3}) {
 		t.Fatalf("found %+v", got)
 	}
 }
@@ -61,8 +62,8 @@ func TestForeignFolderIsRefusedUntouched(t *testing.T) {
 	refused(r.fs, ledger.Hash{1}, "belongs to log "+r.log.ID.String())
 
 	newer, data := r.fs.Crash(keepAll), files(r.fs)[catalogFile]
-	data[len(magic)] = formatVersion + 1
-	seal(data[:labelBytes-checksumBytes], 0, 0)
+	data[len("kestrel")]++
+	disk.Seal(data[:disk.LabelBytes-disk.ChecksumBytes], 0, 0)
 	setFile(t, newer, catalogFile, data)
 	refused(newer, r.log.ID, "format version 3")
 
@@ -71,7 +72,7 @@ func TestForeignFolderIsRefusedUntouched(t *testing.T) {
 }
 
 func TestFormatIsPinned(t *testing.T) {
-	got := appendRecord(label(ledger.Hash{0xaa}), head{salt{1, 2}, tally{3, 4, 5, 6}, 7, kindHardState, 0}, raw("hi"))
+	got := disk.AppendRecord(disk.Label(ledger.Hash{0xaa}), disk.Head{disk.Salt{1, 2}, disk.Tally{3, 4, 5, 6}, 7, kindHardState, 0}, disk.Raw("hi"))
 	const want = "6b65737472656c02" + "aa00000000000000000000000000000000000000000000000000000000000000" + "af8228e5" +
 		"0102000000000000" + "0000000000000003000000000000000400000000000000050000000000000006" +
 		"0000000000000007" + "01" + "0000000000000002" + "6869" + "b5164f50"
@@ -106,7 +107,7 @@ func stall(t *testing.T, fs *vfs.Mem, part func(name string) bool) (release func
 
 func TestQueuedWritesShareOneSyncAndCanBeReadBefore(t *testing.T) {
 	r := openRig(t, newLog(6), vfs.NewMem())
-	live := r.Cursors[liveJournal].Segment.base()
+	live := r.Cursors[disk.LiveJournal].Segment.Base()
 	var changes atomic.Int64
 	release := stall(t, r.fs, func(name string) bool { return strings.Contains(name, live) && changes.Add(1) > 0 })
 	var order []ledger.Height
@@ -128,13 +129,13 @@ func TestVotesWaitForNoOtherFile(t *testing.T) {
 	log := newLog(30)
 	snapshot := log.Checkpoint()
 	r := openRig(t, grow(log, 40), vfs.NewMem())
-	live := r.Cursors[liveJournal].Segment.base()
+	live := r.Cursors[disk.LiveJournal].Segment.Base()
 	r.commit(1, 1)
 	stall(t, r.fs, func(name string) bool { return !strings.Contains(name, live[:len("live-")]) })
 	r.commit(2, 31)
 	r.sync(paxos.Write{Snapshot: snapshot}, hardState("promise"), paxos.Write{Charter: log.Charters[0]})
 	r.commit(32, 40)
-	r.wantHeld(Range{1, 40})
+	r.wantHeld(Range{Low: 1, High: 40})
 }
 
 func TestUnhurriedWriteIsSyncedAllTheSame(t *testing.T) {
@@ -182,17 +183,17 @@ func TestBlocksLeftUndecidedByASnapshotInstallAreKeptAndAdopted(t *testing.T) {
 	r := openRig(t, log, vfs.NewMem())
 	r.sync(slices.Concat(committed(log, 1, 2), blocks(log, 3, 5), installSnapshot(log, snapshot))...)
 	r = r.reopen().reopen()
-	if r.wantHeld(Range{1, 2}, Range{10, 10}); len(r.disk.Pending) > 0 {
-		t.Fatalf("blocks %v, below the snapshot, are pending", pendingHeights(r.disk))
+	if r.wantHeld(Range{Low: 1, High: 2}, Range{Low: 10, High: 10}); len(r.durable.Pending) > 0 {
+		t.Fatalf("blocks %v, below the snapshot, are pending", pendingHeights(r.durable))
 	}
-	if chain, err := r.ReadChain(Range{1, 5}, log.Block(5).Hash(), 1<<20); err != nil || len(chain.Blocks) != 3 {
+	if chain, err := r.ReadChain(Range{Low: 1, High: 5}, log.Block(5).Hash(), 1<<20); err != nil || len(chain.Blocks) != 3 {
 		t.Fatalf("a peer cannot get the undecided blocks: %v", err)
 	}
-	if _, err := r.ReadChain(Range{1, 5}, ledger.Hash{1}, 1<<20); !errors.Is(err, ErrMissing) {
+	if _, err := r.ReadChain(Range{Low: 1, High: 5}, ledger.Hash{1}, 1<<20); !errors.Is(err, ErrMissing) {
 		t.Fatalf("asking for another block at their height: %v", err)
 	}
 	check(t, r.Fill(chainOf(log, 6, 9)))
-	r.wantProven(Range{1, 10})
+	r.wantProven(Range{Low: 1, High: 10})
 	r.reopen().wantReadable(1, 10)
 }
 
@@ -203,7 +204,7 @@ func TestTableSpansPages(t *testing.T) {
 		values[h] = &place{Block: location{Offset: uint64(h)}}
 	}
 	check(t, tbl.write(values))
-	for i, got := range must(tbl.read(Range{pageHeights - 2, pageHeights + 3})) {
+	for i, got := range must(tbl.read(Range{Low: pageHeights - 2, High: pageHeights + 3})) {
 		h := pageHeights - 2 + ledger.Height(i)
 		if want := values[h]; (got == nil) != (want == nil) || got != nil && *got != *want {
 			t.Errorf("height %d has %v, want %v", h, got, want)
@@ -217,12 +218,12 @@ func TestRangesAgreeWithBits(t *testing.T) {
 		var set Ranges
 		for h := range ledger.Height(top) {
 			if bits>>h&1 == 1 {
-				set = set.with(Range{h + 1, h + 1})
+				set = set.With(Range{Low: h + 1, High: h + 1})
 			}
 		}
-		holes, whole := set.Holes(Range{1, top}), set
+		holes, whole := set.Holes(Range{Low: 1, High: top}), set
 		for _, hole := range holes {
-			whole = whole.with(hole)
+			whole = whole.With(hole)
 		}
 		for h := range ledger.Height(top) {
 			if want := bits>>h&1 == 1; set.Has(h+1) != want || holes.Has(h+1) == want || !slices.Equal(whole, Ranges{{1, top}}) {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -19,7 +20,7 @@ type page uint64
 func pageOf(h ledger.Height) page { return page(h / pageHeights) }
 
 func (p page) heights() Range {
-	return Range{max(1, ledger.Height(p)*pageHeights), ledger.Height(p+1)*pageHeights - 1}
+	return Range{Low: max(1, ledger.Height(p)*pageHeights), High: ledger.Height(p+1)*pageHeights - 1}
 }
 
 func (p page) file(dir, suffix string) string { return fmt.Sprintf("%s/%010d.%s", dir, p, suffix) }
@@ -28,40 +29,40 @@ func (p page) file(dir, suffix string) string { return fmt.Sprintf("%s/%010d.%s"
 // arithmetic gives. So it can be filled in any order, mended in place, and
 // read without anything having been loaded.
 type table[T any, P ledger.CoderOf[T]] struct {
-	folder      folder
+	folder      disk.Folder
 	dir, suffix string
 }
 
 func (t table[T, P]) file(p page) string { return p.file(t.dir, t.suffix) }
 
-func (t table[T, P]) slotBytes() int { return ledger.Size(P(new(T))) + checksumBytes }
+func (t table[T, P]) slotBytes() int { return ledger.Size(P(new(T))) + disk.ChecksumBytes }
 
 func (t table[T, P]) offset(h ledger.Height) int {
-	return labelBytes + int(h%pageHeights)*t.slotBytes()
+	return disk.LabelBytes + int(h%pageHeights)*t.slotBytes()
 }
 
 // seed ties a slot's checksum to its log and height.
 func (t table[T, P]) seed(h ledger.Height) uint32 {
-	return binary.BigEndian.Uint32(t.folder.log[:]) ^ uint32(h)
+	return binary.BigEndian.Uint32(t.folder.Log[:]) ^ uint32(h)
 }
 
 // beyond returns the heights of a page that a file of the given size is too short for.
 func (t table[T, P]) beyond(p page, size int64) Range {
-	slots := max(0, int(size)-labelBytes) / t.slotBytes()
-	return Range{ledger.Height(p)*pageHeights + ledger.Height(slots), p.heights().High}
+	slots := max(0, int(size)-disk.LabelBytes) / t.slotBytes()
+	return Range{Low: ledger.Height(p)*pageHeights + ledger.Height(slots), High: p.heights().High}
 }
 
 // read returns a value for each height, nil where there is none or it is damaged.
 func (t table[T, P]) read(heights Range) ([]*T, error) {
 	values, size := make([]*T, heights.Len()), t.slotBytes()
 	for h := heights.Low; h <= heights.High; h = pageOf(h).heights().High + 1 {
-		part := Range{h, min(heights.High, pageOf(h).heights().High)}
-		data, err := t.folder.read(t.file(pageOf(h)), 0, t.offset(h), part.Len()*size)
+		part := Range{Low: h, High: min(heights.High, pageOf(h).heights().High)}
+		data, err := t.folder.Read(t.file(pageOf(h)), 0, t.offset(h), part.Len()*size)
 		if err != nil {
 			return nil, err
 		}
 		for at := h; len(data) >= size; at, data = at+1, data[size:] {
-			if v := new(T); sealed(data[:size], t.seed(at)) && ledger.Unmarshal(data[:size-checksumBytes], P(v)) == nil {
+			if v := new(T); disk.Sealed(data[:size], t.seed(at)) && ledger.Unmarshal(data[:size-disk.ChecksumBytes], P(v)) == nil {
 				values[at-heights.Low] = v
 			}
 		}
@@ -73,12 +74,12 @@ func (t table[T, P]) read(heights Range) ([]*T, error) {
 func (t table[T, P]) write(values map[ledger.Height]*T) error {
 	for heights := slices.Sorted(maps.Keys(values)); len(heights) > 0; {
 		p := pageOf(heights[0])
-		err := t.folder.update(t.file(p), func(file vfs.File, _ int64) error {
+		err := t.folder.Update(t.file(p), func(file vfs.File, _ int64) error {
 			for len(heights) > 0 && pageOf(heights[0]) == p {
 				var run []byte
 				first := heights[0]
 				for h := first; len(heights) > 0 && heights[0] == h && pageOf(h) == p; h, heights = h+1, heights[1:] {
-					run = seal(ledger.Append(run, P(values[h])), len(run), t.seed(h))
+					run = disk.Seal(ledger.Append(run, P(values[h])), len(run), t.seed(h))
 				}
 				if _, err := file.WriteAt(run, int64(t.offset(first))); err != nil {
 					return err

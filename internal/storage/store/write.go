@@ -5,6 +5,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -88,7 +89,7 @@ type writer struct {
 }
 
 func (w *writer) run() {
-	defer w.journal.close()
+	defer w.journal.Close()
 	for s, closing := w.store, false; !closing; {
 		closing = s.awaitWrites()
 		s.mu.Lock()
@@ -128,7 +129,9 @@ func (w *writer) write(writes []paxos.Write) error {
 	if len(writes) == 0 {
 		return nil
 	}
-	w.rollIfReady()
+	if next := w.store.pool.NextIfDue(&w.journal.Journal, w.store.spare); next != nil {
+		w.begin(next)
+	}
 	var snapshot *state.Snapshot
 	for _, write := range writes {
 		switch {
@@ -180,46 +183,14 @@ func (w *writer) sync(snapshot *state.Snapshot) error {
 	return nil
 }
 
-// maxOverrun is how many times its size a segment may grow before writes wait for
-// the next. Retention drops only whole segments, so this keeps the disk within twice its retention.
-const maxOverrun = 13
-
-// rollIfReady lets a segment run over its size, up to a point, rather than wait for the next.
-func (w *writer) rollIfReady() {
-	var next *segmentFile // stays nil if the store has failed or is closing
-	switch s := w.store; {
-	case w.journal.offset >= maxOverrun*s.segmentBytes:
-		next = <-s.spare
-	case w.journal.offset >= s.segmentBytes:
-		select {
-		case next = <-s.spare:
-		default:
-		}
-	}
-	if next != nil {
-		w.begin(next)
-	}
-}
-
 // begin repeats the hard state in each segment, so that retention never drops the last record of it.
-func (w *writer) begin(next *segmentFile) {
-	w.journal.roll(next)
+func (w *writer) begin(next *disk.SegmentFile) {
+	w.journal.Roll(next)
 	w.journal.addHardState(kindReminder, w.hardState)
 }
 
 // prepareSpares keeps the live journal's next segment ready.
 func (s *Store) prepareSpares(number uint64) {
 	defer close(s.spare)
-	for ; ; number++ {
-		next, err := s.newSegment(liveJournal, number)
-		if s.fail(err) != nil {
-			return
-		}
-		select {
-		case s.spare <- next:
-		case <-s.closing:
-			_ = next.Close() // nothing was written to it
-			return
-		}
-	}
+	_ = s.fail(s.pool.PrepareSpares(number, s.spare, s.closing))
 }

@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
 )
@@ -145,7 +146,7 @@ func openFolder(dir string, log ledger.Hash) (*store.Store, *paxos.Disk, error) 
 
 // storeOptions asks for small segments, since little or nothing is written.
 func storeOptions(log ledger.Hash) store.Options {
-	return store.Options{Log: log, Logger: slog.New(slog.DiscardHandler), SegmentBytes: store.SegmentBytesFor(1)}
+	return store.Options{Log: log, Logger: slog.New(slog.DiscardHandler), SegmentBytes: disk.SegmentBytesFor(1)}
 }
 
 func readFolder(dir string, log ledger.Hash) (*paxos.Disk, store.Inventory, error) {

@@ -1,4 +1,4 @@
-package store
+package disk
 
 import (
 	"fmt"
@@ -21,7 +21,8 @@ func (r Range) Top(n int) Range { return Range{r.High + 1 - ledger.Height(min(n,
 // Bottom returns the lowest n heights.
 func (r Range) Bottom(n int) Range { return Range{r.Low, r.Low + ledger.Height(min(n, r.Len())) - 1} }
 
-func (r Range) overlap(o Range) Range { return Range{max(r.Low, o.Low), min(r.High, o.High)} }
+// Overlap returns the heights that are in both.
+func (r Range) Overlap(o Range) Range { return Range{max(r.Low, o.Low), min(r.High, o.High)} }
 
 func (r Range) String() string { return fmt.Sprintf("blocks %d to %d", r.Low, r.High) }
 
@@ -52,14 +53,15 @@ func (rs Ranges) Has(h ledger.Height) bool {
 
 // Holes returns the heights of within that the set lacks.
 func (rs Ranges) Holes(within Range) Ranges {
-	holes := Ranges{}.with(within)
+	holes := Ranges{}.With(within)
 	for _, r := range rs {
-		holes = holes.without(r)
+		holes = holes.Without(r)
 	}
 	return holes
 }
 
-func (rs Ranges) with(add Range) Ranges {
+// With returns the set with more heights.
+func (rs Ranges) With(add Range) Ranges {
 	if add.Len() == 0 {
 		return rs
 	}
@@ -77,7 +79,8 @@ func (rs Ranges) with(add Range) Ranges {
 	return append(append(below, add), above...)
 }
 
-func (rs Ranges) without(cut Range) Ranges {
+// Without returns the set with fewer heights.
+func (rs Ranges) Without(cut Range) Ranges {
 	if cut.Len() == 0 {
 		return rs
 	}
