@@ -1,0 +1,161 @@
+package packstore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/storage/disk"
+	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	maxGapBytes    = 64 << 10 // between two records that one read may cover
+	maxReadBytes   = 2 << 20  // of one read, unless a single record is larger
+	maxReadsAtOnce = 2        // so that readers of old packs cannot crowd out the live writes
+
+	// The newest bodies are kept in memory: minRecentBytes of them, and up to maxRecentBytes of those under recentAge.
+	minRecentBytes = 16 << 20
+	maxRecentBytes = 192 << 20
+	recentAge      = 2 * time.Second
+)
+
+// Has reports whether a pack's body is synced here, and not known to be damaged.
+func (s *Store) Has(h *ledger.PackHeader) bool {
+	g, _, _ := s.find(h.ID(), h.Last)
+	return g != nil
+}
+
+// Body returns a pack's body, which must not be changed, or ErrMissing. It may not be synced yet.
+func (s *Store) Body(h *ledger.PackHeader) ([]byte, error) {
+	bodies, err := s.Bodies([]*ledger.PackHeader{h})
+	if err == nil && bodies[0] == nil {
+		err = ErrMissing
+	}
+	return bodies[0], err
+}
+
+// Bodies is Body for many packs, with nil for each that is missing. It reads neighbours together.
+func (s *Store) Bodies(headers []*ledger.PackHeader) ([][]byte, error) {
+	bodies, ids := make([][]byte, len(headers)), make([]ledger.Hash, len(headers))
+	for i, h := range headers {
+		ids[i] = h.ID()
+	}
+	s.mu.Lock()
+	for i, id := range ids {
+		if bodies[i] = s.recent.bodies[id]; bodies[i] == nil && s.pending[id] != nil {
+			bodies[i] = s.pending[id].body
+		}
+	}
+	s.mu.Unlock()
+	wanted := map[*segment][]read{}
+	for i, id := range ids {
+		if bodies[i] != nil {
+			continue
+		}
+		g, at, err := s.find(id, headers[i].Last)
+		if err != nil {
+			return bodies, err
+		} else if g != nil {
+			wanted[g] = append(wanted[g], read{indexRow{id, at}, &bodies[i]})
+		}
+	}
+	for g, reads := range wanted {
+		slices.SortFunc(reads, func(a, b read) int { return cmp.Compare(a.Offset, b.Offset) })
+		if err := s.readBodies(g, reads); err != nil {
+			return bodies, err
+		}
+	}
+	return bodies, nil
+}
+
+// A read is a record that is wanted, and where its body goes.
+type read struct {
+	indexRow
+	into *[]byte
+}
+
+func (r *read) end() uint64 { return r.Offset + r.Length }
+
+// readBodies reads records of one segment, given in order, and gives up those that are damaged. It reads
+// past the page cache, so that old data evicts nothing and a scrub sees the disk itself.
+func (s *Store) readBodies(g *segment, reads []read) error {
+	for len(reads) > 0 {
+		from, n := reads[0].Offset, 1
+		for n < len(reads) && reads[n].Offset <= reads[n-1].end()+maxGapBytes && reads[n].end()-from <= maxReadBytes {
+			n++
+		}
+		s.reading <- struct{}{}
+		data, err := s.folder.Read(g.ID.File(), vfs.Direct, int(from), int(reads[n-1].end()-from))
+		<-s.reading
+		for i := 0; i < n && err == nil; i++ {
+			r := reads[i]
+			if *r.into = bodyIn(data[min(int(r.Offset-from), len(data)):], g.ID, r.id); *r.into == nil {
+				err = s.lose(g, r.indexRow)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		reads = reads[n:]
+	}
+	return nil
+}
+
+// lose stops claiming a damaged body, and every block that may list its pack.
+func (s *Store) lose(g *segment, damaged indexRow) error {
+	return s.withIndex(g, func(x index) {
+		if at, ok := x[damaged.id]; ok && at.Offset == damaged.Offset {
+			s.logger.Warn("damage found on the disk", "what", "a pack", "file", g.ID.File(), "offset", at.Offset)
+			delete(x, damaged.id)
+			s.edited(g)
+			s.doubt(listable(disk.Range{Low: at.Keep, High: at.Keep}))
+		}
+	})
+}
+
+// recent is the newest bodies of the live journal, for the followers and readers near the log's end.
+type recent struct {
+	bodies map[ledger.Hash][]byte
+	order  []arrival
+	bytes  int
+}
+
+type arrival struct {
+	id ledger.Hash
+	at time.Time
+}
+
+func (r *recent) add(id ledger.Hash, body []byte) {
+	if r.bodies[id] != nil {
+		return
+	} else if r.bodies == nil {
+		r.bodies = map[ledger.Hash][]byte{}
+	}
+	now := time.Now()
+	r.bodies[id], r.order, r.bytes = body, append(r.order, arrival{id, now}), r.bytes+cost(body)
+	r.trim(now)
+}
+
+// cost counts the bookkeeping too, so that tiny bodies are bounded in number.
+func cost(body []byte) int { return len(body) + 512 }
+
+func (r *recent) trim(now time.Time) {
+	for r.bytes > maxRecentBytes || r.bytes > minRecentBytes && now.Sub(r.order[0].at) > recentAge {
+		r.bytes -= cost(r.bodies[r.order[0].id])
+		delete(r.bodies, r.order[0].id)
+		r.order = r.order[1:]
+	}
+}
+
+// Forget lets go of all that is in memory only to save time.
+func (s *Store) Forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recent = recent{}
+	s.evict(time.Now())
+	for _, w := range s.writers {
+		signal(w.hurry) // a writer with nothing to do drops its buffer
+	}
+}
