@@ -1,0 +1,81 @@
+package mempool
+
+import (
+	"errors"
+
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	maxHeldIDs    = 4096
+	maxOfferPacks = 1024
+	offerBytes    = 1 << 20 // an offer takes no further pack beyond this
+)
+
+// Copy carries a pack from its home to a holder.
+type Copy struct {
+	Pack    ledger.Pack
+	checked bool
+}
+
+// Check checks the pack whole, which a copy needs before a mempool takes it. It reads
+// every payload, so it should run beside the core and not in its way.
+func (c *Copy) Check(lineage *ledger.Lineage) error {
+	err := pack.Check(lineage, &c.Pack)
+	c.checked = err == nil
+	return err
+}
+
+// Held says that the sender's present seat has checked packs whole and synced them. It is not signed:
+// each acceptor hears it from the holder itself, and never passes it on.
+type Held struct {
+	Incarnation ledger.Incarnation
+	Packs       []ledger.Hash
+	Refused     []ledger.Hash // copies that it will not keep
+}
+
+// Offer asks the leader to list packs. They come without their bodies, unless those are to ride in the block.
+type Offer struct {
+	Packs     []ledger.Pack
+	summaries []*pack.Summary
+}
+
+func (o *Offer) parse() error {
+	o.summaries = make([]*pack.Summary, len(o.Packs))
+	for i := range o.Packs {
+		p := &o.Packs[i]
+		if p.Body != nil && p.Bytes > maxInlineBytes {
+			return errors.New("a large pack is offered with its body")
+		}
+		err := p.CheckHashes()
+		if err == nil {
+			o.summaries[i], err = pack.ParseSummary(p)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Copy) Code(codec *ledger.Codec) { c.Pack.Code(codec) }
+
+func (h *Held) Code(c *ledger.Codec) {
+	ledger.Uint64(c, &h.Incarnation)
+	ledger.List(c, &h.Packs)
+	if ledger.List(c, &h.Refused); max(len(h.Packs), len(h.Refused)) > maxHeldIDs {
+		c.Reject("too many packs")
+	}
+}
+
+// Code codes the offer, and checks and decodes its summaries when decoding.
+func (o *Offer) Code(c *ledger.Codec) {
+	if ledger.List(c, &o.Packs); len(o.Packs) > maxOfferPacks {
+		c.Reject("too many packs")
+	} else if c.Decoding() {
+		if err := o.parse(); err != nil {
+			c.Reject(err.Error())
+		}
+	}
+}
