@@ -10,12 +10,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/lab/bucket"
+	"example.com/kestrel/internal/lab/links"
 	"example.com/kestrel/internal/tools/cli"
 )
 
 func main() {
-	attack.Divert() // the lab's nodes are copies of this program
+	divert()
 	os.Exit(cli.Main(rootCommand()))
+}
+
+// divert does not return if this process is one of the lab's nodes or servers, which are copies of this program.
+func divert() {
+	links.Divert()
+	bucket.Divert()
+	attack.Divert()
 }
 
 func rootCommand() *cobra.Command {

@@ -3,9 +3,7 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"example.com/kestrel/client"
@@ -22,18 +20,6 @@ const (
 	slowSync           = 500 * time.Millisecond
 	thinBytesPerSecond = 1_250_000 // 10 Mbit/s
 )
-
-// pause freezes a node until the cluster is removed.
-func (s *swap) pause(name string) error {
-	node, err := s.cluster.Node(name)
-	if err != nil {
-		return err
-	}
-	if node.PID == 0 {
-		return fmt.Errorf("%s is not running", name)
-	}
-	return syscall.Kill(node.PID, syscall.SIGSTOP)
-}
 
 // flood has one more hospital append as fast as it can for the rest of the run.
 func (s *swap) flood(ctx context.Context, via ...string) error {

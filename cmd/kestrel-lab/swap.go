@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +20,8 @@ import (
 )
 
 const (
+	swapAcceptors, swapSpares = 7, 2
+
 	// defaultRetain is four seconds of log at 240,000 appends a second, which is
 	// room enough for the reader to lag, and about 12 GB over nine nodes.
 	defaultRetain = 1 << 30
@@ -33,6 +37,10 @@ type swap struct {
 	control, killLeader, deadLeaver bool
 	killOther, pauseOther, flooded  bool
 	slowOther, thinOther            bool
+	thinNewcomer, stallLeader       bool
+	stall, pauseFor                 time.Duration
+	dead                            int
+	site                            site
 
 	cmd      *cobra.Command
 	cluster  *scratch.Cluster
@@ -40,6 +48,8 @@ type swap struct {
 	thinNode string
 	load     *bench.Load
 	killed   []string
+	thawed   time.Duration // when frozen nodes went on
+	voter    voterWatch
 	result   swapResult
 }
 
@@ -51,6 +61,9 @@ type swapResult struct {
 	CPUPerMillion float64 `json:"server_cpu_s_per_million,omitempty"`
 	FloodPerS     float64 `json:"flood_acked_per_s,omitempty"`
 	ResidentMiB   []int64 `json:"resident_mib,omitempty"` // of the largest node, each second
+
+	siteResult
+	recoveryResult
 }
 
 func swapCommand() *cobra.Command {
@@ -73,58 +86,114 @@ func swapCommand() *cobra.Command {
 	flags.BoolVar(&s.flooded, "flood", false, "have one more hospital append as fast as it can, instead of replacing anything")
 	flags.BoolVar(&s.slowOther, "slow-other", false, "give an acceptor that does not lead a very slow disk, instead of replacing anything")
 	flags.BoolVar(&s.thinOther, "thin-other", false, "have one more hospital flood through a gateway with thin links, instead of replacing anything")
-	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver", "kill-other", "pause-other", "flood", "slow-other", "thin-other")
+	flags.BoolVar(&s.thinNewcomer, "thin-newcomer", false, "give the leader's successor half of --link")
+	flags.DurationVar(&s.stall, "stall", 0, "freeze a majority of the acceptors for this long, instead of replacing anything")
+	flags.BoolVar(&s.stallLeader, "stall-leader", false, "make the leader one of those that --stall freezes")
+	flags.DurationVar(&s.pauseFor, "pause", 0, "freeze an acceptor that does not lead for this long, instead of replacing anything")
+	flags.IntVar(&s.dead, "dead", 0, "kill this many acceptors before the load, instead of replacing anything")
+	s.site.addFlags(flags)
+	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver", "kill-other", "pause-other", "flood", "slow-other", "thin-other",
+		"thin-newcomer", "stall", "pause", "dead")
+	for _, flag := range []string{"link", "replicas", "archive"} { // the simulated machines have none of these
+		cmd.MarkFlagsMutuallyExclusive(flag, "slow-other", "thin-other")
+	}
 	cmd.MarkFlagsMutuallyExclusive("thin-other", "via")
 	return cmd
 }
 
+// check says what is wrong with the flags.
+func (s *swap) check() error {
+	switch {
+	case s.stall < 0 || s.pauseFor < 0 || max(s.stall, s.pauseFor) >= s.config.Duration/2:
+		return errors.New("--stall and --pause must be above 0, and under half of --duration")
+	case s.stallLeader && s.stall == 0:
+		return errors.New("--stall-leader needs --stall")
+	case s.thinNewcomer && s.site.linkMB == 0:
+		return errors.New("--thin-newcomer needs --link")
+	case s.dead < 0 || s.dead > swapAcceptors/2:
+		return fmt.Errorf("--dead is %d, and must be 0 to %d", s.dead, swapAcceptors/2)
+	}
+	return s.site.check()
+}
+
 func (s *swap) run(ctx context.Context) (err error) {
-	if err := s.config.Check(); err != nil {
+	if err := cmp.Or(s.config.Check(), s.check()); err != nil {
 		return cli.Exit(cli.ExitUsage, err)
 	}
-	const acceptors, spares = 7, 2
+	if ran, err := s.site.runIsolated(s.cmd); ran {
+		return err
+	}
 	if s.slowOther || s.thinOther {
-		if s.machines, err = faults.Start(ctx, faults.Options{Acceptors: acceptors, Spares: spares, Retain: int64(s.retain)}); err != nil {
+		if s.machines, err = faults.Start(ctx, faults.Options{Acceptors: swapAcceptors, Spares: swapSpares, Retain: int64(s.retain)}); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, s.machines.Remove()) }()
 		s.cluster, err = scratch.Adopt(ctx, s.machines.Dir())
 	} else {
-		s.cluster, err = scratch.Start(ctx, dev.Options{Acceptors: acceptors, Spares: spares, Retain: int64(s.retain)})
+		defer func() { err = errors.Join(err, s.site.close()) }()
+		s.cluster, err = s.site.start(ctx, dev.Options{Acceptors: swapAcceptors, Spares: swapSpares, Retain: int64(s.retain)})
 	}
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.cluster.Remove()) }()
-	if s.thinOther {
-		if err := s.setAsideGateway(ctx); err != nil {
+	if err := s.prepare(ctx); err != nil {
+		return err
+	}
+	return s.measure(ctx)
+}
+
+// prepare does what the flags ask for before the load.
+func (s *swap) prepare(ctx context.Context) error {
+	s.config.Profile = s.cluster.Profile
+	if err := s.site.useReplicas(ctx, s.cluster, &s.config, s.cmd.Flags().Changed("clients")); err != nil {
+		return err
+	}
+	switch {
+	case s.thinOther:
+		return s.setAsideGateway(ctx)
+	case s.pauseFor > 0:
+		s.config.OnReceipt = s.voter.see
+	case s.dead > 0:
+		return s.killMinority(ctx)
+	case s.thinNewcomer:
+		swaps, err := s.cluster.LeaderAndAnother(ctx)
+		if err != nil {
 			return err
 		}
+		return s.site.network.SetSpeed(swaps[0].New, s.site.linkMB*1e6/2)
 	}
+	return nil
+}
 
+// measure offers the load, disturbs the cluster, and reports.
+func (s *swap) measure(ctx context.Context) (err error) {
 	cli.Progress(s.cmd, bench.SecondsHeading)
 	s.config.OnSecond = func(second bench.Second) { cli.Progress(s.cmd, "%v", second) }
 	idle := s.cluster.CPU()
-	if s.load, err = s.cluster.Load(ctx, s.config); err != nil {
+	if s.load, err = bench.Start(ctx, s.config); err != nil {
 		return err
 	}
 	memory := watchMemory(s.cluster)
+	watched := s.site.watch(ctx, s.cluster, s.load, s.config.Duration)
 	disturbed := s.disturb(ctx)
 	s.result.Result = s.load.Wait()
 	s.result.ResidentMiB = memory()
+	s.result.siteResult, err = watched(s.result.Result)
 	if ctx.Err() != nil {
 		return conclude(s.cmd, s.result, s.result.Err())
 	}
 	if s.result.Acked > 0 {
 		s.result.CPUPerMillion = math.Round((s.cluster.CPU()-idle).Seconds()/float64(s.result.Acked)*1e7) / 10
 	}
-	cli.Progress(s.cmd, "%v", s.result.Result)
-	return conclude(s.cmd, s.result, errors.Join(s.result.Err(), disturbed, s.cluster.CheckRunning(s.killed...)))
+	s.result.recoveryResult = s.recovery()
+	cli.Progress(s.cmd, "%v%v%v", s.result.Result, s.result.siteResult, s.result.recoveryResult)
+	return conclude(s.cmd, s.result, errors.Join(s.result.Err(), err, disturbed, s.cluster.CheckRunning(s.killed...)))
 }
 
 // disturb does to the cluster what the flags ask for.
 func (s *swap) disturb(ctx context.Context) error {
-	if s.control {
+	if s.control || s.dead > 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.config.Duration+releaseTimeout)
@@ -152,7 +221,11 @@ func (s *swap) disturb(ctx context.Context) error {
 	case s.killOther:
 		return s.kill(other.Old)
 	case s.pauseOther:
-		return s.pause(other.Old)
+		return s.signal(syscall.SIGSTOP, other.Old)
+	case s.stall > 0:
+		return s.stallMajority(ctx)
+	case s.pauseFor > 0:
+		return s.pauseVoter(ctx, other.Old)
 	case s.flooded:
 		return s.flood(ctx)
 	case s.slowOther:

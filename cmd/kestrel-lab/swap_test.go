@@ -8,12 +8,15 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/lab/links"
 	"example.com/kestrel/internal/tools/cli"
 )
 
 func TestMain(m *testing.M) {
-	attack.Divert()
+	divert()
+	if links.Isolated() {
+		main()
+	}
 	os.Exit(m.Run())
 }
 
@@ -80,7 +83,8 @@ func TestAnInterruptedSwapFailsAndCleansUp(t *testing.T) {
 }
 
 func TestSwapRejectsBadFlags(t *testing.T) {
-	for _, flags := range []string{"--rate -1", "--duration 0", "--payload x", "--writers 0", "--clients 61", "--control --kill-leader"} {
+	for _, flags := range []string{"--rate -1", "--duration 0", "--payload x", "--writers 0", "--clients 61", "--control --kill-leader",
+		"--link -1", "--replicas 60", "--archive tape", "--stall 1h", "--stall-leader", "--thin-newcomer", "--dead 4", "--link 9 --slow-other"} {
 		if code, _ := lab(t.Context(), t, func(string) {}, "swap "+flags); code != cli.ExitUsage {
 			t.Errorf("%s: exit code %d", flags, code)
 		}

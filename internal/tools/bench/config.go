@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
 )
 
 const (
@@ -35,11 +36,18 @@ type Config struct {
 	Via     []string // if set, the writers' clients are tied to these nodes in turn
 	Watch   []string // nodes at which to time delivery; by default, the reader's
 
+	// Reader, if set, is the node to which the checking reader is tied.
+	Reader string
+	// WatchMarked has the watchers read only a few marked appends, so that they do not load their nodes' links.
+	WatchMarked bool
+
 	// ReadLater leaves the checking reader until the load is over, for a machine whose link cannot carry both.
 	ReadLater bool
 
 	History  io.Writer    // if set, gets the record that docs/bench.md specifies
 	OnSecond func(Second) // if set, hears of each second soon after it ends
+
+	OnReceipt func(due time.Duration, receipt *ledger.Receipt) // if set, is called for each append, from several goroutines
 }
 
 // Defaults returns a configuration that lacks only its Profile.
@@ -69,6 +77,8 @@ func (c *Config) nodeOf(connection int) string {
 		return c.Watch[connection-c.Clients-1]
 	case connection < c.Clients && len(c.Via) > 0:
 		return c.Via[connection%len(c.Via)]
+	case connection == c.Clients && c.Reader != "":
+		return c.Reader
 	}
 	return c.Node
 }

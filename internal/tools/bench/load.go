@@ -132,6 +132,9 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 	l.awaitWatchers(ctx)
 	stopReading()
 	watchers.Wait()
+	if err := l.delivery.omitted(l.config.Watch); err != nil {
+		l.fail(err)
+	}
 	<-followed
 	disconnect(l.connections[len(lanes):])
 	if err := l.history.close(whole); err != nil {

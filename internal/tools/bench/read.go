@@ -31,7 +31,7 @@ func (l *Load) follow(ctx context.Context, from ledger.Position) {
 		l.history.read(&e)
 		l.checker.see(&e)
 		if len(l.config.Watch) == 0 {
-			l.delivery.read(0, e.Position, l.Elapsed)
+			l.delivery.read(0, &e, l.Elapsed)
 		}
 	}
 	if ctx.Err() == nil {

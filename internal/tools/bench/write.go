@@ -39,6 +39,7 @@ type writer struct {
 type job struct {
 	due              time.Duration
 	hospital, writer int
+	marked           bool
 }
 
 // Writer w belongs to hospital w mod 60, so each hospital keeps to one lane.
@@ -86,7 +87,7 @@ func (l *Load) pace(ctx context.Context, lanes []*lane) {
 		l.offered.Add(1)
 		hospital := pickHospital(random)
 		w := pickWriter(random, hospital, l.config.Writers)
-		lanes[laneOf(w, len(lanes))].jobs <- job{due, hospital, w}
+		lanes[laneOf(w, len(lanes))].jobs <- job{due, hospital, w, l.delivery.marks(due)}
 	}
 	for _, lane := range lanes {
 		close(lane.jobs)
@@ -133,6 +134,9 @@ func (l *Load) send(ctx context.Context, lane *lane) {
 		}
 		w := lane.writers[j.writer]
 		key, payload = source.next(payload[:0], j.hospital, l.start.Add(j.due))
+		if j.marked {
+			key = markKey
+		}
 		sequence := l.checker.sending(w.track, key, payload)
 		line := l.history.sending(w.writerName, sequence, key, payload, j.due)
 		err := w.send(ctx, key, payload, func(receipt *ledger.Receipt, err error) {
@@ -144,7 +148,10 @@ func (l *Load) send(ctx context.Context, lane *lane) {
 			}
 			l.checker.ack(w.track, sequence, receipt.Position)
 			l.meter.ack(j.due, at)
-			l.delivery.ack(receipt.Position, j.due)
+			l.delivery.ack(receipt.Position, j.due, j.marked)
+			if l.config.OnReceipt != nil {
+				l.config.OnReceipt(j.due, receipt)
+			}
 			l.acked.Add(1)
 		})
 		if err != nil {

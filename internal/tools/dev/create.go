@@ -106,7 +106,14 @@ func (c *Cluster) found(o Options) error {
 		names[i] = nodeName(i)
 		f := c.settings.config(addresses[portsPerNode*i:])
 		f.Replica = i >= founders
-		group.Go(func() error { return c.enrolNode(i, f) })
+		group.Go(func() error {
+			if o.Configure != nil {
+				if err := o.Configure(names[i], f); err != nil {
+					return err
+				}
+			}
+			return c.enrolNode(i, f)
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -35,6 +36,11 @@ type Options struct {
 	// DieWithParent kills the nodes when this program ends, however it does (Linux only).
 	DieWithParent bool
 
+	// The lab uses these to give nodes links and disks of its own. Configure may change each first
+	// node's configuration before it is written, and Prepare the command that starts a node.
+	Configure func(name string, f *config.File) error
+	Prepare   func(name string, cmd *exec.Cmd)
+
 	// These count only when Dir holds no cluster yet. Nodes are named n1, n2, ...:
 	// acceptors first, then spares, then replicas.
 	Acceptors, Spares, Replicas int
@@ -48,6 +54,7 @@ type Cluster struct {
 	dir           string
 	binary        string
 	dieWithParent bool
+	prepare       func(name string, cmd *exec.Cmd) // may be nil
 	settings      settings
 	consortium    *setup.Consortium
 }
@@ -82,7 +89,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.binary, c.dieWithParent = cmp.Or(o.Binary, c.binary), o.DieWithParent
+	c.binary, c.dieWithParent, c.prepare = cmp.Or(o.Binary, c.binary), o.DieWithParent, o.Prepare
 	names, err := c.names()
 	if err != nil {
 		return nil, err

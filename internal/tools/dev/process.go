@@ -106,6 +106,9 @@ func (c *Cluster) launch(name string) error {
 	cmd := exec.Command(c.binary, "node", "run", "--config", c.configPath(name))
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
 	cmd.SysProcAttr = detached(c.dieWithParent)
+	if c.prepare != nil {
+		c.prepare(name, cmd)
+	}
 	if err := startAndReap(cmd); err != nil {
 		return fmt.Errorf("starting %s: %w", name, err)
 	}

@@ -17,12 +17,17 @@ import (
 
 // Metrics returns a node's metrics, by name.
 func Metrics(ctx context.Context, node dev.Node) (map[string]float64, error) {
+	return MetricsThrough(ctx, http.DefaultClient, node)
+}
+
+// MetricsThrough is Metrics for a node that only the given client can reach.
+func MetricsThrough(ctx context.Context, client *http.Client, node dev.Node) (map[string]float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.MetricsURL, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("the metrics of %s: %w", node.Name, err)
 	}

@@ -1,0 +1,197 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/bucket"
+	"example.com/kestrel/internal/lab/links"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/scratch"
+)
+
+const (
+	leastLinkMB, mostLinkMB = 0.1, 100_000
+	// maxReplicas leaves every node a hospital of its own, and one over for --flood.
+	maxReplicas = bench.Hospitals - swapAcceptors - swapSpares - 1
+
+	memoryDir = "/dev/shm"
+)
+
+// A site is what makes a swap like a real deployment: capped links, hospitals' replicas and an archive.
+// It touches the nodes only through their configuration files, the client package and their metrics.
+type site struct {
+	linkMB    float64
+	simulated bool
+	replicas  int
+	archive   string
+
+	network    links.Network  // nil without a cap
+	bucket     *bucket.Server // nil without an archive
+	replicaDir string         // in memory; empty if the replicas' data is on the disk
+}
+
+func (s *site) addFlags(flags *pflag.FlagSet) {
+	flags.Float64Var(&s.linkMB, "link", 0, "cap all of each node's traffic at this many `MB` a second, each way")
+	flags.BoolVar(&s.simulated, "simulated", false, "simulate --link even where the kernel could shape it")
+	flags.IntVar(&s.replicas, "replicas", 0, "hospitals' nodes, which take the appends and follow the log")
+	flags.StringVar(&s.archive, "archive", "", "`s3` has the cluster archive to an S3 server that the lab starts")
+}
+
+func (s *site) check() error {
+	switch {
+	case s.linkMB != 0 && !(s.linkMB >= leastLinkMB && s.linkMB <= mostLinkMB):
+		return fmt.Errorf("--link is %v, and must be %v to %v", s.linkMB, leastLinkMB, mostLinkMB)
+	case s.simulated && s.linkMB == 0:
+		return errors.New("--simulated needs --link")
+	case s.replicas < 0 || s.replicas > maxReplicas:
+		return fmt.Errorf("--replicas is %d, and must be 0 to %d", s.replicas, maxReplicas)
+	case s.archive != "" && s.archive != "s3":
+		return fmt.Errorf("--archive is %q, and must be s3", s.archive)
+	}
+	return nil
+}
+
+// runIsolated runs the whole command again in a network namespace, if the kernel is to shape its links and can.
+func (s *site) runIsolated(cmd *cobra.Command) (ran bool, _ error) {
+	if s.linkMB == 0 || s.simulated || links.Isolated() {
+		return false, nil
+	}
+	args := []string{cmd.Name()}
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		value := flag.Value.String()
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			value = strings.Join(list.GetSlice(), ",")
+		}
+		args = append(args, "--"+flag.Name+"="+value)
+	})
+	child, err := links.Isolate(cmd.Context(), args...)
+	if err != nil {
+		cli.Progress(cmd, "the links are simulated, because %v", err)
+		return false, nil
+	}
+	child.Stdout, child.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+	runtime.LockOSThread() // the child is ended when the thread that started it ends
+	defer runtime.UnlockOSThread()
+	if err := child.Run(); err != nil {
+		return true, fmt.Errorf("the run in its own network namespace: %w", err)
+	}
+	return true, nil
+}
+
+// start returns a healthy cluster. The caller must remove it, and must close the site even if start fails.
+func (s *site) start(ctx context.Context, options dev.Options) (_ *scratch.Cluster, err error) {
+	host := "127.0.0.1"
+	if s.linkMB > 0 {
+		if s.network, err = links.New(s.linkMB * 1e6); err != nil {
+			return nil, err
+		}
+		host = s.network.Host()
+	}
+	if s.archive != "" {
+		if s.bucket, err = bucket.Start(host); err != nil {
+			return nil, err
+		}
+	}
+	// Real replicas have disks of their own. Here they would take the acceptors' one.
+	if s.replicas > 0 && options.Retain > 0 && roomInMemory() > 2*int64(s.replicas)*options.Retain {
+		if s.replicaDir, err = os.MkdirTemp(memoryDir, "kestrel-"); err != nil {
+			return nil, err
+		}
+	}
+	options.Replicas, options.Configure, options.Prepare = s.replicas, s.configure, s.prepare
+	return scratch.Start(ctx, options)
+}
+
+func (s *site) configure(name string, f *config.File) (err error) {
+	if f.Replica && s.replicaDir != "" {
+		f.DataDir = filepath.Join(s.replicaDir, name)
+	}
+	if s.network != nil {
+		if err := s.network.Attach(name, f); err != nil {
+			return err
+		}
+	}
+	if s.bucket != nil {
+		address := s.bucket.Address
+		if s.network != nil {
+			address, err = s.network.Route(name, address)
+		}
+		f.History.Archive, f.History.Discard = bucket.URL(address), false
+	}
+	return err
+}
+
+func (s *site) prepare(name string, cmd *exec.Cmd) {
+	if s.bucket != nil {
+		cmd.Env = append(cmd.Environ(), bucket.Environment()...)
+	}
+	if s.network != nil {
+		s.network.Prepare(name, cmd)
+	}
+}
+
+func (s *site) close() (err error) {
+	if s.bucket != nil {
+		err = s.bucket.Stop()
+	}
+	if s.network != nil {
+		err = errors.Join(err, s.network.Close())
+	}
+	return errors.Join(err, os.RemoveAll(s.replicaDir))
+}
+
+// useReplicas ties each client to a replica, with the credentials of that replica's hospital, and times
+// delivery at all of them. The checking reader takes the whole log from the last, which has the fewest appends.
+func (s *site) useReplicas(ctx context.Context, cluster *scratch.Cluster, load *bench.Config, keepClients bool) error {
+	if s.replicas == 0 {
+		return nil
+	}
+	nodes, err := cluster.Nodes()
+	if err != nil {
+		return err
+	}
+	status, err := cluster.Operator.Status(ctx)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, node := range nodes[len(nodes)-s.replicas:] {
+		names = append(names, node.Name)
+	}
+	if !keepClients {
+		load.Clients = s.replicas
+	}
+	if load.Via == nil {
+		load.Via = names
+	}
+	if load.Watch == nil {
+		load.Watch, load.WatchMarked = names, true
+	}
+	load.Reader = names[len(names)-1]
+	hospitals := map[string]string{} // of each client's node, by the client's busiest hospital
+	for i := range load.Clients {
+		via := load.Via[i%len(load.Via)]
+		at := slices.IndexFunc(status.Members, func(m client.Member) bool { return m.Name == via })
+		if at < 0 {
+			return fmt.Errorf("the cluster has no member named %q", via)
+		}
+		hospitals[bench.HospitalName(i)] = status.Members[at].Hospital
+	}
+	load.Profile = func(busiest string) (*client.Profile, error) { return cluster.Profile(hospitals[busiest]) }
+	return nil
+}

@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/ledger"
+)
+
+// recoveredWait is the wait below which the cluster counts as having recovered.
+const recoveredWait = 200 * time.Millisecond
+
+// A recoveryResult says what followed a freeze. Its times run from the thaw.
+type recoveryResult struct {
+	Recovered           *bool    `json:"recovered,omitempty"` // the waits did, before the load ended
+	RecoveredMS         *float64 `json:"recovered_ms,omitempty"`
+	DeliveryRecoveredMS *float64 `json:"delivery_recovered_ms,omitempty"`
+	VotedAgain          *bool    `json:"voted_again,omitempty"`
+	VotedAgainMS        *float64 `json:"voted_again_ms,omitempty"`
+}
+
+func (r recoveryResult) String() (text string) {
+	switch {
+	case r.Recovered == nil:
+		return ""
+	case *r.Recovered:
+		text = fmt.Sprintf("\n  recovered      waits after %.0f ms, delivery after %.0f ms", *r.RecoveredMS, *r.DeliveryRecoveredMS)
+	default:
+		text = "\n  recovered      not while the load lasted"
+	}
+	switch {
+	case r.VotedAgain == nil:
+		return text
+	case *r.VotedAgain:
+		return text + fmt.Sprintf("\n  voted again    after %.0f ms", *r.VotedAgainMS)
+	}
+	return text + "\n  voted again    not while the load lasted"
+}
+
+// recovery works out the figures of a freeze, if there was one, once the load is over.
+func (s *swap) recovery() (r recoveryResult) {
+	if s.thawed == 0 {
+		return r
+	}
+	sinceThaw := func(at time.Duration) *float64 { return new(bench.Milliseconds(max(0, at-s.thawed))) }
+	late := s.load.LastLateAck(recoveredWait)
+	r.Recovered, r.RecoveredMS = new(late < s.config.Duration), sinceThaw(late)
+	r.DeliveryRecoveredMS = sinceThaw(s.load.LastLateDelivery(s.config.Duration/2, recoveredWait))
+	if s.pauseFor > 0 {
+		voted := s.voter.seenAt()
+		if r.VotedAgain = new(voted > 0 && voted < s.config.Duration); !*r.VotedAgain {
+			voted = s.config.Duration
+		}
+		r.VotedAgainMS = sinceThaw(voted)
+	}
+	return r
+}
+
+// followers returns the leader, and the other acceptors.
+func (s *swap) followers(ctx context.Context) (leader string, others []string, _ error) {
+	status, err := s.cluster.Operator.Status(ctx)
+	if err != nil {
+		return "", nil, err
+	}
+	if status.Leader == "" {
+		return "", nil, errors.New("the cluster has no leader")
+	}
+	return status.Leader, slices.DeleteFunc(status.Acceptors, func(name string) bool { return name == status.Leader }), nil
+}
+
+// killMinority kills acceptors that do not lead.
+func (s *swap) killMinority(ctx context.Context) error {
+	_, others, err := s.followers(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range others[:s.dead] {
+		err = errors.Join(err, s.kill(name))
+	}
+	return err
+}
+
+func (s *swap) stallMajority(ctx context.Context) error {
+	leader, others, err := s.followers(ctx)
+	if err != nil {
+		return err
+	}
+	majority := others[:swapAcceptors/2+1]
+	if s.stallLeader {
+		majority[0] = leader
+	}
+	return s.freeze(ctx, s.stall, majority...)
+}
+
+// pauseVoter freezes one acceptor, and then looks out for its vote.
+func (s *swap) pauseVoter(ctx context.Context, name string) error {
+	enrolments := s.cluster.Operator.Enrolments()
+	i := slices.IndexFunc(enrolments, func(e ledger.Enrolment) bool { return e.Name == name })
+	if i < 0 {
+		return fmt.Errorf("the cluster does not list the key of %s", name)
+	}
+	err := s.freeze(ctx, s.pauseFor, name)
+	s.voter.sought.Store(&soughtVote{key: enrolments[i].Key, since: s.thawed, now: s.load.Elapsed})
+	return err
+}
+
+func (s *swap) freeze(ctx context.Context, length time.Duration, names ...string) error {
+	cli.Progress(s.cmd, "freezing %v for %v", names, length)
+	err := s.signal(syscall.SIGSTOP, names...)
+	sleep(ctx, length)
+	s.thawed = s.load.Elapsed()
+	return errors.Join(err, s.signal(syscall.SIGCONT, names...))
+}
+
+// signal finds all the processes first, so that they get the signal at nearly the same moment.
+func (s *swap) signal(signal syscall.Signal, names ...string) (err error) {
+	var pids []int
+	for _, name := range names {
+		node, err := s.cluster.Node(name)
+		if err != nil {
+			return err
+		}
+		if node.PID == 0 {
+			return fmt.Errorf("%s is not running", name)
+		}
+		pids = append(pids, node.PID)
+	}
+	for _, pid := range pids {
+		err = errors.Join(err, syscall.Kill(pid, signal))
+	}
+	return err
+}
+
+// A voterWatch finds the first receipt whose certificate holds one acceptor's vote. That the acceptor
+// follows the log would prove less: only a vote that came in time to count makes the cluster safer.
+type voterWatch struct {
+	sought atomic.Pointer[soughtVote]
+
+	mu    sync.Mutex
+	found time.Duration
+}
+
+type soughtVote struct {
+	key   ledger.Key
+	since time.Duration // appends due before this may bear votes from before the pause
+	now   func() time.Duration
+}
+
+func (w *voterWatch) see(due time.Duration, receipt *ledger.Receipt) {
+	sought := w.sought.Load()
+	if sought == nil || due < sought.since {
+		return
+	}
+	for _, vote := range receipt.Commit.Certificate.Votes {
+		if vote.By.Node == sought.key && w.sought.CompareAndSwap(sought, nil) {
+			w.mu.Lock()
+			w.found = sought.now()
+			w.mu.Unlock()
+		}
+	}
+}
+
+// seenAt returns when the vote was seen, or 0 if it was not.
+func (w *voterWatch) seenAt() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.found
+}

@@ -1,0 +1,111 @@
+// Package bucket runs an S3 server for the lab. It keeps its objects in memory, up to a bound,
+// in a process of its own, so that gigabytes of them do not change the load generator's timing.
+// It checks no signatures. A program that uses it must call [Divert] before anything else.
+package bucket
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+)
+
+const (
+	// maxBytes is over three minutes of the peak. Later uploads are refused.
+	maxBytes = 24 << 30
+
+	name     = "kestrel"
+	argument = "serve-bucket"
+	// gcPercent is low because nearly all of the heap is objects that stay.
+	gcPercent = 15
+)
+
+// A Server is a running S3 server with one bucket. It ends with this process, however that ends.
+type Server struct {
+	Address string
+
+	cmd   *exec.Cmd
+	stdin io.Closer
+}
+
+// Start starts a server on a free port of the given host.
+func Start(host string) (*Server, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.ParseIP(host)})
+	if err != nil {
+		return nil, err
+	}
+	defer listener.Close()
+	socket, err := listener.File()
+	if err != nil {
+		return nil, err
+	}
+	defer socket.Close()
+	s := &Server{Address: listener.Addr().String(), cmd: exec.Command(self, argument)}
+	s.cmd.ExtraFiles, s.cmd.Stderr, s.cmd.SysProcAttr = []*os.File{socket}, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	if s.stdin, err = s.cmd.StdinPipe(); err != nil {
+		return nil, err
+	}
+	return s, s.cmd.Start()
+}
+
+// URL returns a node's archive setting, given the address at which the node reaches the server.
+func URL(address string) string { return "s3://" + name + "/log?region=lab&endpoint=http://" + address }
+
+// Environment returns the keys that a node needs. They keep any real ones from being used.
+func Environment() []string {
+	return []string{"AWS_ACCESS_KEY_ID=lab", "AWS_SECRET_ACCESS_KEY=lab", "AWS_SESSION_TOKEN="}
+}
+
+// Stop ends the server, and reports whether it had failed.
+func (s *Server) Stop() error {
+	if err := errors.Join(s.stdin.Close(), s.cmd.Wait()); err != nil {
+		return fmt.Errorf("the S3 server: %w", err)
+	}
+	return nil
+}
+
+// Divert serves until standard input closes and then exits, if this process was started as the server.
+func Divert() {
+	if !slices.Equal(os.Args[1:], []string{argument}) {
+		return
+	}
+	debug.SetGCPercent(gcPercent)
+	const firstExtraFile = 3
+	listener, err := net.FileListener(os.NewFile(firstExtraFile, "listener"))
+	backend := s3mem.New()
+	if err := errors.Join(err, backend.CreateBucket(name)); err != nil {
+		log.Fatal(err)
+	}
+	// Every node that is killed in a download would make the server log a line.
+	server := &http.Server{Handler: bounded(gofakes3.New(backend).Server(), maxBytes), ErrorLog: log.New(io.Discard, "", 0)}
+	go func() { log.Fatal(server.Serve(listener)) }()
+	_, _ = io.Copy(io.Discard, os.Stdin) // an error also means that the parent has gone
+	os.Exit(0)
+}
+
+// bounded refuses uploads once they come to more than limit bytes in all.
+func bounded(next http.Handler, limit int64) http.Handler {
+	var uploaded atomic.Int64
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && uploaded.Add(max(0, r.ContentLength)) > limit {
+			http.Error(w, "the lab's bucket is full", http.StatusInsufficientStorage)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
