@@ -35,6 +35,7 @@ func rootCommand() *cobra.Command {
 		chartCommand(),
 		chaosCommand(),
 		forkCommand(),
+		abuseCommand(),
 		checkCommand(),
 	)
 }

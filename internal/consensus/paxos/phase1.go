@@ -117,7 +117,7 @@ func (c *Core) open(charter *ledger.Charter) {
 	}
 	// Answers are checked one by one as they come, so only a liar's can fail
 	// here. The campaign ends, and another follows.
-	if charter.Round.Less(c.yielded) || c.chain.learn(charter) != nil {
+	if !c.proposed.Round.Less(charter.Round) || charter.Round.Less(c.yielded) || c.chain.learn(charter) != nil {
 		c.postponeElection(electionTimeout)
 		return
 	}

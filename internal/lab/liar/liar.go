@@ -5,6 +5,8 @@
 // They hear the same messages, and so think alike, until the liar is given two
 // sides. From then on each face deals with one side only and is honest with it.
 // Which offence that amounts to depends on what the sides go on to do.
+//
+// A [Rogue] is a liar with one face, which an attack drives message by message.
 package liar
 
 import (
@@ -44,7 +46,8 @@ type Forgery struct {
 type liar struct {
 	network *peer.Network
 	seat    ledger.Seat
-	faces   [2]*face
+	faces   []*face // two, or one in a Rogue
+	tricks  Tricks
 	orders  Orders
 	held    state.Appends // for the forgery
 	steerAt time.Time
@@ -63,8 +66,8 @@ type frame struct {
 	bytes []byte
 }
 
-func newLiar(c *config.Node, network *peer.Network, incarnation ledger.Incarnation, now time.Time) *liar {
-	l := &liar{network: network, seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: incarnation}}
+func newLiar(c *config.Node, network *peer.Network, incarnation ledger.Incarnation, faces int, now time.Time) *liar {
+	l := &liar{network: network, faces: make([]*face, faces), seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: incarnation}}
 	nodeInfo := state.NodeInfo{Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise}
 	for i := range l.faces {
 		core := paxos.New(paxos.Config{
@@ -72,9 +75,6 @@ func newLiar(c *config.Node, network *peer.Network, incarnation ledger.Incarnati
 			CheckpointBytes: int(c.RetainBytes / 4),
 		}, &paxos.Disk{}, now)
 		l.faces[i] = &face{Core: core, index: i, commits: map[ledger.Height]paxos.Commit{}}
-	}
-	for _, founder := range c.Genesis.Founders {
-		network.Learn(founder.Enrolment.Key, founder.PeerAddress)
 	}
 	return l
 }
@@ -114,7 +114,7 @@ func (l *liar) route(in frame) {
 		case in.lane == peer.Gossip, l.split() && !l.onSide(f.index, in.from):
 		case in.lane != peer.History:
 			l.hear(f, in.from, in.bytes)
-		case l.onSide(1-f.index, in.from) && len(in.bytes) > 0 && int(in.bytes[0]) == f.index:
+		case l.split() && l.onSide(1-f.index, in.from) && len(in.bytes) > 0 && int(in.bytes[0]) == f.index:
 			l.hear(f, in.from, in.bytes[1:])
 		}
 	}
@@ -123,6 +123,9 @@ func (l *liar) route(in frame) {
 func (l *liar) hear(f *face, from ledger.Key, bytes []byte) {
 	m, err := paxos.Decode(bytes)
 	if err != nil {
+		return
+	}
+	if l.tricks.Hear != nil && !l.tricks.Hear(from, m) {
 		return
 	}
 	// A face that is to give up the lead proposes nothing first. Gateways resend.
@@ -231,6 +234,9 @@ func (l *liar) act(f *face) {
 }
 
 func (l *liar) send(f *face, e paxos.Envelope) {
+	if l.tricks.Say != nil && !l.tricks.Say(&e) {
+		return
+	}
 	bytes := paxos.Encode(e.Message)
 	_, booking := e.Message.(*paxos.Book)
 	for _, to := range e.To {
@@ -239,7 +245,7 @@ func (l *liar) send(f *face, e paxos.Envelope) {
 			// A leader that hears of the booking before it is asked to yield outranks it.
 		case to == l.seat.Node:
 			l.hear(f, to, bytes)
-		case l.onSide(0, to) && l.onSide(1, to):
+		case l.split() && l.onSide(0, to) && l.onSide(1, to):
 			l.network.Send(to, peer.History, append([]byte{byte(f.index)}, bytes...))
 		case l.onSide(f.index, to), !l.split() && f.index == 0:
 			l.network.Send(to, peer.Blocks, bytes) // the lane that takes any size

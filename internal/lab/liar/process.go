@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -78,17 +77,11 @@ func run(configPath string) error {
 		return err
 	}
 	frames := make(chan *frame)
-	network, err := peer.Listen(peer.Config{
-		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: c.Genesis.ID(), Logger: slog.New(slog.DiscardHandler),
-		Receive: func(from ledger.Key, lane peer.Lane, bytes []byte) error {
-			frames <- &frame{from, lane, bytes}
-			return nil
-		},
-	})
+	network, err := Listen(c, func(from ledger.Key, lane peer.Lane, bytes []byte) { frames <- &frame{from, lane, bytes} })
 	if err != nil {
 		return err
 	}
-	l := newLiar(c, network, ledger.Incarnation(rand.Uint64()), time.Now()) //nolint:gosec // an incarnation need only be new
+	l := newLiar(c, network, ledger.Incarnation(rand.Uint64()), 2, time.Now()) //nolint:gosec // an incarnation need only be new
 	orders, ticks := readOrders(), time.Tick(tickEvery)
 	for {
 		select {

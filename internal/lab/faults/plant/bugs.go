@@ -5,32 +5,32 @@ var bugs = []Bug{
 		Name:     "ack-before-sync",
 		Breaks:   "an acknowledged append is lost, and its position is given to another",
 		Exposure: "under load, slow every disk by 50 ms, and a moment later cut the power of all nodes",
-		edits:    []edit{{"internal/storage/store/write.go", "q.synced = append(q.synced, synced)", "defer synced()"}},
+		edits:    []Edit{{"internal/storage/store/write.go", "q.synced = append(q.synced, synced)", "defer synced()"}},
 	},
 	{
 		Name:     "no-sync",
 		Breaks:   "acknowledged appends are lost, or the log never starts again",
 		Exposure: "cut the power of all nodes",
-		edits:    []edit{{"internal/storage/store/journal.go", "j.err = j.file.Sync()", ""}},
+		edits:    []Edit{{"internal/storage/store/journal.go", "j.err = j.file.Sync()", ""}},
 	},
 	{
 		Name:     "no-barrier",
 		Breaks:   "a fresh read lacks an acknowledged append",
 		Exposure: "fresh reads through one node, while it is cut off from the other nodes or its links are slow",
-		edits:    []edit{{"internal/frontend/gateway/barrier.go", "b := g.wantBarrier()", "b := &barrier{passed: make(chan struct{})}; close(b.passed)"}},
+		edits:    []Edit{{"internal/frontend/gateway/barrier.go", "b := g.wantBarrier()", "b := &barrier{passed: make(chan struct{})}; close(b.passed)"}},
 	},
 	{
 		Name:     "foreign-barrier",
 		Breaks:   "a fresh read lacks an acknowledged append",
 		Exposure: "many fresh reads through several nodes, while what one of them gets from the other nodes is delayed by 200 ms",
-		edits:    []edit{{"internal/frontend/gateway/gateway.go", "barrier.Gateway == g.config.Seat", "true"}},
+		edits:    []Edit{{"internal/frontend/gateway/gateway.go", "barrier.Gateway == g.config.Seat", "true"}},
 	},
 	{
 		Name:   "old-seat",
 		Breaks: "two appends are acknowledged at one position",
 		Exposure: "back up one acceptor; cut off as many others as may fail; append; then roll the first back, " +
 			"restart it on their side of the partition, and append there from a client that has seen nothing",
-		edits: []edit{
+		edits: []Edit{
 			{"internal/consensus/paxos/hardstate.go", "func (m *hardState) begin(", `
 				func LastIncarnation(disk *Disk, incarnation ledger.Incarnation) ledger.Incarnation {
 					if incarnations := recall(disk, ledger.Proposal{}).incarnations; len(incarnations) > 0 {
@@ -47,13 +47,13 @@ var bugs = []Bug{
 		Breaks: "two appends are acknowledged at one position",
 		Exposure: "cut off as many acceptors as may fail; append; then erase two of the others, " +
 			"restart those on the far side of the partition, and append there from a client that has seen nothing",
-		edits: []edit{{"internal/consensus/paxos/hardstate.go", "ok && slices.Contains(c.hardState.incarnations, seat.Incarnation)", "ok"}},
+		edits: []Edit{{"internal/consensus/paxos/hardstate.go", "ok && slices.Contains(c.hardState.incarnations, seat.Incarnation)", "ok"}},
 	},
 	{
 		Name:     "resend-applied-twice",
 		Breaks:   "one append is in the log at two positions",
 		Exposure: "make appends be sent again while they are on their way: change the leader, pause it, or delay a node's links",
-		edits: []edit{
+		edits: []Edit{
 			{"internal/consensus/paxos/leader.go", " || session.Next-a.First >= uint64(len(a.Entries))", ""},
 			{"internal/consensus/paxos/leader.go", "applied := session.Next - a.First", "applied := uint64(0)"},
 			{"internal/consensus/paxos/leader.go", "First: session.Next, Count", "First: a.First, Count"},
@@ -66,7 +66,7 @@ var bugs = []Bug{
 		Name:     "gap-ignored",
 		Breaks:   "a writer's entry is in the log without the one before it",
 		Exposure: "pipelined writers, while connections between nodes are delayed and reset",
-		edits: []edit{
+		edits: []Edit{
 			{"internal/consensus/paxos/leader.go", "session, err := sessions.Lookup(a.Writer)", "session, err := sessions.Lookup(a.Writer); session.Next = max(session.Next, a.First)"},
 			{"internal/consensus/state/sessions.go", "run.First != session.Next", "run.First < session.Next"},
 			{"internal/frontend/gateway/writer.go", "bytes.Equal(p.entry, b.Entries[place])", "place < b.Count && bytes.Equal(p.entry, b.Entries[place])"},
@@ -77,26 +77,26 @@ var bugs = []Bug{
 		Breaks: "acknowledged appends can never be read again",
 		Exposure: "with no archive and some seconds of log, slow the disks of as many spares as there are acceptors by 100 ms, " +
 			"replace all the acceptors in one request, and erase them the moment that it returns",
-		edits: []edit{{"internal/consensus/paxos/custody.go", " && p.Holding.Covers(membership, certified.Base.Height+1)", ""}},
+		edits: []Edit{{"internal/consensus/paxos/custody.go", " && p.Holding.Covers(membership, certified.Base.Height+1)", ""}},
 	},
 	{
 		Name:     "outage-counts-as-archived",
 		Breaks:   "acknowledged appends can never be read again",
 		Exposure: "with an archive and a small retention, write several times as much during an outage of the archive",
-		edits: []edit{{"internal/storage/history/archiver.go", "\t\treturn archiveRetry\n\tcase progress:",
+		edits: []Edit{{"internal/storage/history/archiver.go", "\t\treturn archiveRetry\n\tcase progress:",
 			"a.archived.Store(uint64(a.store.Inventory().Top.Height)); return archiveRetry\n\tcase progress:"}},
 	},
 	{
 		Name:     "no-election",
 		Breaks:   "appends never go on after healing",
 		Exposure: "kill the leader",
-		edits:    []edit{{"internal/consensus/paxos/election.go", "c.now >= c.view.electAt", "c.now >= c.view.electAt && c.chain.committed.Height == 0"}},
+		edits:    []Edit{{"internal/consensus/paxos/election.go", "c.now >= c.view.electAt", "c.now >= c.view.electAt && c.chain.committed.Height == 0"}},
 	},
 	{
 		Name:     "no-quorum-is-final",
 		Breaks:   "an error that is not retryable, for want of a quorum",
 		Exposure: "leave a node that is in use without a quorum for a second",
-		edits: []edit{
+		edits: []Edit{
 			{"internal/frontend/server/errors.go", "case errors.Is(err, errInvalid),", "case errors.Is(err, errNoQuorum), errors.Is(err, errInvalid),"},
 			{"internal/frontend/server/service.go", "quorumTimeout = 10 * time.Second", "quorumTimeout = 500 * time.Millisecond"},
 		},

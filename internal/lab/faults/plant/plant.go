@@ -15,7 +15,8 @@ import (
 	"strings"
 )
 
-const module = "example.com/kestrel"
+// Module is the prefix of every package of the tree.
+const Module = "example.com/kestrel"
 
 // A Bug is one way to break a promise.
 type Bug struct {
@@ -23,11 +24,11 @@ type Bug struct {
 	Breaks   string // what a client may then see
 	Exposure string // the faults that bring it out
 
-	edits []edit
+	edits []Edit
 }
 
-// An edit replaces text that occurs once in a file.
-type edit struct{ file, old, new string }
+// An Edit replaces text that occurs once in a file, whose path starts at the root of the tree.
+type Edit struct{ File, Old, New string }
 
 // All lists the bugs.
 func All() []Bug { return slices.Clone(bugs) }
@@ -42,21 +43,35 @@ func Build(ctx context.Context, name, binary string) error {
 		}
 		return fmt.Errorf("there is no bug %q: choose from %s", name, strings.Join(names, ", "))
 	}
+	if err := Go(ctx, bugs[at].edits, "build", "-o", binary, Module+"/internal/lab/faults/labnode"); err != nil {
+		return fmt.Errorf("the bug %s: %w", name, err)
+	}
+	return nil
+}
+
+// Go runs a subcommand of the go tool, such as build or test, on the source with the edits made.
+func Go(ctx context.Context, edits []Edit, subcommand string, args ...string) error {
 	dir, err := os.MkdirTemp("", "kestrel-plant-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	overlay, err := bugs[at].writeOverlay(ctx, dir)
+	overlay, err := writeOverlay(ctx, edits, dir)
 	if err != nil {
 		return err
 	}
-	_, err = goCommand(ctx, "build", "-overlay", overlay, "-o", binary, module+"/internal/lab/faults/labnode")
+	_, err = goCommand(ctx, append([]string{subcommand, "-overlay", overlay}, args...)...)
 	return err
 }
 
-func (b Bug) writeOverlay(ctx context.Context, dir string) (path string, err error) {
-	sources, err := b.sources(ctx)
+// Applies returns an error if the source has changed so that an edit can no longer be made.
+func Applies(ctx context.Context, edits []Edit) error {
+	_, err := editedSources(ctx, edits)
+	return err
+}
+
+func writeOverlay(ctx context.Context, edits []Edit, dir string) (path string, err error) {
+	sources, err := editedSources(ctx, edits)
 	if err != nil {
 		return "", err
 	}
@@ -75,15 +90,15 @@ func (b Bug) writeOverlay(ctx context.Context, dir string) (path string, err err
 	return path, os.WriteFile(path, data, 0o600)
 }
 
-// sources returns the edited text of each file, by path.
-func (b Bug) sources(ctx context.Context) (map[string]string, error) {
-	root, err := goCommand(ctx, "list", "-m", "-f", "{{.Dir}}", module)
+// editedSources returns the edited text of each file, by path.
+func editedSources(ctx context.Context, edits []Edit) (map[string]string, error) {
+	root, err := goCommand(ctx, "list", "-m", "-f", "{{.Dir}}", Module)
 	if err != nil {
 		return nil, err
 	}
 	sources := map[string]string{}
-	for _, e := range b.edits {
-		path := filepath.Join(root, e.file)
+	for _, e := range edits {
+		path := filepath.Join(root, e.File)
 		if _, ok := sources[path]; !ok {
 			data, err := os.ReadFile(path)
 			if err != nil {
@@ -91,10 +106,10 @@ func (b Bug) sources(ctx context.Context) (map[string]string, error) {
 			}
 			sources[path] = string(data)
 		}
-		if count := strings.Count(sources[path], e.old); count != 1 {
-			return nil, fmt.Errorf("the bug %s no longer applies, and needs rewriting: %s has %q %d times", b.Name, e.file, e.old, count)
+		if count := strings.Count(sources[path], e.Old); count != 1 {
+			return nil, fmt.Errorf("an edit no longer applies, and needs rewriting: %s has %q %d times", e.File, e.Old, count)
 		}
-		sources[path] = strings.Replace(sources[path], e.old, e.new, 1)
+		sources[path] = strings.Replace(sources[path], e.Old, e.New, 1)
 	}
 	return sources, nil
 }
@@ -105,7 +120,7 @@ func goCommand(ctx context.Context, args ...string) (string, error) {
 	cmd.Stderr = &complaints
 	out, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("go %s, which must run inside the source tree: %w\n%s", args[0], err, &complaints)
+		return "", fmt.Errorf("go %s, which must run inside the source tree: %w\n%s%s", args[0], err, &complaints, out)
 	}
 	return strings.TrimSpace(string(out)), nil
 }

@@ -11,7 +11,7 @@ var build = flag.Bool("build", false, "also compile a node with each bug")
 func TestEveryBugStillApplies(t *testing.T) {
 	for _, bug := range All() {
 		t.Run(bug.Name, func(t *testing.T) {
-			_, err := bug.sources(t.Context())
+			err := Applies(t.Context(), bug.edits)
 			if err == nil && *build {
 				err = Build(t.Context(), bug.Name, filepath.Join(t.TempDir(), "node"))
 			}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"flag"
+	"testing"
+
+	"example.com/kestrel/internal/lab/abuse"
+	"example.com/kestrel/internal/lab/faults/plant"
+	"example.com/kestrel/internal/tools/cli"
+)
+
+var withoutFixes = flag.Bool("without-fixes", false, "also build without each attack's fix, and require the harm")
+
+func TestAbuse(t *testing.T) {
+	for _, a := range abuse.All() {
+		t.Run(a.Name, func(t *testing.T) {
+			if err := plant.Applies(t.Context(), a.WithoutFix); err != nil || len(a.WithoutFix) == 0 {
+				t.Errorf("the attack's fix cannot be taken out: %v", err)
+			}
+			if !*everyAttack && a.Name != "frame" {
+				t.Skip("needs -every-attack")
+			}
+			if code, last := lab(t.Context(), t, func(string) {}, "abuse --attack "+a.Name); code != cli.ExitDone {
+				t.Errorf("exit code %d, with %v", code, last)
+			}
+			if !*withoutFixes {
+				return
+			}
+			_, last := lab(t.Context(), t, func(string) {}, "abuse --without-fix --attack "+a.Name)
+			if harm, _ := last["harm"].([]any); len(harm) == 0 {
+				t.Errorf("it does no harm even without its fix: %v", last)
+			}
+		})
+	}
+}
