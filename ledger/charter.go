@@ -202,15 +202,19 @@ func (l *Lineage) checkSettled(c, base *Charter) error {
 	return nil
 }
 
-// checkEnrolled requires an enrolment for each node that the charter names, so that any
-// of them can be accused by name, and enough acceptors for the policy (C6).
+// checkEnrolled requires an enrolment for each node that the charter names, so that any of
+// them can be accused by name. Each must have the right to a seat, and the acceptors must meet the policy (C6).
 func (l *Lineage) checkEnrolled(c *Charter) error {
 	if !slices.EqualFunc(c.Enrolments, c.Nodes(), func(e Enrolment, node Key) bool { return e.Key == node }) {
 		return errors.New("its enrolments are not those of the nodes that it names")
 	}
 	for i := range c.Enrolments {
-		if err := c.Enrolments[i].Verify(l.genesis.Root, RoleNode); err != nil {
+		e := &c.Enrolments[i]
+		if err := e.Verify(l.genesis.Root, RoleNode); err != nil {
 			return err
+		}
+		if !e.Seatable {
+			return fmt.Errorf("%s is not enrolled with the right to a seat", e.Name)
 		}
 	}
 	return c.Acceptors.Check(l.genesis.Policy.LeastAcceptors)

@@ -144,6 +144,10 @@ var baseRules = []charterRule{
 	}},
 	{"enrolment-missing", "enrolments", byPromises, func(d draft) { d.c.Enrolments = d.c.Enrolments[1:] }},
 	{"enrolment-renamed", "bad signature", byPromises, func(d draft) { d.c.Enrolments[0].Name = "n9" }},
+	{"enrolment-without-seat", "right to a seat", byPromises, func(d draft) {
+		d.c.Enrolments[0].Seatable = false
+		d.c.Enrolments[0] = d.c.Enrolments[0].Sign(d.Root)
+	}},
 	{"enrolment-of-operator", "not enrolled as", func(l *ledgertest.Log) *ledger.Charter {
 		return l.ByPromises(l.Operator.Seat, l.Group(1, 2, 3))
 	}, func(draft) {}},

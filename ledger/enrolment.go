@@ -21,6 +21,7 @@ type Enrolment struct {
 	Name      string    `json:"name"`
 	Hospital  string    `json:"hospital"`
 	Key       Key       `json:"key"`
+	Seatable  bool      `json:"seatable"` // the node may be an acceptor or a matchmaker
 	Signature Signature `json:"signature"`
 }
 
@@ -46,6 +47,7 @@ func (e *Enrolment) codeClaim(c *Codec) {
 	c.String(&e.Name)
 	c.String(&e.Hospital)
 	e.Key.Code(c)
+	c.Bool(&e.Seatable)
 }
 
 func (e *Enrolment) Code(c *Codec) {

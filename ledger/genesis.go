@@ -71,6 +71,9 @@ func (g *Genesis) Check() error {
 		if names[e.Name] || keys[e.Key] {
 			return fmt.Errorf("founder %s repeats another's name or key", e.Name)
 		}
+		if (f.Acceptor || f.Matchmaker) && !e.Seatable {
+			return fmt.Errorf("founder %s has a role, and is not enrolled with the right to a seat", e.Name)
+		}
 		if max(len(f.PeerAddress), len(f.ClientAddress)) > MaxStringBytes {
 			return fmt.Errorf("founder %s has an address over %d bytes", e.Name, MaxStringBytes)
 		}

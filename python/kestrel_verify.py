@@ -137,7 +137,8 @@ Booking = struct("Booking", round=Round, acceptors=Hash)
 Tip = struct("Tip", round=Round, height=U64, hash=Hash)
 
 Enrolment = struct(
-    "Enrolment", role=String, name=String, hospital=String, key=Key, signature=Signature)
+    "Enrolment", role=String, name=String, hospital=String, key=Key, seatable=Bool,
+    signature=Signature)
 Enrolments = list_of(Enrolment)
 Founder = struct(
     "Founder", enrolment=Enrolment, life=U64, acceptor=Bool, matchmaker=Bool,
@@ -323,7 +324,7 @@ def json_encoded(type_):
 def json_enrolment(value):
     return Enrolment(*json_object(
         value, role=json_string, name=json_string, hospital=json_string,
-        key=json_hex(32), signature=json_hex(64)))
+        key=json_hex(32), seatable=json_bool, signature=json_hex(64)))
 
 
 def json_genesis(value):
@@ -636,6 +637,7 @@ class Verifier:
                 "C6: the enrolments are not those of the nodes named")
         for enrolment in charter.enrolments:
             self._enrolment(enrolment, b"node")
+            require(enrolment.seatable, "C6: a node has no right to a seat")
 
     # 7. Receipts
 

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -69,7 +70,10 @@ func enrolCommand(dir *string) *cobra.Command {
 			}
 			as, when := strings.Join(rights, ", "), "Send"
 			if node := request.Node; node != nil {
-				as = fmt.Sprintf("a node at %s and %s", node.PeerAddress, node.ClientAddress)
+				as = fmt.Sprintf("a node with no right to a seat, at %s and %s", node.PeerAddress, node.ClientAddress)
+				if slices.Contains(rights, "seat") {
+					as = fmt.Sprintf("a node that may be seated, at %s and %s", node.PeerAddress, node.ClientAddress)
+				}
 			}
 			if genesis == nil {
 				when = "After `kestrel consortium genesis`, send"
@@ -80,7 +84,7 @@ func enrolCommand(dir *string) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&hospital, "hospital", "", "the hospital that answers for the key")
-	cmd.Flags().StringSliceVar(&rights, "rights", nil, "node, or any of writer, reader and operator")
+	cmd.Flags().StringSliceVar(&rights, "rights", nil, "node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader and operator")
 	cli.Require(cmd, "hospital", "rights")
 	return cmd
 }

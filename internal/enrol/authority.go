@@ -90,7 +90,7 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) {
 	}
 	grant := &Grant{Root: a.Root, Certificate: certificate}
 	if role := id.role(); role != "" {
-		enrolment := ledger.Enrolment{Role: role, Name: id.Name, Hospital: id.Hospital, Key: id.Key}.Sign(a.PrivateKey)
+		enrolment := ledger.Enrolment{Role: role, Name: id.Name, Hospital: id.Hospital, Key: id.Key, Seatable: id.Seat}.Sign(a.PrivateKey)
 		grant.Enrolment = &enrolment
 	}
 	return grant, nil

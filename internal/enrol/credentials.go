@@ -38,7 +38,7 @@ func NewCredentials(key ed25519.PrivateKey, grant Grant) (*Credentials, error) {
 		return nil, fmt.Errorf("the certificate of %s is for another key: use the files issued for this key's request", c.Name)
 	}
 	if e := c.Enrolment; e != nil {
-		if e.Key != c.Key || e.Name != c.Name || e.Hospital != c.Hospital {
+		if e.Key != c.Key || e.Name != c.Name || e.Hospital != c.Hospital || e.Seatable != c.Seat {
 			return nil, fmt.Errorf("the enrolment of %s does not go with the certificate of %s: use files issued together", e.Name, c.Name)
 		}
 		if err := e.Verify(c.RootKey, c.role()); err != nil {

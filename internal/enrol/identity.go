@@ -28,6 +28,7 @@ type Identity struct {
 	Key      ledger.Key
 
 	Node     bool // may join the cluster and serve clients
+	Seat     bool // a node that may be a spare, an acceptor or a matchmaker
 	Writer   bool // may append, with its hospital as the origin
 	Reader   bool // may read
 	Operator bool // may change the members, revoke keys and vouch for disks
@@ -48,7 +49,7 @@ func IdentityOf(certificate *x509.Certificate) (Identity, error) {
 }
 
 func (id *Identity) rights() map[string]*bool {
-	return map[string]*bool{"node": &id.Node, "writer": &id.Writer, "reader": &id.Reader, "operator": &id.Operator}
+	return map[string]*bool{"node": &id.Node, "seat": &id.Seat, "writer": &id.Writer, "reader": &id.Reader, "operator": &id.Operator}
 }
 
 // Rights lists the identity's rights by name, in order.
@@ -69,7 +70,7 @@ func (id *Identity) SetRights(names []string) error {
 	for _, name := range names {
 		held, ok := rights[name]
 		if !ok {
-			return fmt.Errorf("%q is no right: choose from node, writer, reader and operator", name)
+			return fmt.Errorf("%q is no right: choose from node, seat, writer, reader and operator", name)
 		}
 		*held = true
 	}
@@ -78,10 +79,12 @@ func (id *Identity) SetRights(names []string) error {
 
 func (id Identity) check() error {
 	switch client := id.Writer || id.Reader || id.Operator; {
+	case id.Seat && !id.Node:
+		return errors.New("only a node can have the right to a seat: give node,seat")
 	case !id.Node && !client:
-		return errors.New("no rights are given: choose from node, writer, reader and operator")
+		return errors.New("no rights are given: choose from node, seat, writer, reader and operator")
 	case id.Node && client:
-		return errors.New("a node's key may have no other right: give its hospital's systems keys of their own")
+		return errors.New("a node's key may have no other right than seat: give its hospital's systems keys of their own")
 	}
 	return errors.Join(CheckName("name", id.Name), CheckName("hospital", id.Hospital))
 }

@@ -103,6 +103,8 @@ func (r *Membership) admit(nodeInfo NodeInfo) error {
 		return fmt.Errorf("the addresses and the site of %s must be UTF-8, with no control characters", nodeInfo.Enrolment.Name)
 	case named != m:
 		return fmt.Errorf("the name %s and its key do not go together in this log", nodeInfo.Enrolment.Name)
+	case m != nil && m.Seated() && !nodeInfo.Enrolment.Seatable: // no charter could name it
+		return fmt.Errorf("%s has a seat, and this enrolment gives no right to one", m.Name())
 	case m == nil:
 		r.Members = append(r.Members, Member{NodeInfo: nodeInfo})
 	default:
@@ -145,6 +147,8 @@ func (r *Membership) replace(swaps []Swap) error {
 			return fmt.Errorf("%s is neither an acceptor nor a matchmaker", old.Name())
 		case r.IsRevoked(s.New):
 			return fmt.Errorf("the key of %s is revoked", newcomer.Name())
+		case !newcomer.Enrolment.Seatable:
+			return fmt.Errorf("%s is not enrolled with the right to a seat", newcomer.Name())
 		case newcomer.GatewayOnly:
 			return fmt.Errorf("%s is a gateway only", newcomer.Name())
 		case newcomer.HasRole():

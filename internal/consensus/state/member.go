@@ -60,8 +60,11 @@ func (m *Member) Name() string { return m.Enrolment.Name }
 // HasRole reports whether the member should be an acceptor or a matchmaker.
 func (m *Member) HasRole() bool { return m.Acceptor || m.Matchmaker }
 
-// Spare reports whether the member stands by to replace another.
-func (m *Member) Spare() bool { return m.Standing == Serving && !m.HasRole() && !m.Relayed() }
+// Spare reports whether the member stands by to replace another. A node can say that it
+// is no replica, but only its enrolment can give it the right to a seat.
+func (m *Member) Spare() bool {
+	return m.Standing == Serving && !m.HasRole() && !m.Relayed() && m.Enrolment.Seatable
+}
 
 // Relayed reports whether the member hears of the log through others, and never from the leader.
 func (m *Member) Relayed() bool {

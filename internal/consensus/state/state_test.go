@@ -67,7 +67,7 @@ func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 // Nodes of different versions must agree on these bytes, or they reject each other's checkpoints.
 func TestEncodingsArePinned(t *testing.T) {
 	l, snapshot := sampleLog()
-	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "a5c55a1c5914 6a4000a07266" {
+	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "b561e3b843c4 91b19f9c7674" {
 		t.Errorf("the control records and the snapshot hash to %s", got)
 	}
 }

@@ -57,13 +57,13 @@ func (c *Consortium) key(name string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// Enrol makes a key and enrols it for the hospital "hospital-NAME".
+// Enrol makes a key and enrols it for the hospital "hospital-NAME". A node gets the right to a seat.
 func (c *Consortium) Enrol(role ledger.Role, name string) *Member {
 	private := c.key(name)
 	key := ledger.KeyOf(private)
 	m := &Member{
 		Private:   private,
-		Enrolment: ledger.Enrolment{Role: role, Name: name, Hospital: "hospital-" + name, Key: key}.Sign(c.Root),
+		Enrolment: ledger.Enrolment{Role: role, Name: name, Hospital: "hospital-" + name, Key: key, Seatable: role == ledger.RoleNode}.Sign(c.Root),
 		Seat:      ledger.Seat{Node: key, Incarnation: 1},
 	}
 	c.members[key] = m

@@ -118,7 +118,7 @@ func (w *World) newKey() ed25519.PrivateKey {
 
 func (w *World) enrol() *Machine {
 	m := &Machine{w: w, Name: fmt.Sprintf("n%d", len(w.machines)+1), key: w.newKey(), disk: newDisk(nil)}
-	m.nodeInfo.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: m.Name, Hospital: m.Name, Key: ledger.KeyOf(m.key)}.Sign(w.root)
+	m.nodeInfo.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: m.Name, Hospital: m.Name, Key: ledger.KeyOf(m.key), Seatable: true}.Sign(w.root)
 	w.machines, w.byKey[m.Key()] = append(w.machines, m), m
 	return m
 }

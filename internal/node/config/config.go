@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -61,6 +62,9 @@ func (f *File) load(dir string) (*Node, error) {
 	if Inside(dataDir, files.Key) {
 		return nil, errors.New("the key is inside data_dir, and would be lost with it: give data_dir a folder of its own")
 	}
+	if err := checkPrivate(files.Key); err != nil {
+		return nil, err
+	}
 	credentials, err := enrol.Load(files)
 	if err != nil {
 		return nil, err
@@ -71,6 +75,9 @@ func (f *File) load(dir string) (*Node, error) {
 		return nil, err
 	case !credentials.Node:
 		return nil, fmt.Errorf("%s is not enrolled as a node: have its request enrolled with --rights node", credentials.Name)
+	case !credentials.Seat && !f.Replica && !f.GatewayOnly:
+		return nil, fmt.Errorf("%s has no right to a seat, so it cannot be a spare: set replica or gateway_only, "+
+			"or have its request enrolled with --rights node,seat", credentials.Name)
 	case credentials.RootKey != genesis.Root:
 		return nil, errors.New("genesis and root are of different consortiums: use the files that were issued together")
 	}
@@ -83,6 +90,15 @@ func (f *File) load(dir string) (*Node, error) {
 		RetainBytes: int64(f.History.RetainBytes), RetainAge: f.History.RetainAge,
 		Discard: f.History.Discard, Archive: f.History.Archive,
 	}, nil
+}
+
+// checkPrivate refuses a key file that another user could read or replace: whoever has the key can sign as the node.
+func checkPrivate(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" { // Windows has no such modes
+		return fmt.Errorf("other users have access to the key (mode %04o): run chmod 600 %s", info.Mode().Perm(), path)
+	}
+	return err
 }
 
 // ReadGenesis reads and checks a genesis file.

@@ -136,7 +136,11 @@ func (c *Cluster) enrolNode(index int, f *config.File) error {
 	if err != nil {
 		return err
 	}
-	return c.consortium.Enrol(request, hospitalOf(index), []string{"node"})
+	rights := []string{"node", "seat"}
+	if f.Replica || f.GatewayOnly {
+		rights = rights[:1]
+	}
+	return c.consortium.Enrol(request, hospitalOf(index), rights)
 }
 
 func (c *Cluster) writeProfile() error {

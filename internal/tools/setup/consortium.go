@@ -76,7 +76,7 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	}
 	switch {
 	case request.Node != nil && !id.Node:
-		return inputf("the request of %s is a node's: its rights must be node", id.Name)
+		return inputf("the request of %s is a node's: its rights must be node, or node,seat", id.Name)
 	case request.Node == nil && id.Node:
 		return inputf("the request of %s is a client's: choose its rights from writer, reader and operator", id.Name)
 	}

@@ -96,6 +96,9 @@ func (c *Consortium) founder(name string) (ledger.Founder, error) {
 	if err != nil {
 		return ledger.Founder{}, err
 	}
+	if !h.Seat {
+		return ledger.Founder{}, inputf("%s has no right to a seat: enrol its request again, with --rights node,seat", name)
+	}
 	enrolment, err := enrol.ReadEnrolment(filepath.Join(c.Issued(name), enrolmentFile))
 	if err != nil {
 		return ledger.Founder{}, err

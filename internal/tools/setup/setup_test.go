@@ -60,7 +60,7 @@ func settings(host string) *config.File {
 
 func (w *world) node(name, hospital string) {
 	w.must(InitNode(w.path(name), name, settings(name)))
-	w.must(w.Enrol(w.request(name), hospital, []string{"node"}))
+	w.must(w.Enrol(w.request(name), hospital, []string{"node", "seat"}))
 }
 
 func (w *world) begin(acceptors ...string) error {
@@ -115,6 +115,22 @@ func TestKeysStayWhereTheyAreMade(t *testing.T) {
 	}
 }
 
+func TestANodeNeedsAPrivateKeyFileAndASpareNeedsTheRightToASeat(t *testing.T) {
+	w := newWorld(t)
+	w.node("n1", "mercy")
+	w.must(InitNode(w.path("n2"), "n2", settings("n2")))
+	w.must(w.Enrol(w.request("n2"), "st-luke", []string{"node"}))
+	w.refuses(w.begin("n1", "n2"), "no right to a seat")
+	w.must(w.begin("n1"))
+	w.must(os.Chmod(w.path("n1", keyFile), 0o640))
+	for name, says := range map[string]string{"n1": "chmod 600", "n2": "cannot be a spare"} {
+		w.must(Deliver(w.Issued(name), w.path(name)))
+		if _, err := config.Load(w.path(name, ConfigFile)); err == nil || !strings.Contains(err.Error(), says) {
+			t.Errorf("%s: got %v, want a refusal that says %q", name, err, says)
+		}
+	}
+}
+
 func TestWhatCannotBeUndoneIsRefused(t *testing.T) {
 	w := newWorld(t)
 	w.node("n1", "mercy")
@@ -138,7 +154,7 @@ func TestWhatCannotBeUndoneIsRefused(t *testing.T) {
 
 	w.refuses(w.begin("n1", "n9"), `no node named "n9"`)
 	w.must(w.begin("n1"))
-	w.must(w.Enrol(w.request("n1"), "mercy", []string{"node"})) // a renewal
+	w.must(w.Enrol(w.request("n1"), "mercy", []string{"node", "seat"})) // a renewal
 	w.must(w.begin("n1"))
 	w.refuses(w.begin("n1", "n2"), "never changes")
 }
