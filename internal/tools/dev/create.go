@@ -106,7 +106,14 @@ func (c *Cluster) found(o Options) error {
 		names[i] = nodeName(i)
 		f := c.settings.config(addresses[portsPerNode*i:])
 		f.Replica = i >= founders
-		group.Go(func() error { return c.enrolNode(i, f) })
+		group.Go(func() error {
+			if o.Configure != nil {
+				if err := o.Configure(names[i], f); err != nil {
+					return err
+				}
+			}
+			return c.enrolNode(i, f)
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -129,7 +136,11 @@ func (c *Cluster) enrolNode(index int, f *config.File) error {
 	if err != nil {
 		return err
 	}
-	return c.consortium.Enrol(request, hospitalOf(index), []string{"node"})
+	rights := []string{"node", "seat"}
+	if f.Replica || f.GatewayOnly {
+		rights = rights[:1]
+	}
+	return c.consortium.Enrol(request, hospitalOf(index), rights)
 }
 
 func (c *Cluster) writeProfile() error {
