@@ -18,7 +18,7 @@ func writerURI(e ledger.Enrolment) *url.URL {
 
 // enrolment returns the identity's enrolment in a role, unsigned.
 func (id Identity) enrolment(role ledger.Role) ledger.Enrolment {
-	return ledger.Enrolment{Role: role, Name: id.Name, Hospital: id.Hospital, Key: id.Key}
+	return ledger.Enrolment{Role: role, Name: id.Name, Hospital: id.Hospital, Key: id.Key, Seatable: id.Seat}
 }
 
 // Signer returns the enrolment under which the credentials' key signs packs, or nil if it may sign none.
