@@ -9,6 +9,32 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// onPropose takes the leader's next proposal. A newcomer is sent them before it
+// has a seat, so that it can vote from the first block of its round.
+func (c *Core) onPropose(from ledger.Key, m *Propose) error {
+	if from != m.Round.Leader.Node {
+		return fmt.Errorf("block %d comes from a node that does not lead its round", m.Height)
+	}
+	if m.Charter != nil {
+		if err := c.chain.learn(c.Lineage.Named([]*ledger.Charter{m.Charter}, &m.Proposal)...); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
+			return err
+		}
+		c.noteOpened(m.Round, m.Charter)
+	}
+	c.hearLeader(m.Round, true)
+	if c.congested {
+		return nil // it catches up when the disk has
+	}
+	switch err := c.accept(m.Block); {
+	case errors.Is(err, errEarly):
+		c.follow.keepEarly(m.Block)
+		return nil
+	case err != nil:
+		return err
+	}
+	return c.retryEarly()
+}
+
 // accept adds a block to the chain, and votes for it if it may.
 func (c *Core) accept(b *state.Block) error {
 	if c.chain.overflows(b) {
@@ -17,13 +43,13 @@ func (c *Core) accept(b *state.Block) error {
 	added, err := c.chain.add(b)
 	if added {
 		c.follow.grewAt = c.now
-		c.vote(&b.Proposal)
+		c.holdAvailable()
 	}
 	return err
 }
 
-// vote votes for a block if the rules allow. It is called once for each new pending
-// block. The chain has written every block from a certified one up to this one, so
+// vote votes for a block if the rules allow. It is called once for each pending
+// block, when that is written. The chain has written every block from a certified one up to this one, so
 // they are all synced by the time that the vote is signed.
 func (c *Core) vote(p *ledger.Proposal) {
 	switch {
@@ -37,7 +63,7 @@ func (c *Core) vote(p *ledger.Proposal) {
 }
 
 func (c *Core) sendVote() {
-	c.pledge(c.seat, Answer{Statement: ledger.Statement{Kind: ledger.KindVote, Tip: c.voted}}, c.counters()...)
+	c.pledge(c.seat, Answer{Statement: ledger.Statement{Kind: ledger.KindVote, Tip: c.voted}}, c.voted.Round.Leader.Node)
 }
 
 // onCertificate commits a block, now or when it arrives.
@@ -61,7 +87,7 @@ func (c *Core) onCertificate(certificate *ledger.Certificate) error {
 func (c *Core) afterCommit() {
 	c.hardState.raiseTip(&c.chain.committed)
 	c.noteOpened(c.chain.committed.Round, c.chain.charter())
-	c.follow.grewAt = c.now
+	c.follow.grewAt, c.follow.committedAt = c.now, c.now
 	if c.lead != nil {
 		c.lead.movedAt = c.now
 	}

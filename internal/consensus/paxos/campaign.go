@@ -46,6 +46,9 @@ type campaign struct {
 	vouches  []ledger.Vouch   // from operators
 	short    []*ledger.Quorum // the quorums that it still lacks, for the status
 
+	awaited   ledger.Hash // the base, while its packs are being fetched
+	awaitedAt time.Duration
+
 	groups map[ledger.Hash]ledger.Group // those that the matchmakers' lists name by hash
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
@@ -30,10 +31,12 @@ type chain struct {
 	hash        ledger.Hash         // of committed
 	certificate *ledger.Certificate // of committed, or nil at genesis
 	state       *state.State        // after committed
-	announced   bool                // the caller has been given the session table
+	announced   bool                // the caller has been given a commit
 	founding    *ledger.Charter     // after a recovery, stands in for committed's charter until the next commit
 
-	pending map[ledger.Hash]*link
+	pending   map[ledger.Hash]*link
+	unwritten []*link         // the pending blocks that wait for their packs, parents first
+	newest    *ledger.Charter // of the highest round that has had a pending block
 
 	// The working state is that after one block, usually the newest. The next block is
 	// checked or built on it, which saves applying all the pending ones each time.
@@ -50,7 +53,11 @@ type link struct {
 	hash     ledger.Hash
 	bytes    int
 	snapshot *state.Snapshot // if it is a checkpoint
-	votes    []ledger.Vote   // gathered by its leader, and by the gateway of a lone block
+	votes    []ledger.Vote   // gathered by its leader
+
+	written   bool          // to the disk: see packs.go
+	available int           // how many of its first packs are known to be
+	wantAt    time.Duration // when to fetch the rest
 }
 
 func newChain(lineage *ledger.Lineage, out *Effects) chain {
@@ -99,6 +106,12 @@ func (ch *chain) path(to ledger.Hash) ([]*link, bool) {
 	return path, true
 }
 
+// stores reports whether the chain holds the block, and has written it and its ancestors.
+func (ch *chain) stores(hash ledger.Hash) bool {
+	path, ok := ch.path(hash)
+	return ok && (len(path) == 0 || path[len(path)-1].written)
+}
+
 // holds reports whether the block is the committed one or descends from it.
 func (ch *chain) holds(hash ledger.Hash) bool {
 	_, ok := ch.path(hash)
@@ -119,7 +132,7 @@ func (ch *chain) stateAfter(hash ledger.Hash) *state.State {
 }
 
 func mustApply(s *state.State, b *state.Block) {
-	if err := s.Apply(b); err != nil {
+	if err := s.Reapply(b); err != nil {
 		panic(fmt.Sprintf("paxos: a block that applied once does not apply again: %v", err))
 	}
 }
@@ -203,10 +216,31 @@ func (ch *chain) checkChange(change *state.Change, membership *state.Membership,
 }
 
 // extend makes pending a block that has been applied to the working state.
-func (ch *chain) extend(b *state.Block, snapshot *state.Snapshot) {
-	ch.workingAt = b.Hash()
-	ch.pending[ch.workingAt] = &link{Block: b, hash: ch.workingAt, bytes: ledger.Size(b), snapshot: snapshot}
-	ch.out.Write = append(ch.out.Write, Write{Block: b.Block, Packs: b.Packs})
+func (ch *chain) extend(b *state.Block, snapshot *state.Snapshot) *link {
+	l := &link{Block: b, hash: b.Hash(), bytes: max(ledger.Size(b), b.Bytes()), snapshot: snapshot}
+	ch.workingAt, ch.pending[l.hash], ch.unwritten = l.hash, l, append(ch.unwritten, l)
+	if ch.newest == nil || ch.newest.Round.Less(b.Round) {
+		ch.newest = ch.lineage.Charter(b.Charter)
+	}
+	return l
+}
+
+// hold writes the pending blocks whose parents are written and whose packs are available, and returns them.
+func (ch *chain) hold(available func(*link) bool) (held []*link) {
+	ch.unwritten = slices.DeleteFunc(ch.unwritten, func(l *link) bool {
+		if parent := ch.pending[l.Parent]; (l.Parent == ch.hash || parent != nil && parent.written) && available(l) {
+			ch.write(l)
+			held = append(held, l)
+		}
+		return l.written
+	})
+	return held
+}
+
+func (ch *chain) write(l *link) {
+	if !l.written {
+		l.written, ch.out.Write = true, append(ch.out.Write, Write{Block: l.Block.Block})
+	}
 }
 
 // commit commits the certified block, which the chain must hold as pending.
@@ -218,12 +252,10 @@ func (ch *chain) commit(certificate *ledger.Certificate) error {
 	if err := ch.lineage.CheckCertificate(certificate, &path[len(path)-1].Header); err != nil {
 		return err
 	}
-	commit := Commit{Certificate: *certificate}
-	if !ch.announced {
-		commit.Sessions = ch.state.Sessions.Clone()
-	}
+	commit := Commit{Certificate: *certificate, Skipped: !ch.announced}
 	var snapshot *state.Snapshot
 	for _, l := range path {
+		ch.write(l)
 		mustApply(ch.state, l.Block)
 		commit.Blocks = append(commit.Blocks, l.Block)
 		if l.snapshot != nil {
@@ -236,7 +268,7 @@ func (ch *chain) commit(certificate *ledger.Certificate) error {
 
 // installSnapshot goes on from a snapshot, given a checked span that begins at its checkpoint.
 func (ch *chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block, certificate *ledger.Certificate) error {
-	commit := Commit{Blocks: blocks, Certificate: *certificate}
+	commit := Commit{Blocks: blocks, Certificate: *certificate, Skipped: true}
 	if !ch.leadsTo(&blocks[0].Header) || ch.writtenOff(blocks[0].Round) {
 		return fmt.Errorf("the snapshot at height %d is of a branch that leaves the committed log", snapshot.Height)
 	}
@@ -244,7 +276,6 @@ func (ch *chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 	if err != nil {
 		return err
 	}
-	commit.Sessions = s.Sessions.Clone()
 	for _, b := range blocks {
 		if err := s.Apply(b); err != nil {
 			return err
@@ -272,6 +303,7 @@ func (ch *chain) advance(commit Commit, snapshot *state.Snapshot) {
 	ch.hash, ch.certificate = commit.Certificate.Tip.Hash, &commit.Certificate
 	ch.announced, ch.founding = true, nil
 	maps.DeleteFunc(ch.pending, func(_ ledger.Hash, l *link) bool { return l.Height <= ch.committed.Height })
+	ch.unwritten = slices.DeleteFunc(ch.unwritten, func(l *link) bool { return l.Height <= ch.committed.Height })
 
 	ch.out.Commits = append(ch.out.Commits, commit)
 	ch.out.Write = append(ch.out.Write, Write{Commit: commit.Span()})
@@ -325,7 +357,8 @@ func (ch *chain) replay(disk *Disk, recovery *Recovery) {
 	for _, b := range openAll(disk.Pending) {
 		_, _ = ch.add(b)
 	}
-	ch.out.Write = nil // it came from the disk
+	ch.hold(func(*link) bool { return true }) // their packs were available when they were written
+	ch.out.Write = nil                        // it came from the disk
 }
 
 // openAll decodes the blocks, and leaves out any that are damaged.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
 
@@ -62,8 +63,8 @@ type Core struct {
 	proposed ledger.Proposal // its last proposal
 	voted    ledger.Tip      // its last vote
 
-	mempool  mempool
-	lone     loneBlock // the latest
+	mempool  *mempool.Mempool
+	shown    outlook // to the mempool
 	view     view
 	follow   follower
 	campaign *campaign // while it tries to open a round
@@ -87,6 +88,8 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 	}
 	c.hardState.begin(c.seat, c.chain.charter())
 	c.view = newView()
+	c.mempool = mempool.New(c.seat, c.Lineage)
+	c.mempool.Commit(c.chain.state, c.chain.committed.Height, nil)
 	c.noteRound(c.hardState.highest())
 	c.postponeElection(electionTimeout)
 	c.remember()
@@ -100,12 +103,12 @@ func (c *Core) Step(from ledger.Key, message Message) error {
 		return nil
 	}
 	switch m := message.(type) {
-	case *Submit:
-		return c.onSubmit(from, m)
-	case *Have:
-		c.onHave(from, m)
-	case *Missing:
-		c.onMissing(from, m)
+	case *mempool.Copy:
+		return c.mempool.OnCopy(m)
+	case *mempool.Held:
+		c.mempool.OnHeld(from, m)
+	case *mempool.Offer:
+		return c.mempool.OnOffer(from, m)
 	case *Propose:
 		return c.onPropose(from, m)
 	case *Vote:
@@ -142,6 +145,7 @@ func (c *Core) Step(from ledger.Key, message Message) error {
 func (c *Core) Tick(now time.Time) {
 	c.now += min(max(now.Sub(c.wall), 0), maxClockStep)
 	c.wall = now
+	c.mempool.Tick(c.now)
 	if c.now < c.choresAt {
 		return
 	}
@@ -154,7 +158,8 @@ func (c *Core) Tick(now time.Time) {
 	c.reconcile()
 	c.runForLeader()
 	c.pursueCampaign()
-	c.tendMempool()
+	c.showMempool()
+	c.wantPacks()
 	c.answerPolls()
 	c.fetch()
 }
@@ -164,10 +169,7 @@ func (c *Core) Deadline() time.Duration {
 	if c.relayed() {
 		return restFor
 	}
-	at := c.choresAt
-	if c.mempool.news {
-		at = min(at, c.mempool.sayAt)
-	}
+	at := c.mempool.Deadline(c.choresAt)
 	if c.canPropose() {
 		at = min(at, c.lead.proposeAt)
 	}
@@ -182,10 +184,12 @@ func (c *Core) Observe(holding Holding, backlogBytes int) {
 // Effects hands over the work so far. A leader makes its next block here, so
 // that one block takes in everything that was stepped since the last call.
 func (c *Core) Effects() Effects {
+	c.holdAvailable()
+	c.driveMempool()
 	for c.lead != nil && c.now >= c.lead.proposeAt && c.canPropose() {
 		c.propose()
 	}
-	c.sayHave()
+	c.takeMempoolEffects()
 	out := c.out
 	c.out = Effects{}
 	return out

@@ -34,7 +34,10 @@ func (c *Core) release() {
 	leavers = slices.DeleteFunc(leavers, func(node ledger.Key) bool {
 		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
 	})
-	sending := slices.ContainsFunc(leavers, func(node ledger.Key) bool { return c.mempool.hasWritten(node, c.now-drainedAfter) })
+	sending := slices.ContainsFunc(leavers, func(node ledger.Key) bool {
+		_, idle := c.mempool.Intake(node)
+		return idle < drainedAfter
+	})
 	if len(leavers) == 0 || sending && c.now < c.lead.beganAt+drainFor {
 		return
 	}

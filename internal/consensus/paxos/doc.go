@@ -72,10 +72,8 @@
 //
 // Progress. The files on safety check every block that these hand them:
 //
-//	dissemination.go      how batches reach the acceptors; mempool.go is where they wait
-//	route.go       which way each gateway's go; detour.go plans that
+//	packs.go       when a block's packs are available; package mempool moves them
 //	pace.go        how often blocks are made
-//	quiet.go       two short cuts for a log that is nearly idle
 //	heartbeat.go       heartbeats; view.go is what a node concludes from them
 //	election.go    when to campaign for the lead
 //	follow.go      fetching the blocks that a node lacks; serve.go answers

@@ -3,7 +3,6 @@ package paxos
 import (
 	"crypto/ed25519"
 
-	"example.com/kestrel/internal/consensus/pack"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -15,7 +14,11 @@ type Effects struct {
 	AfterSync []Pledge   // to sign and send once Write, and every write before it, is durable
 	Serve     []Serve    // replies that need committed blocks from the disk
 	Commits   []Commit   // newly committed blocks, in order
-	Resend    bool       // a new leader may lack batches that were sent before it led
+	Resend    bool       // a new leader may lack barriers that were sent before it led
+
+	Store []*ledger.Pack // to make durable, apart from Write; each is then reported to Synced
+	Want  []Want
+	Void  []ledger.Hash // submitted packs that no block after Commits can list
 }
 
 // A Pledge is a vote, promise, match or stop that is not yet true, and so not
@@ -37,7 +40,7 @@ func (p Pledge) Sign() Envelope {
 	return Envelope{p.to, &answer}
 }
 
-// A Write is one step of the node's durable state. Exactly one field is set, but for Packs.
+// A Write is one step of the node's durable state. Exactly one field is set.
 // A crash must keep a prefix of the writes.
 type Write struct {
 	// HardState replaces the last one. It is the node's incarnations, promise and bookings.
@@ -47,8 +50,6 @@ type Write struct {
 	// Block is not yet known to be committed, and may never be. Its parent was
 	// written before it, unless it begins a snapshot install.
 	Block *ledger.Block
-	// Packs, if not nil, holds Block's entries, and spares the disk packing them again.
-	Packs []pack.Pack
 	// Commit is blocks written before, perhaps in an earlier incarnation. They follow
 	// the last commit, unless they begin a snapshot install.
 	Commit *ledger.Span
@@ -76,9 +77,7 @@ type Disk struct {
 
 // A Commit tells the node's gateway and readers of newly committed blocks.
 type Commit struct {
-	// Sessions is set when the blocks do not follow the last commit, after a
-	// start or a snapshot install. It is the table just before them, and the caller's to keep.
-	Sessions    *state.Sessions
+	Skipped     bool // the blocks do not follow the last commit, after a start or the install of a snapshot
 	Blocks      []*state.Block
 	Certificate ledger.Certificate
 }

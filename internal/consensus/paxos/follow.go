@@ -32,6 +32,7 @@ type follower struct {
 	wantedUntil time.Duration // it follows until then, even if it has no role
 	fedUntil    time.Duration // until then it counts on the leader's proposals
 	grewAt      time.Duration // when the chain last took a block or a commit
+	committedAt time.Duration
 
 	// Blocks that came before their parents, and certificates that came before their blocks.
 	early        []*state.Block
@@ -252,7 +253,7 @@ func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 		f.askAt = f.askedAt + retryEvery
 		c.fetchFailed()
 	}
-	err = errors.Join(err, c.retryEarly(), c.fillProposals())
+	err = errors.Join(err, c.retryEarly())
 	c.fetch()
 	return err
 }

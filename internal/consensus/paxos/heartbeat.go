@@ -37,7 +37,6 @@ func (c *Core) heartbeat() {
 // heartbeatAsLeader sends heartbeats to the learners, the other matchmakers, and now and then the spares.
 func (c *Core) heartbeatAsLeader() {
 	c.lead.recent = [...]ledger.Height{c.lead.recent[1], c.lead.recent[2], c.chain.committed.Height}
-	c.planDetours()
 	learners := c.learners(c.lead.charter)
 	toLearners := c.ownHeartbeat()
 	toLearners.IsLearner = true
@@ -72,7 +71,7 @@ func (c *Core) ownHeartbeat() *Heartbeat {
 		p.Campaigning = c.campaign.round
 	}
 	if c.lead != nil {
-		p.Leading = &Leading{c.proposed.Tip(), c.chain.certificate, c.view.detours, c.view.pace, c.report.healthyThrough, c.report.problems}
+		p.Leading = &Leading{c.proposed.Tip(), c.chain.certificate, c.view.pace, c.report.healthyThrough, c.report.problems}
 	} else if leader := c.membership().Member(c.view.leader.Leader.Node); leader != nil && c.leaderAlive() {
 		p.Leader, p.LeaderAddress = leader.Key(), leader.PeerAddress
 	}
@@ -148,7 +147,7 @@ func (c *Core) onLeading(m *Heartbeat) error {
 	}
 	c.view.healthyThrough, c.view.problems = leading.HealthyThrough, leading.Problems
 	c.setPace(leading.Pace)
-	c.view.detours, c.view.dismissedUntil = leading.Detours, 0
+	c.view.dismissedUntil = 0
 	if m.Dismissed {
 		c.view.dismissedUntil = c.now + dismissedFor
 	}

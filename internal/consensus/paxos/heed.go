@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
 
@@ -32,9 +33,9 @@ func (c *Core) released(node ledger.Key) bool { return c.membership().Released(n
 // Revoked and convicted keys are turned away before they reach the core.
 func (c *Core) heeds(from ledger.Key, message Message) bool {
 	switch message.(type) {
-	case *Submit, *Fetch, *Request:
+	case *Fetch, *Request:
 		return !c.released(from)
-	case *Propose, *Certify, *Transfer, *Missing:
+	case *Propose, *Certify, *Transfer, *mempool.Copy, *mempool.Held, *mempool.Offer:
 		return c.seated(from)
 	case *PreVote, *Book, *Stop, *Prepare:
 		if !c.seated(from) {

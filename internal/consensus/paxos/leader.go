@@ -1,7 +1,6 @@
 package paxos
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +10,6 @@ import (
 )
 
 const (
-	fullBlockBytes  = 4 << 20 // a block takes no further batch beyond this
 	maxQueueChanges = 64
 
 	// How much the leader may propose ahead of the last certificate.
@@ -20,7 +18,7 @@ const (
 
 	// Checkpoints bound what a newcomer must fetch, and a start must replay.
 	maxCheckpointBlocks = 1024
-	maxCheckpointBytes  = 64 << 20
+	maxCheckpointBytes  = 512 << 20 // of entries, whose outlines are about a twentieth of that
 )
 
 // A leader is the state of a node that owns a round. It lasts through the
@@ -39,19 +37,8 @@ type leader struct {
 	reconciler
 }
 
-// A draft is a block being put together.
-type draft struct {
-	controls state.Controls
-	snapshot *state.Snapshot
-	batches  []BatchID
-	drawnOn  []*state.Batch
-	entries  [][]byte
-	leaves   []ledger.Hash
-	bytes    int
-}
-
 func newLeader(now time.Duration) *leader {
-	return &leader{reconciler: reconciler{since: now, laggedAt: map[ledger.Key]time.Duration{}, soundAt: map[ledger.Key]time.Duration{}}}
+	return &leader{reconciler: reconciler{since: now, soundAt: map[ledger.Key]time.Duration{}}}
 }
 
 func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
@@ -71,7 +58,7 @@ func (c *Core) stepDown() {
 // of its certificates.
 func (c *Core) canPropose() bool {
 	l := c.lead
-	if l == nil || len(l.changes) == 0 && !c.mempool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
+	if l == nil || l.charter.Round.Less(c.yielded) || c.congested || !c.hasWork() {
 		return false
 	}
 	uncertified, ok := c.chain.path(c.proposed.Hash())
@@ -82,87 +69,69 @@ func (c *Core) canPropose() bool {
 	return ok && len(uncertified) < maxUncertifiedBlocks && bytes < maxUncertifiedBytes
 }
 
+// hasWork reports whether something waits for the leader's next block.
+func (c *Core) hasWork() bool {
+	last := c.proposed.Hash()
+	return len(c.lead.changes) > 0 || c.chain.holds(last) && c.mempool.Waiting(c.chain.stateAfter(last))
+}
+
+// draft returns an empty block of the leader's round, to follow parent.
+func (c *Core) draft(parent *ledger.Header) *state.Block {
+	b := &state.Block{Block: new(ledger.Block)}
+	b.Header = ledger.Header{
+		Round: c.lead.charter.Round, Charter: c.lead.hash, Height: parent.Height + 1, Parent: parent.Hash(),
+		First: parent.End(), Time: uint64(max(0, c.wall.UnixMilli())),
+	}
+	return b
+}
+
 // propose orders what is waiting into the next block.
 func (c *Core) propose() {
-	l, parent := c.lead, c.proposed.Header
-	s := c.chain.stateAfter(parent.Hash())
-	place := &ledger.Header{Height: parent.Height + 1, First: parent.End()}
-	d := &draft{}
+	l, b := c.lead, c.draft(&c.proposed.Header)
+	s := c.chain.stateAfter(b.Parent)
 
 	// A checkpoint at each replacement leaves its newcomers little to fetch.
+	var snapshot *state.Snapshot
 	replacing := slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Kind == state.Replace })
-	if replacing || l.sinceCheckpoint >= c.CheckpointBytes || place.Height >= max(l.checkpoint, c.chain.checkpoint())+maxCheckpointBlocks {
-		d.snapshot = s.Snapshot(place.Height)
-		d.controls.Checkpoint = new(d.snapshot.Hash())
+	if replacing || l.sinceCheckpoint >= c.CheckpointBytes || b.Height >= max(l.checkpoint, c.chain.checkpoint())+maxCheckpointBlocks {
+		snapshot = s.Snapshot(b.Height)
+		b.Checkpoint = new(snapshot.Hash())
 	}
-	for d.bytes < fullBlockBytes {
-		b := c.mempool.next(c.now)
-		if b == nil {
-			break
-		}
-		before := len(d.entries)
-		if s.Membership.Member(b.ID.Gateway.Node).MaySend(&b.Batch) {
-			for _, appends := range b.Batch.Appends {
-				d.admit(appends, s.Sessions, place)
-			}
-		}
-		if len(d.entries) > before {
-			d.batches, d.drawnOn, d.bytes = append(d.batches, b.ID), append(d.drawnOn, &b.Batch), d.bytes+b.bytes
-		}
-		d.controls.Barriers = append(d.controls.Barriers, b.Batch.Barriers...)
-	}
+	c.mempool.Fill(s, b)
+	membership := s.Membership
 	for _, change := range l.changes {
-		if membership, err := s.Membership.With(&change, l.charter.Round); err == nil {
-			s.Membership, d.controls.Changes = membership, append(d.controls.Changes, change)
+		if next, err := membership.With(&change, b.Round); err == nil {
+			membership, b.Changes = next, append(b.Changes, change)
 		}
 	}
 	l.changes = nil
-	if len(d.entries)+len(d.controls.Barriers)+len(d.controls.Changes) == 0 {
-		return // it was all resends
+	if len(b.Packs)+len(b.Barriers)+len(b.Changes) == 0 {
+		return // none of it could be listed after all
 	}
-	l.sinceCheckpoint += d.bytes
-	if d.snapshot != nil {
-		l.checkpoint, l.sinceCheckpoint = place.Height, 0
+	l.sinceCheckpoint += b.Bytes()
+	if snapshot != nil {
+		l.checkpoint, l.sinceCheckpoint = b.Height, 0
 	}
 	l.proposeAt = max(l.proposeAt, c.now-burstBlocks*minPace) + c.view.pace
-	c.extend(&parent, d, nil)
+	c.extend(b, snapshot, nil)
 }
 
-// admit adds whatever part of the appends is next for their writer.
-func (d *draft) admit(a state.Appends, sessions *state.Sessions, place *ledger.Header) {
-	session, err := sessions.Lookup(a.Writer)
-	if err != nil || a.First > session.Next || session.Next-a.First >= uint64(len(a.Entries)) {
-		return
-	}
-	applied := session.Next - a.First
-	run := state.Run{Writer: a.Writer, First: session.Next, Count: uint64(len(a.Entries)) - applied, Previous: session.Last}
-	if sessions.Admit(run, place) != nil {
-		return
-	}
-	d.controls.Runs = append(d.controls.Runs, run)
-	d.entries, d.leaves = append(d.entries, a.Entries[applied:]...), append(d.leaves, a.Leaves[applied:]...)
-}
-
-// extend signs and proposes the block after parent. The draft has been applied to
-// the working state. The proposal goes out while this node's own disk is still writing the block.
-func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) {
-	l := c.lead
-	tree := ledger.NewTree(d.leaves)
-	b := &ledger.Block{Records: ledger.Marshal(&d.controls), Entries: d.entries, Leaves: d.leaves}
-	b.Header = ledger.Header{
-		Round: l.charter.Round, Charter: l.hash, Height: parent.Height + 1, Parent: parent.Hash(),
-		First: parent.End(), Count: uint64(len(d.entries)), Time: uint64(max(0, c.wall.UnixMilli())),
-		Root: tree.Root(), Control: sha256.Sum256(b.Records),
+// extend signs and proposes a block whose packs have been applied to the working state.
+// The proposal goes out while this node's own disk is still writing the block.
+func (c *Core) extend(b *state.Block, snapshot *state.Snapshot, opening *ledger.Charter) {
+	b.Seal()
+	if err := c.chain.stateAfter(b.Parent).Finish(b); err != nil {
+		panic(fmt.Sprintf("paxos: the leader's own block does not apply: %v", err))
 	}
 	b.Signature = c.sign(b.Statement()).Signature
-	block := &state.Block{Block: b, Controls: d.controls, Tree: tree, Packs: state.PacksOf(d.drawnOn, len(d.entries))}
-
 	c.proposed = b.Proposal
-	c.chain.extend(block, d.snapshot)
-	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening}, c.learners(l.charter)...)
-	c.noteIfLone(block, d.batches)
-	c.vote(&b.Proposal)
+	c.chain.extend(b, snapshot).available = len(b.Packs) // the mempool gives no others
+	c.send(&Propose{Block: b, Charter: opening}, c.learners(c.lead.charter)...)
+	c.holdAvailable()
 }
+
+// isLearner reports whether a member is sent every proposal: it is an acceptor, is about to be, or was until just now.
+func isLearner(m *state.Member) bool { return m.Acceptor || m.IsLeaver() }
 
 // learners lists the other nodes that are sent each proposal of a round.
 func (c *Core) learners(charter *ledger.Charter) []ledger.Key {
@@ -179,7 +148,7 @@ func (c *Core) others(lists ...[]ledger.Key) []ledger.Key {
 // onVote counts a vote. A leader that has yielded still finishes its blocks.
 func (c *Core) onVote(m *Vote) error {
 	block := c.chain.pending[m.Tip.Hash]
-	if block == nil {
+	if block == nil || block.Round.Leader != c.seat {
 		return nil
 	}
 	if slices.ContainsFunc(block.votes, func(v ledger.Vote) bool { return v.By == m.Vote.By }) {
@@ -198,9 +167,7 @@ func (c *Core) onVote(m *Vote) error {
 		return nil
 	}
 	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}
-	if block.Round.Leader == c.seat {
-		c.send(certify, c.learners(charter)...)
-		c.adjustPace(&block.Header)
-	}
+	c.send(certify, c.learners(charter)...)
+	c.adjustPace(&block.Header)
 	return c.onCertificate(&certify.Certificate)
 }

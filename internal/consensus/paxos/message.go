@@ -10,34 +10,13 @@ import (
 // A Message passes between the cores of two nodes. Any may be lost, repeated or late.
 type Message interface{ ledger.Coder }
 
-// Submit carries a gateway's batch to an acceptor. Only the gateway's own copies name detours.
-type Submit struct {
-	ID      BatchID
-	Detours []Detour
-	Batch   state.Batch
-}
-
-// A BatchID names a batch. A gateway counts its batches from 1.
-type BatchID struct {
-	Gateway ledger.Seat
-	Number  uint64
-}
-
-// Propose carries a block from its leader, with the names of its batches in
-// place of its entries. The first of a round brings the charter.
+// Propose carries a block's outline from its leader. The first of a round brings the charter.
 type Propose struct {
-	state.Outline
-	Batches []BatchID
+	*state.Block
 	Charter *ledger.Charter
 }
 
-// Have tells the leader the newest batch that has come from each gateway.
-type Have struct{ Batches []BatchID }
-
-// Missing asks for batches that a proposal names, and that have not come.
-type Missing struct{ Batches []BatchID }
-
-// Vote carries an acceptor's vote to the leader, and on a quiet log to a gateway.
+// Vote carries an acceptor's vote to the leader.
 type Vote struct {
 	Tip  ledger.Tip
 	Vote ledger.Vote
@@ -75,7 +54,6 @@ func (p *Heartbeat) Seat() ledger.Seat {
 type Leading struct {
 	Tip            ledger.Tip // its last proposal
 	Certificate    *ledger.Certificate
-	Detours        []Detour
 	Pace           time.Duration
 	HealthyThrough ledger.Height
 	Problems       []string

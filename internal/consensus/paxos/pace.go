@@ -11,11 +11,10 @@ import (
 // and distant ones lose little by it. The other nodes learn the pace from the leader's heartbeat.
 
 const (
-	minPace       = 4 * time.Millisecond
-	maxPace       = 10 * time.Millisecond
-	burstBlocks   = 4  // lets a quiet log propose at once
-	paceBlocks    = 16 // over about this many, the pace is an average
-	havesPerBlock = 3
+	minPace     = 4 * time.Millisecond
+	maxPace     = 10 * time.Millisecond
+	burstBlocks = 4  // lets a quiet log propose at once
+	paceBlocks  = 16 // over about this many, the pace is an average
 )
 
 // adjustPace is called when the leader has certified its own block.

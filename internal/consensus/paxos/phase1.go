@@ -24,13 +24,16 @@ func (c *Core) settled() bool {
 			return false
 		}
 	}
+	if c.baseIsUnavailable(&charter.Base) {
+		return false
+	}
 	if base.Round.Generation == b.round.Generation {
 		charter.Stops = nil // the base's own lineage holds them
 	}
 	b.groups[base.Acceptors.Hash()] = base.Acceptors
 
 	prepare := &Prepare{Booking: charter.Booking(), Matches: charter.Matches, Vouches: charter.Vouches}
-	done := c.chain.holds(charter.Base.Hash())
+	done := c.chain.stores(charter.Base.Hash())
 	for _, prior := range charter.Prior(base) {
 		done = c.settle(prior, &charter, prepare) && done
 	}
@@ -42,6 +45,21 @@ func (c *Core) settled() bool {
 		c.send(prepare, slices.Compact(seats.Nodes())...)
 	}
 	return done
+}
+
+// baseIsUnavailable gives up on a base whose packs cannot be had, as on one that cannot be fetched.
+func (c *Core) baseIsUnavailable(base *ledger.Proposal) bool {
+	b, hash := c.campaign, base.Hash()
+	if b.awaited != hash || !c.chain.holds(hash) {
+		b.awaited, b.awaitedAt = hash, c.now
+	}
+	if c.chain.stores(hash) || c.now < b.awaitedAt+fetchTimeout {
+		return false
+	}
+	_, holder := c.bestTip()
+	c.dropHolder(holder)
+	b.awaitedAt = c.now
+	return true
 }
 
 // settle reports whether one prior round is settled. If it is, the yield or the promises
@@ -95,7 +113,7 @@ func (c *Core) bestTip() (best ledger.Proposal, holder ledger.Key) {
 // Other promises then settle its rounds, or another holder of that tip is asked.
 func (c *Core) dropHolder(node ledger.Key) {
 	b := c.campaign
-	if best, holder := c.bestTip(); holder != node || c.chain.holds(best.Hash()) {
+	if best, holder := c.bestTip(); holder != node || c.chain.stores(best.Hash()) {
 		return
 	}
 	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return a.Statement.By.Node == node && a.Tip.Height > 0 })
@@ -123,9 +141,12 @@ func (c *Core) open(charter *ledger.Charter) {
 	}
 	if c.lead == nil {
 		c.lead = newLeader(c.now)
-		c.mempool.assumeDisseminated()
 	}
 	c.lead.begin(charter, c.now)
 	c.noteOpened(charter.Round, charter)
-	c.extend(&charter.Base.Header, c.opening(charter), charter)
+	first := c.draft(&charter.Base.Header)
+	if charter.Recovery != nil {
+		first.Changes = c.hardState.recovery.Changes
+	}
+	c.extend(first, nil, charter)
 }

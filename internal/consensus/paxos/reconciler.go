@@ -26,9 +26,8 @@ type reconciler struct {
 	askAt      time.Duration // when to repeat the pre-vote or the leadership transfer
 	trimAt     time.Duration
 
-	recent   [3]ledger.Height             // the committed height at each of the last heartbeats, oldest first
-	laggedAt map[ledger.Key]time.Duration // when each receiver last failed to keep up
-	soundAt  map[ledger.Key]time.Duration // when each member was last seen fit for its roles
+	recent  [3]ledger.Height             // the committed height at each of the last heartbeats, oldest first
+	soundAt map[ledger.Key]time.Duration // when each member was last seen fit for its roles
 }
 
 // A transfer is the leader's request that another node open the next round.
@@ -83,7 +82,7 @@ func (c *Core) reconcile() {
 // fitToLead reports whether the leader hears a majority and gets its blocks committed.
 func (c *Core) fitToLead() bool {
 	l := c.lead
-	if c.proposed.Height <= c.chain.committed.Height && !c.mempool.waiting() && !l.charter.Round.Less(c.yielded) {
+	if c.proposed.Height <= c.chain.committed.Height && !c.hasWork() && !l.charter.Round.Less(c.yielded) {
 		l.movedAt = c.now
 	}
 	heard := 0
@@ -177,7 +176,8 @@ func (c *Core) transferLeadership(acceptors []ledger.Key) bool {
 	if len(fit) == 0 {
 		return false
 	}
-	slices.SortStableFunc(fit, func(a, b ledger.Key) int { return cmp.Compare(c.mempool.intake(a), c.mempool.intake(b)) })
+	intake := func(node ledger.Key) int { rate, _ := c.mempool.Intake(node); return rate }
+	slices.SortStableFunc(fit, func(a, b ledger.Key) int { return cmp.Compare(intake(a), intake(b)) })
 	c.promptFirst(fit)
 	message := &Transfer{Certified: l.hash, Generation: c.membership().Generation, Acceptors: acceptors}
 	l.transfer, l.askAt = &transfer{fit[l.transfers%len(fit)], message, c.now + transferTimeout}, 0

@@ -73,14 +73,6 @@ func (ch *chain) writtenOff(round ledger.Round) bool {
 	return round.Generation.Era() < ch.state.Membership.Generation.Era()
 }
 
-// opening returns the first block of a round, which is empty unless it begins an era.
-func (c *Core) opening(charter *ledger.Charter) *draft {
-	if charter.Recovery == nil {
-		return &draft{}
-	}
-	return &draft{controls: state.Controls{Changes: c.hardState.recovery.Changes}}
-}
-
 func (r *Recovery) Code(c *ledger.Codec) {
 	r.Signed.Code(c)
 	ledger.List(c, &r.Changes)

@@ -24,7 +24,6 @@ type view struct {
 	healthyThrough ledger.Height // its verdict on the cluster
 	problems       []string      // and its reasons
 	pace           time.Duration // of its blocks
-	detours        []Detour      // its plan for batches
 	dismissedUntil time.Duration // it has said that this node is released
 	rumouredUntil  time.Duration // the same, from a leader that is not known to be seated
 	hint           ledger.Key    // the leader, according to some other node
@@ -98,7 +97,7 @@ func (c *Core) noteOpened(round ledger.Round, charter *ledger.Charter) {
 		// Gateways must resend, unless the round was opened by yields alone. Then no block
 		// was given up, and the new leader already holds every batch that waits.
 		c.out.Resend = c.out.Resend || charter == nil || len(charter.Promises) > 0 || c.view.opened == ledger.Round{}
-		c.view.opened, c.mempool.news = round, true
+		c.view.opened = round
 	}
 	if c.lead != nil && c.lead.charter.Round.Less(round) {
 		c.stepDown()

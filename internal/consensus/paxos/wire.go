@@ -5,16 +5,17 @@ import (
 	"reflect"
 	"time"
 
+	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
 
 // messageTypes gives each message its first byte on the wire. Add only at the end.
 var messageTypes = []reflect.Type{
-	reflect.TypeFor[Submit](), reflect.TypeFor[Propose](), reflect.TypeFor[Vote](), reflect.TypeFor[Certify](),
+	reflect.TypeFor[mempool.Copy](), reflect.TypeFor[Propose](), reflect.TypeFor[Vote](), reflect.TypeFor[Certify](),
 	reflect.TypeFor[Heartbeat](), reflect.TypeFor[Fetch](), reflect.TypeFor[Blocks](),
 	reflect.TypeFor[Request](), reflect.TypeFor[Transfer](), reflect.TypeFor[PreVote](),
 	reflect.TypeFor[Book](), reflect.TypeFor[Stop](), reflect.TypeFor[Prepare](), reflect.TypeFor[Answer](),
-	reflect.TypeFor[Missing](), reflect.TypeFor[Have](),
+	reflect.TypeFor[mempool.Offer](), reflect.TypeFor[mempool.Held](),
 }
 
 // Encode returns the frame that carries m.
@@ -27,8 +28,8 @@ func Encode(m Message) []byte {
 	panic(fmt.Sprintf("paxos: unknown message %T", m))
 }
 
-// Decode returns the message in a frame, which it keeps. It hashes and checks
-// every payload, so it should run beside the core and not in its way.
+// Decode returns the message in a frame, which it keeps. It hashes and decodes
+// summaries, so it should run beside the core and not in its way.
 func Decode(frame []byte) (Message, error) {
 	if len(frame) == 0 || int(frame[0]) >= len(messageTypes) {
 		return nil, fmt.Errorf("%w: unknown type of message", ledger.ErrMalformed)
@@ -40,32 +41,12 @@ func Decode(frame []byte) (Message, error) {
 	return m, nil
 }
 
-func (m *Have) Code(c *ledger.Codec)    { ledger.List(c, &m.Batches) }
-func (m *Missing) Code(c *ledger.Codec) { ledger.List(c, &m.Batches) }
 func (m *Certify) Code(c *ledger.Codec) { m.Certificate.Code(c) }
 func (m *Request) Code(c *ledger.Codec) { m.Change.Code(c) }
 func (m *Stop) Code(c *ledger.Codec)    { m.Round.Code(c) }
 
-func (id *BatchID) Code(c *ledger.Codec) {
-	id.Gateway.Code(c)
-	ledger.Uint64(c, &id.Number)
-}
-
-func (m *Submit) Code(c *ledger.Codec) {
-	m.ID.Code(c)
-	ledger.List(c, &m.Detours)
-	m.Batch.Code(c)
-}
-
-func (d *Detour) Code(c *ledger.Codec) {
-	d.Gateway.Code(c)
-	d.Via.Code(c)
-	d.To.Code(c)
-}
-
 func (m *Propose) Code(c *ledger.Codec) {
-	m.Outline.Code(c)
-	ledger.List(c, &m.Batches)
+	ledger.Pointer(c, &m.Block)
 	ledger.Optional(c, &m.Charter)
 }
 
@@ -97,7 +78,6 @@ func (p *Heartbeat) Code(c *ledger.Codec) {
 func (l *Leading) Code(c *ledger.Codec) {
 	l.Tip.Code(c)
 	ledger.Optional(c, &l.Certificate)
-	ledger.List(c, &l.Detours)
 	pace := uint64(l.Pace)
 	if ledger.Uint64(c, &pace); c.Decoding() {
 		l.Pace = time.Duration(pace)
