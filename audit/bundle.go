@@ -140,7 +140,7 @@ func (r *Record) Code(c *ledger.Codec) {
 }
 
 // codeChain leaves out of each proposal what follows from the one before,
-// which halves the evidence that must be kept for ever.
+// which saves two fifths of the evidence that must be kept for ever.
 func codeChain(c *ledger.Codec, chain *[]ledger.Proposal) {
 	var last *ledger.Proposal
 	ledger.Each(c, chain, func(p *ledger.Proposal) {
@@ -170,9 +170,11 @@ func codeShort(c *ledger.Codec, p, parent *ledger.Proposal) {
 	if c.Decoding() {
 		p.Header = following(parent, p.Header)
 	}
+	p.Skip.Code(c)
 	ledger.Uint64(c, &p.Count)
 	ledger.Uint64(c, &p.Time)
 	p.Root.Code(c)
+	p.Nonces.Code(c)
 	p.Control.Code(c)
 	p.Signature.Code(c)
 }

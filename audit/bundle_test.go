@@ -106,7 +106,7 @@ func TestLongCommitIsSplitAndStaysSmall(t *testing.T) {
 	const blocks = 10_000
 	l := ledgertest.New(1, 3, 0)
 	bundle := longBundle(l, blocks, blocks)
-	if records, _ := read(t, bytes.NewReader(bundle)); len(records) != 4 || len(bundle) > 146*blocks {
+	if records, _ := read(t, bytes.NewReader(bundle)); len(records) != 4 || len(bundle) > 210*blocks {
 		t.Errorf("%d records of %d bytes in all", len(records), len(bundle))
 	}
 	if r := auditBundle(t, l, bundle); r.Committed != blocks {

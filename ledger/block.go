@@ -18,10 +18,12 @@ type Header struct {
 	Charter Hash
 	Height  Height
 	Parent  Hash
+	Skip    Hash // of the ancestor at Jump(Height), or zero if that is 0
 	First   Position
 	Count   uint64
-	Time    uint64 // the leader's clock in Unix milliseconds; no rule depends on it
+	Time    uint64 // the leader's clock in Unix milliseconds, or the parent's time if that is later
 	Root    Hash   // the RFC 6962 root of the entries
+	Nonces  Hash   // the RFC 6962 root of the barriers, which fresh reads wait for
 	Control Hash   // of the control records, which take no position
 }
 
@@ -39,10 +41,12 @@ func (h *Header) Code(c *Codec) {
 	h.Charter.Code(c)
 	Uint64(c, &h.Height)
 	h.Parent.Code(c)
+	h.Skip.Code(c)
 	Uint64(c, &h.First)
 	Uint64(c, &h.Count)
 	Uint64(c, &h.Time)
 	h.Root.Code(c)
+	h.Nonces.Code(c)
 	h.Control.Code(c)
 }
 

@@ -195,9 +195,23 @@ func (n *node) act(effects paxos.Effects) {
 	}
 	for _, commit := range effects.Commits {
 		n.gateway.Commit(commit)
+		n.barriers.Commit(&commit)
 	}
 	if effects.Resend {
 		n.gateway.Resend()
+	}
+	n.trackLeader()
+}
+
+// trackLeader has barriers sent to each new leader at once. A replica's core does not know who leads, but its relay does.
+func (n *node) trackLeader() {
+	leader := n.core.Leader()
+	if status := n.Status(); status.Relayed {
+		leader = status.Leader
+	}
+	if old := n.leader.Load(); leader != (ledger.Seat{}) && (old == nil || *old != leader) {
+		n.leader.Store(new(leader))
+		n.barriers.Resend()
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/frontend/barrier"
 	"example.com/kestrel/internal/frontend/gateway"
 	"example.com/kestrel/internal/frontend/server"
 	"example.com/kestrel/internal/node/config"
@@ -52,11 +53,13 @@ type node struct {
 	network      *peer.Network
 	history      *history.History
 	gateway      *gateway.Gateway
+	barriers     *barrier.Queue
 	forkDetector *forkdetector.Detector
 	relay        *relay.Relay
 	loop
 
 	status   atomic.Pointer[paxos.Status]
+	leader   atomic.Pointer[ledger.Seat] // the last one known, or nil
 	route    atomic.Pointer[paxos.Route]
 	batches  uint64        // sent so far; belongs to the gateway's goroutine
 	wanted   atomic.Bool   // a client has used the node since the loop last looked
@@ -131,6 +134,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients net.Listener) {
 	c, m := n.config, n.machine
 	tasks.Go(func() error { n.gateway.Run(ctx); return nil })
+	tasks.Go(func() error { n.barriers.Run(ctx); return nil })
 	tasks.Go(func() error { n.relay.Run(ctx); return nil })
 	tasks.Go(func() error { n.shrink(ctx); return nil })
 	tasks.Go(func() error { n.history.Run(ctx); return nil })
@@ -140,7 +144,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error { return n.serveLoopback(ctx, monitor) })
 	tasks.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
-			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
+			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
 			GatewayOnly: c.GatewayOnly, Dial: m.Dial,
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.forkDetector.Compare(nil)); err != nil { // the other side of any fork
@@ -183,7 +187,8 @@ func (n *node) begin(disk *paxos.Disk) (err error) {
 	if n.forkDetector, err = n.newForkDetector(); err != nil {
 		return err
 	}
-	n.gateway = gateway.New(gateway.Config{Seat: n.seat, Lineage: n.lineage, Log: n.history, Submit: n.submit, Wake: n.Wake, Logger: n.log})
+	n.barriers = barrier.New(n.seat, n.sendBarrier)
+	n.gateway = gateway.New(gateway.Config{Seat: n.seat, Lineage: n.lineage, Log: n.history, Barriers: n.barriers, Submit: n.submit, Wake: n.Wake, Logger: n.log})
 
 	n.act(n.core.Effects())
 	synced := make(chan struct{})
@@ -232,6 +237,14 @@ func (n *node) Request(change state.Change) {
 			n.act(paxos.Effects{Send: []paxos.Envelope{{To: []ledger.Key{leader}, Message: &paxos.Request{Change: change}}}})
 		}
 	})
+}
+
+// sendBarrier passes a barrier to the leader.
+func (n *node) sendBarrier(m *paxos.Barrier) {
+	n.Wake()
+	if leader := n.leader.Load(); leader != nil && n.send(paxos.Envelope{To: []ledger.Key{leader.Node}, Message: m}) {
+		n.do(func() { n.step(n.seat.Node, m) })
+	}
 }
 
 // Vouch passes an operator's word to the node's campaign, and says if that had no use for it.

@@ -14,6 +14,9 @@ func (c *Core) accept(b *state.Block) error {
 	if c.chain.overflows(b) {
 		return fmt.Errorf("block %d: too many blocks await a certificate", b.Height)
 	}
+	if err := c.checkClock(&b.Header); err != nil {
+		return err
+	}
 	added, err := c.chain.add(b)
 	if added {
 		c.follow.grewAt = c.now
@@ -78,6 +81,7 @@ func (c *Core) onPreVote(from ledger.Key, m *PreVote) {
 	case m.Certified != c.chain.committed.Charter, m.Round.Less(c.view.highest):
 		c.sendHeartbeat(from, false) // one of the two is behind, and learns so
 	case self == nil || self.Standing == state.Released:
+	case c.farAhead(m.Clock): // its blocks would be refused
 	case !m.Planned && from != c.seat.Node && c.spokenFor():
 	default:
 		// Only once, for a candidate that cannot hear the answer would ask for ever.

@@ -106,7 +106,7 @@ func (c *Core) preVoted() bool {
 	acceptors := b.group(c.chain.charter().Acceptors)
 	if acceptors == nil || b.planned() && c.awaited(&b.preVote) {
 		if c.due(&b.askAt) {
-			c.send(&PreVote{Round: b.round, Certified: b.certified, Planned: b.planned()}, b.silent()...)
+			c.send(&PreVote{Round: b.round, Certified: b.certified, Planned: b.planned(), Clock: c.clock()}, b.silent()...)
 		}
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
@@ -51,6 +52,8 @@ type link struct {
 	bytes    int
 	snapshot *state.Snapshot // if it is a checkpoint
 	votes    []ledger.Vote   // gathered by its leader, and by the gateway of a lone block
+
+	proposedAt time.Duration // at its leader
 }
 
 func newChain(lineage *ledger.Lineage, out *Effects) chain {
@@ -151,6 +154,9 @@ func (ch *chain) add(b *state.Block) (bool, error) {
 	if err := errors.Join(ch.lineage.CheckProposal(&b.Proposal), ch.lineage.CheckLink(parent, &b.Header)); err != nil {
 		return false, err
 	}
+	if b.Time < parent.Time {
+		return false, fmt.Errorf("block %d is dated before its parent", b.Height)
+	}
 	snapshot, err := ch.apply(ch.stateAfter(b.Parent), b)
 	if err != nil {
 		ch.workingAt = ledger.Hash{} // the working state is half changed
@@ -203,10 +209,11 @@ func (ch *chain) checkChange(change *state.Change, membership *state.Membership,
 }
 
 // extend makes pending a block that has been applied to the working state.
-func (ch *chain) extend(b *state.Block, snapshot *state.Snapshot) {
+func (ch *chain) extend(b *state.Block, snapshot *state.Snapshot) *link {
 	ch.workingAt = b.Hash()
 	ch.pending[ch.workingAt] = &link{Block: b, hash: ch.workingAt, bytes: ledger.Size(b), snapshot: snapshot}
 	ch.out.Write = append(ch.out.Write, Write{Block: b.Block, Packs: b.Packs})
+	return ch.pending[ch.workingAt]
 }
 
 // commit commits the certified block, which the chain must hold as pending.

@@ -61,7 +61,7 @@ func (c *Core) onRequest(m *Request) error {
 // whoever wants it asks again.
 func (c *Core) change(change state.Change) {
 	if l := c.lead; len(l.changes) < maxQueueChanges {
-		change.Time = uint64(max(0, c.wall.UnixMilli()))
+		change.Time = c.clock()
 		l.changes = append(l.changes, change)
 	}
 }

@@ -120,6 +120,8 @@ func (c *Core) Step(from ledger.Key, message Message) error {
 		return c.onBlocks(from, m)
 	case *Request:
 		return c.onRequest(m)
+	case *Barrier:
+		return c.onBarrier(from, m)
 	case *Transfer:
 		c.onTransfer(from, m)
 	case *PreVote:

@@ -40,9 +40,6 @@ func (c *Core) onSubmit(from ledger.Key, m *Submit) error {
 	if from != m.ID.Gateway.Node && !c.seated(from) {
 		return nil
 	}
-	if b := m.Batch.Barriers; len(b) > 1 || len(b) == 1 && b[0].Gateway != m.ID.Gateway {
-		return fmt.Errorf("batch %d of %v holds more than one barrier, or another gateway's", m.ID.Number, m.ID.Gateway)
-	}
 	detours := m.Detours
 	if m = (&Submit{ID: m.ID, Batch: m.Batch}); from == m.ID.Gateway.Node {
 		c.passOn(m, detours)

@@ -32,7 +32,7 @@ func (c *Core) released(node ledger.Key) bool { return c.membership().Released(n
 // Revoked and convicted keys are turned away before they reach the core.
 func (c *Core) heeds(from ledger.Key, message Message) bool {
 	switch message.(type) {
-	case *Submit, *Fetch, *Request:
+	case *Submit, *Fetch, *Request, *Barrier:
 		return !c.released(from)
 	case *Propose, *Certify, *Transfer, *Missing:
 		return c.seated(from)

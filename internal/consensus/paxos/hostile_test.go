@@ -48,7 +48,7 @@ func (v *victim) start(incarnation ledger.Incarnation) {
 	disk.Pending = slices.DeleteFunc(disk.Pending, func(b *ledger.Block) bool { return b.Height <= top })
 	self := v.log.Nodes[1]
 	config := Config{Lineage: ledger.NewLineage(v.log.Genesis), Key: self.Private, NodeInfo: state.NodeInfo{Enrolment: self.Enrolment}, Incarnation: incarnation}
-	v.Core = New(config, disk, time.Unix(0, 0))
+	v.Core = New(config, disk, time.UnixMilli(ledgertest.StartTime))
 }
 
 // hear gives the victim a message from n1, and keeps what it writes and signs.
@@ -200,13 +200,14 @@ func TestATrimOfBlocksToComeGetsNoVote(t *testing.T) {
 func TestUncertifiedBlocksAreBounded(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	v := newVictim(t, l)
-	for range maxPendingBlocks + 1 {
+	for range maxPendingBlocks {
 		l.Add(state.Controls{})
 	}
-	v.mustRefuse(pending(l, 2), "await a certificate")
+	over := l.Fork()
+	over.Add(state.Controls{})
+	v.mustRefuse(pending(over, 2), "await a certificate")
 
 	// A new round must still be able to open, and to commit them.
-	l.Blocks = l.Blocks[:len(l.Blocks)-1]
 	opening := l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
 	v.mustHear(pending(l, opening.Height))
 }
@@ -237,14 +238,6 @@ func TestAProposalCannotMultiplyABatch(t *testing.T) {
 	if spent := after.TotalAlloc - before.TotalAlloc; spent > 16<<20 {
 		t.Errorf("two messages of 100 KB cost %d MB", spent>>20)
 	}
-}
-
-// Such a barrier would be in the log before the read that it ends had begun.
-func TestAGatewayCannotSendAnothersBarrier(t *testing.T) {
-	l := ledgertest.New(1, 3, 0)
-	submit := &Submit{ID: BatchID{l.Seat(0), 1}}
-	submit.Batch.Barriers = []state.Barrier{{Gateway: l.Seat(2), Number: math.MaxUint64}}
-	newVictim(t, l).mustRefuse(submit, "barrier")
 }
 
 // Nor here. Each campaign that fails leaves a booking in every later list, and a list must fit in a message.

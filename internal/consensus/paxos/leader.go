@@ -29,7 +29,9 @@ type leader struct {
 	charter *ledger.Charter
 	hash    ledger.Hash // of charter
 
-	changes []state.Change // waiting for a block
+	// These wait for a block.
+	changes  []state.Change
+	barriers []state.Barrier
 
 	proposeAt       time.Duration
 	checkpoint      ledger.Height // the last one proposed
@@ -71,7 +73,7 @@ func (c *Core) stepDown() {
 // of its certificates.
 func (c *Core) canPropose() bool {
 	l := c.lead
-	if l == nil || len(l.changes) == 0 && !c.mempool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
+	if l == nil || len(l.changes)+len(l.barriers) == 0 && !c.mempool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
 		return false
 	}
 	uncertified, ok := c.chain.path(c.proposed.Hash())
@@ -109,14 +111,13 @@ func (c *Core) propose() {
 		if len(d.entries) > before {
 			d.batches, d.drawnOn, d.bytes = append(d.batches, b.ID), append(d.drawnOn, &b.Batch), d.bytes+b.bytes
 		}
-		d.controls.Barriers = append(d.controls.Barriers, b.Batch.Barriers...)
 	}
 	for _, change := range l.changes {
 		if membership, err := s.Membership.With(&change, l.charter.Round); err == nil {
 			s.Membership, d.controls.Changes = membership, append(d.controls.Changes, change)
 		}
 	}
-	l.changes = nil
+	d.controls.Barriers, l.barriers, l.changes = l.barriers, nil, nil
 	if len(d.entries)+len(d.controls.Barriers)+len(d.controls.Changes) == 0 {
 		return // it was all resends
 	}
@@ -146,19 +147,21 @@ func (d *draft) admit(a state.Appends, sessions *state.Sessions, place *ledger.H
 // extend signs and proposes the block after parent. The draft has been applied to
 // the working state. The proposal goes out while this node's own disk is still writing the block.
 func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) {
-	l := c.lead
+	l, s := c.lead, c.chain.stateAfter(parent.Hash())
 	tree := ledger.NewTree(d.leaves)
 	b := &ledger.Block{Records: ledger.Marshal(&d.controls), Entries: d.entries, Leaves: d.leaves}
 	b.Header = ledger.Header{
 		Round: l.charter.Round, Charter: l.hash, Height: parent.Height + 1, Parent: parent.Hash(),
-		First: parent.End(), Count: uint64(len(d.entries)), Time: uint64(max(0, c.wall.UnixMilli())),
+		First: parent.End(), Count: uint64(len(d.entries)), Time: max(parent.Time, c.clock()),
+		Skip: s.Frontier.Skip(parent.Height + 1), Nonces: d.controls.BarrierTree().Root(),
 		Root: tree.Root(), Control: sha256.Sum256(b.Records),
 	}
+	s.Frontier = s.Frontier.With(&b.Header)
 	b.Signature = c.sign(b.Statement()).Signature
 	block := &state.Block{Block: b, Controls: d.controls, Tree: tree, Packs: state.PacksOf(d.drawnOn, len(d.entries))}
 
 	c.proposed = b.Proposal
-	c.chain.extend(block, d.snapshot)
+	c.chain.extend(block, d.snapshot).proposedAt = c.now
 	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening}, c.learners(l.charter)...)
 	c.noteIfLone(block, d.batches)
 	c.vote(&b.Proposal)
@@ -200,7 +203,7 @@ func (c *Core) onVote(m *Vote) error {
 	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}
 	if block.Round.Leader == c.seat {
 		c.send(certify, c.learners(charter)...)
-		c.adjustPace(&block.Header)
+		c.adjustPace(c.now - block.proposedAt)
 	}
 	return c.onCertificate(&certify.Certificate)
 }

@@ -100,6 +100,9 @@ type Blocks struct {
 	Pending     []*state.Block
 }
 
+// Barrier asks the leader to put a node's barrier in its next block.
+type Barrier struct{ state.Barrier }
+
 // Request carries an operator's change to the leader.
 type Request struct{ Change state.Change }
 
@@ -115,6 +118,7 @@ type PreVote struct {
 	Round     ledger.Round
 	Certified ledger.Hash // the sender's last certified charter
 	Planned   bool        // the leader consents
+	Clock     uint64      // the sender's, as a header would give it
 }
 
 // Book asks a matchmaker to record a round.

@@ -1,10 +1,6 @@
 package paxos
 
-import (
-	"time"
-
-	"example.com/kestrel/ledger"
-)
+import "time"
 
 // Signatures, messages and syncs cost by the block, so the leader paces blocks: one goes in about the
 // time that one takes to be certified. Machines that are short of time are thus given less to do,
@@ -19,8 +15,7 @@ const (
 )
 
 // adjustPace is called when the leader has certified its own block.
-func (c *Core) adjustPace(h *ledger.Header) {
-	took := c.wall.Sub(time.UnixMilli(int64(h.Time)))
+func (c *Core) adjustPace(took time.Duration) {
 	c.setPace(c.view.pace + (took-c.view.pace)/paceBlocks)
 }
 

@@ -161,7 +161,7 @@ func (c *Core) succeed(nodes []ledger.Key) {
 		}
 		l.succession = nil
 	} else if c.due(&l.askAt) {
-		c.send(&PreVote{Round: l.succession.round, Certified: l.hash, Planned: true}, l.succession.silent()...)
+		c.send(&PreVote{Round: l.succession.round, Certified: l.hash, Planned: true, Clock: c.clock()}, l.succession.silent()...)
 	}
 }
 

@@ -14,7 +14,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Heartbeat](), reflect.TypeFor[Fetch](), reflect.TypeFor[Blocks](),
 	reflect.TypeFor[Request](), reflect.TypeFor[Transfer](), reflect.TypeFor[PreVote](),
 	reflect.TypeFor[Book](), reflect.TypeFor[Stop](), reflect.TypeFor[Prepare](), reflect.TypeFor[Answer](),
-	reflect.TypeFor[Missing](), reflect.TypeFor[Have](),
+	reflect.TypeFor[Missing](), reflect.TypeFor[Have](), reflect.TypeFor[Barrier](),
 }
 
 // Encode returns the frame that carries m.
@@ -143,6 +143,7 @@ func (m *PreVote) Code(c *ledger.Codec) {
 	m.Round.Code(c)
 	m.Certified.Code(c)
 	c.Bool(&m.Planned)
+	ledger.Uint64(c, &m.Clock)
 }
 
 func (m *Book) Code(c *ledger.Codec) {

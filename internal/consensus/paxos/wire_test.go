@@ -28,6 +28,7 @@ func FuzzStep(f *testing.F) {
 		&Heartbeat{NodeInfo: state.NodeInfo{Enrolment: log.Genesis.Founders[0].Enrolment}, Leading: &Leading{}},
 		&Fetch{From: 1},
 		&Submit{},
+		&Barrier{state.Barrier{Gateway: log.Seat(0)}},
 		&Request{state.Change{Kind: state.Replace}},
 		&Transfer{},
 		&PreVote{Round: charter.Round, Certified: log.Lineage.ID()},
@@ -48,7 +49,7 @@ func FuzzStep(f *testing.F) {
 		}
 		founder := log.Genesis.Founders[1]
 		config := Config{Lineage: ledger.NewLineage(log.Genesis), Key: log.Nodes[1].Private, NodeInfo: state.NodeInfo{Enrolment: founder.Enrolment}, Incarnation: 9}
-		now := time.Unix(0, 0)
+		now := time.UnixMilli(ledgertest.StartTime)
 		c := New(config, &Disk{HardState: NewHardState(founder.Incarnation)}, now)
 		for range 8 {
 			_ = c.Step(charter.Round.Leader.Node, m)

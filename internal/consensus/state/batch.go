@@ -14,8 +14,7 @@ const MaxBatchBytes = 8 << 20
 // leader drops, without a word, whatever is not next for its writer: a gateway
 // learns outcomes only from the committed log, and resends until it has.
 type Batch struct {
-	Appends  []Appends
-	Barriers []Barrier
+	Appends []Appends
 
 	packs []pack.Pack // of all its entries; kept once it has been coded, so it must not change after that
 }
@@ -96,7 +95,6 @@ func (b *Batch) Code(c *ledger.Codec) {
 			c.Reject(err.Error())
 		}
 	})
-	ledger.List(c, &b.Barriers)
 	if len(entries) > 0 {
 		c.Reject("a batch has entries of no writer")
 	}

@@ -36,11 +36,20 @@ type Run struct {
 	Previous ledger.Height
 }
 
-// A Barrier is a fresh read's marker. Once it is committed, everything
-// acknowledged before it was first sent is below it.
+// A Barrier is the root of a tree of fresh reads' nonces. Once it is committed, everything
+// acknowledged before those nonces were drawn is in its block or below.
 type Barrier struct {
-	Gateway ledger.Seat
-	Number  uint64
+	Gateway ledger.Seat // the node that gathered them
+	Root    ledger.Hash
+}
+
+// BarrierTree returns the tree whose root is the header's Nonces.
+func (r *Controls) BarrierTree() ledger.Tree {
+	roots := make([]ledger.Hash, len(r.Barriers))
+	for i := range r.Barriers {
+		roots[i] = r.Barriers[i].Root
+	}
+	return ledger.NewTree(roots)
 }
 
 // Open checks b's body against its header, and its runs against its entries.
@@ -112,5 +121,5 @@ func (r *Controls) Code(c *ledger.Codec) {
 
 func (b *Barrier) Code(c *ledger.Codec) {
 	b.Gateway.Code(c)
-	ledger.Uint64(c, &b.Number)
+	b.Root.Code(c)
 }

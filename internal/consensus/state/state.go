@@ -1,6 +1,7 @@
 // Package state is the replicated state: what every node computes from the
 // control records of the log, and what a newcomer needs in place of history.
-// It is the session table, which makes appends exactly-once, and the membership.
+// It is the session table, which makes appends exactly-once, the membership,
+// and the hashes that later headers' skip links need.
 package state
 
 import (
@@ -15,6 +16,7 @@ import (
 type State struct {
 	Sessions   *Sessions
 	Membership *Membership // replaced, never changed, so that it can be shared
+	Frontier   ledger.Frontier
 }
 
 // New returns the state at genesis.
@@ -23,10 +25,17 @@ func New(genesis *ledger.Genesis) *State {
 }
 
 // Clone returns a copy that can be applied to separately.
-func (s *State) Clone() *State { return &State{s.Sessions.Clone(), s.Membership} }
+func (s *State) Clone() *State { return &State{s.Sessions.Clone(), s.Membership, s.Frontier} }
 
 // Apply moves the state past b. After an error the state must be thrown away.
 func (s *State) Apply(b *Block) error {
+	if b.Skip != s.Frontier.Skip(b.Height) {
+		return fmt.Errorf("block %d: its skip link does not name its ancestor", b.Height)
+	}
+	if b.Nonces != b.BarrierTree().Root() {
+		return fmt.Errorf("block %d: its barriers differ from its header", b.Height)
+	}
+	s.Frontier = s.Frontier.With(&b.Header)
 	if err := s.Sessions.Apply(b); err != nil {
 		return err
 	}
@@ -43,6 +52,7 @@ func (s *State) Apply(b *Block) error {
 func (s *State) Code(c *ledger.Codec) {
 	ledger.Pointer(c, &s.Sessions)
 	ledger.Pointer(c, &s.Membership)
+	s.Frontier.Code(c)
 }
 
 // A Snapshot is the encoded state just before a checkpoint: a block whose

@@ -22,7 +22,7 @@ func sampleLog() (*ledgertest.Log, *state.Snapshot) {
 	l := ledgertest.New(1, 3, 2)
 	c := clerk{l.Consortium}
 	l.Add(state.Controls{
-		Barriers: []state.Barrier{{Gateway: l.Seat(1), Number: 7}},
+		Barriers: []state.Barrier{{Gateway: l.Seat(1), Root: ledger.Hash{7}}},
 		Changes: []state.Change{
 			c.admit(6), c.replace(1, 4, 2, 6), c.cancel(1), c.release(2), c.succeed(1, 3, 6), {Kind: state.Trim, KeepFrom: 2},
 		},
@@ -67,7 +67,7 @@ func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 // Nodes of different versions must agree on these bytes, or they reject each other's checkpoints.
 func TestEncodingsArePinned(t *testing.T) {
 	l, snapshot := sampleLog()
-	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "b561e3b843c4 91b19f9c7674" {
+	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "b1c1f8dfba72 2b30ff985b66" {
 		t.Errorf("the control records and the snapshot hash to %s", got)
 	}
 }
@@ -115,7 +115,7 @@ func TestRunsMustDescribeTheEntries(t *testing.T) {
 }
 
 func sampleBatch(b *state.Block) *state.Batch {
-	return &state.Batch{Appends: []state.Appends{{Writer: b.Runs[0].Writer, First: 1, Entries: b.Entries[:2]}}, Barriers: b.Barriers}
+	return &state.Batch{Appends: []state.Appends{{Writer: b.Runs[0].Writer, First: 1, Entries: b.Entries[:2]}}}
 }
 
 func TestBatchIsCheckedAndHashedOnArrival(t *testing.T) {

@@ -53,12 +53,11 @@ func (g *Gateway) resendAll() {
 		w.backoff = firstBackoff
 		g.rewind(w)
 	}
-	g.barriers.resend = true
 }
 
 // flush sends all that can be sent, or says how long it is too early to.
 func (g *Gateway) flush() (wait time.Duration) {
-	if (len(g.due) == 0 || !g.congestionWindow.hasRoom()) && !g.barrierDue() {
+	if len(g.due) == 0 || !g.congestionWindow.hasRoom() {
 		return 0
 	}
 	if wait := g.pace.nextBatch.Sub(g.now); wait > 0 {
@@ -73,7 +72,6 @@ func (g *Gateway) flush() (wait time.Duration) {
 			g.markDue(w)
 		}
 	}
-	b.batch.Barriers = g.takeBarrier()
 	b.send()
 	return 0
 }
@@ -130,7 +128,7 @@ func (b *batcher) add(w state.Writer, p *pending) {
 }
 
 func (b *batcher) send() {
-	if batch := b.batch; len(batch.Appends)+len(batch.Barriers) > 0 {
+	if batch := b.batch; len(batch.Appends) > 0 {
 		// An origin's entries are packed together if they are neighbours.
 		slices.SortStableFunc(batch.Appends, func(a, b state.Appends) int { return strings.Compare(a.Writer.Origin, b.Writer.Origin) })
 		b.submit(&batch)

@@ -23,6 +23,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/frontend/barrier"
 	"example.com/kestrel/ledger"
 )
 
@@ -31,12 +32,13 @@ const tickInterval = 25 * time.Millisecond
 
 // Config is what a gateway needs of its node.
 type Config struct {
-	Seat    ledger.Seat
-	Lineage *ledger.Lineage
-	Log     Log
-	Submit  func(*state.Batch) // to the acceptors; never blocks, and may lose the batch
-	Wake    func()             // makes an idle node follow the log
-	Logger  *slog.Logger
+	Seat     ledger.Seat
+	Lineage  *ledger.Lineage
+	Log      Log
+	Barriers *barrier.Queue     // must be told of each commit after the gateway
+	Submit   func(*state.Batch) // to the acceptors; never blocks, and may lose the batch
+	Wake     func()             // makes an idle node follow the log
+	Logger   *slog.Logger
 }
 
 // A Log reads committed blocks. It must have each block by the time that the
@@ -52,13 +54,11 @@ type Gateway struct {
 	room    room
 	meter   meter
 	head    atomic.Pointer[Head]
-	waiting atomic.Int64  // calls of Barrier
 	poked   chan struct{} // the inbox has something
 	stopped chan struct{} // closed when Run returns
 
-	mu          sync.Mutex
-	inbox       inbox
-	nextBarrier *barrier // wanted, and not yet sent
+	mu    sync.Mutex
+	inbox inbox
 
 	// The rest belongs to Run.
 	now              time.Time
@@ -69,7 +69,7 @@ type Gateway struct {
 	answered         []*Stream // have answers to hand over
 	pace             pace
 	congestionWindow congestionWindow
-	barriers         barriers
+	judging          bool // a barrier is on its way for held entries
 	searches         searches
 }
 
@@ -80,7 +80,8 @@ type inbox struct {
 	arrivals [][]arrival
 	found    []found
 	resend   bool
-	closed   bool // a stream was closed with entries unanswered
+	judged   *time.Time // held entries that arrived before this are to be refused
+	closed   bool       // a stream was closed with entries unanswered
 }
 
 // New returns a gateway that takes the log to be empty until Commit says otherwise.
@@ -132,7 +133,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	defer paced.Stop()
 	for {
 		var tick <-chan time.Time
-		if len(g.writers) > 0 || g.waiting.Load() > 0 {
+		if len(g.writers) > 0 {
 			tick = ticker.C
 		}
 		select {
@@ -145,8 +146,7 @@ func (g *Gateway) Run(ctx context.Context) {
 		case <-tick:
 			g.takeInbox()
 			g.congestionWindow.review(g.now)
-			g.checkWriters()
-			g.checkBarriers()
+			g.checkWriters(ctx)
 		}
 		if wait := g.flush(); wait > 0 {
 			paced.Reset(wait)
@@ -172,6 +172,10 @@ func (g *Gateway) takeInbox() {
 	for _, f := range in.found {
 		g.onFound(f)
 	}
+	if in.judged != nil {
+		g.judging = false
+		g.refuseHeld(*in.judged)
+	}
 	if in.closed {
 		g.dropAbandoned()
 	}
@@ -188,21 +192,14 @@ func (g *Gateway) onCommit(c *paxos.Commit) {
 		return
 	}
 	commit := c.Span().Commit(0)
-	var passed uint64
 	for i, b := range c.Blocks {
 		if err := g.sessions.Apply(b); err != nil {
 			panic("gateway: the core committed what its own sessions refuse: " + err.Error())
 		}
 		g.onBlock(b, ledger.Commit{Proposals: commit.Proposals[i:], Certificate: c.Certificate})
-		for _, barrier := range b.Barriers {
-			if barrier.Gateway == g.config.Seat {
-				passed = max(passed, barrier.Number)
-			}
-		}
 	}
 	// The head moves before any client hears, so that each can read what it was told of.
 	last := commit.Proposals[len(commit.Proposals)-1:]
 	g.end = last[0].End()
 	g.moveHead(ledger.Commit{Proposals: last, Certificate: c.Certificate})
-	g.onBarrier(passed)
 }

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
@@ -89,7 +87,7 @@ func TestLongQueueAtTheLeaderIsNotTakenForLoss(t *testing.T) {
 			w.Hear()
 			wait(200 * time.Millisecond)
 		}
-		if n, _ := count(w.sent()); n > 0 {
+		if n := count(w.sent()); n > 0 {
 			t.Errorf("%d entries were sent again", n)
 		}
 	})
@@ -97,14 +95,11 @@ func TestLongQueueAtTheLeaderIsNotTakenForLoss(t *testing.T) {
 
 func TestNewLeaderGetsEverythingAtOnce(t *testing.T) {
 	inWorld(t, func(w *world) {
-		c, fresh := w.send(entries("a", 1, 3)...), w.barrier()
+		c := w.send(entries("a", 1, 3)...)
 		w.sent()
 		w.Resend()
 		w.commit()
 		c.want(0, 1, 2)
-		if fresh.Load() == nil {
-			t.Error("the barrier was not sent again")
-		}
 	})
 }
 
@@ -150,16 +145,13 @@ func TestAnotherGatewaysVersionWins(t *testing.T) {
 
 func TestEntriesCommittedInSkippedBlocksAreFound(t *testing.T) {
 	inWorld(t, func(w *world) {
-		c, fresh := w.send(entries("a", 1, 2)...), w.barrier()
+		c := w.send(entries("a", 1, 2)...)
 		w.leader.Order(w.sent()...)
 		c.more(entries("a", 3, 3)...)
 		w.sent()
 		w.InstallSnapshot()
 		w.commit()
 		c.want(0, 1, 2)
-		if fresh.Load() == nil {
-			t.Error("the skipped barrier was not sent again")
-		}
 	})
 }
 
@@ -264,7 +256,7 @@ func TestWriterDatedBeyondTheLog(t *testing.T) {
 		elsewhere.commit()
 
 		c := w.send(entries("b@2", 1, 1)[0], entries("c@9", 1, 1)[0])
-		if n, _ := count(w.sent()); n > 0 {
+		if n := count(w.sent()); n > 0 {
 			t.Error("an entry was sent that may yet be refused")
 		}
 		w.run(500 * time.Millisecond)
@@ -286,60 +278,6 @@ func TestExpiredWriter(t *testing.T) {
 		w.run(500 * time.Millisecond)
 		waiting.want(state.ErrExpired)
 		w.send(entries("old@0", 1, 1)...).want(state.ErrExpired)
-	})
-}
-
-// barrier starts a call of Barrier, and returns where its head will be.
-func (w *world) barrier() *atomic.Pointer[gateway.Head] {
-	result := new(atomic.Pointer[gateway.Head])
-	go func() {
-		head, _ := w.Barrier(w.Context())
-		result.Store(head)
-	}()
-	synctest.Wait()
-	return result
-}
-
-func TestFreshReadIgnoresEarlierAndOthersBarriers(t *testing.T) {
-	inWorld(t, func(w *world) {
-		first := w.barrier()
-		w.leader.Order(w.sent()...)
-		elsewhere := w.other()
-		elsewhere.barrier()
-		elsewhere.barrier() // numbered as the second here will be
-		elsewhere.commit()
-
-		second := w.barrier()
-		w.Hear()
-		synctest.Wait()
-		if first.Load() == nil || second.Load() != nil {
-			t.Fatalf("first barrier gave %v and second %v; want only the first back", first.Load(), second.Load())
-		}
-		elsewhere.send(entries("a", 1, 1)...)
-		elsewhere.commit()
-		w.sent() // lost
-		w.run(400 * time.Millisecond)
-		if head := second.Load(); head == nil || head.End() != 1 {
-			t.Fatalf("second barrier gave %v", head)
-		}
-	})
-}
-
-func TestWaitingReadsShareBarriers(t *testing.T) {
-	inWorld(t, func(w *world) {
-		var last *atomic.Pointer[gateway.Head]
-		for range 1000 {
-			last = w.barrier()
-		}
-		batches := w.sent()
-		if _, n := count(batches); n > 20 {
-			t.Errorf("%d barriers", n)
-		}
-		w.leader.Order(batches[len(batches)-1])
-		w.Hear()
-		if synctest.Wait(); last.Load() == nil {
-			t.Error("the last read still waits")
-		}
 	})
 }
 
@@ -405,7 +343,7 @@ func TestClosedStreamGivesUpItsRoom(t *testing.T) {
 		}
 		w.sent()
 		wait(5 * time.Second)
-		if n, _ := count(w.sent()); n > 0 {
+		if n := count(w.sent()); n > 0 {
 			t.Errorf("%d abandoned entries were sent again", n)
 		}
 	})

@@ -144,12 +144,11 @@ func (c *client) wantAllAcknowledged() {
 	}
 }
 
-func count(batches []*state.Batch) (entries, barriers int) {
+func count(batches []*state.Batch) (entries int) {
 	for _, b := range batches {
-		barriers += len(b.Barriers)
 		for _, a := range b.Appends {
 			entries += len(a.Entries)
 		}
 	}
-	return entries, barriers
+	return entries
 }

@@ -18,7 +18,7 @@ type Head struct {
 // Moved is closed once there is a later head.
 func (h *Head) Moved() <-chan struct{} { return h.moved }
 
-// Head returns the latest head. Only Barrier can say that it is not an old one.
+// Head returns the latest head. Only a barrier can say that it is not an old one.
 func (g *Gateway) Head() *Head { return g.head.Load() }
 
 func (g *Gateway) moveHead(commit ledger.Commit) {

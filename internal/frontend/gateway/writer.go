@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"sort"
@@ -138,7 +139,6 @@ func (g *Gateway) onSnapshotInstall(sessions *state.Sessions) {
 	for _, w := range g.writers {
 		g.rewind(w)
 	}
-	g.barriers.resend = true
 }
 
 // rewind starts w again from its session, so that all its entries are sent again.
@@ -204,7 +204,7 @@ func (g *Gateway) held(w *writer) (held queue, missing uint64) {
 }
 
 // checkWriters resends what seems lost, and wants a barrier for what has been held too long.
-func (g *Gateway) checkWriters() {
+func (g *Gateway) checkWriters(ctx context.Context) {
 	overdue := func(p pending) bool { return g.now.Sub(p.arrived) > gapHold }
 	for _, w := range g.writers {
 		if w.sent > w.next && g.pace.lost(w, g.now) {
@@ -212,9 +212,8 @@ func (g *Gateway) checkWriters() {
 			g.rewind(w)
 		}
 		g.review(w)
-		if held, _ := g.held(w); !g.barriers.forGaps && slices.ContainsFunc(held, overdue) {
-			g.barriers.forGaps = true
-			g.wantBarrier().forGaps = true
+		if held, _ := g.held(w); !g.judging && slices.ContainsFunc(held, overdue) {
+			g.judgeHeld(ctx)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/frontend/barrier"
 	"example.com/kestrel/internal/frontend/gateway"
 	"example.com/kestrel/internal/storage/history"
 	"example.com/kestrel/ledger"
@@ -45,7 +46,7 @@ func classify(err error) (*api.Failure, connect.Code) {
 		f.Reason, code, f.FirstPosition = api.Reason_REASON_GONE, connect.CodeNotFound, uint64(gone.First)
 	case isGap:
 		f.Reason, code, f.NextSequence = api.Reason_REASON_GAP, connect.CodeAborted, gap.Next
-	case errors.Is(err, errBusy), errors.Is(err, gateway.ErrFull):
+	case errors.Is(err, errBusy), errors.Is(err, gateway.ErrFull), errors.Is(err, barrier.ErrFull):
 		f.Reason, code = api.Reason_REASON_BUSY, connect.CodeResourceExhausted
 	case errors.Is(err, errForked):
 		f.Reason, code = api.Reason_REASON_FORKED, connect.CodeFailedPrecondition

@@ -11,8 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/frontend/gateway"
-	"example.com/kestrel/ledger"
 )
 
 var errNoLog = errors.New("this node is a gateway only: ask one that holds the log")
@@ -46,35 +44,6 @@ func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
 		}
 		handler(w, r)
 	}
-}
-
-// barrier is the gateway's Barrier, by way of the upstream's if there is one.
-func (s *server) barrier(ctx context.Context) (*gateway.Head, error) {
-	if s.gatewayOnly {
-		return nil, errNoLog
-	} else if !s.relayed() {
-		return s.gateway.Barrier(ctx)
-	}
-	height, err := forward(ctx, s.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (ledger.Height, error) {
-		var commit ledger.Commit
-		res, err := a.Head(ctx, &api.HeadRequest{Fresh: true})
-		if err == nil {
-			err = ledger.Unmarshal(res.GetCommit(), &commit)
-		}
-		return commit.Certificate.Tip.Height, err
-	})
-	for err == nil {
-		head := s.gateway.Head()
-		if head.Height >= height {
-			return head, nil
-		}
-		select {
-		case <-head.Moved():
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		}
-	}
-	return nil, err
 }
 
 func (f forwarder) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {

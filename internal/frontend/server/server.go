@@ -29,6 +29,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/frontend/barrier"
 	"example.com/kestrel/internal/frontend/gateway"
 	"example.com/kestrel/ledger"
 )
@@ -53,6 +54,7 @@ type Config struct {
 	Credentials  *enrol.Credentials
 	Lineage      *ledger.Lineage
 	Gateway      *gateway.Gateway
+	Barriers     *barrier.Queue
 	Node         Node
 	ForkDetector ForkDetector
 	Evidence     func(io.Writer) error // writes the disk's evidence as a bundle
@@ -79,6 +81,7 @@ type server struct {
 	credentials  *enrol.Credentials
 	lineage      *ledger.Lineage
 	gateway      *gateway.Gateway
+	barriers     *barrier.Queue
 	node         Node
 	forkDetector ForkDetector
 	evidence     func(io.Writer) error
@@ -100,7 +103,7 @@ type server struct {
 // Serve answers clients on listener, which it closes, until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
-		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway,
+		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway, barriers: config.Barriers,
 		node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
 		upstream: newUpstream(&config), gatewayOnly: config.GatewayOnly,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),

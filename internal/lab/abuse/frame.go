@@ -129,7 +129,7 @@ func (f *frameUp) hear(from ledger.Key, message paxos.Message) bool {
 	switch m := message.(type) {
 	case *paxos.Heartbeat:
 		m.Highest, m.Campaigning = ledger.Round{}, ledger.Round{} // or the core would pass them on
-	case *paxos.Submit, *paxos.Stop:
+	case *paxos.Submit, *paxos.Barrier, *paxos.Stop:
 		return !f.frozen
 	case *paxos.Book:
 		if from == f.victim && f.book == nil {

@@ -11,8 +11,8 @@ import (
 // Writer is the writer that Append uses.
 var Writer = state.Writer{Origin: "hospital-n1", ID: "writer"}
 
-// startTime dates block 0. Each block is a millisecond after its parent.
-const startTime = 1_800_000_000_000
+// StartTime dates block 0. Each block is a millisecond after its parent.
+const StartTime = 1_800_000_000_000
 
 // A Log is one chain of blocks, as honest nodes would sign it.
 type Log struct {
@@ -91,7 +91,8 @@ func (l *Log) add(round ledger.Round, charter ledger.Hash, controls state.Contro
 	b.Records = ledger.Marshal(&controls)
 	b.Proposal = l.Propose(ledger.Header{
 		Round: round, Charter: charter, Height: parent.Height + 1, Parent: parent.Hash(),
-		First: parent.End(), Count: uint64(len(entries)), Time: startTime + uint64(parent.Height) + 1,
+		First: parent.End(), Count: uint64(len(entries)), Time: StartTime + uint64(parent.Height) + 1,
+		Skip: l.State.Frontier.Skip(parent.Height + 1), Nonces: controls.BarrierTree().Root(),
 		Root: ledger.Root(ledger.LeafHashes(b.Entries)), Control: sha256.Sum256(b.Records),
 	})
 	opened, err := state.Open(b)

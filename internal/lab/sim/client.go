@@ -51,6 +51,9 @@ func (wr *writer) resend() {
 		}
 		wr.gateway, wr.movedAt = choice[w.rng.IntN(len(choice))], w.now
 		wr.submit(wr.acked + 1)
+		// The log may hold all the entries already. A barrier brings the gateway a commit all the same.
+		m := wr.gateway
+		m.act(func() { m.toLeader(&paxos.Barrier{Barrier: state.Barrier{Gateway: m.Status().Seat}}) })
 	}
 }
 
@@ -63,13 +66,13 @@ func (wr *writer) submit(first uint64) {
 	m := wr.gateway
 	m.act(func() {
 		m.core.Wake()
-		barrier := state.Barrier{Gateway: m.Status().Seat, Number: wr.w.count}
+		seat := m.Status().Seat
 		m.batches++
 		route := m.core.Route()
 		m.w.send(m, paxos.Envelope{To: route.Direct, Message: &paxos.Submit{
 			Detours: route.Detours,
-			ID:      paxos.BatchID{Gateway: barrier.Gateway, Number: m.batches},
-			Batch:   state.Batch{Appends: []state.Appends{appends}, Barriers: []state.Barrier{barrier}},
+			ID:      paxos.BatchID{Gateway: seat, Number: m.batches},
+			Batch:   state.Batch{Appends: []state.Appends{appends}},
 		}})
 	})
 }

@@ -79,7 +79,7 @@ func TestFormatIsPinned(t *testing.T) {
 		t.Errorf("a label and a record are now %x", got)
 	}
 	s := newStore(testDir, Options{})
-	if places, proposals := s.index.slotBytes(), s.proposals.slotBytes(); places != 86 || proposals != 284 {
+	if places, proposals := s.index.slotBytes(), s.proposals.slotBytes(); places != 86 || proposals != 348 {
 		t.Errorf("slots are now %d and %d bytes", places, proposals)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/frontend/barrier"
 	"example.com/kestrel/internal/frontend/gateway"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/history"
@@ -25,6 +26,8 @@ type Leader struct {
 	Discarded ledger.Height // blocks up to this are gone
 	ReadError error         // fails every read
 	Reads     int
+
+	barriers sync.Map // those that travel beside the empty batches that stand for them
 }
 
 // NewLeader founds a log with three acceptors and two spares.
@@ -40,7 +43,9 @@ func (l *Leader) Order(batches ...*state.Batch) {
 	for _, sent := range batches {
 		var batch state.Batch
 		must(ledger.Unmarshal(ledger.Marshal(sent), &batch)) // which checks it as a leader would
-		controls.Barriers = append(controls.Barriers, batch.Barriers...)
+		if b, ok := l.barriers.Load(sent); ok {
+			controls.Barriers = append(controls.Barriers, b.(state.Barrier))
+		}
 		for _, a := range batch.Appends {
 			for i, encoded := range a.Entries {
 				session, _ := sessions.Lookup(a.Writer) // Admit repeats any error
@@ -86,7 +91,8 @@ func (l *Leader) Locate(_ context.Context, position ledger.Position) (ledger.Hei
 // A Follower is a running gateway, with what it has sent and what it has heard.
 type Follower struct {
 	*gateway.Gateway
-	Sent chan struct{} // receives a value when there may be batches
+	Barriers *barrier.Queue
+	Sent     chan struct{} // receives a value when there may be batches
 
 	leader  *Leader
 	heard   ledger.Height // under the leader's lock
@@ -97,11 +103,17 @@ type Follower struct {
 // Follow runs the gateway of node i until the test ends. It has heard nothing yet.
 func (l *Leader) Follow(t testing.TB, i int) *Follower {
 	f := &Follower{leader: l, Sent: make(chan struct{}, 1)}
+	f.Barriers = barrier.New(l.Seat(i), func(b *paxos.Barrier) {
+		batch := new(state.Batch)
+		l.barriers.Store(batch, b.Barrier)
+		f.submit(batch)
+	})
 	f.Gateway = gateway.New(gateway.Config{
-		Seat: l.Seat(i), Lineage: l.Lineage, Log: l, Submit: f.submit, Wake: func() {}, Logger: slog.New(slog.DiscardHandler),
+		Seat: l.Seat(i), Lineage: l.Lineage, Log: l, Barriers: f.Barriers, Submit: f.submit, Wake: func() {}, Logger: slog.New(slog.DiscardHandler),
 	})
 	var running sync.WaitGroup
 	running.Go(func() { f.Run(t.Context()) })
+	running.Go(func() { f.Barriers.Run(t.Context()) })
 	t.Cleanup(running.Wait)
 	return f
 }
@@ -131,7 +143,9 @@ func (f *Follower) Hear() {
 	l.Lock()
 	defer l.Unlock()
 	if head := l.Head().Height; f.heard < head {
-		f.Commit(paxos.Commit{Blocks: slices.Clone(l.Blocks[f.heard:]), Certificate: l.Certificate(head)})
+		commit := paxos.Commit{Blocks: slices.Clone(l.Blocks[f.heard:]), Certificate: l.Certificate(head)}
+		f.Commit(commit)
+		f.Barriers.Commit(&commit)
 		f.heard = head
 	}
 }

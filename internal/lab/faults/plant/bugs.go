@@ -17,13 +17,13 @@ var bugs = []Bug{
 		Name:     "no-barrier",
 		Breaks:   "a fresh read lacks an acknowledged append",
 		Exposure: "fresh reads through one node, while it is cut off from the other nodes or its links are slow",
-		edits:    []Edit{{"internal/frontend/gateway/barrier.go", "b := g.wantBarrier()", "b := &barrier{passed: make(chan struct{})}; close(b.passed)"}},
+		edits:    []Edit{{"internal/frontend/server/fresh.go", "height, err := s.freshHeight(ctx)", "height, err := ledger.Height(0), error(nil)"}},
 	},
 	{
 		Name:     "foreign-barrier",
 		Breaks:   "a fresh read lacks an acknowledged append",
 		Exposure: "many fresh reads through several nodes, while what one of them gets from the other nodes is delayed by 200 ms",
-		edits:    []Edit{{"internal/frontend/gateway/gateway.go", "barrier.Gateway == g.config.Seat", "true"}},
+		edits:    []Edit{{"internal/frontend/barrier/barrier.go", "g.root == barrier.Root", "barrier.Root != ledger.Hash{}"}},
 	},
 	{
 		Name:   "old-seat",
