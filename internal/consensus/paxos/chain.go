@@ -50,10 +50,11 @@ type chain struct {
 // A link is a pending block.
 type link struct {
 	*state.Block
-	hash     ledger.Hash
-	bytes    int
-	snapshot *state.Snapshot // if it is a checkpoint
-	votes    []ledger.Vote   // gathered by its leader
+	hash       ledger.Hash
+	bytes      int
+	snapshot   *state.Snapshot // if it is a checkpoint
+	votes      []ledger.Vote   // gathered by its leader
+	proposedAt time.Duration   // at its leader
 
 	written   bool          // to the disk: see packs.go
 	available int           // how many of its first packs are known to be
@@ -163,6 +164,9 @@ func (ch *chain) add(b *state.Block) (bool, error) {
 	}
 	if err := errors.Join(ch.lineage.CheckProposal(&b.Proposal), ch.lineage.CheckLink(parent, &b.Header)); err != nil {
 		return false, err
+	}
+	if b.Time < parent.Time {
+		return false, fmt.Errorf("block %d is dated before its parent", b.Height)
 	}
 	snapshot, err := ch.apply(ch.stateAfter(b.Parent), b)
 	if err != nil {

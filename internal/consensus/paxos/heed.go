@@ -33,7 +33,7 @@ func (c *Core) released(node ledger.Key) bool { return c.membership().Released(n
 // Revoked and convicted keys are turned away before they reach the core.
 func (c *Core) heeds(from ledger.Key, message Message) bool {
 	switch message.(type) {
-	case *Fetch, *Request:
+	case *Fetch, *Request, *Barrier:
 		return !c.released(from)
 	case *Propose, *Certify, *Transfer, *mempool.Copy, *mempool.Held, *mempool.Offer:
 		return c.seated(from)

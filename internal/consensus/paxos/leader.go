@@ -27,7 +27,9 @@ type leader struct {
 	charter *ledger.Charter
 	hash    ledger.Hash // of charter
 
-	changes []state.Change // waiting for a block
+	// These wait for a block.
+	changes  []state.Change
+	barriers []state.Barrier
 
 	proposeAt       time.Duration
 	checkpoint      ledger.Height // the last one proposed
@@ -72,7 +74,7 @@ func (c *Core) canPropose() bool {
 // hasWork reports whether something waits for the leader's next block.
 func (c *Core) hasWork() bool {
 	last := c.proposed.Hash()
-	return len(c.lead.changes) > 0 || c.chain.holds(last) && c.mempool.Waiting(c.chain.stateAfter(last))
+	return len(c.lead.changes)+len(c.lead.barriers) > 0 || c.chain.holds(last) && c.mempool.Waiting(c.chain.stateAfter(last))
 }
 
 // draft returns an empty block of the leader's round, to follow parent.
@@ -80,7 +82,7 @@ func (c *Core) draft(parent *ledger.Header) *state.Block {
 	b := &state.Block{Block: new(ledger.Block)}
 	b.Header = ledger.Header{
 		Round: c.lead.charter.Round, Charter: c.lead.hash, Height: parent.Height + 1, Parent: parent.Hash(),
-		First: parent.End(), Time: uint64(max(0, c.wall.UnixMilli())),
+		First: parent.End(), Time: max(parent.Time, c.clock()),
 	}
 	return b
 }
@@ -104,7 +106,7 @@ func (c *Core) propose() {
 			membership, b.Changes = next, append(b.Changes, change)
 		}
 	}
-	l.changes = nil
+	b.Barriers, l.barriers, l.changes = l.barriers, nil, nil
 	if len(b.Packs)+len(b.Barriers)+len(b.Changes) == 0 {
 		return // none of it could be listed after all
 	}
@@ -119,13 +121,13 @@ func (c *Core) propose() {
 // extend signs and proposes a block whose packs have been applied to the working state.
 // The proposal goes out while this node's own disk is still writing the block.
 func (c *Core) extend(b *state.Block, snapshot *state.Snapshot, opening *ledger.Charter) {
-	b.Seal()
-	if err := c.chain.stateAfter(b.Parent).Finish(b); err != nil {
+	if err := c.chain.stateAfter(b.Parent).Seal(b); err != nil {
 		panic(fmt.Sprintf("paxos: the leader's own block does not apply: %v", err))
 	}
 	b.Signature = c.sign(b.Statement()).Signature
 	c.proposed = b.Proposal
-	c.chain.extend(b, snapshot).available = len(b.Packs) // the mempool gives no others
+	pending := c.chain.extend(b, snapshot)
+	pending.available, pending.proposedAt = len(b.Packs), c.now // the mempool gives only packs that are available
 	c.send(&Propose{Block: b, Charter: opening}, c.learners(c.lead.charter)...)
 	c.holdAvailable()
 }
@@ -168,6 +170,6 @@ func (c *Core) onVote(m *Vote) error {
 	}
 	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}
 	c.send(certify, c.learners(charter)...)
-	c.adjustPace(&block.Header)
+	c.adjustPace(c.now - block.proposedAt)
 	return c.onCertificate(&certify.Certificate)
 }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"iter"
 
@@ -35,11 +34,20 @@ type Controls struct {
 	Previous []ledger.Height
 }
 
-// A Barrier is a fresh read's marker. Once it is committed, everything
-// acknowledged before it was first sent is below it.
+// A Barrier is the root of a tree of fresh reads' nonces. Once it is committed, everything
+// acknowledged before those nonces were drawn is in its block or below.
 type Barrier struct {
-	Gateway ledger.Seat
-	Number  uint64
+	Gateway ledger.Seat // the node that gathered them
+	Root    ledger.Hash
+}
+
+// BarrierTree returns the tree whose root is the header's Nonces.
+func (r *Controls) BarrierTree() ledger.Tree {
+	roots := make([]ledger.Hash, len(r.Barriers))
+	for i := range r.Barriers {
+		roots[i] = r.Barriers[i].Root
+	}
+	return ledger.NewTree(roots)
 }
 
 // Open checks b against its header, and decodes it. It hashes whatever bodies
@@ -60,12 +68,6 @@ func Open(b *ledger.Block) (*Block, error) {
 		return nil, fmt.Errorf("block %d: %w", b.Height, err)
 	}
 	return opened, nil
-}
-
-// Seal encodes the control records of a block that is being made, and puts their hash and the root in its header.
-func (b *Block) Seal() {
-	b.Records = ledger.Marshal(&b.Controls)
-	b.Root, b.Control = ledger.NewPackTree(b.Packs).Root().Hash, sha256.Sum256(b.Records)
 }
 
 // Bytes returns the size of the entries that the block lists, whether it carries them or not.
@@ -147,5 +149,5 @@ func (r *Controls) Code(c *ledger.Codec) {
 
 func (b *Barrier) Code(c *ledger.Codec) {
 	b.Gateway.Code(c)
-	ledger.Uint64(c, &b.Number)
+	b.Root.Code(c)
 }

@@ -22,6 +22,7 @@ type State struct {
 	Makers     *Makers
 	Keys       *Keys
 	Membership *Membership // replaced, never changed, so that it can be shared
+	Frontier   ledger.Frontier
 }
 
 // New returns the state at genesis.
@@ -31,7 +32,7 @@ func New(genesis *ledger.Genesis) *State {
 
 // Clone returns a copy that can be applied to separately.
 func (s *State) Clone() *State {
-	return &State{Sessions: s.Sessions.Clone(), Makers: s.Makers.clone(), Keys: s.Keys.clone(), Membership: s.Membership}
+	return &State{Sessions: s.Sessions.Clone(), Makers: s.Makers.clone(), Keys: s.Keys.clone(), Frontier: s.Frontier, Membership: s.Membership}
 }
 
 // Apply checks b, and moves the state past it. After an error the state must be thrown away.
@@ -41,14 +42,28 @@ func (s *State) Apply(b *Block) error { return s.apply(b, false) }
 func (s *State) Reapply(b *Block) error { return s.apply(b, true) }
 
 func (s *State) apply(b *Block, checked bool) error {
+	if b.Skip != s.Frontier.Skip(b.Height) {
+		return fmt.Errorf("block %d: its skip link does not name its ancestor", b.Height)
+	}
+	if b.Nonces != b.BarrierTree().Root() {
+		return fmt.Errorf("block %d: its barriers differ from its header", b.Height)
+	}
 	if err := s.applyPacks(b, checked); err != nil {
 		return fmt.Errorf("block %d: %w", b.Height, err)
 	}
-	return s.Finish(b)
+	return s.finish(b)
 }
 
-// Finish moves the state past the rest of a block whose packs it has been moved past.
-func (s *State) Finish(b *Block) error {
+// Seal completes the header of a block that has been made with List, and moves the state past the rest of it.
+func (s *State) Seal(b *Block) error {
+	b.Records = ledger.Marshal(&b.Controls)
+	b.Root, b.Control = ledger.NewPackTree(b.Packs).Root().Hash, sha256.Sum256(b.Records)
+	b.Skip, b.Nonces = s.Frontier.Skip(b.Height), b.BarrierTree().Root()
+	return s.finish(b)
+}
+
+func (s *State) finish(b *Block) error {
+	s.Frontier = s.Frontier.With(&b.Header)
 	s.Makers.sweep(b.Height)
 	if len(b.Changes) > 0 {
 		membership, err := s.Membership.withAll(b.Changes, b.Round)
@@ -65,6 +80,7 @@ func (s *State) Code(c *ledger.Codec) {
 	ledger.Pointer(c, &s.Makers)
 	ledger.Pointer(c, &s.Keys)
 	ledger.Pointer(c, &s.Membership)
+	s.Frontier.Code(c)
 }
 
 // A Snapshot is the encoded state just before a checkpoint: a block whose

@@ -16,8 +16,8 @@ func Entry(sequence uint64, payload string) ledger.Entry {
 // Writer is the writer that Append uses.
 var Writer = state.WriterOf(new(Entry(1, "")))
 
-// startTime dates block 0. Each block is a millisecond after its parent.
-const startTime = 1_800_000_000_000
+// StartTime dates block 0. Each block is a millisecond after its parent.
+const StartTime = 1_800_000_000_000
 
 // A Log is one chain of blocks, as honest nodes would sign it.
 type Log struct {
@@ -121,16 +121,15 @@ func (l *Log) add(round ledger.Round, charter ledger.Hash, controls state.Contro
 	b := &state.Block{Block: &ledger.Block{}, Controls: controls}
 	b.Header = ledger.Header{
 		Round: round, Charter: charter, Height: parent.Height + 1, Parent: parent.Hash(),
-		First: parent.End(), Time: startTime + uint64(parent.Height) + 1,
+		First: parent.End(), Time: StartTime + uint64(parent.Height) + 1,
 	}
 	for _, p := range packs {
 		summary, err := pack.ParseSummary(p)
 		must(err)
 		must(l.State.List(b, p, summary))
 	}
-	b.Seal()
+	must(l.State.Seal(b))
 	b.Proposal = l.Propose(b.Header)
-	must(l.State.Finish(b))
 	l.Blocks = append(l.Blocks, b)
 	return b
 }
