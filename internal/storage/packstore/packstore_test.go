@@ -35,6 +35,8 @@ func TestBodiesAndWholeBlocksOutliveARestart(t *testing.T) {
 	if riding.Packs[0].Pack = *packOf(41); !r.MarkWhole(riding) {
 		t.Error("a block that carries its body is not whole")
 	}
+	r.Listed(riding)
+	r.reopen().want(41)
 }
 
 func TestBodiesComeInTheOrderAsked(t *testing.T) {
@@ -42,11 +44,14 @@ func TestBodiesComeInTheOrderAsked(t *testing.T) {
 	r.sync(1, 20)
 	r.Forget()
 	asked := []int{19, 2, 30, 3, 2, 11}
-	var headers []*ledger.PackHeader
+	var keys []Key
 	for _, n := range asked {
-		headers = append(headers, &packOf(n).PackHeader)
+		keys = append(keys, KeyOf(&packOf(n).PackHeader))
 	}
-	for i, body := range must(r.Bodies(headers)) {
+	if bodies := must(r.Read(keys, 2500)); len(bodies) != 4 {
+		t.Errorf("%d bodies came, for room that the third of those here fills", len(bodies))
+	}
+	for i, body := range must(r.Read(keys, 1<<20)) {
 		if n := asked[i]; n == 30 && body != nil || n != 30 && !slices.Equal(body, packOf(n).Body) {
 			t.Errorf("pack %d came as %.12q", n, body)
 		}
@@ -129,7 +134,7 @@ func TestABodyIsNotClaimedBeforeItsSync(t *testing.T) {
 	case <-first:
 		t.Fatal("reported before the sync")
 	}
-	if h := &packOf(2).PackHeader; r.Has(h) || r.MarkWhole(outlineOf(2)) || len(must(r.Body(h))) != r.Backlog() {
+	if h := &packOf(2).PackHeader; r.Has(h) || !r.Holds(KeyOf(h)) || r.MarkWhole(outlineOf(2)) || len(must(r.Body(h))) != r.Backlog() {
 		t.Error("the body is claimed, or cannot be read, or is not the backlog")
 	}
 	release()

@@ -21,53 +21,88 @@ const (
 	recentAge      = 2 * time.Second
 )
 
+// A Key is all that is needed to find a pack's body.
+type Key struct {
+	Last ledger.Height
+	ID   ledger.Hash
+}
+
+// KeyOf returns the key of a pack.
+func KeyOf(h *ledger.PackHeader) Key { return Key{h.Last, h.ID()} }
+
+func (k *Key) Code(c *ledger.Codec) {
+	ledger.Uint64(c, &k.Last)
+	k.ID.Code(c)
+}
+
 // Has reports whether a pack's body is synced here, and not known to be damaged.
 func (s *Store) Has(h *ledger.PackHeader) bool {
 	g, _, _ := s.find(h.ID(), h.Last)
 	return g != nil
 }
 
-// Body returns a pack's body, which must not be changed, or ErrMissing. It may not be synced yet.
-func (s *Store) Body(h *ledger.PackHeader) ([]byte, error) {
-	bodies, err := s.Bodies([]*ledger.PackHeader{h})
-	if err == nil && bodies[0] == nil {
-		err = ErrMissing
+// Holds is like Has, but is true also while the body waits for its sync.
+func (s *Store) Holds(k Key) bool {
+	if s.unsynced(k.ID) != nil {
+		return true
 	}
-	return bodies[0], err
+	g, _, _ := s.find(k.ID, k.Last)
+	return g != nil
 }
 
-// Bodies is Body for many packs, with nil for each that is missing. It reads neighbours together.
-func (s *Store) Bodies(headers []*ledger.PackHeader) ([][]byte, error) {
-	bodies, ids := make([][]byte, len(headers)), make([]ledger.Hash, len(headers))
-	for i, h := range headers {
-		ids[i] = h.ID()
+// Body returns a pack's body, which must not be changed, or ErrMissing. It may not be synced yet.
+func (s *Store) Body(h *ledger.PackHeader) ([]byte, error) {
+	bodies, err := s.Read([]Key{KeyOf(h)}, 0)
+	if err != nil {
+		return nil, err
+	} else if bodies[0] == nil {
+		return nil, ErrMissing
 	}
-	s.mu.Lock()
-	for i, id := range ids {
-		if bodies[i] = s.recent.bodies[id]; bodies[i] == nil && s.pending[id] != nil {
-			bodies[i] = s.pending[id].body
-		}
-	}
-	s.mu.Unlock()
+	return bodies[0], nil
+}
+
+// Read is Body for many packs, with nil for each that is missing. It stops after the
+// body that reaches maxBytes, so it may answer only the first keys. It reads neighbours together.
+func (s *Store) Read(keys []Key, maxBytes int) ([][]byte, error) {
+	bodies, n := make([][]byte, len(keys)), 0
 	wanted := map[*segment][]read{}
-	for i, id := range ids {
-		if bodies[i] != nil {
-			continue
-		}
-		g, at, err := s.find(id, headers[i].Last)
-		if err != nil {
-			return bodies, err
+	for ; n < len(keys) && (n == 0 || maxBytes > 0); n++ {
+		k := keys[n]
+		if bodies[n] = s.fromMemory(k.ID); bodies[n] != nil {
+			maxBytes -= len(bodies[n])
+		} else if g, at, err := s.find(k.ID, k.Last); err != nil {
+			return nil, err
 		} else if g != nil {
-			wanted[g] = append(wanted[g], read{indexRow{id, at}, &bodies[i]})
+			wanted[g], maxBytes = append(wanted[g], read{indexRow{k.ID, at}, &bodies[n]}), maxBytes-int(at.Length)
 		}
 	}
 	for g, reads := range wanted {
 		slices.SortFunc(reads, func(a, b read) int { return cmp.Compare(a.Offset, b.Offset) })
 		if err := s.readBodies(g, reads); err != nil {
-			return bodies, err
+			return nil, err
 		}
 	}
-	return bodies, nil
+	return bodies[:n], nil
+}
+
+// unsynced returns a body that waits for its sync, or nil.
+func (s *Store) unsynced(id ledger.Hash) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p := s.pending[id]; p != nil {
+		return p.body
+	}
+	return nil
+}
+
+func (s *Store) fromMemory(id ledger.Hash) []byte {
+	s.mu.Lock()
+	body := s.recent.bodies[id]
+	s.mu.Unlock()
+	if body == nil {
+		return s.unsynced(id)
+	}
+	return body
 }
 
 // A read is a record that is wanted, and where its body goes.

@@ -11,10 +11,15 @@ import (
 
 // Listed says that a committed block lists its packs, so that they need not be kept until
 // their last heights. It may come before or after their Put. It never blocks.
+//
+// It also puts the bodies that ride in b. Those are small, and from here they can be given to a
+// peer whose copy of the block lacks them.
 func (s *Store) Listed(b *ledger.Block) {
 	ids := make([]ledger.Hash, len(b.Packs))
 	for i := range b.Packs {
-		ids[i] = b.Packs[i].ID()
+		if ids[i] = b.Packs[i].ID(); b.Packs[i].Body != nil {
+			s.Put(&b.Packs[i].Pack, nil)
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -24,7 +29,7 @@ func (s *Store) Listed(b *ledger.Block) {
 			at := g.index[id]
 			at.Keep = b.Height
 			g.index[id], g.High, g.lowered = at, max(g.High, b.Height), true
-		} else if b.Packs[i].Body == nil || s.pending[id] != nil {
+		} else {
 			s.listings.add(id, b.Height)
 		}
 	}
