@@ -12,12 +12,13 @@ import (
 	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
 
 const (
 	maxWaitingEvents = 4096
-	maxWaitingBulk   = 32 // blocks and batches, which are large; beyond it their connections wait
+	maxWaitingBulk   = 32 // blocks and packs, which are large; beyond it their connections wait
 	maxStepsAtOnce   = 64
 
 	serveWorkers      = 4
@@ -35,6 +36,7 @@ type loop struct {
 	bulk    chan func()
 	poked   chan struct{} // run should take a turn
 	fetches chan paxos.Serve
+	inbox   packInbox
 
 	turning       sync.Mutex // guards the rest
 	core          *paxos.Core
@@ -125,14 +127,16 @@ func (n *node) next() (event func()) {
 func (n *node) turn() {
 	if n.halted() {
 		n.next() // and drops it
+		n.inbox.take()
 		n.timer.Reset(haltPoll)
 		return
 	}
 	if n.wanted.Swap(false) {
 		n.core.Wake()
 	}
-	n.core.Observe(n.history.Holding(), n.store.Backlog())
+	n.core.Observe(n.history.Holding(), n.store.Backlog()+n.packs.Backlog())
 	n.core.Tick(n.machine.Now())
+	n.stepPacks()
 	for range maxStepsAtOnce {
 		event := n.next()
 		if event == nil {
@@ -167,6 +171,7 @@ func (n *node) do(f func()) {
 
 // act carries out the core's effects.
 func (n *node) act(effects paxos.Effects) {
+	n.storePacks(&effects)
 	if len(effects.AfterSync) > 0 {
 		n.store.Write(effects.Write, func() {
 			for _, pledge := range effects.AfterSync {
@@ -190,15 +195,15 @@ func (n *node) act(effects paxos.Effects) {
 		}
 	}
 	// Whoever the gateway tells of a commit must find a status that is as new.
-	if len(effects.Commits) > 0 || effects.Resend || time.Since(n.publishedAt) > publishEvery {
+	if len(effects.Commits) > 0 || time.Since(n.publishedAt) > publishEvery {
 		n.publish()
 	}
 	for _, commit := range effects.Commits {
 		n.gateway.Commit(commit)
 		n.barriers.Commit(&commit)
 	}
-	if effects.Resend {
-		n.gateway.Resend()
+	for _, id := range effects.Void {
+		n.gateway.Void(id)
 	}
 	n.trackLeader()
 }
@@ -226,18 +231,20 @@ func (n *node) send(e paxos.Envelope) (own bool) {
 		if frame == nil {
 			frame = paxos.Encode(e.Message)
 		}
-		n.network.Send(to, n.laneOf(e.Message, to), frame)
+		n.network.Send(to, laneOf(e.Message), frame)
 	}
 	return own
 }
 
 // laneOf keeps votes and heartbeats from queueing behind payloads.
-func (n *node) laneOf(m paxos.Message, to ledger.Key) peer.Lane {
+func laneOf(m paxos.Message) peer.Lane {
 	switch m.(type) {
-	case *paxos.Propose, *paxos.Blocks:
+	case *paxos.Propose, *mempool.Offer:
 		return peer.Blocks
-	case *paxos.Submit:
-		return n.network.BatchLane(to)
+	case *paxos.Blocks:
+		return peer.Fetched
+	case *mempool.Copy:
+		return peer.Copies
 	default:
 		return peer.Control
 	}
@@ -265,6 +272,14 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 	m, err := paxos.Decode(frame)
 	if err != nil {
 		return err
+	}
+	if c, ok := m.(*mempool.Copy); ok {
+		if sender := n.Status().Membership.Member(from); sender == nil || !sender.Seated() {
+			return nil // nothing is unpacked for it
+		}
+		if err := c.Check(n.lineage); err != nil {
+			return err
+		}
 	}
 	if heartbeat, ok := m.(*paxos.Heartbeat); ok && heartbeat.LeaderAddress != "" && n.Status().Membership.Member(heartbeat.Leader) == nil {
 		n.network.Learn(heartbeat.Leader, heartbeat.LeaderAddress)
@@ -306,7 +321,6 @@ func (n *node) publish() {
 	old := n.status.Swap(status)
 	n.publishedAt = time.Now()
 	membership := status.Membership
-	n.route.Store(new(n.core.Route()))
 	if old == nil || old.Membership != membership {
 		n.learnAddresses(old, membership)
 	}

@@ -10,7 +10,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -61,11 +60,9 @@ type node struct {
 
 	status   atomic.Pointer[paxos.Status]
 	leader   atomic.Pointer[ledger.Seat] // the last one known, or nil
-	route    atomic.Pointer[paxos.Route]
-	batches  uint64        // sent so far; belongs to the gateway's goroutine
-	wanted   atomic.Bool   // a client has used the node since the loop last looked
-	problems atomic.Int64  // how many of its own
-	started  chan struct{} // closed once frames may be handled
+	wanted   atomic.Bool                 // a client has used the node since the loop last looked
+	problems atomic.Int64                // how many of its own
+	started  chan struct{}               // closed once frames may be handled
 	done     <-chan struct{}
 }
 
@@ -189,7 +186,7 @@ func (n *node) begin(durable *paxos.Disk) (err error) {
 		return err
 	}
 	n.barriers = barrier.New(n.seat, n.sendBarrier)
-	n.gateway = gateway.New(gateway.Config{Seat: n.seat, Lineage: n.lineage, Log: n.history, Barriers: n.barriers, Submit: n.submit, Wake: n.Wake, Logger: n.log})
+	n.gateway = gateway.New(gateway.Config{Seat: n.seat, Lineage: n.lineage, Log: n.history, Barriers: n.barriers, Submit: n.Submit, Wake: n.Wake, Logger: n.log})
 
 	n.act(n.core.Effects())
 	synced := make(chan struct{})
@@ -260,28 +257,5 @@ func (n *node) Vouch(ctx context.Context, v ledger.Vouch) error {
 		return err
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	}
-}
-
-// submit sends a batch to every acceptor, newcomer and leaver. This node's own core
-// gets it by way of the frame too, so that every batch is checked and hashed alike.
-func (n *node) submit(batch *state.Batch) {
-	n.batches++
-	route := n.route.Load()
-	frame := paxos.Encode(&paxos.Submit{ID: paxos.BatchID{Gateway: n.seat, Number: n.batches}, Detours: route.Detours, Batch: *batch})
-	for _, to := range route.Direct {
-		if to != n.seat.Node {
-			n.network.Send(to, n.network.BatchLane(to), frame)
-		}
-	}
-	if !slices.Contains(route.Direct, n.seat.Node) {
-		return
-	}
-	if m, err := paxos.Decode(frame); err == nil {
-		select {
-		case n.events <- func() { n.step(n.seat.Node, m) }:
-			n.lend()
-		default: // the others have it, and the gateway must not wait
-		}
 	}
 }

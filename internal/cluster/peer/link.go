@@ -173,14 +173,6 @@ func (l *link) setConn(c *conn) {
 	l.conn, l.resting = c, nil
 }
 
-// unsent returns how many bytes have yet to leave this machine. The caller must hold remote.mu.
-func (l *link) unsent() int {
-	if l.conn == nil {
-		return l.bytes
-	}
-	return l.bytes + unsentBytes(l.conn.socket.Conn)
-}
-
 // take swaps the queue for a spare slice.
 func (l *link) take(spare []waiting) []waiting {
 	l.remote.mu.Lock()

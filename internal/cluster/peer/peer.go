@@ -38,20 +38,20 @@ type Lane uint8
 
 // The numbers are part of the format.
 const (
-	Control  Lane = 0 // small messages of the protocol
-	Blocks   Lane = 1 // proposals, and blocks that were fetched
-	Batches  Lane = 2 // entries, from a gateway to the acceptors
-	History  Lane = 3 // backfill and reads of old blocks
-	Gossip   Lane = 4 // heads to compare, and evidence of forks
-	Relay    Lane = 5 // the committed log, on its way to replicas
-	Stripes  Lane = 6 // the bulk of that, when the log is busy
-	Overflow Lane = 7 // batches that would have had to queue
+	Control Lane = 0 // small messages of the protocol
+	Blocks  Lane = 1 // proposals, and offers of packs for them
+	Copies  Lane = 2 // packs, from their homes to their holders
+	History Lane = 3 // backfill and reads of old blocks
+	Gossip  Lane = 4 // heads to compare, and evidence of forks
+	Relay   Lane = 5 // the committed log, on its way to replicas
+	Stripes Lane = 6 // the bulk of that, when the log is busy
+	Fetched Lane = 7 // outlines and snapshots that a node has asked for
 
 	laneCount = 8
 )
 
 func (l Lane) String() string {
-	return [laneCount]string{"control", "blocks", "batches", "history", "gossip", "relay", "stripes", "overflow"}[l]
+	return [laneCount]string{"control", "blocks", "copies", "history", "gossip", "relay", "stripes", "fetched"}[l]
 }
 
 // MaxFrameBytes bounds one frame on the lane.
@@ -72,7 +72,7 @@ func (l Lane) maxQueueBytes() int {
 
 // live reports whether appends wait on the lane. Live lanes are dialled together,
 // so that no handshake falls in the middle of a change of leader.
-func (l Lane) live() bool { return l < History || l == Overflow }
+func (l Lane) live() bool { return l < History }
 
 // idleAfter is how long a connection outlasts its use. A replica may try many
 // nodes before it settles on a few.
@@ -174,18 +174,6 @@ func (n *Network) Send(to ledger.Key, lane Lane, frame []byte) {
 		return
 	}
 	r.send(lane, frame)
-}
-
-// BatchLane returns the lane on which a batch for the peer will wait least. A connection now and then
-// all but stops, to recover a loss or to measure its path, and a second one seldom does so at the same time.
-func (n *Network) BatchLane(to ledger.Key) Lane {
-	r := n.remote(to)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if waiting := r.links[Batches].unsent(); waiting > 0 && r.links[Overflow].conn != nil && r.links[Overflow].unsent() < waiting {
-		return Overflow
-	}
-	return Batches
 }
 
 // SentBytes returns the size of all the frames that have been written.

@@ -172,15 +172,15 @@ func TestAFrameThatTheSocketCutsShortIsFinishedBeforeTheNext(t *testing.T) {
 		arrived <- frame
 		return nil
 	})
-	north.connect(t, south, Batches)
+	north.connect(t, south, Copies)
 	r := north.remote(south.key)
 	eventually(t, "the connection rests", func() bool { return !r.writing() })
 	var frames [][]byte
-	for range Batches.maxQueueBytes() / 4 / maxDirectBytes { // more than the sockets hold
+	for range Copies.maxQueueBytes() / 4 / maxDirectBytes { // more than the sockets hold
 		frames = append(frames, random(maxDirectBytes))
 	}
 	for _, frame := range frames {
-		north.Send(south.key, Batches, frame)
+		north.Send(south.key, Copies, frame)
 	}
 	close(reading)
 	eventually(t, "all arrive", func() bool { return len(arrived) == len(frames) })
@@ -222,7 +222,7 @@ func TestOneFrameOpensEveryLiveLane(t *testing.T) {
 	north, south := pair(t, nil)
 	north.reach(t, south, Control, "ping")
 	inlets := &south.remote(north.key).inlets
-	eventually(t, "the live lanes open", func() bool { return !inlets[Blocks].holds(nil) && !inlets[Batches].holds(nil) })
+	eventually(t, "the live lanes open", func() bool { return !inlets[Blocks].holds(nil) && !inlets[Copies].holds(nil) })
 	if !inlets[History].holds(nil) {
 		t.Error("the history lane opened unasked")
 	}
@@ -345,29 +345,6 @@ func TestAStuckLaneIsBoundedAndHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-func TestBatchesOverflowPastAStuckConnection(t *testing.T) {
-	release, overflowed := make(chan struct{}), make(signal, 1)
-	north, south := pair(t, func(_ ledger.Key, lane Lane, _ []byte) error {
-		if lane == Overflow {
-			overflowed.raise()
-		} else {
-			<-release
-		}
-		return nil
-	})
-	defer close(release)
-	north.connect(t, south, Batches)
-	north.connect(t, south, Overflow)
-	if lane := north.BatchLane(south.key); lane != Batches {
-		t.Errorf("at rest, batches take the %v lane", lane)
-	}
-	frame := make([]byte, 1<<20)
-	eventually(t, "a batch overflows", func() bool {
-		north.Send(south.key, north.BatchLane(south.key), frame)
-		return len(overflowed) > 0
-	})
-}
-
 func TestAConnectionThatTakesNothingIsGivenUp(t *testing.T) {
 	t.Parallel()
 	ours, theirs := net.Pipe()
@@ -450,7 +427,7 @@ func TestGreetEndsWithItsContext(t *testing.T) {
 }
 
 func TestHelloIsPinnedAndNamesAnUnknownVersion(t *testing.T) {
-	h := hello{version: WireVersion, log: ledger.Hash{0xab}, lane: Batches, address: "a:1"}
+	h := hello{version: WireVersion, log: ledger.Hash{0xab}, lane: Copies, address: "a:1"}
 	want := "03ab" + strings.Repeat("00", 31) + "0203613a31"
 	if got := fmt.Sprintf("%x", ledger.Marshal(&h)); got != want {
 		t.Errorf("a hello is %s, want %s", got, want)

@@ -19,7 +19,7 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 		if err := c.chain.learn(c.Lineage.Named([]*ledger.Charter{m.Charter}, &m.Proposal)...); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
 			return err
 		}
-		c.noteOpened(m.Round, m.Charter)
+		c.noteOpened(m.Round)
 	}
 	c.hearLeader(m.Round, true)
 	if c.congested {
@@ -89,7 +89,7 @@ func (c *Core) onCertificate(certificate *ledger.Certificate) error {
 // afterCommit brings the other parts up to date with the chain.
 func (c *Core) afterCommit() {
 	c.hardState.raiseTip(&c.chain.committed)
-	c.noteOpened(c.chain.committed.Round, c.chain.charter())
+	c.noteOpened(c.chain.committed.Round)
 	c.follow.grewAt, c.follow.committedAt = c.now, c.now
 	if c.lead != nil {
 		c.lead.movedAt = c.now

@@ -14,7 +14,6 @@ type Effects struct {
 	AfterSync []Pledge   // to sign and send once Write, and every write before it, is durable
 	Serve     []Serve    // replies that need committed blocks from the disk
 	Commits   []Commit   // newly committed blocks, in order
-	Resend    bool       // a new leader may lack barriers that were sent before it led
 
 	Store []*ledger.Pack // to make durable, apart from Write; each is then reported to Synced
 	Want  []Want

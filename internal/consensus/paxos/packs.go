@@ -24,7 +24,7 @@ const (
 // A Want asks the core's caller to get a pack from its own disk or from some nodes,
 // to check it whole, to sync it, and then to call Synced.
 type Want struct {
-	Pack *ledger.PackHeader
+	Pack *ledger.Pack // without its body
 	From []ledger.Key
 }
 
@@ -81,7 +81,7 @@ func (c *Core) wantPacks() {
 		acceptors := c.Lineage.Charter(l.Charter).Acceptors
 		for i := l.available; i < len(l.Packs); i++ {
 			if p := &l.Packs[i].Pack; !c.mempool.Available(p, acceptors) {
-				c.out.Want = append(c.out.Want, Want{&p.PackHeader, c.others(acceptors.Nodes(), c.newestCharter().Acceptors.Nodes())})
+				c.out.Want = append(c.out.Want, Want{p, c.others(acceptors.Nodes(), c.newestCharter().Acceptors.Nodes())})
 			}
 		}
 	}

@@ -143,7 +143,7 @@ func (c *Core) open(charter *ledger.Charter) {
 		c.lead = newLeader(c.now)
 	}
 	c.lead.begin(charter, c.now)
-	c.noteOpened(charter.Round, charter)
+	c.noteOpened(charter.Round)
 	first := c.draft(&charter.Base.Header)
 	if charter.Recovery != nil {
 		first.Changes = c.hardState.recovery.Changes

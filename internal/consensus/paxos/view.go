@@ -89,14 +89,11 @@ func (c *Core) noteRound(round ledger.Round) {
 	}
 }
 
-// noteOpened notes that a round is open. Its charter may be nil.
-func (c *Core) noteOpened(round ledger.Round, charter *ledger.Charter) {
+// noteOpened notes that a round is open.
+func (c *Core) noteOpened(round ledger.Round) {
 	c.noteRound(round)
 	// A node that was behind may have believed a key that has since lost its seat.
 	if opened := c.view.opened; opened != round && (opened.Less(round) || !c.seated(opened.Leader.Node)) && !c.wild(round) {
-		// Gateways must resend, unless the round was opened by yields alone. Then no block
-		// was given up, and the new leader already holds every batch that waits.
-		c.out.Resend = c.out.Resend || charter == nil || len(charter.Promises) > 0 || c.view.opened == ledger.Round{}
 		c.view.opened = round
 	}
 	if c.lead != nil && c.lead.charter.Round.Less(round) {
@@ -111,7 +108,7 @@ func (c *Core) hearLeader(round ledger.Round, isLearner bool) bool {
 	if round.Less(c.chain.charter().Round) || round.Less(v.leader) && c.now < v.leaderUntil || c.wild(round) {
 		return false
 	}
-	c.noteOpened(round, nil)
+	c.noteOpened(round)
 	if round != v.leader {
 		v.healthyThrough, v.problems = 0, nil
 	}
