@@ -248,13 +248,14 @@ func sampleLog() *ledgertest.Log {
 
 // receiptUnder returns a receipt that is valid if the charter is.
 func receiptUnder(l *ledgertest.Log, c *ledger.Charter) *ledger.Receipt {
-	entry := ledger.Entry{Origin: "hospital-n2", Writer: "ward", Sequence: 1, Payload: []byte("d")}
+	entry := ledger.Entry{Origin: "hospital-n2", System: "ward", Writer: "w", Sequence: 1, Payload: []byte("d")}
+	tree := ledger.NewPackTree([]ledger.Listing{{Pack: *l.Pack(entry)}})
 	p := l.Propose(ledger.Header{
 		Round: c.Round, Charter: c.Hash(), Height: c.Base.Height + 1, Parent: c.Base.Hash(),
-		First: c.Base.End(), Count: 1, Root: ledger.LeafHash(ledger.Marshal(&entry)),
+		First: c.Base.End(), Count: 1, Root: tree.Root().Hash,
 	})
 	commit := ledger.Commit{Proposals: []ledger.Proposal{p}, Certificate: l.Certify(p.Tip(), c.Acceptors[:c.Acceptors.Majority()]...)}
-	return &ledger.Receipt{Position: p.First, Entry: entry, Commit: commit, Lineage: append(slices.Clone(l.Charters), c)}
+	return &ledger.Receipt{Position: p.First, Entry: entry, Pack: tree.Place(0), Commit: commit, Lineage: append(slices.Clone(l.Charters), c)}
 }
 
 func charterCases() (cases []receiptCase) {

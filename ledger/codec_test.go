@@ -65,10 +65,11 @@ func TestEntryBounds(t *testing.T) {
 		func(e *ledger.Entry) { e.Origin = "" },
 		func(e *ledger.Entry) { e.Writer = long },
 		func(e *ledger.Entry) { e.Key = "\xff" },
-		func(e *ledger.Entry) { e.Signature = []byte(long) },
+		func(e *ledger.Entry) { e.System = "" },
+		func(e *ledger.Entry) { e.Condition = &ledger.Mark{} },
 		func(e *ledger.Entry) { e.Sequence = 0 },
 	} {
-		e := ledger.Entry{Origin: "o", Writer: "w", Sequence: 1, Payload: []byte{0}}
+		e := ledger.Entry{Origin: "o", System: "s", Writer: "w", Sequence: 1, Payload: []byte{0}}
 		if alter(&e); errors.Is(e.Check(), ledger.ErrEntry) != (i > 0) {
 			t.Errorf("case %d: got %v", i, e.Check())
 		}

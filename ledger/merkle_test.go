@@ -39,13 +39,13 @@ func TestTreesOfEachSizeMatchTheRFC(t *testing.T) {
 	var entries [][]byte
 	for size := range 101 {
 		leaves := ledger.LeafHashes(entries)
-		h := ledger.Header{First: 1000, Count: uint64(size), Root: ledger.Root(leaves)}
+		h := ledger.PackHeader{Count: uint64(size), Root: ledger.Root(leaves)}
 		if h.Root != treeHash(entries) {
 			t.Fatalf("size %d: wrong root", size)
 		}
 		tree := ledger.NewTree(leaves)
 		for i, leaf := range leaves {
-			at, path := h.First+ledger.Position(i), tree.Path(i)
+			at, path := uint64(i), tree.Path(i)
 			if !slices.Equal(path, auditPath(i, entries)) || !h.Holds(at, leaf, path) {
 				t.Fatalf("size %d: wrong path for leaf %d", size, i)
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -39,6 +40,86 @@ func (f forgery) resign(alter func(*ledger.Header)) {
 	f.r.Commit.Certificate = f.Certify(last.Tip(), f.Seat(1), f.Seat(2))
 }
 
+// repack puts the entry in a pack of its own, which the given signer has signed.
+func (f forgery) repack(role ledger.Role, name, hospital string) {
+	key := f.Operator.Private
+	h := ledger.PackHeader{Count: 1, Root: ledger.LeafHash(ledger.Marshal(&f.r.Entry))}
+	h.Signer = ledger.Enrolment{Role: role, Name: name, Hospital: hospital, Key: ledger.KeyOf(key)}.Sign(f.Root)
+	f.r.Pack, f.r.Path = &ledger.Placement{PackHeader: h.Sign(f.ID, key)}, nil
+	f.relist()
+}
+
+// relist makes the block list just the receipt's pack, as it now is.
+func (f forgery) relist() {
+	root := ledger.NewPackTree([]ledger.Listing{{Pack: ledger.Pack{PackHeader: f.r.Pack.PackHeader}, Skips: f.r.Pack.Skips}}).Root()
+	f.resign(func(h *ledger.Header) { h.Root, h.Count = root.Hash, root.Count })
+}
+
+// mix makes the receipt one for an entry that follows a skipped one, in the second pack of three.
+func (f forgery) mix() { *f.r = *mixedLog().Receipt(9) }
+
+// mixedLog is longLog with a block 5. Its second pack holds a resend, position 9, and an entry whose condition fails.
+func mixedLog() *ledgertest.Log {
+	l := longLog()
+	first, loser := ledgertest.Entry(9, "i"), ledgertest.Entry(11, "k")
+	first.Key, loser.Key, loser.Condition = "p7", "p7", &ledger.Mark{Position: 8}
+	l.List(state.Controls{}, l.Pack(first), l.Pack(first, ledgertest.Entry(10, "j"), loser), l.Pack(ledgertest.Entry(12, "l")))
+	return l
+}
+
+type refusalCase struct {
+	name, fault string
+	refusal     ledger.Refusal
+}
+
+func refusalCases() []refusalCase {
+	l := mixedLog()
+	return []refusalCase{
+		{"conflict", "", ledger.Refusal{Reason: ledger.Conflict, Detail: 8, Listing: *l.Listed(5, 1, 2)}},
+		{"other-winner", "did not refuse", ledger.Refusal{Reason: ledger.Conflict, Detail: 7, Listing: *l.Listed(5, 1, 2)}},
+		{"other-reason", "did not refuse", ledger.Refusal{Reason: ledger.TooOld, Detail: 8, Listing: *l.Listed(5, 1, 2)}},
+		{"of-an-entry-with-a-position", "did not refuse", ledger.Refusal{Reason: ledger.Conflict, Detail: 8, Listing: *l.Listed(5, 1, 1)}},
+		{"of-a-resend", "did not refuse", ledger.Refusal{Reason: ledger.Resent, Detail: 5, Listing: *l.Listed(5, 1, 0)}},
+	}
+}
+
+func verifyRefusal(genesis *ledger.Genesis, file []byte) error {
+	var r ledger.Refusal
+	if err := json.Unmarshal(file, &r); err != nil {
+		return err
+	}
+	return ledger.NewLineage(genesis).CheckRefusal(&r)
+}
+
+func TestEachRefusalRuleIsEnforced(t *testing.T) {
+	genesis := longLog().Genesis
+	for _, c := range refusalCases() {
+		wantFault(t, c.name, verifyRefusal(genesis, toJSON(t, c.refusal)), c.fault)
+	}
+}
+
+func TestEveryPositionOfEveryShapeOfBlockHasOnePlace(t *testing.T) {
+	var packs []ledger.Listing
+	for n := range uint64(40) {
+		listing := ledger.Listing{Pack: ledger.Pack{PackHeader: ledger.PackHeader{Number: n, Count: 1 + n%5}}}
+		if n%3 == 0 {
+			listing.Skips = ledger.Skips{{Index: n % 5 / 2, Count: 1, Reason: ledger.Expired}}
+		}
+		packs = append(packs, listing)
+		tree := ledger.NewPackTree(packs)
+		b := &ledger.Block{Packs: packs}
+		b.First, b.Root, b.Count = 1000, tree.Root().Hash, tree.Root().Count
+		for position := b.First; position < b.End(); position++ {
+			listing, index := b.Find(position)
+			place := tree.Place(listing)
+			first, err := place.Locate(&b.Header)
+			if offset, skip := place.Skips.Find(index); err != nil || skip != nil || first+ledger.Position(offset) != position {
+				t.Fatalf("%d packs: position %d is located at %d+%d, skip %v: %v", n+1, position, first, offset, skip, err)
+			}
+		}
+	}
+}
+
 func (f forgery) votes(by ...ledger.Seat) {
 	f.r.Commit.Certificate = f.Certify(f.r.Commit.Certificate.Tip, by...)
 }
@@ -51,14 +132,40 @@ var receiptRules = []struct {
 	{"last-of-odd-tree", "", func(f forgery) { *f.r = *f.Receipt(7) }},
 	{"across-rounds", "", func(f forgery) { *f.r = *f.Receipt(1) }},
 	{"certified-later", "", func(f forgery) { f.extend(func(*ledger.Header) {}) }},
-	{"key-and-signature", "", func(f forgery) {
-		f.r.Entry.Key, f.r.Entry.Signature, f.r.Path = "pätient <7>", []byte{1, 2}, nil
-		f.resign(func(h *ledger.Header) { h.Count, h.Root = 1, ledger.LeafHash(ledger.Marshal(&f.r.Entry)) })
+	{"key-and-condition", "", func(f forgery) {
+		f.r.Entry.Key, f.r.Entry.Condition = "pätient <7>", &ledger.Mark{Position: 3}
+		f.repack(ledger.RoleNode, "maker", f.r.Entry.Origin)
 	}},
 	{"empty-payload", "invalid entry", func(f forgery) {
-		f.r.Entry.Payload, f.r.Path = []byte{}, nil
-		f.resign(func(h *ledger.Header) { h.Count, h.Root = 1, ledger.LeafHash(ledger.Marshal(&f.r.Entry)) })
+		f.r.Entry.Payload = []byte{}
+		f.repack(ledger.RoleNode, "maker", f.r.Entry.Origin)
 	}},
+	{"condition-without-key", "invalid entry", func(f forgery) {
+		f.r.Entry.Condition = &ledger.Mark{}
+		f.repack(ledger.RoleNode, "maker", f.r.Entry.Origin)
+	}},
+	{"signed-by-its-system", "", func(f forgery) { f.repack(ledger.RoleWriter, f.r.Entry.System, f.r.Entry.Origin) }},
+	{"signed-by-another-system", "may not sign", func(f forgery) { f.repack(ledger.RoleWriter, "kiosk", f.r.Entry.Origin) }},
+	{"signed-by-another-hospital", "may not sign", func(f forgery) { f.repack(ledger.RoleNode, "maker", "elsewhere") }},
+	{"signed-by-an-operator", "not enrolled", func(f forgery) { f.repack(ledger.RoleOperator, f.r.Entry.System, f.r.Entry.Origin) }},
+	{"pack-forged", "bad signature", func(f forgery) { f.r.Pack.Signature[0] ^= 1; f.relist() }},
+	{"pack-enrolment-forged", "bad signature", func(f forgery) { f.r.Pack.Signer.Name = "other"; f.relist() }},
+	{"among-packs-and-skips", "", func(f forgery) { f.mix() }},
+	{"entry-skipped", "skipped", func(f forgery) { *f.r = *mixedLog().Listed(5, 1, 0); f.r.Position = 9 }},
+	{"skips-left-out", "does not list", func(f forgery) { f.mix(); f.r.Pack.Skips, f.r.Position = nil, f.r.Position+1 }},
+	{"skips-overlap", "overlap", func(f forgery) {
+		f.r.Pack.Skips = ledger.Skips{{Index: 3, Count: 2, Reason: ledger.Resent}, {Index: 4, Count: 1, Reason: ledger.Resent}}
+		f.relist()
+	}},
+	{"skip-outside-pack", "outside", func(f forgery) {
+		f.r.Pack.Skips = ledger.Skips{{Index: 4, Count: 2, Reason: ledger.Resent}}
+		f.relist()
+	}},
+	{"skip-of-no-reason", "no known reason", func(f forgery) { f.r.Pack.Skips = ledger.Skips{{Index: 4, Count: 1, Reason: 8}}; f.relist() }},
+	{"sibling-miscounted", "does not list", func(f forgery) { f.mix(); f.r.Pack.Path[0].Count++; f.r.Position++ }},
+	{"sibling-on-other-side", "does not list", func(f forgery) { f.mix(); f.r.Pack.Path[0].OnLeft = false; f.r.Position-- }},
+	{"header-miscounts", "does not list", func(f forgery) { f.resign(func(h *ledger.Header) { h.Count++ }) }},
+	{"other-index", "does not hold", func(f forgery) { f.r.Index++; f.r.Position++ }},
 	{"other-payload", "does not hold", func(f forgery) { f.r.Entry.Payload = []byte("x") }},
 	{"other-position", "does not hold", func(f forgery) { f.r.Position++ }},
 	{"position-past-block", "does not hold", func(f forgery) { f.r.Position += 8 }},
@@ -166,11 +273,14 @@ func TestSpanNeedsTheBodiesThatItsHeadersName(t *testing.T) {
 		fault string
 		alter func(*ledger.Block)
 	}{
-		"whole":         {"", func(*ledger.Block) {}},
-		"entry dropped": {"count", func(b *ledger.Block) { b.Entries = b.Entries[1:] }},
-		"entries moved": {"entries differ", func(b *ledger.Block) { slices.Reverse(b.Entries) }},
-		"records":       {"control records", func(b *ledger.Block) { b.Records[0] ^= 1 }},
-		"header":        {"bad signature", func(b *ledger.Block) { b.Time++ }},
+		"whole":        {"", func(*ledger.Block) {}},
+		"outline":      {"", func(b *ledger.Block) { *b = *b.Outline() }},
+		"pack dropped": {"packs", func(b *ledger.Block) { b.Packs = nil }},
+		"body":         {"differs from its header", func(b *ledger.Block) { b.Packs[0].Body[1] ^= 1 }},
+		"summary":      {"differs from its header", func(b *ledger.Block) { b.Packs[0].Summary[1] ^= 1 }},
+		"skip added":   {"packs", func(b *ledger.Block) { b.Packs[0].Skips = ledger.Skips{{Index: 0, Count: 1, Reason: ledger.Resent}} }},
+		"records":      {"control records", func(b *ledger.Block) { b.Records[0] ^= 1 }},
+		"header":       {"bad signature", func(b *ledger.Block) { b.Time++ }},
 	} {
 		var span ledger.Span
 		wantFault(t, name, ledger.Unmarshal(ledger.Marshal(l.Span(1, 4)), &span), "")

@@ -47,6 +47,8 @@ func judge(t *testing.T, v vector, files map[string][]byte) vector {
 		if err = verifyReceipt(genesis, file); err == nil {
 			err, v.Position = json.Unmarshal(file, &receipt), &receipt.Position
 		}
+	} else if filepath.Dir(v.File) == "refusals" {
+		err = verifyRefusal(genesis, file)
 	} else if err = verifyProof(ledger.NewLineage(genesis), file); err == nil {
 		err = json.Unmarshal(file, &verdict)
 	}
@@ -63,13 +65,15 @@ func judge(t *testing.T, v vector, files map[string][]byte) vector {
 
 // respellings are faults of a file's text, each in a file that is otherwise valid.
 var respellings = []struct{ name, of, old, with string }{
-	{"receipts/json-other-format", "receipts/plain", "receipt-1", "receipt-2"},
+	{"receipts/json-other-format", "receipts/plain", "receipt-2", "receipt-1"},
 	{"receipts/json-unknown-field", "receipts/plain", `{"format"`, `{"note":"","format"`},
 	{"receipts/json-second-payload", "receipts/plain", `"payload":`, `"payload":"eA==","Payload":`},
 	{"receipts/json-loose-base64", "receipts/plain", `"ZA=="`, `"ZB=="`},
 	{"receipts/json-fraction", "receipts/plain", `"position":3`, `"position":3.0`},
 	{"receipts/json-empty-key", "receipts/plain", `"payload":`, `"key":"","payload":`},
-	{"receipts/json-null-path", "receipts/key-and-signature", `"path":[]`, `"path":null`},
+	{"receipts/json-null-path", "receipts/key-and-condition", `"path":[]`, `"path":null`},
+	{"receipts/json-loose-mark", "receipts/key-and-condition", `"unchanged_since":"3"`, `"unchanged_since":"0:3"`},
+	{"refusals/json-as-receipt", "refusals/conflict", "refusal-2", "receipt-2"},
 	{"proofs/json-unknown-field", "proofs/double-vote-one-height", `"role"`, `"note":"","role"`},
 	{"proofs/json-other-role", "proofs/double-vote-one-height", `"node"`, `"operator"`},
 }
@@ -92,6 +96,9 @@ func vectorFiles(t *testing.T) map[string][]byte {
 	}
 	for _, c := range append(receiptCases(), charterCases()...) {
 		add("receipts/"+c.name, toJSON(t, c.receipt), c.fault, c.genesis)
+	}
+	for _, c := range refusalCases() {
+		add("refusals/"+c.name, toJSON(t, c.refusal), c.fault, l.Genesis)
 	}
 	proofs := proofCases()
 	for _, c := range proofs {
@@ -121,13 +128,16 @@ func vectorFiles(t *testing.T) map[string][]byte {
 
 // messages gives, in hex, the steps at which another implementation is likeliest to stumble.
 func messages(l *ledgertest.Log) map[string]string {
-	head, charter, entry := l.Head(), l.Charters[1], l.Block(4).Entries[0]
+	head, charter, entry := l.Head(), l.Charters[1], ledger.Marshal(&l.Receipt(3).Entry)
 	leaf, group, header, hash := ledger.LeafHash(entry), charter.Acceptors.Hash(), head.Hash(), charter.Hash()
 	values := map[string][]byte{
 		"genesis encoded": ledger.Marshal(l.Genesis), "genesis hash": l.ID[:], "entry encoded": entry, "entry leaf hash": leaf[:],
 		"group encoded": ledger.Marshal(&charter.Acceptors), "group hash": group[:],
 		"header encoded": ledger.Marshal(&head.Header), "header hash": header[:], "charter hash": hash[:],
 	}
+	placement := l.Receipt(3).Pack
+	id := placement.ID()
+	values["pack header encoded"], values["pack id"], values["placement encoded"] = ledger.Marshal(&placement.PackHeader), id[:], ledger.Marshal(placement)
 	certificate, next := l.Certificate(4), byStops(l)
 	for _, s := range []ledger.Statement{
 		head.Statement(), certificate.Statements()[0], next.Promises[0].Statements[0], charter.Yields[0], charter.Matches.Statements[0],

@@ -34,6 +34,8 @@ type Config struct {
 	// CheckpointBytes is how much log may go by between checkpoints; 0 means the most
 	// allowed. A disk must keep all that follows the last one, however small its retention.
 	CheckpointBytes int
+	// InlineBytes is the size up to which a pack may ride in its block; 0 means the most allowed.
+	InlineBytes int
 	// ReplaceAfter is how long a member may stay dead or behind before a spare
 	// takes its place. 0 means for ever.
 	ReplaceAfter time.Duration
@@ -88,7 +90,7 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 	}
 	c.hardState.begin(c.seat, c.chain.charter())
 	c.view = newView()
-	c.mempool = mempool.New(c.seat, c.Lineage)
+	c.mempool = mempool.New(c.seat, c.Lineage, c.InlineBytes)
 	c.mempool.Commit(c.chain.state, c.chain.committed.Height, nil)
 	c.noteRound(c.hardState.highest())
 	c.postponeElection(electionTimeout)

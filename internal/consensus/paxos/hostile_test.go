@@ -2,13 +2,13 @@ package paxos
 
 import (
 	"math"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -222,24 +222,6 @@ func TestALongSpanOfSmallBlocksIsTaken(t *testing.T) {
 	v.mustHear(committed(l, 2))
 }
 
-func TestAProposalCannotMultiplyABatch(t *testing.T) {
-	const n = 2000
-	l := ledgertest.New(1, 3, 0)
-	v := newVictim(t, l)
-	b := l.Append(slices.Repeat([]string{"a"}, n)...)
-	submit := &Submit{ID: BatchID{l.Seat(0), 1}}
-	submit.Batch.Appends = []state.Appends{{Writer: ledgertest.Writer, First: 1, Entries: b.Entries}}
-	v.mustHear(submit)
-
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_ = v.hear(&Propose{Outline: b.Outline(), Batches: slices.Repeat([]BatchID{submit.ID}, n)})
-	runtime.ReadMemStats(&after)
-	if spent := after.TotalAlloc - before.TotalAlloc; spent > 16<<20 {
-		t.Errorf("two messages of 100 KB cost %d MB", spent>>20)
-	}
-}
-
 // Nor here. Each campaign that fails leaves a booking in every later list, and a list must fit in a message.
 func TestAWeekWithoutAQuorumLeavesFewBookings(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
@@ -260,9 +242,9 @@ func TestOnlyChartersThatTheirLeadersNamedAreKept(t *testing.T) {
 	opening := l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
 	variant := *l.Charter()
 	variant.Yields = slices.Repeat(variant.Yields, 2)
-	forged, blocks := opening.Outline(), pending(l, 2)
+	forged, blocks := &state.Block{Block: opening.Outline()}, pending(l, 2)
 	forged.Charter, blocks.Charters = variant.Hash(), []*ledger.Charter{&variant, l.Charter()}
-	for i, m := range []Message{&Propose{Outline: opening.Outline(), Charter: &variant}, &Propose{Outline: forged, Charter: &variant}, blocks} {
+	for i, m := range []Message{&Propose{Block: opening, Charter: &variant}, &Propose{Block: forged, Charter: &variant}, blocks} {
 		if _ = v.hear(m); v.Lineage.Charter(variant.Hash()) != nil {
 			t.Fatalf("message %d put a variant in the lineage", i)
 		}
@@ -329,7 +311,7 @@ func TestEveryActionNeedsAnOperatorsAdminRequest(t *testing.T) {
 	}
 }
 
-func TestAReleasedKeyThatClaimsToLeadIsSentNoBatches(t *testing.T) {
+func TestAReleasedKeyThatClaimsToLeadIsOfferedNoPacks(t *testing.T) {
 	l := ledgertest.New(1, 3, 1)
 	thief := l.Seat(2)
 	l.Add(state.Controls{Changes: []state.Change{
@@ -339,8 +321,8 @@ func TestAReleasedKeyThatClaimsToLeadIsSentNoBatches(t *testing.T) {
 	v := newVictim(t, l)
 	round := ledger.Round{Number: l.Head().Round.Number + 1, Leader: thief}
 	heartbeat := &Heartbeat{NodeInfo: state.NodeInfo{Enrolment: l.Nodes[2].Enrolment}, Incarnation: thief.Incarnation, Leading: &Leading{Tip: ledger.Tip{Round: round}}}
-	if err := v.Step(thief.Node, heartbeat); err != nil || slices.Contains(v.Route().Direct, thief.Node) {
-		t.Errorf("it is sent every batch: %v", err)
+	if err := v.Step(thief.Node, heartbeat); err != nil || v.currentOutlook().opened.Leader == thief {
+		t.Errorf("it is offered every pack: %v", err)
 	}
 }
 
@@ -417,45 +399,14 @@ func TestAReplicaTakesNoUnseatedWordThatItIsReleased(t *testing.T) {
 	}
 }
 
-// The core would keep them, and walk through the empty runs while all else waited.
-func TestABatchOrAHeartbeatCannotBePaddedWithEmptyParts(t *testing.T) {
+// The core would keep them, and walk through the empty parts while all else waited.
+func TestAnOfferOrAHeartbeatCannotBePaddedWithEmptyParts(t *testing.T) {
 	for _, m := range []Message{
-		&Submit{Batch: state.Batch{Appends: make([]state.Appends, 2)}},
+		&mempool.Offer{Packs: make([]ledger.Pack, 2)},
 		&Heartbeat{Leading: &Leading{Problems: make([]string, maxProblems+1)}},
 	} {
 		if _, err := Decode(Encode(m)); err == nil {
 			t.Errorf("a padded %T was taken", m)
 		}
-	}
-}
-
-func TestAGatewayWithNoSeatIsNotTrustedToReachAMajority(t *testing.T) {
-	l := ledgertest.New(1, 3, 1)
-	v := newVictim(t, l)
-	v.lead, v.now = newLeader(0), time.Hour
-	for _, gateway := range []ledger.Seat{l.Seat(3), l.Seat(2)} {
-		if err := v.Step(gateway.Node, &Submit{ID: BatchID{gateway, 1}}); err != nil {
-			t.Fatal(err)
-		}
-		if got, want := v.mempool.waiting(), v.seated(gateway.Node); got != want {
-			t.Errorf("seated: %v, but ordered at once: %v", want, got)
-		}
-	}
-}
-
-func TestAKeyWithNoSeatCannotUseUpTheAllowanceForMissingBatches(t *testing.T) {
-	l := ledgertest.New(1, 3, 1)
-	v := newVictim(t, l)
-	id := BatchID{l.Seat(0), 1}
-	v.mustHear(&Submit{ID: id})
-	ask := func(from ledger.Seat, times int) bool {
-		if err := v.Step(from.Node, &Missing{slices.Repeat([]BatchID{id}, times)}); err != nil {
-			t.Fatal(err)
-		}
-		return slices.ContainsFunc(v.Effects().Send, func(e Envelope) bool { _, ok := e.Message.(*Submit); return ok })
-	}
-	ask(l.Seat(3), int(passBurst/passByteTime)/ledger.Size(&id)+1)
-	if !ask(l.Seat(2), 1) {
-		t.Error("an acceptor is not sent the batch that it lacks")
 	}
 }

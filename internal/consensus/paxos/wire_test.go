@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -18,16 +19,16 @@ func FuzzStep(f *testing.F) {
 	blocks := openAll(log.Span(1, 2).Blocks)
 	certificate := log.Span(1, 2).Certificate
 	for _, m := range []Message{
-		&Propose{Outline: blocks[0].Outline(), Charter: charter},
-		&Missing{},
-		&Have{Batches: []BatchID{{Gateway: log.Seat(0), Number: 1}}},
+		&Propose{Block: blocks[0], Charter: charter},
+		&mempool.Copy{Pack: blocks[1].Packs[0].Pack},
+		&mempool.Offer{Packs: []ledger.Pack{blocks[1].Packs[0].Pack}},
+		&mempool.Held{Packs: []ledger.Hash{blocks[1].Packs[0].ID()}},
 		&Blocks{Charters: log.Charters, Committed: blocks, Certificate: certificate},
 		&Blocks{Charters: log.Charters, Snapshot: &state.Snapshot{Height: 2}, Committed: blocks[1:], Certificate: certificate},
 		&Vote{Tip: certificate.Tip, Vote: certificate.Votes[0]},
 		&Certify{certificate},
 		&Heartbeat{NodeInfo: state.NodeInfo{Enrolment: log.Genesis.Founders[0].Enrolment}, Leading: &Leading{}},
 		&Fetch{From: 1},
-		&Submit{},
 		&Barrier{state.Barrier{Gateway: log.Seat(0)}},
 		&Request{state.Change{Kind: state.Replace}},
 		&Transfer{},

@@ -5,35 +5,57 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
-// A table is a session table under a log of one run to a block.
+// A table is a state under a log of one run to a block.
 type table struct {
-	*state.Sessions
+	*state.State
 	next ledger.Header
 }
 
-func newTable() *table { return &table{&state.Sessions{}, ledger.Header{Height: 1}} }
+func newTable() *table {
+	return &table{state.New(ledgertest.NewConsortium(1, 1, 0).Genesis), ledger.Header{Height: 1}}
+}
 
-// write admits the writer's next entries, as a leader would.
+func (t *table) Lookup(w state.Writer) (state.Session, error) { return t.Sessions.Lookup(w) }
+
+// list lists a pack of one run, which has the given keys or none, and returns its skips.
+func (t *table) list(w state.Writer, first, count uint64, keys ...pack.Key) ledger.Skips {
+	b := &state.Block{Block: &ledger.Block{Proposal: ledger.Proposal{Header: t.next}}}
+	h := ledger.PackHeader{Signer: ledger.Enrolment{Hospital: w.Origin}, Last: t.next.Height, Count: count}
+	h.Number = t.Makers.Listed(&h) + 1
+	summary := &pack.Summary{Systems: []string{w.System}, Runs: []pack.Run{{Writer: w.ID, First: first, Count: count}}, Keys: keys}
+	if keys == nil {
+		summary.Keys = make([]pack.Key, count)
+	}
+	if err := t.List(b, &ledger.Pack{PackHeader: h}, summary); err != nil {
+		panic(err)
+	}
+	t.next.Height, t.next.First = t.next.Height+1, b.End()
+	return b.Packs[0].Skips
+}
+
+// write lists the writer's next entries.
 func (t *table) write(w state.Writer, count uint64) error {
 	session, err := t.Lookup(w)
-	if err == nil {
-		err = t.Admit(state.Run{Writer: w, First: session.Next, Count: count, Previous: session.Last}, &t.next)
-	}
-	if err == nil {
-		t.next.Height, t.next.First = t.next.Height+1, t.next.First+ledger.Position(count)
+	if skips := t.list(w, max(session.Next, 1), count); (skips != nil) != (err != nil) {
+		return fmt.Errorf("skipped %v", skips)
 	}
 	return err
 }
 
-func (t *table) dated() state.Writer {
-	return state.Writer{Origin: "north", ID: fmt.Sprintf("w@%d", t.next.First)}
+func writer(origin, id string) state.Writer {
+	return state.WriterOf(&ledger.Entry{Origin: origin, System: "ward", Writer: id})
 }
+
+func (t *table) dated() state.Writer { return writer("north", fmt.Sprintf("w@%d", t.next.First)) }
 
 func check(t testing.TB, err error) {
 	t.Helper()
@@ -42,32 +64,29 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func TestOnlyTheNextRunIsAdmitted(t *testing.T) {
-	table, w := newTable(), state.Writer{Origin: "north", ID: "ward"}
+func TestOnlyTheNextSequenceNumbersAreTaken(t *testing.T) {
+	table, w := newTable(), writer("north", "a")
 	check(t, table.write(w, 3))
-	before := ledger.Marshal(table.Sessions)
-	for name, run := range map[string]state.Run{
-		"resend":              {Writer: w, First: 3, Count: 2, Previous: 1},
-		"gap":                 {Writer: w, First: 5, Count: 1, Previous: 1},
-		"wrong previous":      {Writer: w, First: 4, Count: 1},
-		"late start":          {Writer: state.Writer{Origin: "south", ID: "ward"}, First: 4, Count: 1},
-		"dated in the future": {Writer: state.Writer{Origin: "south", ID: "ward@4"}, First: 1, Count: 1},
+	before, kiosk := ledger.Marshal(table.Sessions), w
+	kiosk.System = "kiosk"
+	for name, c := range map[string]struct {
+		writer state.Writer
+		first  uint64
+		want   ledger.Skip
+	}{
+		"resend":              {w, 2, ledger.Skip{Count: 2, Reason: ledger.Resent, Detail: 1}},
+		"gap":                 {w, 5, ledger.Skip{Count: 2, Reason: ledger.OutOfTurn, Detail: 4}},
+		"another hospital":    {writer("south", "a"), 4, ledger.Skip{Count: 2, Reason: ledger.OutOfTurn, Detail: 1}},
+		"another system":      {kiosk, 4, ledger.Skip{Count: 2, Reason: ledger.OutOfTurn, Detail: 1}},
+		"dated in the future": {writer("south", "a@4"), 1, ledger.Skip{Count: 2, Reason: ledger.Postdated}},
 	} {
-		if table.Admit(run, &table.next) == nil || !bytes.Equal(before, ledger.Marshal(table.Sessions)) {
-			t.Errorf("%s: admitted, or the table changed", name)
+		if got := table.list(c.writer, c.first, 2); !slices.Equal(got, ledger.Skips{c.want}) || !bytes.Equal(before, ledger.Marshal(table.Sessions)) {
+			t.Errorf("%s: skipped %v, or the table changed", name, got)
 		}
 	}
-	check(t, table.write(w, 2))
-	if got, _ := table.Lookup(w); got != (state.Session{Next: 6, Last: 2}) {
-		t.Errorf("the session is %+v", got)
-	}
-}
-
-func TestWriterDates(t *testing.T) {
-	for id, want := range map[string]int{"a@17": 17, "a@b@0": 0, "a": -1, "a@": -1, "a@-1": -1, "a@1x": -1, "a@18446744073709551616": -1} {
-		if date, dated := (state.Writer{ID: id}).Date(); dated != (want >= 0) || int(date) != max(want, 0) {
-			t.Errorf("%q: got %d, %v", id, date, dated)
-		}
+	skips := table.list(w, 3, 3)
+	if got, _ := table.Lookup(w); got != (state.Session{Next: 6, Last: 7}) || len(skips) != 1 || skips[0].Count != 1 {
+		t.Errorf("the session is %+v after skipping %v", got, skips)
 	}
 }
 
@@ -108,7 +127,7 @@ func TestExpiredWriterIsNeverTakenForANewOne(t *testing.T) {
 
 func TestExpiryStaysWithinOneOriginAndKindOfID(t *testing.T) {
 	table := newTable()
-	undated := func(origin string, i int) state.Writer { return state.Writer{Origin: origin, ID: fmt.Sprint(i)} }
+	undated := func(origin string, i int) state.Writer { return writer(origin, fmt.Sprint(i)) }
 	dated, neighbour := table.dated(), undated("south", 0)
 	check(t, errors.Join(table.write(dated, 1), table.write(neighbour, 1)))
 	for i := range state.MaxSessions + 1 {
@@ -136,8 +155,8 @@ func TestCopiesOfTheTableStayEqualThroughExpiry(t *testing.T) {
 	}
 	fill(original, state.MaxSessions+10)
 	encoded := ledger.Marshal(original.Sessions)
-	cloned, restored := &table{original.Clone(), original.next}, &table{new(state.Sessions), original.next}
-	check(t, ledger.Unmarshal(encoded, restored.Sessions))
+	cloned, restored := &table{original.Clone(), original.next}, &table{new(state.State), original.next}
+	check(t, ledger.Unmarshal(ledger.Marshal(original.State), restored.State))
 	fill(cloned, state.MaxSessions/4)
 	if !bytes.Equal(ledger.Marshal(original.Sessions), encoded) {
 		t.Fatal("changing the clone changed the original")

@@ -2,10 +2,7 @@ package state_test
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/consensus/state"
@@ -14,7 +11,7 @@ import (
 )
 
 func entry(writer string, sequence uint64) ledger.Entry {
-	return ledger.Entry{Origin: "north", Writer: writer, Sequence: sequence, Payload: []byte("order")}
+	return ledger.Entry{Origin: "north", System: "ward", Writer: writer, Sequence: sequence, Payload: []byte("order")}
 }
 
 // sampleLog has every kind of control record in block 2, and a checkpoint at block 3.
@@ -67,7 +64,7 @@ func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 // Nodes of different versions must agree on these bytes, or they reject each other's checkpoints.
 func TestEncodingsArePinned(t *testing.T) {
 	l, snapshot := sampleLog()
-	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "b1c1f8dfba72 2b30ff985b66" {
+	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "20a520fcd258 206c99bc0fb7" {
 		t.Errorf("the control records and the snapshot hash to %s", got)
 	}
 }
@@ -77,72 +74,24 @@ func TestBlockCannotBeAppliedTwice(t *testing.T) {
 	if l.State.Clone().Apply(l.Block(4)) == nil {
 		t.Error("entries were applied twice")
 	}
-	if l.State.Clone().Apply(&state.Block{Block: l.Block(2).Block, Controls: state.Controls{Changes: l.Block(2).Changes}}) == nil {
+	if l.State.Clone().Apply(&state.Block{Block: l.Block(2).Block, Summaries: l.Block(2).Summaries, Controls: state.Controls{Changes: l.Block(2).Changes}}) == nil {
 		t.Error("changes were applied twice")
-	}
-}
-
-// opens reports what Open says of a block whose header does match the given body.
-func opens(records []byte, entries [][]byte) error {
-	header := ledger.Header{Count: uint64(len(entries)), Root: ledger.Root(ledger.LeafHashes(entries)), Control: sha256.Sum256(records)}
-	_, err := state.Open(&ledger.Block{Proposal: ledger.Proposal{Header: header}, Records: records, Entries: entries})
-	return err
-}
-
-func TestRunsMustDescribeTheEntries(t *testing.T) {
-	l, _ := sampleLog()
-	for name, c := range map[string]struct {
-		fault string
-		alter func(*state.Controls, [][]byte)
-	}{
-		"run missing":   {"in no run", func(c *state.Controls, _ [][]byte) { c.Runs = c.Runs[:2] }},
-		"run too long":  {"passes the last", func(c *state.Controls, _ [][]byte) { c.Runs[2].Count++ }},
-		"run empty":     {"is empty", func(c *state.Controls, _ [][]byte) { c.Runs = append(c.Runs, state.Run{}) }},
-		"other origin":  {"not what its run says", func(c *state.Controls, _ [][]byte) { c.Runs[0].Writer.Origin = "south" }},
-		"other number":  {"not what its run says", func(c *state.Controls, _ [][]byte) { c.Runs[2].First++ }},
-		"entry garbled": {"malformed", func(_ *state.Controls, e [][]byte) { e[1] = e[1][1:] }},
-		"entry empty": {"invalid entry", func(_ *state.Controls, e [][]byte) {
-			e[0] = ledger.Marshal(&ledger.Entry{Origin: "north", Writer: "a", Sequence: 1})
-		}},
-	} {
-		controls, entries := state.Controls{Runs: slices.Clone(l.Block(2).Runs)}, slices.Clone(l.Block(2).Entries)
-		check(t, opens(ledger.Marshal(&controls), entries))
-		c.alter(&controls, entries)
-		if err := opens(ledger.Marshal(&controls), entries); err == nil || !strings.Contains(err.Error(), c.fault) {
-			t.Errorf("%s: got %v", name, err)
-		}
-	}
-}
-
-func sampleBatch(b *state.Block) *state.Batch {
-	return &state.Batch{Appends: []state.Appends{{Writer: b.Runs[0].Writer, First: 1, Entries: b.Entries[:2]}}}
-}
-
-func TestBatchIsCheckedAndHashedOnArrival(t *testing.T) {
-	l, _ := sampleLog()
-	sent, got := sampleBatch(l.Block(2)), new(state.Batch)
-	check(t, ledger.Unmarshal(ledger.Marshal(sent), got))
-	if !slices.Equal(got.Appends[0].Leaves, l.Block(2).Leaves[:2]) {
-		t.Error("the leaves are not the entries'")
-	}
-	if sent.Appends[0].First++; ledger.Unmarshal(ledger.Marshal(sent), new(state.Batch)) == nil {
-		t.Error("entries were taken under other sequence numbers")
 	}
 }
 
 // FuzzDecoders takes the same bytes as each thing that a peer can send, and uses what decodes.
 func FuzzDecoders(f *testing.F) {
 	l, _ := sampleLog()
-	for _, v := range []ledger.Coder{l.Block(2), &l.Block(2).Controls, sampleBatch(l.Block(2)), l.State} {
+	for _, v := range []ledger.Coder{l.Block(2), &l.Block(2).Controls, l.State} {
 		f.Add(ledger.Marshal(v))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		block := state.Block{Block: l.Block(2).Block}
-		for _, v := range []ledger.Coder{new(state.Block), new(state.Batch), new(state.State), &block.Controls} {
+		block := state.Block{Block: l.Block(2).Block, Summaries: l.Block(2).Summaries}
+		for _, v := range []ledger.Coder{new(state.Block), new(state.State), &block.Controls} {
 			if ledger.Unmarshal(data, v) != nil {
 				continue
 			}
-			if !bytes.Equal(ledger.Marshal(v), data) {
+			if _, isState := v.(*state.State); !isState && !bytes.Equal(ledger.Marshal(v), data) { // a state is checked by its hash
 				t.Errorf("%T has two encodings", v)
 			}
 			if v == &block.Controls {

@@ -31,6 +31,7 @@ type home struct {
 	unoffered []*outgoing
 	offerAt   time.Duration
 
+	inlineBytes int
 	listedBytes int // fades over quietSweeps
 }
 
@@ -57,7 +58,7 @@ func (m *Mempool) Submit(p *ledger.Pack) {
 	case m.byID[id] != nil, m.bytes >= maxHomeBytes, m.state.CanList(&p.PackHeader, m.height+1) != nil:
 		return
 	}
-	o := &outgoing{Pack: p, id: id, inline: p.Bytes <= maxInlineBytes && m.listedBytes+m.bytes < quietBytes}
+	o := &outgoing{Pack: p, id: id, inline: int(p.Bytes) <= m.inlineBytes && m.listedBytes+m.bytes < quietBytes}
 	if o.inline {
 		m.offer(o)
 	} else if !m.hold(p, id) {

@@ -16,6 +16,7 @@
 package mempool
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -80,10 +81,11 @@ type Mempool struct {
 }
 
 // New returns an empty mempool. Commit must be called before anything else.
-func New(seat ledger.Seat, lineage *ledger.Lineage) *Mempool {
+// On a quiet log, packs of up to inlineBytes ride in their blocks; 0 means the most allowed.
+func New(seat ledger.Seat, lineage *ledger.Lineage, inlineBytes int) *Mempool {
 	return &Mempool{
 		seat: seat, lineage: lineage, peers: map[ledger.Key]*peer{},
-		home:    home{byID: map[ledger.Hash]*outgoing{}},
+		home:    home{byID: map[ledger.Hash]*outgoing{}, inlineBytes: min(cmp.Or(inlineBytes, maxInlineBytes), maxInlineBytes)},
 		holder:  holder{held: map[ledger.Hash]*heldPack{}, unlisted: map[ledger.Key]int{}},
 		orderer: orderer{offered: map[ledger.Hash]*offer{}, homes: map[ledger.Key]*intake{}},
 	}

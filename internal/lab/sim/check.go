@@ -53,8 +53,9 @@ func (w *World) Err() error {
 	return w.err
 }
 
-func (w *World) synced(m *Machine, b *ledger.Block) {
-	if hash := b.Hash(); !slices.Contains(w.syncedBy[hash], m) {
+// synced notes that a block or a pack has become durable on a machine.
+func (w *World) synced(m *Machine, hash ledger.Hash) {
+	if !slices.Contains(w.syncedBy[hash], m) {
 		w.syncedBy[hash] = append(w.syncedBy[hash], m)
 	}
 }
@@ -62,7 +63,7 @@ func (w *World) synced(m *Machine, b *ledger.Block) {
 // observe checks a node's commits against everyone else's.
 func (w *World) observe(m *Machine, commits []paxos.Commit) {
 	for _, commit := range commits {
-		if commit.Sessions != nil && commit.Blocks[0].Height > 1 && !m.booting {
+		if commit.Skipped && commit.Blocks[0].Height > 1 && !m.booting {
 			w.Counts["snapshot install"]++
 		}
 		for _, b := range commit.Blocks {
@@ -95,12 +96,14 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 	if n := len(w.log); n > 0 && b.Parent != w.log[n-1].Hash() {
 		w.fail("fork: %s committed %v on another parent", m.Name, b.Tip())
 	}
-	if copies := len(w.syncedBy[b.Hash()]); copies <= w.Acceptors/2 {
-		w.fail("%s committed %v when only %d disks had synced it", m.Name, b.Tip(), copies)
+	for _, hash := range partsOf(b.Block) {
+		if copies := len(w.syncedBy[hash]); copies <= w.Acceptors/2 {
+			w.fail("%s committed %v when only %d disks had synced it, or one of its packs", m.Name, b.Tip(), copies)
+		}
 	}
-	for _, encoded := range b.Entries {
+	for position := b.First; position < b.End(); position++ {
 		var e ledger.Entry
-		if err := ledger.Unmarshal(encoded, &e); err != nil || e.Sequence != w.next[e.Writer]+1 {
+		if err := ledger.Unmarshal(w.entryAt(b.Block, position), &e); err != nil || e.Sequence != w.next[e.Writer]+1 {
 			w.fail("%v holds entry %d of %s after entry %d", b.Tip(), e.Sequence, e.Writer, w.next[e.Writer])
 		}
 		w.next[e.Writer] = e.Sequence
@@ -122,7 +125,21 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 		w.trace("%v changes the membership: kind %d", b.Tip(), b.Changes[i].Kind)
 	}
 	w.log = append(w.log, b.Block)
-	w.Counts["entry"] += len(b.Entries)
+	w.Counts["entry"] += int(b.Count)
+}
+
+// partsOf returns the hash of a block, and then the ids of its packs.
+func partsOf(b *ledger.Block) []ledger.Hash {
+	parts := []ledger.Hash{b.Hash()}
+	for i := range b.Packs {
+		parts = append(parts, b.Packs[i].ID())
+	}
+	return parts
+}
+
+func (r *record) entryAt(b *ledger.Block, position ledger.Position) []byte {
+	listing, index := b.Find(position)
+	return r.made[b.Packs[listing].ID()].entries[index]
 }
 
 // checkRelease requires that a majority of the acceptors that stay have synced
@@ -130,12 +147,14 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 func (w *World) checkRelease(by *Machine, release *state.Block) {
 	charter := by.lineage.Charter(release.Charter)
 	for _, b := range w.log[w.membership.KeepFrom-1 : max(w.membership.KeepFrom-1, min(charter.Base.Height, ledger.Height(len(w.log))))] {
-		holders := slices.DeleteFunc(slices.Clone(w.syncedBy[b.Hash()]), func(m *Machine) bool {
-			return !slices.Contains(charter.Acceptors.Nodes(), m.Key())
-		})
-		if len(holders) < charter.Acceptors.Majority() {
-			w.fail("%v releases a node when only %d acceptors have ever had %v", release.Tip(), len(holders), b.Tip())
-			return
+		for _, hash := range partsOf(b) {
+			holders := slices.DeleteFunc(slices.Clone(w.syncedBy[hash]), func(m *Machine) bool {
+				return !slices.Contains(charter.Acceptors.Nodes(), m.Key())
+			})
+			if len(holders) < charter.Acceptors.Majority() {
+				w.fail("%v releases a node when only %d acceptors have ever had %v", release.Tip(), len(holders), b.Tip())
+				return
+			}
 		}
 	}
 }
@@ -143,10 +162,11 @@ func (w *World) checkRelease(by *Machine, release *state.Block) {
 // checkDurability requires a copy of every committed block. Only losing a disk can break that.
 func (w *World) checkDurability() {
 	for _, b := range w.log {
-		hash := b.Hash()
-		if !slices.ContainsFunc(w.machines, func(m *Machine) bool { return m.disk.blocks[hash] != nil }) {
-			w.fail("committed %v is on no disk", b.Tip())
-			return
+		for _, hash := range partsOf(b) {
+			if !slices.ContainsFunc(w.machines, func(m *Machine) bool { return m.disk.blocks[hash] != nil || m.hasPack(hash) }) {
+				w.fail("committed %v, or one of its packs, is on no disk", b.Tip())
+				return
+			}
 		}
 	}
 }

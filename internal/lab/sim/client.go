@@ -1,32 +1,38 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	maxInFlight = 8
-	resendAfter = 200 * time.Millisecond
+	maxInFlight   = 8
+	resendAfter   = 200 * time.Millisecond
+	oneEntryBytes = 60
 )
 
-// A writer stands in for a client and its gateway: it sends through one
-// machine, learns from that machine's commits, and moves on when they stop.
+// A writer stands in for a client that signs its own packs: it sends them to one
+// home, learns from that machine's commits, and moves on when they stop.
 type writer struct {
 	w           *World
-	id          state.Writer
+	id          string
+	key         ed25519.PrivateKey
+	header      ledger.PackHeader // of its last pack
 	gateway     *Machine
 	sent, acked uint64
 	movedAt     time.Duration
 }
 
 func (w *World) newWriter() *writer {
-	wr := &writer{w: w, id: state.Writer{Origin: "mercy", ID: fmt.Sprintf("w%d", len(w.writers))}}
+	wr := &writer{w: w, id: fmt.Sprintf("w%d", len(w.writers)), key: w.newKey()}
+	wr.header.Signer = ledger.Enrolment{Role: ledger.RoleWriter, Name: "ward", Hospital: "mercy", Key: ledger.KeyOf(wr.key)}.Sign(w.root)
 	w.writers = append(w.writers, wr)
 	wr.resend()
 	return wr
@@ -57,24 +63,23 @@ func (wr *writer) resend() {
 	}
 }
 
+// submit signs a pack of the entries from first on, and gives it to the writer's home.
 func (wr *writer) submit(first uint64) {
-	appends := state.Appends{Writer: wr.id, First: first}
+	w, m := wr.w, wr.gateway
+	var entries [][]byte
 	for sequence := first; sequence <= wr.sent; sequence++ {
-		entry := &ledger.Entry{Origin: wr.id.Origin, Writer: wr.id.ID, Sequence: sequence, Payload: []byte(wr.w.payload)}
-		appends.Entries = append(appends.Entries, ledger.Marshal(entry))
+		entries = append(entries, ledger.Marshal(&ledger.Entry{Origin: "mercy", System: "ward", Writer: wr.id, Sequence: sequence, Payload: []byte(w.payload)}))
 	}
-	m := wr.gateway
-	m.act(func() {
-		m.core.Wake()
-		seat := m.Status().Seat
-		m.batches++
-		route := m.core.Route()
-		m.w.send(m, paxos.Envelope{To: route.Direct, Message: &paxos.Submit{
-			Detours: route.Detours,
-			ID:      paxos.BatchID{Gateway: seat, Number: m.batches},
-			Batch:   state.Batch{Appends: []state.Appends{appends}},
-		}})
-	})
+	if len(entries) == 0 {
+		return
+	}
+	wr.header.Number, wr.header.Last = wr.header.Number+1, ledger.Height(len(w.log))+ledger.PackWindow/2
+	p, tree, err := pack.Make(w.lineage.ID(), wr.key, wr.header, entries, nil)
+	if err != nil {
+		panic(err)
+	}
+	w.made[p.ID()] = madePack{entries, tree}
+	m.act(func() { m.core.Submit(p) })
 }
 
 func (m *Machine) toLeader(message paxos.Message) {
@@ -83,8 +88,8 @@ func (m *Machine) toLeader(message paxos.Message) {
 
 // observe takes any commit at the gateway as news of the log up to it.
 func (wr *writer) observe(m *Machine, commit paxos.Commit) {
-	if m == wr.gateway && int(commit.Certificate.Tip.Height) == len(wr.w.log) && wr.w.next[wr.id.ID] > wr.acked {
-		wr.acked, wr.movedAt = wr.w.next[wr.id.ID], wr.w.now
+	if m == wr.gateway && int(commit.Certificate.Tip.Height) == len(wr.w.log) && wr.w.next[wr.id] > wr.acked {
+		wr.acked, wr.movedAt = wr.w.next[wr.id], wr.w.now
 	}
 }
 

@@ -19,6 +19,8 @@ type disk struct {
 	top    ledger.Height                 // of held
 	from   ledger.Height                 // held has no gap from here to top
 
+	wholeFrom, wholeThrough ledger.Height // these are known to have their packs too
+
 	// What can be read, which is more than what is durable. A backfilled block has no certificate.
 	committed    map[ledger.Height]*ledger.Block
 	certificates map[ledger.Height]ledger.Certificate
@@ -71,10 +73,6 @@ func (d *disk) keep(write paxos.Write) {
 	for d.held[d.from-1] {
 		d.from--
 	}
-}
-
-func (d *disk) holding() paxos.Holding {
-	return paxos.Holding{From: d.from, Through: d.top, Evidence: true}
 }
 
 // read returns a few committed blocks, ending on a certified one.

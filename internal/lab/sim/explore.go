@@ -36,6 +36,9 @@ func Explore(o Options) (counts map[string]int, err error) {
 	if shape.IntN(4) == 0 {
 		o.ReplaceAfter = 1500 * time.Millisecond
 	}
+	if shape.IntN(2) == 0 {
+		o.InlineBytes = 1
+	}
 	e := &explorer{World: New(o)}
 	for range 1 + e.rng.IntN(3) {
 		e.keepWriting(e.newWriter())

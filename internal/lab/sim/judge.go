@@ -12,19 +12,21 @@ import (
 // A sighting is one entry in a reading.
 type sighting struct {
 	*reading
-	block, index int
+	block    int
+	position ledger.Position
 }
 
-func (s sighting) entry() []byte { return s.Blocks[s.block].Entries[s.index] }
+func (r *record) entry(s sighting) []byte { return r.entryAt(s.Blocks[s.block].Block, s.position) }
 
 // receipt returns all that the entry's reader need have kept.
-func (s sighting) receipt() (*ledger.Receipt, error) {
+func (r *record) receipt(s sighting) (*ledger.Receipt, error) {
 	b := s.Blocks[s.block]
-	r := &ledger.Receipt{
-		Position: b.First + ledger.Position(s.index), Path: ledger.NewTree(b.Leaves).Path(s.index), //nolint:gosec // an index
+	listing, index := b.Find(s.position)
+	receipt := &ledger.Receipt{
+		Position: s.position, Index: index, Path: r.made[b.Packs[listing].ID()].tree.Path(int(index)), Pack: ledger.NewPackTree(b.Packs).Place(listing),
 		Commit: s.Span().Commit(s.block), Lineage: s.lineage.Path(s.Blocks[len(s.Blocks)-1].Charter, ledger.Round{}),
 	}
-	return r, ledger.Unmarshal(s.entry(), &r.Entry)
+	return receipt, ledger.Unmarshal(r.entry(s), &receipt.Entry)
 }
 
 // disputes returns the pairs of sightings that have different entries at one position.
@@ -32,10 +34,10 @@ func (r *record) disputes() (pairs [][2]sighting) {
 	seen := map[ledger.Position][]sighting{}
 	for i := range r.readings {
 		for j, b := range r.readings[i].Blocks {
-			for k := range b.Entries {
-				s, position := sighting{&r.readings[i], j, k}, b.First+ledger.Position(k) //nolint:gosec // an index
+			for position := b.First; position < b.End(); position++ {
+				s := sighting{&r.readings[i], j, position}
 				for _, earlier := range seen[position] {
-					if !bytes.Equal(earlier.entry(), s.entry()) {
+					if !bytes.Equal(r.entry(earlier), r.entry(s)) {
 						pairs = append(pairs, [2]sighting{earlier, s})
 					}
 				}
@@ -76,7 +78,7 @@ func (f *fork) attribute(dispute [2]sighting) (ledger.Verdict, error) {
 	lineage := ledger.NewLineage(genesis)
 	auditor := audit.New(lineage)
 	for _, s := range dispute {
-		receipt, err := s.receipt()
+		receipt, err := f.worlds[0].receipt(s)
 		if err = errors.Join(err, lineage.CheckReceipt(receipt)); err != nil {
 			return nil, fmt.Errorf("an honest node committed what a reader would refuse: %w", err)
 		}

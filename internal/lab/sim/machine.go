@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	checkpointBytes = 2000 // small, so that snapshot installs are common
+	checkpointBytes = 1000 // small, so that snapshot installs are common
 	backfillEvery   = 40 * time.Millisecond
 )
 
@@ -22,11 +23,11 @@ type Machine struct {
 	key      ed25519.PrivateKey
 	nodeInfo state.NodeInfo
 	disk     *disk
+	packs    map[ledger.Hash]int // durable, each since that many writes were
 
 	core         *paxos.Core // nil while it is off
 	lineage      *ledger.Lineage
 	incarnations []ledger.Incarnation
-	batches      uint64
 	booting      bool // its first write is not yet durable
 	resumeAt     time.Duration
 	tickAt       time.Duration
@@ -69,7 +70,7 @@ func (m *Machine) Start() {
 	m.lineage = ledger.NewLineage(w.genesis)
 	core := paxos.New(paxos.Config{
 		Lineage: m.lineage, Key: m.key, NodeInfo: m.nodeInfo, Incarnation: m.incarnations[len(m.incarnations)-1],
-		CheckpointBytes: checkpointBytes, ReplaceAfter: w.ReplaceAfter,
+		CheckpointBytes: checkpointBytes, InlineBytes: w.InlineBytes, ReplaceAfter: w.ReplaceAfter,
 	}, found, m.clock())
 	for _, other := range w.machines {
 		core.Introduce(other.Key())
@@ -101,6 +102,7 @@ func (m *Machine) Backup() int { return len(m.disk.durable) }
 func (m *Machine) Restore(backup int) {
 	m.PowerOff()
 	m.disk = newDisk(slices.Clone(m.disk.durable[:backup]))
+	maps.DeleteFunc(m.packs, func(_ ledger.Hash, since int) bool { return since >= backup })
 	if backup == 0 {
 		m.w.note("erase", m)
 	} else {
@@ -143,8 +145,7 @@ func (m *Machine) act(f func()) {
 		m.later(m.resumeAt-w.now, func() { m.act(f) })
 		return
 	}
-	holding := m.disk.holding()
-	holding.Dispensable = m.dispensable
+	holding := m.holding()
 	if w.Bug == OverstateHolding {
 		holding.From = 1
 	}
@@ -164,6 +165,7 @@ func (m *Machine) act(f func()) {
 	if len(effects.Write)+len(effects.AfterSync) > 0 {
 		m.write(effects.Write, func() { m.sendPledges(effects.AfterSync) })
 	}
+	m.storePacks(&effects)
 	for _, serve := range effects.Serve {
 		effects.Send = append(effects.Send, serve.Complete(m.disk.read))
 	}
@@ -223,15 +225,20 @@ func (m *Machine) write(writes []paxos.Write, synced func()) {
 
 func (m *Machine) persist(writes int) {
 	for _, write := range m.disk.unsynced[:writes] {
-		m.disk.keep(write)
 		if write.Block != nil {
-			m.w.synced(m, write.Block)
+			m.w.synced(m, write.Block.Hash())
+			for i := range write.Block.Packs {
+				if l := &write.Block.Packs[i]; l.Body != nil {
+					m.keepPack(l.ID())
+				}
+			}
 		}
+		m.disk.keep(write)
 	}
 	m.disk.unsynced = m.disk.unsynced[writes:]
 }
 
-// backfill stands in for package history: it copies a few missing blocks from machines in reach.
+// backfill stands in for package history: it copies a few missing blocks and packs from machines in reach.
 func (m *Machine) backfill(core *paxos.Core) {
 	w := m.w
 	m.later(backfillEvery, func() { m.backfill(core) })
@@ -239,13 +246,16 @@ func (m *Machine) backfill(core *paxos.Core) {
 	if self == nil || !self.HasRole() || w.now < m.resumeAt {
 		return
 	}
-	height := m.disk.holding().From - 1
+	for height, n := m.holding().Through+1, 0; height <= m.disk.top && n < gatherBlocks && w.Bug != ClaimOutlines; height, n = height+1, n+1 {
+		m.gather(m.disk.committed[height])
+	}
+	height := m.disk.from - 1
 	for n := 0; n < 16 && height > 0 && int(height) <= len(w.log); n, height = n+1, height-1 {
 		block := w.log[height-1]
 		hash := block.Hash()
 		if !slices.ContainsFunc(w.machines, func(from *Machine) bool {
 			return from.core != nil && !w.cut[[2]*Machine{from, m}] && from.disk.blocks[hash] != nil
-		}) {
+		}) || !m.gather(block) {
 			return
 		}
 		m.write([]paxos.Write{{Block: block}, {Commit: &ledger.Span{Blocks: []*ledger.Block{block}}}}, func() {})

@@ -35,7 +35,8 @@ func (s story) usurp(m *Machine) {
 	again = func() {
 		s.after(10*time.Millisecond, again)
 		round := ledger.Round{Generation: s.membership.Generation, Number: uint64(s.now), Leader: seat}
-		propose := &paxos.Propose{}
+		propose := &paxos.Propose{Block: &state.Block{Block: new(ledger.Block)}}
+		_ = state.New(s.genesis).Seal(propose.Block)
 		propose.Round = round
 		for _, to := range s.machines {
 			if to.core == nil || s.membership.Member(to.Key()) == nil { // it learns addresses from the membership
@@ -101,22 +102,6 @@ func TestANodeThatWasDownLearnsOfItsReleaseFromALeaderThatItNeverKnew(t *testing
 	}
 	absent.Start()
 	s.await("it knows", func() bool { return absent.core != nil && absent.Status().Released() })
-}
-
-func TestANodeWithNoRoleWritesOnlyAsItsOwnHospital(t *testing.T) {
-	s := tell(t, Options{Seed: 1, Acceptors: 3})
-	spare := s.AddSpare()
-	s.await("it is admitted", func() bool { return s.membership.Member(spare.Key()) != nil })
-	for origin, want := range map[string]int{"mercy": 0, spare.nodeInfo.Enrolment.Hospital: 1} {
-		before, wr := s.Counts["entry"], &writer{w: s.World, id: state.Writer{Origin: origin, ID: origin}, gateway: spare, sent: 1}
-		for range 10 {
-			wr.submit(1)
-			s.Run(resendAfter)
-		}
-		if got := s.Counts["entry"] - before; got != want {
-			t.Errorf("%d entries from %s were ordered", got, origin)
-		}
-	}
 }
 
 // A node that takes itself for released gives no status, and an operator can vouch only for the round in one.

@@ -15,6 +15,7 @@ type record struct {
 	said     map[ledger.Seat][]*ledger.Statement // what has left a node
 	recalled []*ledger.Statement
 	readings []reading
+	made     map[ledger.Hash]madePack
 
 	liars, oldDisks map[ledger.Key]bool
 }
@@ -28,7 +29,7 @@ type reading struct {
 func newRecord(lineage *ledger.Lineage) *record {
 	return &record{
 		auditor: audit.New(lineage), said: map[ledger.Seat][]*ledger.Statement{},
-		liars: map[ledger.Key]bool{}, oldDisks: map[ledger.Key]bool{},
+		made: map[ledger.Hash]madePack{}, liars: map[ledger.Key]bool{}, oldDisks: map[ledger.Key]bool{},
 	}
 }
 

@@ -60,11 +60,10 @@ func (s story) restart(machines ...*Machine) {
 	}
 }
 
-// onlyBatchesFrom lets a leader order its own batch into a block that no one else gets.
-func onlyBatchesFrom(leader *Machine) func(from, to *Machine, m paxos.Message) bool {
+// unheard lets a leader order its own small pack into a block that no one else gets.
+func unheard(leader *Machine) func(from, to *Machine, m paxos.Message) bool {
 	return func(from, to *Machine, m paxos.Message) bool {
-		_, batch := m.(*paxos.Submit)
-		return batch || from != leader || to == leader
+		return from != leader || to == leader
 	}
 }
 
@@ -177,8 +176,6 @@ func TestALeaderThatDiesAfterYieldingIsSettledByPromises(t *testing.T) {
 	leader := s.Leader()
 	s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
 		if m, ok := m.(*paxos.Prepare); ok { // it proposes one last block, which no one gets
-			s.writers[0].gateway = leader
-			s.writers[0].append(1)
 			s.Intercept = func(from, to *Machine, m paxos.Message) bool {
 				if a, ok := m.(*paxos.Answer); ok && from == leader && a.Statement.Kind == ledger.KindYield {
 					if int(a.Tip.Height) <= len(s.log) {
@@ -187,8 +184,10 @@ func TestALeaderThatDiesAfterYieldingIsSettledByPromises(t *testing.T) {
 					s.after(0, leader.Destroy)
 					return true
 				}
-				return onlyBatchesFrom(leader)(from, to, m)
+				return unheard(leader)(from, to, m)
 			}
+			s.writers[0].gateway = leader
+			s.writers[0].append(1)
 			return !slices.Contains(m.Yield, leader.Status().Seat)
 		}
 		return true
@@ -275,7 +274,7 @@ func TestLostProposalsAreFetchedFromTheLeader(t *testing.T) {
 func TestAPromiseWhoseBlockIsLostDoesNotHoldUpTheElection(t *testing.T) {
 	s := tell(t, Options{Acceptors: 5})
 	leader, all := s.Leader(), s.Members()
-	s.Intercept = onlyBatchesFrom(leader)
+	s.Intercept = unheard(leader)
 	s.writers[0].gateway = leader
 	s.writers[0].append(1)
 	s.Run(100 * time.Millisecond)

@@ -6,6 +6,7 @@
 // nodes. The methods of [World] tell short stories.
 //
 //	world.go, machine.go, disk.go   the network, the clock, and each node's process and disk
+//	packs.go                        each node's pack store, and gathering
 //	client.go                       the writers and the operator
 //	check.go, record.go             what is checked at every step, and every statement ever signed
 //	explore.go                      random faults
@@ -13,6 +14,7 @@
 package sim
 
 import (
+	"cmp"
 	"container/heap"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -22,6 +24,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
 
@@ -30,6 +33,7 @@ type Options struct {
 	Seed         uint64
 	Acceptors    int // each is a matchmaker too
 	ReplaceAfter time.Duration
+	InlineBytes  int // packs up to this size ride in their blocks; 0 means those of one entry
 	Bug          Bug
 	Trace        io.Writer // if set, is told what happens
 }
@@ -44,11 +48,13 @@ const (
 	ForgetHardState  Bug = "forget promises and bookings"
 	GuessOldSeats    Bug = "an empty disk speaks for old seats"
 	OverstateHolding Bug = "claim history that was never copied"
+	HoldBeforeSync   Bug = "say that a pack is held before it is synced"
+	ClaimOutlines    Bug = "count a block as held without its packs"
 	LoseAnswers      Bug = "lose every stop"
 )
 
 // Bugs lists every planted bug.
-var Bugs = []Bug{SendBeforeSync, KeepSeat, ForgetHardState, GuessOldSeats, OverstateHolding, LoseAnswers}
+var Bugs = []Bug{SendBeforeSync, KeepSeat, ForgetHardState, GuessOldSeats, OverstateHolding, HoldBeforeSync, ClaimOutlines, LoseAnswers}
 
 // A World is a cluster and all around it.
 type World struct {
@@ -88,6 +94,7 @@ var fair = weather{delay: 2 * time.Millisecond, syncTime: 2 * time.Millisecond}
 
 // New founds a cluster and starts its machines.
 func New(o Options) *World {
+	o.InlineBytes = cmp.Or(o.InlineBytes, oneEntryBytes)
 	w := &World{
 		Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), weather: fair, payload: "5 mg",
 		byKey: map[ledger.Key]*Machine{}, cut: map[[2]*Machine]bool{}, Counts: map[string]int{},
@@ -117,7 +124,7 @@ func (w *World) newKey() ed25519.PrivateKey {
 }
 
 func (w *World) enrol() *Machine {
-	m := &Machine{w: w, Name: fmt.Sprintf("n%d", len(w.machines)+1), key: w.newKey(), disk: newDisk(nil)}
+	m := &Machine{w: w, Name: fmt.Sprintf("n%d", len(w.machines)+1), key: w.newKey(), disk: newDisk(nil), packs: map[ledger.Hash]int{}}
 	m.nodeInfo.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: m.Name, Hospital: m.Name, Key: ledger.KeyOf(m.key), Seatable: true}.Sign(w.root)
 	w.machines, w.byKey[m.Key()] = append(w.machines, m), m
 	return m
@@ -229,7 +236,11 @@ func (w *World) send(from *Machine, e paxos.Envelope) {
 		w.traceMessage(from, to, e.Message)
 		incarnation := from.core
 		deliver := func() {
-			if m, err := paxos.Decode(frame); err != nil {
+			m, err := paxos.Decode(frame)
+			if c, ok := m.(*mempool.Copy); ok {
+				err = c.Check(w.lineage)
+			}
+			if err != nil {
 				w.fail("%s cannot decode what %s sent: %v", to.Name, from.Name, err)
 			} else if to != from || to.core == incarnation {
 				to.step(from, m)
