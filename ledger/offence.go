@@ -63,6 +63,11 @@ func contradiction(a, b *Statement, omits func(Booking) bool) Offence {
 
 func (s *Statement) booking() Booking { return Booking{s.Round, s.Group} }
 
+// Above is [Tip.Above] without the cost of hashing.
+func (h *Header) Above(o *Header) bool {
+	return Tip{Round: h.Round, Height: h.Height}.Above(Tip{Round: o.Round, Height: o.Height})
+}
+
 // Excludes reports whether h and o are of one round and cannot be on one chain.
 func (h *Header) Excludes(o *Header) bool {
 	low, high := h, o

@@ -24,6 +24,16 @@ func (r Round) Compare(o Round) int {
 // Less reports whether r comes before o.
 func (r Round) Less(o Round) bool { return r.Compare(o) < 0 }
 
+// MaxRound returns the highest of the rounds.
+func MaxRound(highest Round, others ...Round) Round {
+	for _, r := range others {
+		if highest.Less(r) {
+			highest = r
+		}
+	}
+	return highest
+}
+
 func (r Round) String() string { return fmt.Sprintf("%d.%d", r.Generation, r.Number) }
 
 func (r *Round) Code(c *Codec) {

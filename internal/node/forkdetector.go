@@ -20,6 +20,13 @@ func (n *node) newForkDetector() (*forkdetector.Detector, error) {
 	})
 }
 
+// report gives the fork detector the proofs that the core has come upon.
+func (n *node) report(proofs ledger.Verdict) {
+	if err := n.forkDetector.Report(nil, proofs); err != nil {
+		n.log.Warn("a proof of a lie was refused", "err", err)
+	}
+}
+
 // halted reports whether the node has proof of a fork. Its core then stands
 // still, as if paused, so it neither extends its branch nor leaves it.
 func (n *node) halted() bool { return n.forkDetector.Alarm().Fork != nil }

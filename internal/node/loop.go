@@ -197,6 +197,9 @@ func (n *node) act(effects paxos.Effects) {
 		n.gateway.Commit(commit)
 		n.barriers.Commit(&commit)
 	}
+	if len(effects.Proofs) > 0 {
+		go n.report(effects.Proofs) // it writes to the disk
+	}
 	if effects.Resend {
 		n.gateway.Resend()
 	}

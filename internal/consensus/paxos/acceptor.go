@@ -25,30 +25,22 @@ func (c *Core) accept(b *state.Block) error {
 	return err
 }
 
-// vote votes for a block if the rules allow. It is called once for each new pending
+// vote votes for a block if the signer allows. It is called once for each new pending
 // block. The chain has written every block from a certified one up to this one, so
 // they are all synced by the time that the vote is signed.
 func (c *Core) vote(p *ledger.Proposal) {
-	switch {
-	case !c.hardState.raiseTip(p): // it has held a higher block
-	case p.Round.Less(c.hardState.promised): // it has promised a higher round
-	case !c.Lineage.Charter(p.Charter).Acceptors.Has(c.seat): // it has no seat in this round
-	default:
-		c.voted = p.Tip()
+	if _, err := c.signer.Vote(p.Tip(), c.Lineage.Charter(p.Charter).Acceptors); err == nil {
 		c.sendVote()
 	}
 }
 
-func (c *Core) sendVote() {
-	c.pledge(c.seat, Answer{Statement: ledger.Statement{Kind: ledger.KindVote, Tip: c.voted}}, c.counters()...)
-}
+func (c *Core) sendVote() { c.afterSync(c.signer.LastVote(), Answer{}, c.counters()...) }
 
 // onCertificate commits a block, now or when it arrives.
 func (c *Core) onCertificate(certificate *ledger.Certificate) error {
 	if certificate.Tip.Height <= c.chain.committed.Height {
 		return nil
 	}
-	c.guardTip(certificate.Tip)
 	switch err := c.chain.commit(certificate); {
 	case errors.Is(err, errEarly):
 		c.follow.keepCertificate(certificate)
@@ -62,7 +54,6 @@ func (c *Core) onCertificate(certificate *ledger.Certificate) error {
 
 // afterCommit brings the other parts up to date with the chain.
 func (c *Core) afterCommit() {
-	c.hardState.raiseTip(&c.chain.committed)
 	c.noteOpened(c.chain.committed.Round, c.chain.charter())
 	c.follow.grewAt = c.now
 	if c.lead != nil {
@@ -89,8 +80,7 @@ func (c *Core) onPreVote(from ledger.Key, m *PreVote) {
 			c.view.madeWayFor = m.Round
 			c.postponeElection(electionTimeout)
 		}
-		ready := c.sign(ledger.Statement{Kind: ledger.KindReady, Round: m.Round})
-		c.send(&Answer{Round: m.Round, Statement: ready}, from)
+		c.send(&Answer{Round: m.Round, Statement: c.signer.Ready(m.Round)}, from)
 	}
 }
 
@@ -113,36 +103,21 @@ func (c *Core) onPrepare(from ledger.Key, m *Prepare) error {
 		c.yield(round)
 	}
 	for _, seat := range m.Promise {
-		if _, ok := c.speaksFor(ledger.Group{seat}); ok {
-			c.promise(seat, round)
+		if promise, err := c.signer.Promise(seat, round); err == nil {
+			c.afterSync(promise, Answer{Round: round, Tip: c.signer.Tip()}, from)
 		}
 	}
 	return nil
 }
 
-// promise binds the node to vote in no lower round, and tells the candidate its tip.
-func (c *Core) promise(seat ledger.Seat, round ledger.Round) {
-	if round.Less(c.hardState.promised) || !c.hardState.tip.Round.Less(round) {
-		return
-	}
-	if round != c.hardState.promised {
-		c.hardState.promised = round
-		c.remember()
-	}
-	promise := ledger.Statement{Kind: ledger.KindPromise, Round: round, Tip: c.hardState.tip.Tip()}
-	c.pledge(seat, Answer{Round: round, Statement: promise, Tip: c.hardState.tip}, round.Leader.Node)
-}
-
-// yield binds the seat to propose in no lower round, and tells the candidate its last
-// proposal. It needs no sync: only a present seat yields, and a seat ends with its process.
+// yield gives up this seat's earlier rounds, and tells the candidate its last proposal.
 func (c *Core) yield(round ledger.Round) {
-	if round.Less(c.yielded) || !c.proposed.Round.Less(round) {
+	yield, err := c.signer.Yield(round)
+	if err != nil {
 		return
 	}
-	c.yielded = round
 	if round.Leader != c.seat {
 		c.stepDown()
 	}
-	yield := c.sign(ledger.Statement{Kind: ledger.KindYield, Round: round, Tip: c.proposed.Tip()})
-	c.send(&Answer{Round: round, Statement: yield, Tip: c.proposed}, round.Leader.Node)
+	c.send(&Answer{Round: round, Statement: yield, Tip: *c.signer.Proposed()}, round.Leader.Node)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -25,6 +26,7 @@ var errEarly = errors.New("the block's parent or charter has not arrived")
 // check, so a committed block is never abandoned.
 type chain struct {
 	lineage *ledger.Lineage
+	signer  *safety.Signer // is told of every block that is written
 	out     *Effects
 
 	committed   ledger.Proposal
@@ -56,10 +58,10 @@ type link struct {
 	proposedAt time.Duration // at its leader
 }
 
-func newChain(lineage *ledger.Lineage, out *Effects) chain {
+func newChain(lineage *ledger.Lineage, signer *safety.Signer, out *Effects) chain {
 	start := lineage.Start()
 	return chain{
-		lineage: lineage, out: out,
+		lineage: lineage, signer: signer, out: out,
 		committed: start, hash: start.Hash(), state: state.New(lineage.Genesis()),
 		pending: map[ledger.Hash]*link{},
 	}
@@ -213,6 +215,7 @@ func (ch *chain) extend(b *state.Block, snapshot *state.Snapshot) *link {
 	ch.workingAt = b.Hash()
 	ch.pending[ch.workingAt] = &link{Block: b, hash: ch.workingAt, bytes: ledger.Size(b), snapshot: snapshot}
 	ch.out.Write = append(ch.out.Write, Write{Block: b.Block, Packs: b.Packs})
+	ch.signer.Hold(&b.Proposal)
 	return ch.pending[ch.workingAt]
 }
 
@@ -257,8 +260,10 @@ func (ch *chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 			return err
 		}
 	}
+	ch.signer.Rejoin(blocks[0].Tip())
 	for _, b := range blocks {
 		ch.out.Write = append(ch.out.Write, Write{Block: b.Block})
+		ch.signer.Hold(&b.Proposal)
 	}
 	ch.state, ch.snapshot = s, snapshot
 	ch.advance(commit, snapshot)
@@ -276,6 +281,7 @@ func (ch *chain) leadsTo(h *ledger.Header) bool {
 // advance records a commit that has been applied to the state.
 func (ch *chain) advance(commit Commit, snapshot *state.Snapshot) {
 	ch.committed = commit.Blocks[len(commit.Blocks)-1].Proposal
+	ch.signer.Commit(&ch.committed)
 	ch.hash, ch.certificate = commit.Certificate.Tip.Hash, &commit.Certificate
 	ch.announced, ch.founding = true, nil
 	maps.DeleteFunc(ch.pending, func(_ ledger.Hash, l *link) bool { return l.Height <= ch.committed.Height })

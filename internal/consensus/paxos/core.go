@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -54,13 +55,10 @@ type Core struct {
 	retiring   bool // the process is stopping
 	complaints []string
 
-	hardState hardState
-	chain     chain
-
-	// What the present seat has signed. It needs no disk, because a seat ends with its process.
-	yielded  ledger.Round    // it proposes in no round below this
-	proposed ledger.Proposal // its last proposal
-	voted    ledger.Tip      // its last vote
+	signer   *safety.Signer
+	chain    chain
+	recovery *Recovery   // after a fork, until a start finds that the new era has a commit
+	accused  ledger.Seat // the last leader that it has reported
 
 	mempool  mempool
 	lone     loneBlock // the latest
@@ -78,18 +76,18 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 		config.CheckpointBytes = maxCheckpointBytes
 	}
 	c := &Core{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Incarnation: config.Incarnation}, wall: now}
-	c.proposed = c.Lineage.Start()
-	c.hardState = recall(disk, c.Lineage.Start())
-	c.chain = newChain(c.Lineage, &c.out)
-	c.chain.replay(disk, c.hardState.recovery)
-	if r := c.hardState.recovery; r != nil && c.chain.committed.Round.Generation >= r.Signed.Generation {
-		c.hardState.recovery = nil
+	c.signer = safety.Open(c.Lineage.Start(), c.Key, c.Incarnation, disk.signed(), func(hardState []byte) {
+		c.out.Write = append(c.out.Write, Write{HardState: hardState})
+	})
+	if r := new(Recovery); ledger.Unmarshal(c.signer.Recovery(), r) == nil {
+		c.recovery = r
 	}
-	c.hardState.begin(c.seat, c.chain.charter())
+	c.chain = newChain(c.Lineage, c.signer, &c.out)
+	c.chain.replay(disk, c.recovery)
+	c.signer.Begin(c.chain.charter(), c.chain.committed.Round)
 	c.view = newView()
-	c.noteRound(c.hardState.highest())
+	c.noteRound(c.signer.Highest())
 	c.postponeElection(electionTimeout)
-	c.remember()
 	return c
 }
 
@@ -205,17 +203,9 @@ func (c *Core) send(m Message, to ...ledger.Key) {
 	}
 }
 
-// sign signs a statement for the present seat, at once. It is for those that say nothing of the disk.
-func (c *Core) sign(s ledger.Statement) ledger.Statement {
-	s.By = c.seat
-	return s.Sign(c.Lineage.ID(), c.Key)
-}
-
-// pledge has an answer signed for one of the node's seats, and sent, once the writes so far
-// are synced. An answer for any seat but the present one is marked as recalled.
-func (c *Core) pledge(by ledger.Seat, answer Answer, to ...ledger.Key) {
-	answer.Statement.By, answer.Statement.Recalled = by, by != c.seat
-	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, c.Lineage.ID(), c.Key})
+// afterSync has the pledge signed and sent, in the answer, once the writes so far are synced.
+func (c *Core) afterSync(pledge safety.Pledge, answer Answer, to ...ledger.Key) {
+	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, pledge})
 }
 
 // membership returns the committed membership.

@@ -105,7 +105,9 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 	if from != m.Round.Leader.Node {
 		return fmt.Errorf("block %d comes from a node that does not lead its round", m.Height)
 	}
+	c.compareProposal(&m.Proposal)
 	if m.Charter != nil {
+		c.compareYields(m.Charter)
 		if err := c.chain.learn(c.Lineage.Named([]*ledger.Charter{m.Charter}, &m.Proposal)...); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
 			return err
 		}

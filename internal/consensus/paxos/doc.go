@@ -28,19 +28,11 @@
 //     from the committed one, and whose charter package ledger has found valid (chain.go).
 //     A snapshot install does not see the blocks between, so in a log that liars have forked it may
 //     land on another branch.
-//  2. A node's tip, the highest block that it has held, never goes down, even across
-//     a crash (hardstate.go). It votes only for a block that raises its tip, and never
-//     in a round below its promise (acceptor.go).
+//  2. A node never contradicts itself. Only package safety signs statements, and it
+//     refuses any that would. The core tells it of every block that it writes (chain.go).
 //  3. A vote, promise, match or stop is signed only after the disk bears it out.
 //     Until then it is a [Pledge], which has no signature to leak.
-//  4. A leader proposes one chain in each round, and nothing below a round to which
-//     it has yielded (leader.go).
-//  5. A matchmaker books rounds in rising order, lists every earlier booking from its
-//     floor up, and names one successor for a generation (matchmaker.go).
-//  6. Only the present seat votes, proposes or yields. A node speaks for an old seat
-//     only if its disk records that seat, and marks what it says as recalled, because
-//     the disk may be an old one (hardstate.go).
-//  7. A leader releases a leaver, or lets entries go, only when a majority of the
+//  4. A leader releases a leaver, or lets entries go, only when a majority of the
 //     acceptors say that they can do without them. No other node checks this (custody.go).
 //
 // None of these depends on a timer.
@@ -56,7 +48,7 @@
 // Safety:
 //
 //	chain.go       the committed block, and the pending blocks above it
-//	hardstate.go      what a node must not forget
+//	proof.go       lies that a node happens to be shown
 //	acceptor.go    when to vote, promise and yield
 //	matchmaker.go  when to book a round, and to end a generation
 //	leader.go      making blocks and counting votes

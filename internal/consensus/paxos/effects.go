@@ -1,21 +1,21 @@
 package paxos
 
 import (
-	"crypto/ed25519"
-
 	"example.com/kestrel/internal/consensus/pack"
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
 // Effects is the work that the core leaves to its caller.
 type Effects struct {
-	Write     []Write    // to make durable, in order
-	Send      []Envelope // safe to send at once
-	AfterSync []Pledge   // to sign and send once Write, and every write before it, is durable
-	Serve     []Serve    // replies that need committed blocks from the disk
-	Commits   []Commit   // newly committed blocks, in order
-	Resend    bool       // a new leader may lack batches that were sent before it led
+	Write     []Write        // to make durable, in order
+	Send      []Envelope     // safe to send at once
+	AfterSync []Pledge       // to sign and send once Write, and every write before it, is durable
+	Serve     []Serve        // replies that need committed blocks from the disk
+	Commits   []Commit       // newly committed blocks, in order
+	Proofs    ledger.Verdict // of lies that the node has been shown, for the fork detector
+	Resend    bool           // a new leader may lack batches that were sent before it led
 }
 
 // A Pledge is a vote, promise, match or stop that is not yet true, and so not
@@ -23,13 +23,12 @@ type Effects struct {
 type Pledge struct {
 	to     []ledger.Key
 	answer Answer
-	log    ledger.Hash
-	key    ed25519.PrivateKey
+	pledge safety.Pledge
 }
 
 // Sign returns the pledge's message. It does not touch the core, so it may run beside it.
 func (p Pledge) Sign() Envelope {
-	answer, s := p.answer, p.answer.Statement.Sign(p.log, p.key)
+	answer, s := p.answer, p.pledge.Sign()
 	answer.Statement = s
 	if s.Kind == ledger.KindVote {
 		return Envelope{p.to, &Vote{Tip: s.Tip, Vote: ledger.Vote{By: s.By, Signature: s.Signature}}}
@@ -72,6 +71,10 @@ type Disk struct {
 	Committed []ledger.Span
 	// Pending is every readable block above Committed, in the order written.
 	Pending []*ledger.Block
+}
+
+func (d *Disk) signed() safety.Disk {
+	return safety.Disk{HardState: d.HardState, Committed: d.Committed, Pending: d.Pending}
 }
 
 // A Commit tells the node's gateway and readers of newly committed blocks.

@@ -132,8 +132,8 @@ func (c *Core) fetch() {
 	if c.now < f.askAt || c.congested || !c.following() || c.relayed() {
 		return
 	}
-	m := &Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: higher(f.known, c.chain.committed.Round)}
-	if tip := c.hardState.tip.Hash(); c.chain.holds(tip) {
+	m := &Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: ledger.MaxRound(f.known, c.chain.committed.Round)}
+	if tip := new(c.signer.Tip()).Hash(); c.chain.holds(tip) {
 		m.Have = tip
 	}
 	if source := c.chooseSource(m); source == c.seat.Node {
@@ -271,11 +271,14 @@ func (c *Core) takeBlocks(m *Blocks) error {
 	var proposals []*ledger.Proposal
 	for _, b := range slices.Concat(m.Committed, m.Pending) {
 		proposals = append(proposals, &b.Proposal)
+		c.compareProposal(&b.Proposal)
+	}
+	for _, charter := range m.Charters {
+		c.compareYields(charter)
 	}
 	if err := c.chain.learn(c.Lineage.Named(m.Charters, proposals...)...); err != nil {
 		return err
 	}
-	c.guardTip(m.Certificate.Tip)
 	if err := c.chain.take(m.Snapshot, m.Committed, &m.Certificate); err != nil {
 		return err
 	}

@@ -72,7 +72,7 @@ func (c *Core) ownHeartbeat() *Heartbeat {
 		p.Campaigning = c.campaign.round
 	}
 	if c.lead != nil {
-		p.Leading = &Leading{c.proposed.Tip(), c.chain.certificate, c.view.detours, c.view.pace, c.report.healthyThrough, c.report.problems}
+		p.Leading = &Leading{c.signer.Proposed().Tip(), c.chain.certificate, c.view.detours, c.view.pace, c.report.healthyThrough, c.report.problems}
 	} else if leader := c.membership().Member(c.view.leader.Leader.Node); leader != nil && c.leaderAlive() {
 		p.Leader, p.LeaderAddress = leader.Key(), leader.PeerAddress
 	}
@@ -118,7 +118,7 @@ func (c *Core) onHeartbeat(from ledger.Key, m *Heartbeat) error {
 	}
 	// If an acceptor has committed more than this leader has proposed, another leader has
 	// come, and perhaps gone. An idle leader would otherwise never find that out.
-	if c.lead != nil && m.Committed > c.proposed.Height && slices.Contains(c.lead.charter.Acceptors.Nodes(), from) {
+	if c.lead != nil && m.Committed > c.signer.Proposed().Height && slices.Contains(c.lead.charter.Acceptors.Nodes(), from) {
 		c.stepDown()
 	}
 	var err error
@@ -155,7 +155,7 @@ func (c *Core) onLeading(m *Heartbeat) error {
 	if self := c.membership().Member(c.seat.Node); self != nil && self.Matchmaker {
 		c.view.leaderUntil = c.now + aliveFor
 	}
-	if c.voted == leading.Tip && m.Committed < leading.Tip.Height {
+	if c.signer.Voted() == leading.Tip && m.Committed < leading.Tip.Height {
 		c.sendVote()
 	}
 	if leading.Certificate == nil || !c.following() {

@@ -71,7 +71,7 @@ func (c *Core) askRival(node ledger.Key) {
 	p := c.view.peers[node]
 	if p != nil && c.leaderAlive() && node != c.view.leader.Leader.Node && p.Committed > c.chain.committed.Height && c.now >= p.askAt {
 		p.askAt = c.now + fetchTimeout
-		c.send(&Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: higher(c.follow.known, c.chain.committed.Round)}, node)
+		c.send(&Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: ledger.MaxRound(c.follow.known, c.chain.committed.Round)}, node)
 	}
 }
 

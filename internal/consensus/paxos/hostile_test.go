@@ -20,6 +20,7 @@ type victim struct {
 	log    *ledgertest.Log
 	writes []Write
 	said   []ledger.Statement
+	proofs ledger.Verdict
 }
 
 // newVictim returns one that sits in its founding seat, and has committed the log so far.
@@ -59,7 +60,7 @@ func (v *victim) hear(m Message) error {
 	}
 	err = v.Step(v.log.Seat(0).Node, m)
 	effects := v.Effects()
-	v.writes = append(v.writes, effects.Write...)
+	v.writes, v.proofs = append(v.writes, effects.Write...), append(v.proofs, effects.Proofs...)
 	for _, e := range effects.AfterSync {
 		switch m := e.Sign().Message.(type) {
 		case *Answer:
@@ -354,7 +355,7 @@ func TestALeaderCannotPickItsOwnGroups(t *testing.T) {
 		}
 		v.mustHear(m)
 	}
-	if book(8, own); len(v.hardState.bookings) > 0 {
+	if book(8, own); len(v.signer.Bookings()) > 0 {
 		t.Error("spares were booked as acceptors")
 	}
 	book(9, l.Group(0, 1, 2))
@@ -457,5 +458,34 @@ func TestAKeyWithNoSeatCannotUseUpTheAllowanceForMissingBatches(t *testing.T) {
 	ask(l.Seat(3), int(passBurst/passByteTime)/ledger.Size(&id)+1)
 	if !ask(l.Seat(2), 1) {
 		t.Error("an acceptor is not sent the batch that it lacks")
+	}
+}
+
+func TestALieThatANodeIsShownIsReported(t *testing.T) {
+	for offence, lie := range map[ledger.Offence]func(*ledgertest.Log){
+		ledger.DoubleProposal: func(l *ledgertest.Log) { l.Append("10 mg") },
+		ledger.BrokenYield:    func(l *ledgertest.Log) { l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2))) },
+	} {
+		ghost := ledgertest.New(1, 3, 0)
+		v, other := newVictim(t, ghost), ghost.Fork()
+		ghost.Append("100 mg")
+		lie(other)
+		for _, m := range []Message{pending(ghost, 2), pending(other, 2), pending(other, 2)} {
+			_ = v.hear(m)
+		}
+		if len(v.proofs) != 1 || v.proofs[0].Offence != offence || v.Lineage.CheckVerdict(v.proofs) != nil {
+			t.Errorf("it reports %v, want one proof of a %s", v.proofs, offence)
+		}
+	}
+}
+
+func TestAForgedLieIsNotReported(t *testing.T) {
+	ghost := ledgertest.New(1, 3, 0)
+	v, other := newVictim(t, ghost), ghost.Fork()
+	ghost.Append("100 mg")
+	other.Append("10 mg").Signature[0]++
+	v.mustHear(pending(ghost, 2))
+	if v.mustRefuse(pending(other, 2), "bad signature"); len(v.proofs) > 0 {
+		t.Errorf("it reports %v", v.proofs)
 	}
 }

@@ -73,10 +73,10 @@ func (c *Core) stepDown() {
 // of its certificates.
 func (c *Core) canPropose() bool {
 	l := c.lead
-	if l == nil || len(l.changes)+len(l.barriers) == 0 && !c.mempool.waiting() || l.charter.Round.Less(c.yielded) || c.congested {
+	if l == nil || len(l.changes)+len(l.barriers) == 0 && !c.mempool.waiting() || c.signer.Yielded(l.charter.Round) || c.congested {
 		return false
 	}
-	uncertified, ok := c.chain.path(c.proposed.Hash())
+	uncertified, ok := c.chain.path(c.signer.Proposed().Hash())
 	bytes := 0
 	for _, block := range uncertified {
 		bytes += block.bytes
@@ -86,7 +86,7 @@ func (c *Core) canPropose() bool {
 
 // propose orders what is waiting into the next block.
 func (c *Core) propose() {
-	l, parent := c.lead, c.proposed.Header
+	l, parent := c.lead, c.signer.Proposed().Header
 	s := c.chain.stateAfter(parent.Hash())
 	place := &ledger.Header{Height: parent.Height + 1, First: parent.End()}
 	d := &draft{}
@@ -157,10 +157,14 @@ func (c *Core) extend(parent *ledger.Header, d *draft, opening *ledger.Charter) 
 		Root: tree.Root(), Control: sha256.Sum256(b.Records),
 	}
 	s.Frontier = s.Frontier.With(&b.Header)
-	b.Signature = c.sign(b.Statement()).Signature
+	var err error
+	if b.Proposal, err = c.signer.Propose(b.Header); err != nil {
+		c.chain.workingAt = ledger.Hash{} // the working state has the draft in it
+		c.stepDown()
+		return
+	}
 	block := &state.Block{Block: b, Controls: d.controls, Tree: tree, Packs: state.PacksOf(d.drawnOn, len(d.entries))}
 
-	c.proposed = b.Proposal
 	c.chain.extend(block, d.snapshot).proposedAt = c.now
 	c.send(&Propose{Outline: block.Outline(), Batches: d.batches, Charter: opening}, c.learners(l.charter)...)
 	c.noteIfLone(block, d.batches)

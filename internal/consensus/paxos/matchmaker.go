@@ -2,7 +2,6 @@ package paxos
 
 import (
 	"fmt"
-	"slices"
 
 	"example.com/kestrel/ledger"
 )
@@ -18,34 +17,25 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 	if from != m.Round.Leader.Node || c.wild(m.Round) {
 		return fmt.Errorf("round %v is not the sender's, or is a wild jump", m.Round)
 	}
-	c.raiseFloor()
-	seat, seated := c.speaksFor(c.membership().Matchmakers)
-	hardState := &c.hardState
-	var last booked
-	if n := len(hardState.bookings); n > 0 {
-		last = hardState.bookings[n-1]
-	}
-	switch {
-	case m.Round.Generation != c.membership().Generation, m.Round.Generation < hardState.stopped,
-		m.Round.Less(last.round), !hardState.floor.Less(m.Round):
+	c.signer.RaiseFloor(c.chain.committed.Round)
+	if m.Round.Generation != c.membership().Generation || !c.signer.Bookable(m.Round) {
 		c.sendHeartbeat(from, false) // one of the two is behind, and learns so
 		return nil
-	case !seated:
+	}
+	if _, seated := c.signer.SeatIn(c.membership().Matchmakers); !seated {
 		return nil
-	case m.Round == last.round: // asked again
-		if !slices.Equal(m.Acceptors, last.acceptors) {
-			return fmt.Errorf("round %v is booked already, for other acceptors", m.Round)
-		}
-	default:
+	}
+	if m.Round != c.signer.LastBooking().Round {
 		if ok, err := c.mayBook(m); !ok {
 			return err
 		}
-		hardState.bookings = append(hardState.bookings, booked{m.Round, m.Acceptors})
-		c.remember()
+	}
+	match, err := c.signer.Match(c.membership().Matchmakers, m.Round, m.Acceptors)
+	if err != nil {
+		return fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
 	c.hearCandidate(m.Round)
-	match := ledger.Statement{Kind: ledger.KindMatch, Round: m.Round, Group: m.Acceptors.Hash()}
-	c.answerWithList(seat, match, m.Round, from)
+	c.afterSync(match.Pledge, Answer{Round: m.Round, Groups: match.Groups}, from)
 	return nil
 }
 
@@ -72,44 +62,8 @@ func (c *Core) onStop(from ledger.Key, m *Stop) {
 		c.sendHeartbeat(from, false)
 		return
 	}
-	seat, seated := c.speaksFor(certified.Matchmakers())
-	if !seated {
-		return
+	c.signer.RaiseFloor(c.chain.committed.Round)
+	if stop, err := c.signer.Stop(certified.Matchmakers(), membership.Generation, membership.Matchmakers.Hash()); err == nil {
+		c.afterSync(stop.Pledge, Answer{Round: m.Round, Groups: stop.Groups}, from)
 	}
-	c.raiseFloor()
-	successor := membership.Matchmakers.Hash()
-	if c.hardState.stopped < membership.Generation {
-		c.hardState.stopped, c.hardState.successor = membership.Generation, successor
-		c.remember()
-	}
-	// The hardState decides, not the membership. In a forked log a snapshot install can land on a branch with
-	// another successor, and to name both would convict this node.
-	if c.hardState.stopped != membership.Generation || c.hardState.successor != successor {
-		return
-	}
-	stop := ledger.Statement{Kind: ledger.KindStop, Round: ledger.Round{Generation: certified.Round.Generation}, Group: successor}
-	c.answerWithList(seat, stop, m.Round, from)
-}
-
-// raiseFloor forgets the bookings below the last certified round, which has settled them.
-// This needs no write: if a crash brings back the old floor, it brings back its bookings too.
-func (c *Core) raiseFloor() {
-	floor := higher(c.hardState.floor, c.chain.committed.Round)
-	c.hardState.floor = floor
-	c.hardState.bookings = slices.DeleteFunc(c.hardState.bookings, func(b booked) bool { return b.round.Less(floor) })
-}
-
-// answerWithList completes a match or a stop with the floor, and with every booking of its
-// generation below the round asked for. It pledges that as the answer.
-func (c *Core) answerWithList(seat ledger.Seat, s ledger.Statement, asked ledger.Round, to ledger.Key) {
-	answer := Answer{Round: asked}
-	s.Floor = c.hardState.floor
-	for _, b := range c.hardState.bookings {
-		if b.round.Generation == s.Round.Generation && b.round.Less(asked) {
-			s.Listed = append(s.Listed, ledger.Booking{Round: b.round, Acceptors: b.acceptors.Hash()})
-			answer.Groups = append(answer.Groups, b.acceptors)
-		}
-	}
-	answer.Statement = s
-	c.pledge(seat, answer, to)
 }

@@ -14,7 +14,7 @@ func (c *Core) settled() bool {
 	charter := *b.charter
 	charter.Base, _ = c.bestTip()
 	if c.chain.founding != nil && charter.Base == c.chain.committed { // the first round after a fork
-		charter.Recovery = &c.hardState.recovery.Signed
+		charter.Recovery = &c.recovery.Signed
 	}
 	charter.Vouches = slices.Clone(b.vouches)
 	base := c.Lineage.Charter(charter.Base.Charter)
@@ -84,7 +84,7 @@ func addSeats(to []ledger.Seat, seats ...ledger.Seat) []ledger.Seat {
 func (c *Core) bestTip() (best ledger.Proposal, holder ledger.Key) {
 	best, holder = c.chain.committed, c.seat.Node
 	for _, a := range c.campaign.answers {
-		if above(&a.Tip.Header, &best.Header) {
+		if a.Tip.Above(&best.Header) {
 			best, holder = a.Tip, a.Statement.By.Node
 		}
 	}
@@ -117,7 +117,7 @@ func (c *Core) open(charter *ledger.Charter) {
 	}
 	// Answers are checked one by one as they come, so only a liar's can fail
 	// here. The campaign ends, and another follows.
-	if !c.proposed.Round.Less(charter.Round) || charter.Round.Less(c.yielded) || c.chain.learn(charter) != nil {
+	if c.signer.Yielded(charter.Round) || c.chain.learn(charter) != nil {
 		c.postponeElection(electionTimeout)
 		return
 	}

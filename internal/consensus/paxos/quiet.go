@@ -55,8 +55,8 @@ func (c *Core) noteIfLone(b *state.Block, batches []BatchID) {
 
 // counters lists the nodes that should count the last vote.
 func (c *Core) counters() []ledger.Key {
-	leader, gateway := c.voted.Round.Leader, c.lone.gateway
-	if c.lone.hash == c.voted.Hash && gateway != leader && c.chain.charter().Acceptors.Has(gateway) {
+	leader, gateway := c.signer.Voted().Round.Leader, c.lone.gateway
+	if c.lone.hash == c.signer.Voted().Hash && gateway != leader && c.chain.charter().Acceptors.Has(gateway) {
 		return []ledger.Key{gateway.Node, leader.Node}
 	}
 	return []ledger.Key{leader.Node}

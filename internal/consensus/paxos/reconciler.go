@@ -83,7 +83,7 @@ func (c *Core) reconcile() {
 // fitToLead reports whether the leader hears a majority and gets its blocks committed.
 func (c *Core) fitToLead() bool {
 	l := c.lead
-	if c.proposed.Height <= c.chain.committed.Height && !c.mempool.waiting() && !l.charter.Round.Less(c.yielded) {
+	if c.signer.Proposed().Height <= c.chain.committed.Height && !c.mempool.waiting() && !c.signer.Yielded(l.charter.Round) {
 		l.movedAt = c.now
 	}
 	heard := 0
@@ -97,10 +97,10 @@ func (c *Core) fitToLead() bool {
 
 // proposedMembership returns the membership as of the leader's last proposal.
 func (c *Core) proposedMembership() *state.Membership {
-	if !c.chain.holds(c.proposed.Hash()) {
+	if !c.chain.holds(c.signer.Proposed().Hash()) {
 		return c.membership()
 	}
-	return c.chain.stateAfter(c.proposed.Hash()).Membership
+	return c.chain.stateAfter(c.signer.Proposed().Hash()).Membership
 }
 
 // restarted reports whether a node with a seat in the group has since restarted, and has caught

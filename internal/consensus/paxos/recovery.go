@@ -3,6 +3,7 @@ package paxos
 import (
 	"errors"
 
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -22,24 +23,15 @@ type Recovery struct {
 // signed. If seated is set, it holds the node's seat in the recovery. The caller must
 // set that at most once for a node, or the seat could forget what it has signed.
 func (r *Recovery) HardState(node ledger.Key, seated bool) []byte {
-	generation := r.Signed.Generation
-	m := hardState{recovery: r, promised: ledger.Round{Generation: generation}, stopped: generation}
+	var incarnations []ledger.Incarnation
 	if seat, ok := r.Signed.Matchmakers.SeatOf(node); ok && seated {
-		m.incarnations = []ledger.Incarnation{seat.Incarnation}
+		incarnations = append(incarnations, seat.Incarnation)
 	}
-	return ledger.Marshal(&m)
+	return safety.NewEra(r.Signed.Generation, incarnations, ledger.Marshal(r))
 }
 
 // Era returns the latest era in which the disk shows the node to have taken part.
-func (d *Disk) Era() uint64 {
-	m := recall(d, ledger.Proposal{})
-	return m.highest().Generation.Era()
-}
-
-// writesOff reports whether the recovery, which may be nil, gives up a pending block.
-func (r *Recovery) writesOff(b *ledger.Block) bool {
-	return r != nil && b.Round.Generation < r.Signed.Generation
-}
+func (d *Disk) Era() uint64 { return d.signed().Highest().Generation.Era() }
 
 // Membership returns the membership with which the era begins, given that of the base.
 func (r *Recovery) Membership(membership *state.Membership) (_ *state.Membership, err error) {
@@ -78,7 +70,7 @@ func (c *Core) opening(charter *ledger.Charter) *draft {
 	if charter.Recovery == nil {
 		return &draft{}
 	}
-	return &draft{controls: state.Controls{Changes: c.hardState.recovery.Changes}}
+	return &draft{controls: state.Controls{Changes: c.recovery.Changes}}
 }
 
 func (r *Recovery) Code(c *ledger.Codec) {

@@ -86,7 +86,7 @@ func (c *Core) wild(round ledger.Round) bool {
 // generation that it has not committed yet, because it could not outrank that.
 func (c *Core) noteRound(round ledger.Round) {
 	if round.Generation <= c.membership().Generation && !c.wild(round) {
-		c.view.highest = higher(c.view.highest, round)
+		c.view.highest = ledger.MaxRound(c.view.highest, round)
 	}
 }
 

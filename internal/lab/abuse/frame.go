@@ -20,7 +20,7 @@ func init() {
 		Story: "a leader signs nothing false, but uses heartbeats and old answers to make an honest node open one round twice",
 		Play:  playFrame,
 		WithoutFix: []plant.Edit{
-			{File: "internal/consensus/paxos/phase1.go", Old: "!c.proposed.Round.Less(charter.Round) || ", New: ""},
+			{File: "internal/consensus/safety/signer.go", Old: "h.Round == last.Round && !follows(last, &h), ", New: ""},
 		},
 	})
 }

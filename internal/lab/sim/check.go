@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -47,7 +48,7 @@ func (w *World) Err() error {
 	if report := w.auditor.Report(); len(report.Verdict) > 0 || report.Fork != nil {
 		w.fail("an audit finds a fork, or an honest node to blame: %+v", audit.Findings(report.Verdict))
 	}
-	if err := w.checkRecalled(); err != nil {
+	if err := errors.Join(w.checkRecalled(), w.checkProofs(w.lineage)); err != nil {
 		w.fail("%v", err)
 	}
 	return w.err

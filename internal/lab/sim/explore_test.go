@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
-
-	"example.com/kestrel/ledger"
 )
 
 var (
@@ -69,10 +67,10 @@ func TestForks(t *testing.T) {
 	if 2*total["fork"] < total["history"] || *seeds >= 1000 && 3*total["fork"] < 2*total["history"] {
 		t.Errorf("only %d of %d histories forked", total["fork"], total["history"])
 	}
-	for _, offence := range []ledger.Offence{
-		ledger.DoubleProposal, ledger.DoubleVote, ledger.HiddenVote, ledger.BrokenYield,
-		ledger.HiddenRound, ledger.DoubleSuccession, ledger.LostState, ledger.WrongVouch,
-	} {
+	if *seeds < 1000 {
+		return // too few to be sure of the rarer offences, each of which TestAForkByEachOffence stages
+	}
+	for offence := range plots {
 		if total[string(offence)] == 0 {
 			t.Errorf("no fork was by %s", offence)
 		}

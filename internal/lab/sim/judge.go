@@ -50,7 +50,7 @@ func (r *record) disputes() (pairs [][2]sighting) {
 // and one other, each on its own. A history counts as one fork at most.
 func (f *fork) judge() (map[string]int, error) {
 	w, counts := f.worlds[0], map[string]int{"history": 1}
-	if err := errors.Join(f.checkNamed(w.auditor.Report().Verdict), w.checkRecalled()); err != nil {
+	if err := errors.Join(f.checkNamed(w.auditor.Report().Verdict), w.checkRecalled(), w.checkProofs(w.lineage)); err != nil {
 		return counts, err
 	}
 	disputes := w.disputes()

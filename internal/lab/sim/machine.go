@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -61,7 +62,7 @@ func (m *Machine) Start() {
 	w.note("start", m)
 	found := m.disk.open()
 	if w.Bug == GuessOldSeats && found.HardState == nil && len(m.incarnations) > 0 {
-		found.HardState = paxos.NewHardState(m.incarnations[len(m.incarnations)-1])
+		found.HardState = safety.NewHardState(m.incarnations[len(m.incarnations)-1])
 	}
 	if w.Bug != KeepSeat || len(m.incarnations) == 0 {
 		m.incarnations = append(m.incarnations, ledger.Incarnation(w.rng.Uint64()))
@@ -153,6 +154,7 @@ func (m *Machine) act(f func()) {
 	f()
 	effects := core.Effects()
 	w.signed(m, &effects)
+	w.reported(m, effects.Proofs)
 	w.observe(m, effects.Commits)
 	if w.Bug == ForgetHardState {
 		effects.Write = slices.DeleteFunc(effects.Write, func(write paxos.Write) bool { return write.HardState != nil })

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 
 	"example.com/kestrel/audit"
@@ -15,6 +16,7 @@ type record struct {
 	said     map[ledger.Seat][]*ledger.Statement // what has left a node
 	recalled []*ledger.Statement
 	readings []reading
+	proofs   ledger.Verdict
 
 	liars, oldDisks map[ledger.Key]bool
 }
@@ -45,6 +47,23 @@ func (r *record) signed(m *Machine, effects *paxos.Effects) {
 	for i := range effects.Commits {
 		r.auditor.AddCertificate(&effects.Commits[i].Certificate)
 	}
+}
+
+// reported keeps the proofs that an honest node has come upon.
+func (r *record) reported(m *Machine, proofs ledger.Verdict) {
+	if !r.liars[m.Key()] {
+		r.proofs = append(r.proofs, proofs...)
+	}
+}
+
+// checkProofs requires that those proofs hold, and accuse only liars.
+func (r *record) checkProofs(lineage *ledger.Lineage) error {
+	for _, proof := range r.proofs {
+		if err := lineage.CheckProof(proof); err != nil || !r.liars[proof.Accused[0].Key] {
+			return errors.Join(fmt.Errorf("an honest node reports %s for %s", proof.Accused[0].Name, proof.Offence), err)
+		}
+	}
+	return nil
 }
 
 func statementIn(message paxos.Message) *ledger.Statement {

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/ledger"
 )
 
@@ -98,7 +99,7 @@ func New(o Options) *World {
 		m := w.enrol()
 		incarnation := ledger.Incarnation(w.rng.Uint64())
 		m.incarnations = append(m.incarnations, incarnation)
-		m.disk.durable = []paxos.Write{{HardState: paxos.NewHardState(incarnation)}}
+		m.disk.durable = []paxos.Write{{HardState: safety.NewHardState(incarnation)}}
 		w.genesis.Founders = append(w.genesis.Founders, ledger.Founder{
 			Enrolment: m.nodeInfo.Enrolment, Incarnation: incarnation, Acceptor: true, Matchmaker: true,
 		})

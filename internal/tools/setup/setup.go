@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/storage/store"
@@ -59,7 +59,7 @@ func InitNode(dir, name string, settings *config.File) error {
 		return err
 	}
 	// The incarnation is on the disk before any request names it.
-	if err := store.Create(dataDir, paxos.NewHardState(incarnation)); err != nil {
+	if err := store.Create(dataDir, safety.NewHardState(incarnation)); err != nil {
 		return err
 	}
 	return writeFiles(dir,

@@ -31,15 +31,16 @@ var bugs = []Bug{
 		Exposure: "back up one acceptor; cut off as many others as may fail; append; then roll the first back, " +
 			"restart it on their side of the partition, and append there from a client that has seen nothing",
 		edits: []Edit{
-			{"internal/consensus/paxos/hardstate.go", "func (m *hardState) begin(", `
-				func LastIncarnation(disk *Disk, incarnation ledger.Incarnation) ledger.Incarnation {
-					if incarnations := recall(disk, ledger.Proposal{}).incarnations; len(incarnations) > 0 {
+			{"internal/consensus/safety/hardstate.go", "func (d Disk) read(", `
+				func (d Disk) LastIncarnation(incarnation ledger.Incarnation) ledger.Incarnation {
+					if incarnations := d.read().incarnations; len(incarnations) > 0 {
 						return incarnations[len(incarnations)-1]
 					}
 					return incarnation
 				}
-				func (m *hardState) begin(`},
-			{"internal/node/node.go", "c := n.config\n", "c := n.config; n.seat.Incarnation = paxos.LastIncarnation(disk, n.seat.Incarnation)\n"},
+				func (d Disk) read(`},
+			{"internal/consensus/paxos/effects.go", "func (d *Disk) signed(", "func (d *Disk) Signed() safety.Disk { return d.signed() }\nfunc (d *Disk) signed("},
+			{"internal/node/node.go", "c := n.config\n", "c := n.config; n.seat.Incarnation = disk.Signed().LastIncarnation(n.seat.Incarnation)\n"},
 		},
 	},
 	{
@@ -47,7 +48,7 @@ var bugs = []Bug{
 		Breaks: "two appends are acknowledged at one position",
 		Exposure: "cut off as many acceptors as may fail; append; then erase two of the others, " +
 			"restart those on the far side of the partition, and append there from a client that has seen nothing",
-		edits: []Edit{{"internal/consensus/paxos/hardstate.go", "ok && slices.Contains(c.hardState.incarnations, seat.Incarnation)", "ok"}},
+		edits: []Edit{{"internal/consensus/safety/signer.go", "ok && slices.Contains(s.hard.incarnations, seat.Incarnation)", "ok"}},
 	},
 	{
 		Name:     "resend-applied-twice",
