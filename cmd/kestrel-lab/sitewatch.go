@@ -39,6 +39,7 @@ type siteResult struct {
 	ReplicaData string        `json:"replica_data,omitempty"` // "memory" or "disk"
 
 	DeliveryGrowthMS  float64   `json:"delivery_growth_ms"`
+	DeliveryLagSeries []float64 `json:"delivery_lag_series_ms"` // at the end of each second
 	ArchiveLagS       *float64  `json:"archive_lag_s,omitempty"`
 	ArchiveLagGrowthS *float64  `json:"archive_lag_growth_s,omitempty"`
 	ArchiveLagSeries  []float64 `json:"archive_lag_series_s,omitempty"` // at the end of each second
@@ -74,8 +75,8 @@ type siteWatch struct {
 	lag   archiveLag
 }
 
-// watch begins to sample. The function that it returns takes the load's result, and gives the site's.
-func (s *site) watch(ctx context.Context, cluster *scratch.Cluster, load *bench.Load, duration time.Duration) func(*bench.Result) (siteResult, error) {
+// watch begins to sample. The function that it returns gives the result, once the load is over.
+func (s *site) watch(ctx context.Context, cluster *scratch.Cluster, load *bench.Load, duration time.Duration) func() (siteResult, error) {
 	var (
 		r    siteResult
 		err  error
@@ -89,15 +90,12 @@ func (s *site) watch(ctx context.Context, cluster *scratch.Cluster, load *bench.
 			r, err = w.run(ctx, duration)
 		}
 	}()
-	return func(loaded *bench.Result) (siteResult, error) {
+	return func() (siteResult, error) {
 		defer time.AfterFunc(2*sampleInterval, cancel).Stop() // for a load that was stopped early
 		defer cancel()
 		<-done
-		var delays []float64
-		for _, second := range loaded.Series {
-			delays = append(delays, second.DeliveryMaxMS)
-		}
-		r.DeliveryGrowthMS = round(bench.Growth(delays))
+		r.DeliveryLagSeries = load.DeliveryLags()
+		r.DeliveryGrowthMS = round(bench.Growth(r.DeliveryLagSeries))
 		return r, err
 	}
 }

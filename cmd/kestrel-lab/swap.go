@@ -179,7 +179,7 @@ func (s *swap) measure(ctx context.Context) (err error) {
 	disturbed := s.disturb(ctx)
 	s.result.Result = s.load.Wait()
 	s.result.ResidentMiB = memory()
-	s.result.siteResult, err = watched(s.result.Result)
+	s.result.siteResult, err = watched()
 	if ctx.Err() != nil {
 		return conclude(s.cmd, s.result, s.result.Err())
 	}

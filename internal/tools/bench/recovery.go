@@ -43,6 +43,31 @@ func (l *Load) LastLateDelivery(calmUntil, margin time.Duration) (last time.Dura
 	return last
 }
 
+// DeliveryLags returns, for the end of each whole second of the load, the age in milliseconds of the oldest append that
+// some reader still lacked. An append that was never acknowledged counts as never delivered. Call it after Wait.
+func (l *Load) DeliveryLags() []float64 {
+	lags := make([]float64, l.duration()/time.Second)
+	add := func(due, at time.Duration) {
+		for n := int(due / time.Second); n < len(lags) && time.Duration(n+1)*time.Second < at; n++ {
+			lags[n] = max(lags[n], Milliseconds(time.Duration(n+1)*time.Second-due))
+		}
+	}
+	for due, at := range l.delivery.each {
+		add(due, at)
+	}
+	if due, found := l.meter.firstUnacked(); found {
+		add(due, l.deadline())
+	}
+	return lags
+}
+
+func (m *meter) firstUnacked() (due time.Duration, found bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	i := slices.IndexFunc(m.ticks, func(t tick) bool { return t.offered > t.served })
+	return time.Duration(i) * tickLength, i >= 0
+}
+
 // Growth returns by how much the median of the last quarter of a series exceeds that of the first.
 // A backlog that keeps growing shows in it, and one that a fault half way made and that cleared does not.
 func Growth(series []float64) float64 {

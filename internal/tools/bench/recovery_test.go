@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +31,19 @@ func TestGrowthPassesOverABacklogThatCleared(t *testing.T) {
 	}
 	if got := Growth([]float64{1, 2, 3, 4, 5, 6, 7, 8}); got != 6 {
 		t.Errorf("a growing backlog grew by %v", got)
+	}
+}
+
+// The last seconds of a collapse have no acknowledged appends, and once passed for seconds with no lag.
+func TestDeliveryLagGoesOnGrowingWhenNothingIsAcknowledged(t *testing.T) {
+	l := &Load{config: Config{Rate: 1, Duration: 4 * time.Second, Drain: time.Second}}
+	l.end.Store(int64(l.config.Duration))
+	l.delivery = newDelivery(&l.config, 0)
+	l.delivery.ack(0, 500*time.Millisecond, false)
+	l.delivery.read(0, &client.Entry{}, func() time.Duration { return 1200 * time.Millisecond })
+	l.meter.offer(2500 * time.Millisecond)
+	if got := l.DeliveryLags(); !slices.Equal(got, []float64{500, 0, 500, 1500}) {
+		t.Errorf("the lags are %v", got)
 	}
 }
 
