@@ -18,11 +18,12 @@ import (
 // neither hide nor invent anything.
 type Auditor struct {
 	lineage *ledger.Lineage
+	floor   ledger.Round // charters of lower rounds are not taken from the lineage
 
-	charters   map[ledger.Hash]*ledger.Charter   // every one seen, valid or not
+	charters   map[ledger.Hash]bool              // every one seen, valid or not
 	waiting    map[ledger.Hash][]*ledger.Charter // by the charter of their base, which has not come yet
 	valid      []*ledger.Charter
-	enrolments map[ledger.Key]ledger.Enrolment
+	enrolments map[enrolled]ledger.Enrolment
 
 	blocks       []*block
 	byHash       map[ledger.Hash]*block
@@ -32,6 +33,9 @@ type Auditor struct {
 	heard      map[ledger.Hash]*statement // by the hash of its encoding; nil for a forgery
 	rejected   int
 }
+
+// enrolled is a node's key under one root key.
+type enrolled struct{ root, node ledger.Key }
 
 // A block is a proposal, which may be forged, with what has been found out about it.
 type block struct {
@@ -56,12 +60,12 @@ type statement struct {
 func New(lineage *ledger.Lineage) *Auditor {
 	a := &Auditor{
 		lineage:  lineage,
-		charters: map[ledger.Hash]*ledger.Charter{}, waiting: map[ledger.Hash][]*ledger.Charter{},
-		enrolments: map[ledger.Key]ledger.Enrolment{},
+		charters: map[ledger.Hash]bool{}, waiting: map[ledger.Hash][]*ledger.Charter{},
+		enrolments: map[enrolled]ledger.Enrolment{},
 		byHash:     map[ledger.Hash]*block{}, heard: map[ledger.Hash]*statement{},
 	}
 	for _, f := range lineage.Genesis().Founders {
-		a.enrolments[f.Enrolment.Key] = f.Enrolment
+		a.AddEnrolment(f.Enrolment)
 	}
 	return a
 }
@@ -97,11 +101,25 @@ func (a *Auditor) AddCommit(c *ledger.Commit) {
 // AddCharter adds a charter. What was really signed in it counts even if the
 // charter as a whole is invalid.
 func (a *Auditor) AddCharter(c *ledger.Charter) {
+	if c.Anchor != nil {
+		// The anchor is judged apart, so that a forged one cannot keep the charter out.
+		if a.lineage.Add(c) != nil {
+			a.rejected++
+		}
+		bare := *c
+		bare.Anchor, c = nil, &bare
+	}
 	hash := c.Hash()
-	if a.charters[hash] != nil {
+	if a.charters[hash] {
+		if waiting := a.waiting[c.Base.Charter]; a.lineage.Has(ledger.Link{Hash: hash}) && len(waiting) > 0 {
+			delete(a.waiting, c.Base.Charter) // it may have been waiting, and is now anchored
+			for _, c := range waiting {
+				a.validate(c)
+			}
+		}
 		return
 	}
-	a.charters[hash] = c
+	a.charters[hash] = true
 	for _, e := range c.Enrolments {
 		a.AddEnrolment(e)
 	}
@@ -128,6 +146,9 @@ func (a *Auditor) validate(c *ledger.Charter) {
 		return
 	}
 	a.valid = append(a.valid, c)
+	for _, e := range c.Enrolments { // again, for their root key may not have been known
+		a.AddEnrolment(e)
+	}
 	for _, q := range c.Quorums() {
 		for i := range q.Statements {
 			if len(c.Vouches) > 0 { // remember who answers for the statement, if it proves false
@@ -146,9 +167,24 @@ func (a *Auditor) validate(c *ledger.Charter) {
 
 // AddEnrolment lets the auditor name a node that neither genesis nor any charter does.
 func (a *Auditor) AddEnrolment(e ledger.Enrolment) {
-	if _, known := a.enrolments[e.Key]; !known && e.Verify(a.lineage.Genesis().Root, ledger.RoleNode) == nil {
-		a.enrolments[e.Key] = e
+	for _, r := range a.eras() {
+		id := enrolled{a.rootUnder(r), e.Key}
+		if _, known := a.enrolments[id]; !known && e.Verify(id.root, ledger.RoleNode) == nil {
+			a.enrolments[id] = e
+		}
 	}
+}
+
+// eras returns nil, which stands for genesis, and then the recoveries met so far.
+func (a *Auditor) eras() []*ledger.Recovery {
+	return append([]*ledger.Recovery{nil}, a.lineage.Recoveries()...)
+}
+
+func (a *Auditor) rootUnder(r *ledger.Recovery) ledger.Key {
+	if r == nil {
+		return a.lineage.Genesis().Root
+	}
+	return r.Root
 }
 
 // AddProposal adds a header with its leader's signature.
@@ -162,7 +198,7 @@ func (a *Auditor) AddProposal(p *ledger.Proposal) {
 		held.Proposal, held.checked = p, false
 	}
 	// The lineage may have come with the charter that the evidence lacks.
-	if a.charters[p.Charter] == nil && p.Charter != a.lineage.ID() {
+	if !a.charters[p.Charter] && p.Charter != a.lineage.ID() && !p.Round.Less(a.floor) {
 		if c := a.lineage.Charter(p.Charter); c != nil {
 			a.AddCharter(c)
 		}

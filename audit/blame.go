@@ -43,7 +43,6 @@ func (a *Auditor) blame() ledger.Verdict {
 // try keeps the proof, if any, that two genuine statements make.
 func (q *inquiry) try(a, b *statement) {
 	offence := ledger.Contradiction(a.Statement, b.Statement)
-	node, enrolled := q.enrolments[a.By.Node]
 	switch {
 	case offence == "":
 	case a.Recalled || b.Recalled:
@@ -51,21 +50,32 @@ func (q *inquiry) try(a, b *statement) {
 			q.excused[a.By.Node] = true
 			q.keep(p)
 		}
-	case enrolled && !q.charged[charge{node.Key, offence}]:
-		q.keep(ledger.ProveLie(node, a.Statement, b.Statement))
+	case !q.charged[charge{a.By.Node, offence}]:
+		q.keep(ledger.ProveLie(ledger.Enrolment{Key: a.By.Node}, a.Statement, b.Statement))
 	}
 }
 
-// keep adds a proof that says something new and passes the verifier's check.
+// keep adds a proof that says something new and passes the verifier's check. It needs only the keys of accused nodes.
 func (q *inquiry) keep(p *ledger.Proof) {
 	news := slices.ContainsFunc(p.Accused, func(e ledger.Enrolment) bool { return !q.charged[charge{e.Key, p.Offence}] })
-	if !news || q.lineage.CheckProof(p) != nil {
+	if !news || !slices.ContainsFunc(q.eras(), func(r *ledger.Recovery) bool { return q.holdsUnder(r, p) }) {
 		return
 	}
 	for _, e := range p.Accused {
 		q.charged[charge{e.Key, p.Offence}] = true
 	}
 	q.proofs = append(q.proofs, p)
+}
+
+// holdsUnder completes a proof with the enrolments of one era, and reports whether it is then valid.
+func (q *inquiry) holdsUnder(r *ledger.Recovery, p *ledger.Proof) bool {
+	p.Recovery = r
+	for i, accused := range p.Accused {
+		if e, ok := q.enrolments[enrolled{q.rootUnder(r), accused.Key}]; ok && p.Offence != ledger.WrongVouch {
+			p.Accused[i] = e
+		}
+	}
+	return q.lineage.CheckProof(p) == nil
 }
 
 func proposal(b *block) *statement {

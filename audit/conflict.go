@@ -37,13 +37,13 @@ func (c *Conflict) Era() uint64 { return min(Era(c[0]), Era(c[1])) }
 // Brief returns the conflict's exhibit without the charters that its two sides
 // share, which may be those of years. A node on either side has them.
 func (c *Conflict) Brief(lineage *ledger.Lineage) []byte {
-	shared := (&Auditor{lineage: lineage}).lastShared(&c[0].Proposals[0].Header, &c[1].Proposals[0].Header)
-	return exhibit(lineage, shared.Round, c[:])
+	return exhibit(c[:], func(to ledger.Hash) []*ledger.Charter { return lineage.Path(to, sharedRound(lineage, c[:])) })
 }
 
 // Verdict returns the proofs that the conflict holds.
 func (c *Conflict) Verdict(lineage *ledger.Lineage) ledger.Verdict {
 	a := New(lineage)
+	a.floor = sharedRound(lineage, c[:])
 	a.AddCommit(c[0])
 	a.AddCommit(c[1])
 	return a.Report().Verdict

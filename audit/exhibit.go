@@ -14,19 +14,40 @@ const (
 	maxExhibitBlocks  = 2 * maxRecordBlocks
 )
 
-// Exhibit returns a bundle of a few commits, each after its lineage. It is how
-// nodes and clients show each other what they hold to be committed.
+// Exhibit returns a bundle of a few commits, each after its lineage. It is how nodes and clients show
+// each other what they hold to be committed. It begins at the latest anchor that the commits share.
 func Exhibit(lineage *ledger.Lineage, commits ...*ledger.Commit) []byte {
-	return exhibit(lineage, ledger.Round{}, commits)
+	shared := sharedRound(lineage, commits)
+	return exhibit(commits, func(to ledger.Hash) []*ledger.Charter {
+		above := lineage.Path(to, shared)
+		if len(above) > 0 {
+			to = above[0].Base.Charter
+		}
+		return append(lineage.Anchored(to), above...)
+	})
 }
 
-// exhibit is Exhibit without the charters of rounds up to after.
-func exhibit(lineage *ledger.Lineage, after ledger.Round, commits []*ledger.Commit) (bundle []byte) {
-	shown := map[*ledger.Charter]bool{}
+// sharedRound returns the last round that is in the lineage of every commit, or zero if a gap hides it.
+func sharedRound(lineage *ledger.Lineage, commits []*ledger.Commit) ledger.Round {
+	if len(commits) == 0 {
+		return ledger.Round{}
+	}
+	a, shared := &Auditor{lineage: lineage}, &commits[0].Proposals[0].Header
+	for _, c := range commits[1:] {
+		if shared, _ = a.lastShared(shared, &c.Proposals[0].Header); shared == nil {
+			return ledger.Round{}
+		}
+	}
+	return shared.Round
+}
+
+// exhibit returns the commits, each after the charters that path gives for it.
+func exhibit(commits []*ledger.Commit, path func(to ledger.Hash) []*ledger.Charter) (bundle []byte) {
+	shown := map[ledger.Hash]bool{}
 	for _, commit := range commits {
-		for _, c := range lineage.Path(commit.Proposals[len(commit.Proposals)-1].Charter, after) {
-			if !shown[c] {
-				shown[c], bundle = true, AppendRecord(bundle, Record{Charter: c})
+		for _, c := range path(commit.Proposals[len(commit.Proposals)-1].Charter) {
+			if hash := c.Hash(); !shown[hash] {
+				shown[hash], bundle = true, AppendRecord(bundle, Record{Charter: c})
 			}
 		}
 		bundle = AppendRecord(bundle, Record{Commit: commit})

@@ -11,9 +11,16 @@ import (
 type Fork struct {
 	Height   ledger.Height   // of the first block in which they differ
 	Position ledger.Position // where that block starts
-	// Recovered says that the root key has since chosen a branch, and the log has
+	// Recovered says that the recovery key has since chosen a branch, and the log has
 	// gone on from there.
 	Recovered bool
+}
+
+// A Gap is charters that the evidence lacks between two committed blocks, so that it cannot show
+// whether one descends from the other. Anchored receipts leave such gaps. The published lineage fills them.
+type Gap struct {
+	After, Through ledger.Round // the charters are of rounds above After, up to Through
+	Charter        ledger.Hash  // the last of them
 }
 
 // A term is the committed blocks of one charter, in order of height.
@@ -48,7 +55,7 @@ func (a *Auditor) terms() []*term {
 		if t == nil {
 			t = &term{Charter: a.lineage.Charter(b.Charter), hash: b.Charter}
 			byCharter[b.Charter], terms = t, append(terms, t)
-			a.commit(a.byHash[t.Base.Hash()])
+			a.commit(a.byHash[t.Base.Hash()]) // which does nothing at a gap
 		}
 		t.blocks = append(t.blocks, b)
 	}
@@ -77,8 +84,8 @@ func (a *Auditor) parent(b *block) *block {
 
 // fork returns the earliest fork that the log has not recovered from, or else the earliest
 // that it has. There is no fork exactly when the blocks of each term can be on one chain,
-// and each term begins at the top of the one before.
-func (a *Auditor) fork(terms []*term) (first *Fork) {
+// and each term begins at the top of the one before. It returns too the gaps that keep it from telling.
+func (a *Auditor) fork(terms []*term) (first *Fork, gaps []Gap) {
 	found := func(in *term, height ledger.Height, position ledger.Position) {
 		recovered := in.Round.Generation.Era() < terms[len(terms)-1].Round.Generation.Era()
 		if first == nil || first.Recovered && !recovered || first.Recovered == recovered && height < first.Height {
@@ -94,12 +101,20 @@ func (a *Auditor) fork(terms []*term) (first *Fork) {
 		if i+1 == len(terms) {
 			break
 		}
-		if next := terms[i+1]; next.Base.Charter != t.hash || next.Base.Height < t.top().Height {
-			shared := a.lastShared(&t.top().Header, &next.top().Header)
+		top, next := &t.top().Header, terms[i+1]
+		if next.Base.Charter == t.hash && next.Base.Height >= top.Height {
+			continue
+		}
+		shared, gap := a.lastShared(top, &next.top().Header)
+		if gap == nil {
 			found(t, shared.Height+1, shared.End())
+			continue
+		}
+		if gaps = append(gaps, *gap); a.lineage.Diverge(top, &next.Base.Header) {
+			found(t, min(top.Height, next.Base.Height+1), min(top.First, next.Base.End()))
 		}
 	}
-	return first
+	return first, gaps
 }
 
 // excludes is Header.Excludes, without hashing again in the usual case.
@@ -110,16 +125,20 @@ func excludes(low, high *block) bool {
 }
 
 // lastShared follows two blocks' lineages down to their common charter, and
-// returns the lower of the blocks at which they leave it.
-func (a *Auditor) lastShared(x, y *ledger.Header) *ledger.Header {
+// returns the lower of the blocks at which they leave it, or else the gap that is in the way.
+func (a *Auditor) lastShared(x, y *ledger.Header) (*ledger.Header, *Gap) {
 	for x.Charter != y.Charter {
 		if x.Round.Less(y.Round) {
 			x, y = y, x
 		}
-		x = &a.lineage.Charter(x.Charter).Base.Header
+		c := a.lineage.Charter(x.Charter)
+		if c == nil {
+			return nil, &Gap{y.Round, x.Round, x.Charter}
+		}
+		x = &c.Base.Header
 	}
 	if x.Height < y.Height {
-		return x
+		return x, nil
 	}
-	return y
+	return y, nil
 }

@@ -63,7 +63,7 @@ func (q *inquiry) tryQuorums(first, second *quorum) {
 		if q.excused[node] {
 			return
 		}
-		p.Accused = append(p.Accused, q.enrolments[node])
+		p.Accused = append(p.Accused, ledger.Enrolment{Key: node})
 	}
 	p.Quorums, p.Vouches = [2]ledger.Quorum{first.Quorum, second.Quorum}, slices.Concat(first.vouches, second.vouches)
 	q.keep(p)

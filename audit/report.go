@@ -7,10 +7,12 @@ import (
 // A Report is what the evidence shows.
 type Report struct {
 	Fork *Fork // nil if all that is committed can be one history
+	// Gaps may hide a fork, or who caused one. A report with any is not a clean one.
+	Gaps []Gap
 	// Verdict holds a proof for each culprit and offence. A lie that did not get
 	// as far as a fork is in it too.
 	Verdict ledger.Verdict
-	// Recoveries is the charters by which the log went on after a fork.
+	// Recoveries is the charters by which the log went on in a new era.
 	Recoveries []*ledger.Charter
 
 	Head      ledger.Header // the highest committed block
@@ -24,7 +26,8 @@ type Report struct {
 func (a *Auditor) Report() *Report {
 	a.sort()
 	terms := a.terms()
-	r := &Report{Fork: a.fork(terms), Verdict: a.blame(), Rejected: a.rejected}
+	r := &Report{Verdict: a.blame(), Rejected: a.rejected}
+	r.Fork, r.Gaps = a.fork(terms)
 	for _, t := range terms {
 		r.Committed, r.Head = r.Committed+len(t.blocks), t.top().Header
 		if t.Recovery == nil {
@@ -32,8 +35,9 @@ func (a *Auditor) Report() *Report {
 		}
 		r.Recoveries = append(r.Recoveries, t.Charter)
 		// Evidence from an abandoned branch may show the fork and convict no one. The recovery's own proof does.
-		if r.Fork != nil && !r.Verdict.Covers(&t.Recovery.Proof) {
-			r.Verdict = append(r.Verdict, &t.Recovery.Proof)
+		p := new(ledger.Proof)
+		if r.Fork != nil && ledger.Unmarshal(t.Recovery.Proof, p) == nil && a.lineage.CheckProof(p) == nil && !r.Verdict.Covers(p) {
+			r.Verdict = append(r.Verdict, p)
 		}
 	}
 	r.Unproven = len(a.blocks) - r.Committed

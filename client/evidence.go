@@ -34,6 +34,9 @@ func (s *savedEvidence) add(lineage *ledger.Lineage, commit *ledger.Commit) {
 	records := []audit.Record{{Commit: commit}}
 	for hash := commit.Proposals[len(commit.Proposals)-1].Charter; !s.charters[hash]; {
 		c := lineage.Charter(hash)
+		if c == nil {
+			break // below an anchor
+		}
 		records = append(records, audit.Record{Charter: c})
 		s.charters[hash], hash = true, c.Base.Charter
 	}

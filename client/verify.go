@@ -146,7 +146,7 @@ func (c *Client) Genesis() *ledger.Genesis { return c.verifier.lineage.Genesis()
 // receipts, so it is left out until asked for.
 func (c *Client) WithLineage(receipt *ledger.Receipt) *ledger.Receipt {
 	whole, proposals := *receipt, receipt.Commit.Proposals
-	whole.Lineage = c.verifier.lineage.Path(proposals[len(proposals)-1].Charter, ledger.Round{})
+	whole.Lineage = c.verifier.lineage.Anchored(proposals[len(proposals)-1].Charter)
 	return &whole
 }
 

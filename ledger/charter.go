@@ -16,7 +16,7 @@ type Charter struct {
 	Round     Round
 	Acceptors Group
 	Base      Proposal
-	Recovery  *Recovery // only after a proven fork
+	Recovery  *Recovery // only if the base is of an earlier era
 
 	Stops    []Quorum    // one for each generation that has ended since the base (see Since)
 	Matches  Quorum      // the round's own booking, with lists of the earlier ones
@@ -25,10 +25,14 @@ type Charter struct {
 	Vouches  []Vouch     // make some recalled statements count as firm
 
 	Enrolments []Enrolment // of Nodes(), in that order
+
+	// Anchor, if there is one, stands in for the checks that need earlier charters. It is added
+	// later, by whoever holds the root key, and is no part of the charter's hash.
+	Anchor *Anchor
 }
 
 // Hash names the charter in headers.
-func (c *Charter) Hash() Hash { return digest(kindCharter, c) }
+func (c *Charter) Hash() Hash { return digest(kindCharter, fields(c.codeHashed)) }
 
 // Booking returns the round and its acceptors.
 func (c *Charter) Booking() Booking { return Booking{c.Round, c.Acceptors.Hash()} }
@@ -87,6 +91,11 @@ func (c *Charter) Prior(base *Charter) []Booking {
 }
 
 func (c *Charter) Code(codec *Codec) {
+	c.codeHashed(codec)
+	Optional(codec, &c.Anchor)
+}
+
+func (c *Charter) codeHashed(codec *Codec) {
 	c.Round.Code(codec)
 	c.Acceptors.Code(codec)
 	c.Base.Code(codec)
@@ -99,10 +108,13 @@ func (c *Charter) Code(codec *Codec) {
 	List(codec, &c.Enrolments)
 }
 
-// checkCharter applies rules C1 to C7.
+// checkCharter applies rules C1 to C7, or the rules for an anchor.
 func (l *Lineage) checkCharter(c *Charter) error {
-	if Size(c) > MaxCharterBytes {
+	if Size(fields(c.codeHashed)) > MaxCharterBytes {
 		return fmt.Errorf("it has over %d bytes", MaxCharterBytes)
+	}
+	if c.Anchor != nil {
+		return l.CheckAnchor(c)
 	}
 	if !c.Base.Round.Less(c.Round) {
 		return errors.New("its base is not of an earlier round")
@@ -113,12 +125,15 @@ func (l *Lineage) checkCharter(c *Charter) error {
 		}
 	}
 	base := l.Charter(c.Base.Charter)
+	if base == nil { // the shelf has lost it since
+		return ErrUnknownCharter
+	}
 	first := base.Matchmakers()
 	if c.Recovery != nil {
-		if c.Recovery.Base != c.Base.Tip() {
+		if c.Recovery.Base != c.Base.Tip() || c.Recovery.End != c.Base.End() {
 			return errors.New("its recovery names another base")
 		}
-		if err := l.CheckRecovery(c.Recovery); err != nil {
+		if err := l.AddRecovery(c.Recovery); err != nil {
 			return err
 		}
 		first = c.Recovery.Matchmakers
@@ -210,7 +225,7 @@ func (l *Lineage) checkEnrolled(c *Charter) error {
 	}
 	for i := range c.Enrolments {
 		e := &c.Enrolments[i]
-		if err := e.Verify(l.genesis.Root, RoleNode); err != nil {
+		if err := e.Verify(l.Root(c.Round.Generation.Era()), RoleNode); err != nil {
 			return err
 		}
 		if !e.Seatable {

@@ -66,7 +66,7 @@ func (d draft) yield(alter func(*ledger.Statement))   { d.resay(&d.c.Yields[0], 
 
 func (d draft) recovery(alter func(*ledger.Recovery)) {
 	alter(d.c.Recovery)
-	d.c.Recovery = d.c.Recovery.Sign(d.ID, d.Root)
+	d.c.Recovery = d.c.Recovery.Sign(d.ID, d.RecoveryKey)
 }
 
 // rival is a booking just below the draft's, of another leader and other acceptors.
@@ -221,7 +221,10 @@ var recoveryRules = []charterRule{
 	{"recovery", "", byRecovery, func(draft) {}},
 	{"recovery-missing", "lacks the stops", byRecovery, func(d draft) { d.c.Recovery = nil }},
 	{"recovery-by-operator", "bad signature", byRecovery, func(d draft) { d.c.Recovery = d.c.Recovery.Sign(d.ID, d.Operator.Private) }},
-	{"recovery-without-proof", "no proof", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Proof.Pair[1] = r.Proof.Pair[0] }) }},
+	{"recovery-by-root", "bad signature", byRecovery, func(d draft) { d.c.Recovery = d.c.Recovery.Sign(d.ID, d.Root) }},
+	{"recovery-without-proof", "", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Proof = nil }) }},
+	{"recovery-with-unread-proof", "", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Proof = []byte{1} }) }},
+	{"recovery-of-other-end", "another base", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.End++ }) }},
 	{"recovery-of-other-base", "another base", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Base = d.Block(1).Tip() }) }},
 	{"recovery-within-an-era", "begin an era", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Generation++ }) }},
 	{"recovery-of-same-era", "begin an era", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Generation = 0 }) }},

@@ -19,8 +19,9 @@
 //	entry.go, block.go                      what the log is made of
 //	statement.go, quorum.go, vouch.go       what seats sign, and when enough have signed
 //	charter.go, lineage.go, receipt.go      the proof that something is in the log
+//	anchor.go, path.go, shelf.go            keeping that proof short when the log is old
 //	offence.go, excerpt.go, proof.go        the proof that someone lied
 //	verdict.go, json.go                     the files that people pass around
-//	adminrequest.go, recovery.go                 what an operator and the root key may decree
+//	adminrequest.go, recovery.go            what an operator and the recovery key may decree
 //	delegation.go                           how a client lets a node pass its appends on
 package ledger

@@ -8,7 +8,8 @@ import (
 
 // Genesis is all that a verifier has to trust. Its hash is the log's id.
 type Genesis struct {
-	Root     Key       `json:"root"` // the consortium's key, which signs enrolments
+	Root     Key       `json:"root"`     // the consortium's key, which signs enrolments and anchors
+	Recovery Key       `json:"recovery"` // kept offline; it alone can begin a new era
 	Policy   Policy    `json:"policy"`
 	Founders []Founder `json:"founders"`
 }
@@ -60,8 +61,11 @@ func (g *Genesis) Groups() (acceptors, matchmakers Group) {
 	return NewGroup(acceptors...), NewGroup(matchmakers...)
 }
 
-// Check requires distinct, enrolled founders whose groups meet the policy.
+// Check requires a recovery key, and distinct, enrolled founders whose groups meet the policy.
 func (g *Genesis) Check() error {
+	if g.Recovery == (Key{}) || g.Recovery == g.Root {
+		return errors.New("it needs a recovery key, other than its root key")
+	}
 	names, keys := map[string]bool{}, map[Key]bool{}
 	for _, f := range g.Founders {
 		e := f.Enrolment
@@ -85,6 +89,7 @@ func (g *Genesis) Check() error {
 
 func (g *Genesis) Code(c *Codec) {
 	g.Root.Code(c)
+	g.Recovery.Code(c)
 	Byte(c, &g.Policy.LeastAcceptors)
 	Byte(c, &g.Policy.LeastMatchmakers)
 	Byte(c, &g.Policy.Margin)

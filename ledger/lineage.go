@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 )
 
@@ -12,21 +11,31 @@ import (
 var ErrUnknownCharter = errors.New("unknown charter")
 
 // A Lineage is genesis and the charters verified against it. Rounds that were
-// opened but never built on make it a tree. It is safe for concurrent use.
+// opened but never built on make it a tree. Below an anchored charter it may have
+// a gap. It is safe for concurrent use.
 type Lineage struct {
 	genesis *Genesis
 	id      Hash
+	trunk   *Lineage // if this is a branch
 
-	mu       sync.RWMutex
-	charters map[Hash]*Charter
+	mu         sync.RWMutex
+	entries    map[Hash]*entry
+	recoveries map[uint64]*Recovery // by era
+	shelf      Shelf
+	held       []Hash // the charters in memory that may go back on the shelf, oldest first
 }
 
 // NewLineage starts from a genesis that has passed its Check.
 func NewLineage(genesis *Genesis) *Lineage {
 	id := genesis.ID()
 	acceptors, matchmakers := genesis.Groups()
-	first := &Charter{Acceptors: acceptors, Matches: Quorum{Of: matchmakers}}
-	return &Lineage{genesis: genesis, id: id, charters: map[Hash]*Charter{id: first}}
+	first := &entry{Link{Hash: id}, &Charter{Acceptors: acceptors, Matches: Quorum{Of: matchmakers}}}
+	return &Lineage{genesis: genesis, id: id, entries: map[Hash]*entry{id: first}, recoveries: map[uint64]*Recovery{}}
+}
+
+// Branch returns a lineage that has all that l has or gains, and whose own additions stay out of l.
+func (l *Lineage) Branch() *Lineage {
+	return &Lineage{genesis: l.genesis, id: l.id, trunk: l, entries: map[Hash]*entry{}, recoveries: map[uint64]*Recovery{}}
 }
 
 // Genesis returns the root of trust.
@@ -41,30 +50,47 @@ func (l *Lineage) Start() Proposal { return Proposal{Header: Header{Charter: l.i
 
 // Charter returns a verified charter, or nil.
 func (l *Lineage) Charter(hash Hash) *Charter {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.charters[hash]
+	e := l.entry(hash)
+	switch {
+	case e == nil:
+		return nil
+	case e.charter != nil:
+		return e.charter
+	case l.trunk != nil:
+		return l.trunk.Charter(hash)
+	}
+	c := l.load(e)
+	if c != nil {
+		l.hold(e.Link, c)
+	}
+	return c
 }
 
-// Add verifies and keeps charters. Each must come after its base's.
+// Has reports whether adding the charter would add nothing: it is known, and is known to be anchored if it is.
+func (l *Lineage) Has(link Link) bool {
+	e := l.entry(link.Hash)
+	return e != nil && (e.Anchored || !link.Anchored)
+}
+
+// Add verifies and keeps charters. Each must be anchored, or come after its base's.
 func (l *Lineage) Add(charters ...*Charter) error {
 	for _, c := range charters {
-		hash := c.Hash()
-		if l.Charter(hash) != nil {
+		link := c.Link()
+		if known := l.entry(link.Hash); known != nil && c.Anchor == nil {
 			continue
 		}
 		if err := l.checkCharter(c); err != nil {
 			return fmt.Errorf("charter of round %v: %w", c.Round, err)
 		}
-		l.mu.Lock()
-		l.charters[hash] = c
-		l.mu.Unlock()
+		if !l.Has(link) {
+			l.hold(link, c)
+		}
 	}
 	return nil
 }
 
-// Named picks, from charters that a peer sent, those worth adding: the new ones whose own
-// leader has signed a header that names them, among the proposals or as another charter's
+// Named picks, from charters that a peer sent, those worth adding: the new ones that are anchored,
+// or whose own leader has signed a header that names them, among the proposals or as another charter's
 // base. Anyone can make endless valid variants of a charter, so a node should keep no others.
 func (l *Lineage) Named(charters []*Charter, proposals ...*Proposal) (named []*Charter) {
 	naming := map[Hash]*Proposal{}
@@ -75,40 +101,12 @@ func (l *Lineage) Named(charters []*Charter, proposals ...*Proposal) (named []*C
 		naming[c.Base.Charter] = &c.Base
 	}
 	for _, c := range charters {
-		hash := c.Hash()
-		if p := naming[hash]; p != nil && p.Round == c.Round && l.Charter(hash) == nil && new(p.Statement()).Verify(l.id) == nil {
+		link := c.Link()
+		if p := naming[link.Hash]; !l.Has(link) && (link.Anchored || p != nil && p.Round == c.Round && new(p.Statement()).Verify(l.id) == nil) {
 			named = append(named, c)
 		}
 	}
 	return named
-}
-
-// Path returns the line of charters that ends in the given one, oldest first. It leaves out
-// those whose rounds are not above after.
-func (l *Lineage) Path(to Hash, after Round) []*Charter {
-	var path []*Charter
-	for c := l.Charter(to); c != nil && after.Less(c.Round); c = l.Charter(c.Base.Charter) {
-		path = append(path, c)
-	}
-	slices.Reverse(path)
-	return path
-}
-
-// Diverge reports whether two committed blocks cannot be in one log, as far as they and the
-// lineage can tell. It may miss a fork within one round, unless it is given two blocks of
-// one height.
-func (l *Lineage) Diverge(a, b *Header) bool {
-	if b.Round.Less(a.Round) {
-		a, b = b, a
-	}
-	if path := l.Path(b.Charter, a.Round); len(path) > 0 {
-		// Follow b's lineage down to where it left a's round, or a lower one.
-		b = &path[0].Base.Header
-		if b.Round != a.Round || b.Height < a.Height {
-			return true
-		}
-	}
-	return a.Excludes(b)
 }
 
 // CheckPlace requires a header that is of its charter's round, and lies after that charter's base.

@@ -16,6 +16,8 @@ type Proof struct {
 	Gap     *Gap       // if the pair is a hidden round
 	Quorums [2]Quorum  // if the offence is LostState
 	Vouches []Vouch    // WrongVouch: one for each recalled statement. LostState: those the quorums need
+
+	Recovery *Recovery // names the root key of the enrolments here; nil if that is the one in genesis
 }
 
 // ProveLie returns the proof that node signed the firm statements a and b,
@@ -74,8 +76,13 @@ func (l *Lineage) CheckProof(p *Proof) error {
 
 // checkProof applies rule P1 to a lie, P2 to a wrong vouch, and P3 to lost state.
 func (l *Lineage) checkProof(p *Proof) error {
+	if p.Recovery != nil {
+		if err := l.CheckRecovery(p.Recovery); err != nil {
+			return err
+		}
+	}
 	for i := range p.Vouches {
-		if err := l.CheckVouch(&p.Vouches[i], p.Vouches[i].Round); err != nil {
+		if err := l.checkVouch(&p.Vouches[i], l.rootUnder(p.Recovery)); err != nil {
 			return err
 		}
 	}
@@ -184,7 +191,7 @@ func (l *Lineage) checkAccused(p *Proof, nodes []Key) error {
 		return errors.New("the accused are not those who signed")
 	}
 	for i := range p.Accused {
-		if err := p.Accused[i].Verify(l.genesis.Root, RoleNode); err != nil {
+		if err := p.Accused[i].Verify(l.rootUnder(p.Recovery), RoleNode); err != nil {
 			return err
 		}
 	}
@@ -208,4 +215,5 @@ func (p *Proof) codeEvidence(c *Codec) {
 		Optional(c, &p.Gap)
 	}
 	List(c, &p.Vouches)
+	Optional(c, &p.Recovery)
 }

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
+	"maps"
+	"slices"
 )
 
 // eraGenerations is more generations than any log will pass through one by
@@ -14,44 +16,111 @@ const eraGenerations = 1_000_000_000
 // Era counts the recoveries before the generation.
 func (g Generation) Era() uint64 { return uint64(g) / eraGenerations }
 
-// NextEra returns the generation for a recovery from a fork at or below g.
+// NextEra returns the first generation of the era after g's.
 func (g Generation) NextEra() Generation { return Generation((g.Era() + 1) * eraGenerations) }
 
-// A Recovery is the root key's word that, after a proven fork, the log goes on
-// from Base and gives up whatever else was committed.
+// A Recovery is the recovery key's word that the log goes on from Base in a new era, and
+// gives up whatever else was committed. It is the last resort, after a fork or the loss of a quorum.
 //
 // It starts the matchmakers afresh, as genesis does. Within the new era the
 // usual rules hold, so it cannot be used a second time to undo what the first
 // use committed.
 type Recovery struct {
 	Base        Tip
-	Generation  Generation // the first of an era
+	End         Position   // of the base: entries from here on are given up
+	Generation  Generation // the first of the era
 	Matchmakers Group      // that generation's: seats that have never signed
-	Proof       Proof
+	Root        Key        // signs the era's enrolments and anchors
+	Changes     Hash       // of the changes to the membership with which the era begins; only nodes read them
+	Proof       []byte     // an encoded [Proof] if a fork was the cause, and otherwise empty; no rule here depends on it
 	Signature   Signature
 }
 
-// Sign returns the recovery, signed with the root key.
-func (r Recovery) Sign(log Hash, root ed25519.PrivateKey) *Recovery {
-	r.Signature = sign(root, r.message(log))
+// Era returns the era that the recovery begins.
+func (r *Recovery) Era() uint64 { return r.Generation.Era() }
+
+// Overrides reports whether the recovery gives up a block, which must be of an earlier era and lie beyond its base.
+// A block that it does not override may still be of a branch that it gave up: see [Lineage.Diverge].
+func (r *Recovery) Overrides(block Tip) bool {
+	return block.Round.Generation < r.Generation &&
+		(block.Height > r.Base.Height || r.Base.Round.Less(block.Round) || block.Height == r.Base.Height && block != r.Base)
+}
+
+// Sign returns the recovery, signed with the recovery key.
+func (r Recovery) Sign(log Hash, key ed25519.PrivateKey) *Recovery {
+	r.Signature = sign(key, r.message(log))
 	return &r
 }
 
-// CheckRecovery requires a recovery that is signed, holds a proof, and begins
-// an era above its base. It needs no charter.
+// CheckRecovery requires a recovery that is signed, and begins an era above its base. It needs no charter.
 func (l *Lineage) CheckRecovery(r *Recovery) error {
 	if r.Generation%eraGenerations != 0 || r.Generation <= r.Base.Round.Generation {
 		return fmt.Errorf("recovery: generation %d does not begin an era above the base", r.Generation)
 	}
-	// The proof comes first: only a sound one can be encoded.
-	err := errors.Join(l.CheckProof(&r.Proof), r.Matchmakers.Check(l.genesis.Policy.LeastMatchmakers))
-	if err == nil {
-		err = verify(l.genesis.Root, r.message(l.id), r.Signature)
-	}
+	err := cmp.Or(r.Matchmakers.Check(l.genesis.Policy.LeastMatchmakers), verify(l.genesis.Recovery, r.message(l.id), r.Signature))
 	if err != nil {
 		return fmt.Errorf("recovery: %w", err)
 	}
 	return nil
+}
+
+// AddRecovery verifies and keeps a recovery, and so learns its era's root key. [Lineage.Add] does so for those in charters.
+func (l *Lineage) AddRecovery(r *Recovery) error {
+	if err := l.CheckRecovery(r); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch known := l.recoveries[r.Era()]; {
+	case known == nil:
+		l.recoveries[r.Era()] = r
+	case known.Root != r.Root:
+		return fmt.Errorf("the recovery key has named two root keys for era %d", r.Era())
+	}
+	return nil
+}
+
+// Recovery returns the recovery that began an era, or nil.
+func (l *Lineage) Recovery(era uint64) *Recovery {
+	l.mu.RLock()
+	r := l.recoveries[era]
+	l.mu.RUnlock()
+	if r == nil && l.trunk != nil {
+		return l.trunk.Recovery(era)
+	}
+	return r
+}
+
+// Recoveries returns all that have been met, in order of era.
+func (l *Lineage) Recoveries() []*Recovery {
+	all := map[uint64]*Recovery{}
+	for ; l != nil; l = l.trunk {
+		l.mu.RLock()
+		maps.Copy(all, l.recoveries)
+		l.mu.RUnlock()
+	}
+	return slices.SortedFunc(maps.Values(all), func(a, b *Recovery) int { return cmp.Compare(a.Generation, b.Generation) })
+}
+
+// Overriding returns the first recovery met that overrides the block, or nil.
+func (l *Lineage) Overriding(block Tip) *Recovery {
+	for _, r := range l.Recoveries() {
+		if r.Overrides(block) {
+			return r
+		}
+	}
+	return nil
+}
+
+// Root returns the key that signs an era's enrolments and anchors: the one that its recovery names, or else that of genesis.
+// Whoever has a charter of an era has its recovery.
+func (l *Lineage) Root(era uint64) Key { return l.rootUnder(l.Recovery(era)) }
+
+func (l *Lineage) rootUnder(r *Recovery) Key {
+	if r == nil {
+		return l.genesis.Root
+	}
+	return r.Root
 }
 
 func (r *Recovery) message(log Hash) []byte {
@@ -63,9 +132,12 @@ func (r *Recovery) message(log Hash) []byte {
 
 func (r *Recovery) codeClaim(c *Codec) {
 	r.Base.Code(c)
+	Uint64(c, &r.End)
 	Uint64(c, &r.Generation)
 	r.Matchmakers.Code(c)
-	r.Proof.Code(c)
+	r.Root.Code(c)
+	r.Changes.Code(c)
+	c.Bytes(&r.Proof)
 }
 
 func (r *Recovery) Code(c *Codec) {

@@ -31,6 +31,7 @@ const (
 	kindRecovery     Kind = 18
 	kindAdminRequest Kind = 19
 	kindDelegation   Kind = 20
+	kindAnchor       Kind = 22
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

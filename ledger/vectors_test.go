@@ -7,6 +7,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -90,10 +91,10 @@ func vectorFiles(t *testing.T) map[string][]byte {
 		}
 		files["cases.jsonl"] = append(append(files["cases.jsonl"], toJSON(t, v)...), '\n')
 	}
-	for _, c := range append(receiptCases(), charterCases()...) {
+	for _, c := range slices.Concat(receiptCases(), charterCases(), anchorCases(), eraCases()) {
 		add("receipts/"+c.name, toJSON(t, c.receipt), c.fault, c.genesis)
 	}
-	proofs := proofCases()
+	proofs := append(proofCases(), eraProofCases()...)
 	for _, c := range proofs {
 		add("proofs/"+c.name, toJSON(t, ledger.Verdict{c.proof}), c.fault, l.Genesis)
 	}

@@ -60,7 +60,11 @@ func (l *Lineage) CheckVouch(v *Vouch, round Round) error {
 	if v.Round != round {
 		return fmt.Errorf("the vouch is for round %v, not %v", v.Round, round)
 	}
-	if err := v.Operator.Verify(l.genesis.Root, RoleOperator); err != nil {
+	return l.checkVouch(v, l.Root(round.Generation.Era()))
+}
+
+func (l *Lineage) checkVouch(v *Vouch, root Key) error {
+	if err := v.Operator.Verify(root, RoleOperator); err != nil {
 		return err
 	}
 	return verify(v.Operator.Key, v.message(l.id), v.Signature)

@@ -71,7 +71,7 @@ func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) err
 	named := audit.Findings(r.Verdict)
 	result := map[string]any{
 		"fork": r.Fork != nil, "named": named, "recoveries": len(r.Recoveries),
-		"blocks": r.Committed, "next_position": r.Head.End(), "unproven": r.Unproven, "orphans": r.Orphans, "rejected": r.Rejected,
+		"blocks": r.Committed, "next_position": r.Head.End(), "unproven": r.Unproven, "orphans": r.Orphans, "rejected": r.Rejected, "gaps": len(r.Gaps),
 	}
 	if r.Fork != nil {
 		result["position"], result["height"], result["recovered"] = r.Fork.Position, r.Fork.Height, r.Fork.Recovered
@@ -91,6 +91,8 @@ func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) err
 		return cli.Exit(cli.ExitFork, errors.New("the log has forked"))
 	case len(named) > 0:
 		return cli.Exit(cli.ExitFork, errors.New("there is proof of an offence, though this evidence shows no fork"))
+	case len(r.Gaps) > 0:
+		return errors.New("the evidence has gaps, so it cannot show that there is no fork")
 	case unread == nil && r.Committed == 0:
 		return cli.Usagef("the sources show no committed block of this log: are they and the genesis the right ones?")
 	}
@@ -100,9 +102,12 @@ func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) err
 func describeReport(r *audit.Report, named []audit.Finding) string {
 	var text strings.Builder
 	say := func(format string, args ...any) { fmt.Fprintf(&text, format, args...) }
-	if r.Fork == nil {
+	switch {
+	case r.Fork == nil && len(r.Gaps) > 0:
+		say("NOT DECIDED: the evidence lacks charters that would join its %d committed blocks.", r.Committed)
+	case r.Fork == nil:
 		say("No fork: the %d committed blocks in the evidence fit one history, of %d entries.", r.Committed, r.Head.End())
-	} else {
+	default:
 		say("FORK: two committed histories part at position %d, in block %d.", r.Fork.Position, r.Fork.Height)
 		if r.Fork.Recovered {
 			say(" The log has since been recovered.")
@@ -112,8 +117,11 @@ func describeReport(r *audit.Report, named []audit.Finding) string {
 		}
 	}
 	say("%s", describeFindings(named))
+	for _, gap := range r.Gaps {
+		say("\nMissing: the charters after round %v, through round %v (%v). Add the published lineage, the archive or a node.", gap.After, gap.Through, gap.Charter)
+	}
 	for _, c := range r.Recoveries {
-		say("\nAfter a proven fork, the root key chose to go on from position %d, in round %v.", c.Base.End(), c.Round)
+		say("\nThe recovery key began era %d at position %d, and gave up whatever else was committed from there.", c.Recovery.Era(), c.Base.End())
 	}
 	if r.Unproven+r.Orphans+r.Rejected > 0 {
 		say("\nLeft aside: %d blocks not shown to be committed, %d charters that lack their lineage, and %d forged or foreign items.",

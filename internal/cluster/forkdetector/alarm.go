@@ -87,10 +87,6 @@ func (w *Detector) Report(exhibit []byte, proofs ledger.Verdict) error {
 		}
 	}
 	next.add(proofs)
-	// A client's exhibit leaves out the charters from before the fork, so supply this node's own.
-	if err := w.lineage.Add(w.config.Lineage.Path(w.config.Status().Committed.Charter, ledger.Round{})...); err != nil {
-		return err
-	}
 	theirs, err := audit.ReadExhibit(w.lineage, exhibit)
 	if err != nil {
 		return err
@@ -123,10 +119,13 @@ func (w *Detector) findConflict(theirs []*ledger.Commit, heardEra uint64) *audit
 			own = append(own, w.commitAt(h.Height)...)
 		}
 	}
-	own, err := audit.ReadExhibit(w.lineage, audit.Exhibit(w.config.Lineage, own[:min(len(own), maxOwnHeads)]...))
-	if err != nil {
-		w.config.Logger.Warn("this node's own evidence is damaged", "err", err)
-	}
+	own = slices.DeleteFunc(own[:min(len(own), maxOwnHeads)], func(c *ledger.Commit) bool {
+		err := w.lineage.CheckCommit(c)
+		if err != nil {
+			w.config.Logger.Warn("this node's own evidence is damaged", "err", err)
+		}
+		return err != nil
+	})
 	era := max(w.era(), heardEra)
 	if c := audit.FindConflict(w.lineage, own, theirs, w.era()); c != nil {
 		return c

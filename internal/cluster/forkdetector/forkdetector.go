@@ -72,7 +72,7 @@ type caller struct{ heardAt, shownAt time.Time }
 func New(c Config) (*Detector, error) {
 	w := &Detector{
 		config: c, news: make(chan struct{}, 1),
-		lineage: ledger.NewLineage(c.Lineage.Genesis()), callers: map[ledger.Key]*caller{},
+		lineage: c.Lineage.Branch(), callers: map[ledger.Key]*caller{},
 	}
 	w.alarm.Store(new(Alarm))
 	return w, w.load()

@@ -78,7 +78,7 @@ func (ch *chain) charter() *ledger.Charter {
 // learn adds charters to the lineage and to the disk.
 func (ch *chain) learn(charters ...*ledger.Charter) error {
 	for _, charter := range charters {
-		if ch.lineage.Charter(charter.Hash()) != nil {
+		if ch.lineage.Has(charter.Link()) {
 			continue
 		}
 		if err := ch.lineage.Add(charter); err != nil {
@@ -272,10 +272,11 @@ func (ch *chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 
 // leadsTo reports whether, as far as charters can tell, h descends from the committed block.
 func (ch *chain) leadsTo(h *ledger.Header) bool {
-	if path := ch.lineage.Path(h.Charter, ch.committed.Round); len(path) > 0 {
-		h = &path[0].Base.Header
+	left := ch.lineage.Departure(h, ch.committed.Round)
+	if left == nil { // an anchor answers for the charters in between
+		return !ch.lineage.Diverge(&ch.committed.Header, h)
 	}
-	return h.Charter == ch.committed.Charter && h.Height >= ch.committed.Height
+	return left.Charter == ch.committed.Charter && left.Height >= ch.committed.Height
 }
 
 // advance records a commit that has been applied to the state.

@@ -12,7 +12,7 @@ import (
 // era has a commit. It stands to that era as genesis does to the first: it names
 // seats that have never signed, and an ordinary election among them opens a round.
 type Recovery struct {
-	Signed ledger.Recovery // by the root key
+	Signed ledger.Recovery // by the recovery key
 	// Changes bring the membership into the era. The node acts on them at once, and its
 	// first block repeats them for those who only follow the log.
 	Changes []state.Change
@@ -48,7 +48,7 @@ func (r *Recovery) Membership(membership *state.Membership) (_ *state.Membership
 
 // beginEra puts the chain in the new era, if it stands at the base.
 func (ch *chain) beginEra(r *Recovery) {
-	if r == nil || ch.hash != r.Signed.Base.Hash {
+	if r == nil || ch.hash != r.Signed.Base.Hash || ch.lineage.AddRecovery(&r.Signed) != nil {
 		return
 	}
 	if membership, err := r.Membership(ch.state.Membership); err == nil {

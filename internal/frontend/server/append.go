@@ -47,7 +47,7 @@ func (s *server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 // document returns a receipt's JSON form.
 func (s *server) document(receipt *ledger.Receipt, withLineage bool) (string, error) {
 	if proposals := receipt.Commit.Proposals; withLineage {
-		receipt.Lineage = s.lineage.Path(proposals[len(proposals)-1].Charter, ledger.Round{})
+		receipt.Lineage = s.lineage.Anchored(proposals[len(proposals)-1].Charter)
 	}
 	data, err := json.Marshal(receipt)
 	return string(data), err

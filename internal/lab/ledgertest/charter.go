@@ -66,11 +66,22 @@ func (l *Log) settling(kind ledger.Kind, c *ledger.Charter) ledger.Statement {
 }
 
 // ByRecovery returns a charter that goes on from the last block in a new era,
-// with the given groups, whose seats should be new.
+// with the given groups, whose seats should be new. The proof may be nil.
 func (l *Log) ByRecovery(proof *ledger.Proof, leader ledger.Seat, acceptors, matchmakers ledger.Group) *ledger.Charter {
 	head := l.Head()
 	round := ledger.Round{Generation: head.Round.Generation.NextEra(), Number: 1, Leader: leader}
 	c := l.booked(round, acceptors, matchmakers)
-	c.Recovery = ledger.Recovery{Base: head.Tip(), Generation: round.Generation, Matchmakers: matchmakers, Proof: *proof}.Sign(l.ID, l.Root)
+	r := ledger.Recovery{Base: head.Tip(), End: head.End(), Generation: round.Generation, Matchmakers: matchmakers, Root: ledger.KeyOf(l.Root)}
+	if proof != nil {
+		r.Proof = ledger.Marshal(proof)
+	}
+	c.Recovery = r.Sign(l.ID, l.RecoveryKey)
 	return l.Complete(c)
+}
+
+// Anchor anchors the last block's charter, and returns it.
+func (l *Log) Anchor() *ledger.Charter {
+	c := l.Lineage.SignAnchor(*l.Charter(), l.Root)
+	must(l.Lineage.Add(c))
+	return c
 }

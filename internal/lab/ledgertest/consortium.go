@@ -12,11 +12,12 @@ import (
 
 // A Consortium holds every private key of one log.
 type Consortium struct {
-	Root     ed25519.PrivateKey
-	Genesis  *ledger.Genesis
-	ID       ledger.Hash
-	Nodes    []*Member // the founders, named n1, n2, ...
-	Operator *Member
+	Root        ed25519.PrivateKey
+	RecoveryKey ed25519.PrivateKey
+	Genesis     *ledger.Genesis
+	ID          ledger.Hash
+	Nodes       []*Member // the founders, named n1, n2, ...
+	Operator    *Member
 
 	seed    uint64
 	members map[ledger.Key]*Member
@@ -33,10 +34,11 @@ type Member struct {
 // and the rest spares. The policy allows groups of any size, with a margin of 1.
 func NewConsortium(seed uint64, acceptors, spares int) *Consortium {
 	c := &Consortium{seed: seed, members: map[ledger.Key]*Member{}}
-	c.Root = c.key("root")
+	c.Root, c.RecoveryKey = c.key("root"), c.key("recovery")
 	c.Genesis = &ledger.Genesis{
-		Root:   ledger.KeyOf(c.Root),
-		Policy: ledger.Policy{LeastAcceptors: 1, LeastMatchmakers: 1, Margin: 1},
+		Root:     ledger.KeyOf(c.Root),
+		Recovery: ledger.KeyOf(c.RecoveryKey),
+		Policy:   ledger.Policy{LeastAcceptors: 1, LeastMatchmakers: 1, Margin: 1},
 	}
 	for i := range acceptors + spares {
 		name := fmt.Sprintf("n%d", i+1)
@@ -68,6 +70,14 @@ func (c *Consortium) Enrol(role ledger.Role, name string) *Member {
 	}
 	c.members[key] = m
 	return m
+}
+
+// ChangeRoot draws a new root key, for the next recovery to name, and enrols every key again under it.
+func (c *Consortium) ChangeRoot() {
+	c.Root = c.key(fmt.Sprint("root after ", ledger.KeyOf(c.Root)))
+	for _, m := range c.members {
+		m.Enrolment = m.Enrolment.Sign(c.Root)
+	}
 }
 
 // Member returns whoever has the given key.

@@ -94,7 +94,7 @@ func New(o Options) *World {
 		byKey: map[ledger.Key]*Machine{}, cut: map[[2]*Machine]bool{}, Counts: map[string]int{},
 	}
 	w.root, w.operator = w.newKey(), w.newKey()
-	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Policy: ledger.Policy{Margin: 1}}
+	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Recovery: ledger.Key{1}, Policy: ledger.Policy{Margin: 1}}
 	for range o.Acceptors {
 		m := w.enrol()
 		incarnation := ledger.Incarnation(w.rng.Uint64())

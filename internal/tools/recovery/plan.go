@@ -41,7 +41,7 @@ type Choice struct {
 }
 
 // Make signs a recovery whose base is the last block that the kept folder has committed.
-func Make(genesis *ledger.Genesis, root ed25519.PrivateKey, choice Choice) (*Plan, error) {
+func Make(genesis *ledger.Genesis, key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	lineage := ledger.NewLineage(genesis)
 	if err := lineage.CheckVerdict(choice.Verdict); err != nil {
 		return nil, err
@@ -65,16 +65,18 @@ func Make(genesis *ledger.Genesis, root ed25519.PrivateKey, choice Choice) (*Pla
 	for generation.Era() < choice.LeastEra {
 		generation = generation.NextEra()
 	}
-	p.Charters = lineage.Path(base.Committed.Charter, ledger.Round{})
+	p.Charters = lineage.Anchored(base.Committed.Charter)
 	if p.Recovery, err = choice.recovery(base.Committed.Tip(), generation); err != nil {
 		return nil, err
 	}
-	p.Recovery.Signed = *p.Recovery.Signed.Sign(lineage.ID(), root)
+	p.Recovery.Signed.End, p.Recovery.Signed.Root = base.Committed.End(), genesis.Root
+	p.Recovery.Signed.Changes = state.HashChanges(p.Recovery.Changes)
+	p.Recovery.Signed = *p.Recovery.Signed.Sign(lineage.ID(), key)
 	return p, p.check(genesis)
 }
 
 func (c *Choice) recovery(base ledger.Tip, generation ledger.Generation) (paxos.Recovery, error) {
-	r := paxos.Recovery{Signed: ledger.Recovery{Base: base, Generation: generation, Proof: *c.Verdict[0]}}
+	r := paxos.Recovery{Signed: ledger.Recovery{Base: base, Generation: generation, Proof: ledger.Marshal(c.Verdict[0])}}
 	var seats []ledger.Seat
 	for _, nodeInfo := range c.Nodes {
 		seats = append(seats, ledger.Seat{Node: nodeInfo.Enrolment.Key, Incarnation: enrol.NewIncarnation()})
@@ -90,7 +92,7 @@ func (c *Choice) recovery(base ledger.Tip, generation ledger.Generation) (paxos.
 		if _, seated := r.Signed.Matchmakers.SeatOf(liar.Key); seated {
 			return r, fmt.Errorf("%s is convicted of a %s: name another node in its place", liar.Name, proof.Offence)
 		}
-		r.Signed.Proof = *proof
+		r.Signed.Proof = ledger.Marshal(proof)
 		r.Changes = append(r.Changes, state.Change{Kind: state.Revoke, Node: liar.Key})
 	}
 	return r, nil

@@ -15,7 +15,10 @@ import (
 
 const (
 	rootKeyFile = "root-key.pem"
-	issuedDir   = "issued"
+	// RecoveryKeyFile is where the recovery key is made. It is to be moved offline.
+	RecoveryKeyFile    = "recovery-key.pem"
+	recoveryPublicFile = "recovery-public.json"
+	issuedDir          = "issued"
 )
 
 // A Consortium is the folder that holds the root key, genesis, and a folder
@@ -25,7 +28,7 @@ type Consortium struct {
 	authority *enrol.Authority
 }
 
-// Found makes a consortium's root key.
+// Found makes a consortium's root key and recovery key.
 func Found(dir, name string) (*Consortium, error) {
 	if name == "" {
 		return nil, inputf("a consortium needs a name")
@@ -37,7 +40,10 @@ func Found(dir, name string) (*Consortium, error) {
 	if err != nil {
 		return nil, err
 	}
+	recoveryKey := enrol.NewKey()
 	err = writeFiles(dir,
+		file{RecoveryKeyFile, enrol.EncodeKey(recoveryKey), secret},
+		jsonFile(recoveryPublicFile, ledger.KeyOf(recoveryKey)),
 		file{rootFile, enrol.EncodeCertificate(authority.Root), public},
 		file{rootKeyFile, enrol.EncodeKey(authority.PrivateKey), secret})
 	if err != nil {

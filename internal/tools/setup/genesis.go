@@ -1,8 +1,11 @@
 package setup
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -64,6 +67,11 @@ func (c *Consortium) newGenesis(founders Founders) (*ledger.Genesis, error) {
 		founders.Matchmakers = founders.Acceptors
 	}
 	genesis := &ledger.Genesis{Root: c.RootKey()}
+	if data, err := os.ReadFile(filepath.Join(c.dir, recoveryPublicFile)); err != nil {
+		return nil, err
+	} else if err := json.Unmarshal(data, &genesis.Recovery); err != nil {
+		return nil, fmt.Errorf("%s: %w", recoveryPublicFile, err)
+	}
 	seen := map[string]bool{}
 	for _, name := range slices.Concat(founders.Acceptors, founders.Matchmakers, founders.Spares) {
 		if seen[name] {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
@@ -35,7 +36,11 @@ func (c *Consortium) Recover(keep string, names []string, verdict ledger.Verdict
 			choice.LeastEra = max(choice.LeastEra, era+1)
 		}
 	}
-	plan, err := recovery.Make(genesis, c.authority.PrivateKey, choice)
+	key, err := enrol.ReadKey(filepath.Join(c.dir, RecoveryKeyFile))
+	if err != nil {
+		return nil, "", inputError{err}
+	}
+	plan, err := recovery.Make(genesis, key, choice)
 	if err != nil {
 		return nil, "", inputError{err}
 	}

@@ -1,0 +1,76 @@
+package audit_test
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+// anchoredReceipt has the log pass through more rounds and an anchor, and returns a receipt whose lineage begins there.
+func anchoredReceipt(l *ledgertest.Log) *ledger.Receipt {
+	for range 4 {
+		l.Open(l.ByYield(l.Charter().Round.Leader, l.Charter().Acceptors))
+	}
+	anchored := l.Anchor()
+	r := l.Receipt(l.Append("years later").First)
+	r.Lineage = []*ledger.Charter{anchored}
+	return r
+}
+
+func TestAForkAcrossAnAnchorIsAttributedWithThePublishedLineage(t *testing.T) {
+	for _, attack := range ledgertest.Attacks(1) {
+		l := attack.Right
+		a := auditor(l, attack.Receipts[0], anchoredReceipt(l))
+		if r := a.Report(); r.Fork == nil && len(r.Gaps) == 0 {
+			t.Errorf("%s: two receipts alone are called clean", attack.Name)
+		}
+		for _, c := range l.Charters {
+			a.AddCharter(c)
+		}
+		r := a.Report()
+		named := culprits(t, l, r)
+		if r.Fork == nil || len(r.Gaps) > 0 || len(named) == 0 {
+			t.Errorf("%s: found the fork %+v and the gaps %v, and named %q", attack.Name, r.Fork, r.Gaps, named)
+		}
+		for _, name := range named {
+			if !slices.Contains(attack.Culprits, name) {
+				t.Errorf("%s: named %q", attack.Name, name)
+			}
+		}
+	}
+}
+
+func TestAGapIsNeitherCleanNorAFork(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	early := l.Receipt(l.Append("first").First)
+	late := anchoredReceipt(l)
+	if r := auditor(l, late).Report(); r.Fork != nil || len(r.Gaps) > 0 || r.Committed == 0 {
+		t.Errorf("one anchored receipt: %+v", r)
+	}
+	a := auditor(l, early, late)
+	want := audit.Gap{After: l.Charters[0].Round, Through: l.Charters[3].Round, Charter: l.Charters[3].Hash()}
+	if r := a.Report(); r.Fork != nil || !slices.Equal(r.Gaps, []audit.Gap{want}) {
+		t.Errorf("found the fork %+v and the gaps %v", r.Fork, r.Gaps)
+	}
+	for _, c := range l.Charters {
+		a.AddCharter(c)
+	}
+	if r := a.Report(); r.Fork != nil || len(r.Gaps) > 0 {
+		t.Errorf("with the whole lineage, found the fork %+v and the gaps %v", r.Fork, r.Gaps)
+	}
+}
+
+func TestALiarUnderANewRootIsNamed(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.ChangeRoot()
+	liar := l.Enrol(ledger.RoleNode, "new").Seat
+	l.Open(l.ByRecovery(nil, liar, ledger.Group{liar}, ledger.Group{liar}))
+	other := l.Fork()
+	r := auditor(l, l.Receipt(l.Append("this").First), other.Receipt(other.Append("that").First)).Report()
+	if named := culprits(t, l, r); !slices.Contains(named, "new: double proposal") {
+		t.Errorf("named %q", named)
+	}
+}

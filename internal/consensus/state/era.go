@@ -1,0 +1,16 @@
+package state
+
+import (
+	"crypto/sha256"
+
+	"example.com/kestrel/ledger"
+)
+
+// HashChanges returns the hash under which a recovery signs the changes that begin its era.
+func HashChanges(changes []Change) ledger.Hash {
+	return sha256.Sum256(ledger.Marshal((*changeList)(&changes)))
+}
+
+type changeList []Change
+
+func (l *changeList) Code(c *ledger.Codec) { ledger.List(c, (*[]Change)(l)) }

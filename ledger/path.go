@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+)
+
+// maxReplayedCharters is how far behind an anchor an asker may be, and still be sent every charter in between.
+const maxReplayedCharters = 100
+
+// ancestry yields the given charter's entry and then those before it, down to genesis or a gap.
+// It leaves out those whose rounds are not above after.
+func (l *Lineage) ancestry(to Hash, after Round) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for e := l.entry(to); e != nil && after.Less(e.Round) && yield(e); {
+			e = l.entry(e.Parent)
+		}
+	}
+}
+
+// read loads the entries' charters, in the order given, until they pass maxBytes or one is missing.
+func (l *Lineage) read(entries iter.Seq[*entry], maxBytes int) (charters []*Charter) {
+	for e := range entries {
+		c := l.load(e)
+		if c == nil {
+			break
+		}
+		charters = append(charters, c)
+		if maxBytes -= Size(c); maxBytes <= 0 {
+			break
+		}
+	}
+	return charters
+}
+
+// oldestFirst is read for entries that are listed newest first.
+func (l *Lineage) oldestFirst(entries []*entry, maxBytes int) []*Charter {
+	slices.Reverse(entries)
+	return l.read(slices.Values(entries), maxBytes)
+}
+
+const unlimited = int(^uint(0) >> 1)
+
+// Path returns the line of charters that ends in the given one, oldest first, as far back as it is known. It leaves out
+// those whose rounds are not above after. The whole line of an old log is hundreds of megabytes: see [Lineage.Page].
+func (l *Lineage) Path(to Hash, after Round) []*Charter {
+	return l.oldestFirst(slices.Collect(l.ancestry(to, after)), unlimited)
+}
+
+// Anchored returns the least that shows a charter to be valid to someone who has only genesis:
+// the line that ends in it, from the latest anchor on that line, or else from genesis.
+func (l *Lineage) Anchored(to Hash) []*Charter {
+	var entries []*entry
+	for e := range l.ancestry(to, Round{}) {
+		if entries = append(entries, e); e.Anchored {
+			break
+		}
+	}
+	return l.oldestFirst(entries, unlimited)
+}
+
+// Page is Path for someone who has the line up to the round after. It stops at about maxBytes, and reports whether more
+// follows. Unless whole is set, it skips to the latest anchor if the asker has nothing, or is far behind that anchor.
+func (l *Lineage) Page(to Hash, after Round, maxBytes int, whole bool) (page []*Charter, more bool) {
+	var entries []*entry
+	anchor := -1
+	for e := range l.ancestry(to, after) {
+		if entries = append(entries, e); e.Anchored && anchor < 0 && !whole {
+			anchor = len(entries)
+		}
+		if anchor > 0 && (after == Round{} || len(entries)-anchor > maxReplayedCharters) {
+			entries = entries[:anchor]
+			break
+		}
+	}
+	page = l.oldestFirst(entries, maxBytes)
+	return page, len(page) < len(entries)
+}
+
+// Ancestors returns about maxBytes of the line that ends in the given charter, newest first.
+func (l *Lineage) Ancestors(to Hash, maxBytes int) []*Charter {
+	return l.read(l.ancestry(to, Round{}), maxBytes)
+}
+
+// LatestAnchor returns the place of the latest anchored charter on the line that ends in the given one.
+// It looks no further back than the round after.
+func (l *Lineage) LatestAnchor(to Hash, after Round) (Link, bool) {
+	for e := range l.ancestry(to, after) {
+		if e.Anchored {
+			return e.Link, true
+		}
+	}
+	return Link{}, false
+}
+
+// Gap returns the hash of the latest charter that is missing from the line that ends in the given one, if any is.
+func (l *Lineage) Gap(to Hash) (Hash, bool) {
+	for e := range l.ancestry(to, Round{}) {
+		to = e.Parent
+	}
+	return to, to != l.id
+}
+
+// Departure follows a block's line down to the last block that it has of the given round or a lower one.
+// If the block is of such a round, that is the block itself. It returns nil if a gap is in the way.
+func (l *Lineage) Departure(h *Header, from Round) *Header {
+	var lowest *entry
+	for lowest = range l.ancestry(h.Charter, from) { //nolint:revive // only the last is wanted
+	}
+	if lowest != nil {
+		if c := l.load(lowest); c != nil {
+			h = &c.Base.Header
+		}
+	}
+	if from.Less(h.Round) {
+		return nil
+	}
+	return h
+}
+
+// Diverge reports whether two committed blocks cannot be in one log, as far as they and the
+// lineage can tell. It may miss a fork within one round, unless it is given two blocks of
+// one height, and one that lies in a gap.
+func (l *Lineage) Diverge(a, b *Header) bool {
+	if b.Round.Less(a.Round) {
+		a, b = b, a
+	}
+	switch left := l.Departure(b, a.Round); {
+	case left == nil:
+		r := l.Recovery(b.Round.Generation.Era())
+		return b.Height <= a.Height || r != nil && r.Overrides(a.Tip())
+	case left != b && (left.Round != a.Round || left.Height < a.Height):
+		return true
+	default:
+		return a.Excludes(left)
+	}
+}
