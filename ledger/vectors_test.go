@@ -7,6 +7,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -94,13 +95,13 @@ func vectorFiles(t *testing.T) map[string][]byte {
 		}
 		files["cases.jsonl"] = append(append(files["cases.jsonl"], toJSON(t, v)...), '\n')
 	}
-	for _, c := range append(receiptCases(), charterCases()...) {
+	for _, c := range slices.Concat(receiptCases(), charterCases(), anchorCases(), eraCases()) {
 		add("receipts/"+c.name, toJSON(t, c.receipt), c.fault, c.genesis)
 	}
 	for _, c := range refusalCases() {
 		add("refusals/"+c.name, toJSON(t, c.refusal), c.fault, l.Genesis)
 	}
-	proofs := proofCases()
+	proofs := append(proofCases(), eraProofCases()...)
 	for _, c := range proofs {
 		add("proofs/"+c.name, toJSON(t, ledger.Verdict{c.proof}), c.fault, l.Genesis)
 	}

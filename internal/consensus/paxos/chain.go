@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -25,6 +26,7 @@ var errEarly = errors.New("the block's parent or charter has not arrived")
 // check, so a committed block is never abandoned.
 type chain struct {
 	lineage *ledger.Lineage
+	signer  *safety.Signer // is told of every block that is written
 	out     *Effects
 
 	committed   ledger.Proposal
@@ -61,10 +63,10 @@ type link struct {
 	wantAt    time.Duration // when to fetch the rest
 }
 
-func newChain(lineage *ledger.Lineage, out *Effects) chain {
+func newChain(lineage *ledger.Lineage, signer *safety.Signer, out *Effects) chain {
 	start := lineage.Start()
 	return chain{
-		lineage: lineage, out: out,
+		lineage: lineage, signer: signer, out: out,
 		committed: start, hash: start.Hash(), state: state.New(lineage.Genesis()),
 		pending: map[ledger.Hash]*link{},
 	}
@@ -81,7 +83,7 @@ func (ch *chain) charter() *ledger.Charter {
 // learn adds charters to the lineage and to the disk.
 func (ch *chain) learn(charters ...*ledger.Charter) error {
 	for _, charter := range charters {
-		if ch.lineage.Charter(charter.Hash()) != nil {
+		if ch.lineage.Has(charter.Link()) {
 			continue
 		}
 		if err := ch.lineage.Add(charter); err != nil {
@@ -229,21 +231,21 @@ func (ch *chain) extend(b *state.Block, snapshot *state.Snapshot) *link {
 	return l
 }
 
-// hold writes the pending blocks whose parents are written and whose packs are available, and returns them.
-func (ch *chain) hold(available func(*link) bool) (held []*link) {
+// hold writes the pending blocks whose parents are written and whose packs are available, and calls held for each.
+func (ch *chain) hold(available func(*link) bool, held func(*link)) {
 	ch.unwritten = slices.DeleteFunc(ch.unwritten, func(l *link) bool {
 		if parent := ch.pending[l.Parent]; (l.Parent == ch.hash || parent != nil && parent.written) && available(l) {
 			ch.write(l)
-			held = append(held, l)
+			held(l)
 		}
 		return l.written
 	})
-	return held
 }
 
 func (ch *chain) write(l *link) {
 	if !l.written {
 		l.written, ch.out.Write = true, append(ch.out.Write, Write{Block: l.Block.Block})
+		ch.signer.Hold(&l.Proposal)
 	}
 }
 
@@ -285,8 +287,10 @@ func (ch *chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 			return err
 		}
 	}
+	ch.signer.Rejoin(blocks[0].Tip())
 	for _, b := range blocks {
 		ch.out.Write = append(ch.out.Write, Write{Block: b.Block})
+		ch.signer.Hold(&b.Proposal)
 	}
 	ch.state, ch.snapshot = s, snapshot
 	ch.advance(commit, snapshot)
@@ -295,15 +299,17 @@ func (ch *chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 
 // leadsTo reports whether, as far as charters can tell, h descends from the committed block.
 func (ch *chain) leadsTo(h *ledger.Header) bool {
-	if path := ch.lineage.Path(h.Charter, ch.committed.Round); len(path) > 0 {
-		h = &path[0].Base.Header
+	left := ch.lineage.Departure(h, ch.committed.Round)
+	if left == nil { // an anchor answers for the charters in between
+		return !ch.lineage.Diverge(&ch.committed.Header, h)
 	}
-	return h.Charter == ch.committed.Charter && h.Height >= ch.committed.Height
+	return left.Charter == ch.committed.Charter && left.Height >= ch.committed.Height
 }
 
 // advance records a commit that has been applied to the state.
 func (ch *chain) advance(commit Commit, snapshot *state.Snapshot) {
 	ch.committed = commit.Blocks[len(commit.Blocks)-1].Proposal
+	ch.signer.Commit(&ch.committed)
 	ch.hash, ch.certificate = commit.Certificate.Tip.Hash, &commit.Certificate
 	ch.announced, ch.founding = true, nil
 	maps.DeleteFunc(ch.pending, func(_ ledger.Hash, l *link) bool { return l.Height <= ch.committed.Height })
@@ -361,8 +367,8 @@ func (ch *chain) replay(disk *Disk, recovery *Recovery) {
 	for _, b := range openAll(disk.Pending) {
 		_, _ = ch.add(b)
 	}
-	ch.hold(func(*link) bool { return true }) // their packs were available when they were written
-	ch.out.Write = nil                        // it came from the disk
+	ch.hold(func(*link) bool { return true }, func(*link) {}) // their packs were available when they were written
+	ch.out.Write = nil                                        // it came from the disk
 }
 
 // openAll decodes the blocks, and leaves out any that are damaged.

@@ -60,10 +60,10 @@ func (c *Core) stepDown() {
 // of its certificates.
 func (c *Core) canPropose() bool {
 	l := c.lead
-	if l == nil || l.charter.Round.Less(c.yielded) || c.congested || !c.hasWork() {
+	if l == nil || c.signer.Yielded(l.charter.Round) || c.congested || !c.hasWork() {
 		return false
 	}
-	uncertified, ok := c.chain.path(c.proposed.Hash())
+	uncertified, ok := c.chain.path(c.signer.Proposed().Hash())
 	bytes := 0
 	for _, block := range uncertified {
 		bytes += block.bytes
@@ -73,7 +73,7 @@ func (c *Core) canPropose() bool {
 
 // hasWork reports whether something waits for the leader's next block.
 func (c *Core) hasWork() bool {
-	last := c.proposed.Hash()
+	last := c.signer.Proposed().Hash()
 	return len(c.lead.changes)+len(c.lead.barriers) > 0 || c.chain.holds(last) && c.mempool.Waiting(c.chain.stateAfter(last))
 }
 
@@ -89,7 +89,7 @@ func (c *Core) draft(parent *ledger.Header) *state.Block {
 
 // propose orders what is waiting into the next block.
 func (c *Core) propose() {
-	l, b := c.lead, c.draft(&c.proposed.Header)
+	l, b := c.lead, c.draft(new(c.signer.Proposed().Header))
 	s := c.chain.stateAfter(b.Parent)
 
 	// A checkpoint at each replacement leaves its newcomers little to fetch.
@@ -124,8 +124,12 @@ func (c *Core) extend(b *state.Block, snapshot *state.Snapshot, opening *ledger.
 	if err := c.chain.stateAfter(b.Parent).Seal(b); err != nil {
 		panic(fmt.Sprintf("paxos: the leader's own block does not apply: %v", err))
 	}
-	b.Signature = c.sign(b.Statement()).Signature
-	c.proposed = b.Proposal
+	var err error
+	if b.Proposal, err = c.signer.Propose(b.Header); err != nil {
+		c.chain.workingAt = ledger.Hash{} // the working state has the draft in it
+		c.stepDown()
+		return
+	}
 	pending := c.chain.extend(b, snapshot)
 	pending.available, pending.proposedAt = len(b.Packs), c.now // the mempool gives only packs that are available
 	c.send(&Propose{Block: b, Charter: opening}, c.learners(c.lead.charter)...)

@@ -50,19 +50,18 @@ func (c *Core) Session(w state.Writer) (state.Session, error) {
 
 // holdAvailable writes, and votes for, each pending block whose packs have become available.
 func (c *Core) holdAvailable() {
-	held := c.chain.hold(func(l *link) bool {
-		acceptors := c.Lineage.Charter(l.Charter).Acceptors
-		for l.available < len(l.Packs) && c.mempool.Available(&l.Packs[l.available].Pack, acceptors) {
-			l.available++
-		}
-		return l.available == len(l.Packs)
-	})
-	for _, l := range held {
-		c.vote(&l.Proposal)
-	}
-	if len(held) > 0 {
+	waiting := len(c.chain.unwritten)
+	if c.chain.hold(c.available, func(l *link) { c.vote(&l.Proposal) }); len(c.chain.unwritten) < waiting {
 		c.pursueCampaign()
 	}
+}
+
+func (c *Core) available(l *link) bool {
+	acceptors := c.Lineage.Charter(l.Charter).Acceptors
+	for l.available < len(l.Packs) && c.mempool.Available(&l.Packs[l.available].Pack, acceptors) {
+		l.available++
+	}
+	return l.available == len(l.Packs)
 }
 
 // wantPacks asks for the packs that keep this node from voting, if the log seems to be waiting for that.

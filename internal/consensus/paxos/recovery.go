@@ -3,6 +3,7 @@ package paxos
 import (
 	"errors"
 
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -11,7 +12,7 @@ import (
 // era has a commit. It stands to that era as genesis does to the first: it names
 // seats that have never signed, and an ordinary election among them opens a round.
 type Recovery struct {
-	Signed ledger.Recovery // by the root key
+	Signed ledger.Recovery // by the recovery key
 	// Changes bring the membership into the era. The node acts on them at once, and its
 	// first block repeats them for those who only follow the log.
 	Changes []state.Change
@@ -22,24 +23,15 @@ type Recovery struct {
 // signed. If seated is set, it holds the node's seat in the recovery. The caller must
 // set that at most once for a node, or the seat could forget what it has signed.
 func (r *Recovery) HardState(node ledger.Key, seated bool) []byte {
-	generation := r.Signed.Generation
-	m := hardState{recovery: r, promised: ledger.Round{Generation: generation}, stopped: generation}
+	var incarnations []ledger.Incarnation
 	if seat, ok := r.Signed.Matchmakers.SeatOf(node); ok && seated {
-		m.incarnations = []ledger.Incarnation{seat.Incarnation}
+		incarnations = append(incarnations, seat.Incarnation)
 	}
-	return ledger.Marshal(&m)
+	return safety.NewEra(r.Signed.Generation, incarnations, ledger.Marshal(r))
 }
 
 // Era returns the latest era in which the disk shows the node to have taken part.
-func (d *Disk) Era() uint64 {
-	m := recall(d, ledger.Proposal{})
-	return m.highest().Generation.Era()
-}
-
-// writesOff reports whether the recovery, which may be nil, gives up a pending block.
-func (r *Recovery) writesOff(b *ledger.Block) bool {
-	return r != nil && b.Round.Generation < r.Signed.Generation
-}
+func (d *Disk) Era() uint64 { return d.signed().Highest().Generation.Era() }
 
 // Membership returns the membership with which the era begins, given that of the base.
 func (r *Recovery) Membership(membership *state.Membership) (_ *state.Membership, err error) {
@@ -56,7 +48,7 @@ func (r *Recovery) Membership(membership *state.Membership) (_ *state.Membership
 
 // beginEra puts the chain in the new era, if it stands at the base.
 func (ch *chain) beginEra(r *Recovery) {
-	if r == nil || ch.hash != r.Signed.Base.Hash {
+	if r == nil || ch.hash != r.Signed.Base.Hash || ch.lineage.AddRecovery(&r.Signed) != nil {
 		return
 	}
 	if membership, err := r.Membership(ch.state.Membership); err == nil {

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
@@ -100,12 +101,12 @@ func New(o Options) *World {
 		byKey: map[ledger.Key]*Machine{}, cut: map[[2]*Machine]bool{}, Counts: map[string]int{},
 	}
 	w.root, w.operator = w.newKey(), w.newKey()
-	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Policy: ledger.Policy{Margin: 1}}
+	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Recovery: ledger.Key{1}, Policy: ledger.Policy{Margin: 1}}
 	for range o.Acceptors {
 		m := w.enrol()
 		incarnation := ledger.Incarnation(w.rng.Uint64())
 		m.incarnations = append(m.incarnations, incarnation)
-		m.disk.durable = []paxos.Write{{HardState: paxos.NewHardState(incarnation)}}
+		m.disk.durable = []paxos.Write{{HardState: safety.NewHardState(incarnation)}}
 		w.genesis.Founders = append(w.genesis.Founders, ledger.Founder{
 			Enrolment: m.nodeInfo.Enrolment, Incarnation: incarnation, Acceptor: true, Matchmaker: true,
 		})
