@@ -160,7 +160,12 @@ func TestAHerdOfReplicasCatchesUpFromTheArchive(t *testing.T) {
 }
 
 func TestAReplicaTakesARole(t *testing.T) {
-	s := beginWith(t, dev.Options{Replicas: 2}, 100)
+	// n8 is enrolled as a spare is, with the right to a seat, and runs as a replica.
+	s := beginWith(t, dev.Options{Spares: 1, Replicas: 1, Configure: func(name string, f *config.File) error {
+		f.Replica = f.Replica || name == "n8"
+		return nil
+	}}, 100)
+	s.awaitStatus(func(status *client.Status) bool { return len(status.Spares) == 0 })
 	s.replace(swaps(s.acceptors()[:1], "n8"))
 	s.wantHealthy()
 	s.wantFollowing()

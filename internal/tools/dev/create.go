@@ -112,7 +112,7 @@ func (c *Cluster) found(o Options) error {
 					return err
 				}
 			}
-			return c.enrolNode(i, f)
+			return c.enrolNode(i, f, i < founders)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -127,7 +127,7 @@ func (c *Cluster) found(o Options) error {
 	return errors.Join(group.Wait(), c.writeProfile())
 }
 
-func (c *Cluster) enrolNode(index int, f *config.File) error {
+func (c *Cluster) enrolNode(index int, f *config.File, seatable bool) error {
 	dir := c.path(nodeName(index))
 	if err := setup.InitNode(dir, nodeName(index), f); err != nil {
 		return err
@@ -136,9 +136,9 @@ func (c *Cluster) enrolNode(index int, f *config.File) error {
 	if err != nil {
 		return err
 	}
-	rights := []string{"node", "seat"}
-	if f.Replica || f.GatewayOnly {
-		rights = rights[:1]
+	rights := []string{"node"}
+	if seatable {
+		rights = append(rights, "seat")
 	}
 	return c.consortium.Enrol(request, hospitalOf(index), rights)
 }
@@ -184,7 +184,7 @@ func (c *Cluster) addNode(k kind) (string, error) {
 	name := nodeName(len(taken))
 	f := c.settings.config(addresses)
 	f.GatewayOnly = k == gatewayOnly
-	if err := c.enrolNode(len(taken), f); err != nil {
+	if err := c.enrolNode(len(taken), f, k == spare); err != nil {
 		return "", err
 	}
 	if err := setup.Deliver(c.consortium.Issued(name), c.path(name)); err != nil {
