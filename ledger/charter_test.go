@@ -252,7 +252,7 @@ func sampleLog() *ledgertest.Log {
 // receiptUnder returns a receipt that is valid if the charter is.
 func receiptUnder(l *ledgertest.Log, c *ledger.Charter) *ledger.Receipt {
 	entry := ledger.Entry{Origin: "hospital-n2", System: "ward", Writer: "w", Sequence: 1, Payload: []byte("d")}
-	tree := ledger.NewPackTree([]ledger.Listing{{Pack: *l.Pack(entry)}})
+	tree := ledger.NewPackTree([]ledger.Listing{{Pack: *l.PackIn(c.Round.Generation.Era(), entry)}})
 	p := l.Propose(ledger.Header{
 		Round: c.Round, Charter: c.Hash(), Height: c.Base.Height + 1, Parent: c.Base.Hash(),
 		First: c.Base.End(), Count: 1, Root: tree.Root().Hash,

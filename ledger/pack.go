@@ -49,7 +49,7 @@ func (l *Lineage) CheckPack(h *PackHeader) error {
 	if h.Signer.Role == RoleWriter {
 		role = RoleWriter
 	}
-	if err := errors.Join(h.checkBounds(), h.Signer.Verify(l.genesis.Root, role)); err != nil {
+	if err := errors.Join(h.checkBounds(), h.Signer.Verify(l.Root(h.Era), role)); err != nil {
 		return err
 	}
 	return verify(h.Signer.Key, h.message(l.id), h.Signature)

@@ -68,6 +68,8 @@ func (l *Lineage) outcome(r *Receipt) (Position, *Skip, error) {
 	switch {
 	case err != nil:
 		return 0, nil, err
+	case r.Pack.Era != r.Commit.Proposals[0].Round.Generation.Era():
+		return 0, nil, errors.New("the pack is of another era than its block")
 	case !r.Pack.Holds(r.Index, LeafHash(Marshal(&r.Entry)), r.Path):
 		return 0, nil, errors.New("the pack does not hold this entry")
 	case !r.Pack.SpeaksFor(&r.Entry):

@@ -148,6 +148,7 @@ var receiptRules = []struct {
 	{"signed-by-another-system", "may not sign", func(f forgery) { f.repack(ledger.RoleWriter, "kiosk", f.r.Entry.Origin) }},
 	{"signed-by-another-hospital", "may not sign", func(f forgery) { f.repack(ledger.RoleNode, "maker", "elsewhere") }},
 	{"signed-by-an-operator", "not enrolled", func(f forgery) { f.repack(ledger.RoleOperator, f.r.Entry.System, f.r.Entry.Origin) }},
+	{"pack-of-another-era", "another era", func(f forgery) { f.r.Pack.PackHeader, f.r.Path = f.PackIn(1, f.r.Entry).PackHeader, nil; f.relist() }},
 	{"pack-forged", "bad signature", func(f forgery) { f.r.Pack.Signature[0] ^= 1; f.relist() }},
 	{"pack-enrolment-forged", "bad signature", func(f forgery) { f.r.Pack.Signer.Name = "other"; f.relist() }},
 	{"among-packs-and-skips", "", func(f forgery) { f.mix() }},

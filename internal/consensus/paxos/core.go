@@ -186,7 +186,10 @@ func (c *Core) Observe(holding Holding, backlogBytes int) {
 // Effects hands over the work so far. A leader makes its next block here, so
 // that one block takes in everything that was stepped since the last call.
 func (c *Core) Effects() Effects {
-	c.holdAvailable()
+	waiting := len(c.chain.unwritten)
+	if c.holdAvailable(); len(c.chain.unwritten) < waiting {
+		c.pursueCampaign() // it may have been waiting for its base
+	}
 	c.driveMempool()
 	for c.lead != nil && c.now >= c.lead.proposeAt && c.canPropose() {
 		c.propose()

@@ -50,10 +50,7 @@ func (c *Core) Session(w state.Writer) (state.Session, error) {
 
 // holdAvailable writes, and votes for, each pending block whose packs have become available.
 func (c *Core) holdAvailable() {
-	waiting := len(c.chain.unwritten)
-	if c.chain.hold(c.available, func(l *link) { c.vote(&l.Proposal) }); len(c.chain.unwritten) < waiting {
-		c.pursueCampaign()
-	}
+	c.chain.hold(c.available, func(l *link) { c.vote(&l.Proposal) })
 }
 
 func (c *Core) available(l *link) bool {

@@ -64,7 +64,7 @@ func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 // Nodes of different versions must agree on these bytes, or they reject each other's checkpoints.
 func TestEncodingsArePinned(t *testing.T) {
 	l, snapshot := sampleLog()
-	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "20a520fcd258 206c99bc0fb7" {
+	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "20a520fcd258 99e5bd623174" {
 		t.Errorf("the control records and the snapshot hash to %s", got)
 	}
 }

@@ -88,6 +88,11 @@ func (l *Log) Add(controls state.Controls, entries ...ledger.Entry) *state.Block
 
 // Pack signs the entries' pack, for the next block, with the key of a node of their hospital.
 func (l *Log) Pack(entries ...ledger.Entry) *ledger.Pack {
+	return l.PackIn(l.Head().Round.Generation.Era(), entries...)
+}
+
+// PackIn is Pack for a block of the given era.
+func (l *Log) PackIn(era uint64, entries ...ledger.Entry) *ledger.Pack {
 	origin := entries[0].Origin
 	key := l.key("maker of " + origin)
 	signer := ledger.Enrolment{Role: ledger.RoleNode, Name: "maker", Hospital: origin, Key: ledger.KeyOf(key)}.Sign(l.Root)
@@ -96,7 +101,7 @@ func (l *Log) Pack(entries ...ledger.Entry) *ledger.Pack {
 		encoded[i] = ledger.Marshal(&entries[i])
 	}
 	l.packs++
-	h := ledger.PackHeader{Signer: signer, Era: l.State.Membership.Generation.Era(), Run: 1, Number: l.packs, Last: l.Head().Height + 100}
+	h := ledger.PackHeader{Signer: signer, Era: era, Run: 1, Number: l.packs, Last: l.Head().Height + 100}
 	p, _, err := pack.Make(l.ID, key, h, encoded, nil)
 	must(err)
 	return p
