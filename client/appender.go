@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,27 +9,14 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"example.com/kestrel/ledger"
 )
 
-const (
-	tickEvery    = 20 * time.Millisecond
-	usualAnswers = 16
-
-	// The appender's timeout is how long it goes without progress before it looks for
-	// another gateway. Moving means resending, which could swamp a thin link or an
-	// overloaded cluster. So the timeout doubles with each such move, is at least twice
-	// what the last answer took, and shrinks again only while there is progress. It can
-	// start short, because nothing is resent unless another gateway answers before this one.
-	minTimeout = 60 * time.Millisecond
-	maxTimeout = 8 * time.Second
-)
+const tickEvery = 20 * time.Millisecond
 
 var errNoQuorum = errors.New("the cluster may be short of a quorum: see its status")
 
-// An appender carries all of a client's entries to one gateway at a time, and
-// hands over their results.
+// An appender carries all of a client's entries to one maker at a time, and
+// hands over their results. move.go says to which.
 type appender struct {
 	client     *Client
 	room       *semaphore.Weighted // bytes
@@ -42,31 +28,23 @@ type appender struct {
 	sent   []*pending // on the present stream, from its oldest unanswered entry on
 	base   uint64     // the stream's index of sent[0]
 	stream *stream    // nil between streams; set only by run
+	next   *stream    // is to take over once stream has answered what it was sent; set only by run
 	closed error
-
-	usualWait time.Duration // an average over about usualAnswers
 
 	// Only run uses the rest.
 	move       *move
 	ready      []*pending // results to hand over
 	timeout    time.Duration
+	patience   time.Duration
 	progressed bool      // an oldest entry has been answered since the last tick
 	progressAt time.Time // the last tick with progress, or with nothing waiting
+	heardAt    time.Time // from the stream
 	trouble    error     // why the last stream ended
-	hedger     hedger
-}
-
-// A move is the search for the next gateway. The present stream, if there is
-// one, goes on meanwhile.
-type move struct {
-	found  chan answer[*stream]
-	cancel context.CancelFunc
-	cause  error // errSilent or errSlow, if it was begun only for that
 }
 
 func newAppender(c *Client) *appender {
 	return &appender{
-		client: c, room: semaphore.NewWeighted(MaxInFlightBytes), timeout: minTimeout,
+		client: c, room: semaphore.NewWeighted(MaxInFlightBytes), timeout: minTimeout, patience: minPatience,
 		wanted: make(chan struct{}, 1), reconsider: make(chan struct{}, 1),
 	}
 }
@@ -74,23 +52,35 @@ func newAppender(c *Client) *appender {
 func (a *appender) enqueue(p *pending) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if err := cmp.Or(a.closed, p.writer.stopped); err != nil {
+		return err
+	}
+	a.add(p)
+	return nil
+}
+
+// add puts an entry behind its writer's others.
+func (a *appender) add(p *pending) {
 	w := p.writer
-	switch {
-	case a.closed != nil:
-		return a.closed
-	case w.stopped != nil:
-		return w.stopped
-	case w.first == nil:
+	if w.first == nil {
 		w.first = p
-	default:
+	} else {
 		w.last.next = p
 	}
-	w.last = p
-	a.unsent = append(a.unsent, p)
+	if w.last, p.held = p, true; w.gate == nil {
+		a.release(p)
+	}
+}
+
+// release lets an entry be sent.
+func (a *appender) release(p *pending) {
+	if w := p.writer; p.entry.Condition != nil && !w.pastConditions {
+		w.gate = p
+	}
+	p.held, a.unsent = false, append(a.unsent, p)
 	if len(a.unsent) == 1 && a.stream != nil {
 		signal(a.stream.work)
 	}
-	return nil
 }
 
 func (a *appender) run() {
@@ -113,7 +103,7 @@ func (a *appender) serve() error {
 	a.progressAt = time.Now()
 	for {
 		if a.stream == nil && a.move == nil {
-			a.seek(anyNode, nil)
+			a.seek(nil, true)
 		}
 		var found <-chan answer[*stream]
 		var replies <-chan reply
@@ -134,7 +124,7 @@ func (a *appender) serve() error {
 		case <-a.reconsider:
 			a.onMembers()
 		case <-ticker.C:
-			a.onTick()
+			err = a.onTick()
 		}
 		if err != nil {
 			return err
@@ -142,57 +132,14 @@ func (a *appender) serve() error {
 	}
 }
 
-func (a *appender) seek(suits filter, cause error) {
-	ctx, cancel := context.WithCancel(a.client.ctx)
-	m := &move{found: make(chan answer[*stream], 1), cancel: cancel, cause: cause}
-	a.move = m
-	hedge := a.hedger.hedge()
-	find := func(ctx context.Context) answer[*stream] {
-		takes := func(n *node) bool { return a.client.nodes.takesAppends(n) && suits(n) }
-		return pickBy(ctx, a.client.nodes, a.client.nodes.bestGateways, hedge, takes, a.client.openStream)
-	}
-	if errors.Is(cause, errSlow) {
-		find = a.client.hedging(a.stream.node, find)
-	}
-	go func() { m.found <- find(ctx) }()
-}
-
-func (a *appender) endMove() {
-	if a.move != nil {
-		a.move.cancel()
-		a.move = nil
-	}
-}
-
-func (a *appender) onFound(next answer[*stream]) error {
-	if a.client.ctx.Err() != nil {
-		return ErrClosed
-	}
-	if next.err != nil && errors.Is(a.move.cause, errSlow) {
-		a.endMove()
-		a.onMembers() // they may have changed during the hedge
-		return nil
-	} else if next.err != nil {
-		return next.err
-	}
-	if a.move.cause != nil {
-		a.trouble = a.client.nodes.blame(a.stream.node, a.move.cause)
-		a.timeout = min(2*a.timeout, maxTimeout)
-	}
-	s := next.value
-	s.close, s.since, a.move = a.move.cancel, time.Now(), nil
-	a.use(s)
-	go s.send(a)
-	go s.receive(a.client)
-	return nil
-}
-
 // use replaces the stream, and queues again all that has no answer that counts.
 func (a *appender) use(s *stream) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.stream != nil {
-		a.stream.close()
+	for _, old := range []*stream{a.stream, a.next} {
+		if old != nil && old != s {
+			old.close()
+		}
 	}
 	var unsent []*pending
 	seen := map[*Writer]bool{}
@@ -205,60 +152,59 @@ func (a *appender) use(s *stream) {
 			if errors.Is(p.err, ErrGap) { // the entries before it are about to be sent again
 				p.answered, p.err = false, nil
 			}
-			if !p.answered {
+			if !p.answered && !p.held {
 				unsent = append(unsent, p)
 			}
 		}
 	}
-	a.stream, a.unsent, a.sent, a.base = s, unsent, nil, 0
+	a.stream, a.next, a.unsent, a.sent, a.base = s, nil, unsent, nil, 0
+	if s != nil {
+		s.since = time.Now()
+		go s.send(a)
+		go s.receive(a.client)
+	}
 }
 
 func (a *appender) onReply(r reply) error {
 	err := a.apply(r)
 	a.deliver()
+	a.heardAt = time.Now()
 	switch {
 	case errors.Is(err, ErrDenied):
 		return err
 	case err != nil:
-		a.trouble = a.client.nodes.blame(a.stream.node, err)
+		a.blame(err)
 		a.endMove()
-		a.use(nil)
-	case a.progressed && a.move != nil && errors.Is(a.move.cause, errSilent):
-		a.endMove() // it was the cluster that stalled, not the gateway
+		a.use(a.next)
+	case a.move != nil && errors.Is(a.move.cause, errSilent):
+		a.endMove()
+	case a.next != nil && a.oldestWait() == 0:
+		a.use(a.next)
 	}
 	return nil
 }
 
-// apply records a gateway's answers. An error means that it is of no more use.
+// apply records a maker's answers. An error means that it is of no more use.
 func (a *appender) apply(r reply) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, ack := range r.acknowledgements {
-		for i, index := range ack.GetIndexes() {
-			p := a.waiting(index)
-			if p == nil {
-				continue
-			}
-			position, path := ledger.Position(ack.GetPositions()[i]), ack.paths[i]
-			if !ack.commit.Proposals[0].Holds(position, p.leaf, path) {
-				return fmt.Errorf("it sent a bad proof for position %d", position)
-			}
-			p.answered, p.receipt.Position, p.receipt.Path, p.receipt.Commit = true, position, path, *ack.commit
-			if err := a.settle(p.writer); err != nil {
-				return err
-			}
+	for i := range r.answers {
+		answer := &r.answers[i]
+		p := a.waiting(answer.Index)
+		switch {
+		case p == nil:
+			continue
+		case answer.Err != nil && !final(answer.Err) && !errors.Is(answer.Err, ErrGap):
+			return answer.Err
+		case answer.Err != nil:
+			p.refuse(answer.Err)
+		case a.stream.signed(a.client, answer.Listed) || answer.Listed.Pack.SpeaksFor(&p.entry) && answer.Proves(p.leaf):
+			p.prove(answer)
+		default:
+			return fmt.Errorf("it sent a bad proof for entry %d of writer %s", p.entry.Sequence, p.writer.id)
 		}
-	}
-	for _, refused := range r.refusals {
-		err := failureError(refused.GetFailure())
-		if !final(err) && !errors.Is(err, ErrGap) {
+		if err := p.writer.settle(a); err != nil {
 			return err
-		}
-		if p := a.waiting(refused.GetIndex()); p != nil {
-			p.refuse(err)
-			if err := a.settle(p.writer); err != nil {
-				return err
-			}
 		}
 	}
 	a.trim()
@@ -273,20 +219,9 @@ func (a *appender) waiting(index uint64) *pending {
 	return nil
 }
 
-func (a *appender) settle(w *Writer) (err error) {
-	a.ready, err = w.settle(a.ready)
-	return err
-}
-
 // trim drops the oldest entries if they are answered. Only that is progress, so
-// that a gateway cannot hold one entry back for ever by answering others.
+// that a node cannot hold one entry back for ever by answering others.
 func (a *appender) trim() {
-	if len(a.sent) > 0 && a.sent[0].answered {
-		took := time.Since(a.sent[0].sentAt)
-		a.timeout = min(max(a.timeout, 2*took), maxTimeout)
-		a.usualWait += (took - a.usualWait) / usualAnswers
-		a.hedger.note(took)
-	}
 	for len(a.sent) > 0 && a.sent[0].answered {
 		a.sent[0], a.sent = nil, a.sent[1:]
 		a.base++
@@ -302,48 +237,38 @@ func (a *appender) deliver() {
 	a.ready = a.ready[:0]
 }
 
-// onMembers moves to a better gateway if there is one: above all, off one that is leaving.
-func (a *appender) onMembers() {
-	if a.stream == nil || a.move != nil {
-		return
+// oldestWait returns how long ago the oldest unanswered entry was sent, or 0 if there is none.
+func (a *appender) oldestWait() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.sent) == 0 {
+		return 0
 	}
-	nodes, present := a.client.nodes, a.stream.node
-	if m := present.view.Load(); m.GetVoting() && !hasRole(m) {
-		return // it is a leaver, but its newcomer is still catching up
-	}
-	better := func(n *node) bool { return nodes.rank(n) < nodes.rank(present) && !n.shunned() }
-	if len(nodes.best(better)) > 0 {
-		a.seek(better, nil)
-	}
+	return max(1, time.Since(a.sent[0].sentAt))
 }
 
-func (a *appender) onTick() {
+func (a *appender) onTick() error {
+	if fork := a.client.verifier.fork.Load(); fork != nil {
+		return fork
+	}
 	a.mu.Lock()
 	idle := len(a.sent)+len(a.unsent) == 0
-	var oldest time.Duration
-	if len(a.sent) > 0 {
-		oldest = time.Since(a.sent[0].sentAt)
-	}
 	a.mu.Unlock()
-	if a.stream != nil && a.move == nil && time.Since(a.stream.since) > stayFor && a.hedger.due(oldest) {
-		a.challenge()
-	}
 	if a.progressed || idle {
 		a.progressed, a.progressAt, a.trouble = false, time.Now(), nil
 		a.timeout = max(minTimeout, a.timeout-a.timeout/16)
-		return
+		a.patience = max(minPatience, a.patience-a.patience/512)
 	}
-	waited, limit := time.Since(a.progressAt), a.client.options.Timeout
-	switch {
-	case limit > 0 && waited > limit:
+	if limit := a.client.options.Timeout; limit > 0 && time.Since(a.progressAt) > limit {
+		if a.trouble == nil && a.stream != nil && a.stream.node == nil {
+			a.trouble = a.client.maker.Trouble()
+		}
 		a.giveUp(noting(stalled(limit), cmp.Or(a.trouble, errNoQuorum)))
 		a.progressAt = time.Now()
-	case a.stream == nil || a.move != nil && errors.Is(a.move.cause, errSilent):
-	case min(waited, time.Since(a.stream.since)) > a.timeout:
-		_ = a.client.nodes.blame(a.stream.node, errSilent)
-		a.endMove()
-		a.seek(anyNode, errSilent)
+	} else if a.stream != nil {
+		a.watchStream()
 	}
+	return nil
 }
 
 // giveUp ends every entry in flight, and with them their writers.
@@ -360,7 +285,7 @@ func (a *appender) giveUp(why error) {
 		if p.writer.stopped == nil {
 			p.writer.stop(why)
 		}
-		_ = a.settle(p.writer) // a stopped writer finds no fault
+		_ = p.writer.settle(a) // a stopped writer finds no fault
 	}
 	a.unsent = nil
 	a.mu.Unlock()

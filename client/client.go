@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/frontend/maker"
 )
 
 // Options adjusts a client. The zero value suits most.
 type Options struct {
-	// Node, if set, names the only node to use. Appending there lets that node write
-	// as the client's hospital for an hour, even if it is another hospital's replica.
+	// Node, if set, names the only node to use. If it is another hospital's, the client signs its own packs.
 	Node string
 	// Timeout is how long a call, or the appends in flight, go on without
 	// progress before they fail with a retryable error. Zero means for ever.
@@ -38,6 +38,7 @@ type Client struct {
 	verifier    *verifier
 	nodes       *directory
 	appender    *appender
+	maker       *maker.Maker // nil if the client cannot sign
 
 	dating chan struct{} // held while datedAt is used
 	// datedAt is when a fresh head was last fetched for dating writers.
@@ -69,13 +70,16 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 		}
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.nodes, c.appender = newDirectory(c, profile), newAppender(c)
+	c.nodes, c.appender, c.maker = newDirectory(c, profile), newAppender(c), c.newMaker()
 	if err := c.discover(ctx); err != nil {
 		c.cancel()
 		return nil, err
 	}
 	c.running.Go(c.keepUp)
 	c.running.Go(c.appender.run)
+	if c.maker != nil {
+		c.running.Go(func() { c.maker.Run(c.ctx) })
+	}
 	return c, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,8 +23,7 @@ const (
 	maxRest  = time.Second
 	shunTime = 5 * time.Second
 
-	// For this long a newcomer is the last choice of readers, since it is still copying the log. Once it votes it
-	// is the first choice of writers that must move, so that it takes over its leaver's share and no other node gets two.
+	// For this long a newcomer is the last choice of readers, since it is still copying the log.
 	newFor = 10 * time.Second
 
 	// listLife is how long a list of members outranks those of lower heights.
@@ -195,15 +193,10 @@ type filter func(*node) bool
 func anyNode(*node) bool { return true }
 
 // best lists the nodes that the client may use and that suit, best first.
-func (d *directory) best(suits filter) []*node { return d.sorted(suits, false) }
-
-// bestGateways is best, for appends.
-func (d *directory) bestGateways(suits filter) []*node { return d.sorted(suits, true) }
-
-func (d *directory) sorted(suits filter, appending bool) []*node {
+func (d *directory) best(suits filter) []*node {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	only, scores, users := d.client.options.Node, map[*node]rank{}, map[*node]int{}
+	only, scores, newcomer := d.client.options.Node, map[*node]rank{}, map[*node]int{}
 	for _, n := range d.nodes {
 		if only != "" && n.name() != only || n.view.Load().GetBarred() || !suits(n) {
 			continue
@@ -212,15 +205,12 @@ func (d *directory) sorted(suits filter, appending bool) []*node {
 		if n.shunned() {
 			scores[n] += rankStray
 		}
-		users[n] = gateways.users(n.address)
-		if fresh := time.Since(n.idleAt) < newFor; fresh && appending && n.view.Load().GetVoting() {
-			users[n] += math.MinInt
-		} else if fresh {
-			users[n] = math.MaxInt
+		if time.Since(n.idleAt) < newFor {
+			newcomer[n] = 1
 		}
 	}
 	return slices.SortedFunc(maps.Keys(scores), func(a, b *node) int {
-		return cmp.Or(cmp.Compare(scores[a], scores[b]), cmp.Compare(users[a], users[b]), cmp.Compare(a.order, b.order))
+		return cmp.Or(cmp.Compare(scores[a], scores[b]), cmp.Compare(newcomer[a], newcomer[b]), cmp.Compare(a.order, b.order))
 	})
 }
 
@@ -252,13 +242,6 @@ func (d *directory) addresses(suits filter) []string {
 
 // following reports whether the node follows the log and will go on doing so.
 func (d *directory) following(n *node) bool { return d.rank(n) <= rankServing }
-
-// takesAppends leaves out the nodes that would need a delegation, and would not be given one.
-func (d *directory) takesAppends(n *node) bool {
-	m := n.view.Load()
-	return d.client.options.Node != "" || hasRole(m) || m.GetStanding() != api.Standing_STANDING_SERVING ||
-		m.GetHospital() == d.client.credentials.Hospital
-}
 
 func (d *directory) save() {
 	saveCache(d.cacheFile, d.addresses(func(n *node) bool { return d.rank(n) < rankStray }))

@@ -10,12 +10,18 @@
 // A [Writer] is one ordered sequence of entries, each applied exactly once
 // however often it has to be resent. [Writer.Append] waits for one receipt;
 // [Writer.Send] pipelines. Writers are cheap: all those of a client share one
-// stream, on which their entries are batched.
+// stream, on which their entries are batched. The stream goes to a node of the
+// client's own hospital, which signs the entries in packs. While no such node is
+// usable, the client signs its own packs, and sends them to the acceptors.
 //
 // An append ends in one of three ways: with a receipt; with [ErrOutcomeUnknown],
 // when it may or may not be in the log; or with any other error, when this
 // attempt added nothing to the log. To settle an unknown outcome, send the same
-// bytes under the same writer id and sequence number: see [Client.ResumeWriter].
+// bytes under the same writer id and sequence number: see [Writer.Resume],
+// or after a restart [Client.ResumeWriter] and [Client.LastSequence].
+//
+// [Writer.AppendIf] appends only if nothing has been written under the entry's
+// key since the read that the caller decided on.
 //
 // # Reading
 //

@@ -28,9 +28,11 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrConflict reports a sequence number that the log holds with other bytes.
 	ErrConflict = errors.New("the sequence number was used for other bytes")
-	// ErrAlreadyApplied reports a sequence number that is in the log, but
-	// more than [MaxInFlight] back, so that its position is no longer looked up.
-	ErrAlreadyApplied = errors.New("already applied")
+	// ErrUntraceable reports a sequence number that was used too far back to tell whether by
+	// this entry or by another. It comes with [ErrOutcomeUnknown], which only a read can settle.
+	ErrUntraceable = errors.New("the sequence number is used")
+	// ErrConditionFailed reports a conditional append that took no position. See [ConditionError].
+	ErrConditionFailed = errors.New("the condition failed")
 	// ErrExpired reports a writer that the cluster has forgotten. Whether its
 	// unacknowledged entries were applied before that, only a read can tell.
 	ErrExpired = errors.New("the writer's session has expired")
@@ -45,6 +47,11 @@ var (
 	ErrClosed = errors.New("the client is closed")
 )
 
+// ErrAlreadyApplied is never returned.
+//
+// Deprecated: a used sequence number does not show that an entry is in the log. See [ErrUntraceable].
+var ErrAlreadyApplied = errors.New("already applied")
+
 // Retryable reports whether the request that ended in err is worth repeating later.
 func Retryable(err error) bool {
 	return !final(err) && isAny(err, ErrUnavailable, ErrOutcomeUnknown, ErrGap)
@@ -53,7 +60,7 @@ func Retryable(err error) bool {
 // final reports whether asking another node is of no use.
 func final(err error) bool {
 	_, gone := errors.AsType[*GoneError](err)
-	return gone || isAny(err, ErrInvalid, ErrConflict, ErrAlreadyApplied, ErrExpired, ErrDenied, ErrForked, ErrEvidence)
+	return gone || isAny(err, ErrInvalid, ErrConflict, ErrUntraceable, ErrConditionFailed, ErrExpired, ErrDenied, ErrForked, ErrEvidence)
 }
 
 func isAny(err error, targets ...error) bool {
@@ -70,11 +77,11 @@ func (e *GoneError) Error() string {
 }
 
 var reasons = map[api.Reason]error{
-	api.Reason_REASON_INVALID:         ErrInvalid,
-	api.Reason_REASON_CONFLICT:        ErrConflict,
-	api.Reason_REASON_ALREADY_APPLIED: ErrAlreadyApplied,
-	api.Reason_REASON_EXPIRED:         ErrExpired,
-	api.Reason_REASON_GAP:             ErrGap,
+	api.Reason_REASON_INVALID:     ErrInvalid,
+	api.Reason_REASON_CONFLICT:    ErrConflict,
+	api.Reason_REASON_UNTRACEABLE: ErrUntraceable,
+	api.Reason_REASON_EXPIRED:     ErrExpired,
+	api.Reason_REASON_GAP:         ErrGap,
 }
 
 // A refusal is one of the errors above, in a node's words.

@@ -13,7 +13,6 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/ledger"
 )
 
 const (
@@ -28,13 +27,13 @@ const (
 type link struct {
 	api.LogClient
 	admin api.AdminClient
-	peer  *atomic.Pointer[ledger.Key] // of the node that last answered
+	peer  *atomic.Pointer[enrol.Identity] // of the node that last answered
 }
 
 // newLink returns a link whose sockets are closed when ctx ends. Only closing
 // them frees a stream whose node has stopped reading. If name is set, only that node may answer.
 func (c *Client) newLink(ctx context.Context, address, name string) link {
-	config, peer := c.tls.Clone(), new(atomic.Pointer[ledger.Key])
+	config, peer := c.tls.Clone(), new(atomic.Pointer[enrol.Identity])
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := c.tls.VerifyConnection(state); err != nil {
 			return err
@@ -43,7 +42,7 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 		if err == nil && name != "" && id.Name != name {
 			return fmt.Errorf("%s answered in place of %s", id.Name, name)
 		}
-		peer.Store(&id.Key)
+		peer.Store(&id)
 		return err
 	}
 	transport := &http.Transport{

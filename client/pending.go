@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/ledger"
 )
 
@@ -15,40 +16,50 @@ const pendingBytes = 1 << 10
 type pending struct {
 	writer  *Writer
 	done    func(*ledger.Receipt, error)
+	entry   ledger.Entry
 	encoded []byte
 	leaf    ledger.Hash
 
 	// Guarded by the appender's lock.
 	next     *pending  // of the same writer
+	held     bool      // behind a condition that has no answer yet
 	sends    int       // on how many streams
 	sentAt   time.Time // on the last of them
 	answered bool      // so it is not sent again, though its result may have to wait for its turn
-	receipt  ledger.Receipt
+	receipt  *ledger.Receipt
 	err      error
 }
 
 func (p *pending) encode(sequence uint64) {
-	e := &p.receipt.Entry
+	e := &p.entry
 	e.Sequence = sequence
 	p.encoded = ledger.Marshal(e)
 	p.leaf = ledger.LeafHash(p.encoded)
 	e.Payload = p.encoded[len(p.encoded)-len(e.Payload):] // the caller may reuse its own copy
 }
 
-func (p *pending) cost() int64 { return int64(len(p.receipt.Entry.Payload) + pendingBytes) }
+func (p *pending) cost() int64 { return int64(len(p.entry.Payload) + pendingBytes) }
 
 func (p *pending) release() {
 	p.writer.client.appender.room.Release(p.cost())
 	p.writer.inFlight.Release(1)
 }
 
-// refuse records a node's refusal. A node speaks only for the copy that it was
-// sent, unless it has found the sequence number in the log.
+// refuse records a maker's refusal. A maker speaks only for the copy that it was
+// sent, unless it has found another entry under the sequence number.
 func (p *pending) refuse(err error) {
-	if p.sends > 1 && !isAny(err, ErrConflict, ErrAlreadyApplied) {
+	if p.sends > 1 && !errors.Is(err, ErrConflict) || errors.Is(err, ErrUntraceable) {
 		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	p.answered, p.err = true, err
+}
+
+// prove records what the block that used up the entry's sequence number did with the entry.
+func (p *pending) prove(a *maker.Answer) {
+	receipt, refusal := a.Outcome(&p.entry)
+	if p.answered, p.receipt = true, receipt; refusal != nil {
+		p.err = &ConditionError{refusal}
+	}
 }
 
 // abandon gives up waiting for an answer.
@@ -64,10 +75,9 @@ func (p *pending) abandon(why error) {
 // deliver hands over the result. It is called without the appender's lock.
 func (p *pending) deliver() {
 	if p.err == nil {
-		receipt := p.receipt // a copy, so that keeping it does not keep the writer
-		p.done(&receipt, nil)
+		p.done(p.receipt, nil)
 	} else {
-		p.done(nil, fmt.Errorf("entry %d of writer %s: %w", p.receipt.Entry.Sequence, p.writer.id, p.err))
+		p.done(nil, fmt.Errorf("entry %d of writer %s: %w", p.entry.Sequence, p.writer.id, p.err))
 	}
 	p.release()
 }
@@ -75,25 +85,43 @@ func (p *pending) deliver() {
 // errFalseGap reports a node that lacks an entry which is known to be in the log.
 var errFalseGap = errors.New("it reported a sequence gap where there is none")
 
-// settle moves the writer's entries whose turn has come to ready.
-func (w *Writer) settle(ready []*pending) ([]*pending, error) {
+// settle moves the writer's entries whose turn has come to the appender's ready.
+func (w *Writer) settle(a *appender) error {
 	for p := w.first; p != nil && p.answered; p = w.first {
 		switch {
 		case w.stopped != nil:
-		case p.err == nil || errors.Is(p.err, ErrAlreadyApplied):
+		case p.err == nil || p != w.gate && p.usedUp():
 			w.joined = true
 		case w.joined && errors.Is(p.err, ErrGap):
-			return ready, errFalseGap
+			return errFalseGap
 		default:
 			w.stop(p.err)
 		}
+		if errors.Is(p.err, ErrOutcomeUnknown) {
+			w.unknown = append(w.unknown, p.entry)
+		}
+		if p.err == nil || p.usedUp() || errors.Is(p.err, ErrOutcomeUnknown) {
+			w.resumeAt = max(w.resumeAt, p.entry.Sequence+1)
+		}
+		if p == w.gate {
+			w.gate = nil
+			for behind := p.next; behind != nil && w.gate == nil && w.stopped == nil; behind = behind.next {
+				a.release(behind)
+			}
+		}
 		w.first, p.next = p.next, nil
-		ready = append(ready, p)
+		a.ready = append(a.ready, p)
 	}
 	if w.first == nil {
 		w.last = nil
 	}
-	return ready, nil
+	return nil
+}
+
+// usedUp reports whether the entry's own condition failed.
+func (p *pending) usedUp() bool {
+	_, failed := p.err.(*ConditionError) //nolint:errorlint // a wrapped one is another entry's
+	return failed
 }
 
 // stop gives every unanswered entry its result, and takes no more.

@@ -27,14 +27,6 @@ type answer[T any] struct {
 // costs little time, and a slow cluster is not sent the same call again and again. The
 // context of the attempt that wins lasts as long as ctx.
 func pick[T any](ctx context.Context, d *directory, suits filter, try func(context.Context, *node) (T, error)) answer[T] {
-	return pickBy(ctx, d, d.best, hedgeDelay, suits, try)
-}
-
-// pickBy is pick, with its own order of nodes and its own wait before the second is tried.
-func pickBy[T any](
-	ctx context.Context, d *directory, best func(filter) []*node, hedge time.Duration,
-	suits filter, try func(context.Context, *node) (T, error),
-) answer[T] {
 	answers := make(chan answer[T], maxAttempts)
 	attempts := map[*node]context.CancelFunc{}
 	defer func() {
@@ -45,12 +37,12 @@ func pickBy[T any](
 	var last error
 	for began := time.Now(); ; {
 		wait, reserves := minRest, len(attempts) == 0 || time.Since(began) > reserveDelay
-		idle := best(func(n *node) bool {
+		idle := d.best(func(n *node) bool {
 			return attempts[n] == nil && !n.resting() && (reserves || d.following(n)) && suits(n)
 		})
 		if len(idle) > 0 && len(attempts) < maxAttempts {
 			n := idle[0]
-			attempts[n], wait, hedge = attempt(ctx, n, try, answers), hedge, hedgeDelay
+			attempts[n], wait = attempt(ctx, n, try, answers), hedgeDelay
 		}
 		select {
 		case <-ctx.Done():

@@ -4,6 +4,7 @@ package api
 
 import (
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 )
@@ -18,6 +19,10 @@ const (
 	MaxResponseAnswers = 2048
 	// MaxBatchEntries bounds one AppendBatch.
 	MaxBatchEntries = 1024
+	// LifeInterval is how long a stream stays silent while appends wait, so that a silent node is soon left.
+	LifeInterval = 25 * time.Millisecond
+	// IntakeWindow is the time constant over which a home averages its intake.
+	IntakeWindow = 100 * time.Millisecond
 	// MaxResponseBytes is how large a message from a node a client should accept.
 	// A span runs to a certified block, so it can be many blocks long.
 	MaxResponseBytes = 256 << 20

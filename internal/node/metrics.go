@@ -45,7 +45,7 @@ func (s scrape) counter(name, help string, value uint64) {
 }
 
 func (n *node) collectOwn(s scrape, status *paxos.Status) {
-	waits := n.gateway.Waits()
+	waits := n.waits.Waits()
 	s <- prometheus.MustNewConstHistogram(describe("append_wait_seconds", "From an entry's arrival at this node until its receipt was ready."),
 		waits.Receipts, waits.Seconds, waits.Buckets())
 	s.counter("append_refusals_total", "Entries that this node answered without a receipt, malformed ones aside.", waits.Refusals)

@@ -24,6 +24,7 @@ import (
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/frontend/barrier"
 	"example.com/kestrel/internal/frontend/gateway"
+	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/internal/frontend/server"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/storage/disk"
@@ -53,6 +54,7 @@ type node struct {
 	network      *peer.Network
 	history      *history.History
 	gateway      *gateway.Gateway
+	waits        maker.Meter
 	barriers     *barrier.Queue
 	forkDetector *forkdetector.Detector
 	relay        *relay.Relay
@@ -131,7 +133,6 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 // startTasks starts all that runs beside the loop.
 func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients net.Listener) {
 	c, m := n.config, n.machine
-	tasks.Go(func() error { n.gateway.Run(ctx); return nil })
 	tasks.Go(func() error { n.barriers.Run(ctx); return nil })
 	tasks.Go(func() error { n.relay.Run(ctx); return nil })
 	tasks.Go(func() error { n.shrink(ctx); return nil })
@@ -143,7 +144,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
 			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
-			GatewayOnly: c.GatewayOnly, Dial: m.Dial,
+			GatewayOnly: c.GatewayOnly, Dial: m.Dial, Maker: n.makerConfig(),
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.forkDetector.Compare(nil)); err != nil { // the other side of any fork
 					return err
@@ -186,7 +187,7 @@ func (n *node) begin(durable *paxos.Disk) (err error) {
 		return err
 	}
 	n.barriers = barrier.New(n.seat, n.sendBarrier)
-	n.gateway = gateway.New(gateway.Config{Seat: n.seat, Lineage: n.lineage, Log: n.history, Barriers: n.barriers, Submit: n.Submit, Wake: n.Wake, Logger: n.log})
+	n.gateway = gateway.New(gateway.Config{Lineage: n.lineage, Log: n.history, Submit: n.Submit})
 
 	n.act(n.core.Effects())
 	synced := make(chan struct{})

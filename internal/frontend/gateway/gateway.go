@@ -1,205 +1,152 @@
-// Package gateway takes clients' entries to the acceptors and answers them from
-// the committed log.
+// Package gateway is the part of an acceptor that is a home to makers' packs. It checks each pack,
+// hands it to the node, and reports what became of it: a committed block lists the pack, or none ever will.
 //
-// Nothing replies to a gateway. The leader drops whatever is not next for its
-// writer, and the gateway sends an entry again until the log shows its sequence
-// number used. So there is one source of outcomes, and it is the one that
-// survives every failure. An entry is always in exactly one of three places:
-//
-//   - its writer's queue, while its sequence number is unused (writer.go);
-//   - a search back through the log, if it was used before it came (search.go);
-//   - its stream, answered (stream.go).
-//
-// One goroutine, [Gateway.Run], owns the first two. It waits for no client and
-// no disk, and touches a payload only to compare it with the log's.
+// A gateway decides nothing and keeps no session table. What each entry's outcome is, the listing
+// itself says. For an entry that was skipped as resent, trace.go finds the block that used its sequence number.
+// On every node, the gateway also has the latest head, for readers (read.go).
 package gateway
 
 import (
 	"context"
-	"log/slog"
+	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
-	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/frontend/barrier"
+	"example.com/kestrel/internal/frontend/room"
 	"example.com/kestrel/ledger"
 )
 
-// tickInterval is how often waiting work is checked for losses and gaps.
-const tickInterval = 25 * time.Millisecond
+const (
+	// maxHeldBytes bounds the packs that are neither listed nor void. One hospital may have half.
+	maxHeldBytes = 24 << 20
+	// The heights of between one and two times maxRecent packs are remembered: five seconds of sixty busy hospitals, or more.
+	maxRecent = 1 << 16
+)
+
+// ErrStopped reports that the node is shutting down. It says nothing of whether an unanswered entry is in the log.
+var ErrStopped = errors.New("the node is stopping")
 
 // Config is what a gateway needs of its node.
 type Config struct {
-	Seat     ledger.Seat
-	Lineage  *ledger.Lineage
-	Log      Log
-	Barriers *barrier.Queue     // must be told of each commit after the gateway
-	Submit   func(*state.Batch) // to the acceptors; never blocks, and may lose the batch
-	Wake     func()             // makes an idle node follow the log
-	Logger   *slog.Logger
+	Lineage *ledger.Lineage
+	Log     Log
+	// Submit stores a checked pack and offers it, until the node reports it in a Commit or calls Void. It never blocks.
+	Submit func(*ledger.Pack)
 }
 
 // A Log reads committed blocks. It must have each block by the time that the
 // gateway is told of it. It reports a discarded one with *history.GoneError.
 type Log interface {
-	Read(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)
+	Read(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)     // whole blocks
+	Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) // which may lack their bodies
+	// ReadSome is Outlines, with the bodies of the listings that are needed.
+	ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed func(l *ledger.Listing, first ledger.Position) bool) (*ledger.Span, error)
 	Locate(ctx context.Context, position ledger.Position) (ledger.Height, error)
 }
 
-// A Gateway serves one node's clients. It is safe for concurrent use.
+// A Gateway serves one node's makers and readers. It is safe for concurrent use.
 type Gateway struct {
-	config  Config
-	room    room
-	meter   meter
-	head    atomic.Pointer[Head]
-	poked   chan struct{} // the inbox has something
-	stopped chan struct{} // closed when Run returns
+	config Config
+	room   *room.Room
+	head   atomic.Pointer[Head]
 
-	mu    sync.Mutex
-	inbox inbox
+	mu      sync.Mutex
+	waiting map[ledger.Hash]*waiting // by pack id
+	streams int
+	// recent has the heights that listed the latest packs, newer generation first. So a maker that has left
+	// another home learns that its pack is listed, and need not sign the entries again. It is kept while there are streams.
+	recent [2]map[ledger.Hash]ledger.Height
 
-	// The rest belongs to Run.
-	now              time.Time
-	sessions         *state.Sessions
-	end              ledger.Position // of the blocks applied to sessions
-	writers          map[state.Writer]*writer
-	due              []*writer // may have something to send
-	answered         []*Stream // have answers to hand over
-	pace             pace
-	congestionWindow congestionWindow
-	judging          bool // a barrier is on its way for held entries
-	searches         searches
+	intake   float64 // bytes a second, as of intakeAt
+	intakeAt time.Time
 }
 
-// An inbox is what has happened since Run last looked. Room bounds the arrivals.
-// Commits cannot pile up, because the core does more for each than Run does.
-type inbox struct {
-	commits  []paxos.Commit
-	arrivals [][]arrival
-	found    []found
-	resend   bool
-	judged   *time.Time // held entries that arrived before this are to be refused
-	closed   bool       // a stream was closed with entries unanswered
+// A waiting is a submitted pack. It takes room until it is listed or void, even if its streams have closed.
+type waiting struct {
+	number  uint64
+	streams []*stream
+	share   room.Share
+	cost    int
 }
 
 // New returns a gateway that takes the log to be empty until Commit says otherwise.
 func New(config Config) *Gateway {
-	g := &Gateway{
-		config:           config,
-		room:             newRoom(),
-		congestionWindow: congestionWindow{bytes: firstWindowBytes},
-		poked:            make(chan struct{}, 1),
-		stopped:          make(chan struct{}),
-		sessions:         &state.Sessions{},
-		writers:          map[state.Writer]*writer{},
-		searches:         searches{at: map[ledger.Height]sought{}, reading: map[ledger.Height]bool{}},
-	}
+	g := &Gateway{config: config, room: room.New(maxHeldBytes), waiting: map[ledger.Hash]*waiting{}}
 	g.head.Store(&Head{Header: config.Lineage.Start().Header, moved: make(chan struct{})})
 	return g
 }
 
 // Commit tells the gateway of newly committed blocks. It does not block.
 func (g *Gateway) Commit(c paxos.Commit) {
-	g.post(func(in *inbox) { in.commits = append(in.commits, c) })
-}
-
-// Resend sends again all that is not committed, because a new leader may lack it.
-func (g *Gateway) Resend() {
-	g.post(func(in *inbox) { in.resend = true })
-}
-
-func (g *Gateway) post(add func(*inbox)) {
-	g.mu.Lock()
-	add(&g.inbox)
-	g.mu.Unlock()
-	poke(g.poked)
-}
-
-func poke(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-// Run does the gateway's work until ctx ends. Calls then fail with ErrStopped.
-func (g *Gateway) Run(ctx context.Context) {
-	defer g.searches.readers.Wait()
-	defer close(g.stopped)
-	ticker, paced := time.NewTicker(tickInterval), time.NewTimer(0)
-	defer ticker.Stop()
-	defer paced.Stop()
-	for {
-		var tick <-chan time.Time
-		if len(g.writers) > 0 {
-			tick = ticker.C
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-g.poked:
-			g.takeInbox()
-		case <-paced.C:
-			g.takeInbox()
-		case <-tick:
-			g.takeInbox()
-			g.congestionWindow.review(g.now)
-			g.checkWriters(ctx)
-		}
-		if wait := g.flush(); wait > 0 {
-			paced.Reset(wait)
-		}
-		g.startReads(ctx)
-		g.handOver()
-	}
-}
-
-func (g *Gateway) takeInbox() {
-	g.mu.Lock()
-	in := g.inbox
-	g.inbox = inbox{}
-	g.mu.Unlock()
-
-	g.now = time.Now()
-	for i := range in.commits {
-		g.onCommit(&in.commits[i])
-	}
-	for _, arrivals := range in.arrivals {
-		g.onArrivals(arrivals)
-	}
-	for _, f := range in.found {
-		g.onFound(f)
-	}
-	if in.judged != nil {
-		g.judging = false
-		g.refuseHeld(*in.judged)
-	}
-	if in.closed {
-		g.dropAbandoned()
-	}
-	if in.resend {
-		g.resendAll()
-	}
-}
-
-func (g *Gateway) onCommit(c *paxos.Commit) {
-	if c.Sessions != nil {
-		g.onSnapshotInstall(c.Sessions)
-	}
 	if len(c.Blocks) == 0 {
 		return
 	}
 	commit := c.Span().Commit(0)
-	for i, b := range c.Blocks {
-		if err := g.sessions.Apply(b); err != nil {
-			panic("gateway: the core committed what its own sessions refuse: " + err.Error())
-		}
-		g.onBlock(b, ledger.Commit{Proposals: commit.Proposals[i:], Certificate: c.Certificate})
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	// The head moves before any maker hears, so that each client can read what it was told of.
+	g.moveHead(ledger.Commit{Proposals: commit.Proposals[len(c.Blocks)-1:], Certificate: c.Certificate})
+	if g.streams+len(g.waiting) == 0 {
+		return
 	}
-	// The head moves before any client hears, so that each can read what it was told of.
-	last := commit.Proposals[len(commit.Proposals)-1:]
-	g.end = last[0].End()
-	g.moveHead(ledger.Commit{Proposals: last, Certificate: c.Certificate})
+	for i, b := range c.Blocks {
+		var tree *ledger.PackTree
+		proof := &ledger.Commit{Proposals: commit.Proposals[i:], Certificate: c.Certificate}
+		for j := range b.Packs {
+			id := b.Packs[j].ID()
+			g.remember(id, b.Height)
+			if g.waiting[id] == nil {
+				continue
+			}
+			if tree == nil {
+				tree = ledger.NewPackTree(b.Packs)
+			}
+			g.settle(id, answer{Commit: proof, Placement: tree.Place(j)})
+		}
+	}
+}
+
+// Void tells the gateway that no block will list a submitted pack from now on. It does not block.
+func (g *Gateway) Void(id ledger.Hash) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.settle(id, answer{})
+}
+
+func (g *Gateway) settle(id ledger.Hash, a answer) {
+	w := g.waiting[id]
+	if w == nil {
+		return
+	}
+	delete(g.waiting, id)
+	w.share.Free(w.cost)
+	a.Number = w.number
+	for _, s := range w.streams {
+		s.deliver(a)
+	}
+}
+
+func (g *Gateway) remember(id ledger.Hash, height ledger.Height) {
+	if g.recent[0] == nil || len(g.recent[0]) >= maxRecent {
+		g.recent = [2]map[ledger.Hash]ledger.Height{{}, g.recent[0]}
+	}
+	g.recent[0][id] = height
+}
+
+// Intake returns how many bytes of packs the gateway has lately taken in a second.
+func (g *Gateway) Intake() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return uint64(g.addIntake(0))
+}
+
+func (g *Gateway) addIntake(bytes int) float64 {
+	now := time.Now()
+	g.intake = g.intake*math.Exp(-float64(now.Sub(g.intakeAt))/float64(api.IntakeWindow)) + float64(bytes)/api.IntakeWindow.Seconds()
+	g.intakeAt = now
+	return g.intake
 }

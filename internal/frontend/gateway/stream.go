@@ -2,201 +2,122 @@ package gateway
 
 import (
 	"context"
-	"fmt"
-	"sync"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
-	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/frontend/room"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	// maxStreamEntries bounds a stream's entries whose answers have not been taken.
-	maxStreamEntries = 1 << 16
-	// Room is taken in steps of about stepBytes, so that streams take turns.
-	stepBytes = 256 << 10
+	// maxStreamPacks bounds a stream's packs whose answers have not been taken.
+	maxStreamPacks = 1 << 10
+	// packOverheadBytes stands for a pack's header and bookkeeping, here and at the leader.
+	packOverheadBytes = 4 << 10
 )
 
-// An Answer is the outcome of one entry: a position and its proof, or an error.
-type Answer struct {
-	Index    uint64 // counts the stream's entries from 0
-	Position ledger.Position
-	Proof    *Proof
-	Err      error
+// An answer says what became of a pack. Without a commit, the pack is void.
+type answer struct {
+	Number    uint64
+	Commit    *ledger.Commit // its first block lists the pack
+	Placement *ledger.Placement
 }
 
-// A Stream carries one client's entries in, and an answer to each back out. One
+// A stream carries one maker's packs in, and an answer to each back out. One
 // goroutine may send while another takes answers. Answers that are not taken
 // hold up this stream alone.
-type Stream struct {
+type stream struct {
 	gateway  *Gateway
-	origin   string
-	share    share
+	share    room.Share
 	inFlight *semaphore.Weighted
-	sent     atomic.Uint64
-	closed   atomic.Bool
 	ready    chan struct{}
+	received atomic.Uint64 // bytes of summaries and bodies
 
-	mu      sync.Mutex
-	answers []Answer
-	taken   uint64
-
-	// These belong to Run, which hands answers over in bulk.
-	staged []Answer
-	freed  int
+	// These are guarded by the gateway's lock.
+	answers    []answer
+	unanswered int
 }
 
-// Open starts a stream for a client that is known to speak for origin.
-func (g *Gateway) Open(origin string) *Stream {
-	return &Stream{
-		gateway: g, origin: origin, share: g.room.share(origin),
-		inFlight: semaphore.NewWeighted(maxStreamEntries), ready: make(chan struct{}, 1),
-	}
+// open starts a stream, whose packs count against a hospital's share of the room.
+func (g *Gateway) open(hospital string) *stream {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.streams++
+	return &stream{gateway: g, share: g.room.Share(hospital), inFlight: semaphore.NewWeighted(maxStreamPacks), ready: make(chan struct{}, 1)}
 }
 
-// Append sends one entry, whose origin the caller vouches for, and waits for its answer.
-func (g *Gateway) Append(ctx context.Context, entry *ledger.Entry) (*ledger.Receipt, error) {
-	if err := entry.Check(); err != nil {
-		return nil, err
+// submit takes a pack that has been checked. It waits while the gateway is full.
+func (s *stream) submit(ctx context.Context, p *ledger.Pack) error {
+	g, id, bytes := s.gateway, p.ID(), len(p.Summary)+len(p.Body)
+	w := &waiting{number: p.Number, share: s.share, cost: bytes + packOverheadBytes}
+	if s.inFlight.Acquire(ctx, 1) != nil || s.share.Take(ctx, w.cost) != nil {
+		return context.Cause(ctx)
 	}
-	s := g.Open(entry.Origin)
-	defer s.Close()
-	roomCtx, cancel := context.WithTimeoutCause(ctx, maxRoomWait, ErrFull)
-	defer cancel()
-	if err := s.Send(roomCtx, [][]byte{ledger.Marshal(entry)}); err != nil {
-		return nil, err
-	}
-	select {
-	case <-s.Ready():
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case <-g.stopped:
-		return nil, ErrStopped
-	}
-	answer := s.Take()[0]
-	if answer.Err != nil {
-		return nil, answer.Err
-	}
-	return answer.Proof.receipt(answer.Position, entry), nil
-}
+	s.received.Add(uint64(bytes))
 
-// Send takes encoded entries, which must not be changed afterwards. It waits
-// while the gateway is full. After an error the stream can only be closed.
-func (s *Stream) Send(ctx context.Context, entries [][]byte) error {
-	for len(entries) > 0 {
-		n := 0
-		for bytes := 0; n < len(entries) && bytes < stepBytes; n++ {
-			bytes += cost(entries[n])
-		}
-		if s.inFlight.Acquire(ctx, int64(n)) != nil || s.admit(ctx, entries[:n]) != nil {
-			return context.Cause(ctx)
-		}
-		entries = entries[n:]
+	g.mu.Lock()
+	g.addIntake(bytes)
+	if earlier := g.waiting[id]; earlier != nil {
+		s.share.Free(w.cost)
+		w = earlier
 	}
-	return nil
-}
-
-func (s *Stream) admit(ctx context.Context, entries [][]byte) error {
-	var (
-		arrivals = make([]arrival, 0, len(entries))
-		refusals []Answer
-		bytes    int
-		e        ledger.Entry
-	)
-	first := s.sent.Add(uint64(len(entries))) - uint64(len(entries))
-	for i, encoded := range entries {
-		index := first + uint64(i)
-		if err := s.decode(encoded, &e); err != nil {
-			refusals = append(refusals, Answer{Index: index, Err: err})
-			continue
-		}
-		p := pending{sequence: e.Sequence, entry: encoded, stream: s, index: index}
-		arrivals = append(arrivals, arrival{state.Writer{Origin: s.origin, ID: e.Writer}, p})
-		bytes += cost(encoded)
-	}
-	if len(refusals) > 0 {
-		s.deliver(refusals)
-	}
-	if err := s.share.take(ctx, bytes); err != nil {
-		return err
-	}
-	s.gateway.post(func(in *inbox) {
-		in.arrivals = append(in.arrivals, arrivals)
-		in.closed = in.closed || s.closed.Load()
-	})
-	return nil
-}
-
-func (s *Stream) decode(encoded []byte, e *ledger.Entry) error {
-	if err := e.Decode(encoded); err != nil {
-		return fmt.Errorf("%w: %w", ledger.ErrEntry, err)
-	}
-	if e.Origin != s.origin {
-		return fmt.Errorf("%w: its origin must be %q, the hospital in the client's certificate", ledger.ErrEntry, s.origin)
-	}
-	return e.Check()
-}
-
-// Ready receives a value when there may be answers to take.
-func (s *Stream) Ready() <-chan struct{} { return s.ready }
-
-// Take returns the answers that have come. Those of one block are together.
-func (s *Stream) Take() []Answer {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	answers := s.answers
-	s.answers = nil
-	s.taken += uint64(len(answers))
-	s.inFlight.Release(int64(len(answers)))
-	return answers
-}
-
-// Settled reports whether every entry sent has had its answer taken.
-func (s *Stream) Settled() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.taken == s.sent.Load()
-}
-
-// Close gives up on the unanswered entries, which may or may not reach the log.
-func (s *Stream) Close() {
-	s.closed.Store(true)
-	if !s.Settled() {
-		s.gateway.post(func(in *inbox) { in.closed = true })
-	}
-}
-
-func (s *Stream) deliver(answers []Answer) {
-	s.mu.Lock()
-	if s.answers == nil {
-		s.answers = answers
+	if slices.Contains(w.streams, s) {
+		s.inFlight.Release(1)
 	} else {
-		s.answers = append(s.answers, answers...)
+		// A maker that comes back leaves its old streams behind, so a pack has only a few.
+		w.streams = append(w.streams[max(0, len(w.streams)-3):], s)
+		s.unanswered++
 	}
-	s.mu.Unlock()
+	g.waiting[id] = w
+	height := max(g.recent[0][id], g.recent[1][id])
+	g.mu.Unlock()
+
+	if height == 0 {
+		g.config.Submit(p)
+		return nil
+	}
+	a := g.listedAt(ctx, height, p)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.settle(id, a)
+	return nil
+}
+
+// listedAt proves that the block at height lists a pack. If the block cannot be read, the pack is as good as void.
+func (g *Gateway) listedAt(ctx context.Context, height ledger.Height, p *ledger.Pack) answer {
+	span, err := g.config.Log.Outlines(ctx, height, 1)
+	if err != nil {
+		return answer{}
+	}
+	packs := span.Blocks[0].Packs
+	i := slices.IndexFunc(packs, func(l ledger.Listing) bool { return l.PackHeader == p.PackHeader })
+	if i < 0 {
+		return answer{}
+	}
+	return answer{Commit: new(span.Commit(0)), Placement: ledger.NewPackTree(packs).Place(i)}
+}
+
+func (s *stream) deliver(a answer) {
+	s.answers, s.unanswered = append(s.answers, a), s.unanswered-1
 	poke(s.ready)
 }
 
-func (g *Gateway) answer(p *pending, a Answer) {
-	g.releaseWindow(p)
-	s := p.stream
-	if len(s.staged) == 0 {
-		g.answered = append(g.answered, s)
-	}
-	a.Index = p.index
-	g.meter.note(p.arrived, g.now, a.Err)
-	s.staged, s.freed = append(s.staged, a), s.freed+cost(p.entry)
+// take returns the answers that have come, and how many packs still have none. The answers of one block are together.
+func (s *stream) take() (answers []answer, unanswered int) {
+	s.gateway.mu.Lock()
+	defer s.gateway.mu.Unlock()
+	answers, s.answers = s.answers, nil
+	s.inFlight.Release(int64(len(answers)))
+	return answers, s.unanswered
 }
 
-func (g *Gateway) handOver() {
-	g.meter.flush(g.now)
-	for _, s := range g.answered {
-		s.share.free(s.freed)
-		s.deliver(s.staged)
-		s.staged, s.freed = nil, 0
+// close ends the stream. Its unanswered packs may still be listed.
+func (s *stream) close() {
+	s.gateway.mu.Lock()
+	defer s.gateway.mu.Unlock()
+	if s.gateway.streams--; s.gateway.streams == 0 {
+		clear(s.gateway.recent[:])
 	}
-	clear(g.answered)
-	g.answered = g.answered[:0]
 }

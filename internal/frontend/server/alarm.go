@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,14 +37,6 @@ func (s *server) checkKey(ctx context.Context) error {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
 	}
 	return nil
-}
-
-// checkWriter is checkKey by a membership that is up to date. A node that has idled may not know yet.
-func (s *server) checkWriter(ctx context.Context) error {
-	if _, err := s.head(ctx, false); err != nil {
-		return err
-	}
-	return cmp.Or(s.checkKey(ctx), s.checkOrigin(ctx))
 }
 
 // compare returns an exhibit if a client's blocks are not this node's, or the log is known to have forked.

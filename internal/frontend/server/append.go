@@ -5,13 +5,16 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/frontend/gateway"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/ledger"
 )
 
@@ -19,69 +22,179 @@ type appendStream = connect.BidiStream[api.AppendStreamRequest, api.AppendStream
 
 func (s *server) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
 	res := new(api.AppendResponse)
-	return res, s.use(ctx, func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
-		defer cancel()
-		if err := s.checkWriter(ctx); err != nil {
-			return err
+	return res, s.appendAll(ctx, []*api.AppendRequest{req}, func(entry *ledger.Entry, a *maker.Answer) (err error) {
+		if a.Err != nil {
+			return a.Err
 		}
-		receipt, err := s.gateway.Append(ctx, &ledger.Entry{
-			Origin: caller(ctx).Hospital, Writer: req.Writer, Sequence: req.Sequence,
-			Key: req.Key, Payload: req.Payload, Signature: req.Signature,
-		})
-		if err != nil {
-			return err
-		}
-		res.Position = uint64(receipt.Position)
+		var o *api.Outcome
 		write := func() error {
-			res.Receipt, err = s.document(receipt, req.WithLineage)
+			o, err = s.outcome(entry, a, true, req.WithLineage)
 			return err
 		}
 		if req.WithLineage {
-			return s.allowance(ctx, receipts).during(ctx, write)
+			err = s.allowance(ctx, receipts).during(ctx, write)
+		} else {
+			err = write()
 		}
-		return write()
+		if o.GetFailure() != nil {
+			return wireFailure(o.Failure)
+		}
+		res.Position, res.Receipt = o.GetPosition(), o.GetReceipt()
+		return err
 	})
+}
+
+func (s *server) AppendBatch(ctx context.Context, req *api.AppendBatchRequest) (*api.AppendBatchResponse, error) {
+	if len(req.Entries) == 0 || len(req.Entries) > api.MaxBatchEntries {
+		return nil, wire(invalid("give 1 to %d entries", api.MaxBatchEntries))
+	}
+	conditional := map[string]bool{}
+	for i, e := range req.Entries {
+		if e.GetWithLineage() {
+			return nil, wire(invalid("entry %d: a batch gives no lineage: ask for it once, with Lineage", i))
+		} else if conditional[e.GetWriter()] && !req.PastConditions {
+			return nil, wire(invalid("entry %d would be appended even if its writer's condition before it failed: send it later, or set past_conditions", i))
+		}
+		conditional[e.GetWriter()] = e.GetUnchangedSince() != ""
+	}
+	res := new(api.AppendBatchResponse)
+	return res, s.appendAll(ctx, req.Entries, func(entry *ledger.Entry, a *maker.Answer) error {
+		o, err := s.outcome(entry, a, req.WithReceipts, false)
+		res.Outcomes = append(res.Outcomes, o)
+		return err
+	})
+}
+
+// appendAll has the node's maker append the caller's entries, and then visits their answers in order.
+func (s *server) appendAll(ctx context.Context, reqs []*api.AppendRequest, visit func(*ledger.Entry, *maker.Answer) error) error {
+	return s.use(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
+		defer cancel()
+		entries, encoded := make([]ledger.Entry, len(reqs)), make([][]byte, len(reqs))
+		for i, req := range reqs {
+			if err := readEntry(ctx, req, &entries[i]); err != nil && len(reqs) > 1 {
+				return fmt.Errorf("entry %d: %w", i, err)
+			} else if err != nil {
+				return err
+			}
+			encoded[i] = ledger.Marshal(&entries[i])
+		}
+		if err := s.checkWriter(ctx); err != nil {
+			return err
+		}
+		answers, err := s.maker.Append(ctx, caller(ctx).Name, encoded...)
+		for i := 0; i < len(answers) && err == nil; i++ {
+			err = visit(&entries[i], &answers[i])
+		}
+		return err
+	})
+}
+
+func readEntry(ctx context.Context, req *api.AppendRequest, e *ledger.Entry) error {
+	*e = ledger.Entry{
+		Origin: caller(ctx).Hospital, System: caller(ctx).Name,
+		Writer: req.GetWriter(), Sequence: req.GetSequence(), Key: req.GetKey(), Payload: req.GetPayload(),
+	}
+	if text := req.GetUnchangedSince(); text != "" {
+		mark, err := ledger.ParseMark(text)
+		if err != nil {
+			return invalid("unchanged_since: %w", err)
+		}
+		e.Condition = &mark
+	}
+	return e.Check()
+}
+
+// outcome puts an answer in the form that JSON callers get. A refusal always comes with its proof.
+func (s *server) outcome(entry *ledger.Entry, a *maker.Answer, withReceipt, withLineage bool) (o *api.Outcome, err error) {
+	o = new(api.Outcome)
+	if a.Err != nil {
+		o.Failure = classify(a.Err)
+		return o, nil
+	}
+	receipt, refusal := a.Outcome(entry)
+	if receipt != nil {
+		if o.Position = new(uint64(receipt.Position)); withReceipt {
+			o.Receipt, err = s.document(receipt, withLineage)
+		}
+		return o, err
+	}
+	if withLineage {
+		s.addLineage(&refusal.Listing)
+	}
+	document, err := json.Marshal(refusal)
+	o.Failure = &api.Failure{Reason: api.Reason_REASON_CONDITION_FAILED, Message: maker.Explain(refusal), Refusal: string(document)}
+	if refusal.Reason == ledger.Conflict {
+		o.Failure.ConflictPosition = &refusal.Detail
+	}
+	return o, err
 }
 
 // document returns a receipt's JSON form.
 func (s *server) document(receipt *ledger.Receipt, withLineage bool) (string, error) {
-	if proposals := receipt.Commit.Proposals; withLineage {
-		receipt.Lineage = s.lineage.Anchored(proposals[len(proposals)-1].Charter)
+	if withLineage {
+		s.addLineage(receipt)
 	}
 	data, err := json.Marshal(receipt)
 	return string(data), err
 }
 
+func (s *server) addLineage(receipt *ledger.Receipt) {
+	proposals := receipt.Commit.Proposals
+	receipt.Lineage = s.lineage.Anchored(proposals[len(proposals)-1].Charter)
+}
+
+// checkWriter requires a caller that this node may sign for. The acceptors see only the node's
+// signature, so the node must judge the caller's key, by a membership that is up to date.
+func (s *server) checkWriter(ctx context.Context) error {
+	if caller(ctx).Hospital != s.credentials.Hospital {
+		return errOtherHospital
+	} else if s.relayed() {
+		return s.confirmKey(ctx)
+	}
+	if _, err := s.head(ctx, false); err != nil {
+		return err
+	}
+	return s.checkKey(ctx)
+}
+
+// confirmKey has an acceptor judge the caller's key.
+func (s *server) confirmKey(ctx context.Context) error {
+	_, err := pass(ctx, s, upstreamTimeout, api.LogClient.Head, &api.HeadRequest{})
+	return err
+}
+
+// watchKey ends a stream at a node with no membership, soon after the caller's key is revoked.
+func (s *server) watchKey(ctx context.Context, end context.CancelCauseFunc) {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if err := s.confirmKey(ctx); err != nil {
+			end(err)
+		}
+	}
+}
+
 func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 	return s.use(ctx, func(ctx context.Context) error {
-		stream := s.gateway.Open(caller(ctx).Hospital)
+		ctx, end := context.WithCancelCause(ctx)
+		defer end(nil)
+		if err := s.checkWriter(ctx); err != nil {
+			return err
+		} else if s.gatewayOnly {
+			go s.watchKey(ctx, end)
+		}
+		stream := s.maker.Open(caller(ctx).Name)
 		defer stream.Close()
 		// This goroutine ends with the call, which closes the request's body.
 		received := make(chan error, 1)
 		go func() { received <- s.receiveEntries(ctx, client, stream) }()
-
-		beat := s.newHeartbeat()
-		defer beat.Stop()
-		err := client.Send(&api.AppendStreamResponse{})
-		for warned := false; err == nil && (received != nil || !stream.Settled()); {
-			if !warned && s.node.Status().Replaced() {
-				warned, err = true, client.Send(&api.AppendStreamResponse{Leaving: true})
-				continue
-			}
-			select {
-			case err = <-received:
-				received = nil
-			case <-stream.Ready():
-				err = sendAnswers(client, stream.Take())
-			case <-beat.C:
-				if err = cmp.Or(beat.check(), s.checkOrigin(ctx)); err == nil {
-					err = client.Send(&api.AppendStreamResponse{})
-				}
-			case <-ctx.Done():
-				err = context.Cause(ctx)
-			}
-		}
+		err := s.answerEntries(ctx, client, stream, received)
 		if err != nil {
 			_ = sendAnswers(client, stream.Take()) // each one saves the client a resend
 		}
@@ -90,7 +203,7 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 }
 
 // receiveEntries returns nil once the client has closed its side.
-func (s *server) receiveEntries(ctx context.Context, client *appendStream, stream *gateway.Stream) error {
+func (s *server) receiveEntries(ctx context.Context, client *appendStream, stream *maker.Stream) error {
 	for {
 		req, err := client.Receive()
 		switch {
@@ -98,10 +211,8 @@ func (s *server) receiveEntries(ctx context.Context, client *appendStream, strea
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case err != nil:
-			return err
 		}
-		if err := s.checkWriter(ctx); err != nil {
+		if err := cmp.Or(err, s.checkKey(ctx)); err != nil {
 			return err
 		}
 		if err := stream.Send(ctx, req.Entries); err != nil {
@@ -110,57 +221,66 @@ func (s *server) receiveEntries(ctx context.Context, client *appendStream, strea
 	}
 }
 
-func sendAnswers(client *appendStream, answers []gateway.Answer) error {
+func (s *server) answerEntries(ctx context.Context, client *appendStream, stream *maker.Stream, received <-chan error) error {
+	beat := s.newHeartbeat()
+	defer beat.Stop()
+	beat.Reset(api.LifeInterval)
+	err, spokeAt := client.Send(&api.AppendStreamResponse{}), time.Now()
+	for warned := false; err == nil && (received != nil || !stream.Settled()); {
+		if !warned && s.node.Status().Replaced() {
+			warned, err = true, client.Send(&api.AppendStreamResponse{Leaving: true})
+			continue
+		}
+		select {
+		case err = <-received:
+			received = nil
+		case <-stream.Ready():
+			err, spokeAt = sendAnswers(client, stream.Take()), time.Now()
+		case now := <-beat.C:
+			quiet := now.Sub(spokeAt)
+			if err = cmp.Or(beat.check(), s.checkKey(ctx)); err == nil && (quiet > heartbeatInterval-api.LifeInterval || quiet > api.LifeInterval/2 && !stream.Settled()) {
+				err, spokeAt = client.Send(&api.AppendStreamResponse{}), now
+			}
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	return err
+}
+
+func sendAnswers(client *appendStream, answers []maker.Answer) error {
 	for some := range slices.Chunk(answers, api.MaxResponseAnswers) {
-		if err := client.Send(appendResponse(some)); err != nil {
+		res := &api.AppendStreamResponse{Acknowledgements: maker.Acknowledgements(some)}
+		for i := range some {
+			if a := &some[i]; a.Err != nil {
+				res.Refusals = append(res.Refusals, &api.Refusal{Index: a.Index, Failure: classify(a.Err)})
+			}
+		}
+		if err := client.Send(res); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func appendResponse(answers []gateway.Answer) *api.AppendStreamResponse {
-	res := new(api.AppendStreamResponse)
-	for len(answers) > 0 {
-		first, n := answers[0], 1
-		if first.Err != nil {
-			failure, _ := classify(first.Err)
-			res.Refusals = append(res.Refusals, &api.Refusal{Index: first.Index, Failure: failure})
-		} else {
-			for n < len(answers) && answers[n].Proof == first.Proof {
-				n++
-			}
-			res.Acknowledgements = append(res.Acknowledgements, acknowledge(first.Proof, answers[:n]))
+func (s *server) LastSequence(ctx context.Context, req *api.LastSequenceRequest) (*api.LastSequenceResponse, error) {
+	if s.relayed() {
+		return pass(ctx, s, upstreamTimeout, api.LogClient.LastSequence, req)
+	}
+	res := new(api.LastSequenceResponse)
+	return res, s.use(ctx, func(ctx context.Context) error {
+		var sample ledger.Entry
+		if err := readEntry(ctx, &api.AppendRequest{Writer: req.Writer, Sequence: 1, Payload: []byte{0}}, &sample); err != nil {
+			return err
 		}
-		answers = answers[n:]
-	}
-	return res
-}
-
-func acknowledge(proof *gateway.Proof, answers []gateway.Answer) *api.Acknowledgement {
-	n := len(answers)
-	ack := &api.Acknowledgement{
-		Commit:  ledger.Marshal(&proof.Commit),
-		Indexes: make([]uint64, n), Positions: make([]uint64, n), Paths: make([][]byte, n), Shared: make([]uint32, n),
-	}
-	var previous []ledger.Hash
-	sent := make([]byte, 0, 3*n*len(ledger.Hash{})) // consecutive entries need two hashes each, on average
-	for i, a := range answers {
-		path := proof.Path(a.Position)
-		shared, start := sharedEnd(path, previous), len(sent)
-		for _, hash := range path[:len(path)-shared] {
-			sent = append(sent, hash[:]...)
+		if _, err := s.freshStatus(ctx); err != nil {
+			return err
 		}
-		ack.Indexes[i], ack.Positions[i], ack.Paths[i], ack.Shared[i] = a.Index, uint64(a.Position), sent[start:], uint32(shared)
-		previous = path
-	}
-	return ack
-}
-
-// sharedEnd counts the hashes that both paths end with.
-func sharedEnd(a, b []ledger.Hash) (n int) {
-	for n < min(len(a), len(b)) && a[len(a)-1-n] == b[len(b)-1-n] {
-		n++
-	}
-	return n
+		session, err := s.node.Session(ctx, state.WriterOf(&sample))
+		if errors.Is(err, state.ErrExpired) {
+			return maker.ErrExpired
+		}
+		res.Sequence = session.Next - 1
+		return err
+	})
 }

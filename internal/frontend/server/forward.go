@@ -21,9 +21,6 @@ type forwarder struct{ *server }
 
 func (s *server) relayed() bool { return s.gatewayOnly || s.node.Status().Relayed }
 
-// passesAppends reports whether the caller's appends go upstream, and not to this node's gateway.
-func (s *server) passesAppends(ctx context.Context) bool { return s.relayed() || !s.speaksFor(ctx) }
-
 // pass makes a call that has one response upstream.
 func pass[Req, Res any](ctx context.Context, s *server, timeout time.Duration, method func(api.LogClient, context.Context, *Req) (*Res, error), req *Req) (res *Res, err error) {
 	err = s.use(ctx, func(ctx context.Context) error {
@@ -46,13 +43,6 @@ func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (f forwarder) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
-	if !f.passesAppends(ctx) {
-		return f.server.Append(ctx, req)
-	}
-	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Append, req)
-}
-
 func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
 	if !f.gatewayOnly && (!req.Fresh || !f.relayed()) || f.halted() {
 		return f.server.Head(ctx, req)
@@ -66,7 +56,7 @@ func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRes
 // Lineage may be asked for the charter of a receipt that has outrun the relay.
 func (f forwarder) Lineage(ctx context.Context, req *api.LineageRequest) (*api.LineageResponse, error) {
 	if !f.gatewayOnly {
-		if res, err := f.server.Lineage(ctx, req); err == nil || !f.passesAppends(ctx) || f.node.Status().Released() {
+		if res, err := f.server.Lineage(ctx, req); err == nil || !f.relayed() && f.isHome() || f.node.Status().Released() {
 			return res, err
 		}
 	}

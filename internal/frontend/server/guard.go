@@ -31,10 +31,16 @@ const (
 func rule(procedure string, c *call) (uses resource, right string, has bool) {
 	id := &c.caller
 	switch procedure {
-	case api.LogAppendProcedure:
-		return appendCalls, "a writer", id.Writer
+	case api.LogAppendProcedure, api.LogAppendBatchProcedure:
+		return appendCalls, "a writer, on its own connection", id.Writer && !c.passedOn()
 	case api.LogAppendStreamProcedure:
-		return appendStreams, "a writer", id.Writer
+		return appendStreams, "a writer, on its own connection", id.Writer && !c.passedOn()
+	case api.LogPackStreamProcedure:
+		return appendStreams, "a writer or a node", id.Writer || id.Node
+	case api.LogTraceProcedure:
+		return appendCalls, "a writer or a node", id.Writer || id.Node
+	case api.LogLastSequenceProcedure:
+		return appendCalls, "a writer", id.Writer
 	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogReceiptProcedure:
 		return readCalls, "a reader", id.Reader
 	case api.LogHeadProcedure, api.LogReportProcedure, api.LogLineageProcedure, api.LogEvidenceProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
@@ -105,16 +111,6 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 			fmt.Errorf("%s is for %s, and the certificate of %s does not give that right", r.URL.Path, right, c.caller.Name))
 	case r.ContentLength > api.MaxRequestBytes && uses != appendStreams:
 		return invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes)
-	}
-	if uses == appendCalls || uses == appendStreams {
-		until, err := s.lapse(ctx)
-		if err != nil {
-			return err
-		} else if !until.IsZero() {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithDeadlineCause(ctx, until, errLapsed)
-			defer cancel()
-		}
 	}
 	limit := s.allowance(ctx, uses)
 	if !limit.try(1) {

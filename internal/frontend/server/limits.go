@@ -25,6 +25,7 @@ const (
 	refusals    // that are being written
 	heldPages   // read from the log, and not yet taken by their client
 	receipts    // that are being made from a block on disk, or with a whole lineage
+	traces      // that are reading the log
 	exports     // Evidence calls that read the disk, or are about to
 	reports     // that are being judged, or are about to be
 	resources
@@ -42,7 +43,8 @@ var hospitalLimits = [resources]int64{
 	refusals:    1 << 11,
 
 	// Each of these can hold some megabytes for as long as its client stalls.
-	appendStreams: 64,
+	appendStreams: 128,
+	traces:        16,
 	heldPages:     64,
 	receipts:      32,
 

@@ -1,7 +1,7 @@
 // Package server serves the API of proto/kestrel/v1 to clients and operators,
-// as gRPC and as plain HTTP and JSON. It checks who is asking and how much, and
-// leaves the outcome of appends and barriers to a gateway: this node's, or on a
-// replica or a gateway-only node, an acceptor's (forward.go).
+// as gRPC and as plain HTTP and JSON. It checks who is asking and how much. Entries go to the node's
+// maker (append.go, homes.go), and makers' packs to its gateway (packs.go). What a node cannot answer
+// itself it passes on to an acceptor (forward.go).
 //
 // A connection comes in through connlimiter.go. For each call, origin.go works out whose it is,
 // and guard.go checks its rights and its limits (limits.go). Only then does it reach its
@@ -31,6 +31,7 @@ import (
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/frontend/barrier"
 	"example.com/kestrel/internal/frontend/gateway"
+	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/ledger"
 )
 
@@ -61,20 +62,24 @@ type Config struct {
 	Monitor      http.Handler          // serves metrics and health checks
 	Logger       *slog.Logger
 
+	Maker maker.Config // of which the node sets only Advance, Made and Meter
+
 	GatewayOnly bool                                                        // the node holds no log
 	Dial        func(ctx context.Context, address string) (net.Conn, error) // to an acceptor's client port
 
-	stallTimeout, awayFor time.Duration // for tests
+	stallTimeout time.Duration // for tests
 }
 
-// A Node is the consensus core, as far as a server can see it. Only Vouch blocks.
+// A Node is the consensus core, as far as a server can see it. Only the methods with a context block.
 type Node interface {
 	Status() *paxos.Status
 	Request(state.Change) // to the leader; may be lost
 	Vouch(context.Context, ledger.Vouch) error
-	Wake()                        // makes an idle node follow the log for some seconds
-	Heard() func(member int) bool // which replicas are following, by their places in the membership
-	Acceptors() []relay.Contact   // to pass calls on to; a newcomer is where its leaver was
+	Session(context.Context, state.Writer) (state.Session, error)      // as of the last committed block
+	Learn(context.Context, []*ledger.Charter, []ledger.Proposal) error // adds the charters that the proposals name to the lineage
+	Wake()                                                             // makes an idle node follow the log for some seconds
+	Heard() func(member int) bool                                      // which replicas are following, by their places in the membership
+	Acceptors() []relay.Contact                                        // to pass calls on to; a newcomer is where its leaver was
 }
 
 type server struct {
@@ -82,6 +87,7 @@ type server struct {
 	lineage      *ledger.Lineage
 	gateway      *gateway.Gateway
 	barriers     *barrier.Queue
+	maker        *maker.Maker
 	node         Node
 	forkDetector ForkDetector
 	evidence     func(io.Writer) error
@@ -109,6 +115,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}
 	defer s.upstream.close()
+	s.maker = s.newMaker(&config)
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
 	s.connLimiter = connLimiter{usages: &s.usages, barred: s.barred, handshakes: handshake.New(maxPendingHandshakes, hangUp), inside: map[net.Conn]entrant{}}
 	s.service.Store(newService())
@@ -139,6 +146,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watcher.Go(func() { s.watch(calls) })
+	watcher.Go(func() { s.maker.Run(calls) })
 
 	select {
 	case err := <-failed:

@@ -145,7 +145,7 @@ func (s *server) freshStatus(ctx context.Context) (*paxos.Status, error) {
 	return status, cmp.Or(err, s.checkKey(ctx))
 }
 
-// A heartbeat times a stream's signs of incarnation.
+// A heartbeat times a stream's signs of life.
 type heartbeat struct {
 	*time.Ticker
 	node    Node

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,11 +17,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A node that is relayed to passes appends and barriers on to one acceptor, its
-// upstream. So its writers never wait for the relay, it sends each entry once,
-// and the acceptors make as few batches as if it were not there. A spare does the
-// same with other hospitals' appends. home.go says which acceptor, and origin.go
-// whose such a call is.
+// A node passes on what it cannot answer to one acceptor, its upstream: every call if it holds
+// no log, fresh heads and the status if it is relayed to, and the packs of a client that
+// may use no other node. deal.go says which acceptor, and origin.go whose such a call is.
 
 const (
 	// An upstream is left when it has not answered for this long, which doubles with each one tried.
@@ -39,7 +36,6 @@ var (
 type upstream struct {
 	acceptors func() []relay.Contact
 	rank      func() int
-	awayFor   time.Duration
 	barred    func(ledger.Key) bool
 
 	// Each hospital has a transport, and so a connection of its own. Streams
@@ -49,7 +45,7 @@ type upstream struct {
 
 	mu      sync.Mutex
 	current *acceptor
-	left    int // how many acceptors, since its home
+	left    int // how many acceptors, since the one that it was dealt to
 }
 
 type acceptor struct {
@@ -60,7 +56,6 @@ type acceptor struct {
 func newUpstream(config *Config) *upstream {
 	return &upstream{
 		acceptors: config.Node.Acceptors, barred: config.ForkDetector.Barred,
-		awayFor:      cmp.Or(config.awayFor, awayFor),
 		rank:         func() int { return rankOf(config.Node.Status().Membership, config.Credentials.Key) },
 		newTransport: func() *http.Transport { return newTransport(config) },
 	}

@@ -1,11 +1,11 @@
 // Package gatewaytest stands in for a cluster behind real gateways. It orders
-// batches by the real session table and signs real blocks, and a test decides
+// packs by the real replicated state and signs real blocks, and a test decides
 // what is lost and who hears of what.
 package gatewaytest
 
 import (
 	"context"
-	"log/slog"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/frontend/barrier"
 	"example.com/kestrel/internal/frontend/gateway"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/storage/history"
 	"example.com/kestrel/ledger"
 )
@@ -26,38 +27,40 @@ type Leader struct {
 	Discarded ledger.Height // blocks up to this are gone
 	ReadError error         // fails every read
 	Reads     int
-
-	barriers sync.Map // those that travel beside the empty batches that stand for them
 }
 
 // NewLeader founds a log with three acceptors and two spares.
 func NewLeader() *Leader { return &Leader{Log: ledgertest.New(1, 3, 2)} }
 
-// Order commits one block of whatever in the batches is next for its writer.
-func (l *Leader) Order(batches ...*state.Batch) {
+// A Sending is one thing that a follower has sent to the leader: a pack or a barrier.
+type Sending struct {
+	Pack    *ledger.Pack
+	barrier state.Barrier
+	from    *Follower
+}
+
+// Order commits one block, of the barriers and of those packs that are not void. A follower learns of its void packs when it next hears.
+func (l *Leader) Order(sent ...Sending) {
 	l.Lock()
 	defer l.Unlock()
 	var controls state.Controls
-	var entries []ledger.Entry
-	sessions, in := l.State.Sessions.Clone(), &ledger.Header{Height: l.Head().Height + 1, First: l.End()}
-	for _, sent := range batches {
-		var batch state.Batch
-		must(ledger.Unmarshal(ledger.Marshal(sent), &batch)) // which checks it as a leader would
-		if b, ok := l.barriers.Load(sent); ok {
-			controls.Barriers = append(controls.Barriers, b.(state.Barrier))
+	var packs []*ledger.Pack
+	trial, block := l.State.Clone(), &state.Block{Block: new(ledger.Block)}
+	block.Height, block.First = l.Head().Height+1, l.End()
+	for _, s := range sent {
+		if s.Pack == nil {
+			controls.Barriers = append(controls.Barriers, s.barrier)
+			continue
 		}
-		for _, a := range batch.Appends {
-			for i, encoded := range a.Entries {
-				session, _ := sessions.Lookup(a.Writer) // Admit repeats any error
-				run := state.Run{Writer: a.Writer, First: a.First + uint64(i), Count: 1, Previous: session.Last}
-				if sessions.Admit(run, in) == nil {
-					entries = append(entries, ledger.Entry{})
-					must(ledger.Unmarshal(encoded, &entries[len(entries)-1]))
-				}
-			}
+		summary, err := pack.ParseSummary(s.Pack)
+		must(err)
+		if trial.List(block, s.Pack, summary) == nil {
+			packs = append(packs, s.Pack)
+		} else {
+			s.from.void = append(s.from.void, s.Pack.ID())
 		}
 	}
-	l.Add(controls, entries...)
+	l.List(controls, packs...)
 }
 
 // End returns the log's length. The caller holds the lock.
@@ -81,6 +84,30 @@ func (l *Leader) Read(_ context.Context, from ledger.Height, _ int) (*ledger.Spa
 	return l.Span(from, min(from+1, l.Head().Height)), nil
 }
 
+// Outlines is Read with no bodies.
+func (l *Leader) Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	return l.ReadSome(ctx, from, maxBytes, func(*ledger.Listing, ledger.Position) bool { return false })
+}
+
+// ReadSome is Read with only the bodies that are needed.
+func (l *Leader) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed func(*ledger.Listing, ledger.Position) bool) (*ledger.Span, error) {
+	span, err := l.Read(ctx, from, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	for i, whole := range span.Blocks {
+		b := *whole
+		b.Packs, span.Blocks[i] = slices.Clone(b.Packs), &b
+		for j, first := 0, b.First; j < len(b.Packs); j++ {
+			if !needed(&b.Packs[j], first) {
+				b.Packs[j].Body = nil
+			}
+			first += ledger.Position(b.Packs[j].Taken())
+		}
+	}
+	return span, nil
+}
+
 // Locate returns the height of the block that holds position.
 func (l *Leader) Locate(_ context.Context, position ledger.Position) (ledger.Height, error) {
 	l.Lock()
@@ -88,39 +115,42 @@ func (l *Leader) Locate(_ context.Context, position ledger.Position) (ledger.Hei
 	return l.Blocks[slices.IndexFunc(l.Blocks, func(b *state.Block) bool { return position < b.End() })].Height, nil
 }
 
-// A Follower is a running gateway, with what it has sent and what it has heard.
+// A Follower is a gateway and its barriers, with what they have sent and what they have heard.
 type Follower struct {
 	*gateway.Gateway
 	Barriers *barrier.Queue
-	Sent     chan struct{} // receives a value when there may be batches
+	Sent     chan struct{} // receives a value when there may be something to take
 
-	leader  *Leader
-	heard   ledger.Height // under the leader's lock
-	mu      sync.Mutex
-	batches []*state.Batch
+	leader *Leader
+	heard  ledger.Height // under the leader's lock
+	void   []ledger.Hash // the same
+
+	mu   sync.Mutex
+	sent []Sending
 }
 
-// Follow runs the gateway of node i until the test ends. It has heard nothing yet.
+// Follow starts a gateway, which lasts until the test ends. It has heard nothing yet.
 func (l *Leader) Follow(t testing.TB, i int) *Follower {
 	f := &Follower{leader: l, Sent: make(chan struct{}, 1)}
-	f.Barriers = barrier.New(l.Seat(i), func(b *paxos.Barrier) {
-		batch := new(state.Batch)
-		l.barriers.Store(batch, b.Barrier)
-		f.submit(batch)
-	})
-	f.Gateway = gateway.New(gateway.Config{
-		Seat: l.Seat(i), Lineage: l.Lineage, Log: l, Barriers: f.Barriers, Submit: f.submit, Wake: func() {}, Logger: slog.New(slog.DiscardHandler),
-	})
+	f.Barriers = barrier.New(l.Seat(i), func(b *paxos.Barrier) { f.send(Sending{barrier: b.Barrier}) })
+	f.Gateway = gateway.New(gateway.Config{Lineage: l.Lineage, Log: l, Submit: func(p *ledger.Pack) { f.send(Sending{Pack: p, from: f}) }})
 	var running sync.WaitGroup
-	running.Go(func() { f.Run(t.Context()) })
 	running.Go(func() { f.Barriers.Run(t.Context()) })
 	t.Cleanup(running.Wait)
 	return f
 }
 
-func (f *Follower) submit(batch *state.Batch) {
+// Barrier is the follower's part of a gateway.Host.
+func (f *Follower) Barrier(ctx context.Context) error {
+	var nonce ledger.Nonce
+	rand.Read(nonce[:])
+	_, err := f.Barriers.Pass(ctx, nonce)
+	return err
+}
+
+func (f *Follower) send(s Sending) {
 	f.mu.Lock()
-	f.batches = append(f.batches, batch)
+	f.sent = append(f.sent, s)
 	f.mu.Unlock()
 	select {
 	case f.Sent <- struct{}{}:
@@ -128,16 +158,16 @@ func (f *Follower) submit(batch *state.Batch) {
 	}
 }
 
-// Batches takes what the gateway has sent since the last call.
-func (f *Follower) Batches() []*state.Batch {
+// Take returns what the follower has sent since the last call.
+func (f *Follower) Take() []Sending {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	batches := f.batches
-	f.batches = nil
-	return batches
+	sent := f.sent
+	f.sent = nil
+	return sent
 }
 
-// Hear tells the gateway of every block that it has not heard of.
+// Hear tells the gateway of every block that it has not heard of, and then of its void packs.
 func (f *Follower) Hear() {
 	l := f.leader
 	l.Lock()
@@ -148,16 +178,10 @@ func (f *Follower) Hear() {
 		f.Barriers.Commit(&commit)
 		f.heard = head
 	}
-}
-
-// InstallSnapshot takes the gateway to a new checkpoint, past the blocks that it has not heard of.
-func (f *Follower) InstallSnapshot() {
-	l := f.leader
-	l.Lock()
-	defer l.Unlock()
-	sessions := l.State.Sessions.Clone()
-	f.heard = l.Checkpoint().Height
-	f.Commit(paxos.Commit{Sessions: sessions, Blocks: []*state.Block{l.Block(f.heard)}, Certificate: l.Certificate(f.heard)})
+	for _, id := range f.void {
+		f.Void(id)
+	}
+	f.void = nil
 }
 
 func must(err error) {

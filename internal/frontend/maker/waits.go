@@ -1,4 +1,4 @@
-package gateway
+package maker
 
 import (
 	"slices"
@@ -9,7 +9,7 @@ import (
 // waitBounds are the upper ends of the buckets, in seconds.
 var waitBounds = [...]float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .05, .075, .1, .25, .5, 1, 2.5, 5, 10}
 
-// Waits counts the gateway's answers, and how long each receipt took from its entry's arrival.
+// Waits counts the maker's answers, and how long each receipt took from its entry's arrival.
 type Waits struct {
 	Receipts, Refusals uint64
 	Seconds            float64 // of all receipts together
@@ -27,17 +27,17 @@ func (w *Waits) Buckets() map[float64]uint64 {
 	return buckets
 }
 
-// A meter takes receipts in runs that arrived together, so that it costs an entry only a comparison.
-type meter struct {
+// A Meter keeps Waits for one maker. It takes receipts in runs that arrived together, so that it costs an entry only a comparison.
+type Meter struct {
 	mu    sync.Mutex
 	total Waits
 
-	// These belong to Run.
+	// These are guarded by the maker's lock.
 	arrived            time.Time
 	receipts, refusals uint64
 }
 
-func (m *meter) note(arrived, now time.Time, err error) {
+func (m *Meter) note(arrived, now time.Time, err error) {
 	if err != nil {
 		m.refusals++
 		return
@@ -49,7 +49,7 @@ func (m *meter) note(arrived, now time.Time, err error) {
 	m.receipts++
 }
 
-func (m *meter) flush(now time.Time) {
+func (m *Meter) flush(now time.Time) {
 	if m.receipts+m.refusals == 0 {
 		return
 	}
@@ -63,9 +63,9 @@ func (m *meter) flush(now time.Time) {
 	m.receipts, m.refusals = 0, 0
 }
 
-// Waits returns the totals since the gateway started.
-func (g *Gateway) Waits() Waits {
-	g.meter.mu.Lock()
-	defer g.meter.mu.Unlock()
-	return g.meter.total
+// Waits returns the totals so far.
+func (m *Meter) Waits() Waits {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.total
 }

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"example.com/kestrel/internal/frontend/maker"
+	"example.com/kestrel/ledger"
+)
+
+// A ConditionError is [ErrConditionFailed] with its proof. The entry took no position, and used up its sequence number.
+type ConditionError struct {
+	// Refusal is verified. With [Client.RefusalWithLineage] it can be checked against genesis alone.
+	Refusal *ledger.Refusal
+}
+
+func (e *ConditionError) Unwrap() error { return ErrConditionFailed }
+
+func (e *ConditionError) Error() string { return maker.Explain(e.Refusal) }
+
+// Winner returns the position of the entry that failed the condition.
+// There is none if the mark was too old to judge, or no mark of this log.
+func (e *ConditionError) Winner() (_ ledger.Position, ok bool) {
+	if e.Refusal.Reason != ledger.Conflict {
+		return 0, false
+	}
+	return ledger.Position(e.Refusal.Detail), true
+}
+
+// AppendIf is [Writer.Append] for an entry that takes a position only if no entry with its key
+// is at or after since: the log's length as of the read that the caller decided on. Of racing appends on one
+// key from one mark, at most one succeeds. The others end in a [*ConditionError], which is the same after any resend.
+//
+// The writer goes on after a refusal that AppendIf returns. Entries that were accepted behind the refused one are not sent.
+func (w *Writer) AppendIf(ctx context.Context, key string, since ledger.Mark, payload []byte) (*ledger.Receipt, error) {
+	receipt, err := w.append(ctx, w.entry(key, &since, payload))
+	if _, refused := errors.AsType[*ConditionError](err); refused {
+		w.goOnAfter(err)
+	}
+	return receipt, err
+}
+
+// goOnAfter starts the writer again if err is what stopped it. Nothing was sent behind that entry, so no outcome is unknown.
+func (w *Writer) goOnAfter(err error) {
+	a := w.client.appender
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if stop, stopped := errors.AsType[stopError](w.stopped); stopped && errors.Is(err, stop.why) {
+		w.stopped, w.next, w.restarts = nil, w.resumeAt, w.restarts+1
+	}
+}
+
+// SendIf is [Writer.Send] with the condition of [Writer.AppendIf]. The writer sends nothing behind the entry until
+// the entry is answered, and a refusal stops the writer until [Writer.Resume]. Otherwise an entry
+// such as "dispense it" could be appended after its order was refused. [Writer.GoPastConditions] changes both.
+func (w *Writer) SendIf(ctx context.Context, key string, since ledger.Mark, payload []byte, done func(*ledger.Receipt, error)) error {
+	return w.send(ctx, w.entry(key, &since, payload), done)
+}
+
+// GoPastConditions says that the writer's entries from now on do not depend on each other's conditions.
+// Each is then sent at once, and a refusal does not stop the writer.
+func (w *Writer) GoPastConditions() {
+	w.client.appender.mu.Lock()
+	defer w.client.appender.mu.Unlock()
+	w.pastConditions = true
+}
+
+// RefusalWithLineage is [Client.WithLineage] for a refusal.
+func (c *Client) RefusalWithLineage(refusal *ledger.Refusal) *ledger.Refusal {
+	whole := *refusal
+	whole.Listing = *c.WithLineage(&refusal.Listing)
+	return &whole
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// The appender prefers a node of the client's own hospital, which packs for all its callers and can judge old
+// conditions by its index. With no such node usable it signs for itself, and it goes back when there is one.
+//
+// A new stream opens only once the cluster has committed something, so nothing is resent while the cluster as a whole is
+// stalled. And the old stream is first given time to answer what it has, so a move resends only what a silent node holds.
+
+const (
+	// A node sends a sign of life every 25 ms while entries wait. After the timeout with none, the appender looks for another
+	// maker. Resending could swamp a thin link, so the timeout doubles with each such move, and shrinks only while there is progress.
+	minTimeout = 100 * time.Millisecond
+	maxTimeout = 8 * time.Second
+	// The patience is the same for a node that is alive, and keeps an entry waiting.
+	minPatience = time.Second
+)
+
+var errSlow = errors.New("it kept entries waiting while the log went on")
+
+// A move is the search for the next stream. The present stream, if there is one, goes on meanwhile.
+type move struct {
+	found  chan answer[*stream]
+	cancel context.CancelFunc
+	cause  error // errSilent or errSlow, if the present stream is at fault
+}
+
+// ownNode reports whether a node is one to sign the client's entries. Like every filter, it needs the directory's lock.
+func (c *Client) ownNode(n *node) bool {
+	if c.options.Node != "" {
+		return n.view.Load().GetHospital() == c.credentials.Hospital
+	}
+	return c.nodes.rank(n) == rankOwn && (!n.shunned() || c.maker == nil)
+}
+
+// seek starts a move. The client's own maker is a candidate if orSign is set, after the hospital's nodes have had a start.
+func (a *appender) seek(cause error, orSign bool) {
+	a.endMove()
+	c := a.client
+	ctx, cancel := context.WithCancel(c.ctx)
+	m := &move{found: make(chan answer[*stream], 1), cancel: cancel, cause: cause}
+	a.move = m
+	var present *node
+	if a.stream != nil {
+		present = a.stream.node
+	}
+	other := func(n *node) bool { return n != present }
+	otherOwn := func(n *node) bool { return other(n) && c.ownNode(n) }
+	var start time.Duration
+	if len(c.nodes.best(otherOwn)) > 0 {
+		start, orSign = hedgeDelay, orSign && c.options.Node == ""
+	}
+	atNode, endAtNode := context.WithCancel(ctx)
+	signing, endSigning := context.WithCancel(ctx)
+	found := make(chan answer[*stream], 2)
+	go func() { found <- pick(atNode, c.nodes, otherOwn, c.openStream) }()
+	go func() {
+		if orSign && c.maker != nil && sleep(signing, start) {
+			found <- c.openOwnStream(signing, other)
+		}
+	}()
+	go func() {
+		first := <-found
+		if first.node == nil {
+			endAtNode()
+		} else {
+			endSigning()
+		}
+		m.found <- first
+	}()
+}
+
+func (a *appender) endMove() {
+	if a.move != nil {
+		a.move.cancel()
+		a.move = nil
+	}
+}
+
+func (a *appender) onFound(next answer[*stream]) error {
+	if a.client.ctx.Err() != nil {
+		return ErrClosed
+	} else if next.err != nil {
+		return next.err
+	}
+	s, cause := next.value, a.move.cause
+	if a.stream != nil && a.stream.node == nil && s.node == nil {
+		a.endMove() // the client's own maker knows best what to do; the search was for an error that would end it
+		a.stream.since = time.Now()
+		return nil
+	}
+	s.close, s.since, a.move = a.move.cancel, time.Now(), nil
+	if cause != nil {
+		a.blame(cause)
+	}
+	if errors.Is(cause, errSilent) {
+		a.timeout = min(2*a.timeout, maxTimeout)
+	} else if a.stream != nil {
+		a.mu.Lock()
+		a.next = s
+		a.mu.Unlock()
+		if cause != nil {
+			a.patience = min(2*a.patience, maxTimeout)
+		}
+		if a.oldestWait() > 0 {
+			return nil
+		}
+	}
+	a.use(s)
+	return nil
+}
+
+func (a *appender) blame(err error) {
+	if a.trouble = err; a.stream.node != nil {
+		a.trouble = a.client.nodes.blame(a.stream.node, err)
+	}
+}
+
+// onMembers moves off a node that is leaving, and back to the hospital's node once there is one.
+func (a *appender) onMembers() {
+	if a.stream == nil || a.next != nil || a.move != nil || a.client.options.Node != "" {
+		return
+	}
+	switch nodes, present := a.client.nodes, a.stream.node; {
+	case present == nil:
+		if a.oldestWait() < minPatience/4 && len(nodes.best(a.client.ownNode)) > 0 {
+			a.seek(nil, false)
+		}
+	case nodes.rank(present) != rankOwn && !present.view.Load().GetVoting(): // a leaver is good until its newcomer has caught up
+		a.seek(nil, true)
+	}
+}
+
+// watchStream runs at each tick.
+func (a *appender) watchStream() {
+	waited, atNode := min(a.oldestWait(), time.Since(a.stream.since)), a.stream.node != nil
+	silent := atNode && min(waited, time.Since(a.heardAt)) > a.timeout
+	switch {
+	case a.next != nil:
+		if silent || waited == 0 || time.Since(a.next.since) > a.patience {
+			a.use(a.next)
+		}
+	case atNode && a.client.options.Node != "", a.move != nil && errors.Is(a.move.cause, errSilent):
+	case silent:
+		a.seek(errSilent, true)
+	case waited > a.patience && (a.move == nil || a.move.cause == nil):
+		a.seek(errSlow, true)
+	}
+}

@@ -1,0 +1,72 @@
+package maker
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+// An answer's error is final if it is, or wraps, one of these or ledger.ErrEntry.
+// After any other the entry may be sent again.
+var (
+	// ErrConflict reports a sequence number that another entry has used.
+	ErrConflict = errors.New("the log holds a different entry under this sequence number")
+	// ErrUntraceable reports a sequence number that is used, by this entry or by another.
+	ErrUntraceable = errors.New("the sequence number is used, too far back to tell whether by this entry or by another")
+	// ErrExpired reports a writer that the log may have forgotten, so that a resend could not be told from a new entry.
+	ErrExpired = errors.New("the writer's session has expired")
+)
+
+// ErrFull reports entries that were not taken, because no room came free for them in time.
+var ErrFull = errors.New("this node is offered more than the log can take: try again shortly")
+
+// ErrStopped reports that the maker has stopped. It says nothing of whether an unanswered entry is in the log.
+var ErrStopped = errors.New("the node or the client is stopping")
+
+// A GapError reports an entry that a block has skipped, because earlier entries of its writer are not in the log.
+type GapError struct {
+	Next uint64 // the first sequence number that is missing
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("the writer's entry %d is missing: send it, and those after it, in order", e.Next)
+}
+
+// Failure returns what the API says of an answer's error. Whatever is not known to be a refusal is an unknown outcome.
+func Failure(err error) *api.Failure {
+	f := &api.Failure{Message: err.Error()}
+	gap, isGap := errors.AsType[*GapError](err)
+	switch {
+	case errors.Is(err, ledger.ErrEntry):
+		f.Reason = api.Reason_REASON_INVALID
+	case errors.Is(err, ErrConflict):
+		f.Reason = api.Reason_REASON_CONFLICT
+	case errors.Is(err, ErrUntraceable):
+		f.Reason = api.Reason_REASON_UNTRACEABLE
+		f.Message += ": stop, and find out how far this writer had got"
+	case errors.Is(err, ErrExpired):
+		f.Reason = api.Reason_REASON_EXPIRED
+		f.Message += ": an entry that was sent before may be in the log; go on under a new id that ends in @POSITION"
+	case errors.Is(err, ErrFull):
+		f.Reason = api.Reason_REASON_BUSY
+	case isGap:
+		f.Reason, f.NextSequence = api.Reason_REASON_GAP, gap.Next
+	default:
+		f.Reason, f.Message = api.Reason_REASON_OUTCOME_UNKNOWN, "outcome unknown, and safe to try again: "+f.Message
+	}
+	return f
+}
+
+// Explain says in a sentence why an entry's condition failed.
+func Explain(r *ledger.Refusal) string {
+	switch mark := r.Listing.Entry.Condition; r.Reason { //nolint:exhaustive // the others are no refusals
+	case ledger.Conflict:
+		return fmt.Sprintf("the condition failed: the key has changed since %v, by the entry at position %d", mark, r.Detail)
+	case ledger.TooOld:
+		return fmt.Sprintf("the condition failed: %v is too old to judge, being before position %d: read the key again", mark, r.Detail)
+	default:
+		return fmt.Sprintf("the condition failed: %v is beyond the end of the log, or of another era: read the key again", mark)
+	}
+}

@@ -1,0 +1,138 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/frontend/gateway"
+	"example.com/kestrel/internal/frontend/maker"
+	"example.com/kestrel/ledger"
+)
+
+// These are bytes a second. A home sends on three times what it takes, so six homes share the peak with
+// about half of a 180 MB/s link each. The leader's link is for proposals, but on a quiet log it is the quickest home.
+const (
+	homeCapacity   = 24 << 20
+	leaderCapacity = 1 << 20
+)
+
+// isHome reports whether the node is an acceptor, is to be one, or has just been one.
+func (s *server) isHome() bool {
+	status := s.node.Status()
+	self := status.Membership.Member(status.Seat.Node)
+	_, seated := status.Charter.Acceptors.SeatOf(status.Seat.Node)
+	return !s.gatewayOnly && (seated || self != nil && (self.Acceptor || self.IsLeaver() && !self.Replica))
+}
+
+func (s *server) host() gateway.Host {
+	return gateway.Host{Capacity: s.capacity, Barrier: func(ctx context.Context) error {
+		_, err := s.barrier(ctx)
+		return err
+	}}
+}
+
+// capacity is 0 unless the node can get a pack listed now, and will be able to for a while.
+func (s *server) capacity() uint64 {
+	status := s.node.Status()
+	switch seat, _ := status.Charter.Acceptors.SeatOf(status.Seat.Node); {
+	case seat != status.Seat || status.Leader == (ledger.Seat{}):
+		return 0
+	case status.Leads():
+		return leaderCapacity
+	}
+	return homeCapacity
+}
+
+func (s *server) PackStream(ctx context.Context, client *connect.BidiStream[api.PackStreamRequest, api.PackStreamResponse]) error {
+	return s.use(ctx, func(ctx context.Context) error {
+		if !s.isHome() {
+			return s.passPacks(ctx, client)
+		}
+		return s.gateway.Serve(ctx, client, s.host(), callOf(ctx).sender.Hospital, func(signer *ledger.Enrolment) error {
+			if signer.Key != caller(ctx).Key {
+				return invalid("the pack is not signed by %s", caller(ctx).Name)
+			}
+			return cmp.Or(s.checkKey(ctx), s.checkOrigin(ctx))
+		})
+	})
+}
+
+// passPacks joins a client's stream to one at the upstream. It ends when that acceptor falls silent or
+// has had no capacity for a while, or this node becomes a home. The maker then opens another.
+func (s *server) passPacks(ctx context.Context, client gateway.PackStream) error {
+	if callOf(ctx).sender.Node {
+		return errors.New("this node is no acceptor, as far as it knows")
+	}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	var (
+		to  *acceptor
+		res *api.PackStreamResponse
+	)
+	call, err := forward(ctx, s.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (call maker.PackStream, err error) {
+		if call, err = maker.OpenStream(ctx, a); err == nil {
+			to = a
+			res, err = call.Receive()
+		}
+		if err == nil && res.Capacity == 0 {
+			err = errNoCapacity
+		}
+		return call, err
+	})
+	if err != nil {
+		return err
+	}
+	go func() { // it ends with the call, which closes the request's body
+		req, err := client.Receive()
+		for ; err == nil && call.Send(req) == nil; req, err = client.Receive() {
+		}
+		if err != nil {
+			end(err)
+		}
+	}()
+	useless := time.AfterFunc(2*heartbeatInterval, func() { s.upstream.leave(to); end(errNoCapacity) })
+	defer useless.Stop()
+	for ; err == nil && !s.isHome(); res, err = call.Receive() {
+		if res.Capacity > 0 {
+			useless.Reset(2 * heartbeatInterval)
+		}
+		res.Capacity = 0 // any true home is better
+		if err := client.Send(res); err != nil {
+			return err
+		}
+	}
+	if err == nil || ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	err, _ = s.upstream.judge(to, err)
+	return err
+}
+
+var errNoCapacity = errors.New("the acceptor cannot take packs now")
+
+func (s *server) Trace(ctx context.Context, req *api.TraceRequest) (res *api.TraceResponse, err error) {
+	id := caller(ctx)
+	if len(req.Entries) > api.MaxResponseAnswers {
+		return nil, wire(invalid("give at most %d entries", api.MaxResponseAnswers))
+	}
+	for _, e := range req.Entries {
+		if !id.Node && e.GetSystem() != id.Name {
+			return nil, wire(invalid("%s may trace only its own entries", id.Name))
+		}
+	}
+	if !s.isHome() {
+		return pass(ctx, s, logTimeout, api.LogClient.Trace, req)
+	}
+	err = s.use(ctx, func(ctx context.Context) error {
+		return s.allowance(ctx, traces).during(ctx, func() (err error) {
+			res, err = s.gateway.Trace(ctx, id.Hospital, req.Entries)
+			return err
+		})
+	})
+	return res, err
+}
