@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/cluster/relay"
 	"example.com/kestrel/internal/consensus/paxos"
@@ -63,9 +65,7 @@ func (n *node) front(adjust ...func(*server.Config)) *front {
 // client returns a new client of the front, with every right.
 func (f *front) client(hospital string) (*caller, ledger.Key) {
 	credentials := enroltest.Credentials(f, f.authority, enrol.Identity{Name: "system", Hospital: hospital, Writer: true, Reader: true, Operator: true})
-	c := (&node{T: f.T, url: f.address}).with(credentials, true)
-	c.http.Transport = adding{c.http.Transport, http.Header{api.DelegationHeader: {f.delegation(credentials, f.credentials.Key, time.Hour)}}}
-	return c, credentials.Key
+	return (&node{T: f.T, url: f.address}).with(credentials, true), credentials.Key
 }
 
 // revoke has operators of two hospitals revoke a key.
@@ -147,12 +147,12 @@ func TestAGuestCannotUseUpItsHostsStreamsAtTheAcceptor(t *testing.T) {
 	for range 2 {
 		guest, _ := f.client("south")
 		for range server.HospitalStreams / 2 {
-			guest.open()
+			guest.openPacks()
 		}
 	}
 	host, _ := f.client("north")
-	host.open()
-	f.system("north").open()
+	host.openPacks()
+	f.system("north").openPacks()
 }
 
 func TestAGuestsStalledStreamsHoldUpNoOtherHospital(t *testing.T) {
@@ -161,12 +161,13 @@ func TestAGuestsStalledStreamsHoldUpNoOtherHospital(t *testing.T) {
 	host.post("Log/Append", order(1, "one"), 200)
 	f.losing.Store(true) // so that the guest's share stays full
 	var sent atomic.Int64
-	entry := ledger.Marshal(&ledger.Entry{Origin: "south", Writer: "w@0", Sequence: 1, Payload: make([]byte, ledger.MaxPayloadBytes/4)})
+	payload := make([]byte, ledger.MaxPayloadBytes/4)
+	rand.Read(payload)
 	for range 6 {
 		guest, _ := f.client("south")
-		stream := guest.open()
+		stream := guest.openPacks()
 		go func() {
-			for stream.Send(&api.AppendStreamRequest{Entries: [][]byte{entry}}) == nil {
+			for number := uint64(1); stream.Send(f.pack(guest.credentials, number, ledger.Entry{Origin: "south", System: "system", Writer: "w@0", Sequence: 1, Payload: payload})) == nil; number++ {
 				sent.Add(1)
 			}
 		}()
@@ -176,12 +177,13 @@ func TestAGuestsStalledStreamsHoldUpNoOtherHospital(t *testing.T) {
 		time.Sleep(time.Second)
 		return before > 0 && sent.Load() == before
 	})
-	host.post("Log/Append", `{"writer":"w@0"}`, 400, "sequence numbers") // the acceptor's own answer
+	host.post("Log/LastSequence", `{}`, 400, "writer must be") // the acceptor's own answer
 }
 
 func TestAGatewayOnlyNodeRefusesARevokedKey(t *testing.T) {
 	f := start(t).front()
-	thief, key := f.client("south")
+	thief, key := f.client("north")
+	stream := thief.open()
 	if status, err := thief.get("/debug/pprof/heap"); status != 200 {
 		t.Fatal(status, err)
 	}
@@ -189,23 +191,30 @@ func TestAGatewayOnlyNodeRefusesARevokedKey(t *testing.T) {
 	if status, err := thief.get("/debug/pprof/heap"); status != 403 {
 		t.Errorf("a profile got %d: %v", status, err)
 	}
-	for _, method := range []string{"Log/Append", "Log/ReadPage", "Log/Receipt", "Log/Members", "Log/Head", "Log/Status"} {
+	for _, method := range []string{"Log/LastSequence", "Log/ReadPage", "Log/Receipt", "Log/Members", "Log/Head", "Log/Status"} {
 		thief.post(method, `{}`, 403, "revoked")
+	}
+	thief.post("Log/Append", order(1, "one"), 403, "revoked")
+	var err error
+	for err == nil {
+		_, err = stream.Receive()
+	}
+	if connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("an open stream ended in %v", err)
 	}
 }
 
 func TestNothingIsPassedOnToABarredAcceptor(t *testing.T) {
 	f := start(t).front()
 	c, _ := f.client("north")
-	stream := c.open()
 	f.convicted.Store(true)
-	_ = stream.Send(&api.AppendStreamRequest{Entries: [][]byte{ledger.Marshal(&ledger.Entry{Origin: "north", Writer: "w@0", Sequence: 1, Payload: []byte("one")})}})
-	for res, err := stream.Receive(); err == nil; res, err = stream.Receive() {
-		if len(res.Acknowledgements) > 0 {
-			t.Error("an open stream went on")
-			break
-		}
+	packs, err := c.log.PackStream(t.Context())
+	f.must(err)
+	defer time.AfterFunc(time.Second, func() { f.convicted.Store(false) }).Stop()
+	if _, err := packs.Receive(); err == nil && f.convicted.Load() {
+		t.Error("a stream was passed on")
 	}
+	f.convicted.Store(true)
 	c.wantUnavailable("Log/Append", order(1, "one"))
 }
 

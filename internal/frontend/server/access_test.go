@@ -91,23 +91,27 @@ func TestMonitoringNeedsACertificateAndProfilesAnOperator(t *testing.T) {
 	}
 }
 
-func TestAHospitalCannotWriteAsAnotherOrTakeItsWriters(t *testing.T) {
+func TestNoClientWritesAsAnotherSystemOrTakesItsWriters(t *testing.T) {
 	n := start(t)
-	north, south := n.system("north"), n.system("south")
-	stream, err := south.log.AppendStream(t.Context())
-	n.must(err)
-	forged := ledger.Marshal(&ledger.Entry{Origin: "north", Writer: "w@0", Sequence: 1, Payload: []byte("forged")})
-	n.must(stream.Send(&api.AppendStreamRequest{Entries: [][]byte{forged}}))
-	for res := new(api.AppendStreamResponse); len(res.GetRefusals()) == 0; {
-		if res, err = stream.Receive(); err != nil || len(res.GetAcknowledgements()) > 0 {
-			t.Fatalf("a forged entry got %v, %v", res, err)
+	pharmacy := n.curl()
+	kiosk := n.with(enroltest.Credentials(t, n.authority, enrol.Identity{Name: "kiosk", Hospital: "north", Writer: true}), true)
+	for _, as := range [][2]string{{"north", "pharmacy"}, {"south", "kiosk"}} {
+		stream := kiosk.open()
+		forged := ledger.Marshal(&ledger.Entry{Origin: as[0], System: as[1], Writer: "w@0", Sequence: 1, Payload: []byte("forged")})
+		n.must(stream.Send(&api.AppendStreamRequest{Entries: [][]byte{forged}}))
+		for res := new(api.AppendStreamResponse); len(res.GetRefusals()) == 0; {
+			var err error
+			if res, err = stream.Receive(); err != nil || len(res.GetAcknowledgements()) > 0 {
+				t.Fatalf("a forged entry got %v, %v", res, err)
+			}
 		}
 	}
-	south.post("Log/Append", `{"origin":"north"}`, 400, "unknown field")
+	kiosk.post("Log/Append", `{"system":"pharmacy"}`, 400, "unknown field")
+	kiosk.post("Log/Trace", `{"entries":[{"system":"pharmacy"}]}`, 400, "only its own")
 
-	south.post("Log/Append", order(1, "south's"), 200, `"position":"0"`)
-	south.post("Log/Append", order(2, "south's"), 200)
-	n.checkReceipt(north.post("Log/Append", order(1, "north's"), 200, `"position":"2"`), "north's")
+	kiosk.post("Log/Append", order(1, "the kiosk's"), 200, `"position":"0"`)
+	kiosk.post("Log/Append", order(2, "the kiosk's"), 200)
+	n.checkReceipt(pharmacy.post("Log/Append", order(1, "the pharmacy's"), 200, `"position":"2"`), "the pharmacy's")
 }
 
 // fills shows that a key gets half of a limit and its hospital all, and that other hospitals are untouched.
@@ -145,7 +149,7 @@ func TestConnectionsAreLimitedForEachClient(t *testing.T) {
 func TestStreamsAreLimitedForEachClient(t *testing.T) {
 	n := start(t)
 	n.fills(server.HospitalStreams, func(c *caller) bool {
-		stream, err := c.log.AppendStream(t.Context())
+		stream, err := c.log.PackStream(t.Context())
 		n.must(err)
 		if _, err = stream.Receive(); err != nil {
 			n.wantReason(err, api.Reason_REASON_BUSY)

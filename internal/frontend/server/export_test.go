@@ -17,7 +17,4 @@ var (
 // SetStallTimeout lets a test outwait it.
 func (c *Config) SetStallTimeout(d time.Duration) { c.stallTimeout = d }
 
-// SetAwayFor lets a test outwait it.
-func (c *Config) SetAwayFor(d time.Duration) { c.awayFor = d }
-
 var Choice = choice

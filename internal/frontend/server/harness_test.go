@@ -39,8 +39,8 @@ type node struct {
 	url       string
 	stop      context.CancelFunc
 
-	cutOff    atomic.Bool // batches and requests are lost
-	losing    atomic.Bool // batches are lost, though a leader is heard
+	cutOff    atomic.Bool // packs, barriers and requests are lost
+	losing    atomic.Bool // packs and barriers are lost, though a leader is heard
 	onWake    atomic.Pointer[func()]
 	idle      atomic.Bool
 	unhealthy atomic.Bool
@@ -61,6 +61,7 @@ func start(t *testing.T, adjust ...func(*server.Config)) *node {
 	config := server.Config{
 		Credentials: enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n1", Hospital: "north", Node: true}),
 		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Barriers: n.gateway.Barriers, Node: n, ForkDetector: calm{n}, Logger: slog.New(slog.DiscardHandler),
+		Dial:    func(context.Context, string) (net.Conn, error) { return nil, errors.New("there is no other node") },
 		Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
 	}
 	for _, f := range adjust {
@@ -85,8 +86,8 @@ func (n *node) order(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-n.gateway.Sent:
-			if batches := n.gateway.Batches(); !n.cutOff.Load() && !n.losing.Load() {
-				n.leader.Order(batches...)
+			if sent := n.gateway.Take(); !n.cutOff.Load() && !n.losing.Load() {
+				n.leader.Order(sent...)
 				n.gateway.Hear()
 			}
 		}
@@ -140,6 +141,14 @@ func (n *node) change(change state.Change) {
 func (n *node) key(i int) ledger.Key       { return n.leader.Seat(i).Node }
 func (n *node) Heard() func(int) bool      { return func(int) bool { return false } }
 func (n *node) Acceptors() []relay.Contact { return nil }
+
+func (n *node) Session(_ context.Context, w state.Writer) (state.Session, error) {
+	n.leader.Lock()
+	defer n.leader.Unlock()
+	return n.leader.State.Sessions.Lookup(w)
+}
+
+func (n *node) Learn(context.Context, []*ledger.Charter, []ledger.Proposal) error { return nil }
 
 func (n *node) Wake() {
 	if f := n.onWake.Load(); f != nil {

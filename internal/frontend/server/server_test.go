@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/ledger"
 )
 
@@ -85,7 +87,7 @@ func TestEachCallNeedsItsRight(t *testing.T) {
 	writer, reader := n.as(enrol.Identity{Writer: true}, false), n.as(enrol.Identity{Reader: true}, false)
 	operator, peer := n.as(enrol.Identity{Operator: true}, false), n.as(enrol.Identity{Node: true}, false)
 	for method, holder := range map[string]*caller{
-		"Log/Append": writer, "Log/AppendStream": writer, "Log/Read": reader, "Log/ReadPage": reader, "Log/Receipt": reader,
+		"Log/Append": writer, "Log/AppendBatch": writer, "Log/LastSequence": writer, "Log/AppendStream": writer, "Log/Read": reader, "Log/ReadPage": reader, "Log/Receipt": reader,
 		"Admin/Replace": operator, "Admin/Cancel": operator, "Admin/Vouch": operator, "Admin/Actions": operator,
 	} {
 		for _, c := range []*caller{writer, reader, operator, peer} {
@@ -154,7 +156,7 @@ func TestAppendStream(t *testing.T) {
 	c.must(err)
 	entries := [][]byte{[]byte("junk")}
 	for i := range 10_000 {
-		entries = append(entries, ledger.Marshal(&ledger.Entry{Origin: "north", Writer: fmt.Sprint(i), Sequence: 1, Payload: []byte("x")}))
+		entries = append(entries, ledger.Marshal(&ledger.Entry{Origin: "north", System: "pharmacy", Writer: fmt.Sprint(i), Sequence: 1, Payload: []byte("x")}))
 	}
 	c.must(stream.Send(&api.AppendStreamRequest{Entries: entries[:100]}))
 	c.must(stream.Send(&api.AppendStreamRequest{Entries: entries[100:]}))
@@ -172,21 +174,13 @@ func TestAppendStream(t *testing.T) {
 				t.Error(refusal)
 			}
 		}
-		for _, ack := range res.GetAcknowledgements() {
-			var commit ledger.Commit
-			c.must(ledger.Unmarshal(ack.GetCommit(), &commit))
-			c.must(c.leader.Lineage.CheckCommit(&commit))
-			var path []ledger.Hash
-			for i, index := range ack.GetIndexes() {
-				end := path[len(path)-int(ack.GetShared()[i]):]
-				path = nil
-				for rest := ack.GetPaths()[i]; len(rest) > 0; rest = rest[32:] {
-					path = append(path, ledger.Hash(rest))
-				}
-				answered[index], path = true, append(path, end...)
-				if !commit.Proposals[0].Holds(ledger.Position(ack.GetPositions()[i]), ledger.LeafHash(entries[index]), path) {
-					t.Fatalf("entry %d has a bad receipt", index)
-				}
+		answers, err := maker.ReadAcknowledgements(t.Context(), res.GetAcknowledgements(), func(_ context.Context, commit *ledger.Commit) error {
+			return c.leader.Lineage.CheckCommit(commit)
+		})
+		c.must(err)
+		for _, a := range answers {
+			if answered[a.Index] = true; !a.Proves(ledger.LeafHash(entries[a.Index])) {
+				t.Fatalf("entry %d has a bad receipt", a.Index)
 			}
 		}
 	}
