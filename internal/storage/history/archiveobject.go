@@ -95,7 +95,7 @@ func (h *History) download(ctx context.Context, archiveObject store.Range) (arch
 	next := archiveObject.Low
 	for i := range spans {
 		span, from := &spans[i], next
-		checks = append(checks, func() error { return h.checkSpan(span, from) })
+		checks = append(checks, func() error { return h.checkWholeSpan(span, from) })
 		if i > 0 && len(span.Blocks) > 0 && span.Blocks[0].Parent != spans[i-1].Certificate.Tip.Hash {
 			return nil, fmt.Errorf("block %d does not follow the one before it", next)
 		}

@@ -165,7 +165,7 @@ func (a *archiver) upload(ctx context.Context, next ledger.Height, flush bool) (
 	var archiveObjects []archive.Spans
 	for full := true; full && len(archiveObjects) < archiveObjectsAtOnce; {
 		var spans archive.Spans
-		spans, full = a.cut(next)
+		spans, full = a.cut(ctx, next)
 		if full || flush && len(spans) > 0 {
 			archiveObjects, next = append(archiveObjects, spans), spans.Heights().High+1
 		}
@@ -180,11 +180,14 @@ func (a *archiver) upload(ctx context.Context, next ledger.Height, flush bool) (
 	return true, cmp.Or(together(archiveObjects, func(s archive.Spans) error { return a.archive.Put(ctx, s, a.evidenceOf(s)) })...)
 }
 
-// cut reads one archive object from this node's disk.
-func (a *archiver) cut(next ledger.Height) (spans archive.Spans, full bool) {
+// cut reads one archive object from this node's disk, with the bodies that it lacks from its peers.
+func (a *archiver) cut(ctx context.Context, next ledger.Height) (spans archive.Spans, full bool) {
 	top := a.store.Inventory().Top.Height
 	for size := 0; size < archiveObjectBytes; {
-		span, err := a.store.Read(next, archiveObjectSpanBytes)
+		span, err := a.store.ReadBy(store.AsWhole, next, archiveObjectSpanBytes)
+		if err == nil && next <= top {
+			span, err = a.withBodies(ctx, span, everyPack)
+		}
 		if err != nil || next > top {
 			return spans, false
 		}

@@ -28,7 +28,7 @@ const (
 	pieceBlocks  = 128
 )
 
-// A backfill fills holes from the top down. Each block is named by the parent
+// A backfill fills holes among the outlines from the top down. Each block is named by the parent
 // hash of the one above, which this node has, so no peer has to be trusted.
 type backfill struct {
 	*History
@@ -45,7 +45,7 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 		b.report(holes, nil)
 		return b.unhurried(backfillPoll)
 	}
-	if b.store.Backlog() > maxLiveBacklogBytes {
+	if b.busy() {
 		return backfillPoll
 	}
 	began := time.Now()
@@ -69,6 +69,8 @@ func (b *backfill) step(ctx context.Context) time.Duration {
 	return min(max(time.Since(b.stuckSince), backfillPoll), stuckPoll) // the peers may only be busy
 }
 
+func (b *backfill) busy() bool { return b.store.Backlog()+b.packs.Backlog() > maxLiveBacklogBytes }
+
 // awaited reports whether some leaver's release is slow.
 func (b *backfill) awaited() bool {
 	switch {
@@ -85,7 +87,7 @@ func (b *backfill) awaited() bool {
 // fillOne fills part of the highest hole that it can. Blocks come first, since they bring their evidence.
 func (b *backfill) fillOne(ctx context.Context) (filled bool, err error) {
 	inventory := b.store.Inventory()
-	top, fill := inventory.Top.Height, b.fillEntries
+	top, fill := inventory.Top.Height, b.fillBlocks
 	if b.config.Status().Relayed {
 		fill = b.fillPieces
 	}
@@ -93,7 +95,7 @@ func (b *backfill) fillOne(ctx context.Context) (filled bool, err error) {
 		if err = fill(ctx, hole); err == nil {
 			return true, nil
 		}
-		err = fmt.Errorf("the entries of %v are missing here: %w", hole, err)
+		err = fmt.Errorf("%v are missing here: %w", hole, err)
 	}
 	for _, hole := range slices.Backward(inventory.Proven.Holes(store.Range{Low: 1, High: top})) {
 		if err = b.fillEvidence(ctx, hole); err == nil {
@@ -116,13 +118,13 @@ func (b *backfill) fillPieces(ctx context.Context, hole store.Range) error {
 		pieces = append(pieces, rest.Top(pieceBlocks))
 	}
 	errs := together(pieces, func(piece store.Range) error {
-		first := b.fillEntries(ctx, piece)
-		for err := first; err == nil && ctx.Err() == nil && b.store.Backlog() <= maxLiveBacklogBytes; {
+		first := b.fillBlocks(ctx, piece)
+		for err := first; err == nil && ctx.Err() == nil && !b.busy(); {
 			missing := b.store.Inventory().Held.Holes(store.Range{Low: max(piece.Low, b.keepFrom()), High: piece.High})
 			if len(missing) == 0 {
 				break
 			}
-			err = b.fillEntries(ctx, missing[len(missing)-1])
+			err = b.fillBlocks(ctx, missing[len(missing)-1])
 		}
 		return first
 	})
@@ -132,8 +134,8 @@ func (b *backfill) fillPieces(ctx context.Context, hole store.Range) error {
 	return errs[0]
 }
 
-// fillEntries fills the top of a hole from this disk, from a peer or from the archive, in that order.
-func (b *backfill) fillEntries(ctx context.Context, hole store.Range) error {
+// fillBlocks fills the top of a hole from this disk, from a peer or from the archive, in that order.
+func (b *backfill) fillBlocks(ctx context.Context, hole store.Range) error {
 	hash, err := b.hashAt(hole.High)
 	if err != nil {
 		return err
@@ -144,16 +146,24 @@ func (b *backfill) fillEntries(ctx context.Context, hole store.Range) error {
 	if err != nil || check(chain) != nil {
 		chain, err = ask(ctx, b.History, askChain, request{Heights: hole, Hash: hash, MaxBytes: maxAnswerBytes}, check)
 	}
-	if err != nil && b.archive != nil {
+	archived := err != nil && b.archive != nil
+	if archived {
 		chain, err = b.archivedChain(ctx, hole, hash)
 	}
 	if err != nil {
 		return err
 	}
+	// A lost copy of these blocks may have carried bodies that this one does not.
+	b.packs.Doubt(store.Range{Low: chain.Blocks[0].Height, High: hole.High})
+	for i, block := range chain.Blocks {
+		if b.packs.Listed(block); archived { // the pack store has taken the bodies
+			chain.Blocks[i] = block.Outline()
+		}
+	}
 	return b.store.Fill(chain)
 }
 
-// fillEvidence is fillEntries for heights whose entries need not be kept.
+// fillEvidence is fillBlocks for heights whose entries need not be kept.
 func (b *backfill) fillEvidence(ctx context.Context, hole store.Range) error {
 	hash, err := b.hashAt(hole.High)
 	if err != nil {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -19,7 +20,7 @@ const (
 // check notices files that have vanished or shrunk.
 func (h *History) check(context.Context) time.Duration {
 	began := time.Now()
-	err := h.store.Check()
+	err := cmp.Or(h.store.Check(), h.packs.Check())
 	h.checked.Store(err == nil)
 	h.report(diskCheck, err)
 	if h.config.Status().Relayed {
@@ -36,13 +37,13 @@ func (h *History) retain(context.Context) time.Duration {
 	if h.config.RetainAge > 0 {
 		since = began.Add(-h.config.RetainAge)
 	}
-	retainFrom := h.store.RetainFrom(h.config.RetainBytes, since)
+	retainFrom := h.store.RetainFrom(h.config.RetainBytes, since, h.packs.Extents()...)
 	rest := max(retainInterval, restFactor*time.Since(began))
 	if h.config.Discard {
 		h.discardable.Store(uint64(retainFrom))
 	}
 	if below := min(retainFrom, h.keepFrom()); below > 1 {
-		_ = h.store.Drop(below) // the store reports its own failure
+		_, _ = h.packs.Drop(below), h.store.Drop(below) // each reports its own failure
 	}
 	return h.unhurried(rest)
 }

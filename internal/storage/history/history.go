@@ -27,6 +27,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/storage/archive"
+	"example.com/kestrel/internal/storage/packstore"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
 )
@@ -34,11 +35,15 @@ import (
 // Config is what a History needs of its node.
 type Config struct {
 	Store   *store.Store
+	Packs   *packstore.Store
 	Lineage *ledger.Lineage
 	Self    ledger.Key
 	Status  func() *paxos.Status
 	Parents func() []ledger.Key               // a replica's, which are asked first; may be nil
 	Send    func(to ledger.Key, frame []byte) // never blocks, and may lose the frame
+
+	// Fill returns copies of committed blocks with a body for each listing, from the pack store or from peers.
+	Fill func(context.Context, []*ledger.Block) ([]*ledger.Block, error)
 
 	// The node's own retention ends at whichever of these comes first. Zero is no limit.
 	RetainBytes int64
@@ -53,6 +58,7 @@ type Config struct {
 type History struct {
 	config         Config
 	store          *store.Store
+	packs          *packstore.Store
 	archive        *archive.Archive // nil if there is none
 	peers          peers
 	requests       chan incoming
@@ -71,8 +77,11 @@ func New(c Config) (*History, error) {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	h := &History{config: c, store: c.Store, requests: make(chan incoming, maxWaitingRequests), lent: rate.NewLimiter(replicaBytesPerSecond, 2*maxAnswerBytes)}
+	h := &History{config: c, store: c.Store, packs: c.Packs, requests: make(chan incoming, maxWaitingRequests), lent: rate.NewLimiter(replicaBytesPerSecond, 2*maxAnswerBytes)}
 	h.problems.logger, h.archiveObjects.downloads = c.Logger, semaphore.NewWeighted(cachedArchiveObjects)
+	for _, hole := range c.Store.Inventory().Held.Holes(store.Range{Low: 1, High: maxHeight}) {
+		c.Packs.Doubt(hole)
+	}
 	if c.Archive != "" {
 		var err error
 		if h.archive, err = archive.Open(c.Archive, c.Lineage.ID()); err != nil {
@@ -88,7 +97,7 @@ func (h *History) Run(ctx context.Context) {
 	for range serveWorkers {
 		tasks.Go(func() { h.serve(ctx) })
 	}
-	chores := []chore{h.check, h.retain, (&backfill{History: h}).step, (&scrub{History: h}).step}
+	chores := []chore{h.check, h.retain, (&backfill{History: h}).step, (&scrub{History: h}).step, (&scrub{History: h, bodies: true}).step}
 	if h.archive != nil {
 		a := &archiver{History: h}
 		chores = append(chores, a.step, a.watch)
@@ -127,7 +136,8 @@ func (h *History) unhurried(rest time.Duration) time.Duration {
 }
 
 // Holding says what this node can be counted on for. It is cheap, and never
-// claims what is known to be damaged or gone.
+// claims what is known to be damaged or gone. From and Through count outlines: the
+// caller narrows them to the blocks whose bodies are here too.
 func (h *History) Holding() paxos.Holding {
 	if !h.checked.Load() {
 		return paxos.Holding{From: 1}
@@ -149,6 +159,7 @@ func (h *History) Holding() paxos.Holding {
 // Forget lets go of all that is in memory, here and in the store, only to save time.
 func (h *History) Forget() {
 	h.store.Forget()
+	h.packs.Forget()
 	h.archiveObjects.mu.Lock()
 	defer h.archiveObjects.mu.Unlock()
 	h.archiveObjects.archiveObjects = nil

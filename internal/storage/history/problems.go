@@ -12,6 +12,7 @@ type topic int
 const (
 	diskCheck topic = iota
 	diskScrub
+	packScrub
 	holes
 	archiveFailing
 	archiveBehind

@@ -19,22 +19,83 @@ func (e *GoneError) Error() string {
 	return fmt.Sprintf("the entries before position %d have been discarded for good", e.First)
 }
 
-// Read returns committed blocks from the given height, as store.Store.Read
-// does, from this node's disk or else, verified, from a peer or the archive.
+// A Choice says whether a reader needs the body of one of a block's packs, whose first entry that takes a position has the given one.
+type Choice = func(l *ledger.Listing, first ledger.Position) bool
+
+func everyPack(*ledger.Listing, ledger.Position) bool { return true }
+
+// Outlines returns committed blocks from the given height, as store.Store.Read does, from this
+// node's disk or else, verified, from a peer or the archive. Any of their bodies may be left out.
+func (h *History) Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	span, err := h.readAnywhere(ctx, store.AsStored, from, maxBytes)
+	return span, h.explain(ctx, from, err)
+}
+
+// Read is Outlines with every body. The entries count against maxBytes, unpacked.
 func (h *History) Read(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
-	span, err := h.readAnywhere(ctx, from, maxBytes)
+	return h.ReadSome(ctx, from, maxBytes, everyPack)
+}
+
+// ReadSome is Read, but gets only the bodies that are needed. It may return others too.
+func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed Choice) (*ledger.Span, error) {
+	span, err := h.readAnywhere(ctx, store.AsWhole, from, maxBytes)
+	if err != nil {
+		return nil, h.explain(ctx, from, err)
+	}
+	if span, err = h.withBodies(ctx, span, needed); err != nil && h.archive != nil && ctx.Err() == nil {
+		span, err = h.readArchive(ctx, from, maxBytes)
+	}
+	return span, h.explain(ctx, from, err)
+}
+
+// withBodies returns a copy of a span that has the bodies which are needed.
+func (h *History) withBodies(ctx context.Context, span *ledger.Span, needed Choice) (*ledger.Span, error) {
+	filled := &ledger.Span{Certificate: span.Certificate}
+	var parts []*ledger.Block // of each block, the listings that lack a needed body
+	var bodies []*[]byte      // where those go
+	for _, b := range span.Blocks {
+		b = &ledger.Block{Proposal: b.Proposal, Packs: slices.Clone(b.Packs), Records: b.Records}
+		part, first := &ledger.Block{Proposal: b.Proposal}, b.First
+		for i := range b.Packs {
+			l := &b.Packs[i]
+			if l.Body == nil && needed(l, first) {
+				part.Packs, bodies = append(part.Packs, *l), append(bodies, &l.Body)
+			}
+			first += ledger.Position(l.Taken())
+		}
+		if filled.Blocks = append(filled.Blocks, b); len(part.Packs) > 0 {
+			parts = append(parts, part)
+		}
+	}
+	if len(parts) == 0 {
+		return filled, nil
+	}
+	parts, err := h.config.Fill(ctx, parts)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoPeer, err)
+	}
+	for _, part := range parts {
+		for i := range part.Packs {
+			*bodies[0], bodies = part.Packs[i].Body, bodies[1:]
+		}
+	}
+	return filled, nil
+}
+
+// explain turns the failure of a read into what its reader should be told.
+func (h *History) explain(ctx context.Context, from ledger.Height, err error) error {
 	if err == nil || ctx.Err() != nil {
-		return span, err
+		return err
 	}
 	discarded := h.archive == nil && errors.Is(err, errNoPeer) || h.config.Discard && errors.Is(err, errNotArchived)
 	if discarded && from < h.keepFrom() {
-		return nil, h.gone(ctx)
+		return h.gone(ctx)
 	}
-	return nil, fmt.Errorf("block %d cannot be read now: %w", from, err)
+	return fmt.Errorf("block %d cannot be read now: %w", from, err)
 }
 
-func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
-	span, err := h.store.Read(from, maxBytes)
+func (h *History) readAnywhere(ctx context.Context, m store.Measure, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	span, err := h.store.ReadBy(m, from, maxBytes)
 	if err == nil || from == 0 || from > h.config.Status().Committed.Height {
 		return span, err
 	}
@@ -47,7 +108,7 @@ func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes
 			return span, nil
 		}
 	}
-	r := request{Heights: store.Range{Low: from, High: from}, MaxBytes: uint64(max(maxBytes, 0))}
+	r := request{Heights: store.Range{Low: from, High: from}, MaxBytes: uint64(max(maxBytes, 0)), Measure: m}
 	span, err = ask(ctx, h, askSpan, r, func(s *ledger.Span) error { return h.checkSpan(s, from) })
 	switch {
 	case err == nil || h.archive == nil:
@@ -83,12 +144,14 @@ func (h *History) readArchive(ctx context.Context, from ledger.Height, maxBytes 
 func (h *History) gone(ctx context.Context) error {
 	first := h.keepFrom()
 	if held, ok := h.store.Inventory().Held.Around(first); ok {
-		first = held.Low
+		if whole, ok := h.packs.Whole().Around(first); ok {
+			first = max(held.Low, whole.Low)
+		}
 	}
 	if p, err := h.store.Proposal(first); err == nil {
 		return &GoneError{p.First}
 	}
-	span, err := h.readAnywhere(ctx, first, 1)
+	span, err := h.readAnywhere(ctx, store.AsStored, first, 1)
 	if err != nil {
 		return fmt.Errorf("the entries before block %d have been discarded, and that block cannot be read now: %w", first, err)
 	}
@@ -131,7 +194,7 @@ var errElsewhere = errors.New("the position is in another block")
 
 // confirm reads the block at height, and requires that it has an entry at p.
 func (h *History) confirm(ctx context.Context, height ledger.Height, p ledger.Position) error {
-	span, err := h.Read(ctx, height, 1)
+	span, err := h.Outlines(ctx, height, 1)
 	gone, isGone := errors.AsType[*GoneError](err)
 	switch {
 	case isGone && p >= gone.First:

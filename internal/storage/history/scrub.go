@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,31 +18,42 @@ const (
 	scrubPauseFactor    = 10 // the pause after a pass is this many times as long as the pass
 )
 
-// A scrub reads all that the disk holds, newest first, over and over. What it
-// finds damaged becomes a hole, which backfill repairs.
+// A scrub reads all that one of the two stores holds, newest first, over and over. What it
+// finds damaged is no longer claimed, so it is backfilled or gathered again.
 type scrub struct {
 	*History
-	next  ledger.Height // 0 between passes
-	top   ledger.Height
-	began time.Time
+	bodies bool          // it reads the pack store
+	next   ledger.Height // in the block store
+	top    ledger.Height
+	began  time.Time // zero between passes
+}
+
+func (s *scrub) read(top ledger.Height) (bytes int, done bool, err error) {
+	if s.bodies {
+		bytes, done, err = s.packs.Scrub(scrubStepBytes)
+		s.report(packScrub, err)
+		return bytes, done, err
+	}
+	s.next, bytes, err = s.store.Scrub(cmp.Or(s.next, top), scrubStepBytes)
+	s.report(diskScrub, err)
+	return bytes, s.next == 0, err
 }
 
 func (s *scrub) step(context.Context) time.Duration {
 	began, top := time.Now(), s.store.Inventory().Top.Height
-	if s.next == 0 {
-		s.next, s.began = top, began
-	}
-	next, bytes, err := s.store.Scrub(s.next, scrubStepBytes)
-	s.report(diskScrub, err)
+	passBegan := cmp.Or(s.began, began)
+	bytes, done, err := s.read(top)
 	idle := top == s.top
-	s.next, s.top = next, top
+	if s.top, s.began = top, passBegan; done {
+		s.began = time.Time{}
+	}
 	switch {
 	case err != nil:
 		return minScrubPause
 	case idle && s.config.Status().Relayed:
 		return replicaScrubRest
-	case next == 0:
-		return min(max(scrubPauseFactor*time.Since(s.began), minScrubPause), maxScrubPause)
+	case done:
+		return min(max(scrubPauseFactor*time.Since(passBegan), minScrubPause), maxScrubPause)
 	case idle:
 		return scrubIdleFactor * time.Since(began)
 	default:

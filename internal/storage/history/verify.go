@@ -101,6 +101,14 @@ func (h *History) checkSpan(span *ledger.Span, from ledger.Height) error {
 	return h.checkBranch(span.Certificate.Tip)
 }
 
+// checkWholeSpan requires every body as well.
+func (h *History) checkWholeSpan(span *ledger.Span, from ledger.Height) error {
+	if i := slices.IndexFunc(span.Blocks, func(b *ledger.Block) bool { return !b.Whole() }); i >= 0 {
+		return fmt.Errorf("block %d lacks the body of a pack", span.Blocks[i].Height)
+	}
+	return h.checkSpan(span, from)
+}
+
 // checkBranch refuses a certified block if this node knows another at its
 // height, so that even after a fork it serves one branch only.
 func (h *History) checkBranch(tip ledger.Tip) error {

@@ -13,7 +13,7 @@ import (
 type frameKind uint8
 
 const (
-	askSpan     frameKind = 1 // the answer is a ledger.Span from Heights.Low
+	askSpan     frameKind = 1 // the answer is a ledger.Span of outlines from Heights.Low
 	askChain    frameKind = 2 // a store.Chain down from Heights.High, whose hash is Hash
 	askEvidence frameKind = 3 // a store.Evidence down from Heights.High
 	askHeight   frameKind = 4 // a store.Range of the one block that has Position
@@ -39,6 +39,7 @@ type request struct {
 	Hash     ledger.Hash
 	Position ledger.Position
 	MaxBytes uint64
+	Measure  store.Measure // of a span
 }
 
 func (r *request) Code(c *ledger.Codec) {
@@ -46,6 +47,7 @@ func (r *request) Code(c *ledger.Codec) {
 	r.Hash.Code(c)
 	ledger.Uint64(c, &r.Position)
 	ledger.Uint64(c, &r.MaxBytes)
+	c.Bool((*bool)(&r.Measure))
 }
 
 const (
@@ -114,7 +116,7 @@ func (h *History) lookUp(in *incoming) (ledger.Coder, error) {
 	}
 	switch maxBytes := int(min(in.MaxBytes, maxAnswerBytes)); in.Kind {
 	case askSpan:
-		return h.store.Read(in.Heights.Low, maxBytes)
+		return h.store.ReadBy(in.Measure, in.Heights.Low, maxBytes)
 	case askChain:
 		if m := status.Membership.Member(in.from); status.Relayed || m == nil || !m.Relayed() {
 			return h.store.ReadChain(in.Heights, in.Hash, maxBytes)

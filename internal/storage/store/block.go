@@ -1,61 +1,65 @@
 package store
 
-import (
-	"example.com/kestrel/internal/consensus/pack"
-	"example.com/kestrel/ledger"
-)
+import "example.com/kestrel/ledger"
 
-// A packedBlock is a block as a segment holds it.
-type packedBlock struct {
+// A storedBlock is a block as a segment holds it: an outline, with whichever bodies rode in it.
+type storedBlock struct {
 	blockHead
+	packs   []ledger.Listing
 	records []byte
-	packs   []pack.Pack
 }
 
 // A blockHead is all that a replay needs of a block.
 type blockHead struct {
 	proposal ledger.Proposal
-	unpacked uint64 // blockBytes
+	whole    uint64 // WholeBytes
 }
 
 var blockHeadBytes = ledger.Size(&blockHead{})
 
 func (h *blockHead) Code(c *ledger.Codec) {
 	h.proposal.Code(c)
-	ledger.Uint64(c, &h.unpacked)
+	ledger.Uint64(c, &h.whole)
 }
 
-func (p *packedBlock) Code(c *ledger.Codec) {
-	p.blockHead.Code(c)
-	c.Bytes(&p.records)
-	ledger.List(c, &p.packs)
+func (b *storedBlock) Code(c *ledger.Codec) {
+	b.blockHead.Code(c)
+	ledger.List(c, &b.packs)
+	c.Bytes(&b.records)
 }
 
-// packBlock packs the entries itself if they came without packs, so that a node
-// that copies the log needs no more room for it than those that saw it made.
-func packBlock(b *ledger.Block, packs []pack.Pack) *packedBlock {
-	if packs == nil && len(b.Entries) > 0 {
-		packs = []pack.Pack{pack.Of(b.Entries)}
-	}
-	return &packedBlock{blockHead{b.Proposal, uint64(blockBytes(b))}, b.Records, packs}
-}
-
-// unpackBlock returns nil if the body is not a block.
-func unpackBlock(body []byte) *ledger.Block {
-	var p packedBlock
-	if ledger.Unmarshal(body, &p) != nil {
+// decodeBlock returns nil if a record's body is not a block.
+func decodeBlock(body []byte) *ledger.Block {
+	var b storedBlock
+	if ledger.Unmarshal(body, &b) != nil {
 		return nil
 	}
-	entries, err := pack.Open(p.packs, int(p.unpacked))
-	if err != nil {
-		return nil
+	return &ledger.Block{Proposal: b.proposal, Packs: b.packs, Records: b.records}
+}
+
+// WholeBytes returns about what a block takes with all its entries unpacked, whichever bodies this copy has.
+func WholeBytes(b *ledger.Block) int {
+	bytes := ledger.Size(b)
+	for i := range b.Packs {
+		bytes += int(b.Packs[i].Bytes) - len(b.Packs[i].Body)
 	}
-	return &ledger.Block{Proposal: p.proposal, Records: p.records, Entries: entries}
+	return bytes
 }
 
-var emptyBlockBytes = ledger.Size(&ledger.Block{})
+// A Measure says which size of a block counts against the bound of a read.
+type Measure bool
 
-// blockBytes is ledger.Size, at a fraction of the cost for each entry.
-func blockBytes(b *ledger.Block) int {
-	return emptyBlockBytes + len(b.Records) + pack.PlainBytes(b.Entries)
+// A reader that will add the bodies counts them from the start.
+const (
+	AsStored Measure = false
+	AsWhole  Measure = true
+)
+
+func (m Measure) pick(stored, whole int) int {
+	if m == AsWhole {
+		return whole
+	}
+	return stored
 }
+
+func (m Measure) of(at location) int { return m.pick(int(at.Length), int(at.Whole)) }

@@ -107,10 +107,10 @@ func (c *contents) apply(e *event) {
 		}
 	case kindBlock:
 		segment.span(e.proposal.Height)
-		if u := c.findUndecided(&e.proposal.Header); u != nil {
-			u.At = e.at
-		} else {
+		if u := c.findUndecided(&e.proposal.Header); u == nil {
 			c.Undecided = append(c.Undecided, undecided{e.proposal, e.at})
+		} else if e.at.Length >= u.At.Length { // a vote may rest on the bodies that ride in the first copy
+			u.At = e.at
 		}
 	case kindCommit:
 		heights := heightsOf(e.commit.Proposals)

@@ -64,7 +64,7 @@ func (s *Store) ReadChain(heights Range, hash ledger.Hash, maxBytes int) (*Chain
 				chain.Certificates, kept, bytes = append(chain.Certificates, *certificate), certificate.Tip, 0
 			}
 		}
-		bytes += blockBytes(b)
+		bytes += WholeBytes(b)
 	}
 	if len(chain.Blocks) == 0 || chain.Blocks[0].Hash() != hash {
 		return nil, ErrMissing
@@ -82,7 +82,7 @@ func (s *Store) readUndecided(heights Range, hash ledger.Hash, maxBytes int) (*C
 		if u == nil {
 			break
 		}
-		locations, hash, maxBytes = append(locations, u.At), u.Proposal.Parent, maxBytes-int(u.At.Unpacked)
+		locations, hash, maxBytes = append(locations, u.At), u.Proposal.Parent, maxBytes-int(u.At.Length)
 	}
 	s.mu.Unlock()
 	blocks, err := s.readBlocks(locations)
@@ -114,7 +114,7 @@ func (s *Store) Fill(chain *Chain) error {
 		var span ledger.Span
 		certificates := chain.Certificates
 		for i, b := range chain.Blocks {
-			s.fill.addBlock(b, nil)
+			s.fill.addBlock(b)
 			span.Blocks = append(span.Blocks, b)
 			if len(certificates) > 0 && certificates[0].Tip.Height == b.Height {
 				span.Certificate, certificates = certificates[0], certificates[1:]

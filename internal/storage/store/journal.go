@@ -3,7 +3,6 @@ package store
 import (
 	"time"
 
-	"example.com/kestrel/internal/consensus/pack"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
 )
@@ -13,7 +12,7 @@ const (
 	kindHardState disk.Kind = 1 // the core's hard state
 	kindReminder  disk.Kind = 2 // the same again, at the head of a segment; empty if it was lost
 	kindCharter   disk.Kind = 3
-	kindBlock     disk.Kind = 4 // a packedBlock
+	kindBlock     disk.Kind = 4 // a storedBlock
 	kindCommit    disk.Kind = 5 // a ledger.Commit; in the fill journal its certificate may be empty
 )
 
@@ -21,7 +20,7 @@ const (
 type location struct {
 	Segment        disk.SegmentID
 	Offset, Length uint64
-	Unpacked       uint64 // if it is a block: its size in memory, which is what bounds a read
+	Whole          uint64 // if it is a block: WholeBytes
 }
 
 func (l location) end() uint64 { return l.Offset + l.Length }
@@ -30,7 +29,7 @@ func (l *location) Code(c *ledger.Codec) {
 	l.Segment.Code(c)
 	ledger.Uint64(c, &l.Offset)
 	ledger.Uint64(c, &l.Length)
-	ledger.Uint64(c, &l.Unpacked)
+	ledger.Uint64(c, &l.Whole)
 }
 
 // A journal numbers its records, and remembers those that are not yet synced.
@@ -47,9 +46,9 @@ func (j *journal) shrink() {
 	j.events = nil
 }
 
-func (j *journal) addBlock(b *ledger.Block, packs []pack.Pack) {
-	packed := packBlock(b, packs)
-	j.add(event{kind: kindBlock, blockHead: packed.blockHead}, packed)
+func (j *journal) addBlock(b *ledger.Block) {
+	head := blockHead{b.Proposal, uint64(WholeBytes(b))}
+	j.add(event{kind: kindBlock, blockHead: head}, &storedBlock{head, b.Packs, b.Records})
 }
 
 func (j *journal) addCommit(span *ledger.Span) {
@@ -68,7 +67,7 @@ func (j *journal) addHardState(k disk.Kind, hardState []byte) {
 func (j *journal) add(e event, body ledger.Coder) {
 	offset, length := j.Add(disk.Head{Before: j.tally, Synced: j.synced, Kind: e.kind}, body)
 	j.tally = tallyAfter(j.tally, &e)
-	e.at, e.after = location{j.Segment(), uint64(offset), uint64(length), e.unpacked}, j.tally
+	e.at, e.after = location{j.Segment(), uint64(offset), uint64(length), e.whole}, j.tally
 	j.events = append(j.events, e)
 }
 

@@ -138,7 +138,7 @@ func (s *Store) readCommitted(durable *paxos.Disk) (next ledger.Height, err erro
 			return 0, err
 		}
 		for _, b := range span.Blocks {
-			bytes += blockBytes(b)
+			bytes += ledger.Size(b)
 		}
 		durable.Committed, next = append(durable.Committed, *span), span.Certificate.Tip.Height+1
 	}
@@ -204,7 +204,7 @@ func (s *Store) readStranded(next ledger.Height) ([]*ledger.Block, error) {
 			rest.High -= ledger.Height(len(part.blocks))
 			blocks := slices.DeleteFunc(part.blocks, func(b *ledger.Block) bool { return b == nil })
 			for _, b := range blocks {
-				room -= blockBytes(b)
+				room -= ledger.Size(b)
 			}
 			parts = append(parts, blocks)
 		}

@@ -17,10 +17,16 @@ const (
 
 // Read returns committed blocks from the given height. They end on a certified
 // block, and pass maxBytes only to reach one. They must not be changed.
+// They are outlines, with whichever bodies rode in them.
 func (s *Store) Read(from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	return s.ReadBy(AsStored, from, maxBytes)
+}
+
+// ReadBy is Read with a choice of what counts against maxBytes.
+func (s *Store) ReadBy(m Measure, from ledger.Height, maxBytes int) (*ledger.Span, error) {
 	for {
 		s.mu.Lock()
-		span := s.recent.read(from, maxBytes)
+		span := s.recent.read(m, from, maxBytes)
 		held, ok := s.Held.Around(from)
 		s.mu.Unlock()
 		if span != nil {
@@ -29,7 +35,7 @@ func (s *Store) Read(from ledger.Height, maxBytes int) (*ledger.Span, error) {
 			return nil, ErrMissing
 		}
 		// Damage becomes a hole, so each turn has less to read than the last.
-		if span, err := s.readUp(Range{Low: from, High: held.High}, maxBytes); span != nil || err != nil {
+		if span, err := s.readUp(m, Range{Low: from, High: held.High}, maxBytes); span != nil || err != nil {
 			return span, err
 		}
 	}
@@ -38,7 +44,7 @@ func (s *Store) Read(from ledger.Height, maxBytes int) (*ledger.Span, error) {
 // ReadBlock returns one committed block, which must not be changed.
 func (s *Store) ReadBlock(h ledger.Height) (*ledger.Block, error) {
 	s.mu.Lock()
-	span, held := s.recent.read(h, 0), s.Held.Has(h)
+	span, held := s.recent.read(AsStored, h, 0), s.Held.Has(h)
 	s.mu.Unlock()
 	if span != nil {
 		return span.Blocks[0], nil
@@ -55,8 +61,8 @@ func (s *Store) ReadBlock(h ledger.Height) (*ledger.Block, error) {
 }
 
 // readUp returns nothing if it met damage.
-func (s *Store) readUp(heights Range, maxBytes int) (*ledger.Span, error) {
-	places, err := s.placesToCertificate(heights, maxBytes)
+func (s *Store) readUp(m Measure, heights Range, maxBytes int) (*ledger.Span, error) {
+	places, err := s.placesToCertificate(m, heights, maxBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +79,7 @@ func (s *Store) readUp(heights Range, maxBytes int) (*ledger.Span, error) {
 
 // placesToCertificate returns the places from heights.Low up to a certified
 // block, or up to damage in the index if that comes first.
-func (s *Store) placesToCertificate(heights Range, maxBytes int) ([]*place, error) {
+func (s *Store) placesToCertificate(m Measure, heights Range, maxBytes int) ([]*place, error) {
 	var places []*place
 	certified := 0
 	// A few large blocks fill a read, so the first look at the index is a short one.
@@ -87,10 +93,10 @@ func (s *Store) placesToCertificate(heights Range, maxBytes int) ([]*place, erro
 			if p == nil && certified == 0 {
 				return append(places, nil), nil
 			}
-			if p == nil || certified > 0 && maxBytes < int(p.Block.Unpacked) {
+			if p == nil || certified > 0 && maxBytes < m.of(p.Block) {
 				return places[:certified], nil
 			}
-			maxBytes -= int(p.Block.Unpacked)
+			maxBytes -= m.of(p.Block)
 			places = append(places, p)
 			if p.certified() {
 				certified = len(places)
@@ -120,7 +126,7 @@ func (s *Store) readDown(heights Range, maxBytes int) (stretch, error) {
 	n := 0
 	for ; n < len(places) && (n == 0 || maxBytes > 0); n++ {
 		if p := places[len(places)-1-n]; p != nil {
-			maxBytes -= int(p.Block.Unpacked)
+			maxBytes -= int(p.Block.Length)
 		}
 	}
 	return s.readPlaces(heights.Top(n).Low, places[len(places)-n:])
@@ -203,7 +209,7 @@ func (s *Store) readBlocks(locations []location) ([]*ledger.Block, error) {
 	bodies, err := s.readBodies(locations)
 	blocks := make([]*ledger.Block, len(bodies))
 	for i, body := range bodies {
-		blocks[i] = unpackBlock(body)
+		blocks[i] = decodeBlock(body)
 	}
 	return blocks, err
 }

@@ -3,40 +3,31 @@ package store
 import (
 	"math"
 	"sort"
-	"time"
 
 	"example.com/kestrel/ledger"
 )
 
-const (
-	// maxRecentBytes bounds the commits kept in memory for followers and readers near the tip.
-	maxRecentBytes = 32 << 20
-	// A replica keeps more. A child that fell a little behind would otherwise need its disk, and fall further.
-	// It keeps the extra only for a while, so that it takes that much memory only near the peak rate.
-	maxReplicaRecentBytes = 128 << 20
-	maxReplicaRecentAge   = 3 * time.Second
-)
+// maxRecentBytes bounds the commits kept in memory for followers and readers near the tip. It is some seconds of the peak's outlines.
+const maxRecentBytes = 24 << 20
 
 // recent is the newest commits, in order. It has every one that is not yet durable.
 type recent struct {
 	spans    []sizedSpan
 	bytes    int
-	replica  bool
 	unsynced int // how many of the last spans
 }
 
 type sizedSpan struct {
 	*ledger.Span
-	bytes int
-	added time.Time
+	bytes, whole int
 }
 
 func (r *recent) add(span *ledger.Span) {
-	bytes := 0
+	bytes, whole := 0, 0
 	for _, b := range span.Blocks {
-		bytes += blockBytes(b)
+		bytes, whole = bytes+ledger.Size(b), whole+WholeBytes(b)
 	}
-	r.spans = append(r.spans, sizedSpan{span, bytes, time.Now()})
+	r.spans = append(r.spans, sizedSpan{span, bytes, whole})
 	r.bytes += bytes
 	r.unsynced++
 }
@@ -49,17 +40,10 @@ func (r *recent) synced() {
 
 // trim lets go of durable commits that end at or below dropped, or that are over the bound.
 func (r *recent) trim(dropped ledger.Height) {
-	for len(r.spans) > r.unsynced && (r.overfull() || r.spans[0].Certificate.Tip.Height <= dropped) {
+	for len(r.spans) > r.unsynced && (r.bytes > maxRecentBytes || r.spans[0].Certificate.Tip.Height <= dropped) {
 		r.bytes -= r.spans[0].bytes
 		r.spans[0], r.spans = sizedSpan{}, r.spans[1:]
 	}
-}
-
-func (r *recent) overfull() bool {
-	if r.replica && time.Since(r.spans[0].added) < maxReplicaRecentAge {
-		return r.bytes > maxReplicaRecentBytes
-	}
-	return r.bytes > maxRecentBytes
 }
 
 // Forget lets go of the commits that are in memory only to save reading them, and of the journals' buffers.
@@ -73,12 +57,12 @@ func (s *Store) Forget() {
 	s.recent.trim(math.MaxUint64)
 }
 
-func (r *recent) read(from ledger.Height, maxBytes int) *ledger.Span {
+func (r *recent) read(m Measure, from ledger.Height, maxBytes int) *ledger.Span {
 	var read *ledger.Span
 	first := sort.Search(len(r.spans), func(i int) bool { return r.spans[i].Certificate.Tip.Height >= from })
 	for _, s := range r.spans[first:] {
 		heights := Range{Low: s.Blocks[0].Height, High: s.Certificate.Tip.Height}
-		if maxBytes -= s.bytes; !heights.Has(from) || read != nil && maxBytes < 0 {
+		if maxBytes -= m.pick(s.bytes, s.whole); !heights.Has(from) || read != nil && maxBytes < 0 {
 			break
 		}
 		if read == nil {

@@ -72,7 +72,7 @@ func (r *replay) readSegment(id disk.SegmentID, offset int) error {
 		if err != nil {
 			return fmt.Errorf("%s at offset %d: %w", f.Path(id.File()), offset+at, err)
 		}
-		e.at, e.written = location{id, uint64(offset + at), uint64(record.Size()), e.unpacked}, now
+		e.at, e.written = location{id, uint64(offset + at), uint64(record.Size()), e.whole}, now
 		e.after = tallyAfter(record.Before, &e)
 		r.take(replayed{e, record.Before}, record.Synced)
 	}

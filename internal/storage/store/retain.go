@@ -11,18 +11,21 @@ import (
 
 // RetainFrom returns the lowest height that the node must keep in order to have the
 // newest retainBytes, or else all that it wrote since the given time, and to start
-// from its snapshot. A zero limit is no limit.
-func (s *Store) RetainFrom(retainBytes int64, since time.Time) ledger.Height {
+// from its snapshot. A zero limit is no limit. The pack store's segments count too.
+func (s *Store) RetainFrom(retainBytes int64, since time.Time, packs ...disk.Extent) ledger.Height {
 	s.mu.Lock()
-	segments, start := slices.Clone(s.Segments), s.start
+	extents, start := slices.Grow(slices.Clone(packs), len(s.Segments)), s.start
+	for _, segment := range s.Segments {
+		extents = append(extents, disk.Extent{High: segment.Heights.High, Bytes: segment.Bytes, Written: segment.Written})
+	}
 	s.mu.Unlock()
-	slices.SortFunc(segments, func(a, b segment) int { return cmp.Compare(b.Heights.High, a.Heights.High) })
+	slices.SortFunc(extents, func(a, b disk.Extent) int { return cmp.Compare(b.High, a.High) })
 	var newer int64
-	for _, segment := range segments {
-		if retainBytes > 0 && newer >= retainBytes || int64(segment.Written) < since.Unix() {
-			return min(segment.Heights.High+1, start)
+	for _, e := range extents {
+		if retainBytes > 0 && newer >= retainBytes || int64(e.Written) < since.Unix() {
+			return min(e.High+1, start)
 		}
-		newer += int64(segment.Bytes)
+		newer += int64(e.Bytes)
 	}
 	return 1
 }

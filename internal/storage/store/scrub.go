@@ -126,7 +126,7 @@ func (s *Store) scrubBlocks(heights Range, maxBytes int) (low ledger.Height, byt
 		if read.blocks[i] == nil {
 			continue
 		}
-		bytes += int(read.places[i].Block.Unpacked)
+		bytes += int(read.places[i].Block.Length)
 		if read.places[i].certified() {
 			_, err = s.readCertificate(&read, i)
 			bytes += certificateCost

@@ -40,7 +40,7 @@ func (s *Store) Write(writes []paxos.Write, synced func()) {
 	bytes := 0
 	for _, w := range writes {
 		if bytes += len(w.HardState); w.Block != nil {
-			bytes += blockBytes(w.Block)
+			bytes += ledger.Size(w.Block)
 		} else if w.Commit != nil {
 			s.recent.add(w.Commit)
 		}
@@ -136,7 +136,7 @@ func (w *writer) write(writes []paxos.Write) error {
 	for _, write := range writes {
 		switch {
 		case write.Block != nil:
-			w.journal.addBlock(write.Block, write.Packs)
+			w.journal.addBlock(write.Block)
 		case write.Commit != nil:
 			w.journal.addCommit(write.Commit)
 			w.skipped = w.skipped || write.Commit.Blocks[0].Height > w.next
@@ -171,7 +171,6 @@ func (w *writer) sync(snapshot *state.Snapshot) error {
 	s := w.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent.replica = s.unhurried.Load()
 	for i := range events {
 		if s.apply(&events[i]); events[i].kind == kindCommit {
 			s.recent.synced()
