@@ -66,7 +66,7 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 		},
 	}
 	transport.Protocols.SetHTTP2(true)
-	client, url := &http.Client{Transport: transport}, "https://"+address
+	client, url := &http.Client{Transport: countingTransport{transport}}, "https://"+address
 	options := connect.WithClientOptions(
 		connect.WithAcceptCompression("gzip", nil, nil), // it would cost more than all the checking
 		connect.WithReadMaxBytes(api.MaxResponseBytes))

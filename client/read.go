@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/kestrel/audit"
@@ -14,17 +15,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-const (
-	// A node is left when it has given nothing new for this long. The time doubles
-	// with each node that gave nothing at all, in case it is the link that is slow.
-	minReadSilence = 2500 * time.Millisecond
-	maxReadSilence = 40 * time.Second
-
-	// maxSpans bounds the spans that are being verified, each on a core of its own.
-	maxSpans = 4
-
-	noStop = ledger.Position(math.MaxUint64)
-)
+const noStop = ledger.Position(math.MaxUint64)
 
 // A Query says what to read. The zero value reads the whole log, as far as the
 // first node asked has it, and at least as far as this client has seen it.
@@ -34,6 +25,9 @@ type Query struct {
 	Limit  uint64 // if not 0, stop after this many entries
 	Fresh  bool   // include every append that was acknowledged before the read began
 	Follow bool   // wait for new entries instead of stopping at the end
+
+	// Since, if set, starts the read at the first entry whose Time is not before it, instead of at From.
+	Since time.Time
 
 	// Origin and Key, if set, have the node send only the entries from one hospital
 	// or with one key. Each comes with its receipt, so none can be made up, altered,
@@ -47,6 +41,7 @@ type Query struct {
 // its neighbours', so copy one that is to be kept for long.
 type Entry struct {
 	Position ledger.Position `json:"position"`
+	Time     time.Time       `json:"time"` // when its block was made, by the leader's clock; it never falls
 	ledger.Entry
 	Receipt *ledger.Receipt `json:"-"` // only in a filtered read; see [Client.WithLineage]
 }
@@ -54,16 +49,20 @@ type Entry struct {
 // Read yields verified entries, in order and with no gaps. The read begins when
 // the loop does. An error is the last thing yielded: a [*GoneError] if the
 // entries have been discarded. A read that follows an idle log does not time out.
+//
+// The read leaves a node that is silent, slow or being replaced, and uses several while it is behind.
 func (c *Client) Read(ctx context.Context, query Query) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 		defer cancel()
-		r := &reader{client: c, query: query, dog: dog, yield: yield, silence: minReadSilence}
+		r := &reader{client: c, query: query, dog: dog, yield: yield}
 		if err := r.run(ctx); err != nil {
 			yield(Entry{}, err)
 		}
 	}
 }
+
+func (q Query) filtered() bool { return q.Origin != "" || q.Key != "" }
 
 // A reader is one read, which may take several nodes to finish.
 type reader struct {
@@ -71,54 +70,106 @@ type reader struct {
 	query   Query
 	dog     *watchdog // ends the whole read
 	yield   func(Entry, error) bool
-	silence time.Duration // how long one node may give nothing before it is left
-	yielded uint64        // entries so far; only a filtered read counts them
+	yielded uint64
 
 	next, stop ledger.Position // what is left to read
+	height     ledger.Height   // of the highest block that a page has had
+	feeds      []*feed         // for consecutive stretches, the first of them from next
+	sources
 
-	// The anchor is the block that held the last entry yielded. The next node must have
+	// The anchor is the block that holds the position before next. The next node must have
 	// the same one, so that a read never passes from one branch of a fork to another.
 	anchor *ledger.Header
 	proof  ledger.Commit // that the anchor is committed
 }
 
-// run fixes the range, and reads from one node after another until it is done.
+// run fixes the range, and takes pages from the first feed until the read is done.
 func (r *reader) run(ctx context.Context) error {
-	c, query, read := r.client, r.query, r.readFrom
-	if query.filtered() {
-		query.Limit, read = 0, r.selectFrom
+	first, err := r.begin(ctx)
+	if err != nil || r.next >= r.stop {
+		return err
 	}
-	if !c.credentials.Reader {
-		return fmt.Errorf("%w: %s is not enrolled as a reader", ErrDenied, c.credentials.Name)
-	}
-	source := c.pickByEnd(ctx, anyNode, query.Fresh)
-	if source.err != nil {
-		return source.err
-	}
-	// The range is fixed here, from a verified head, so any node can finish it.
-	head := c.verifier.latest()
-	r.next, r.stop = query.bounds(head.End())
 	r.dog.feed()
+	r.sources, r.feeds = newSources(), []*feed{r.open(ctx, first, r.next, r.stop)}
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
 	for r.next < r.stop {
-		from := r.next
-		err := read(ctx, source.node.link())
-		switch {
-		case err == nil || final(err):
-			return err
-		case ctx.Err() != nil:
-			return ended(ctx, nil)
-		case r.next > from:
-			r.silence = minReadSilence
-		case errors.Is(err, ErrUnavailable):
-			r.silence = min(2*r.silence, maxReadSilence)
+		f, ticks := r.feeds[0], ticker.C
+		if len(f.pages) > 0 {
+			ticks = nil // only waiting counts against a node
 		}
-		err = c.nodes.blame(source.node, err)
-		source = c.pickByEnd(ctx, anyNode, false)
-		if source.err != nil {
-			return noting(source.err, err)
+		select {
+		case p := <-f.pages:
+			if err = p.err; err == nil {
+				err = r.take(f, p.value)
+			}
+		case <-ticks:
+			err = r.review(ctx)
+		case probed := <-r.probing:
+			r.probing, r.spare, r.spareTicks = nil, probed, 0
+		case <-ctx.Done():
+		}
+		switch {
+		case final(err):
+			return err
+		case ctx.Err() != nil && r.next < r.stop:
+			return ended(ctx, r.lastFailure)
+		case err != nil:
+			if err = r.failOver(ctx, err); err != nil {
+				return err
+			}
+		case r.next >= f.stop && r.next < r.stop:
+			r.nextFeed(ctx)
 		}
 	}
 	return nil
+}
+
+// begin fixes the range from a verified head, so that any node can finish it, and returns the node that answered.
+func (r *reader) begin(ctx context.Context) (*node, error) {
+	c, query := r.client, r.query
+	switch timed := !query.Since.IsZero(); {
+	case !c.credentials.Reader:
+		return nil, fmt.Errorf("%w: %s is not enrolled as a reader", ErrDenied, c.credentials.Name)
+	case timed && (query.From > 0 || query.Last > 0):
+		return nil, fmt.Errorf("%w: a read since a time takes neither From nor Last", ErrInvalid)
+	case timed || query.filtered():
+		query.Limit = 0 // it counts the entries that are yielded
+	}
+	source := c.pickByEnd(ctx, anyNode, query.Fresh)
+	if since := query.Since.UnixMilli(); source.err == nil && since > 0 {
+		seeking, cancel := context.WithCancel(ctx)
+		defer cancel()
+		source = pick(seeking, c.nodes, anyNode, func(ctx context.Context, n *node) (ledger.Position, error) {
+			return c.verifier.seek(ctx, n.link(), uint64(since))
+		})
+		query.From = source.value
+	}
+	head := c.verifier.latest()
+	r.next, r.stop = query.bounds(head.End())
+	return source.node, source.err
+}
+
+// seek returns a position before which every entry is proved to be earlier than the given time.
+// An honest node gives the highest.
+func (v *verifier) seek(ctx context.Context, from link, unixMilli uint64) (ledger.Position, error) {
+	call, err := from.Read(ctx, &api.ReadRequest{SinceUnixMs: unixMilli, Limit: 1, Spans: true, Selections: true})
+	if err != nil {
+		return 0, callError(err)
+	}
+	defer call.Close() //nolint:errcheck // only the first response is wanted
+	if !call.Receive() {
+		return 0, callError(cmp.Or(call.Err(), errors.New("it ended the read early")))
+	} else if len(call.Msg().GetBefore()) == 0 {
+		return 0, nil
+	}
+	commit, err := v.decode(ctx, from, call.Msg().GetBefore())
+	if err != nil {
+		return 0, err
+	} else if commit.Proposals[0].Time >= unixMilli {
+		return 0, errors.New("it skipped entries that are late enough")
+	}
+	return commit.Proposals[0].End(), nil
 }
 
 // bounds returns the positions to read, given the log's length.
@@ -136,142 +187,71 @@ func (q Query) bounds(end ledger.Position) (from, stop ledger.Position) {
 	return from, stop
 }
 
-// readFrom reads from one node. It returns nil only when the read is over.
-func (r *reader) readFrom(ctx context.Context, from link) error {
-	ctx, silence, cancel := r.client.watch(ctx, r.silence)
-	defer cancel()
-	start := r.next
-	if r.anchor != nil {
-		start-- // to see that this node's chain goes through the anchor
+// open asks a node for a stretch of the read.
+func (r *reader) open(ctx context.Context, n *node, from, stop ledger.Position) *feed {
+	waiting := 1
+	if stop < r.stop {
+		waiting = maxWaiting
 	}
-	request := &api.ReadRequest{From: uint64(start), Follow: true, Spans: true} // a node that lags must wait, not stop
-	if r.stop != noStop {
-		request.Limit = uint64(r.stop - start)
+	if r.anchor != nil || from > r.next {
+		from-- // to see that this node's chain goes through the anchor
 	}
-	spans := make(chan chan answer[*ledger.Span], maxSpans-1)
-	go r.client.receiveSpans(ctx, from, request, spans)
-
-	var last *ledger.Header
-	for checked := range spans {
-		span := <-checked
-		if span.err != nil && ctx.Err() == nil {
-			return span.err
-		} else if span.err != nil {
-			break
-		}
-		if err := r.join(last, span.value, start); err != nil {
-			return err
-		}
-		if n := len(span.value.Blocks); n > 0 {
-			last = &span.value.Blocks[n-1].Header
-		} else if head := r.client.verifier.latest(); head.End() > r.next {
-			continue // a sign of life is no progress while the node holds entries back
-		}
-		r.dog.rest() // time that the caller takes does not count against the cluster
-		silence.rest()
-		if err := r.emit(span.value); err != nil || r.next >= r.stop {
-			return err
-		}
-		r.dog.feed()
-		silence.feed()
-	}
-	return context.Cause(ctx)
+	return r.client.openFeed(ctx, n, pageRequest{from, stop, r.query.Origin, r.query.Key}, waiting)
 }
 
-// join requires that blocks follow the last one from the same node. A node's
-// first blocks must instead reach back to start, where they meet the anchor.
-func (r *reader) join(last *ledger.Header, span *ledger.Span, start ledger.Position) error {
-	blocks := span.Blocks
-	switch {
-	case len(blocks) == 0:
-		return nil
-	case last != nil:
-		if err := r.client.verifier.lineage.CheckLink(last, &blocks[0].Header); err != nil {
+// take yields the entries of a page that are next. If the caller stops, so does the read.
+func (r *reader) take(f *feed, p *page) error {
+	f.end, f.leaving = p.end, p.leaving
+	last, head := p.last(), r.client.verifier.latest()
+	if last != nil {
+		if err := r.join(f, &p.commit); err != nil {
 			return err
 		}
-	case blocks[0].First > start:
-		return fmt.Errorf("it skipped position %d", start)
+		f.last = last
+	}
+	if last == nil || last.Height <= r.height && last.End() <= r.next {
+		if head.End() <= r.next { // a sign of life is no progress while the node holds entries back
+			r.dog.feed()
+		}
+		return nil
+	}
+	r.dog.rest() // time that the caller takes does not count against the cluster
+	defer r.dog.feed()
+	for i := range p.entries {
+		e := &p.entries[i]
+		if e.Position < r.next || e.Position >= f.stop || e.Time.UnixMilli() < r.query.Since.UnixMilli() {
+			continue
+		}
+		if r.yielded++; !r.yield(*e, nil) || r.yielded == r.query.Limit {
+			r.stop = r.next
+			return nil
+		}
+	}
+	r.progress(p)
+	r.height = max(r.height, last.Height)
+	if next := min(last.End(), f.stop); next > r.next {
+		i := slices.IndexFunc(p.commit.Proposals, func(b ledger.Proposal) bool { return b.End() >= next })
+		r.proof = ledger.Commit{Proposals: p.commit.Proposals[i:], Certificate: p.commit.Certificate}
+		r.next, r.anchor = next, &r.proof.Proposals[0].Header
+	}
+	return nil
+}
+
+// join requires that blocks follow the last one from the same feed. A feed's
+// first blocks must instead reach back to its start, where they meet the anchor.
+func (r *reader) join(f *feed, commit *ledger.Commit) error {
+	blocks := commit.Proposals
+	if f.last != nil {
+		if err := r.client.verifier.lineage.CheckLink(f.last, &blocks[0].Header); err != nil {
+			return err
+		}
+	} else if blocks[0].First > f.start {
+		return fmt.Errorf("it skipped position %d", f.start)
 	}
 	for i, b := range blocks {
 		if r.anchor != nil && b.First < r.next && r.next <= b.End() && b.Header != *r.anchor {
-			return r.client.verifier.forked(&audit.Conflict{&r.proof, new(span.Commit(i))}, false)
+			return r.client.verifier.forked(&audit.Conflict{&r.proof, {Proposals: blocks[i:], Certificate: commit.Certificate}}, false)
 		}
 	}
 	return nil
-}
-
-// emit yields the entries of a verified span that are next. If the caller stops, so does the read.
-func (r *reader) emit(span *ledger.Span) error {
-	var entry Entry
-	commit := span.Commit(0) // a copy, so as not to keep the span
-	for i, b := range span.Blocks {
-		if r.next >= min(b.End(), r.stop) {
-			continue
-		}
-		r.proof = ledger.Commit{Proposals: commit.Proposals[i:], Certificate: commit.Certificate}
-		r.anchor = &commit.Proposals[i].Header
-		for ; r.next < min(b.End(), r.stop); r.next++ {
-			entry.Position = r.next
-			if err := entry.Decode(b.Entries[r.next-b.First]); err != nil {
-				return fmt.Errorf("position %d: %w", r.next, err)
-			}
-			if !r.yield(entry, nil) {
-				r.stop = r.next
-			}
-		}
-	}
-	return nil
-}
-
-// receiveSpans verifies several spans at once, yet keeps their order: for each response it sends
-// a channel, on which the span comes once it is verified. The last one carries an error,
-// unless ctx has ended.
-func (c *Client) receiveSpans(ctx context.Context, from link, request *api.ReadRequest, spans chan<- chan answer[*ledger.Span]) {
-	defer close(spans)
-	queue := func(check func() (*ledger.Span, error)) bool {
-		checked := make(chan answer[*ledger.Span], 1)
-		select {
-		case spans <- checked:
-		case <-ctx.Done():
-			return false
-		}
-		go func() {
-			span, err := check()
-			checked <- answer[*ledger.Span]{value: span, err: err}
-		}()
-		return true
-	}
-	call, err := from.Read(ctx, request)
-	if err == nil {
-		defer call.Close() //nolint:errcheck // the stream is over
-		for call.Receive() {
-			encoded := call.Msg().GetSpan()
-			if !queue(func() (*ledger.Span, error) { return c.verifier.span(ctx, from, encoded) }) {
-				return
-			}
-		}
-		err = cmp.Or(call.Err(), errors.New("it ended the read early"))
-	}
-	queue(func() (*ledger.Span, error) { return nil, callError(err) })
-}
-
-// span decodes and verifies a span. An empty response is a sign of life, and has no blocks.
-func (v *verifier) span(ctx context.Context, from link, encoded []byte) (*ledger.Span, error) {
-	span := new(ledger.Span)
-	if len(encoded) == 0 {
-		return span, nil
-	}
-	if err := ledger.Unmarshal(encoded, span); err != nil {
-		return nil, err
-	}
-	commit := span.Commit(0)
-	if err := v.check(ctx, from, &commit); err != nil {
-		return nil, err
-	}
-	for _, b := range span.Blocks {
-		if err := b.CheckBody(); err != nil {
-			return nil, fmt.Errorf("it sent a bad proof: %w", err)
-		}
-	}
-	return span, v.saved.failure()
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,7 @@ import (
 func readCommand() *cobra.Command {
 	var query client.Query
 	var raw bool
-	var receipts string
+	var receipts, since string
 	cmd := &cobra.Command{
 		Use:   "read",
 		Short: "Print verified entries, in order and with no gaps",
@@ -36,12 +37,15 @@ func readCommand() *cobra.Command {
 			if flags := cmd.Flags(); flags.Changed("last") && query.Last == 0 {
 				return errors.New("--last must be at least 1")
 			}
-			return nil
+			var err error
+			query.Since, err = parseSince(since)
+			return err
 		},
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var((*uint64)(&query.From), "from", 0, "the first `POSITION` to read")
 	flags.Uint64Var(&query.Last, "last", 0, "start `N` entries before the end")
+	flags.StringVar(&since, "since", "", "start at a `TIME`, such as 2027-01-04T08:00:00Z, or this long ago, such as 90m")
 	flags.Uint64Var(&query.Limit, "limit", 0, "stop after `N` entries; 0 is no limit")
 	flags.BoolVar(&query.Fresh, "fresh", false, "include every append acknowledged before now")
 	flags.BoolVar(&query.Follow, "follow", false, "wait for new entries, until interrupted")
@@ -49,8 +53,21 @@ func readCommand() *cobra.Command {
 	flags.StringVar(&query.Key, "key", "", "only the entries with this key")
 	flags.StringVar(&receipts, "receipts", "", "with --hospital or --key, save each entry's proof as `DIR`/POSITION.json")
 	flags.BoolVar(&raw, "raw", false, "print only payloads, one a line")
-	cmd.MarkFlagsMutuallyExclusive("from", "last")
+	cmd.MarkFlagsMutuallyExclusive("from", "last", "since")
 	return withClient(cmd, func(c *client.Client, _ []string) error { return read(cmd, c, query, raw, receipts) })
+}
+
+func parseSince(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	} else if ago, err := time.ParseDuration(text); err == nil && ago > 0 {
+		return time.Now().Add(-ago), nil
+	}
+	since, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return since, fmt.Errorf("--since %q is neither a time, such as 2027-01-04T08:00:00Z, nor a duration, such as 90m", text)
+	}
+	return since, nil
 }
 
 // read prints the entries, and saves their receipts in a folder if one is named.

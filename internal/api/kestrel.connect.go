@@ -108,8 +108,8 @@ type LogClient interface {
 	// has skipped a pack's entries as resent. Writer, or node.
 	Trace(context.Context, *TraceRequest) (*TraceResponse, error)
 	// Read streams a range of the log. The first response has no entries, and
-	// says where the range starts. While the read follows an idle log, an empty
-	// response comes about once a second. Reader.
+	// says where the range starts. Whenever there has been no other for about a second, or
+	// for 150 ms if spans were asked for, an empty response comes. Reader.
 	Read(context.Context, *ReadRequest) (*connect.ServerStreamForClient[ReadResponse], error)
 	// ReadPage returns the start of a range. With follow, it waits up to
 	// 20 seconds for the first entry. Reader.
@@ -403,8 +403,8 @@ type LogHandler interface {
 	// has skipped a pack's entries as resent. Writer, or node.
 	Trace(context.Context, *TraceRequest) (*TraceResponse, error)
 	// Read streams a range of the log. The first response has no entries, and
-	// says where the range starts. While the read follows an idle log, an empty
-	// response comes about once a second. Reader.
+	// says where the range starts. Whenever there has been no other for about a second, or
+	// for 150 ms if spans were asked for, an empty response comes. Reader.
 	Read(context.Context, *ReadRequest, *connect.ServerStream[ReadResponse]) error
 	// ReadPage returns the start of a range. With follow, it waits up to
 	// 20 seconds for the first entry. Reader.

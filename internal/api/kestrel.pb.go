@@ -1442,13 +1442,18 @@ type ReadRequest struct {
 	Fresh bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// Do not stop at the end of the log.
 	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
-	// Send whole spans, which the client can verify, in place of decoded entries.
+	// Send spans, which the client can verify, in place of decoded entries.
 	Spans bool `protobuf:"varint,6,opt,name=spans,proto3" json:"spans,omitempty"`
 	// If set, send only the entries from this hospital, or with this key, or both.
 	// From, last and limit still count positions. With spans, a selection comes in
 	// place of each span. Nothing proves that the node has left no entry out.
-	Origin        string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
-	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
+	Origin string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Key    string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
+	// If not 0, start at the first entry whose block's time is at least this, in place of from or last.
+	// A read that follows the log from a time to come starts at the end.
+	SinceUnixMs uint64 `protobuf:"varint,9,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// With spans, send selections even with no filter. That costs less for a few entries.
+	Selections    bool `protobuf:"varint,10,opt,name=selections,proto3" json:"selections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1544,20 @@ func (x *ReadRequest) GetKey() string {
 	return ""
 }
 
+func (x *ReadRequest) GetSinceUnixMs() uint64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetSelections() bool {
+	if x != nil {
+		return x.Selections
+	}
+	return false
+}
+
 // A ReadResponse delivers the positions from `from` up to, but not, `next`.
 // Each response of a stream starts where the one before it stopped.
 type ReadResponse struct {
@@ -1549,12 +1568,17 @@ type ReadResponse struct {
 	End uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Unless spans were asked for.
 	Entries []*Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	// If spans were asked for: an encoded ledger.Span, usually of a few MiB. It
-	// may hold entries on either side of those delivered. A stream's spans follow
-	// each other with no gap, so some deliver nothing. Empty if there is no span.
+	// If spans were asked for: an encoded ledger.Span, usually of about 1 MiB. It has the
+	// bodies of the packs that hold the positions delivered, and need have no others. A stream's
+	// spans follow each other with no gap, so some deliver nothing. Empty if there is no span.
 	Span []byte `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
-	// If spans were asked for with a filter. Unset if there is no span.
-	Selection     *Selection `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`
+	// In place of a span, if spans were asked for with a filter or as selections.
+	Selection *Selection `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`
+	// In the first response, if spans were asked for since a time: an encoded ledger.Commit whose
+	// first block is earlier than that time, and ends at `from`. Empty if no block is earlier.
+	Before []byte `protobuf:"bytes,7,opt,name=before,proto3" json:"before,omitempty"`
+	// This node is being replaced. It goes on serving until it is released, so there is time to move.
+	Leaving       bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1631,17 +1655,26 @@ func (x *ReadResponse) GetSelection() *Selection {
 	return nil
 }
 
-// A Selection is the entries of a span that a filter picked, in order, each with
-// its proof. Its three lists go together.
+func (x *ReadResponse) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+// A Selection is the entries of a span that were picked, in order, each with its proof.
 type Selection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded ledger.Commit of the span.
-	Commit    []byte   `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
-	Positions []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	// Each an encoded ledger.Entry.
-	Entries [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Each entry's Merkle path in its own block: hashes of 32 bytes, from the leaf up.
-	Paths         [][]byte `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
+	Commit        []byte          `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	Packs         []*SelectedPack `protobuf:"bytes,2,rep,name=packs,proto3" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1683,21 +1716,89 @@ func (x *Selection) GetCommit() []byte {
 	return nil
 }
 
-func (x *Selection) GetPositions() []uint64 {
+func (x *Selection) GetPacks() []*SelectedPack {
 	if x != nil {
-		return x.Positions
+		return x.Packs
 	}
 	return nil
 }
 
-func (x *Selection) GetEntries() [][]byte {
+// A SelectedPack is the entries that were picked from one pack. Its three lists go together.
+type SelectedPack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Which of the commit's blocks lists the pack, from 0.
+	Block uint32 `protobuf:"varint,1,opt,name=block,proto3" json:"block,omitempty"`
+	// An encoded ledger.Placement.
+	Placement []byte `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	// In the pack.
+	Indexes []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// Each an encoded ledger.Entry.
+	Entries [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Each entry's Merkle path in the pack: hashes of 32 bytes, from the leaf up.
+	Paths         [][]byte `protobuf:"bytes,5,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SelectedPack) Reset() {
+	*x = SelectedPack{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SelectedPack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SelectedPack) ProtoMessage() {}
+
+func (x *SelectedPack) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SelectedPack.ProtoReflect.Descriptor instead.
+func (*SelectedPack) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SelectedPack) GetBlock() uint32 {
+	if x != nil {
+		return x.Block
+	}
+	return 0
+}
+
+func (x *SelectedPack) GetPlacement() []byte {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+func (x *SelectedPack) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *SelectedPack) GetEntries() [][]byte {
 	if x != nil {
 		return x.Entries
 	}
 	return nil
 }
 
-func (x *Selection) GetPaths() [][]byte {
+func (x *SelectedPack) GetPaths() [][]byte {
 	if x != nil {
 		return x.Paths
 	}
@@ -1716,13 +1817,15 @@ type Entry struct {
 	System   string                 `protobuf:"bytes,7,opt,name=system,proto3" json:"system,omitempty"`
 	// The entry's condition, if it had one.
 	UnchangedSince string `protobuf:"bytes,8,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the entry's block was made, by its leader's clock.
+	UnixMs        uint64 `protobuf:"varint,9,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1837,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1850,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -1806,6 +1909,13 @@ func (x *Entry) GetUnchangedSince() string {
 	return ""
 }
 
+func (x *Entry) GetUnixMs() uint64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 type ReceiptRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1817,7 +1927,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1939,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1952,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -1869,7 +1979,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1991,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2004,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -1916,7 +2026,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2038,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2051,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -1973,7 +2083,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2095,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2108,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -2034,7 +2144,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2156,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2169,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -2084,7 +2194,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2206,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2219,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
 }
 
 type LineageRequest struct {
@@ -2124,7 +2234,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2246,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2259,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -2178,7 +2288,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2300,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2313,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -2228,7 +2338,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2350,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2363,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 type EvidenceResponse struct {
@@ -2266,7 +2376,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2388,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2401,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -2309,7 +2419,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2431,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2444,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 type MembersResponse struct {
@@ -2354,7 +2464,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2476,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2489,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -2447,7 +2557,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2569,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2582,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Member) GetName() string {
@@ -2581,7 +2691,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2703,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2716,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 type StatusResponse struct {
@@ -2654,7 +2764,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2776,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2789,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -2833,7 +2943,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2955,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2968,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Peer) GetName() string {
@@ -2923,7 +3033,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3045,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3058,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -2976,7 +3086,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3098,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3111,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Seat) GetName() string {
@@ -3032,7 +3142,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3154,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3167,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplaceRequest) GetSwaps() []*Swap {
@@ -3085,7 +3195,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3207,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3220,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Swap) GetOld() string {
@@ -3143,7 +3253,7 @@ type ReplaceResponse struct {
 
 func (x *ReplaceResponse) Reset() {
 	*x = ReplaceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3265,7 @@ func (x *ReplaceResponse) String() string {
 func (*ReplaceResponse) ProtoMessage() {}
 
 func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3278,7 @@ func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplaceResponse) GetStage() Stage {
@@ -3211,7 +3321,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3333,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3346,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CancelRequest) GetNode() string {
@@ -3261,7 +3371,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3383,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3396,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 type VouchRequest struct {
@@ -3299,7 +3409,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3421,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3434,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -3342,7 +3452,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3464,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3477,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 type ActionsRequest struct {
@@ -3380,7 +3490,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3502,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3515,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ActionsRequest) GetOnlyCount() bool {
@@ -3429,7 +3539,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3551,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3564,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -3492,7 +3602,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3614,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3627,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -3552,7 +3662,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3674,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3687,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RevokeRequest) GetAdminRequest() []byte {
@@ -3604,7 +3714,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3726,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3739,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevokeResponse) GetSeconded() bool {
@@ -3729,7 +3839,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vuntraceable\x18\x03 \x03(\x04R\vuntraceable\x1a9\n" +
 	"\vOthersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb9\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfd\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -3738,19 +3848,30 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06follow\x18\x05 \x01(\bR\x06follow\x12\x14\n" +
 	"\x05spans\x18\x06 \x01(\bR\x05spans\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
-	"\x03key\x18\b \x01(\tR\x03key\"\xbe\x01\n" +
+	"\x03key\x18\b \x01(\tR\x03key\x12\"\n" +
+	"\rsince_unix_ms\x18\t \x01(\x04R\vsinceUnixMs\x12\x1e\n" +
+	"\n" +
+	"selections\x18\n" +
+	" \x01(\bR\n" +
+	"selections\"\xf0\x01\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12+\n" +
 	"\aentries\x18\x04 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x12\n" +
 	"\x04span\x18\x05 \x01(\fR\x04span\x123\n" +
-	"\tselection\x18\x06 \x01(\v2\x15.kestrel.v1.SelectionR\tselection\"q\n" +
+	"\tselection\x18\x06 \x01(\v2\x15.kestrel.v1.SelectionR\tselection\x12\x16\n" +
+	"\x06before\x18\a \x01(\fR\x06before\x12\x18\n" +
+	"\aleaving\x18\b \x01(\bR\aleaving\"S\n" +
 	"\tSelection\x12\x16\n" +
-	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x18\n" +
-	"\aentries\x18\x03 \x03(\fR\aentries\x12\x14\n" +
-	"\x05paths\x18\x04 \x03(\fR\x05paths\"\xdc\x01\n" +
+	"\x06commit\x18\x01 \x01(\fR\x06commit\x12.\n" +
+	"\x05packs\x18\x02 \x03(\v2\x18.kestrel.v1.SelectedPackR\x05packs\"\x8c\x01\n" +
+	"\fSelectedPack\x12\x14\n" +
+	"\x05block\x18\x01 \x01(\rR\x05block\x12\x1c\n" +
+	"\tplacement\x18\x02 \x01(\fR\tplacement\x12\x18\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12\x18\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
+	"\x05paths\x18\x05 \x03(\fR\x05paths\"\xf5\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
@@ -3759,7 +3880,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12\x18\n" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
-	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\"O\n" +
+	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
@@ -3948,7 +4070,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Standing)(0),                // 1: kestrel.v1.Standing
@@ -3974,38 +4096,39 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*ReadRequest)(nil),          // 21: kestrel.v1.ReadRequest
 	(*ReadResponse)(nil),         // 22: kestrel.v1.ReadResponse
 	(*Selection)(nil),            // 23: kestrel.v1.Selection
-	(*Entry)(nil),                // 24: kestrel.v1.Entry
-	(*ReceiptRequest)(nil),       // 25: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 26: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 27: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 28: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 29: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 30: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 31: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 32: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 33: kestrel.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),     // 34: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 35: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 36: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 37: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 38: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 39: kestrel.v1.StatusResponse
-	(*Peer)(nil),                 // 40: kestrel.v1.Peer
-	(*Campaign)(nil),             // 41: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 42: kestrel.v1.Seat
-	(*ReplaceRequest)(nil),       // 43: kestrel.v1.ReplaceRequest
-	(*Swap)(nil),                 // 44: kestrel.v1.Swap
-	(*ReplaceResponse)(nil),      // 45: kestrel.v1.ReplaceResponse
-	(*CancelRequest)(nil),        // 46: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),       // 47: kestrel.v1.CancelResponse
-	(*VouchRequest)(nil),         // 48: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 49: kestrel.v1.VouchResponse
-	(*ActionsRequest)(nil),       // 50: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 51: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 52: kestrel.v1.Action
-	(*RevokeRequest)(nil),        // 53: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 54: kestrel.v1.RevokeResponse
-	nil,                          // 55: kestrel.v1.TraceResponse.OthersEntry
+	(*SelectedPack)(nil),         // 24: kestrel.v1.SelectedPack
+	(*Entry)(nil),                // 25: kestrel.v1.Entry
+	(*ReceiptRequest)(nil),       // 26: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 27: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 28: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 29: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 30: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 31: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 32: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 33: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 34: kestrel.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 35: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 36: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 37: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 38: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 39: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 40: kestrel.v1.StatusResponse
+	(*Peer)(nil),                 // 41: kestrel.v1.Peer
+	(*Campaign)(nil),             // 42: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 43: kestrel.v1.Seat
+	(*ReplaceRequest)(nil),       // 44: kestrel.v1.ReplaceRequest
+	(*Swap)(nil),                 // 45: kestrel.v1.Swap
+	(*ReplaceResponse)(nil),      // 46: kestrel.v1.ReplaceResponse
+	(*CancelRequest)(nil),        // 47: kestrel.v1.CancelRequest
+	(*CancelResponse)(nil),       // 48: kestrel.v1.CancelResponse
+	(*VouchRequest)(nil),         // 49: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 50: kestrel.v1.VouchResponse
+	(*ActionsRequest)(nil),       // 51: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 52: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 53: kestrel.v1.Action
+	(*RevokeRequest)(nil),        // 54: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 55: kestrel.v1.RevokeResponse
+	nil,                          // 56: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -4018,63 +4141,64 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	17, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
 	19, // 8: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	11, // 9: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	55, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
-	24, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	56, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	25, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	23, // 12: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	37, // 13: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	1,  // 14: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	37, // 15: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	40, // 16: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	41, // 17: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	42, // 18: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	44, // 19: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
-	2,  // 20: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
-	52, // 21: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	4,  // 22: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	6,  // 23: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	9,  // 24: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	13, // 25: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	15, // 26: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
-	18, // 27: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	21, // 28: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	21, // 29: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	25, // 30: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	27, // 31: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	29, // 32: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	31, // 33: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	33, // 34: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	35, // 35: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	38, // 36: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	43, // 37: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
-	46, // 38: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
-	48, // 39: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	53, // 40: kestrel.v1.Admin.Revoke:input_type -> kestrel.v1.RevokeRequest
-	50, // 41: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	5,  // 42: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	7,  // 43: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	10, // 44: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	14, // 45: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	16, // 46: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
-	20, // 47: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	22, // 48: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	22, // 49: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	26, // 50: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	28, // 51: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	30, // 52: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	32, // 53: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	34, // 54: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	36, // 55: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	39, // 56: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	45, // 57: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
-	47, // 58: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
-	49, // 59: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	54, // 60: kestrel.v1.Admin.Revoke:output_type -> kestrel.v1.RevokeResponse
-	51, // 61: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	42, // [42:62] is the sub-list for method output_type
-	22, // [22:42] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 13: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	38, // 14: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	1,  // 15: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	38, // 16: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	41, // 17: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	42, // 18: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	43, // 19: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	45, // 20: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
+	2,  // 21: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
+	53, // 22: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	4,  // 23: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	6,  // 24: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	9,  // 25: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	13, // 26: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	15, // 27: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
+	18, // 28: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	21, // 29: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	21, // 30: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	26, // 31: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	28, // 32: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	30, // 33: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	32, // 34: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	34, // 35: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	36, // 36: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	39, // 37: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	44, // 38: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
+	47, // 39: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
+	49, // 40: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	54, // 41: kestrel.v1.Admin.Revoke:input_type -> kestrel.v1.RevokeRequest
+	51, // 42: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	5,  // 43: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	7,  // 44: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	10, // 45: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	14, // 46: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	16, // 47: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
+	20, // 48: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	22, // 49: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	22, // 50: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	27, // 51: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	29, // 52: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	31, // 53: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	33, // 54: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	35, // 55: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	37, // 56: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	40, // 57: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	46, // 58: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
+	48, // 59: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
+	50, // 60: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	55, // 61: kestrel.v1.Admin.Revoke:output_type -> kestrel.v1.RevokeResponse
+	52, // 62: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	43, // [43:63] is the sub-list for method output_type
+	23, // [23:43] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -4084,14 +4208,14 @@ func file_kestrel_v1_kestrel_proto_init() {
 	}
 	file_kestrel_v1_kestrel_proto_msgTypes[0].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[36].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,8 +1,8 @@
 package server
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -11,46 +11,64 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/frontend/gateway"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/storage/history"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	// A response holds about pageBytes of blocks, or fewer if few entries of
-	// typicalEntryBytes are wanted.
+	// A response holds about pageBytes of entries, or fewer if few entries of
+	// typicalEntryBytes are wanted. A filter looks through more, and reads only the packs that may match.
 	pageBytes         = 1 << 20
+	filteredPageBytes = 4 << 20
 	typicalEntryBytes = 1 << 10
 	// longPoll is how long a page that follows the log waits for an entry.
 	longPoll = 20 * time.Second
 	// logTimeout bounds one read from a disk, a peer or the archive. It is under stallTimeout.
 	logTimeout = 25 * time.Second
+	// spansHeartbeat lets a verifying reader tell within half a second that this node has gone silent.
+	spansHeartbeat = 150 * time.Millisecond
 
 	maxPageCharters = 128
 )
 
+// A Log reads committed blocks, as history.History does.
+type Log interface {
+	ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed history.Choice) (*ledger.Span, error)
+	Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)
+	Header(ctx context.Context, height ledger.Height) (*ledger.Header, error)
+	Locate(ctx context.Context, position ledger.Position) (ledger.Height, error)
+}
+
 // A cursor is a read in progress.
 type cursor struct {
-	gateway    *gateway.Gateway
-	spans      bool
+	server     *server
+	request    *api.ReadRequest
 	filter     filter
 	next, stop ledger.Position
 	height     ledger.Height // of the block to read next; 0 until the first entry exists
-
-	pages   allowance
-	holding bool // a page, which the client has yet to take
+	before     []byte        // for the first response
+	pages      allowance     // one for each page that the client has yet to take
 }
 
 func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor, error) {
-	if req.From > 0 && req.Last > 0 {
-		return nil, invalid("give from or last, not both")
+	if min(req.From, 1)+min(req.Last, 1)+min(req.SinceUnixMs, 1) > 1 {
+		return nil, invalid("give only one of from, last and since")
 	}
 	head, err := s.head(ctx, req.Fresh)
 	if err != nil {
 		return nil, err
 	}
-	c := &cursor{gateway: s.gateway, spans: req.Spans, filter: filter{req.Origin, req.Key}, next: ledger.Position(req.From), stop: head.End()}
-	c.pages = s.allowance(ctx, heldPages)
+	c := &cursor{
+		server: s, request: req, filter: newFilter(req.Origin, req.Key),
+		next: ledger.Position(req.From), stop: head.End(), pages: s.allowance(ctx, heldPages),
+	}
 	if req.Last > 0 {
 		c.next = head.End() - min(head.End(), ledger.Position(req.Last))
+	} else if req.SinceUnixMs > 0 {
+		if err := c.seek(ctx, head.Height); err != nil {
+			return nil, err
+		}
 	}
 	if req.Follow {
 		c.stop = math.MaxUint64
@@ -59,6 +77,38 @@ func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor,
 		c.stop = c.next + min(c.stop-c.next, ledger.Position(req.Limit))
 	}
 	return c, nil
+}
+
+// seek moves the cursor past the blocks that are earlier than the time asked for. Blocks' times never fall.
+func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	var earlier ledger.Height // the highest that is known to be
+	for later := top + 1; earlier+1 < later; {
+		middle := earlier + (later-earlier)/2
+		header, err := c.server.blocks.Header(ctx, middle)
+		gone, isGone := errors.AsType[*history.GoneError](err)
+		switch {
+		case isGone && middle+1 == later:
+			return gone // that block may be late enough
+		case isGone:
+			earlier = middle
+		case err != nil:
+			return err
+		case header.Time < c.request.SinceUnixMs:
+			earlier, c.next = middle, header.End()
+		default:
+			later = middle
+		}
+	}
+	if earlier == 0 {
+		return nil
+	}
+	span, err := c.server.blocks.Outlines(ctx, earlier, 1)
+	if err == nil && c.request.Spans {
+		c.before = ledger.Marshal(new(span.Commit(0)))
+	}
+	return err
 }
 
 func (c *cursor) done() bool { return c.next >= c.stop }
@@ -71,86 +121,116 @@ func (c *cursor) ready(head *gateway.Head) bool {
 	return c.height <= head.Height
 }
 
-// empty returns a response that delivers nothing.
-func (c *cursor) empty() *api.ReadResponse {
-	return &api.ReadResponse{From: uint64(c.next), Next: uint64(c.next), End: uint64(c.gateway.Head().End())}
+// emptyPage returns a response that delivers nothing.
+func (s *server) emptyPage(at ledger.Position) *api.ReadResponse {
+	status := s.node.Status()
+	self := status.Membership.Member(s.credentials.Key)
+	return &api.ReadResponse{From: uint64(at), Next: uint64(at), End: uint64(s.gateway.Head().End()), Leaving: self != nil && self.IsLeaver()}
 }
 
-// read returns the next span, which must be ready. It takes a page, unless one is held.
-func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
-	ctx, cancel := context.WithTimeout(ctx, logTimeout)
-	defer cancel()
-	if !c.holding && c.pages.await(ctx) != nil {
-		return nil, errBusy
-	}
-	c.holding = true
-	if c.height == 0 {
-		if c.height, err = c.gateway.Log().Locate(ctx, c.next); err != nil {
-			return nil, err
+// step waits for the next span and reads it. The caller releases one of c.pages once the response is written.
+func (c *cursor) step(ctx context.Context) (*api.ReadResponse, error) {
+	for head := c.server.gateway.Head(); !c.ready(head); head = c.server.gateway.Head() {
+		select {
+		case <-head.Moved():
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
 		}
 	}
-	span, err := c.gateway.Log().Read(ctx, c.height, int(min(c.stop-c.next, pageBytes/typicalEntryBytes))*typicalEntryBytes)
-	if err != nil {
-		return nil, err
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	if c.pages.await(ctx) != nil {
+		return nil, errBusy
 	}
-	res, from, last := c.empty(), c.next, span.Blocks[len(span.Blocks)-1]
-	c.next, c.height = min(last.End(), c.stop), last.Height+1
-	res.Next, res.End = uint64(c.next), max(res.End, uint64(last.End()))
-	switch {
-	case c.filter != filter{}:
-		err = c.filter.fill(res, span, c.spans)
-	case c.spans:
-		res.Span = ledger.Marshal(span)
-	default:
-		res.Entries, err = decodeEntries(span, from, c.next)
+	res, err := c.read(ctx)
+	if err != nil {
+		c.pages.release(1)
 	}
 	return res, err
 }
 
-// letGo ends the hold on the last page.
-func (c *cursor) letGo() {
-	if c.holding {
-		c.holding = false
-		c.pages.release(1)
+func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
+	if c.height == 0 {
+		if c.height, err = c.server.blocks.Locate(ctx, c.next); err != nil {
+			return nil, err
+		}
 	}
+	want, room := choice{c.filter, c.next, c.stop}, ledger.Position(pageBytes)
+	needed := want.needs
+	if c.filter.any() && c.request.Follow && c.server.node.Status().Relayed {
+		// A replica gathers every pack in any case. A follower waits for that, and has nothing fetched twice.
+		needed = choice{from: c.next, stop: c.stop}.needs
+	} else if c.filter.any() {
+		room = filteredPageBytes
+	}
+	span, err := c.server.blocks.ReadSome(ctx, c.height, int(min(c.stop-c.next, room/typicalEntryBytes))*typicalEntryBytes, needed)
+	if err != nil {
+		return nil, err
+	}
+	res, last := c.server.emptyPage(c.next), span.Blocks[len(span.Blocks)-1]
+	c.next, c.height = min(last.End(), c.stop), last.Height+1
+	res.Next, res.End = uint64(c.next), max(res.End, uint64(last.End()))
+	switch {
+	case !c.request.Spans:
+		res.Entries, err = want.decoded(span)
+	case c.filter.any() || c.request.Selections:
+		res.Selection, err = want.selection(span)
+	default:
+		res.Span = ledger.Marshal(want.trimmed(span))
+	}
+	return res, err
 }
 
-func decodeEntries(span *ledger.Span, from, stop ledger.Position) ([]*api.Entry, error) {
-	entries := make([]*api.Entry, 0, stop-from)
-	for _, b := range span.Blocks {
-		for position := max(from, b.First); position < min(stop, b.End()); position++ {
-			var e ledger.Entry
-			if err := ledger.Unmarshal(b.Entries[position-b.First], &e); err != nil {
-				return nil, fmt.Errorf("entry at position %d: %w", position, err)
+type pageOrError struct {
+	page *api.ReadResponse
+	err  error
+}
+
+// readAhead reads each page while the one before it is being sent. The channel is closed after the last page or an error.
+func (c *cursor) readAhead(ctx context.Context) <-chan pageOrError {
+	pages := make(chan pageOrError)
+	go func() {
+		defer close(pages)
+		for next := (pageOrError{}); next.err == nil && !c.done(); {
+			next.page, next.err = c.step(ctx)
+			pages <- next
+		}
+	}()
+	return pages
+}
+
+// follow sends each page, or an empty one when there has been none for the interval.
+func (c *cursor) follow(ctx context.Context, interval time.Duration, send func(*api.ReadResponse) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	at, pages, beat := c.next, c.readAhead(ctx), c.server.newHeartbeat()
+	defer func() {
+		beat.Stop()
+		cancel()
+		for unsent := range pages {
+			if unsent.err == nil {
+				c.pages.release(1)
 			}
-			entries = append(entries, apiEntry(position, &e))
 		}
-	}
-	return entries, nil
-}
-
-func apiEntry(position ledger.Position, e *ledger.Entry) *api.Entry {
-	return &api.Entry{
-		Position: uint64(position), Origin: e.Origin, Writer: e.Writer, Sequence: e.Sequence,
-		Key: e.Key, Payload: e.Payload, Signature: e.Signature,
-	}
-}
-
-// step returns the next span, or an empty response if the heartbeat comes first.
-func (c *cursor) step(ctx context.Context, beat *heartbeat) (*api.ReadResponse, error) {
-	for c.letGo(); ctx.Err() == nil; {
-		head := c.gateway.Head()
-		if c.ready(head) {
-			return c.read(ctx)
-		}
+	}()
+	for err := error(nil); ; {
+		beat.Reset(interval)
 		select {
-		case <-head.Moved():
-		case <-ctx.Done():
+		case next, open := <-pages:
+			if !open || next.err != nil {
+				return next.err
+			}
+			at = ledger.Position(next.page.Next)
+			err = send(next.page)
+			c.pages.release(1)
 		case <-beat.C:
-			return c.empty(), beat.check()
+			if err = beat.check(); err == nil {
+				err = send(c.server.emptyPage(at))
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return nil, context.Cause(ctx)
 }
 
 func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
@@ -159,30 +239,15 @@ func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect
 		if err != nil {
 			return err
 		}
-		defer c.letGo()
-		beat := s.newHeartbeat()
-		defer beat.Stop()
-		for res := c.empty(); err == nil; {
-			if c.holding && !c.done() && c.ready(s.gateway.Head()) && c.pages.try(1) {
-				res, err = c.readWhileSending(ctx, client, res)
-			} else if err = client.Send(res); err != nil || c.done() {
-				break
-			} else {
-				res, err = c.step(ctx, beat)
-			}
+		first, interval := s.emptyPage(c.next), heartbeatInterval
+		if first.Before = c.before; req.Spans {
+			interval = spansHeartbeat
 		}
-		return err
+		if err := client.Send(first); err != nil {
+			return err
+		}
+		return c.follow(ctx, interval, client.Send)
 	})
-}
-
-// readWhileSending keeps the disk and the link busy at once, for a reader that is behind.
-// It needs a second page, which it gives back.
-func (c *cursor) readWhileSending(ctx context.Context, client *connect.ServerStream[api.ReadResponse], res *api.ReadResponse) (*api.ReadResponse, error) {
-	defer c.pages.release(1)
-	sent := make(chan error, 1)
-	go func() { sent <- client.Send(res) }()
-	next, err := c.read(ctx)
-	return next, cmp.Or(<-sent, err)
 }
 
 func (s *server) ReadPage(request context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
@@ -191,11 +256,25 @@ func (s *server) ReadPage(request context.Context, req *api.ReadRequest) (res *a
 		if err != nil {
 			return err
 		}
-		defer func() { context.AfterFunc(request, c.letGo) }() // the page is held until it has been written
 		beat, start := s.newHeartbeat(), time.Now()
 		defer beat.Stop()
-		for res = c.empty(); err == nil && res.From == res.Next && !c.done() && time.Since(start) < longPoll; {
-			res, err = c.step(ctx, beat)
+		for res = s.emptyPage(c.next); err == nil && res.From == res.Next && !c.done() && time.Since(start) < longPoll; {
+			if head := s.gateway.Head(); !c.ready(head) {
+				select {
+				case <-head.Moved():
+				case <-beat.C:
+					err = beat.check()
+				case <-ctx.Done():
+					err = context.Cause(ctx)
+				}
+			} else if res, err = c.step(ctx); err == nil && res.From == res.Next {
+				c.pages.release(1)
+			} else if err == nil {
+				context.AfterFunc(request, func() { c.pages.release(1) }) // the page is held until it has been written
+			}
+		}
+		if err == nil {
+			res.Before = c.before
 		}
 		return err
 	})
@@ -216,13 +295,36 @@ func (s *server) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.Rec
 		ctx, cancel := context.WithTimeout(ctx, logTimeout)
 		defer cancel()
 		return s.allowance(ctx, receipts).during(ctx, func() error {
-			receipt, err := s.gateway.Receipt(ctx, position)
+			receipt, err := s.receiptAt(ctx, position)
 			if err == nil {
 				res.Receipt, err = s.document(receipt, req.WithLineage)
 			}
 			return err
 		})
 	})
+}
+
+// receiptAt proves which entry holds a committed position, from that entry's pack alone. It leaves the lineage out.
+func (s *server) receiptAt(ctx context.Context, position ledger.Position) (*ledger.Receipt, error) {
+	height, err := s.blocks.Locate(ctx, position)
+	if err != nil {
+		return nil, err
+	}
+	span, err := s.blocks.ReadSome(ctx, height, 1, choice{from: position, stop: position + 1}.needs)
+	if err != nil {
+		return nil, err
+	}
+	b := span.Blocks[0]
+	listing, index := b.Find(position)
+	entries, tree, err := pack.Open(&b.Packs[listing].Pack)
+	if err != nil {
+		return nil, err
+	}
+	receipt := &ledger.Receipt{
+		Position: position, Index: index, Path: tree.Path(int(index)),
+		Pack: ledger.NewPackTree(b.Packs).Place(listing), Commit: span.Commit(0),
+	}
+	return receipt, receipt.Entry.Decode(entries[index])
 }
 
 func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {

@@ -158,6 +158,18 @@ func (h *History) gone(ctx context.Context) error {
 	return &GoneError{span.Blocks[0].First}
 }
 
+// Header returns that of a committed block. The evidence has it even if the block is discarded.
+func (h *History) Header(ctx context.Context, height ledger.Height) (*ledger.Header, error) {
+	if p, err := h.store.Proposal(height); err == nil {
+		return &p.Header, nil
+	}
+	span, err := h.Outlines(ctx, height, 1)
+	if err != nil {
+		return nil, err
+	}
+	return &span.Blocks[0].Header, nil
+}
+
 // Locate returns the height of the committed block that has an entry at p.
 func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height, error) {
 	height, err := h.store.Locate(p)

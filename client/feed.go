@@ -1,0 +1,116 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// maxChecking bounds a feed's pages that are being verified, each on a core of its own.
+	maxChecking = 4
+	// maxWaiting bounds the verified pages of a feed that is ahead of the reader. They are enough for a chunk.
+	maxWaiting = 16
+
+	// Up to this many entries cost less with a proof each than with their blocks' outlines and whole packs.
+	maxSelected = 128
+)
+
+// A feed is one node's stream of a part of a read.
+type feed struct {
+	node   *node
+	pages  chan answer[*page] // in order; the last is an error, if the feed is not closed first
+	close  context.CancelFunc
+	opened time.Time
+
+	received atomic.Int64 // bytes, whether or not they make a whole response yet
+	took     atomic.Int64 // to verify all that it was asked for; 0 until then
+
+	// The rest belongs to the reader.
+	start, stop ledger.Position // stop may be lowered
+	last        *ledger.Header  // the last block taken from the feed
+	end         ledger.Position // of the log, as the node says
+	leaving     bool
+}
+
+// openFeed asks a node for some positions. A node that lags waits for them.
+func (c *Client) openFeed(ctx context.Context, n *node, asked pageRequest, waiting int) *feed {
+	f := &feed{node: n, pages: make(chan answer[*page], waiting), opened: time.Now(), start: asked.from, stop: asked.stop}
+	ctx, f.close = context.WithCancel(context.WithValue(ctx, countKey{}, &f.received))
+	checking := make(chan chan answer[*page], maxChecking-1)
+	go c.receivePages(ctx, n.link(), asked, checking)
+	go func() {
+		for checked := range checking {
+			p := <-checked
+			if p.err == nil && p.value.last() != nil && p.value.last().End() >= asked.stop {
+				f.took.CompareAndSwap(0, int64(time.Since(f.opened))+1)
+			}
+			select {
+			case f.pages <- p:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return f
+}
+
+// receivePages verifies several responses at once, yet keeps their order: for each it
+// sends a channel, on which the page comes once it is verified.
+func (c *Client) receivePages(ctx context.Context, from link, asked pageRequest, checking chan<- chan answer[*page]) {
+	defer close(checking)
+	queue := func(check func() (*page, error)) {
+		checked := make(chan answer[*page], 1)
+		checking <- checked
+		go func() {
+			p, err := check()
+			checked <- answer[*page]{value: p, err: err}
+		}()
+	}
+	request := &api.ReadRequest{From: uint64(asked.from), Follow: true, Spans: true, Origin: asked.origin, Key: asked.key}
+	if asked.stop != noStop {
+		request.Limit = uint64(asked.stop - asked.from)
+		request.Selections = request.Limit <= maxSelected
+	}
+	call, err := from.Read(ctx, request)
+	if err == nil {
+		defer call.Close() //nolint:errcheck // the stream is over
+		for ctx.Err() == nil && call.Receive() {
+			response := call.Msg()
+			queue(func() (*page, error) { return c.verifier.checkPage(ctx, from, asked, response) })
+		}
+		err = cmp.Or(call.Err(), errors.New("it ended the read early"))
+	}
+	queue(func() (*page, error) { return nil, callError(err) })
+}
+
+// A countingTransport adds the bytes of a response, as they come, to the counter that the request's
+// context has under countKey. So a thin link can be told from a silent node.
+type countingTransport struct{ http.RoundTripper }
+
+type countKey struct{}
+
+func (t countingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if count, ok := request.Context().Value(countKey{}).(*atomic.Int64); ok && err == nil {
+		response.Body = countingBody{response.Body, count}
+	}
+	return response, err
+}
+
+type countingBody struct {
+	io.ReadCloser
+	count *atomic.Int64
+}
+
+func (b countingBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.count.Add(int64(n))
+	return n, err
+}

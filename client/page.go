@@ -1,0 +1,163 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+// A page is one verified response to a read.
+type page struct {
+	commit  ledger.Commit // has no blocks if the response is only a sign of life
+	entries []Entry       // in order: all that the request asks for of the commit's blocks, unless it has a filter
+	bytes   int
+
+	// These are only the node's word.
+	end     ledger.Position
+	leaving bool
+}
+
+// last returns the page's last block, or nil.
+func (p *page) last() *ledger.Header {
+	if n := len(p.commit.Proposals); n > 0 {
+		return &p.commit.Proposals[n-1].Header
+	}
+	return nil
+}
+
+// A pageRequest is the part of a read that one node is asked for.
+type pageRequest struct {
+	from, stop  ledger.Position
+	origin, key string
+}
+
+// checkPage verifies a response, fetching from its sender whatever that takes.
+func (v *verifier) checkPage(ctx context.Context, from link, asked pageRequest, response *api.ReadResponse) (*page, error) {
+	p := &page{bytes: len(response.GetSpan()), end: ledger.Position(response.GetEnd()), leaving: response.GetLeaving()}
+	span, selection := new(ledger.Span), response.GetSelection()
+	var err error
+	switch {
+	case selection != nil:
+		err = ledger.Unmarshal(selection.GetCommit(), &p.commit)
+	case p.bytes > 0:
+		err = ledger.Unmarshal(response.GetSpan(), span)
+		p.commit = span.Commit(0)
+	default:
+		return p, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := v.check(ctx, from, &p.commit); err != nil {
+		return nil, err
+	}
+	asked.from, asked.stop = max(asked.from, p.commit.Proposals[0].First), min(asked.stop, p.last().End())
+	for _, selected := range selection.GetPacks() {
+		err = cmp.Or(err, p.addSelected(asked, selected))
+	}
+	for _, b := range span.Blocks {
+		err = cmp.Or(err, p.addBlock(asked, b))
+	}
+	if err == nil && asked.origin+asked.key == "" && asked.from+ledger.Position(len(p.entries)) < asked.stop {
+		err = errors.New("entries are left out")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("it sent a bad proof: %w", err)
+	}
+	return p, v.saved.failure()
+}
+
+// addBlock opens the packs that hold the positions asked for. Acceptors have checked the packs' signatures.
+func (p *page) addBlock(asked pageRequest, b *ledger.Block) error {
+	// A body that is opened is checked against its root, so there is no need to hash it twice.
+	if err := b.Outline().CheckBody(); err != nil {
+		return err
+	}
+	e, end := Entry{Time: timeOf(&b.Header)}, b.First
+	for i := range b.Packs {
+		l, first := &b.Packs[i], end
+		if end += ledger.Position(l.Taken()); max(first, asked.from) >= min(end, asked.stop) {
+			if l.Body != nil && l.CheckHashes() != nil {
+				return fmt.Errorf("block %d comes with a body that is not its own", b.Height)
+			}
+			continue
+		}
+		entries, _, err := pack.Open(&l.Pack)
+		if err != nil {
+			return err
+		}
+		for e.Position = max(first, asked.from); e.Position < min(end, asked.stop); e.Position++ {
+			if err := e.Decode(entries[l.Skips.Index(uint64(e.Position-first))]); err != nil {
+				return fmt.Errorf("position %d: %w", e.Position, err)
+			}
+			if err := p.add(asked, &l.PackHeader, &e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addSelected checks the entries that a node has picked from one pack.
+func (p *page) addSelected(asked pageRequest, s *api.SelectedPack) error {
+	placement, n := new(ledger.Placement), len(s.GetIndexes())
+	if len(s.GetEntries()) != n || len(s.GetPaths()) != n || int(s.GetBlock()) >= len(p.commit.Proposals) {
+		return errors.New("the lists of a selection do not go together")
+	}
+	commit := ledger.Commit{Proposals: p.commit.Proposals[s.GetBlock():], Certificate: p.commit.Certificate}
+	if err := ledger.Unmarshal(s.GetPlacement(), placement); err != nil {
+		return err
+	}
+	first, err := placement.Locate(&commit.Proposals[0].Header)
+	if err != nil {
+		return err
+	}
+	for i, index := range s.GetIndexes() {
+		encoded, path := s.GetEntries()[i], hashesOf(s.GetPaths()[i])
+		offset, skip := placement.Skips.Find(index)
+		e := Entry{Position: first + ledger.Position(offset), Time: timeOf(&commit.Proposals[0].Header)}
+		if skip != nil || !placement.Holds(index, ledger.LeafHash(encoded), path) || e.Decode(encoded) != nil {
+			return fmt.Errorf("the log does not hold the entry that is given for position %d", e.Position)
+		}
+		if asked.origin+asked.key != "" {
+			e.Receipt = &ledger.Receipt{Position: e.Position, Entry: e.Entry, Index: index, Path: path, Pack: placement, Commit: commit}
+		}
+		if err := p.add(asked, &placement.PackHeader, &e); err != nil {
+			return err
+		}
+		p.bytes += len(encoded)
+	}
+	return nil
+}
+
+// add takes an entry that is proved to hold its position.
+func (p *page) add(asked pageRequest, signed *ledger.PackHeader, e *Entry) error {
+	if n := len(p.entries); n > 0 {
+		asked.from = p.entries[n-1].Position + 1
+	}
+	switch {
+	case e.Position < asked.from || e.Position >= asked.stop || cmp.Or(asked.origin, e.Origin) != e.Origin || cmp.Or(asked.key, e.Key) != e.Key:
+		return fmt.Errorf("position %d is out of order, or was not asked for", e.Position)
+	case !signed.SpeaksFor(&e.Entry):
+		return fmt.Errorf("%s may not sign for the entry at position %d", signed.Signer.Name, e.Position)
+	}
+	p.entries = append(p.entries, *e)
+	return nil
+}
+
+// hashesOf ignores a last hash that is cut short.
+func hashesOf(path []byte) []ledger.Hash {
+	hashes := make([]ledger.Hash, len(path)/len(ledger.Hash{}))
+	for i := range hashes {
+		copy(hashes[i][:], path[i*len(ledger.Hash{}):])
+	}
+	return hashes
+}
+
+func timeOf(h *ledger.Header) time.Time { return time.UnixMilli(int64(h.Time)).UTC() }
