@@ -82,7 +82,7 @@ func (r *reader) review(ctx context.Context) error {
 	r.probe(ctx, f)
 	spare, ahead := r.spare.node, r.finishedAhead()
 	switch {
-	case r.silent >= r.giveUp, r.quiet >= r.giveUp && r.late >= suspectTicks:
+	case max(r.silent, min(r.quiet, r.late)) >= r.giveUp:
 		err := stalled(time.Duration(r.giveUp) * tickInterval)
 		r.giveUp = min(2*r.giveUp, maxGiveUpTicks)
 		return err

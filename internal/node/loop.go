@@ -73,6 +73,8 @@ func (n *node) run(ctx, stop context.Context) error {
 			stopping, giveUp, led = nil, time.After(transferTimeout), n.Status().Leads()
 		case err := <-n.store.Failed():
 			return fmt.Errorf("%w: %w", errDisk, err)
+		case err := <-n.packs.Failed():
+			return fmt.Errorf("%w: %w", errDisk, err)
 		case <-giveUp:
 			return nil
 		case <-ctx.Done():
@@ -199,6 +201,9 @@ func (n *node) act(effects paxos.Effects) {
 		n.publish()
 	}
 	for _, commit := range effects.Commits {
+		for _, b := range commit.Blocks {
+			n.packs.Listed(b.Block)
+		}
 		n.gateway.Commit(commit)
 		n.barriers.Commit(&commit)
 	}

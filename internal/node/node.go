@@ -29,6 +29,7 @@ import (
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/history"
+	"example.com/kestrel/internal/storage/packstore"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
 )
@@ -51,6 +52,7 @@ type node struct {
 	seat    ledger.Seat
 
 	store        *store.Store
+	packs        *packstore.Store
 	network      *peer.Network
 	history      *history.History
 	gateway      *gateway.Gateway
@@ -96,17 +98,14 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 		loop: newLoop(), started: make(chan struct{}), done: ctx.Done(),
 	}
 
-	var durable *paxos.Disk
-	var err error
-	n.store, durable, err = store.Open(c.DataDir, store.Options{
-		FS: m.FS, Log: n.lineage.ID(), Logger: log, SegmentBytes: disk.SegmentBytesFor(c.RetainBytes),
-	})
+	durable, err := n.openStores()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	} else if err != nil {
 		return err
 	}
-	defer n.store.Close()
+	defer n.store.Close() // last, since it holds the folder's lock
+	defer n.packs.Close()
 	clients, err := m.Listen("tcp", c.ClientListen)
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
@@ -130,6 +129,18 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	return tasks.Wait()
 }
 
+// openStores opens both stores, or neither.
+func (n *node) openStores() (durable *paxos.Disk, err error) {
+	o := store.Options{FS: n.machine.FS, Log: n.lineage.ID(), Logger: n.log, SegmentBytes: disk.SegmentBytesFor(n.config.RetainBytes)}
+	if n.store, durable, err = store.Open(n.config.DataDir, o); err != nil {
+		return nil, err
+	}
+	if n.packs, err = packstore.Open(n.config.DataDir, packstore.Options{FS: o.FS, Log: o.Log, Logger: o.Logger, SegmentBytes: o.SegmentBytes}); err != nil {
+		return nil, errors.Join(err, n.store.Close())
+	}
+	return durable, nil
+}
+
 // startTasks starts all that runs beside the loop.
 func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients net.Listener) {
 	c, m := n.config, n.machine
@@ -143,7 +154,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error { return n.serveLoopback(ctx, monitor) })
 	tasks.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
-			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
+			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Log: n.history, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
 			GatewayOnly: c.GatewayOnly, Dial: m.Dial, Maker: n.makerConfig(),
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.forkDetector.Compare(nil)); err != nil { // the other side of any fork
@@ -176,8 +187,11 @@ func (n *node) begin(durable *paxos.Disk) (err error) {
 	n.publish()
 
 	n.history, err = history.New(history.Config{
-		Store: n.store, Lineage: n.lineage, Self: n.seat.Node, Status: n.status.Load, Parents: n.relay.Parents, Logger: n.log,
-		Send:        func(to ledger.Key, frame []byte) { n.network.Send(to, peer.History, frame) },
+		Store: n.store, Packs: n.packs, Lineage: n.lineage, Self: n.seat.Node, Status: n.status.Load, Parents: n.relay.Parents, Logger: n.log,
+		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.History, frame) },
+		Fill: func(ctx context.Context, blocks []*ledger.Block) ([]*ledger.Block, error) {
+			return n.gather.Fill(ctx, blocks)
+		},
 		RetainBytes: c.RetainBytes, RetainAge: c.RetainAge, Discard: c.Discard, Archive: c.Archive,
 	})
 	if err != nil {

@@ -55,6 +55,7 @@ type Config struct {
 	Credentials  *enrol.Credentials
 	Lineage      *ledger.Lineage
 	Gateway      *gateway.Gateway
+	Log          Log
 	Barriers     *barrier.Queue
 	Node         Node
 	ForkDetector ForkDetector
@@ -86,6 +87,7 @@ type server struct {
 	credentials  *enrol.Credentials
 	lineage      *ledger.Lineage
 	gateway      *gateway.Gateway
+	blocks       Log
 	barriers     *barrier.Queue
 	maker        *maker.Maker
 	node         Node
@@ -110,7 +112,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
 		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway, barriers: config.Barriers,
-		node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
+		blocks: config.Log, node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
 		upstream: newUpstream(&config), gatewayOnly: config.GatewayOnly,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}

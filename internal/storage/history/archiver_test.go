@@ -96,7 +96,7 @@ func TestDamagedArchiveObjectIsNeitherCountedNorServed(t *testing.T) {
 			c.awaitArchived(20, first)
 			first.stop()
 			if kind == "entries" {
-				c.spoil(c.objects(dir, kind)[0], []byte(payload(5)))
+				c.spoil(c.objects(dir, kind)[0], []byte(mark(5)))
 				_, err := c.start(3, config).follow(21, 22).Read(c.Context(), 5, 1)
 				if _, gone := errors.AsType[*GoneError](err); err == nil || gone {
 					c.Fatalf("reading a damaged archive object: %v", err)

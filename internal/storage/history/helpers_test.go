@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/packstore"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
@@ -44,6 +46,7 @@ type node struct {
 	fs        *vfs.Mem
 	committed atomic.Pointer[ledger.Header]
 	stop      func()
+	filled    atomic.Int64 // packs
 }
 
 // simulate runs a test on a log of the given height, with a change of round at block 15.
@@ -91,6 +94,9 @@ func (c *cluster) start(i int, config Config) *node {
 	n := c.nodes[i]
 	disk, _, err := store.Open(dataDir, store.Options{Log: c.log.ID, FS: n.fs, SegmentBytes: 16 << 10})
 	c.must(err)
+	config.Packs, err = packstore.Open(dataDir, packstore.Options{Log: c.log.ID, FS: n.fs, SegmentBytes: 16 << 10})
+	c.must(err)
+	config.Fill = n.fill
 	n.committed.CompareAndSwap(nil, &ledger.Header{})
 	config.Store, config.Lineage, config.Self, config.Status, config.Send = disk, c.log.Lineage, n.key, n.status, n.send
 	n.History, err = New(config)
@@ -107,7 +113,7 @@ func (c *cluster) start(i int, config Config) *node {
 		c.mu.Unlock()
 		cancel()
 		running.Wait()
-		c.must(disk.Close())
+		c.must(errors.Join(config.Packs.Close(), disk.Close()))
 	})
 	c.Cleanup(n.stop)
 	return n
@@ -136,6 +142,28 @@ func (n *node) send(to ledger.Key, frame []byte) {
 	}
 }
 
+// fill stands in for gathering: it takes each body from whichever running node has it.
+func (n *node) fill(_ context.Context, blocks []*ledger.Block) (filled []*ledger.Block, err error) {
+	n.cluster.mu.Lock()
+	defer n.cluster.mu.Unlock()
+	for _, b := range blocks {
+		b = b.Outline()
+		for i := range b.Packs {
+			for _, peer := range n.cluster.running {
+				if body, err := peer.packs.Body(&b.Packs[i].PackHeader); err == nil {
+					b.Packs[i].Body = body
+				}
+			}
+		}
+		if !b.Whole() {
+			return nil, packstore.ErrMissing
+		}
+		n.filled.Add(int64(len(b.Packs)))
+		filled = append(filled, b)
+	}
+	return filled, nil
+}
+
 func (n *node) tamperWith(tamper func(frame []byte) []byte) {
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
@@ -156,6 +184,25 @@ func (n *node) follow(low, high ledger.Height) *node {
 		span := log.Span(h, min(h+1, high))
 		n.vote(h, span.Certificate.Tip.Height)
 		n.write(paxos.Write{Commit: span})
+	}
+	n.write(paxos.Write{Snapshot: log.State.Snapshot(high)})
+	n.committed.Store(&log.Block(high).Header)
+	return n
+}
+
+// followOutlines is follow for a busy log, whose bodies do not ride in its blocks.
+func (n *node) followOutlines(low, high ledger.Height, holdsBodies bool) *node {
+	log := n.cluster.log
+	for h := low; h <= high; h++ {
+		span := log.Span(h, h)
+		for i := 0; holdsBodies && i < len(span.Blocks[0].Packs); i++ {
+			n.packs.Put(&span.Blocks[0].Packs[i].Pack, func() {})
+		}
+		outline := span.Blocks[0].Outline()
+		span.Blocks[0] = outline
+		n.write(paxos.Write{Block: outline}, paxos.Write{Commit: span})
+		n.packs.Listed(outline)
+		n.packs.MarkWhole(outline)
 	}
 	n.write(paxos.Write{Snapshot: log.State.Snapshot(high)})
 	n.committed.Store(&log.Block(high).Header)
@@ -187,7 +234,7 @@ func (n *node) wantLog(low, high ledger.Height) {
 		want := c.log.Block(h)
 		span, err := n.Read(c.Context(), h, 1)
 		c.must(err)
-		if c.must(c.log.Lineage.CheckSpan(span)); span.Blocks[0].Proposal != want.Proposal {
+		if c.must(c.log.Lineage.CheckSpan(span)); span.Blocks[0].Proposal != want.Proposal || !span.Blocks[0].Whole() {
 			c.Fatalf("block %d is not the log's", h)
 		}
 		if want.Count == 0 {

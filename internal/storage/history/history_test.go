@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/packstore"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
 )
@@ -50,7 +51,7 @@ func TestReplicaBackfillsSeveralPiecesAtOncePastALiar(t *testing.T) {
 		})
 		honest := c.start(1, Config{}).follow(1, height)
 		honest.tamperWith(func(frame []byte) []byte { // it loses the highest piece
-			if bytes.Contains(frame, []byte(payload(height-4))) {
+			if bytes.Contains(frame, []byte(mark(height-4))) {
 				return nil
 			}
 			return frame
@@ -210,9 +211,9 @@ func TestHoldingDropsWhenAFileVanishes(t *testing.T) {
 
 func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 	simulate(t, 100, func(c *cluster) {
-		const retention = 128 << 10
-		discarding := c.start(0, Config{RetainBytes: retention, Discard: true}).follow(1, 100)
-		careful := c.start(1, Config{RetainBytes: retention}).follow(1, 100)
+		const retention = 256 << 10
+		discarding := c.start(0, Config{RetainBytes: retention, Discard: true}).followOutlines(1, 100, true)
+		careful := c.start(1, Config{RetainBytes: retention}).followOutlines(1, 100, true)
 		time.Sleep(timeout)
 		offer := discarding.Holding()
 		if offer.From != 1 || offer.Dispensable < 50 || offer.Dispensable > 95 || careful.Holding().Dispensable > 1 {
@@ -220,14 +221,15 @@ func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 		}
 		c.keepFrom.Store(100)
 		c.await("both have dropped", func() bool { return discarding.Holding().From > 1 && careful.Holding().From > 1 })
-		first := discarding.Holding().From
+		whole, _ := discarding.packs.Whole().Around(100)
+		first := max(discarding.Holding().From, whole.Low)
 		if first > offer.Dispensable || !discarding.covers(100) {
 			c.Fatalf("its retention began at %d, and it holds %+v", offer.Dispensable, discarding.Holding())
 		}
 		discarding.wantLog(first, 100)
 
 		spare := c.start(3, Config{Discard: true}).follow(99, 100)
-		for n, want := range map[*node]ledger.Height{discarding: first, spare: 99} {
+		for n, want := range map[*node]ledger.Height{discarding: first, spare: 100} {
 			_, readErr := n.Read(c.Context(), 2, 1)
 			_, locateErr := n.Locate(c.Context(), 0)
 			for _, err := range []error{readErr, locateErr} {
@@ -235,6 +237,78 @@ func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 					c.Errorf("got %v, want the first position of block %d", err, want)
 				}
 			}
+		}
+	})
+}
+
+func TestRetentionCountsBodiesAndDropsThem(t *testing.T) {
+	simulate(t, 100, func(c *cluster) {
+		config := Config{RetainBytes: 256 << 10, Discard: true}
+		holder, follower := c.start(0, config).followOutlines(1, 100, true), c.start(1, config).followOutlines(1, 100, false)
+		time.Sleep(timeout)
+		offer := holder.Holding().Dispensable
+		if other := follower.Holding().Dispensable; offer < other+20 {
+			c.Fatalf("with bodies it retains from block %d, and without them from %d", offer, other)
+		}
+		oldest := &c.log.Block(2).Packs[0].PackHeader
+		if !holder.packs.Has(oldest) {
+			c.Fatal("it dropped a body before KeepFrom rose")
+		}
+		c.keepFrom.Store(uint64(offer))
+		c.await("it drops bodies", func() bool { return !holder.packs.Has(oldest) })
+		holder.wantLog(offer, 100)
+	})
+}
+
+func TestAReadGetsOnlyTheBodiesThatItNeeds(t *testing.T) {
+	simulate(t, 30, func(c *cluster) {
+		holder, n := c.start(0, Config{}).followOutlines(1, 30, true), c.start(1, Config{}).followOutlines(20, 30, false)
+		n.awaitCovers(30)
+		outlines, err := n.Outlines(c.Context(), 2, 1<<20)
+		if c.must(err); n.filled.Load() > 0 || len(outlines.Blocks) < 5 || outlines.Blocks[0].Whole() {
+			c.Fatalf("backfill and a read of %d outlines got %d bodies", len(outlines.Blocks), n.filled.Load())
+		}
+		some, err := n.ReadSome(c.Context(), 20, 1<<20, func(_ *ledger.Listing, first ledger.Position) bool { return first == c.log.Block(25).First })
+		if c.must(err); n.filled.Load() != 1 || !some.Blocks[5].Whole() {
+			c.Fatalf("a read of one pack got %d bodies, or not that one", n.filled.Load())
+		}
+		n.wantLog(1, 30)
+		holder.stop()
+		if _, err := n.Read(c.Context(), 25, 1); !errors.Is(err, packstore.ErrMissing) {
+			c.Errorf("reading what no one holds: %v", err)
+		}
+	})
+}
+
+func TestBodiesThatNoPeerHasComeFromTheArchive(t *testing.T) {
+	simulate(t, 30, func(c *cluster) {
+		config := Config{Archive: "file://" + c.TempDir()}
+		holder, n := c.start(0, config).followOutlines(1, 30, true), c.start(1, config).followOutlines(1, 30, false)
+		c.awaitArchived(30, holder, n)
+		holder.stop()
+		n.wantLog(1, 30)
+	})
+}
+
+func TestTheScrubReadsBodiesToo(t *testing.T) {
+	simulate(t, 30, func(c *cluster) {
+		n := c.start(0, Config{}).followOutlines(1, 30, true)
+		n.rot("packs/segments", []byte(mark(8)))
+		c.await("it owns up", func() bool { return !n.packs.Whole().Has(8) && !n.packs.Has(&c.log.Block(8).Packs[0].PackHeader) })
+	})
+}
+
+// The block was whole only by the body that rode in it, and the peer's copy has none.
+func TestALostBlockIsNoLongerWhole(t *testing.T) {
+	simulate(t, 30, func(c *cluster) {
+		n := c.start(0, Config{}).follow(1, 30)
+		n.packs.MarkWhole(c.log.Block(8).Block)
+		n.rot("segments", []byte(mark(8)))
+		n.store.Forget()
+		c.await("it owns up", func() bool { return n.Holding().From == 9 })
+		c.start(1, Config{}).followOutlines(1, 30, false)
+		if n.awaitCovers(30); n.packs.Whole().Has(8) {
+			c.Error("it claims a body that it has lost")
 		}
 	})
 }

@@ -19,8 +19,8 @@ import (
 // A feed writes unsigned blocks of 1 KB entries, which is all the same to a store.
 type feed struct {
 	*Store
-	entries [][]byte
-	height  ledger.Height
+	body   []byte
+	height ledger.Height
 }
 
 const feedCheckpointBlocks, feedEntryBytes = 256, 1020
@@ -31,13 +31,13 @@ func newFeed(b *testing.B, dir string, o Options, entries int) *feed {
 	b.Cleanup(func() { s.Close() })
 	noise := make([]byte, entries*feedEntryBytes)
 	rand.Read(noise)
-	return &feed{Store: s, entries: slices.Collect(slices.Chunk(noise, feedEntryBytes))}
+	return &feed{Store: s, body: noise}
 }
 
 // next returns once one more block and its commit are durable.
 func (f *feed) next() {
 	f.height++
-	block := &ledger.Block{Proposal: ledger.Proposal{Header: ledger.Header{Height: f.height}}, Entries: f.entries}
+	block := &ledger.Block{Proposal: ledger.Proposal{Header: ledger.Header{Height: f.height}}, Packs: []ledger.Listing{{Pack: ledger.Pack{Body: f.body}}}}
 	certificate := ledger.Certificate{Tip: ledger.Tip{Height: f.height}, Votes: make([]ledger.Vote, 4)}
 	writes := []paxos.Write{{Block: block}, {Commit: &ledger.Span{Blocks: []*ledger.Block{block}, Certificate: certificate}}}
 	if f.height%feedCheckpointBlocks == 0 {

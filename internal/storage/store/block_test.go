@@ -4,31 +4,45 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
 
-func TestCompressedBlocksAreSmallOnTheDiskAndReadByTheirFullSize(t *testing.T) {
+func TestAnOutlineIsReadByItsOwnSizeOrByItsWholeBlocks(t *testing.T) {
 	const height, entryBytes = 6, 100_000
 	log := ledgertest.New(1, 3, 0)
 	for len(log.Blocks) < height {
 		log.Append(strings.Repeat(".", entryBytes))
 	}
 	r := openRig(t, log, vfs.NewMem())
-	r.commit(1, height)
-	for name, data := range files(r.fs) {
-		if len(data) > entryBytes {
-			t.Errorf("%s has %d bytes", name, len(data))
-		}
+	for h := ledger.Height(1); h <= height; h++ {
+		span := log.Span(h, h)
+		span.Blocks[0] = span.Blocks[0].Outline()
+		r.sync(paxos.Write{Block: span.Blocks[0]}, paxos.Write{Commit: span})
 	}
-	for _, r := range []*rig{openRig(t, log, r.fs.Crash(keepAll)), r.reopen()} {
-		r.wantReadable(1, height)
-		if span := must(r.Read(2, 5*entryBytes/2)); len(span.Blocks) != 2 {
-			t.Errorf("a read gave %d blocks, of %d bytes", len(span.Blocks), ledger.Size(span))
+	measure := func(r *rig) {
+		t.Helper()
+		outlines, whole := must(r.Read(2, 5*entryBytes/2)), must(r.ReadBy(AsWhole, 2, 5*entryBytes/2))
+		if len(outlines.Blocks) != height-1 || len(whole.Blocks) != 2 || outlines.Blocks[0].Whole() {
+			t.Errorf("one read gave %d blocks, and the other %d", len(outlines.Blocks), len(whole.Blocks))
 		}
-		if chain := must(r.ReadChain(Range{Low: 1, High: height}, log.Block(height).Hash(), entryBytes)); len(chain.Blocks) != 1 {
-			t.Errorf("a chain has %d blocks, of %d bytes", len(chain.Blocks), ledger.Size(chain))
-		}
+		check(t, log.Lineage.CheckSpan(outlines))
 	}
+	measure(r)
+	measure(openRig(t, log, r.fs.Crash(keepAll)))
+	measure(r.reopen())
+}
+
+func TestAnOutlineDoesNotReplaceACopyWithBodies(t *testing.T) {
+	r := openRig(t, newLog(2), vfs.NewMem())
+	r.commit(1, 1)
+	r.sync(blocks(r.log, 2, 2)...)
+	r.sync(paxos.Write{Block: r.log.Block(2).Outline()})
+	if r = r.reopen(); !r.durable.Pending[0].Whole() {
+		t.Fatal("the body that a vote rested on is lost")
+	}
+	check(t, r.Fill(&Chain{[]*ledger.Block{r.log.Block(2).Outline()}, []ledger.Certificate{r.log.Certificate(2)}}))
+	r.wantReadable(1, 2)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -61,7 +62,12 @@ func grow(log *ledgertest.Log, height int) *ledgertest.Log {
 // mark begins a block's payload, and can be found on the disk however the rest is compressed.
 func mark(h ledger.Height) string { return fmt.Sprintf("<order %d>", h) }
 
-func payload(h ledger.Height) string { return mark(h) + strings.Repeat(".", 1000) }
+// payload does not compress.
+func payload(h ledger.Height) string {
+	noise := make([]byte, 1000)
+	must(rand.NewChaCha8([32]byte{byte(h)}).Read(noise))
+	return mark(h) + string(noise)
+}
 
 func openRig(t testing.TB, log *ledgertest.Log, fs *vfs.Mem) *rig {
 	t.Helper()

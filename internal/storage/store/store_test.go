@@ -65,7 +65,7 @@ func TestForeignFolderIsRefusedUntouched(t *testing.T) {
 	data[len("kestrel")]++
 	disk.Seal(data[:disk.LabelBytes-disk.ChecksumBytes], 0, 0)
 	setFile(t, newer, catalogFile, data)
-	refused(newer, r.log.ID, "format version 3")
+	refused(newer, r.log.ID, "format version 4")
 
 	check(t, r.fs.Remove(testDir+"/"+catalogFile))
 	refused(r.fs, ledger.Hash{1}, "belongs to log")
@@ -73,7 +73,7 @@ func TestForeignFolderIsRefusedUntouched(t *testing.T) {
 
 func TestFormatIsPinned(t *testing.T) {
 	got := disk.AppendRecord(disk.Label(ledger.Hash{0xaa}), disk.Head{disk.Salt{1, 2}, disk.Tally{3, 4, 5, 6}, 7, kindHardState, 0}, disk.Raw("hi"))
-	const want = "6b65737472656c02" + "aa00000000000000000000000000000000000000000000000000000000000000" + "af8228e5" +
+	const want = "6b65737472656c03" + "aa00000000000000000000000000000000000000000000000000000000000000" + "f5bb03ca" +
 		"0102000000000000" + "0000000000000003000000000000000400000000000000050000000000000006" +
 		"0000000000000007" + "01" + "0000000000000002" + "6869" + "b5164f50"
 	if hex.EncodeToString(got) != want {

@@ -12,6 +12,8 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/storage/packstore"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
 )
@@ -121,6 +123,11 @@ func (o *Orphans) AddFolder(dir string) error {
 		return err
 	}
 	defer s.Close()
+	packs, err := openPacks(dir, o.lineage.ID())
+	if err != nil {
+		return err
+	}
+	defer packs.Close()
 	if err := o.lineage.Add(disk.Charters...); err != nil {
 		return err
 	}
@@ -145,7 +152,7 @@ func (o *Orphans) AddFolder(dir string) error {
 			o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks the entries of the abandoned %v", dir, hole))
 		}
 		for _, held := range inventory.Held {
-			if err := o.addBlocks(s, store.Range{Low: max(held.Low, abandoned.Low), High: min(held.High, abandoned.High)}); err != nil {
+			if err := o.addBlocks(dir, s, packs, store.Range{Low: max(held.Low, abandoned.Low), High: min(held.High, abandoned.High)}); err != nil {
 				return err
 			}
 		}
@@ -163,7 +170,7 @@ func (o *Orphans) abandoned(s *store.Store, run store.Range) (store.Range, error
 	return run, nil
 }
 
-func (o *Orphans) addBlocks(s *store.Store, heights store.Range) error {
+func (o *Orphans) addBlocks(dir string, s *store.Store, packs *packstore.Store, heights store.Range) error {
 	for heights.Low <= heights.High {
 		span, err := s.Read(heights.Low, readBytes)
 		if err == nil {
@@ -173,17 +180,43 @@ func (o *Orphans) addBlocks(s *store.Store, heights store.Range) error {
 			return fmt.Errorf("block %d: %w", heights.Low, err)
 		}
 		for _, b := range span.Blocks {
-			for i, encoded := range b.Entries {
-				var e ledger.Entry
-				if err := ledger.Unmarshal(encoded, &e); err != nil {
-					return fmt.Errorf("block %d: %w", b.Height, err)
-				}
-				o.add(b.First+ledger.Position(i), e)
+			if missing, err := o.addBlock(b, packs); err != nil {
+				return fmt.Errorf("block %d: %w", b.Height, err)
+			} else if missing > 0 {
+				o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks %d entries of the abandoned block %d", dir, missing, b.Height))
 			}
 		}
 		heights.Low = span.Certificate.Tip.Height + 1
 	}
 	return nil
+}
+
+// addBlock takes the entries of the packs whose bodies a folder has, and counts the others.
+func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store) (missing uint64, err error) {
+	end := b.First
+	for _, l := range b.Packs {
+		first := end
+		if end += ledger.Position(l.Taken()); l.Body == nil {
+			if l.Body, err = packs.Body(&l.PackHeader); errors.Is(err, packstore.ErrMissing) {
+				missing += l.Taken()
+				continue
+			} else if err != nil {
+				return 0, err
+			}
+		}
+		entries, _, err := pack.Open(&l.Pack)
+		if err != nil {
+			return 0, err
+		}
+		for offset := range l.Taken() {
+			var e ledger.Entry
+			if err := e.Decode(entries[l.Skips.Index(offset)]); err != nil {
+				return 0, err
+			}
+			o.add(first+ledger.Position(offset), e)
+		}
+	}
+	return missing, nil
 }
 
 // List looks for each append in the log as it is now, and returns the orphans

@@ -62,6 +62,9 @@ func Make(genesis *ledger.Genesis, key ed25519.PrivateKey, choice Choice) (*Plan
 	case len(holes) > 0:
 		return nil, fmt.Errorf("%s lacks %v: choose an acceptor of its branch, or run it until it has copied them", choice.Keep, holes[0])
 	}
+	if err := checkBodies(choice.Keep, lineage.ID(), store.Range{Low: base.Membership.KeepFrom, High: top}); err != nil {
+		return nil, err
+	}
 	generation := base.Membership.Generation.NextEra()
 	for generation.Era() < choice.LeastEra {
 		generation = generation.NextEra()

@@ -11,7 +11,13 @@ var bugs = []Bug{
 		Name:     "no-sync",
 		Breaks:   "acknowledged appends are lost, or the log never starts again",
 		Exposure: "cut the power of all nodes",
-		edits:    []Edit{{"internal/storage/store/journal.go", "j.err = j.file.Sync()", ""}},
+		edits:    []Edit{{"internal/storage/disk/journal.go", "j.file.Sync(), false", "nil, false"}},
+	},
+	{
+		Name:     "pack-held-before-sync",
+		Breaks:   "acknowledged appends can never be read again",
+		Exposure: "under load, cut the power of all nodes",
+		edits:    []Edit{{"internal/storage/packstore/write.go", "err := w.journal.Sync(); err != nil", "err := error(nil); err != nil"}},
 	},
 	{
 		Name:     "no-barrier",
@@ -40,7 +46,7 @@ var bugs = []Bug{
 				}
 				func (d Disk) read(`},
 			{"internal/consensus/paxos/effects.go", "func (d *Disk) signed(", "func (d *Disk) Signed() safety.Disk { return d.signed() }\nfunc (d *Disk) signed("},
-			{"internal/node/node.go", "c := n.config\n", "c := n.config; n.seat.Incarnation = disk.Signed().LastIncarnation(n.seat.Incarnation)\n"},
+			{"internal/node/node.go", "c := n.config\n", "c := n.config; n.seat.Incarnation = durable.Signed().LastIncarnation(n.seat.Incarnation)\n"},
 		},
 	},
 	{
