@@ -128,6 +128,10 @@ func (l *Log) add(round ledger.Round, charter ledger.Hash, controls state.Contro
 		Round: round, Charter: charter, Height: parent.Height + 1, Parent: parent.Hash(),
 		First: parent.End(), Time: StartTime + uint64(parent.Height) + 1,
 	}
+	if era := round.Generation.Era(); l.State.Membership.Generation.Era() < era && len(packs) > 0 { // the test has left out the era's changes
+		membership := *l.State.Membership
+		membership.Generation, l.State.Membership = round.Generation, &membership
+	}
 	for _, p := range packs {
 		summary, err := pack.ParseSummary(p)
 		must(err)
