@@ -182,7 +182,7 @@ func (c *Core) chooseSource(m *Fetch) ledger.Key {
 	switch {
 	case c.lead != nil:
 		return ledger.Key{}
-	case leader == nil || leader.Leading == nil: // no leader is heard
+	case leader == nil || leader.Leading == nil || !c.leaderAlive(): // no leader is heard
 		return c.inTurn(c.ahead())
 	case c.now >= f.fedUntil: // the leader sends this node no proposals
 		m.Poll = true

@@ -70,7 +70,7 @@ func (c *Core) rumoured() bool {
 // one that it believes. That one may be a released key, which an old membership still seats.
 func (c *Core) askRival(node ledger.Key) {
 	p := c.view.peers[node]
-	if p != nil && c.leaderAlive() && node != c.view.leader.Leader.Node && p.Committed > c.chain.committed.Height && c.now >= p.askAt {
+	if p != nil && c.view.leader != (ledger.Round{}) && node != c.view.leader.Leader.Node && p.Committed > c.chain.committed.Height && c.now >= p.askAt {
 		p.askAt = c.now + fetchTimeout
 		c.send(&Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: ledger.MaxRound(c.follow.known, c.chain.committed.Round)}, node)
 	}
