@@ -33,9 +33,9 @@ const (
 	prescribed = "patient 17: warfarin 05 mg"
 	forged     = "patient 17: warfarin 50 mg"
 
-	// This many entries of this size just fit in one block.
-	fullBatch, entryBytes = 3800, 1 << 10
-	retainBytes           = 256 << 10
+	// This many entries of this size just fit in one pack.
+	fullPack, entryBytes = 3700, 1 << 10
+	retainBytes          = 256 << 10
 )
 
 // All lists the attacks.
@@ -58,7 +58,7 @@ func All() []Attack {
 			one, apartWithSpares, spares, replacing([]client.Swap{{Old: "n3", New: "n4"}}, []client.Swap{{Old: "n2", New: "n5"}})},
 		{"lost-state", "two acceptors vote, and then answer an election from older copies of their disks", ledger.LostState,
 			two, [2][]string{{"n3"}, {"n4", "n5"}}, faults.Options{Acceptors: 5}, (*Fork).loseState},
-		{"altered-entry", "the leader shows one side a full batch in which one dose is changed", ledger.DoubleProposal,
+		{"altered-entry", "the leader shows one side a full pack of its own hospital in which one dose is changed", ledger.DoubleProposal,
 			one, apart, three, (*Fork).alterEntry},
 		{"across-replacement", "the leader is replaced, and goes on leading an acceptor that was replaced with it", ledger.DoubleProposal,
 			one, [2][]string{{"n2"}, {"n3", "n4", "n5"}}, spares, replacing(nil, []client.Swap{{Old: "n1", New: "n4"}, {Old: "n2", New: "n5"}})},
@@ -142,16 +142,16 @@ func filler(entries int) (payloads []string) {
 }
 
 func (f *Fork) alterEntry(ctx context.Context) error {
-	const last = "the end of the batch"
-	forgery := &liar.Forgery{Old: prescribed, New: forged, Last: last, Entries: fullBatch, EntryBytes: entryBytes}
+	const last = "the entry after the pack"
+	forgery := &liar.Forgery{Old: prescribed, New: forged, Entries: fullPack, EntryBytes: entryBytes}
 	return steps(
 		func() error { return f.corrupt(ctx, f.Liars[0]) },
 		func() error { return f.split(liar.Orders{Forgery: forgery}) },
-		func() error { return f.Readers[0].append(ctx, prescribed, last) },
+		func() error { return f.Readers[0].append(ctx, last) },
 		func() error { return f.compare(ctx, f.Readers[0].Receipt.Position+1) },
 		func() error {
-			if count := f.Readers[0].Receipt.Commit.Proposals[0].Count; count != fullBatch {
-				return fmt.Errorf("the forged block holds %d entries, and should hold %d", count, fullBatch)
+			if after := f.Readers[0].Receipt.Position - f.Position; after != fullPack-fullPack/2 {
+				return fmt.Errorf("the sides differ %d entries before the end, and should in the middle of a pack of %d", after, fullPack)
 			}
 			return nil
 		},

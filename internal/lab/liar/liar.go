@@ -10,7 +10,6 @@
 package liar
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
@@ -35,21 +35,13 @@ type Orders struct {
 	Forgery *Forgery
 }
 
-// A Forgery holds back the appends of the first side's one writer up to the one that contains
-// Last, and sets them in the middle of one block of Entries. The second side gets that block too, with
-// New in the place of Old, which must be as long.
-type Forgery struct {
-	Old, New, Last      string
-	Entries, EntryBytes int // it fills the block itself, for a gateway sends little to a leader that commits nothing
-}
-
 type liar struct {
 	network *peer.Network
 	seat    ledger.Seat
 	faces   []*face // two, or one in a Rogue
 	tricks  Tricks
 	orders  Orders
-	held    state.Appends // for the forgery
+	forger
 	steerAt time.Time
 }
 
@@ -67,7 +59,7 @@ type frame struct {
 }
 
 func newLiar(c *config.Node, network *peer.Network, incarnation ledger.Incarnation, faces int, now time.Time) *liar {
-	l := &liar{network: network, faces: make([]*face, faces), seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: incarnation}}
+	l := &liar{network: network, forger: forger{credentials: c.Credentials, log: c.Genesis.ID()}, faces: make([]*face, faces), seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: incarnation}}
 	nodeInfo := state.NodeInfo{Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise}
 	for i := range l.faces {
 		core := paxos.New(paxos.Config{
@@ -91,7 +83,7 @@ func (l *liar) turn(now time.Time, in *frame) {
 		f.Observe(paxos.Holding{From: 1, Through: f.Status().Committed.Height, Evidence: true, Dispensable: math.MaxUint64}, 0)
 		f.Tick(now)
 	}
-	if in != nil && !l.forge(*in) {
+	if l.forge(); in != nil && !l.share(*in) {
 		l.route(*in)
 	}
 	steering := now.After(l.steerAt)
@@ -128,61 +120,14 @@ func (l *liar) hear(f *face, from ledger.Key, bytes []byte) {
 	if l.tricks.Hear != nil && !l.tricks.Hear(from, m) {
 		return
 	}
-	// A face that is to give up the lead proposes nothing first. Gateways resend.
-	if _, batch := m.(*paxos.Submit); batch && l.split() && f.Leader() == l.seat && l.wanted(f) != l.seat.Node {
+	if c, ok := m.(*mempool.Copy); ok && c.Check(f.Lineage) != nil {
+		return
+	}
+	// A face that is to give up the lead proposes nothing first. Homes offer their packs again.
+	if _, offer := m.(*mempool.Offer); offer && l.split() && f.Leader() == l.seat && l.wanted(f) != l.seat.Node {
 		return
 	}
 	_ = f.Step(from, m) // a liar has no one to complain to
-}
-
-// forge reports whether it has taken the frame for the forgery.
-func (l *liar) forge(in frame) bool {
-	forgery := l.orders.Forgery
-	if forgery == nil || in.lane != peer.Batches && in.lane != peer.Overflow || !l.onSide(0, in.from) {
-		return false
-	}
-	m, _ := paxos.Decode(in.bytes)
-	if submit, ok := m.(*paxos.Submit); ok {
-		for _, appends := range submit.Batch.Appends {
-			l.hold(appends)
-		}
-	}
-	if n := len(l.held.Entries); n > 0 && bytes.Contains(l.held.Entries[n-1], []byte(forgery.Last)) {
-		id := paxos.BatchID{Gateway: l.seat, Number: 1}
-		appends := []state.Appends{forgery.fill("before", forgery.Entries/2), l.held, forgery.fill("after", forgery.Entries-forgery.Entries/2-n)}
-		l.hear(l.faces[0], l.seat.Node, paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: appends}}))
-		for i, entry := range l.held.Entries { // which appends shares
-			l.held.Entries[i] = bytes.ReplaceAll(entry, []byte(forgery.Old), []byte(forgery.New))
-		}
-		l.hear(l.faces[1], l.seat.Node, paxos.Encode(&paxos.Submit{ID: id, Batch: state.Batch{Appends: appends}}))
-		for _, f := range l.faces { // an honest core orders only what a majority has
-			for _, acceptor := range f.Status().Charter.Acceptors.Nodes() {
-				_ = f.Step(acceptor, &paxos.Have{Batches: []paxos.BatchID{id}})
-			}
-		}
-		l.orders.Forgery = nil
-	}
-	return true
-}
-
-func (f *Forgery) fill(writer string, entries int) state.Appends {
-	a := state.Appends{Writer: state.Writer{Origin: "filler", ID: writer}, First: 1}
-	e := ledger.Entry{Origin: a.Writer.Origin, Writer: writer, Payload: bytes.Repeat([]byte("."), f.EntryBytes)}
-	for range entries {
-		e.Sequence++
-		a.Entries = append(a.Entries, ledger.Marshal(&e))
-	}
-	return a
-}
-
-// hold keeps whatever part of the appends is next, for a gateway resends what is held.
-func (l *liar) hold(a state.Appends) {
-	if l.held.Entries == nil {
-		l.held = state.Appends{Writer: a.Writer, First: a.First}
-	}
-	if next := l.held.First + uint64(len(l.held.Entries)); a.First <= next && next-a.First < uint64(len(a.Entries)) {
-		l.held.Entries = append(l.held.Entries, a.Entries[next-a.First:]...)
-	}
 }
 
 // wanted returns the node that the face wants to lead: the present one, if it has no orders.
@@ -224,7 +169,13 @@ func (l *liar) act(f *face) {
 		for _, pledge := range effects.AfterSync {
 			effects.Send = append(effects.Send, pledge.Sign())
 		}
-		if len(effects.Send) == 0 {
+		for _, p := range effects.Store { // it keeps no body, and says that it does
+			f.Synced(&p.PackHeader)
+		}
+		for _, want := range effects.Want {
+			f.Synced(&want.Pack.PackHeader)
+		}
+		if len(effects.Send)+len(effects.Store)+len(effects.Want) == 0 {
 			return
 		}
 		for _, e := range effects.Send {
