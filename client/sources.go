@@ -14,12 +14,12 @@ import (
 const (
 	tickInterval = 50 * time.Millisecond
 
-	suspectTicks    = 4   // before another node is asked where the log ends
-	minPatience     = 8   // before a silent or slow node is left for that one
-	maxPatience     = 64  // patience doubles with each move, until the read has caught up
-	minGiveUpTicks  = 50  // before a node is left even if no other has answered
-	maxGiveUpTicks  = 800 // that doubles too, in case it is this client's link that is slow
-	probeEveryTicks = 30  // while the log seems idle, or a better node exists
+	suspectTicks     = 4   // before another node is asked where the log ends
+	minPatienceTicks = 8   // before a silent or slow node is left for that one
+	maxPatienceTicks = 64  // patience doubles with each move, until the read has caught up
+	minGiveUpTicks   = 50  // before a node is left even if no other has answered
+	maxGiveUpTicks   = 800 // that doubles too, in case it is this client's link that is slow
+	probeEveryTicks  = 30  // while the log seems idle, or a better node exists
 
 	busyPages    = 20       // after this many, a pause is suspect
 	flowingBytes = 32 << 10 // within the patience: a page is on its way
@@ -64,7 +64,7 @@ type sources struct {
 }
 
 func newSources() sources {
-	return sources{patience: minPatience, giveUp: minGiveUpTicks, spareTicks: suspectTicks, entryBytes: 1 << 10, avoided: map[*node]time.Time{}}
+	return sources{patience: minPatienceTicks, giveUp: minGiveUpTicks, spareTicks: suspectTicks, entryBytes: 1 << 10, avoided: map[*node]time.Time{}}
 }
 
 // progress notes a page that took the read further.
@@ -95,7 +95,7 @@ func (r *reader) review(ctx context.Context) error {
 		r.move(ctx, spare)
 	case r.late == 0 || r.late%r.patience != 0 || r.query.filtered() || r.spread(ctx):
 	case spare != nil && r.spare.value > r.next && r.flowed < flowingBytes:
-		r.patience = min(2*r.patience, maxPatience)
+		r.patience = min(2*r.patience, maxPatienceTicks)
 		r.move(ctx, spare)
 	}
 	if r.late > 0 && r.late%r.patience == 0 {
@@ -120,7 +120,7 @@ func (r *reader) count(f *feed) {
 	r.quiet++
 	if r.late++; r.next >= r.goal {
 		if r.late > 1 { // it has caught up
-			r.patience, r.behind = minPatience, 0
+			r.patience, r.behind = minPatienceTicks, 0
 		}
 		r.goal, r.goalFrom, r.late, r.flowed = r.knownEnd(), r.next, 0, 0
 	}
