@@ -112,12 +112,12 @@ func (m *Maker) sign(f *flight, header ledger.PackHeader) {
 	if f.Pack, f.tree, err = pack.Make(m.config.Log, m.config.Key, header, encoded, m.config.Advance); err != nil {
 		panic("maker: entries that passed their checks make no pack: " + err.Error())
 	}
-	m.lock()
-	defer m.unlock()
-	m.flights = append(m.flights, f)
 	if m.config.Made != nil {
 		m.config.Made(f.Pack)
 	}
+	m.lock()
+	defer m.unlock()
+	m.flights = append(m.flights, f)
 }
 
 // land takes the pack with the given number off its way, or returns nil.

@@ -1,0 +1,8 @@
+package maker
+
+const (
+	PackInterval     = packInterval
+	MinTimeout       = minTimeout
+	FirstWindowBytes = firstWindowBytes
+	MaxHeldBytes     = maxHeldBytes
+)
