@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/x509"
@@ -18,9 +19,10 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/frontend/gateway/gatewaytest"
+	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -32,9 +34,10 @@ type fakeCluster struct {
 	authority *enrol.Authority
 	profile   *client.Profile
 
-	mu      sync.Mutex // guards all below, and the nodes' fields
+	leader *gatewaytest.Leader
+
+	mu      sync.Locker // the leader's; guards all below, and the nodes' fields
 	log     *ledgertest.Log
-	held    map[string][]held // by writer
 	nodes   []*fakeNode
 	stalled bool // there is no quorum
 
@@ -42,23 +45,20 @@ type fakeCluster struct {
 	onlyFirst bool
 }
 
-type held struct {
-	block *state.Block
-	tree  ledger.Tree
-	index int
-}
-
 type fakeNode struct {
 	api.UnimplementedLogHandler
 	*fakeCluster
-	member *api.Member
-	server *http.Server
+	member   *api.Member
+	server   *http.Server
+	follower *gatewaytest.Follower
+	maker    *maker.Maker
 
-	received  int // entries
-	read      bool
-	delegated bool
-	lags      bool            // once it has been sent entries, it answers them one by one, and no barrier
-	view      *ledgertest.Log // what it serves to readers, if not the cluster's log
+	received int // entries
+	read     bool
+	frozen   bool            // its append streams give no sign of life
+	packs    int             // from clients that sign
+	lags     bool            // once it has been sent entries, it answers them one by one, and no barrier
+	view     *ledgertest.Log // what it serves to readers, if not the cluster's log
 	// A hook alters a response, withholds it by emptying it, or ends the stream.
 	onAnswer    func(*api.AppendStreamResponse) error
 	onSpan      func(*ledger.Span) error
@@ -67,7 +67,8 @@ type fakeNode struct {
 }
 
 func newFakeCluster(t testing.TB, nodes int) *fakeCluster {
-	f := &fakeCluster{t: t, log: ledgertest.New(1, 3, 2), held: map[string][]held{}}
+	leader := gatewaytest.NewLeader()
+	f := &fakeCluster{t: t, leader: leader, mu: leader, log: leader.Log}
 	template, root := *enroltest.Authority(t).Root, f.log.Root
 	template.PublicKey = root.Public()
 	der, err := x509.CreateCertificate(rand.Reader, &template, &template, root.Public(), root)
@@ -83,14 +84,17 @@ func newFakeCluster(t testing.TB, nodes int) *fakeCluster {
 	return f
 }
 
-func (f *fakeCluster) addNode() *fakeNode {
+func (f *fakeCluster) addNode() *fakeNode { return f.addNodeOf("") }
+
+// addNodeOf adds a node of a hospital, or by default of a new one.
+func (f *fakeCluster) addNodeOf(hospital string) *fakeNode {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(f.t, err)
 	name := fmt.Sprint("n", len(f.nodes)+1)
 	n := &fakeNode{fakeCluster: f, member: &api.Member{
-		Name: name, Hospital: "hospital-" + name, ClientAddress: listener.Addr().String(),
+		Name: name, Hospital: cmp.Or(hospital, "hospital-"+name), ClientAddress: listener.Addr().String(),
 		Acceptor: true, Standing: api.Standing_STANDING_SERVING,
 	}}
 	mux := http.NewServeMux()
@@ -99,6 +103,7 @@ func (f *fakeCluster) addNode() *fakeNode {
 	n.server = &http.Server{Handler: mux, TLSConfig: credentials.ServerTLS(), ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: time.Minute}
 	go func() { _ = n.server.ServeTLS(listener, "", "") }()
 	f.t.Cleanup(n.kill)
+	n.startAppends()
 	f.nodes = append(f.nodes, n)
 	return n
 }
@@ -184,114 +189,6 @@ func (n *fakeNode) Lineage(_ context.Context, request *api.LineageRequest) (*api
 		return &api.LineageResponse{}, nil
 	}
 	return &api.LineageResponse{Charters: [][]byte{ledger.Marshal(path[0])}, More: len(path) > 1}, nil
-}
-
-func (n *fakeNode) AppendStream(ctx context.Context, stream *connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]) error {
-	n.do(func() { n.delegated = n.delegated || stream.RequestHeader().Get(api.DelegationHeader) != "" })
-	for index := uint64(0); ; {
-		request, err := stream.Receive()
-		if err != nil {
-			return err
-		}
-		n.do(func() { n.received += len(request.GetEntries()) })
-		if n.lags {
-			if index, err = n.trickle(stream, index, request.GetEntries()); err != nil {
-				return err
-			}
-			continue
-		}
-		response := new(api.AppendStreamResponse)
-		if err = n.await(ctx, func() bool { return !n.stalled }); err == nil {
-			n.commit(request.GetEntries())
-			n.answer(response, index, request.GetEntries())
-		}
-		if err == nil && n.onAnswer != nil {
-			err = n.onAnswer(response)
-		}
-		n.mu.Unlock()
-		if err != nil {
-			return err
-		}
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-		index += uint64(len(request.GetEntries()))
-	}
-}
-
-// commit puts the entries that are next for their writers in a block.
-func (f *fakeCluster) commit(encoded [][]byte) {
-	var order []string
-	runs := map[string][]ledger.Entry{}
-	for _, data := range encoded {
-		var e ledger.Entry
-		check(f.t, ledger.Unmarshal(data, &e))
-		if e.Sequence != uint64(len(f.held[e.Writer])+len(runs[e.Writer])+1) {
-			continue
-		}
-		if runs[e.Writer] == nil {
-			order = append(order, e.Writer)
-		}
-		runs[e.Writer] = append(runs[e.Writer], e)
-	}
-	var entries []ledger.Entry
-	for _, writer := range order {
-		entries = append(entries, runs[writer]...)
-	}
-	b := f.log.Add(state.Controls{}, entries...)
-	tree := ledger.NewTree(b.Leaves)
-	for i, e := range entries {
-		f.held[e.Writer] = append(f.held[e.Writer], held{b, tree, i})
-	}
-}
-
-// answer answers the last entry first, since the order is not promised.
-func (f *fakeCluster) answer(response *api.AppendStreamResponse, first uint64, encoded [][]byte) {
-	acks := map[*state.Block]*api.Acknowledgement{}
-	for i := len(encoded) - 1; i >= 0; i-- {
-		var e ledger.Entry
-		check(f.t, ledger.Unmarshal(encoded[i], &e))
-		index, all := first+uint64(i), f.held[e.Writer]
-		if e.Sequence > uint64(len(all)) {
-			response.Refusals = append(response.Refusals, refusal(index, api.Reason_REASON_GAP))
-			continue
-		}
-		h := all[e.Sequence-1]
-		if h.block.Leaves[h.index] != ledger.LeafHash(encoded[i]) {
-			response.Refusals = append(response.Refusals, refusal(index, api.Reason_REASON_CONFLICT))
-			continue
-		}
-		ack := acks[h.block]
-		if ack == nil {
-			ack = &api.Acknowledgement{Commit: ledger.Marshal(f.log.Commit(h.block.Height, h.block.Height))}
-			acks[h.block], response.Acknowledgements = ack, append(response.Acknowledgements, ack)
-		}
-		var path []byte
-		for _, hash := range h.tree.Path(h.index) {
-			path = append(path, hash[:]...)
-		}
-		ack.Indexes, ack.Paths = append(ack.Indexes, index), append(ack.Paths, path)
-		ack.Positions = append(ack.Positions, uint64(h.block.First)+uint64(h.index))
-	}
-}
-
-// trickle answers too often to be taken for silent, and returns the next index.
-func (n *fakeNode) trickle(stream *connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse], index uint64, entries [][]byte) (uint64, error) {
-	n.do(func() { n.commit(entries) })
-	for i := range entries {
-		time.Sleep(10 * time.Millisecond)
-		response := new(api.AppendStreamResponse)
-		n.do(func() { n.answer(response, index, entries[i:i+1]) })
-		if err := stream.Send(response); err != nil {
-			return 0, err
-		}
-		index++
-	}
-	return index, nil
-}
-
-func refusal(index uint64, reason api.Reason) *api.Refusal {
-	return &api.Refusal{Index: index, Failure: &api.Failure{Reason: reason, Message: "so the test says"}}
 }
 
 // Read sends one block at a time, and a heartbeat while there is none.

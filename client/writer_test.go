@@ -71,28 +71,29 @@ func wantError(t *testing.T, err, is error, unknown, retryable bool) {
 	}
 }
 
-func TestWriterLeavesABadGatewayAndAppendsOnce(t *testing.T) {
+func TestWriterLeavesABadNodeAndAppendsOnce(t *testing.T) {
 	type response = api.AppendStreamResponse
 	first := func(r *response) *api.Acknowledgement { return r.GetAcknowledgements()[0] }
 	refuseLast := func(reason api.Reason) func(*response) error {
 		return func(r *response) error {
 			ack := first(r)
 			r.Refusals = append(r.Refusals, refusal(ack.GetIndexes()[0], reason))
-			ack.Indexes, ack.Positions, ack.Paths = ack.GetIndexes()[1:], ack.GetPositions()[1:], ack.GetPaths()[1:]
+			r.Acknowledgements = nil
 			return nil
 		}
 	}
 	for name, fault := range map[string]func(*response) error{
-		"broken stream":  func(*response) error { return errors.New("lost") },
-		"silence":        func(r *response) error { r.Reset(); return nil },
-		"wrong position": func(r *response) error { first(r).Positions[0] ^= 1; return nil },
+		"broken stream": func(*response) error { return errors.New("lost") },
+		"silence":       func(r *response) error { r.Reset(); return nil },
+		"wrong place":   func(r *response) error { first(r).PackIndexes[0] ^= 1; return nil },
+		"other pack":    func(r *response) error { first(r).Placement[len(first(r).GetPlacement())/2] ^= 1; return nil },
 		"longer path": func(r *response) error {
 			first(r).Paths[0] = append(first(r).Paths[0], make([]byte, 32)...)
 			return nil
 		},
 		"overshared":    func(r *response) error { first(r).Shared = []uint32{1}; return nil },
 		"ragged path":   func(r *response) error { first(r).Paths[0] = []byte{1}; return nil },
-		"short list":    func(r *response) error { first(r).Positions = nil; return nil },
+		"short list":    func(r *response) error { first(r).PackIndexes = nil; return nil },
 		"forged vote":   func(r *response) error { first(r).Commit[len(first(r).GetCommit())-1] ^= 1; return nil },
 		"no commit":     func(r *response) error { first(r).Commit = ledger.Marshal(&ledger.Commit{}); return nil },
 		"one held back": func(r *response) error { first(r).Indexes[0] = 1 << 63; return nil },
@@ -106,26 +107,61 @@ func TestWriterLeavesABadGatewayAndAppendsOnce(t *testing.T) {
 			c := f.dial(client.Options{})
 			f.wantReceipts(c, send(t, resume(t, c, "w", 1), payloads...)(), 0, payloads)
 			f.do(func() {
-				if head := f.log.Head(); head.End() != 200 || f.nodes[0].received == 0 || f.nodes[1].received == 0 {
-					t.Errorf("the log has %d entries; n1 got %d and n2 %d", head.End(), f.nodes[0].received, f.nodes[1].received)
+				if head := f.log.Head(); head.End() != 200 || f.nodes[0].received == 0 || f.nodes[1].received > 0 || f.signed() == 0 {
+					t.Errorf("the log has %d entries; n1 got %d, n2 %d, and the client signed %d packs", head.End(), f.nodes[0].received, f.nodes[1].received, f.signed())
 				}
 			})
 		})
 	}
 }
 
-func TestWriterLeavesAGatewayThatOnlyLags(t *testing.T) {
+func TestWriterLeavesANodeThatLagsOrFreezes(t *testing.T) {
 	t.Parallel()
-	f, payloads := newFakeCluster(t, 2), orders(2000)
-	f.do(func() {
-		f.nodes[0].lags = true
-		f.nodes[1].member.Hospital = f.nodes[0].member.GetHospital() // another gateway must be as good to use
-	})
+	for _, frozen := range []bool{false, true} {
+		f, payloads := newFakeCluster(t, 2), orders(10_000) // which would take the lagging node over a minute
+		c := f.dial(client.Options{})
+		w := resume(t, c, "w", 1)
+		f.untilAtNode(w, f.nodes[0])
+		var first ledger.Position
+		f.do(func() { f.nodes[0].lags, f.nodes[0].frozen, first = !frozen, frozen, f.end() })
+		f.wantReceipts(c, send(t, w, payloads...)(), first, payloads)
+	}
+}
+
+// untilAtNode appends until the client uses a node. On a busy machine it may rightly sign for itself at first.
+func (f *fakeCluster) untilAtNode(w *client.Writer, n *fakeNode) {
+	f.t.Helper()
+	var before int
+	f.do(func() { before = n.received })
+	for ctx, moved := deadline(f.t), false; !moved; f.do(func() { moved = n.received > before }) {
+		_, err := w.Append(ctx, "", []byte("where am I"))
+		check(f.t, err)
+	}
+}
+
+func TestWriterSignsForItselfUntilItsHospitalHasANode(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 2)
+	f.nodes[0].kill()
 	c := f.dial(client.Options{})
-	f.wantReceipts(c, send(t, resume(t, c, "w", 1), payloads...)(), 0, payloads)
+	w := resume(t, c, "w", 1)
+	results := send(t, w, "order")()
+	if f.wantReceipts(c, results, 0, []string{"order"}); results[0].receipt.Pack.Signer.Name != "pharmacy" {
+		t.Errorf("the pack is signed by %s", results[0].receipt.Pack.Signer.Name)
+	}
+	f.untilAtNode(w, f.addNodeOf("hospital-n1"))
+}
+
+// Only a node of the client's own hospital is believed when it refuses an entry.
+func TestANodeThatIsOnlyListedAsTheHospitalsGetsNoEntries(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 2)
+	f.nodes[0].kill()
+	f.do(func() { f.nodes[1].member.Hospital = "hospital-n1" })
+	check(t, send(t, resume(t, f.dial(client.Options{}), "w", 1), "order")()[0].err)
 	f.do(func() {
-		if f.nodes[0].received == 0 || f.nodes[1].received == 0 {
-			t.Errorf("n1 got %d entries and n2 %d", f.nodes[0].received, f.nodes[1].received)
+		if f.nodes[1].received > 0 {
+			t.Error("it got some")
 		}
 	})
 }
@@ -144,12 +180,20 @@ func TestStalledClusterGetsNoResends(t *testing.T) {
 	_, err := w.Append(deadline(t), "", []byte("after the writer stopped"))
 	wantError(t, err, client.ErrUnavailable, false, true)
 	f.do(func() {
-		if resent := f.nodes[1].received + f.nodes[2].received; resent > 0 {
-			t.Errorf("%d entries were resent to nodes that had no quorum", resent)
+		if f.signed() > 0 || f.nodes[0].received > len(payloads) {
+			t.Error("entries were resent while there was no quorum")
 		}
 		f.stalled, f.onlyFirst = false, false
 	})
-	f.wantReceipts(c, send(t, resume(t, c, "w", 2), payloads[1:]...)(), 1, payloads[1:])
+	var results []result
+	check(t, w.Resume(deadline(t), func(r *ledger.Receipt, err error) { results = append(results, result{r, err}) }))
+	results = append(results, send(t, w, "the next")()...)
+	if f.wantReceipts(c, results, 1, append(payloads[1:], "the next")); len(results) != len(payloads) {
+		t.Errorf("there are %d results", len(results))
+	}
+	if last, err := c.LastSequence(deadline(t), "w"); last != 11 || err != nil {
+		t.Errorf("the last sequence number is %d: %v", last, err)
+	}
 }
 
 func TestEntryThatWasNeverSentHasAKnownOutcome(t *testing.T) {
@@ -174,7 +218,7 @@ func TestSentEntryIsNeverRefusedByTimeoutOrClose(t *testing.T) {
 	_, err := w.Append(ctx, "", []byte("first"))
 	wantError(t, err, context.Canceled, true, true)
 	wait := send(t, w, "second")
-	f.waitFor("the second entry", func() bool { return len(f.held["w"]) == 2 })
+	f.waitFor("the second entry", func() bool { return f.end() == 2 })
 	check(t, c.Close())
 	wantError(t, wait()[0].err, client.ErrOutcomeUnknown, true, true)
 }
@@ -182,7 +226,7 @@ func TestSentEntryIsNeverRefusedByTimeoutOrClose(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t, 1)
-	c := f.dial(client.Options{})
+	c := f.dial(client.Options{Node: "n1"})
 	w := resume(t, c, "w", 1)
 	for _, size := range []int{0, ledger.MaxPayloadBytes + 1} {
 		_, err := w.Append(deadline(t), "", make([]byte, size))
@@ -210,9 +254,12 @@ func TestRefusals(t *testing.T) {
 		})
 	}
 	w = resume(t, c, "w", 1)
-	refuseOnce(api.Reason_REASON_ALREADY_APPLIED)
-	wantError(t, send(t, w, "a")()[0].err, client.ErrAlreadyApplied, false, false)
-	f.wantReceipts(c, send(t, w, "b")(), 1, []string{"b"})
+	refuseOnce(api.Reason_REASON_UNTRACEABLE)
+	wantError(t, send(t, w, "a")()[0].err, client.ErrUntraceable, true, false)
+	_, err = w.Append(deadline(t), "", []byte("b"))
+	wantError(t, err, client.ErrUntraceable, false, false)
+	wantError(t, w.Resume(deadline(t), nil), client.ErrUntraceable, false, false)
+	w = resume(t, c, "w", 3)
 	refuseOnce(api.Reason_REASON_EXPIRED)
 	wantError(t, send(t, w, "c")()[0].err, client.ErrExpired, false, false)
 }
@@ -262,7 +309,7 @@ func TestClientFollowsTheClusterOffEveryOriginalNode(t *testing.T) {
 		f.log.Open(f.log.ByPromises(f.log.Seat(2), f.log.Group(2, 3, 4)))
 	})
 	// The leaver still answers, so only its standing can make the client move.
-	for ctx, moved := deadline(t), false; !moved; f.do(func() { moved = heir.received > 0 }) {
+	for ctx, moved := deadline(t), false; !moved; f.do(func() { moved = heir.packs > 0 }) {
 		_, err := w.Append(ctx, "", []byte("during"))
 		check(t, err)
 	}
@@ -289,16 +336,44 @@ func TestNamedNodeIsTheOnlyOneUsed(t *testing.T) {
 	}
 }
 
-func TestOnlyANodeThatTheCallerNamedIsGivenADelegation(t *testing.T) {
-	f := newFakeCluster(t, 2)
-	for _, name := range []string{"", "n2"} {
-		check(t, send(t, resume(t, f.dial(client.Options{Node: name}), "w"+name, 1), "order")()[0].err)
-		f.do(func() {
-			if f.nodes[0].delegated || f.nodes[1].delegated != (name == "n2") {
-				t.Errorf("with the node %q, the wrong ones were given a delegation", name)
-			}
-		})
+func TestNothingIsSentBehindAnUnansweredCondition(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 1)
+	c := f.dial(client.Options{})
+	w := resume(t, c, "w", 1)
+	var results []result
+	done := func(r *ledger.Receipt, err error) { results = append(results, result{r, err}) }
+	orderAndDispense := func(since ledger.Position) error {
+		results = nil
+		f.do(func() { f.stalled = true })
+		check(t, w.SendIf(deadline(t), "patient 7", ledger.Mark{Position: since}, []byte("order"), done))
+		check(t, w.Send(deadline(t), "", []byte("dispense"), done))
+		f.do(func() { f.stalled = false })
+		return w.Flush(deadline(t))
 	}
+	check(t, orderAndDispense(0))
+	f.wantReceipts(c, results, 0, []string{"order", "dispense"})
+
+	wantError(t, orderAndDispense(0), client.ErrConditionFailed, false, false)
+	wantError(t, results[1].err, client.ErrConditionFailed, false, false)
+	refused, _ := errors.AsType[*client.ConditionError](results[0].err)
+	check(t, ledger.NewLineage(f.profile.Genesis).CheckRefusal(c.RefusalWithLineage(refused.Refusal)))
+	if winner, ok := refused.Winner(); winner != 0 || !ok || errors.As(results[1].err, &refused) {
+		t.Errorf("the winner is %d, and the entry behind got %v", winner, results[1].err)
+	}
+	check(t, w.Resume(deadline(t), nil))
+
+	_, err := w.AppendIf(deadline(t), "patient 7", ledger.Mark{}, []byte("order"))
+	wantError(t, err, client.ErrConditionFailed, false, false)
+	f.wantReceipts(c, send(t, w, "the writer goes on")(), 2, []string{"the writer goes on"})
+
+	w.GoPastConditions()
+	check(t, orderAndDispense(0))
+	wantError(t, results[0].err, client.ErrConditionFailed, false, false)
+	f.wantReceipts(c, results[1:], 3, []string{"dispense"})
+
+	_, err = w.AppendIf(deadline(t), "", ledger.Mark{}, []byte("with no key"))
+	wantError(t, err, client.ErrInvalid, false, false)
 }
 
 func TestASpareThatGivesAnAcceptorsAddressDoesNotHideIt(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -20,7 +21,7 @@ import (
 )
 
 func appendCommand() *cobra.Command {
-	a := &appending{}
+	a, since := &appending{}, ""
 	cmd := &cobra.Command{
 		Use:   "append",
 		Short: "Append each line of standard input, in order, and print its position",
@@ -28,19 +29,32 @@ func appendCommand() *cobra.Command {
 receipt is verified. A line holds 1 byte to 1 MiB.
 
 To send again safely after a failure, give the same --writer and the same lines.
-Lines that are in the log already get their first positions.`,
-		Example: "  echo 'order 17: amoxicillin 500 mg' | kestrel append --receipts receipts",
-		Args:    cobra.NoArgs,
+Lines that are in the log already get their first positions.
+
+With --unchanged-since, a line takes a position only if no entry with the key is at or after
+position H. Otherwise the command names the entry that won, sends no more lines, and exits with 4.`,
+		Example: `  echo 'order 17: amoxicillin 500 mg' | kestrel append --receipts receipts
+  echo 'warfarin 5 mg' | kestrel append --key patient-7 --unchanged-since 1042`,
+		Args: cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("first-seq") && a.id == "" {
 				return errors.New("--first-seq needs --writer")
 			}
+			if cmd.Flags().Changed("unchanged-since") {
+				mark, err := ledger.ParseMark(since)
+				if a.since = &mark; err == nil && a.key == "" {
+					return errors.New("--unchanged-since needs --key")
+				}
+				return err
+			}
 			return nil
 		},
 	}
+	cmd.Flags().StringVar(&a.key, "key", "", "the `KEY` of each entry, such as a patient's id")
+	cmd.Flags().StringVar(&since, "unchanged-since", "", "append only if the key has no entry at or after position `H`: the log's length when the key was read")
 	cmd.Flags().StringVar(&a.id, "writer", "", "the writer's `ID` (default a new one)")
 	cmd.Flags().Uint64Var(&a.next, "first-seq", 1, "the sequence number of the first line")
-	cmd.Flags().StringVar(&a.receipts, "receipts", "", "save each receipt, with its lineage, as `DIR`/POSITION.json")
+	cmd.Flags().StringVar(&a.receipts, "receipts", "", "save each receipt, with its lineage, as `DIR`/POSITION.json, and a refusal as DIR/refused-WRITER-SEQUENCE.json")
 	return withClient(cmd, func(c *client.Client, _ []string) error { return a.run(cmd, c) })
 }
 
@@ -48,14 +62,15 @@ Lines that are in the log already get their first positions.`,
 type appending struct {
 	id       string
 	next     uint64 // the sequence number of the next result
+	key      string
+	since    *ledger.Mark
 	receipts string
 
 	client *client.Client
 	out    *promptWriter
 	json   bool
 
-	applied int   // lines that were in the log already, too far back to be given their positions
-	failure error // of the first line that failed otherwise
+	failure error // of the first line that failed
 }
 
 func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
@@ -81,7 +96,12 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 	// A read of standard input cannot be interrupted, so a failure must not wait for the next line.
 	input := make(chan error, 1)
 	go func() {
-		err := eachLine(cmd.InOrStdin(), func(line []byte) error { return writer.Send(ctx, "", line, done) })
+		err := eachLine(cmd.InOrStdin(), func(line []byte) error {
+			if a.since != nil {
+				return writer.SendIf(ctx, a.key, *a.since, line, done)
+			}
+			return writer.Send(ctx, a.key, line, done)
+		})
 		input <- cmp.Or(writer.Flush(ctx), err)
 	}()
 	select {
@@ -94,8 +114,8 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 		a.failure = fmt.Errorf("%w\nTo go on safely, send line %d and those after it with: --writer %s --first-seq %d",
 			a.failure, a.next-first+1, writer.ID(), a.next)
 	}
-	if a.applied > 0 {
-		err = errors.Join(err, fmt.Errorf("%w: %d lines were in the log before, too far back to find their positions", client.ErrAlreadyApplied, a.applied))
+	if refused, ok := errors.AsType[*client.ConditionError](a.failure); ok {
+		a.failure = errors.Join(a.failure, a.recordRefusal(refused))
 	}
 	return cmp.Or(a.failure, err, a.out.Flush())
 }
@@ -110,9 +130,6 @@ func (a *appending) writer(ctx context.Context, c *client.Client) (*client.Write
 func (a *appending) onResult(receipt *ledger.Receipt, err error) {
 	switch {
 	case a.failure != nil: // a position printed now would seem to be the failed line's
-	case errors.Is(err, client.ErrAlreadyApplied):
-		a.applied++
-		a.next++
 	case err != nil:
 		a.failure = err
 	default:
@@ -139,12 +156,40 @@ func (a *appending) record(receipt *ledger.Receipt) error {
 	}{receipt.Position, receipt.Entry.Writer, receipt.Entry.Sequence})
 }
 
+// recordRefusal is record for a condition that failed.
+func (a *appending) recordRefusal(refused *client.ConditionError) error {
+	entry := &refused.Refusal.Listing.Entry
+	if a.receipts != "" {
+		name := fmt.Sprintf("refused-%s-%d.json", url.PathEscape(entry.Writer), entry.Sequence)
+		if err := saveJSON(filepath.Join(a.receipts, name), a.client.RefusalWithLineage(refused.Refusal)); err != nil {
+			return fmt.Errorf("the refusal was not saved: %w", err)
+		}
+	}
+	if !a.json {
+		return a.out.Flush()
+	}
+	var conflict *ledger.Position
+	if winner, ok := refused.Winner(); ok {
+		conflict = &winner
+	}
+	return errors.Join(json.NewEncoder(a.out).Encode(struct {
+		Refused  string           `json:"refused"`
+		Conflict *ledger.Position `json:"conflict_position,omitempty"`
+		Writer   string           `json:"writer"`
+		Sequence uint64           `json:"sequence"`
+	}{refused.Refusal.Reason.String(), conflict, entry.Writer, entry.Sequence}), a.out.Flush())
+}
+
 func saveReceipt(dir string, receipt *ledger.Receipt) error {
-	data, err := json.Marshal(receipt)
+	return saveJSON(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), receipt)
+}
+
+func saveJSON(path string, document any) error {
+	data, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), append(data, '\n'), 0o600)
+	return os.WriteFile(path, append(data, '\n'), 0o600)
 }
 
 // eachLine keeps every byte of a line but the newline, even a carriage return.
