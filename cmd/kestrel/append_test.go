@@ -80,13 +80,32 @@ func TestBadInputGetsAClearErrorAndLosesNothing(t *testing.T) {
 	c.run("", "read --fresh --raw").exits(0).prints("a\nb\nc\n")
 }
 
-func TestResendGetsItsFirstPositionWithinTheResendDepth(t *testing.T) {
+func TestRacingOrdersHaveOneWinner(t *testing.T) {
 	t.Parallel()
-	const beyond, all = 100, client.MaxInFlight + 100
+	c, dir := startCluster(t, 3, 1), t.TempDir()
+	c.run("aspirin\n", "append --key patient-8").exits(0).prints("0\n")
+	c.run("warfarin\n", "append --key patient-7 --unchanged-since 0").exits(0).prints("1\n")
+	for _, node := range []string{"n1", "n2", "n4"} { // a resend gets the same answer, whoever signs it
+		c.run("heparin\nnever sent\n", "append --key patient-7 --unchanged-since 0 --writer w --json --receipts "+dir+" --node "+node).
+			exits(cli.ExitCondition, "position 1").prints(`{"refused":"conflict","conflict_position":1,"writer":"w","sequence":1}` + "\n")
+	}
+	kestrel(t, "", "verify", "--json", "--genesis", c.GenesisPath(), filepath.Join(dir, "refused-w-1.json")).
+		exits(0).prints(`{"conflict_position":1,"refused":"conflict","valid":true}` + "\n")
+	c.run("x\n", "append --key patient-7 --unchanged-since 99").exits(cli.ExitCondition, "beyond the end")
+	c.run("x\n", "append --key patient-7 --unchanged-since soon").exits(cli.ExitUsage, "not a mark")
+	c.run("x\n", "append --unchanged-since 0").exits(cli.ExitUsage, "needs --key")
+	c.run("stop warfarin\n", "append --key patient-7 --unchanged-since 2").exits(0).prints("2\n")
+	c.run("", "read --fresh --raw").exits(0).prints("aspirin\nwarfarin\nstop warfarin\n")
+}
+
+func TestAResendFromFarBackIsComparedWithTheLog(t *testing.T) {
+	t.Parallel()
+	const all = client.MaxInFlight + 200
 	c := startCluster(t, 3, 1)
 	c.run(numbered("order %d", 0, all), "append --writer w --node n1").exits(0).prints(numbered("%d", 0, all))
-	c.run(numbered("order %d", 0, all), "append --writer w --node n2").
-		exits(cli.ExitFailed, "already applied: 100 lines").prints(numbered("%d", beyond, all))
+	c.run(numbered("order %d", 0, all), "append --writer w --node n2").exits(0).prints(numbered("%d", 0, all))
+	// A hospital has restored its database, and gives an old number to a new order.
+	c.run("a new order\n", "append --writer w --first-seq 101").exits(cli.ExitUsage, "a different entry", "position 100").prints("")
 	// A spare has to be woken, and has seen none of this.
 	c.run(numbered("order %d", all-5, all+5), fmt.Sprint("append --node n4 --writer w --first-seq ", all-4)).
 		exits(0).prints(numbered("%d", all-5, all+5))

@@ -75,6 +75,8 @@ func withExitCode(err error) error {
 		return cli.Exit(cli.ExitFork, err)
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrConflict):
 		return cli.Exit(cli.ExitUsage, err)
+	case errors.Is(err, client.ErrConditionFailed):
+		return cli.Exit(cli.ExitCondition, err)
 	case client.Retryable(err):
 		return cli.Exit(cli.ExitLater, err)
 	}

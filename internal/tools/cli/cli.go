@@ -15,11 +15,12 @@ import (
 
 // Scripts rely on these exit codes.
 const (
-	ExitDone   = 0
-	ExitFailed = 1
-	ExitUsage  = 2 // bad usage or input
-	ExitFork   = 3
-	ExitLater  = 75 // try again later
+	ExitDone      = 0
+	ExitFailed    = 1
+	ExitUsage     = 2 // bad usage or input
+	ExitFork      = 3
+	ExitCondition = 4  // a condition failed
+	ExitLater     = 75 // try again later
 )
 
 type exitError struct {

@@ -52,8 +52,8 @@ func Word(err error) string {
 		return "conflict"
 	case errors.Is(err, client.ErrDenied):
 		return "denied"
-	case errors.Is(err, client.ErrAlreadyApplied):
-		return "already_applied"
+	case errors.Is(err, client.ErrConditionFailed):
+		return "condition"
 	case errors.Is(err, client.ErrExpired):
 		return "expired"
 	case errors.As(err, &gone):
