@@ -28,8 +28,13 @@ func (r *run) withoutClients(nodes []string, do func() error) error {
 
 // appendAsStranger offers a node one entry through the bare API, until it has a receipt or the limit has passed.
 func (r *run) appendAsStranger(ctx context.Context, node string, limit time.Duration) (acked bool, _ error) {
-	s := &script{traffic: r.traffic, hospital: hospitals[0], id: "stranger@0"}
-	log, err := r.cluster.Stranger(node, s.profiles[s.hospital])
+	hospital := faults.HospitalOf(node) // a node signs only for its own
+	profile, err := r.cluster.Profile(hospital)
+	if err != nil {
+		return false, err
+	}
+	s := &script{traffic: r.traffic, hospital: hospital, id: "stranger@0"}
+	log, err := r.cluster.Stranger(node, profile)
 	if err != nil {
 		return false, err
 	}

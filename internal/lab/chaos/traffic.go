@@ -22,8 +22,9 @@ const (
 	timeout = 2 * time.Second
 )
 
-// hospitals are those whose systems write and read.
-var hospitals = []string{"mercy", "riverside", "st-luke"}
+// hospitals are those whose systems write and read. The first two have nodes, which sign for
+// their writers while they can. The third's writers always sign for themselves.
+var hospitals = []string{"hospital-01", "hospital-02", "st-luke"}
 
 // traffic is all of a run's clients. They record what they send and get, and judge none of it.
 type traffic struct {

@@ -6,9 +6,6 @@ import (
 	"sort"
 )
 
-// resendDepth is how far behind a writer's latest entry a resend still gets its position.
-const resendDepth = 1 << 14
-
 // A judge holds the one log that the sightings add up to.
 type judge struct {
 	*Record
@@ -132,8 +129,6 @@ func (j *judge) explains(h *history, a attempt) bool {
 	switch a.err {
 	case "conflict":
 		return held && j.log[i].digest != a.digest
-	case "already_applied":
-		return held && (!h.sole || j.latest[a.writer]-a.sequence >= resendDepth)
 	}
 	return harmless(a.err)
 }

@@ -1,8 +1,11 @@
 package faults
 
 import (
+	"fmt"
 	"net"
 	"net/http"
+	"strconv"
+	"strings"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
@@ -23,4 +26,10 @@ func (c *Cluster) Stranger(name string, profile *client.Profile) (api.LogClient,
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(machine.StrangerIP)}}
 	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: credentials.ClientTLS(), DisableKeepAlives: true}
 	return api.NewLogClient(&http.Client{Transport: transport}, node.ClientURL), nil
+}
+
+// HospitalOf returns the hospital of node nK.
+func HospitalOf(node string) string {
+	k, _ := strconv.Atoi(strings.TrimPrefix(node, "n")) // every node has such a name
+	return fmt.Sprintf("hospital-%02d", k)
 }
