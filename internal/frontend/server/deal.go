@@ -18,9 +18,9 @@ func rankOf(membership *state.Membership, node ledger.Key) int {
 	return int(binary.BigEndian.Uint16(node[:]))
 }
 
-// choice returns the acceptor for a node that has left so many since the one it was dealt to.
+// dealt returns the acceptor for a node that has left so many since the one it was dealt to.
 // Nodes that were dealt to one acceptor go on to different ones.
-func choice(acceptors []relay.Contact, rank, left int) relay.Contact {
+func dealt(acceptors []relay.Contact, rank, left int) relay.Contact {
 	n := len(acceptors)
 	if left%n == 0 {
 		return acceptors[rank%n]

@@ -17,4 +17,4 @@ var (
 // SetStallTimeout lets a test outwait it.
 func (c *Config) SetStallTimeout(d time.Duration) { c.stallTimeout = d }
 
-var Choice = choice
+var Choice = dealt

@@ -105,7 +105,7 @@ func (u *upstream) pick() *acceptor {
 		u.current, u.left = nil, 0
 	}
 	if u.current == nil {
-		u.current = u.reach(choice(all, u.rank(), u.left))
+		u.current = u.reach(dealt(all, u.rank(), u.left))
 	}
 	return u.current
 }
