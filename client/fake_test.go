@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -14,8 +13,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
@@ -53,16 +50,19 @@ type fakeNode struct {
 	follower *gatewaytest.Follower
 	maker    *maker.Maker
 
-	received int // entries
-	read     bool
-	frozen   bool            // its append streams give no sign of life
-	packs    int             // from clients that sign
-	lags     bool            // once it has been sent entries, it answers them one by one, and no barrier
-	view     *ledgertest.Log // what it serves to readers, if not the cluster's log
+	received   int // entries
+	read       bool
+	served     int             // blocks, to readers
+	clockError uint64          // added to the time that a read starts from
+	frozen     bool            // its append streams give no sign of life
+	packs      int             // from clients that sign
+	lags       bool            // once it has been sent entries, it answers them one by one, and no barrier
+	view       *ledgertest.Log // what it serves to readers, if not the cluster's log
 	// A hook alters a response, withholds it by emptying it, or ends the stream.
 	onAnswer    func(*api.AppendStreamResponse) error
 	onSpan      func(*ledger.Span) error
 	onSelection func(*api.Selection)       // alters that of block 4
+	onPage      func(*api.ReadResponse)    // called without the lock
 	onMembers   func(*api.MembersResponse) // called without the lock
 }
 
@@ -164,7 +164,7 @@ func (n *fakeNode) Members(context.Context, *api.MembersRequest) (*api.MembersRe
 // is about the first. On a busy machine the client would otherwise, and rightly, pass it over.
 func (n *fakeNode) holdsBack() bool {
 	first := n.nodes[0]
-	tested := n.onlyFirst || first.lags || first.onAnswer != nil || first.onSpan != nil || first.onSelection != nil
+	tested := n.onlyFirst || first.lags || first.onAnswer != nil || first.onSpan != nil || first.onSelection != nil || first.onPage != nil
 	return tested && n != first && first.received == 0 && !first.read
 }
 
@@ -189,63 +189,6 @@ func (n *fakeNode) Lineage(_ context.Context, request *api.LineageRequest) (*api
 		return &api.LineageResponse{}, nil
 	}
 	return &api.LineageResponse{Charters: [][]byte{ledger.Marshal(path[0])}, More: len(path) > 1}, nil
-}
-
-// Read sends one block at a time, and a heartbeat while there is none.
-func (n *fakeNode) Read(ctx context.Context, request *api.ReadRequest, stream *connect.ServerStream[api.ReadResponse]) error {
-	n.do(func() { n.read = true })
-	for height, started := ledger.Height(1), false; ; {
-		beat, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
-		idle := n.await(beat, func() bool { return height <= n.readable().Head().Height }) != nil
-		cancel()
-		var err error
-		response := new(api.ReadResponse)
-		if !idle {
-			started = started || uint64(n.readable().Block(height).End()) > request.GetFrom()
-			if started && request.GetOrigin() != "" {
-				response.Selection = n.selection(height, ledger.Position(request.GetFrom()))
-			} else if started {
-				response.Span, err = n.span(height)
-			}
-			height++
-		}
-		n.mu.Unlock()
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-	}
-}
-
-// selection selects every entry of a block, from a position on.
-func (n *fakeNode) selection(height ledger.Height, from ledger.Position) *api.Selection {
-	b, s := n.readable().Block(height), &api.Selection{Commit: ledger.Marshal(n.readable().Commit(height, height))}
-	for position := max(from, b.First); position < b.End(); position++ {
-		var path []byte
-		for _, hash := range ledger.NewTree(b.Leaves).Path(int(position - b.First)) {
-			path = append(path, hash[:]...)
-		}
-		s.Positions, s.Paths = append(s.Positions, uint64(position)), append(s.Paths, path)
-		s.Entries = append(s.Entries, append([]byte{}, b.Entries[position-b.First]...))
-	}
-	if n.onSelection != nil && height == 4 {
-		n.onSelection(s)
-	}
-	return s
-}
-
-func (n *fakeNode) span(height ledger.Height) ([]byte, error) {
-	encoded, span := ledger.Marshal(n.readable().Span(height, height)), new(ledger.Span)
-	if n.onSpan == nil {
-		return encoded, nil
-	}
-	check(n.t, ledger.Unmarshal(encoded, span))
-	if err := n.onSpan(span); err != nil || len(span.Blocks) == 0 {
-		return nil, err
-	}
-	return ledger.Marshal(span), nil
 }
 
 func check(t testing.TB, err error) {

@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -27,6 +28,11 @@ func newLetters(t *testing.T, nodes int) *fakeCluster {
 		f.log.Append("g", "h")
 	})
 	return f
+}
+
+// timeOf is when a test log makes the block at a height.
+func timeOf(height ledger.Height) time.Time {
+	return time.UnixMilli(int64(ledgertest.New(1, 3, 2).Head().Time) + int64(height) - 1)
 }
 
 func read(t *testing.T, c *client.Client, query client.Query) (string, error) {
@@ -56,6 +62,11 @@ func TestReadRanges(t *testing.T) {
 		{Last: 3}:                        "fgh",
 		{Last: 99, Limit: 1}:             "a",
 		{Limit: 8, Follow: true}:         "abcdefgh",
+
+		{Since: timeOf(1)}:           "abcdefgh",
+		{Since: timeOf(4)}:           "cdefgh",
+		{Since: timeOf(5), Limit: 2}: "fg",
+		{Since: timeOf(7)}:           "",
 	} {
 		if got, err := read(t, c, query); got != want || err != nil {
 			t.Errorf("%+v gave %q, %v; want %q", query, got, err, want)
@@ -73,11 +84,13 @@ func TestReadLeavesABadNodeWithNoGapOrRepeat(t *testing.T) {
 		}
 	}
 	for name, fault := range map[string]func(*ledger.Span) error{
-		"altered entry":       at(4, func(s *ledger.Span) { e := s.Blocks[0].Entries[1]; e[len(e)-1] = 'x' }),
-		"too few votes":       at(4, func(s *ledger.Span) { s.Certificate.Votes = s.Certificate.Votes[:1] }),
-		"first block skipped": at(2, func(s *ledger.Span) { s.Blocks = nil }),
-		"later block skipped": at(5, func(s *ledger.Span) { s.Blocks = nil }),
-		"only heartbeats":     at(6, func(s *ledger.Span) { s.Blocks = nil }),
+		"altered entry":        at(4, func(s *ledger.Span) { e := s.Blocks[0].Packs[0].Body; e[len(e)-1] = 'x' }),
+		"body left out":        at(4, func(s *ledger.Span) { s.Blocks[0].Packs[0].Body = nil }),
+		"entry called skipped": at(4, func(s *ledger.Span) { s.Blocks[0].Packs[0].Skips = ledger.Skips{{Count: 1, Reason: ledger.Resent}} }),
+		"too few votes":        at(4, func(s *ledger.Span) { s.Certificate.Votes = s.Certificate.Votes[:1] }),
+		"first block skipped":  at(2, func(s *ledger.Span) { s.Blocks = nil }),
+		"later block skipped":  at(5, func(s *ledger.Span) { s.Blocks = nil }),
+		"only heartbeats":      at(6, func(s *ledger.Span) { s.Blocks = nil }),
 		"broken stream": func(s *ledger.Span) error {
 			if s.Blocks[0].Height == 4 {
 				return errors.New("lost")
@@ -179,33 +192,96 @@ func BenchmarkRead(b *testing.B) {
 	}
 }
 
-func TestFilteredReadProvesEachEntryButNotThatThereAreNoOthers(t *testing.T) {
-	for name, c := range map[string]struct {
-		fault func(*api.Selection)
-		want  string
-	}{
-		"altered": {func(s *api.Selection) { e := s.Entries[1]; e[len(e)-1] = 'x' }, "abcdefgh"},
-		"moved":   {func(s *api.Selection) { s.Positions[2]++ }, "abcdefgh"},
-		"repeated": {func(s *api.Selection) {
-			s.Positions[1], s.Entries[1], s.Paths[1] = s.Positions[0], s.Entries[0], s.Paths[0]
-		}, "abcdefgh"},
-		"unproved": {func(s *api.Selection) { s.Paths = nil }, "abcdefgh"},
-		"left out": {func(s *api.Selection) { s.Positions, s.Entries, s.Paths = s.Positions[1:], s.Entries[1:], s.Paths[1:] }, "abdefgh"},
-	} {
+func TestAReadSinceATimeDoesNotTakeTheNodesWordForItsStart(t *testing.T) {
+	for name, lie := range map[string]uint64{"too late": 2, "too early": math.MaxUint64 - 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, lied := newLetters(t, 1), false
-			f.do(func() {
-				f.nodes[0].onSelection = func(s *api.Selection) {
-					if !lied {
-						lied = true
-						c.fault(s)
-					}
+			f := newLetters(t, 2)
+			f.do(func() { f.nodes[0].clockError, f.nodes[0].onPage = lie, func(*api.ReadResponse) {} })
+			var letters string
+			for e, err := range f.dial(client.Options{}).Read(deadline(t), client.Query{Since: timeOf(5)}) {
+				if check(t, err); !e.Time.Equal(timeOf(5 + min(ledger.Height(len(letters)), 1))) {
+					t.Errorf("%q has the time %v", e.Payload, e.Time)
 				}
-			})
-			if got, err := read(t, f.dial(client.Options{}), client.Query{Origin: ledgertest.Writer.Origin}); got != c.want || err != nil {
-				t.Errorf("got %q, %v; want %q", got, err, c.want)
+				letters += string(e.Payload)
+			}
+			if letters != "fgh" {
+				t.Errorf("read %q", letters)
 			}
 		})
+	}
+}
+
+func TestASelectionProvesEachEntryButOnlyWithNoFilterThatThereAreNoOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault    func(*api.SelectedPack)
+		filtered string
+	}{
+		"altered": {func(s *api.SelectedPack) { e := s.Entries[1]; e[len(e)-1] = 'x' }, "abcdefgh"},
+		"moved":   {func(s *api.SelectedPack) { s.Indexes[2]++ }, "abcdefgh"},
+		"repeated": {func(s *api.SelectedPack) {
+			s.Indexes[1], s.Entries[1], s.Paths[1] = s.Indexes[0], s.Entries[0], s.Paths[0]
+		}, "abcdefgh"},
+		"unproved":        {func(s *api.SelectedPack) { s.Paths = nil }, "abcdefgh"},
+		"of no block":     {func(s *api.SelectedPack) { s.Block++ }, "abcdefgh"},
+		"of another pack": {func(s *api.SelectedPack) { s.Placement[len(s.Placement)-9]++ }, "abcdefgh"},
+		"left out":        {func(s *api.SelectedPack) { s.Indexes, s.Entries, s.Paths = s.Indexes[1:], s.Entries[1:], s.Paths[1:] }, "abdefgh"},
+	} {
+		for query, want := range map[client.Query]string{{Origin: ledgertest.Entry(1, "").Origin}: c.filtered, {}: "abcdefgh"} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				f, lied := newLetters(t, 1), false
+				f.do(func() {
+					f.nodes[0].onSelection = func(s *api.Selection) {
+						if !lied {
+							lied = true
+							c.fault(s.Packs[0])
+						}
+					}
+				})
+				if got, err := read(t, f.dial(client.Options{}), query); got != want || err != nil {
+					t.Errorf("%+v gave %q, %v; want %q", query, got, err, want)
+				}
+				f.waitFor("the lie", func() bool { return lied })
+			})
+		}
+	}
+}
+
+func TestSkippedEntriesAreNotRead(t *testing.T) {
+	for _, spans := range []bool{false, true} {
+		f := newLetters(t, 1)
+		f.do(func() {
+			f.log.Add(state.Controls{}, ledgertest.Entry(8, "h"), ledgertest.Entry(9, "i"), ledgertest.Entry(20, "X"), ledgertest.Entry(10, "j"))
+			if spans {
+				f.nodes[0].onSpan = func(*ledger.Span) error { return nil }
+			}
+		})
+		if got, err := read(t, f.dial(client.Options{}), client.Query{From: 7}); got != "hij" || err != nil {
+			t.Errorf("read %q, %v", got, err)
+		}
+	}
+}
+
+// The node sends the block before the unreadable one again and again, which is no progress.
+func TestAReadThatMeetsAnUnreadableBlockTimesOut(t *testing.T) {
+	t.Parallel()
+	f := newLetters(t, 1)
+	f.do(func() {
+		f.nodes[0].onSpan = func(s *ledger.Span) error {
+			if s.Blocks[0].Height == 5 {
+				return errors.New("the archive does not have it")
+			}
+			return nil
+		}
+	})
+	ctx, letters := deadline(t), ""
+	for e, err := range f.dial(client.Options{Timeout: 2 * time.Second}).Read(ctx, client.Query{}) {
+		if letters += string(e.Payload); err != nil && (ctx.Err() != nil || !client.Retryable(err) || !strings.Contains(err.Error(), "archive")) {
+			t.Errorf("it ended with %v", err)
+		}
+	}
+	if letters != "abcde" {
+		t.Errorf("read %q", letters)
 	}
 }
