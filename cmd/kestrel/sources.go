@@ -186,15 +186,23 @@ func (s *sources) readReceipt(data []byte) error {
 	if err := json.Unmarshal(data, &receipt); err != nil {
 		return err
 	}
-	blocks := receipt.Commit.Proposals
-	holds := len(blocks) > 0 && receipt.Entry.Check() == nil &&
-		blocks[0].Holds(receipt.Position, ledger.LeafHash(ledger.Marshal(&receipt.Entry)), receipt.Path)
 	for _, c := range receipt.Lineage {
 		s.each(audit.Record{Charter: c})
 	}
 	s.each(audit.Record{Commit: &receipt.Commit})
-	if !holds { // a doctored receipt looks like a fork to whoever holds it, so say what is really wrong
+	if !holdsEntry(&receipt) { // a doctored receipt looks like a fork to whoever holds it, so say what is really wrong
 		return errors.New("its entry is not the one that was signed for")
 	}
 	return nil
+}
+
+// holdsEntry reports whether the receipt's block, whoever signed it, has the receipt's entry at its position.
+func holdsEntry(r *ledger.Receipt) bool {
+	if len(r.Commit.Proposals) == 0 || r.Entry.Check() != nil {
+		return false
+	}
+	first, err := r.Pack.Locate(&r.Commit.Proposals[0].Header)
+	offset, skip := r.Pack.Skips.Find(r.Index)
+	return err == nil && skip == nil && first+ledger.Position(offset) == r.Position &&
+		r.Pack.Holds(r.Index, ledger.LeafHash(ledger.Marshal(&r.Entry)), r.Path)
 }
