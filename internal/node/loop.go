@@ -136,7 +136,7 @@ func (n *node) turn() {
 	if n.wanted.Swap(false) {
 		n.core.Wake()
 	}
-	n.core.Observe(n.history.Holding(), n.store.Backlog()+n.packs.Backlog())
+	n.core.Observe(n.holding(), n.store.Backlog()+n.packs.Backlog())
 	n.core.Tick(n.machine.Now())
 	n.stepPacks()
 	for range maxStepsAtOnce {
@@ -203,6 +203,7 @@ func (n *node) act(effects paxos.Effects) {
 	for _, commit := range effects.Commits {
 		for _, b := range commit.Blocks {
 			n.packs.Listed(b.Block)
+			n.gather.Commit(b.Block)
 		}
 		n.gateway.Commit(commit)
 		n.barriers.Commit(&commit)
@@ -272,10 +273,12 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 		return n.history.Receive(from, frame)
 	case lane == peer.Gossip:
 		return n.forkDetector.Receive(from, frame)
-	case (lane == peer.Relay || lane == peer.Stripes) && n.halted():
+	case lane == peer.Relay && n.halted():
 		return nil
-	case lane == peer.Relay, lane == peer.Stripes:
+	case lane == peer.Relay:
 		return n.relay.Receive(from, frame)
+	case isGatherLane(lane):
+		return n.gather.Receive(from, frame)
 	}
 	m, err := paxos.Decode(frame)
 	if err != nil {

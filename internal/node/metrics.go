@@ -64,7 +64,7 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 	s.gauge("problems", "This node's own problems, which the status puts into words.", float64(n.problems.Load()))
 
 	free, size := n.diskSpace()
-	holding := n.history.Holding()
+	holding := n.holding()
 	s.gauge("disk_free_bytes", "Room left on the data folder's file system.", free)
 	s.gauge("disk_size_bytes", "Size of the data folder's file system.", size)
 	s.gauge("disk_backlog_bytes", "Bytes written and not yet synced.", float64(n.store.Backlog()))

@@ -21,6 +21,7 @@ import (
 	"example.com/kestrel/internal/cluster/relay"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/datapath/gather"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/frontend/barrier"
 	"example.com/kestrel/internal/frontend/gateway"
@@ -60,6 +61,7 @@ type node struct {
 	barriers     *barrier.Queue
 	forkDetector *forkdetector.Detector
 	relay        *relay.Relay
+	gather       *gather.Gatherer
 	loop
 
 	status   atomic.Pointer[paxos.Status]
@@ -146,6 +148,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	c, m := n.config, n.machine
 	tasks.Go(func() error { n.barriers.Run(ctx); return nil })
 	tasks.Go(func() error { n.relay.Run(ctx); return nil })
+	tasks.Go(func() error { n.gather.Run(ctx); return nil })
 	tasks.Go(func() error { n.shrink(ctx); return nil })
 	tasks.Go(func() error { n.history.Run(ctx); return nil })
 	tasks.Go(func() error { n.forkDetector.Run(ctx); return nil })
@@ -185,6 +188,7 @@ func (n *node) begin(durable *paxos.Disk) (err error) {
 	}, durable, n.machine.Now())
 	n.relay = n.newRelay(nodeInfo)
 	n.publish()
+	n.gather = n.newGatherer()
 
 	n.history, err = history.New(history.Config{
 		Store: n.store, Packs: n.packs, Lineage: n.lineage, Self: n.seat.Node, Status: n.status.Load, Parents: n.relay.Parents, Logger: n.log,

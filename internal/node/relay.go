@@ -21,19 +21,17 @@ const (
 
 func (n *node) newRelay(nodeInfo state.NodeInfo) *relay.Relay {
 	return relay.New(relay.Config{
-		NodeInfo: nodeInfo, Lineage: n.lineage, Read: n.store.Read, ReadBlock: n.store.ReadBlock, Learn: n.network.Learn, Wake: n.Wake, Logger: n.log,
-		Send: n.relayOn(peer.Relay), SendStripe: n.relayOn(peer.Stripes),
+		NodeInfo: nodeInfo, Lineage: n.lineage, Read: n.store.Read, Learn: n.network.Learn, Wake: n.Wake, Logger: n.log,
+		Send:    n.sendRelay,
 		Differs: func(height ledger.Height, hash ledger.Hash) bool { return n.forkDetector.Differs(height, hash) },
 		Changed: func() { n.do(n.publish) },
-		Admit:   n.admit, Teach: n.teach, Take: n.take,
+		Admit:   n.admit, Take: n.take,
 	}, n.core.Status())
 }
 
-func (n *node) relayOn(lane peer.Lane) func(ledger.Key, []byte) {
-	return func(to ledger.Key, frame []byte) {
-		if !n.halted() {
-			n.network.Send(to, lane, frame)
-		}
+func (n *node) sendRelay(to ledger.Key, frame []byte) {
+	if !n.halted() {
+		n.network.Send(to, peer.Relay, frame)
 	}
 }
 

@@ -38,20 +38,22 @@ type Lane uint8
 
 // The numbers are part of the format.
 const (
-	Control Lane = 0 // small messages of the protocol
-	Blocks  Lane = 1 // proposals, and offers of packs for them
-	Copies  Lane = 2 // packs, from their homes to their holders
-	History Lane = 3 // backfill and reads of old blocks
-	Gossip  Lane = 4 // heads to compare, and evidence of forks
-	Relay   Lane = 5 // the committed log, on its way to replicas
-	Stripes Lane = 6 // the bulk of that, when the log is busy
-	Fetched Lane = 7 // outlines and snapshots that a node has asked for
+	Control   Lane = 0 // small messages of the protocol
+	Blocks    Lane = 1 // proposals, and offers of packs for them
+	Copies    Lane = 2 // packs, from their homes to their holders
+	History   Lane = 3 // backfill and reads of old blocks
+	Gossip    Lane = 4 // heads to compare, and evidence of forks
+	Relay     Lane = 5 // committed outlines, on their way to replicas
+	Bodies    Lane = 6 // of packs that were committed a moment ago, or that a vote waits for
+	Fetched   Lane = 7 // outlines and snapshots that a node has asked for
+	Asks      Lane = 8 // for bodies
+	OldBodies Lane = 9 // of history
 
-	laneCount = 8
+	laneCount = 10
 )
 
 func (l Lane) String() string {
-	return [laneCount]string{"control", "blocks", "copies", "history", "gossip", "relay", "stripes", "fetched"}[l]
+	return [laneCount]string{"control", "blocks", "copies", "history", "gossip", "relay", "bodies", "fetched", "asks", "old bodies"}[l]
 }
 
 // MaxFrameBytes bounds one frame on the lane.

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
@@ -15,13 +14,18 @@ import (
 )
 
 const (
-	// MaxChildren bounds the stripes that one node sends, and so the replicas that it feeds.
-	// It leaves room for those whose parents fail.
-	MaxChildren = 4 * stripes
+	// MaxChildren bounds the replicas that one node feeds. It leaves room for those whose parents fail.
+	MaxChildren = 3 * fanOut
+	// An acceptor has appends to serve, so it allows fewer.
+	maxAcceptorChildren = fanOut
 
 	childLife = 2 * time.Second // after its last ask
 
-	maxAsks = 2 * maxWindowSpans // in progress, from one node
+	// Each key has a budget: several times the outlines of the peak, and about a thousand answers a second.
+	askerBytesPerSecond = 24 << 20
+	leastAnswerBytes    = 24 << 10
+	burstTime           = 250 * time.Millisecond
+	maxAsks             = 4 // in progress
 
 	// Every node copies the membership for each block that changes it, so newcomers go in together.
 	admitEvery = 100 * time.Millisecond
@@ -34,75 +38,67 @@ type feeder struct {
 
 	feeding   sync.Mutex
 	closed    bool
-	feeds     map[feed]time.Time // when each was last asked for
-	ranking   ranking
+	feeds     map[ledger.Key]time.Time // when each child last asked
 	askers    map[ledger.Key]*asker
 	nodeInfos map[ledger.Key]state.NodeInfo // to be admitted
 }
 
-// A feed is one stripe to one child.
-type feed struct {
-	child  ledger.Key
-	stripe uint8
+// An asker is a node's account. Its asks are answered one at a time.
+type asker struct {
+	key    ledger.Key
+	asks   int // in progress
+	seenAt time.Time
+
+	turn   chan struct{}
+	paidAt time.Time // it is sent nothing before then
 }
 
-// An asker has asks in progress. They are read for one at a time, so that a child
-// which needs the disk does not hold up those that need only the latest blocks.
-type asker struct {
-	key  ledger.Key
-	asks int
-	turn chan struct{}
-	sent atomic.Uint64 // blocks
+func (a *asker) charge(bytes int) {
+	if earliest := time.Now().Add(-burstTime); a.paidAt.Before(earliest) {
+		a.paidAt = earliest
+	}
+	a.paidAt = a.paidAt.Add(time.Duration(max(bytes, leastAnswerBytes)) * time.Second / askerBytesPerSecond)
 }
 
 func newFeeder() feeder {
 	return feeder{
 		reading: make(chan struct{}, MaxChildren),
-		feeds:   map[feed]time.Time{}, askers: map[ledger.Key]*asker{}, nodeInfos: map[ledger.Key]state.NodeInfo{},
+		feeds:   map[ledger.Key]time.Time{}, askers: map[ledger.Key]*asker{}, nodeInfos: map[ledger.Key]state.NodeInfo{},
 	}
 }
 
 // Children lists the replicas that this node feeds.
-func (f *feeder) Children() (children []ledger.Key) {
+func (f *feeder) Children() []ledger.Key {
 	f.feeding.Lock()
 	defer f.feeding.Unlock()
 	f.forgetFeeds()
-	for fed := range f.feeds {
-		if !slices.Contains(children, fed.child) {
-			children = append(children, fed.child)
-		}
-	}
-	return children
+	return slices.Collect(maps.Keys(f.feeds))
 }
 
 func (f *feeder) forgetFeeds() {
-	maps.DeleteFunc(f.feeds, func(_ feed, seen time.Time) bool { return time.Since(seen) > childLife })
+	maps.DeleteFunc(f.feeds, func(_ ledger.Key, seen time.Time) bool { return time.Since(seen) > childLife })
 }
 
-// room returns how many feeds a node allows. An acceptor has appends to serve, so it allows
-// one more than its share in the plan. With five or more acceptors, that is the log once.
-func room(status *paxos.Status) int {
-	if status.Relayed {
-		return MaxChildren
-	}
-	count := max(len(acceptors(status.Membership)), 1)
-	return max((roots*stripes+count-1)/count+1, stripes)
-}
-
-// adopt reports whether there is room for the feed. A replica displaces one that is later in the
+// adopt reports whether there is room for the child. A replica displaces one that is later in the
 // plan, which has more nodes to turn to. The membership here says which that is, since any child would claim to be first.
-func (f *feeder) adopt(fed feed, status *paxos.Status) bool {
-	if _, known := f.feeds[fed]; !known {
-		if f.forgetFeeds(); len(f.feeds) >= room(status) {
-			f.ranking.update(status.Membership)
-			last := slices.MaxFunc(slices.Collect(maps.Keys(f.feeds)), func(a, b feed) int { return cmp.Compare(f.ranking.of(a.child), f.ranking.of(b.child)) })
-			if f.ranking.of(last.child) <= f.ranking.of(fed.child) {
+func (f *feeder) adopt(child ledger.Key, status *paxos.Status) bool {
+	room := maxAcceptorChildren
+	if status.Relayed {
+		room = MaxChildren
+	}
+	if _, known := f.feeds[child]; !known {
+		if f.forgetFeeds(); len(f.feeds) >= room {
+			byRank := func(a, b ledger.Key) int {
+				return cmp.Compare(rankOf(status.Membership, a), rankOf(status.Membership, b))
+			}
+			last := slices.MaxFunc(slices.Collect(maps.Keys(f.feeds)), byRank)
+			if byRank(last, child) <= 0 {
 				return false
 			}
 			delete(f.feeds, last)
 		}
 	}
-	f.feeds[fed] = time.Now()
+	f.feeds[child] = time.Now()
 	return true
 }
 
@@ -131,24 +127,23 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 	}
 	by := r.askers[from]
 	if by == nil {
+		maps.DeleteFunc(r.askers, func(_ ledger.Key, a *asker) bool { return a.asks == 0 && time.Since(a.seenAt) > shunFor })
 		by = &asker{key: from, turn: make(chan struct{}, 1)}
 	}
 	if a.ID == 0 || r.closed || by.asks >= maxAsks {
 		return nil
 	}
-	needsRoom := a.NodeInfo == nil && (len(a.Heights) > 0 || a.From > 0 && !a.Rival)
-	refused := r.config.NodeInfo.GatewayOnly || status.Released() || needsRoom && !r.adopt(feed{from, a.Stripe}, status)
+	needsRoom := a.NodeInfo == nil && a.From > 0 && !a.Rival
+	refused := r.config.NodeInfo.GatewayOnly || status.Released() || needsRoom && !r.adopt(from, status)
 	if !refused {
 		r.config.Wake()
 	}
-	r.askers[from], by.asks = by, by.asks+1
+	r.askers[from], by.asks, by.seenAt = by, by.asks+1, time.Now()
 	r.answers.Go(func() {
 		r.answer(by, a, refused)
 		r.feeding.Lock()
 		defer r.feeding.Unlock()
-		if by.asks--; by.asks == 0 {
-			delete(r.askers, from)
-		}
+		by.asks--
 	})
 	return nil
 }

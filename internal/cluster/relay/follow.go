@@ -12,7 +12,7 @@ import (
 
 const (
 	idleTick = pollFor + 50*time.Millisecond // so that an idle primary parent's answers leave the timer nothing to do
-	busyTick = 20 * time.Millisecond         // while blocks are awaited, or a parent is in doubt
+	busyTick = 20 * time.Millisecond         // while a parent is in doubt
 	maxPause = 50 * time.Millisecond         // of this process, that counts against its parents
 
 	newsLife = 2 * time.Second
@@ -26,9 +26,10 @@ type follower struct {
 	now    time.Duration // since long before the start, less any pauses
 	lastID uint64
 
-	namedAt  time.Duration          // when the window last took a span
-	filledAt time.Duration          // when it last took a block, or lacked none
-	usual    [stripes]time.Duration // from when a block is named until it comes
+	taken     ledger.Tip    // the core's last block, which its status may not show yet
+	grewAt    time.Duration // when the core last took a span
+	usual     time.Duration // from an ask to its answer, when the parent did not wait
+	spanBytes uint64        // to ask for
 
 	latest    News
 	admitted  bool          // by the primary parent's word
@@ -37,18 +38,16 @@ type follower struct {
 	reportAt  time.Duration
 }
 
-// An arrival is a response, the height of a block, or what was wrong with either.
+// An arrival is a response, or what was wrong with one.
 type arrival struct {
 	from     ledger.Key
 	response *response
-	height   ledger.Height
-	in       *span // that was missing the block, or nil
 	err      error
 }
 
 func newFollower(r *Relay) *follower {
 	// An answer to an earlier incarnation must match no ask of this one.
-	f := &follower{Relay: r, status: r.status.Load(), now: time.Hour}
+	f := &follower{Relay: r, status: r.status.Load(), now: time.Hour, spanBytes: mostSpanBytes / 4}
 	f.lastID, f.parents = uint64(f.status.Seat.Incarnation)>>1, map[ledger.Key]*parent{}
 	return f
 }
@@ -86,14 +85,13 @@ func (f *follower) step() time.Duration {
 	if !f.status.Relayed {
 		if len(f.parents) > 0 {
 			f.parentage = parentage{parents: map[ledger.Key]*parent{}}
-			f.window.empty()
 		}
 		return idleTick
 	}
 	f.judge()
 	f.choose()
-	wait := f.askNames() - f.now
-	if f.askBlocks() || f.window.full() || f.primary() == nil || slices.ContainsFunc(f.namers, func(p *parent) bool { return !f.proven(p) }) {
+	wait := f.askSpans() - f.now
+	if f.primary() == nil || slices.ContainsFunc(f.polled, func(p *parent) bool { return !f.proven(p) }) {
 		return min(wait, busyTick)
 	}
 	return wait
@@ -111,19 +109,19 @@ func (f *follower) onArrival(ctx context.Context, a *arrival) {
 		p.silent, p.shunnedTil = false, 0
 	}
 	p.heardAt, f.touchedAt = f.now, f.now
-	if a.response == nil {
-		f.onBlock(p, a.height, a.in)
-		return
-	}
-	f.onNews(p, a.response)
-	switch {
-	case a.response.Refused:
+	if f.onNews(p, a.response); a.response.Refused {
 		f.leave(p, "it is full, or has nothing to give")
-	case a.response.Lacks:
-		p.serving = serving{restsTil: f.now + restFor}
-	default:
-		f.onNames(ctx, p, a.response)
+	} else {
+		f.onSpan(ctx, p, a.response)
 	}
+}
+
+// reached returns the last block that the core has committed.
+func (f *follower) reached() ledger.Tip {
+	if committed := &f.status.Committed; committed.Height > f.taken.Height {
+		return committed.Tip()
+	}
+	return f.taken
 }
 
 // onNews takes what every response says of the cluster.
@@ -154,6 +152,7 @@ func (f *follower) ask(p *parent, a ask) uint64 {
 	if f.guest() {
 		a.NodeInfo = &f.config.NodeInfo
 	}
+	f.expect(p.key)
 	f.config.Send(p.key, a.frame())
 	return a.ID
 }
@@ -196,16 +195,8 @@ func (f *follower) announce() {
 		f.config.Changed()
 	}
 	var keys []ledger.Key
-	if primary := f.primary(); primary != nil {
-		keys = append(keys, primary.key)
-		for stripe := range stripes {
-			for p := range f.available(stripe) {
-				if !slices.Contains(keys, p.key) {
-					keys = append(keys, p.key)
-				}
-				break
-			}
-		}
+	for _, p := range f.polled {
+		keys = append(keys, p.key)
 	}
 	f.chosen.Store(&keys)
 }

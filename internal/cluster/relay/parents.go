@@ -18,15 +18,16 @@ const (
 	shunFor    = 10 * time.Second
 	retryAfter = 250 * time.Millisecond // when all are shunned
 
-	// A replica that has a full set of standbys tries one acceptor in this many searches.
+	// A replica that is not among the first tries one acceptor in resortEvery searches.
 	// A site that was cut off would otherwise descend on them when it came back.
+	firstRanks  = 21
 	resortEvery = 4
 )
 
 // A parentage is the nodes that a follower may take the log from.
 type parentage struct {
 	parents map[ledger.Key]*parent // every candidate that has been looked at
-	namers  []*parent              // the primary parent, and then its rivals
+	polled  []*parent              // the primary parent, and then its rivals
 	search  int                    // how often it has run out of candidates since a replica last had it as primary parent
 
 	searchAt time.Duration // when the next search may begin
@@ -48,8 +49,7 @@ type parent struct {
 	shunnedTil time.Duration
 	silent     bool // it is shunned until it is heard, and no longer
 
-	naming
-	serving
+	polling
 }
 
 // guest reports whether the plan has no place for this node, as far as it knows.
@@ -65,24 +65,24 @@ func (f *follower) relayed(p *parent) bool {
 	return m != nil && m.Relayed()
 }
 
-// timeout is how long a parent may owe an answer. It is longer when blocks are slow, as on a thin link.
+// timeout is how long a parent may owe an answer. It is longer when answers are slow, as on a thin link.
 func (f *follower) timeout() time.Duration {
-	return max(leastTimeout, lateFactor*slices.Max(f.usual[:]))
+	return max(leastTimeout, lateFactor*f.usual)
 }
 
-// primary returns the parent whose news counts and that is always asked for names, or nil.
+// primary returns the parent whose news counts and that is always asked for spans, or nil.
 func (f *follower) primary() *parent {
-	if len(f.namers) == 0 {
+	if len(f.polled) == 0 {
 		return nil
 	}
-	return f.namers[0]
+	return f.polled[0]
 }
 
-// available yields the candidates for a stripe that are not shunned, best first.
+// available yields the candidates that are not shunned, best first.
 // It probes silent ones now and then, and they are available once they have answered.
-func (f *follower) available(stripe int) iter.Seq[*parent] {
+func (f *follower) available() iter.Seq[*parent] {
 	return func(yield func(*parent) bool) {
-		for _, key := range f.candidates[stripe] {
+		for _, key := range f.candidates {
 			if f.parents[key] == nil {
 				f.parents[key] = &parent{key: key}
 			}
@@ -98,18 +98,18 @@ func (f *follower) available(stripe int) iter.Seq[*parent] {
 	}
 }
 
-// choose picks the namers among the sources of this node's own stripe. The first is
+// choose picks the parents to poll. The first is
 // the primary parent, unless it hears no leader and another does.
 func (f *follower) choose() {
 	f.plan()
-	f.namers = nil
-	for p := range f.available(f.stripe) {
-		if f.namers = append(f.namers, p); f.guest() || len(f.namers) > len(rivalry) {
+	f.polled = nil
+	for p := range f.available() {
+		if f.polled = append(f.polled, p); f.guest() || len(f.polled) > len(rivalry) {
 			break
 		}
 	}
-	if i := slices.IndexFunc(f.namers, f.led); i > 0 && f.namers[0].unledSince > 0 {
-		f.namers = slices.Concat(f.namers[i:i+1], f.namers[:i], f.namers[i+1:])
+	if i := slices.IndexFunc(f.polled, f.led); i > 0 && f.polled[0].unledSince > 0 {
+		f.polled = slices.Concat(f.polled[i:i+1], f.polled[:i], f.polled[i+1:])
 	}
 	switch primary := f.primary(); {
 	case primary != nil && f.search > 0 && f.led(primary) && f.relayed(primary):
@@ -123,7 +123,7 @@ func (f *follower) choose() {
 // relent has every parent tried again soon, for want of better.
 func (f *follower) relent() {
 	for _, p := range f.parents {
-		p.shunnedTil, p.restsTil = min(p.shunnedTil, f.now+retryAfter), min(p.restsTil, f.now+retryAfter)
+		p.shunnedTil = min(p.shunnedTil, f.now+retryAfter)
 	}
 }
 
@@ -135,7 +135,10 @@ func (f *follower) judge() {
 			timeout = probeTimeout
 		}
 		switch {
-		case p.asked != 0 && f.now > max(p.askedAt, p.heardAt)+timeout, p.stalledFor(f.now) > timeout:
+		case p.asked != 0 && f.now > max(p.askedAt, p.heardAt)+timeout:
+			if p.from > 0 {
+				f.spanBytes = max(f.spanBytes/2, leastSpanBytes) // the link may be thin
+			}
 			f.leave(p, "it has fallen silent")
 			p.silent = true
 		case p == f.primary() && p.unledSince > 0 && f.now > max(p.unledSince, f.unledAt)+leastTimeout:
@@ -168,16 +171,13 @@ func (f *follower) plan() {
 	}
 	resorts := f.usable(f.resorts(seeds))
 	switch {
-	case f.rank <= standbys:
+	case f.rank < firstRanks:
 	case f.search%resortEvery == 1:
 		resorts = rotate(resorts, f.search/resortEvery)[:min(len(resorts), 1)]
 	default:
 		resorts = nil
 	}
-	f.candidates[f.stripe] = append(f.candidates[f.stripe], resorts...)
-	for stripe, keys := range f.candidates {
-		f.candidates[stripe] = f.usable(keys)
-	}
+	f.candidates = f.usable(append(f.candidates, resorts...))
 }
 
 // resorts lists the nodes that may have the log at first hand.

@@ -1,15 +1,11 @@
-// Package relay carries the committed log from the acceptors to any number of
-// replicas, by way of each other. docs/scale.md describes it.
+// Package relay carries the outlines of committed blocks from the acceptors to any number of
+// replicas, by way of each other. Package gather then brings the bodies. docs/scale.md describes both.
 //
-// The log travels in three stripes, each down a tree of its own, and a replica passes on
-// only one (plan.go). Its parent for that one is its primary parent, which names each span with its
-// headers and certificate (names.go). A small span comes whole. The blocks of a large
-// one are asked of the parent for each stripe, or of a standby if that is behind (stripes.go).
-// They wait in a window until the core can take them (window.go), and children are fed
-// from there or from the disk (feed.go). A parent that fails is left for the next (parents.go).
+// The replicas form a tree below each acceptor (plan.go). A replica asks its primary parent for each span
+// of blocks, and now and then two rivals (spans.go). A parent that fails is left for the next (parents.go).
+// Children are fed from what the node has committed (feed.go), each within a budget (children.go).
 //
-// Nothing here bears on safety: the core checks each span before it commits it. A node passes
-// on only what a certificate shows to be committed, so that it is not left for another's lie.
+// Nothing here bears on safety: the core checks each span before it commits it.
 package relay
 
 import (
@@ -26,7 +22,7 @@ import (
 )
 
 const (
-	maxArrivals = 64
+	maxArrivals = 8
 	maxSeeds    = 64
 )
 
@@ -43,14 +39,6 @@ type Config struct {
 	Changed  func()                 // the news has another leader; never blocks
 	Logger   *slog.Logger
 
-	// ReadBlock returns one committed block, and reads no others from the disk.
-	ReadBlock func(ledger.Height) (*ledger.Block, error)
-
-	// SendStripe is Send by another connection, so that word of the next span does not wait behind the last.
-	SendStripe func(to ledger.Key, frame []byte)
-
-	// Teach has the core add to the lineage those of the charters that the proposals lead to.
-	Teach func(ctx context.Context, charters []*ledger.Charter, proposals []ledger.Proposal) error
 	// Take has the core check and commit blocks, and returns how far it has then got.
 	Take func(ctx context.Context, from ledger.Key, blocks *paxos.Blocks) (ledger.Tip, error)
 }
@@ -65,11 +53,12 @@ type Relay struct {
 	arrivals chan arrival
 	stopped  chan struct{}
 	census   census
-	window   window
+	grown    atomic.Pointer[chan struct{}] // closed and replaced at each commit
 	feeder
 
 	mu    sync.Mutex
 	seeds []ledger.Key
+	owed  map[ledger.Key]int // responses, of each node that has been asked
 }
 
 // News is what a node that the leader does not speak to has heard from its primary parent.
@@ -85,10 +74,11 @@ type News struct {
 func New(config Config, status *paxos.Status) *Relay {
 	r := &Relay{
 		config: config, self: config.NodeInfo.Enrolment.Key, feeder: newFeeder(),
-		arrivals: make(chan arrival, maxArrivals), window: window{changed: make(chan struct{})}, stopped: make(chan struct{}),
+		arrivals: make(chan arrival, maxArrivals), stopped: make(chan struct{}), owed: map[ledger.Key]int{},
 	}
 	r.status.Store(status)
 	r.news.Store(new(News))
+	r.grown.Store(new(make(chan struct{})))
 	r.chosen.Store(new([]ledger.Key))
 	return r
 }
@@ -97,14 +87,14 @@ func New(config Config, status *paxos.Status) *Relay {
 // Calls must not overlap.
 func (r *Relay) Publish(status *paxos.Status) {
 	if old := r.status.Swap(status); status.Committed.Height != old.Committed.Height {
-		r.window.change(func() {})
+		close(*r.grown.Swap(new(make(chan struct{}))))
 	}
 }
 
 // News returns the latest. It must not be changed.
 func (r *Relay) News() *News { return r.news.Load() }
 
-// Parents lists the nodes that this one takes the log from, its primary parent first.
+// Parents lists the nodes that this one takes outlines from, its primary parent first.
 func (r *Relay) Parents() []ledger.Key { return *r.chosen.Load() }
 
 // Neighbours lists the node's parents and children. There are few, and whatever
@@ -126,23 +116,38 @@ func (r *Relay) introduced() []ledger.Key {
 	return slices.Clip(r.seeds)
 }
 
-// Receive takes a frame from another node's relay, and keeps it. It hashes every
-// payload, so it should run on the connection's goroutine.
+// expect notes that a node has been asked, and so may send a response.
+func (r *Relay) expect(node ledger.Key) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.owed[node] = min(r.owed[node]+1, maxAsks)
+}
+
+func (r *Relay) expected(node ledger.Key) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.owed[node] == 0 {
+		return false
+	}
+	r.owed[node]--
+	return true
+}
+
+// Receive takes a frame from another node's relay, and keeps it. It hashes every outline,
+// so it should run on the connection's goroutine.
 func (r *Relay) Receive(from ledger.Key, frame []byte) error {
+	if len(frame) > 0 && frame[0] == responseFrame && !r.expected(from) {
+		return nil
+	}
 	m, err := decode(frame)
 	if err != nil {
 		r.arrive(arrival{from: from, err: err})
 		return fmt.Errorf("relay frame: %w", err)
 	}
-	switch m := m.(type) {
-	case *ask:
-		return r.onAsk(from, m)
-	case *response:
-		r.arrive(arrival{from: from, response: m})
-	case *block:
-		in, err := r.window.put(m)
-		r.arrive(arrival{from: from, height: m.Height, in: in, err: err})
+	if a, ok := m.(*ask); ok {
+		return r.onAsk(from, a)
 	}
+	r.arrive(arrival{from: from, response: m.(*response)})
 	return nil
 }
 
@@ -155,10 +160,7 @@ func (r *Relay) arrive(a arrival) {
 
 // Run follows the log whenever the core leaves that to the relay, until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
-	var delivering sync.WaitGroup
-	delivering.Go(func() { r.deliver(ctx) })
 	newFollower(r).run(ctx)
 	close(r.stopped)
-	delivering.Wait()
 	r.stopFeeding()
 }

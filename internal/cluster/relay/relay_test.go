@@ -29,19 +29,19 @@ func TestAParentThatFailsIsLeftWithinTwoSeconds(t *testing.T) {
 		"babbles":       func(m *member) { m.twist = func(*response) []byte { return []byte("nonsense") } },
 		"stalls":        func(m *member) { m.frozen = true },
 		"refuses":       lie(func(p *response) { *p = response{ID: p.ID, Refused: true} }),
-		"holds back":    lie(func(p *response) { p.Commit, p.Blocks = ledger.Commit{}, nil }),
-		"only names":    lie(func(p *response) { p.Blocks = nil }),
-		"boasts":        lie(func(p *response) { p.Committed, p.Commit, p.Blocks = 1<<40, ledger.Commit{}, nil }),
-		"alters a dose": eachBlock(func(b *state.Block) { b.Entries[0][len(b.Entries[0])-5] ^= 1 }),
+		"holds back":    lie(func(p *response) { p.Blocks = nil }),
+		"only headers":  eachBlock(func(b *state.Block) { b.Packs = nil }),
+		"boasts":        lie(func(p *response) { p.Committed, p.Blocks = 1<<40, nil }),
+		"alters a dose": eachBlock(func(b *state.Block) { b.Packs[0].Body[len(b.Packs[0].Body)-5] ^= 1 }),
 		"forges blocks": eachBlock(func(b *state.Block) { b.Time++ }),
-		"forges votes":  lie(func(p *response) { p.Commit.Certificate.Votes = nil }),
+		"forges votes":  lie(func(p *response) { p.Certificate.Votes = nil }),
 	}
 	for name, fail := range failures {
 		for _, bytes := range []int{smallPayload, largePayload} {
 			t.Run(fmt.Sprint(name, "/", bytes), func(t *testing.T) {
 				t.Parallel()
 				play(t, 12, bytes, func(w *world) {
-					// The first replica is the primary parent of some others, and sends stripes to more.
+					// The first replica is the primary parent of some others.
 					w.locked(func() { fail(w.nodes[worldAcceptors]) })
 					w.pass(4 * time.Second)
 					w.wantAll(2 * time.Second)
@@ -51,32 +51,35 @@ func TestAParentThatFailsIsLeftWithinTwoSeconds(t *testing.T) {
 	}
 }
 
-func TestNoLinkCarriesTheWholeLog(t *testing.T) {
+func TestNoNodeSendsMoreThanThePlanSays(t *testing.T) {
 	play(t, 21, largePayload, func(w *world) {
 		w.locked(func() { clear(w.sent) })
-		w.pass(2 * time.Second)
+		w.pass(10 * time.Second)
 		w.wantAll(commitEvery)
-		whole, sent := int(2*time.Second/commitEvery)*stripes*largePayload, map[*member]int{}
+		whole, sent, all := int(10*time.Second/commitEvery)*worldBlocks*largePayload, map[*member]int{}, 0
 		w.locked(func() {
 			for link, bytes := range w.sent {
-				if sent[link[0]] += bytes; bytes > whole*4/10 {
-					t.Errorf("%s sent %s %d bytes of a log of %d", link[0].nodeInfo.Enrolment.Name, link[1].nodeInfo.Enrolment.Name, bytes, whole)
-				}
+				sent[link[0]] += bytes
+				all += bytes
 			}
 		})
 		for m, bytes := range sent {
-			if times := float64(bytes) / float64(whole); times > 1.1 {
+			// Rivals are asked now and then, and the acceptors are the rivals of the first replicas.
+			if times := float64(bytes) / float64(whole); times > fanOut+1 || !m.nodeInfo.Replica && times > 1.5 {
 				t.Errorf("%s sent the log %.1f times", m.nodeInfo.Enrolment.Name, times)
 			}
+		}
+		if times := float64(all) / float64(whole) / 21; times > 1.25 {
+			t.Errorf("each replica was sent the log %.2f times", times)
 		}
 	})
 }
 
-// Each link carries two thirds of the log's rate. Slow answers once passed for
+// Each link carries twice the log's rate. Slow answers once passed for
 // failures, and the replicas went from parent to parent for good.
 func TestReplicasCatchUpOverThinLinks(t *testing.T) {
 	play(t, 6, largePayload, func(w *world) {
-		w.locked(func() { w.bytesPerSecond = 1 << 20 })
+		w.locked(func() { w.bytesPerSecond = 3 << 20 })
 		for _, frozen := range []bool{true, false} {
 			w.locked(func() {
 				for _, m := range w.nodes[:worldAcceptors] {
@@ -118,7 +121,7 @@ func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
 		})
 		w.pass(shunFor + childLife + 4*time.Second)
 		for _, m := range w.nodes[:worldAcceptors] {
-			if n := len(m.Children()); n != roots*stripes/worldAcceptors {
+			if n := len(m.Children()); n != 1 {
 				t.Errorf("%s has %d children, long after the plan's parents came back", m.nodeInfo.Enrolment.Name, n)
 			}
 		}
@@ -128,15 +131,13 @@ func TestOrphansFindParentsAndLaterReturn(t *testing.T) {
 
 func TestAGreedyReplicaDisplacesNoEarlierOne(t *testing.T) {
 	play(t, 13, largePayload, func(w *world) {
-		greedy := w.nodes[len(w.nodes)-1] // it is in no trio, so no one needs it
+		greedy := w.nodes[len(w.nodes)-1] // it is a leaf, so no one needs it
 		w.locked(func() { greedy.dead = true })
 		for range 30 {
 			for _, m := range w.nodes[:worldAcceptors] {
-				for stripe := range uint8(stripes) {
-					_ = m.Receive(greedy.self, (&ask{ID: 1, Stripe: stripe, Heights: []ledger.Height{1}}).frame())
-				}
+				_ = m.Receive(greedy.self, (&ask{ID: 1, From: 1}).frame())
 				children := slices.DeleteFunc(m.Children(), func(child ledger.Key) bool { return child == greedy.self })
-				if len(children) < roots*stripes/worldAcceptors {
+				if len(children) < 1 {
 					t.Fatalf("%s has only %d other children", m.nodeInfo.Enrolment.Name, len(children))
 				}
 			}
@@ -153,7 +154,7 @@ func TestAnOutageDoesNotEndInACrowdAtTheAcceptors(t *testing.T) {
 		cut := func(off bool) {
 			w.locked(func() {
 				for i, m := range w.nodes[worldAcceptors:] {
-					m.dead = off && i/stripes%share == 1
+					m.dead = off && i/fanOut%share == 1
 				}
 			})
 		}
@@ -164,7 +165,7 @@ func TestAnOutageDoesNotEndInACrowdAtTheAcceptors(t *testing.T) {
 		for range 20 {
 			w.pass(commitEvery)
 			for _, m := range w.nodes[:worldAcceptors] {
-				if n := len(m.Children()); n > stripes+1 {
+				if n := len(m.Children()); n > maxAcceptorChildren {
 					t.Fatalf("%s has %d children", m.nodeInfo.Enrolment.Name, n)
 				}
 			}
@@ -219,11 +220,11 @@ func TestALaggingParentHoldsNoOneBack(t *testing.T) {
 	})
 }
 
-// The first replica's core takes so long that its window fills.
+// The first replica's core takes a minute over each span.
 func TestACloggedParentHoldsNoOneBack(t *testing.T) {
 	play(t, 12, largePayload, func(w *world) {
 		w.locked(func() { w.nodes[worldAcceptors].lag = time.Minute })
-		w.pass((maxWindowSpans + 30) * commitEvery)
+		w.pass(10 * time.Second)
 		w.wantAll(500 * time.Millisecond)
 	})
 }
@@ -231,9 +232,29 @@ func TestACloggedParentHoldsNoOneBack(t *testing.T) {
 // The first replica can send half of what the plan asks of it.
 func TestASlowParentIsGivenLess(t *testing.T) {
 	play(t, 12, largePayload, func(w *world) {
-		w.locked(func() { w.nodes[worldAcceptors].slowness = 400 })
+		w.locked(func() { w.nodes[worldAcceptors].slowness = 130 })
 		w.pass(10 * time.Second)
 		w.wantAll(time.Second)
+	})
+}
+
+func TestAFloodOfAsksIsHeldToOneKeysBudget(t *testing.T) {
+	play(t, 4, largePayload, func(w *world) {
+		w.pass(3 * time.Second)
+		greedy, victim := w.nodes[len(w.nodes)-1], w.nodes[0]
+		w.locked(func() { greedy.dead = true; clear(w.sent) })
+		for range 20 {
+			for range 100 {
+				_ = victim.Receive(greedy.self, (&ask{ID: 1, From: 1, MaxBytes: 1 << 40, Rival: true}).frame())
+			}
+			w.pass(commitEvery)
+		}
+		w.locked(func() {
+			if sent := w.sent[[2]*member{victim, greedy}]; sent == 0 || sent > 3*askerBytesPerSecond {
+				t.Errorf("it was sent %d bytes in two seconds", sent)
+			}
+		})
+		w.wantAll(commitEvery)
 	})
 }
 
@@ -246,29 +267,24 @@ func TestPlanIsBoundedShallowAndLocal(t *testing.T) {
 		if len(plan.parents) != 1000 {
 			t.Fatalf("%d replicas have parents", len(plan.parents))
 		}
-		for replica, parents := range plan.parents {
-			if distinct := slices.Compact(slices.SortedFunc(slices.Values(parents[:]), ledger.Key.Compare)); len(distinct) != stripes {
-				t.Fatalf("%s has parents %v", membership.NameOf(replica), parents)
+		for replica, p := range plan.parents {
+			m := membership.Member(p)
+			if children[p]++; children[p] > fanOut {
+				t.Fatalf("%s is child %d of %s", membership.NameOf(replica), children[p], m.Name())
 			}
-			for stripe, p := range parents {
-				m := membership.Member(p)
-				if children[p]++; children[p] > stripes {
-					t.Fatalf("%s is child %d of %s", membership.NameOf(replica), children[p], m.Name())
-				}
-				if m.Site != membership.Member(replica).Site {
-					foreign++
-				}
-				depth := 1
-				for ; membership.Member(p).Replica; p = plan.parents[p][stripe] {
-					if depth++; depth > len(plan.parents) {
-						t.Fatalf("stripe %d of %s goes round in a circle", stripe, membership.NameOf(replica))
-					}
-				}
-				deepest = max(deepest, depth)
+			if m.Site != membership.Member(replica).Site {
+				foreign++
 			}
+			depth := 1
+			for ; membership.Member(p).Replica; p = plan.parents[p] {
+				if depth++; depth > len(plan.parents) {
+					t.Fatalf("the parents of %s go round in a circle", membership.NameOf(replica))
+				}
+			}
+			deepest = max(deepest, depth)
 		}
 		t.Logf("%d sites: %d hops at most, %d links between sites", sites, deepest, foreign)
-		if deepest > 14 || foreign > 4*stripes*sites { // the log enters a site a few times, however large it is
+		if deepest > 14 || foreign > sites { // the outlines enter a site once, however large it is
 			t.Errorf("%d sites: that is too many", sites)
 		}
 	}
@@ -277,9 +293,8 @@ func TestPlanIsBoundedShallowAndLocal(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	log := ledgertest.New(1, 3, 0)
 	b := log.Append("5 mg")
-	f.Add((&block{Block: b}).frame())
-	f.Add((&ask{ID: 1, From: 2, Heights: []ledger.Height{3}, NodeInfo: &state.NodeInfo{}, Heard: bitmap{7}}).frame())
-	f.Add((&response{Charters: log.Charters, Commit: *log.Commit(2, 2), Blocks: []*state.Block{b}, Acceptors: Contacts(log.State.Membership)}).frame())
+	f.Add((&ask{ID: 1, From: 2, NodeInfo: &state.NodeInfo{}, Heard: bitmap{7}}).frame())
+	f.Add((&response{Charters: log.Charters, Certificate: log.Certificate(2), Blocks: []*state.Block{b}, Acceptors: Contacts(log.State.Membership)}).frame())
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if m, err := decode(frame); err == nil && !slices.Equal(m.(interface{ frame() []byte }).frame(), frame) {
 			t.Error("a frame has two encodings")

@@ -3,35 +3,26 @@ package relay
 import (
 	"fmt"
 
-	"example.com/kestrel/internal/consensus/pack"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
-// A frame is one of these bytes, and then an ask, a response or a block.
+// A frame is one of these bytes, and then an ask or a response.
 const (
 	askFrame      = 1
 	responseFrame = 2
-	blockFrame    = 3
 )
 
-const (
-	maxAskHeights = 128
-	maxBlockBytes = 128 << 20 // unpacked; no frame could hold more
-)
-
-// An ask goes from a child to a parent. With From it wants the next span named, and with
-// Heights it wants those blocks. With neither it is a probe, and wants only the news.
+// An ask goes from a child to a parent. With From it wants the next span.
+// Without, it is a probe, and wants only the news.
 type ask struct {
 	ID    uint64       // 0 wants no answer
 	Known ledger.Round // the child has the lineage up to this round
 
-	From    ledger.Height
-	After   ledger.Hash // of the block before From
-	Heights []ledger.Height
-
-	Stripe uint8 // of the Heights, or else the child's own
-	Rival  bool  // the child has another primary parent
+	From     ledger.Height
+	After    ledger.Hash // of the block before From
+	MaxBytes uint64
+	Rival    bool // the child has another primary parent
 
 	// NodeInfo comes from a guest: a node that the plan gives no parents, since it
 	// has not seen itself admitted or is a gateway only.
@@ -40,11 +31,10 @@ type ask struct {
 	Heard bitmap
 }
 
-// A response answers an ask, unless that is for blocks and they can be sent.
+// A response answers an ask.
 type response struct {
 	ID        uint64
 	Refused   bool // the parent is full, or has no log to give
-	Lacks     bool // it cannot send the blocks: it has waited for them, has lost them, or is full
 	Committed ledger.Height
 
 	Leader         ledger.Seat
@@ -52,25 +42,10 @@ type response struct {
 	Acceptors      []Contact // for a guest, and a child in another round
 	Admitted       bool      // the parent's membership has the guest's node info
 
-	Charters []*ledger.Charter
-	Snapshot *state.Snapshot // if Commit starts at its checkpoint, not where asked
-	Commit   ledger.Commit   // names the span
-	Bytes    uint64          // about how large that is
-	More     bool            // the parent could name later blocks
-	Blocks   []*state.Block  // if the span comes whole
-}
-
-// A block travels in a frame of its own, which is passed on as it came.
-type block struct {
-	*state.Block
-	encoded []byte // the frame, or nil
-}
-
-// A packedBlock is the body of that frame. Its packs go to the disk as they are.
-type packedBlock struct {
-	proposal ledger.Proposal
-	records  []byte
-	packs    []pack.Pack
+	Charters    []*ledger.Charter
+	Snapshot    *state.Snapshot // if Blocks start at its checkpoint, not where asked
+	Blocks      []*state.Block  // outlines
+	Certificate ledger.Certificate
 }
 
 // A Contact says where a node is, by another's word.
@@ -93,18 +68,7 @@ func Contacts(membership *state.Membership) []Contact {
 func (a *ask) frame() []byte      { return ledger.Append([]byte{askFrame}, a) }
 func (p *response) frame() []byte { return ledger.Append([]byte{responseFrame}, p) }
 
-func (b *block) frame() []byte {
-	if b.encoded != nil {
-		return b.encoded
-	}
-	packed := &packedBlock{proposal: b.Proposal, records: b.Records}
-	if len(b.Entries) > 0 {
-		packed.packs = []pack.Pack{pack.Of(b.Entries)}
-	}
-	return ledger.Append([]byte{blockFrame}, packed)
-}
-
-// decode returns an *ask, a *response or a *block. The bodies of blocks match their headers.
+// decode returns an *ask or a *response. Blocks match their headers.
 func decode(frame []byte) (any, error) {
 	switch {
 	case len(frame) > 0 && frame[0] == askFrame:
@@ -113,34 +77,9 @@ func decode(frame []byte) (any, error) {
 	case len(frame) > 0 && frame[0] == responseFrame:
 		p := new(response)
 		return p, ledger.Unmarshal(frame[1:], p)
-	case len(frame) > 0 && frame[0] == blockFrame:
-		return decodeBlock(frame)
 	default:
 		return nil, fmt.Errorf("%w: unknown kind", ledger.ErrMalformed)
 	}
-}
-
-func decodeBlock(frame []byte) (*block, error) {
-	var packed packedBlock
-	if err := ledger.Unmarshal(frame[1:], &packed); err != nil {
-		return nil, err
-	}
-	entries, err := pack.Open(packed.packs, maxBlockBytes)
-	if err != nil {
-		return nil, err
-	}
-	b, err := state.Open(&ledger.Block{Proposal: packed.proposal, Records: packed.records, Entries: entries})
-	if err != nil {
-		return nil, err
-	}
-	b.Packs = packed.packs
-	return &block{b, frame}, nil
-}
-
-func (b *packedBlock) Code(c *ledger.Codec) {
-	b.proposal.Code(c)
-	c.Bytes(&b.records)
-	ledger.List(c, &b.packs)
 }
 
 func (a *ask) Code(c *ledger.Codec) {
@@ -148,11 +87,7 @@ func (a *ask) Code(c *ledger.Codec) {
 	a.Known.Code(c)
 	ledger.Uint64(c, &a.From)
 	a.After.Code(c)
-	ledger.Each(c, &a.Heights, func(h *ledger.Height) { ledger.Uint64(c, h) })
-	ledger.Byte(c, &a.Stripe)
-	if len(a.Heights) > maxAskHeights || a.Stripe >= stripes {
-		c.Reject("too many heights, or no such stripe")
-	}
+	ledger.Uint64(c, &a.MaxBytes)
 	c.Bool(&a.Rival)
 	ledger.Optional(c, &a.NodeInfo)
 	c.Bytes((*[]byte)(&a.Heard))
@@ -161,7 +96,6 @@ func (a *ask) Code(c *ledger.Codec) {
 func (p *response) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &p.ID)
 	c.Bool(&p.Refused)
-	c.Bool(&p.Lacks)
 	ledger.Uint64(c, &p.Committed)
 	p.Leader.Code(c)
 	ledger.Uint64(c, &p.HealthyThrough)
@@ -176,8 +110,6 @@ func (p *response) Code(c *ledger.Codec) {
 	c.Bool(&p.Admitted)
 	ledger.Pointers(c, &p.Charters)
 	ledger.Optional(c, &p.Snapshot)
-	p.Commit.Code(c)
-	ledger.Uint64(c, &p.Bytes)
-	c.Bool(&p.More)
 	ledger.Pointers(c, &p.Blocks)
+	p.Certificate.Code(c)
 }

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +20,7 @@ import (
 
 const (
 	worldAcceptors = 3
+	worldBlocks    = 3
 	commitEvery    = 100 * time.Millisecond
 	linkDelay      = time.Millisecond
 )
@@ -57,7 +57,7 @@ type member struct {
 	twist      func(*response) []byte // stands for each response that it sends; nil is silence
 }
 
-// play runs a story. Payloads of a few bytes travel whole, and large ones in stripes.
+// play runs a story. Its blocks carry their bodies, to stand for large outlines.
 func play(t *testing.T, replicas, payloadBytes int, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -97,13 +97,10 @@ func (w *world) newMember(nodeInfo state.NodeInfo) *member {
 	m.Relay = New(Config{
 		NodeInfo: nodeInfo, Lineage: w.log.Lineage, Logger: slog.New(slog.NewTextHandler(w.Output(), nil)).With("node", nodeInfo.Enrolment.Name),
 		Learn: func(ledger.Key, string) {}, Wake: func() {}, Admit: func([]state.NodeInfo) {}, Changed: func() {},
-		Differs:    func(ledger.Height, ledger.Hash) bool { return false },
-		Send:       func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
-		SendStripe: func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
-		Read:       func(from ledger.Height, maxBytes int) (*ledger.Span, error) { return w.read(m, from, maxBytes) },
-		ReadBlock:  func(h ledger.Height) (*ledger.Block, error) { return w.readBlock(m, h) },
-		Teach:      func(context.Context, []*ledger.Charter, []ledger.Proposal) error { return nil },
-		Take:       func(_ context.Context, _ ledger.Key, b *paxos.Blocks) (ledger.Tip, error) { return w.take(m, b) },
+		Differs: func(ledger.Height, ledger.Hash) bool { return false },
+		Send:    func(to ledger.Key, frame []byte) { w.send(m, w.member(to), frame) },
+		Read:    func(from ledger.Height, maxBytes int) (*ledger.Span, error) { return w.read(m, from, maxBytes) },
+		Take:    func(_ context.Context, _ ledger.Key, b *paxos.Blocks) (ledger.Tip, error) { return w.take(m, b) },
 	}, w.status(m))
 	return m
 }
@@ -139,18 +136,9 @@ func (w *world) send(from, to *member, frame []byte) {
 	time.AfterFunc(time.Until(w.freeAt[link])+linkDelay, func() { _ = to.Receive(from.nodeInfo.Enrolment.Key, frame) })
 }
 
-// twisted shows twist a block as a response that holds nothing else.
 func twisted(frame []byte, twist func(*response) []byte) []byte {
 	m, _ := decode(slices.Clone(frame))
-	b, ok := m.(*block)
-	if !ok {
-		return twist(m.(*response))
-	}
-	p := &response{Blocks: []*state.Block{b.Block}}
-	if frame = twist(p); len(p.Blocks) == 1 && bytes.Equal(frame, p.frame()) {
-		return (&block{Block: p.Blocks[0]}).frame()
-	}
-	return frame
+	return twist(m.(*response))
 }
 
 func (w *world) read(m *member, from ledger.Height, maxBytes int) (*ledger.Span, error) {
@@ -167,18 +155,13 @@ func (w *world) read(m *member, from ledger.Height, maxBytes int) (*ledger.Span,
 	return span, nil
 }
 
-func (w *world) readBlock(m *member, h ledger.Height) (*ledger.Block, error) {
-	span, err := w.read(m, h, 0)
-	if err != nil {
-		return nil, err
-	}
-	return span.Blocks[0], nil
-}
-
 func (w *world) take(m *member, span *paxos.Blocks) (ledger.Tip, error) {
 	var due time.Time
 	w.locked(func() { due = w.committedAt[span.Certificate.Tip.Height].Add(m.lag) })
-	time.Sleep(time.Until(due))
+	select {
+	case <-time.After(time.Until(due)):
+	case <-w.ctx.Done():
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var err error
@@ -207,11 +190,11 @@ func (w *world) advance(m *member, to ledger.Height) {
 	m.Publish(w.status(m))
 }
 
-// pass lets time go by, while the acceptors commit a block for each stripe at a time.
+// pass lets time go by, while the acceptors commit a few blocks at a time.
 func (w *world) pass(d time.Duration) {
 	for ; d > 0; d -= commitEvery {
 		w.mu.Lock()
-		for range stripes {
+		for range worldBlocks {
 			height := w.log.Append(w.payload).Height
 			w.certificates[height], w.committedAt[height] = w.log.Certificate(height), time.Now()
 		}

@@ -1,7 +1,10 @@
 package paxos
 
 import (
+	"time"
+
 	"example.com/kestrel/internal/consensus/safety"
+
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -98,7 +101,16 @@ type Holding struct {
 	// Every committed block from From to Through is synced, with its entries.
 	// From is above Through if there is none.
 	From, Through ledger.Height
-	// Evidence says that every header from height 1 to Through is synced here,
+	// Synced, if it is above Through, is how far the outlines are synced. The bodies
+	// above Through are left to their holders, since the archive will soon have them.
+	Synced ledger.Height
+	// Due is how far the node should be whole by now, from KeepFrom.
+	Due ledger.Height
+	// Behind says that it is seconds behind in gathering new bodies.
+	Behind bool
+	// CopyTime is about how long it needs to copy the history that it lacks, or 0 if it cannot tell.
+	CopyTime time.Duration
+	// Evidence says that every header from height 1 to the last synced is synced here,
 	// or verified in the archive.
 	Evidence bool
 	// Entries below Dispensable need no copy on a node: this one has verified
@@ -108,8 +120,16 @@ type Holding struct {
 
 // Covers reports whether the holder has all that the membership says to keep, up to height.
 func (h Holding) Covers(membership *state.Membership, height ledger.Height) bool {
-	return h.Evidence && h.From <= membership.KeepFrom && h.Through >= height
+	return h.Evidence && h.synced() >= height && (height < membership.KeepFrom || h.From <= membership.KeepFrom && h.Through >= height)
 }
+
+// Current reports whether the holder has all that is due. The packs of the certified
+// round are on a majority of its seats, but those up to the round's base may not be.
+func (h Holding) Current(membership *state.Membership, certified *ledger.Charter) bool {
+	return h.Covers(membership, max(h.Due, certified.Base.Height))
+}
+
+func (h Holding) synced() ledger.Height { return max(h.Synced, h.Through) }
 
 // An Envelope addresses a message. It may be addressed to its own sender.
 type Envelope struct {

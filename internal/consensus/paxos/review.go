@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
@@ -76,10 +77,10 @@ func (c *Core) reviewMembers(r *report) {
 			r.say("%s is not answering", m.Name())
 		case m.Acceptor && !certified.Acceptors.Has(p.Seat()), m.Matchmaker && !certified.Matchmakers().Has(p.Seat()):
 			r.say("%s is catching up, and waits for its seat", m.Name())
-		case m.Acceptor && !p.Holding.Covers(membership, 0):
-			r.say("%s is copying history", m.Name())
+		case m.Acceptor && !p.Holding.Current(membership, certified):
+			r.say("%s is copying history%s", m.Name(), timeLeft(p.Holding.CopyTime))
 		case m.Acceptor:
-			through = min(through, p.Holding.Through)
+			through = min(through, p.Holding.synced())
 		default:
 			through = min(through, p.Committed)
 		}
@@ -89,6 +90,20 @@ func (c *Core) reviewMembers(r *report) {
 	}
 	if len(r.problems) == 0 {
 		r.healthyThrough = through
+	}
+}
+
+// timeLeft rounds an estimate coarsely, so that the sentence does not change at every heartbeat.
+func timeLeft(d time.Duration) string {
+	switch {
+	case d < 5*time.Second:
+		return ""
+	case d < 2*time.Minute:
+		return fmt.Sprintf(": about %d seconds to go", d.Round(10*time.Second)/time.Second)
+	case d < 2*time.Hour:
+		return fmt.Sprintf(": about %d minutes to go", d.Round(time.Minute)/time.Minute)
+	default:
+		return fmt.Sprintf(": about %d hours to go", d.Round(time.Hour)/time.Hour)
 	}
 }
 

@@ -90,7 +90,7 @@ func (s *Status) Tolerates() int {
 
 // Whole reports whether a member is alive, and holds all the history that it should.
 func (s *Status) Whole(node ledger.Key) bool {
-	return s.Peers[node].Alive && s.Peers[node].Holding.Covers(s.Membership, 0)
+	return s.Peers[node].Alive && s.Peers[node].Holding.Current(s.Membership, s.Charter)
 }
 
 // Released reports whether the node may be switched off, as far as it knows.

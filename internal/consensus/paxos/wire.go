@@ -61,6 +61,10 @@ func (p *Heartbeat) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &p.Committed)
 	ledger.Uint64(c, &p.Holding.From)
 	ledger.Uint64(c, &p.Holding.Through)
+	ledger.Uint64(c, &p.Holding.Synced)
+	ledger.Uint64(c, &p.Holding.Due)
+	c.Bool(&p.Holding.Behind)
+	codeDuration(c, &p.Holding.CopyTime)
 	c.Bool(&p.Holding.Evidence)
 	ledger.Uint64(c, &p.Holding.Dispensable)
 	c.Bool(&p.Unfit)
@@ -75,13 +79,17 @@ func (p *Heartbeat) Code(c *ledger.Codec) {
 	c.Bool(&p.Reply)
 }
 
+func codeDuration(c *ledger.Codec, d *time.Duration) {
+	nanoseconds := uint64(*d)
+	if ledger.Uint64(c, &nanoseconds); c.Decoding() {
+		*d = time.Duration(nanoseconds)
+	}
+}
+
 func (l *Leading) Code(c *ledger.Codec) {
 	l.Tip.Code(c)
 	ledger.Optional(c, &l.Certificate)
-	pace := uint64(l.Pace)
-	if ledger.Uint64(c, &pace); c.Decoding() {
-		l.Pace = time.Duration(pace)
-	}
+	codeDuration(c, &l.Pace)
 	ledger.Uint64(c, &l.HealthyThrough)
 	codeProblems(c, &l.Problems, maxProblems)
 }

@@ -129,13 +129,10 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 		b, err := forgeBlock(from)
 		return &ledger.Span{Blocks: []*ledger.Block{b}, Certificate: ledger.Certificate{Tip: b.Tip()}}, err
 	}
-	on := func(lane peer.Lane) func(ledger.Key, []byte) {
-		return func(to ledger.Key, frame []byte) { network.Send(to, lane, frame) }
-	}
 	liar = relay.New(
 		relay.Config{
-			Lineage: lineage, Read: forge, ReadBlock: forgeBlock,
-			Wake: func() {}, Send: on(peer.Relay), SendStripe: on(peer.Stripes),
+			Lineage: lineage, Read: forge,
+			Wake: func() {}, Send: func(to ledger.Key, frame []byte) { network.Send(to, peer.Relay, frame) },
 		},
 		&paxos.Status{Leader: ledger.Seat{Incarnation: 1}, Committed: ledger.Header{Height: 1 << 30}, Membership: state.New(c.Genesis).Membership})
 	close(ready)

@@ -1,0 +1,28 @@
+package relay
+
+import (
+	"testing"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+func TestAPrimaryParentThatSendsWildHeightsIsLeft(t *testing.T) {
+	log := ledgertest.New(1, 3, 0)
+	p := &response{ID: 1, Blocks: []*state.Block{log.Append("5 mg")}}
+	p.Blocks[0].Height, p.Certificate.Tip.Height = 1000, 2
+	r := New(Config{Lineage: log.Lineage}, &paxos.Status{Membership: &state.Membership{}})
+	f := newFollower(r)
+	primary := &parent{key: ledger.Key{1}, polling: polling{asked: 1, from: 1}}
+	f.parents[primary.key], f.polled = primary, []*parent{primary}
+	r.expect(primary.key)
+	if err := r.Receive(primary.key, p.frame()); err != nil {
+		t.Fatal(err)
+	}
+	f.onArrival(t.Context(), new(<-r.arrivals))
+	if primary.shunnedTil <= f.now {
+		t.Error("it keeps the primary parent")
+	}
+}

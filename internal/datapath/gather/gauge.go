@@ -1,0 +1,186 @@
+package gather
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// The spare rate never falls below leastSpare, in bytes a second, so custody is restored however busy the link is.
+	leastSpare = 4 << 20
+	firstSpare = 16 << 20
+	burstTime  = 50 * time.Millisecond // of the spare rate, that need not wait
+
+	pingEvery   = 20 * time.Millisecond
+	maxPinged   = 7
+	echoLife    = 10 * pingEvery
+	targetDelay = 5 * time.Millisecond
+	speedUp     = 1.1 // at each ping
+	slowDown    = 0.8
+
+	// The least round trip to a node is that of the last one or two such periods, since routes change.
+	basePeriod = time.Minute
+
+	// The gauge rests this long after anything last had to wait.
+	restAfter = time.Second
+
+	// An acceptor pings the others this often, to notice the loss of a holder.
+	watchEvery = 250 * time.Millisecond
+	lostHolder = time.Second
+)
+
+// A direction is one side of this node's link.
+type direction int
+
+const (
+	inward direction = iota
+	outward
+)
+
+// A gauge finds the rate that the link has to spare, as LEDBAT does (RFC 6817). While anything waits for
+// that rate, it pings a few nodes. A round trip longer than the least is queueing, which appends suffer too.
+// The rate rises while the median delay is under a target, and otherwise falls. So no one node can sway it.
+type gauge struct {
+	*Gatherer
+	start  time.Time
+	wanted signal
+
+	mu       sync.Mutex
+	spare    [2]spare
+	paths    map[ledger.Key]*path
+	waitedAt time.Time
+}
+
+type spare struct {
+	rate   float64   // bytes a second
+	freeAt time.Time // when all that has been reserved is paid for
+	waited bool      // since the last adjustment
+}
+
+// A path is the echoes from one node.
+type path struct {
+	trips    [3]time.Duration // the latest; the least of them counts, so that one burst does not
+	bases    [2]time.Duration
+	rebaseAt time.Time
+	heardAt  time.Time
+}
+
+func newGauge(g *Gatherer) *gauge {
+	return &gauge{Gatherer: g, start: time.Now(), wanted: newSignal(), spare: [2]spare{{rate: firstSpare}, {rate: firstSpare}}, paths: map[ledger.Key]*path{}}
+}
+
+// reserve takes bytes from the spare rate, in turn with other callers, and returns how long the caller must wait.
+func (g *gauge) reserve(d direction, bytes int) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s, now := &g.spare[d], time.Now()
+	if earliest := now.Add(-burstTime); s.freeAt.Before(earliest) {
+		s.freeAt = earliest
+	}
+	s.freeAt = s.freeAt.Add(time.Duration(float64(bytes) / s.rate * float64(time.Second)))
+	if s.freeAt.After(now) {
+		s.waited, g.waitedAt = true, now
+		g.wanted.raise()
+	}
+	return s.freeAt.Sub(now)
+}
+
+func (g *gauge) run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for wanted := g.wanted; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-wanted:
+		case <-timer.C:
+		}
+		plan := g.currentPlan(g.config.View())
+		nodes, wait := plan.pools[0], idleRest
+		if wanted = g.wanted; g.adjust() {
+			if len(nodes) == 0 {
+				nodes = plan.pools[1]
+			}
+			nodes, wait, wanted = nodes[:min(len(nodes), maxPinged)], pingEvery, nil
+		} else if plan.acceptor && g.config.Archived {
+			wait = watchEvery
+		} else {
+			nodes = nil
+		}
+		if plan.acceptor && nodes != nil {
+			nodes = plan.holders
+		}
+		frame := encode(&ping{Stamp: uint64(time.Since(g.start)) + 1}) //nolint:gosec // not negative
+		for _, node := range nodes {
+			g.config.Send(node, AskLane, frame)
+		}
+		timer.Reset(wait)
+	}
+}
+
+// adjust moves the spare rates, and reports whether they are in demand.
+func (g *gauge) adjust() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	var delays []time.Duration
+	for node, p := range g.paths {
+		if age := now.Sub(p.heardAt); age < echoLife {
+			delays = append(delays, slices.Min(p.trips[:])-slices.Min(p.bases[:]))
+		} else if age > 2*basePeriod {
+			delete(g.paths, node)
+		}
+	}
+	resting := now.Sub(g.waitedAt) > restAfter
+	for d := range g.spare {
+		s := &g.spare[d]
+		switch {
+		case resting:
+			s.rate = firstSpare
+		case len(delays) == 0:
+		case median(delays) > targetDelay:
+			s.rate = max(s.rate*slowDown, leastSpare)
+		case s.waited || s.freeAt.After(now):
+			s.rate *= speedUp
+		}
+		s.waited = false
+	}
+	return !resting
+}
+
+func (g *gauge) onEcho(from ledger.Key, m *ping) {
+	plan := g.currentPlan(g.config.View())
+	trip := time.Since(g.start) - time.Duration(m.Stamp-1) //nolint:gosec // a wild stamp spoils only its sender's path
+	if m.Stamp == 0 || trip < 0 || !slices.Contains(plan.pools[0], from) && !slices.Contains(plan.holders, from) {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p, now := g.paths[from], time.Now()
+	if p == nil {
+		p = &path{trips: [3]time.Duration{trip, trip, trip}, bases: [2]time.Duration{trip, trip}}
+		g.paths[from] = p
+	}
+	if now.After(p.rebaseAt) {
+		p.bases, p.rebaseAt = [2]time.Duration{trip, p.bases[0]}, now.Add(basePeriod)
+	}
+	p.trips, p.bases[0], p.heardAt = [3]time.Duration{trip, p.trips[0], p.trips[1]}, min(p.bases[0], trip), now
+}
+
+// lostLately reports whether one of the nodes fell silent within the given time.
+func (g *gauge) lostLately(nodes []ledger.Key, within time.Duration) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(nodes, func(node ledger.Key) bool {
+		heardAt := g.start
+		if p := g.paths[node]; p != nil {
+			heardAt = p.heardAt
+		}
+		silence := time.Since(heardAt)
+		return silence > lostHolder && silence < lostHolder+within
+	})
+}

@@ -1,0 +1,339 @@
+package gather
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/storage/disk"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// With an archive, an acceptor gathers a block that the archive has not taken within custodyLag.
+	custodyLag = 10 * time.Second
+	// It also gathers what a lost holder may have held: the blocks up to lostMargin after the loss was noticed.
+	lostMargin = time.Second
+
+	// A walk pauses while this much that it has asked for is missing, or this many blocks are unfinished.
+	aheadBytes  = 64 << 20
+	aheadBlocks = 2048
+	// History also pauses while this much waits for the disk, since appends share that.
+	maxBacklogBytes = 8 << 20
+
+	// An acceptor is behind when this much of the log is due and not gathered: about three seconds of the peak.
+	behindBytes = 384 << 20
+	// A node that is further behind than this skips to the end, and leaves the gap to be copied as history.
+	maxBehindBlocks = 1 << 13
+
+	markEvery = 50 * time.Millisecond
+	// A body that has come and is still not synced after this long has been lost.
+	syncWithin = 5 * time.Second
+
+	blockedRest = 5 * time.Millisecond
+	busyRest    = 50 * time.Millisecond
+	idleRest    = time.Second
+	stuckAfter  = 5 * time.Second // before blocks that no one can fill are reported
+	paceOver    = 2 * time.Second // the time left is worked out from about this much progress
+)
+
+// A walker makes whole the blocks that this node must hold. One walk follows the end of the
+// log, in order. Another copies history, from the top of each hole down, as outlines come in that order.
+type walker struct {
+	*Gatherer
+	commits        signal
+	committedBytes atomic.Uint64
+	cursor         atomic.Uint64 // the live walk has asked for all that it needs below this height
+	settled        atomic.Uint64 // it has finished with the blocks up to this height
+
+	mu       sync.Mutex
+	marks    []mark
+	lostUpTo ledger.Height
+	progress Progress
+}
+
+// A mark says how far the log had got at a time.
+type mark struct {
+	at     time.Time
+	height ledger.Height
+	bytes  uint64
+}
+
+// Progress says how a node stands with what it must gather.
+type Progress struct {
+	Due    ledger.Height // it should be whole from KeepFrom up to here by now
+	Behind bool          // it is seconds behind the live log, so appends should be pushed back
+	Left   time.Duration // about how long copying history will take; 0 if there is none to copy, or no telling yet
+	Stuck  error         // why history cannot be copied
+}
+
+func newWalker(g *Gatherer) *walker {
+	w := &walker{Gatherer: g, commits: newSignal()}
+	committed := uint64(g.config.View().Committed)
+	w.cursor.Store(committed + 1)
+	w.settled.Store(committed)
+	return w
+}
+
+// Progress is cheap.
+func (g *Gatherer) Progress() Progress {
+	g.walker.mu.Lock()
+	defer g.walker.mu.Unlock()
+	return g.walker.progress
+}
+
+func (w *walker) reached() ledger.Height { return ledger.Height(w.cursor.Load()) }
+
+func (w *walker) commit(b *ledger.Block) {
+	now, bytes := time.Now(), w.committedBytes.Add(uint64(blockBytes(b))) //nolint:gosec // not negative
+	w.mu.Lock()
+	if n := len(w.marks); n > 0 && now.Sub(w.marks[n-1].at) < markEvery {
+		w.marks[n-1].height, w.marks[n-1].bytes = b.Height, bytes
+	} else {
+		w.marks = append(w.marks, mark{now, b.Height, bytes})
+	}
+	w.mu.Unlock()
+	w.commits.raise()
+}
+
+// due returns the heights that the live walk should have asked for by now.
+func (w *walker) due(view View) disk.Range {
+	plan := w.currentPlan(view)
+	due := disk.Range{Low: w.reached(), High: view.Committed}
+	if !plan.replica() {
+		due.Low = max(due.Low, view.Membership.KeepFrom)
+	}
+	lost := plan.acceptor && w.config.Archived && w.gauge.lostLately(view.Charter.Acceptors.Nodes(), lostMargin)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.marks = slices.DeleteFunc(w.marks, func(m mark) bool { return m.height < due.Low })
+	marks := w.marks
+	switch {
+	case !plan.acceptor && !plan.replica():
+		due.Low = due.High + 1
+	case plan.acceptor && w.config.Archived:
+		old, _ := slices.BinarySearchFunc(marks, time.Now().Add(-custodyLag), func(m mark, t time.Time) int { return m.at.Compare(t) })
+		if marks, due.High = marks[:old], due.Low-1; old > 0 {
+			due.High = marks[old-1].height
+		}
+	}
+	if due.Len() > maxBehindBlocks {
+		due.Low = due.High + 1
+	}
+	if lost {
+		w.lostUpTo = view.Committed
+	}
+	// A round's blocks are on a majority of its seats. Earlier blocks may have been on seats that have gone.
+	w.progress.Due = max(ledger.Height(w.settled.Load()), w.lostUpTo, view.Charter.Base.Height)
+	w.progress.Behind = plan.acceptor && len(marks) > 0 && marks[len(marks)-1].bytes-marks[0].bytes > behindBytes
+	return due
+}
+
+// A walk is the blocks that have been asked for and are not yet known to be whole, in order.
+type walk struct {
+	*Gatherer
+	class  class
+	steps  []*step
+	asks   []request     // not yet given to the fetcher
+	failed ledger.Height // the last block that could not be made whole, or 0
+	made   int           // how many blocks it has made whole
+}
+
+type step struct {
+	block   *ledger.Block
+	lacking atomic.Int64
+	failed  atomic.Bool
+	cameAt  time.Time // when it was first seen to lack nothing
+}
+
+// add begins to make a block whole, and returns about how many bytes that takes.
+func (k *walk) add(b *ledger.Block) (bytes int) {
+	s := &step{block: b}
+	k.steps = append(k.steps, s)
+	then := func(body []byte) {
+		if body == nil {
+			s.failed.Store(true)
+		}
+		s.lacking.Add(-1)
+	}
+	for _, r := range requestsFor(b, k.class, true) {
+		if !k.config.Packs.Holds(r.key) {
+			r.then, bytes = then, bytes+weight(&r.pack.PackHeader)
+			s.lacking.Add(1)
+			k.asks = append(k.asks, r)
+		}
+	}
+	return bytes
+}
+
+func (k *walk) flush() {
+	if len(k.asks) > 0 {
+		k.fetcher.add(k.asks)
+		k.asks = nil
+	}
+}
+
+// room returns how many more bytes the walk may ask for now.
+func (k *walk) room() int {
+	if len(k.steps) >= aheadBlocks {
+		return 0
+	}
+	return aheadBytes - k.fetcher.missingBytes(k.class)
+}
+
+// reap records the first blocks as whole, once their bodies are synced.
+func (k *walk) reap() {
+	for len(k.steps) > 0 && k.steps[0].lacking.Load() == 0 {
+		s := k.steps[0]
+		if s.cameAt.IsZero() {
+			s.cameAt = time.Now()
+		}
+		switch {
+		case k.config.Packs.MarkWhole(s.block):
+			k.made++
+		case s.failed.Load() || time.Since(s.cameAt) > syncWithin:
+			k.failed = s.block.Height
+		default:
+			return
+		}
+		k.steps[0], k.steps = nil, k.steps[1:]
+	}
+}
+
+func (w *walker) followLive(ctx context.Context) {
+	k := &walk{Gatherer: w.Gatherer, class: live}
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.commits:
+		case <-timer.C:
+		}
+		view := w.config.View()
+		due := w.due(view)
+		for room := k.room(); due.Len() > 0 && room > 0 && len(k.steps) < aheadBlocks; due.Low++ {
+			if b, err := w.config.Outline(due.Low); err == nil { // or else a snapshot has passed over it
+				room -= k.add(b)
+			}
+		}
+		k.flush()
+		w.cursor.Store(uint64(due.Low))
+		k.reap()
+		settled, rest := due.Low-1, idleRest
+		if len(k.steps) > 0 {
+			settled = k.steps[0].block.Height - 1
+		}
+		w.settled.Store(uint64(settled))
+		if due.Len() > 0 {
+			rest = blockedRest
+		} else if plan := w.currentPlan(view); plan.acceptor {
+			rest = busyRest
+		} else if len(k.steps) > 0 {
+			rest = watchEvery
+		}
+		timer.Reset(rest)
+	}
+}
+
+// holes returns the blocks that should be whole and are not, leaving out those that the live walk is about.
+func (w *walker) holes() disk.Ranges {
+	view := w.config.View()
+	plan, top := w.currentPlan(view), ledger.Height(w.settled.Load())
+	if !plan.acceptor && !plan.replica() {
+		return nil
+	}
+	if plan.acceptor && w.config.Archived {
+		top = w.Progress().Due
+	}
+	return w.config.Packs.Whole().Holes(disk.Range{Low: view.Membership.KeepFrom, High: top})
+}
+
+func (w *walker) copyHistory(ctx context.Context) {
+	c := &copier{walker: w, walk: walk{Gatherer: w.Gatherer, class: history}}
+	for rest := time.Duration(0); sleep(ctx, rest); {
+		began := time.Now()
+		if rest = idleRest; w.currentPlan(w.config.View()).acceptor {
+			rest = busyRest
+		}
+		if c.pass(ctx); c.failed == 0 {
+			c.soundAt = time.Now()
+		} else {
+			rest = max(rest, min(time.Since(c.soundAt), idleRest), time.Since(began))
+		}
+		c.report()
+	}
+}
+
+// A copier is the walk through history.
+type copier struct {
+	walker *walker
+	walk
+	soundAt  time.Time // when a pass last ended with no failure
+	reportAt time.Time
+	pace     float64 // blocks a second
+}
+
+// pass tries once to fill every hole whose outlines are here.
+func (c *copier) pass(ctx context.Context) {
+	c.failed = 0
+	for _, hole := range slices.Backward(c.walker.holes()) {
+		for _, held := range slices.Backward(c.config.Held()) {
+			run := hole.Overlap(held)
+			for h := run.High; run.Has(h) && h >= c.config.View().Membership.KeepFrom && ctx.Err() == nil; h-- {
+				if b, err := c.config.Outline(h); err == nil {
+					c.copy(ctx, b)
+				}
+			}
+		}
+	}
+	for c.flush(); len(c.steps) > 0 && sleep(ctx, blockedRest); {
+		c.reap()
+	}
+}
+
+// copy asks for a block's bodies, once the link and the disk have room for them.
+func (c *copier) copy(ctx context.Context, b *ledger.Block) {
+	var wait time.Duration
+	if bytes := c.add(b); bytes > 0 {
+		wait = c.gauge.reserve(inward, bytes)
+	}
+	if wait > 0 || len(c.asks) >= maxFrameRefs/16 || len(c.steps)%64 == 0 {
+		sleep(ctx, wait)
+		c.flush()
+	}
+	for c.reap(); (c.room() <= 0 || c.config.Packs.Backlog() > maxBacklogBytes) && sleep(ctx, blockedRest); c.reap() {
+		c.flush()
+	}
+	if time.Since(c.reportAt) > watchEvery {
+		c.report()
+	}
+}
+
+// report works out how long the copying will take, or why it cannot be done.
+func (c *copier) report() {
+	left := 0
+	for _, hole := range c.walker.holes() {
+		left += hole.Len()
+	}
+	took := time.Since(c.reportAt)
+	if pace := float64(c.made) / took.Seconds(); left == 0 || c.pace == 0 {
+		c.pace = min(pace, float64(left)*pace)
+	} else if took > 0 {
+		c.pace += (pace - c.pace) * min(1, took.Seconds()/paceOver.Seconds())
+	}
+	c.made, c.reportAt = 0, time.Now()
+	c.walker.mu.Lock()
+	defer c.walker.mu.Unlock()
+	p := &c.walker.progress
+	if p.Left, p.Stuck = 0, nil; c.pace >= 1 {
+		p.Left = time.Duration(float64(left) / c.pace * float64(time.Second))
+	}
+	if c.failed != 0 && left > 0 && time.Since(c.soundAt) > stuckAfter {
+		p.Stuck = fmt.Errorf("the entries of block %d are missing here: %w", c.failed, ErrMissing)
+	}
+}
