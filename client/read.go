@@ -106,7 +106,7 @@ func (r *reader) run(ctx context.Context) error {
 		case <-ticks:
 			err = r.review(ctx)
 		case probed := <-r.probing:
-			r.probing, r.spare, r.spareTicks = nil, probed, 0
+			r.probing, r.standby, r.standbyTicks = nil, probed, 0
 		case <-ctx.Done():
 		}
 		switch {

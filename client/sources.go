@@ -14,15 +14,15 @@ import (
 const (
 	tickInterval = 50 * time.Millisecond
 
-	suspectTicks     = 4   // before another node is asked where the log ends
-	minPatienceTicks = 8   // before a silent or slow node is left for that one
-	maxPatienceTicks = 64  // patience doubles with each move, until the read has caught up
-	minGiveUpTicks   = 50  // before a node is left even if no other has answered
-	maxGiveUpTicks   = 800 // that doubles too, in case it is this client's link that is slow
-	probeEveryTicks  = 30  // while the log seems idle, or a better node exists
+	suspectTicks    = 4   // before another node is asked where the log ends
+	minTimeoutTicks = 8   // before a silent or slow node is left for that one
+	maxTimeoutTicks = 64  // timeout doubles with each move, until the read has caught up
+	minGiveUpTicks  = 50  // before a node is left even if no other has answered
+	maxGiveUpTicks  = 800 // that doubles too, in case it is this client's link that is slow
+	probeEveryTicks = 30  // while the log seems idle, or a better node exists
 
 	busyPages    = 20       // after this many, a pause is suspect
-	flowingBytes = 32 << 10 // within the patience: a page is on its way
+	flowingBytes = 32 << 10 // within the timeout: a page is on its way
 	avoidTime    = 5 * time.Second
 	probeTimeout = 2 * time.Second
 
@@ -35,10 +35,10 @@ const (
 // sources is how a reader chooses its nodes. All that it goes by is hints, and can cost only time.
 //
 // The reader sets itself a goal, the end of the log as it knows it, and is late if it has not got
-// there within its patience. A late reader with much to read spreads it over several nodes. With
+// there within its timeout. A late reader with much to read spreads it over several nodes. With
 // little to read, it moves to a node that has just answered.
 type sources struct {
-	patience, giveUp int
+	timeout, giveUp int
 
 	silent    int   // ticks since the first feed's last byte
 	quiet     int   // ticks since the last page that got further
@@ -50,12 +50,12 @@ type sources struct {
 	flowed         int64           // bytes since then
 	behind         ledger.Position // when the read was last late
 
-	probing     chan answer[ledger.Position] // nil unless a probe is on its way
-	spare       answer[ledger.Position]      // of the last probe, while that is recent
-	spareTicks  int                          // since the last probe ended
-	pages       int                          // since the last probe began
-	avoided     map[*node]time.Time
-	lastFailure error
+	probing      chan answer[ledger.Position] // nil unless a probe is on its way
+	standby      answer[ledger.Position]      // of the last probe, while that is recent
+	standbyTicks int                          // since the last probe ended
+	pages        int                          // since the last probe began
+	avoided      map[*node]time.Time
+	lastFailure  error
 
 	entryBytes int             // lately
 	chunk      ledger.Position // 0 unless the read is spread
@@ -64,7 +64,7 @@ type sources struct {
 }
 
 func newSources() sources {
-	return sources{patience: minPatienceTicks, giveUp: minGiveUpTicks, spareTicks: suspectTicks, entryBytes: 1 << 10, avoided: map[*node]time.Time{}}
+	return sources{timeout: minTimeoutTicks, giveUp: minGiveUpTicks, standbyTicks: suspectTicks, entryBytes: 1 << 10, avoided: map[*node]time.Time{}}
 }
 
 // progress notes a page that took the read further.
@@ -80,25 +80,25 @@ func (r *reader) review(ctx context.Context) error {
 	f := r.feeds[0]
 	r.count(f)
 	r.probe(ctx, f)
-	spare, ahead := r.spare.node, r.finishedAhead()
+	standby, ahead := r.standby.node, r.finishedAhead()
 	switch {
 	case max(r.silent, min(r.quiet, r.late)) >= r.giveUp:
 		err := stalled(time.Duration(r.giveUp) * tickInterval)
 		r.giveUp = min(2*r.giveUp, maxGiveUpTicks)
 		return err
-	case spare != nil && r.silent >= r.patience:
+	case standby != nil && r.silent >= r.timeout:
 		r.lastFailure = r.client.nodes.blame(f.node, errSilent)
-		r.move(ctx, spare)
-	case ahead != nil && r.overtaken >= r.patience/2:
+		r.move(ctx, standby)
+	case ahead != nil && r.overtaken >= r.timeout/2:
 		r.move(ctx, ahead.node)
-	case spare != nil && len(r.feeds) == 1 && (f.leaving || r.better(spare, f.node) && r.spare.value >= r.goalFrom):
-		r.move(ctx, spare)
-	case r.late == 0 || r.late%r.patience != 0 || r.query.filtered() || r.spread(ctx):
-	case spare != nil && r.spare.value > r.next && r.flowed < flowingBytes:
-		r.patience = min(2*r.patience, maxPatienceTicks)
-		r.move(ctx, spare)
+	case standby != nil && len(r.feeds) == 1 && (f.leaving || r.better(standby, f.node) && r.standby.value >= r.goalFrom):
+		r.move(ctx, standby)
+	case r.late == 0 || r.late%r.timeout != 0 || r.query.filtered() || r.spread(ctx):
+	case standby != nil && r.standby.value > r.next && r.flowed < flowingBytes:
+		r.timeout = min(2*r.timeout, maxTimeoutTicks)
+		r.move(ctx, standby)
 	}
-	if r.late > 0 && r.late%r.patience == 0 {
+	if r.late > 0 && r.late%r.timeout == 0 {
 		r.goal, r.goalFrom, r.flowed = r.knownEnd(), r.next, 0
 	}
 	return nil
@@ -114,13 +114,13 @@ func (r *reader) count(f *feed) {
 	if r.overtaken++; r.finishedAhead() == nil {
 		r.overtaken = 0
 	}
-	if r.spareTicks++; r.spareTicks > 2*r.patience {
-		r.spare.node = nil
+	if r.standbyTicks++; r.standbyTicks > 2*r.timeout {
+		r.standby.node = nil
 	}
 	r.quiet++
 	if r.late++; r.next >= r.goal {
 		if r.late > 1 { // it has caught up
-			r.patience, r.behind = minPatienceTicks, 0
+			r.timeout, r.behind = minTimeoutTicks, 0
 		}
 		r.goal, r.goalFrom, r.late, r.flowed = r.knownEnd(), r.next, 0, 0
 	}
@@ -157,7 +157,7 @@ func (r *reader) better(a, b *node) bool { return r.client.nodes.rank(a) < r.cli
 // another. The answer moves the verified head, which shows up a node that lags, and names a node to move to.
 func (r *reader) probe(ctx context.Context, f *feed) {
 	suspect := f.leaving || max(r.silent, r.late) >= suspectTicks || r.quiet >= suspectTicks && r.pages >= busyPages
-	if r.probing != nil || r.spareTicks < suspectTicks || !suspect && r.spareTicks%probeEveryTicks != 0 {
+	if r.probing != nil || r.standbyTicks < suspectTicks || !suspect && r.standbyTicks%probeEveryTicks != 0 {
 		return
 	}
 	usable := r.usable()
@@ -184,7 +184,7 @@ func (r *reader) probe(ctx context.Context, f *feed) {
 func (r *reader) move(ctx context.Context, to *node) {
 	f := r.feeds[0]
 	f.close()
-	r.avoided[f.node], r.feeds[0], r.spare.node = time.Now(), r.open(ctx, to, r.next, f.stop), nil
+	r.avoided[f.node], r.feeds[0], r.standby.node = time.Now(), r.open(ctx, to, r.next, f.stop), nil
 	r.watchFirst()
 	r.goal, r.late = r.next, 0 // the node that was left may have made it up
 }
