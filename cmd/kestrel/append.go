@@ -161,7 +161,7 @@ func (a *appending) recordRefusal(refused *client.ConditionError) error {
 	entry := &refused.Refusal.Listing.Entry
 	if a.receipts != "" {
 		name := fmt.Sprintf("refused-%s-%d.json", url.PathEscape(entry.Writer), entry.Sequence)
-		if err := saveJSON(filepath.Join(a.receipts, name), a.client.RefusalWithLineage(refused.Refusal)); err != nil {
+		if err := saveDocument(filepath.Join(a.receipts, name), a.client.RefusalWithLineage(refused.Refusal)); err != nil {
 			return fmt.Errorf("the refusal was not saved: %w", err)
 		}
 	}
@@ -181,10 +181,10 @@ func (a *appending) recordRefusal(refused *client.ConditionError) error {
 }
 
 func saveReceipt(dir string, receipt *ledger.Receipt) error {
-	return saveJSON(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), receipt)
+	return saveDocument(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), receipt)
 }
 
-func saveJSON(path string, document any) error {
+func saveDocument(path string, document any) error {
 	data, err := json.Marshal(document)
 	if err != nil {
 		return err
