@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/lab/liar"
 	"example.com/kestrel/ledger"
@@ -129,7 +130,7 @@ func (f *frameUp) hear(from ledger.Key, message paxos.Message) bool {
 	switch m := message.(type) {
 	case *paxos.Heartbeat:
 		m.Highest, m.Campaigning = ledger.Round{}, ledger.Round{} // or the core would pass them on
-	case *paxos.Submit, *paxos.Barrier, *paxos.Stop:
+	case *mempool.Offer, *paxos.Barrier, *paxos.Stop:
 		return !f.frozen
 	case *paxos.Book:
 		if from == f.victim && f.book == nil {

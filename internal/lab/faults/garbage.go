@@ -43,7 +43,7 @@ func (c *Cluster) Garbage(ctx context.Context, seed uint64, name string) (sent i
 			v.scribble(ctx, address, pick(v.random, nil, nil, v.reader.ClientTLS(), v.node.ClientTLS()))
 		}
 		v.request(ctx)
-		v.network.Send(v.target.Credentials.Key, pick(v.random, peer.Control, peer.Blocks, peer.Batches, peer.History, peer.Gossip), v.nonsense())
+		v.network.Send(v.target.Credentials.Key, pick(v.random, peer.Control, peer.Blocks, peer.Copies, peer.History, peer.Gossip), v.nonsense())
 		sent += 5
 	}
 	return sent, nil

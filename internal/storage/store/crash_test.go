@@ -123,7 +123,7 @@ func TestCrashAtEveryWriteKeepsAPrefix(t *testing.T) {
 		case 8:
 			check(t, r.Fill(chainOf(story.log, 15, story.skip-1)))
 			r.wantHeld(Range{Low: 1, High: 22})
-			claim(Ranges{{story.skip, 22}})
+			claim(Ranges{{Low: story.skip, High: 22}})
 			r.settle()
 			check(t, r.Drop(story.skip))
 		}

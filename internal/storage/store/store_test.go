@@ -72,7 +72,9 @@ func TestForeignFolderIsRefusedUntouched(t *testing.T) {
 }
 
 func TestFormatIsPinned(t *testing.T) {
-	got := disk.AppendRecord(disk.Label(ledger.Hash{0xaa}), disk.Head{disk.Salt{1, 2}, disk.Tally{3, 4, 5, 6}, 7, kindHardState, 0}, disk.Raw("hi"))
+	got := disk.AppendRecord(disk.Label(ledger.Hash{0xaa}), disk.Head{
+		Salt: disk.Salt{1, 2}, Before: disk.Tally{Records: 3, HardStates: 4, Blocks: 5, Highest: 6}, Synced: 7, Kind: kindHardState,
+	}, disk.Raw("hi"))
 	const want = "6b65737472656c03" + "aa00000000000000000000000000000000000000000000000000000000000000" + "f5bb03ca" +
 		"0102000000000000" + "0000000000000003000000000000000400000000000000050000000000000006" +
 		"0000000000000007" + "01" + "0000000000000002" + "6869" + "b5164f50"
@@ -226,7 +228,7 @@ func TestRangesAgreeWithBits(t *testing.T) {
 			whole = whole.With(hole)
 		}
 		for h := range ledger.Height(top) {
-			if want := bits>>h&1 == 1; set.Has(h+1) != want || holes.Has(h+1) == want || !slices.Equal(whole, Ranges{{1, top}}) {
+			if want := bits>>h&1 == 1; set.Has(h+1) != want || holes.Has(h+1) == want || !slices.Equal(whole, Ranges{{Low: 1, High: top}}) {
 				t.Fatalf("%05b became %v with holes %v", bits, set, holes)
 			}
 		}
