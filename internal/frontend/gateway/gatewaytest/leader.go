@@ -108,6 +108,13 @@ func (l *Leader) ReadSome(ctx context.Context, from ledger.Height, maxBytes int,
 	return span, nil
 }
 
+// Header returns that of the block at a height, even if it is discarded.
+func (l *Leader) Header(_ context.Context, height ledger.Height) (*ledger.Header, error) {
+	l.Lock()
+	defer l.Unlock()
+	return &l.Block(height).Header, nil
+}
+
 // Locate returns the height of the block that holds position.
 func (l *Leader) Locate(_ context.Context, position ledger.Position) (ledger.Height, error) {
 	l.Lock()
