@@ -141,13 +141,22 @@ func (c *Cluster) GenesisPath() string { return c.path(setup.GenesisFile) }
 
 // ProfileFor returns the path of a profile for a writer and reader of any hospital.
 func (c *Cluster) ProfileFor(hospital string) (string, error) {
+	return c.profileFor(hospital, hospital, hospital+".system")
+}
+
+// SystemProfileFor is ProfileFor for a further system of the hospital, which has the given name.
+func (c *Cluster) SystemProfileFor(hospital, system string) (string, error) {
+	return c.profileFor(hospital+"."+system, hospital, system)
+}
+
+func (c *Cluster) profileFor(folder, hospital, system string) (string, error) {
 	unlock, err := c.lock()
 	if err != nil {
 		return "", err
 	}
 	defer unlock()
-	dir := c.path(hospitalsDir, hospital)
-	return filepath.Join(dir, setup.ProfileFile), c.enrolClient(dir, hospital+".system", hospital, "writer", "reader")
+	dir := c.path(hospitalsDir, folder)
+	return filepath.Join(dir, setup.ProfileFile), c.enrolClient(dir, system, hospital, "writer", "reader")
 }
 
 // Nodes lists the nodes in order, running or not, except any whose whole folder has been erased.
