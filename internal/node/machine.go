@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/cluster/peer"
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 )
 
 // A Machine is what a node runs on. Fault runs supply one that misbehaves.

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

@@ -19,8 +19,8 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/internal/storage/store"
-	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
 

@@ -11,8 +11,8 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/disk"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/internal/storage/store"
-	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
 

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 )
 
 // A folder is a bucket in a file system that all acceptors can reach.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

@@ -15,9 +15,9 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/internal/storage/packstore"
 	"example.com/kestrel/internal/storage/store"
-	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/storage/disk"
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

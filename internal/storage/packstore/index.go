@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/storage/disk"
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

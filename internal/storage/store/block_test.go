@@ -6,7 +6,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

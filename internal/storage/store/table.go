@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/storage/disk"
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/internal/storage/store"
-	"example.com/kestrel/internal/storage/store/vfs"
 	"example.com/kestrel/ledger"
 )
 

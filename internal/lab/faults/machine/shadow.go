@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"syscall"
 
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 )
 
 // A shadow lies beside a data folder, whose path it holds, and knows what was synced:
