@@ -47,10 +47,11 @@ func (g *Gateway) Serve(ctx context.Context, client PackStream, host Host, hospi
 		if err := admit(&p.Signer); err != nil {
 			return err
 		}
-		if err := pack.Check(g.config.Lineage, p); err != nil {
+		err := pack.Check(g.config.Lineage, p)
+		if err != nil && !errors.Is(err, ledger.ErrEntry) {
 			return fmt.Errorf("%w: %w", ledger.ErrEntry, err)
 		}
-		return nil
+		return err
 	})
 }
 

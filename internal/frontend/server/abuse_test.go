@@ -40,7 +40,7 @@ func (f *front) Acceptors() []relay.Contact {
 
 func (f *front) Barred(key ledger.Key) bool { return key == f.key(0) && f.convicted.Load() }
 
-func (n *node) front(adjust ...func(*server.Config)) *front {
+func (n *node) front() *front {
 	credentials := enroltest.Credentials(n, n.authority, enrol.Identity{Name: "front", Hospital: "north", Node: true})
 	n.change(state.Change{Kind: state.Admit, NodeInfo: state.NodeInfo{Enrolment: *credentials.Enrolment, GatewayOnly: true}})
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
@@ -52,9 +52,6 @@ func (n *node) front(adjust ...func(*server.Config)) *front {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
-	}
-	for _, change := range adjust {
-		change(&config)
 	}
 	var running sync.WaitGroup
 	n.Cleanup(running.Wait)
