@@ -19,6 +19,8 @@ const (
 	maxTimeout = 8 * time.Second
 	// The patience is the same for a node that is alive, and keeps an entry waiting.
 	minPatience = time.Second
+	// firstStart is how long a new client tries its hospital's nodes alone, unless they fail. Nothing is on its way yet, and connecting takes a while.
+	firstStart = time.Second
 )
 
 var errSlow = errors.New("it kept entries waiting while the log went on")
@@ -51,16 +53,19 @@ func (a *appender) seek(cause error, orSign bool) {
 	}
 	other := func(n *node) bool { return n != present }
 	otherOwn := func(n *node) bool { return other(n) && c.ownNode(n) }
-	var start time.Duration
-	if len(c.nodes.best(otherOwn)) > 0 {
-		start, orSign = hedgeDelay, orSign && c.options.Node == ""
+	start := hedgeDelay
+	if a.heardAt.IsZero() {
+		start = firstStart
 	}
+	orSign = orSign && c.maker != nil && (c.options.Node == "" || len(c.nodes.best(c.ownNode)) == 0)
 	atNode, endAtNode := context.WithCancel(ctx)
 	signing, endSigning := context.WithCancel(ctx)
 	found := make(chan answer[*stream], 2)
 	go func() { found <- pick(atNode, c.nodes, otherOwn, c.openStream) }()
 	go func() {
-		if orSign && c.maker != nil && sleep(signing, start) {
+		for began := time.Now(); orSign && time.Since(began) < start && len(c.nodes.best(otherOwn)) > 0 && sleep(signing, minRest); {
+		}
+		if orSign && signing.Err() == nil {
 			found <- c.openOwnStream(signing, other)
 		}
 	}()

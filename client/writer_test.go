@@ -103,11 +103,15 @@ func TestWriterLeavesABadNodeAndAppendsOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, payloads := newFakeCluster(t, 2), orders(200)
-			f.do(func() { f.nodes[0].onAnswer = fault })
 			c := f.dial(client.Options{})
-			f.wantReceipts(c, send(t, resume(t, c, "w", 1), payloads...)(), 0, payloads)
+			w := resume(t, c, "w", 1)
+			f.untilAtNode(w, f.nodes[0])
+			var first ledger.Position
+			var signed int
+			f.do(func() { f.nodes[0].onAnswer, first, signed = fault, f.end(), f.signed() })
+			f.wantReceipts(c, send(t, w, payloads...)(), first, payloads)
 			f.do(func() {
-				if head := f.log.Head(); head.End() != 200 || f.nodes[0].received == 0 || f.nodes[1].received > 0 || f.signed() == 0 {
+				if head := f.log.Head(); head.End() != first+200 || f.nodes[1].received > 0 || f.signed() == signed {
 					t.Errorf("the log has %d entries; n1 got %d, n2 %d, and the client signed %d packs", head.End(), f.nodes[0].received, f.nodes[1].received, f.signed())
 				}
 			})

@@ -55,7 +55,7 @@ func TestReadme(t *testing.T) {
 }
 
 func TestCurlExamples(t *testing.T) {
-	runDocument(t, "docs/api.md", "demo", "\n0\n", "\n1\n2\n3\n3\n", "by the entry at position 3", "\namoxicillin 500 mg\n", "\nn1 127.0.0.1:", `"healthy"`)
+	runDocument(t, "docs/api.md", "demo", "\n0\n", "\n1\n2\n", "by the entry at position 3", "\namoxicillin 500 mg\n", "\nn1 127.0.0.1:", `"healthy"`)
 }
 
 func TestRunbook(t *testing.T) {

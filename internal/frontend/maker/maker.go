@@ -125,7 +125,6 @@ func New(config Config) *Maker {
 func (m *Maker) Run(ctx context.Context) {
 	defer m.tasks.Wait()
 	defer close(m.stopped)
-	m.tasks.Go(func() { m.makePacks(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -138,6 +137,11 @@ func (m *Maker) Run(ctx context.Context) {
 
 // serve keeps the homes connected until the maker has been idle for a while.
 func (m *Maker) serve(ctx context.Context) {
+	ctx, end := context.WithCancel(ctx)
+	var packing sync.WaitGroup
+	defer packing.Wait()
+	defer end()
+	packing.Go(func() { m.makePacks(ctx) })
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var listedAt time.Time

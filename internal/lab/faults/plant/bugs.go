@@ -61,23 +61,15 @@ var bugs = []Bug{
 		Breaks:   "one append is in the log at two positions",
 		Exposure: "make appends be sent again while they are on their way: change the leader, pause it, or delay a node's links",
 		edits: []Edit{
-			{"internal/consensus/paxos/leader.go", " || session.Next-a.First >= uint64(len(a.Entries))", ""},
-			{"internal/consensus/paxos/leader.go", "applied := session.Next - a.First", "applied := uint64(0)"},
-			{"internal/consensus/paxos/leader.go", "First: session.Next, Count", "First: a.First, Count"},
-			{"internal/consensus/state/sessions.go", "run.First != session.Next", "run.First > session.Next"},
-			{"internal/consensus/state/sessions.go", "Session{run.First + run.Count,", "Session{max(session.Next, run.First+run.Count),"},
-			{"internal/frontend/gateway/writer.go", "w.next = run.First + run.Count", "w.next = max(w.next, run.First+run.Count)"},
+			{"internal/consensus/state/listing.go", "case run.First < session.Next:", "case false:"},
+			{"internal/consensus/state/listing.go", "Session{run.First + run.Count,", "Session{max(session.Next, run.First+run.Count),"},
 		},
 	},
 	{
 		Name:     "gap-ignored",
 		Breaks:   "a writer's entry is in the log without the one before it",
 		Exposure: "pipelined writers, while connections between nodes are delayed and reset",
-		edits: []Edit{
-			{"internal/consensus/paxos/leader.go", "session, err := sessions.Lookup(a.Writer)", "session, err := sessions.Lookup(a.Writer); session.Next = max(session.Next, a.First)"},
-			{"internal/consensus/state/sessions.go", "run.First != session.Next", "run.First < session.Next"},
-			{"internal/frontend/gateway/writer.go", "bytes.Equal(p.entry, b.Entries[place])", "place < b.Count && bytes.Equal(p.entry, b.Entries[place])"},
-		},
+		edits:    []Edit{{"internal/consensus/state/listing.go", "case run.First > session.Next:", "case false:"}},
 	},
 	{
 		Name:   "early-release",
@@ -104,7 +96,7 @@ var bugs = []Bug{
 		Breaks:   "an error that is not retryable, for want of a quorum",
 		Exposure: "leave a node that is in use without a quorum for a second",
 		edits: []Edit{
-			{"internal/frontend/server/errors.go", "case errors.Is(err, errInvalid),", "case errors.Is(err, errNoQuorum), errors.Is(err, errInvalid),"},
+			{"internal/frontend/server/errors.go", "case errors.Is(err, errInvalid):", "case errors.Is(err, errNoQuorum), errors.Is(err, errInvalid):"},
 			{"internal/frontend/server/service.go", "quorumTimeout = 10 * time.Second", "quorumTimeout = 500 * time.Millisecond"},
 		},
 	},
