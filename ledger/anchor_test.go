@@ -180,10 +180,10 @@ func TestPagesSkipToAnAnchorOnlyFromAfar(t *testing.T) {
 	}
 	short := ledger.NewLineage(l.Genesis)
 	wantFault(t, "from the anchor", short.Add(l.Lineage.Anchored(head)...), "")
-	if missing, gap := short.Gap(head); !gap || missing != l.Charters[149].Hash() {
+	if missing, gap := short.Gap(head, ledger.Round{}); !gap || missing != l.Charters[149].Hash() {
 		t.Error("the gap is not just below the anchor")
 	}
-	if _, gap := l.Lineage.Gap(head); gap || short.Diverge(&l.Block(3).Header, &l.Block(160).Header) {
+	if _, gap := l.Lineage.Gap(head, ledger.Round{}); gap || short.Diverge(&l.Block(3).Header, &l.Block(160).Header) {
 		t.Error("a whole lineage has a gap, or a gap is taken for a fork")
 	}
 }
@@ -220,7 +220,7 @@ func TestALineageReadsFromItsShelfOnlyWhatIsUsed(t *testing.T) {
 	if lineage.Charter(lost.Hash()) != nil {
 		t.Error("it has a charter that the shelf has lost")
 	}
-	if missing, _ := lineage.Gap(l.Head().Charter); missing != lost.Hash() {
+	if missing, _ := lineage.Gap(l.Head().Charter, ledger.Round{}); missing != lost.Hash() {
 		t.Error("the lost charter is not wanted again")
 	}
 }

@@ -21,6 +21,8 @@ type Lineage struct {
 	mu         sync.RWMutex
 	entries    map[Hash]*entry
 	recoveries map[uint64]*Recovery // by era
+	anchor     Link                 // the latest
+	highest    Round
 	shelf      Shelf
 	held       []Hash // the charters in memory that may go back on the shelf, oldest first
 }

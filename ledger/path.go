@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 )
@@ -82,23 +83,51 @@ func (l *Lineage) Ancestors(to Hash, maxBytes int) []*Charter {
 	return l.read(l.ancestry(to, Round{}), maxBytes)
 }
 
-// LatestAnchor returns the place of the latest anchored charter on the line that ends in the given one.
-// It looks no further back than the round after.
-func (l *Lineage) LatestAnchor(to Hash, after Round) (Link, bool) {
-	for e := range l.ancestry(to, after) {
-		if e.Anchored {
-			return e.Link, true
+// LatestAnchor returns the place of the anchored charter with the highest round, or a zero link.
+func (l *Lineage) LatestAnchor() Link {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.anchor
+}
+
+// Before returns the highest round below the given one of which the lineage has a charter.
+func (l *Lineage) Before(round Round) (before Round) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.highest.Less(round) {
+		return l.highest
+	}
+	for _, e := range l.entries {
+		if e.Round.Less(round) {
+			before = MaxRound(before, e.Round)
 		}
 	}
-	return Link{}, false
+	return before
 }
 
 // Gap returns the hash of the latest charter that is missing from the line that ends in the given one, if any is.
-func (l *Lineage) Gap(to Hash) (Hash, bool) {
-	for e := range l.ancestry(to, Round{}) {
+// It looks no further back than the round after.
+func (l *Lineage) Gap(to Hash, after Round) (Hash, bool) {
+	for e := range l.ancestry(to, after) {
 		to = e.Parent
 	}
-	return to, to != l.id
+	return to, l.entry(to) == nil
+}
+
+// CheckAncestors requires charters that are the one with the given hash and those before it, newest first. If a valid charter
+// names that hash as its base's, they need no other check. But their hashes do not cover their anchors, which it checks.
+func (l *Lineage) CheckAncestors(hash Hash, charters []*Charter) error {
+	for _, c := range charters {
+		if c.Hash() != hash {
+			return fmt.Errorf("the charter of round %v is not the one that its successor names", c.Round)
+		}
+		if hash = c.Base.Charter; c.Anchor != nil {
+			if err := l.CheckAnchor(c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Departure follows a block's line down to the last block that it has of the given round or a lower one.

@@ -42,7 +42,7 @@ func (l *Lineage) Recall(shelf Shelf, links ...Link) {
 	l.shelf = shelf
 	for _, link := range links {
 		if known := l.entries[link.Hash]; known == nil || link.Anchored && !known.Anchored {
-			l.entries[link.Hash] = &entry{Link: link}
+			l.put(&entry{Link: link})
 		}
 	}
 	l.mu.Unlock()
@@ -61,6 +61,13 @@ func (c *Charter) recovery() *Recovery {
 		return c.Anchor.Recovery
 	}
 	return c.Recovery
+}
+
+func (l *Lineage) put(e *entry) {
+	l.entries[e.Hash], l.highest = e, MaxRound(l.highest, e.Round)
+	if e.Anchored && l.anchor.Round.Less(e.Round) {
+		l.anchor = e.Link
+	}
 }
 
 func (l *Lineage) entry(hash Hash) *entry {
@@ -101,7 +108,7 @@ func (l *Lineage) hold(link Link, c *Charter) {
 	if known := l.entries[link.Hash]; known != nil && known.Anchored && !link.Anchored {
 		return
 	}
-	l.entries[link.Hash] = &entry{link, c}
+	l.put(&entry{link, c})
 	if l.shelf == nil {
 		return
 	}
