@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/frontend/maker"
+	"example.com/kestrel/ledger"
 )
 
 // Options adjusts a client. The zero value suits most.
@@ -28,6 +29,9 @@ type Options struct {
 	// Seen, if set, is the evidence that an earlier client saved. The new one then
 	// ends with a [*ForkError] if the log is no longer the one that that client saw.
 	Seen io.Reader
+	// OnLineage, if set, is told how far a long copy of the lineage has got. A new client of an old log with
+	// no anchor must verify every charter once. That counts as progress, however long it takes.
+	OnLineage func(reached ledger.Round, bytes int)
 }
 
 // A Client is a connection to a cluster. It is safe for concurrent use.
@@ -64,6 +68,10 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 		dating:      make(chan struct{}, 1),
 	}
 	c.verifier.saved.to, c.verifier.onFork = options.Evidence, c.onFork
+	c.verifier.fetcher = newLineageFetcher(c, profile)
+	if err := credentials.Teach(c.verifier.lineage); err != nil {
+		return nil, fmt.Errorf("%w: profile: %w", ErrInvalid, err)
+	}
 	if options.Seen != nil {
 		if err := c.verifier.startFrom(options.Seen); err != nil {
 			return nil, err
@@ -71,6 +79,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.nodes, c.appender, c.maker = newDirectory(c, profile), newAppender(c), c.newMaker()
+	c.running.Go(c.verifier.fetcher.run)
 	if err := c.discover(ctx); err != nil {
 		c.cancel()
 		return nil, err

@@ -26,8 +26,9 @@ const (
 // A link is a connection to one node, made on first use and again when it breaks.
 type link struct {
 	api.LogClient
-	admin api.AdminClient
-	peer  *atomic.Pointer[enrol.Identity] // of the node that last answered
+	address string
+	admin   api.AdminClient
+	peer    *atomic.Pointer[enrol.Identity] // of the node that last answered
 }
 
 // newLink returns a link whose sockets are closed when ctx ends. Only closing
@@ -70,7 +71,7 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 	options := connect.WithClientOptions(
 		connect.WithAcceptCompression("gzip", nil, nil), // it would cost more than all the checking
 		connect.WithReadMaxBytes(api.MaxResponseBytes))
-	return link{api.NewLogClient(client, url, options), api.NewAdminClient(client, url, options), peer}
+	return link{api.NewLogClient(client, url, options), address, api.NewAdminClient(client, url, options), peer}
 }
 
 // dialNameServer ends a query with its lookup. The resolver would wait out its

@@ -21,7 +21,7 @@ import (
 // A Profile is what a client needs to find a cluster, trust it and be trusted by it.
 type Profile struct {
 	Genesis     *ledger.Genesis
-	Root        *x509.Certificate // of the root key in Genesis
+	Root        *x509.Certificate // of the root key in Genesis, or of one that a recovery has named
 	Certificate *x509.Certificate // the client's own, which names its hospital and rights
 	Key         ed25519.PrivateKey
 	Enrolment   *ledger.Enrolment // only operators have one, and sign with it
@@ -31,6 +31,9 @@ type Profile struct {
 	// CacheFile, if set, is where the members' last known addresses are kept, so
 	// that the profile still works when all the nodes that it names are gone.
 	CacheFile string
+	// LineageDir, if set, is a folder for the charters that clients have verified, so that none is fetched twice.
+	// What is there is trusted as genesis is.
+	LineageDir string
 	// CertificateFile, if set, is read for each new connection, so that a
 	// certificate that is renewed there needs no restart.
 	CertificateFile string
@@ -72,6 +75,7 @@ func LoadProfile(path string) (*Profile, error) {
 		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}
 	p.CacheFile = path + ".members"
+	p.LineageDir = path + ".lineage"
 	return p, nil
 }
 
@@ -107,9 +111,6 @@ func (p *Profile) credentials() (*enrol.Credentials, error) {
 	c, err := enrol.NewCredentials(p.Key, enrol.Grant{Root: p.Root, Certificate: p.Certificate, Enrolment: p.Enrolment})
 	if err != nil {
 		return nil, err
-	}
-	if c.RootKey != p.Genesis.Root {
-		return nil, errors.New("its root certificate and its genesis are of different consortiums")
 	}
 	c.RenewFrom(p.CertificateFile)
 	return c, p.Genesis.Check()

@@ -14,6 +14,7 @@ import (
 // A verifier checks what nodes say against genesis, and keeps what it has checked.
 type verifier struct {
 	lineage  *ledger.Lineage
+	fetcher  *lineageFetcher
 	newRound chan struct{} // signalled when the head enters a round: the members may have changed
 	saved    savedEvidence
 
@@ -41,13 +42,8 @@ func (v *verifier) check(ctx context.Context, from link, commit *ledger.Commit) 
 		return errors.New("it sent a commit with no block")
 	}
 	last := &commit.Proposals[len(commit.Proposals)-1].Header
-	if v.lineage.Charter(last.Charter) == nil {
-		err := v.fetch(ctx, from, last.Charter, v.latest().Round)
-		if err != nil || v.lineage.Charter(last.Charter) == nil {
-			// The charter may not descend from the head's, if the log has forked.
-			err = v.fetch(ctx, from, last.Charter, ledger.Round{})
-		}
-		if err != nil {
+	for _, h := range []*ledger.Header{last, &commit.Proposals[0].Header} { // an anchor may lie between them
+		if err := v.fetcher.fetch(ctx, from, h.Charter, h.Round); err != nil {
 			return fmt.Errorf("fetching the lineage: %w", err)
 		}
 	}
@@ -83,31 +79,6 @@ func (v *verifier) latest() ledger.Header {
 	return v.head
 }
 
-// fetch asks a node for the charters that lead to the given one, and whose rounds are above after.
-func (v *verifier) fetch(ctx context.Context, from link, charter ledger.Hash, after ledger.Round) error {
-	for more := true; more; {
-		page, err := from.Lineage(ctx, &api.LineageRequest{Charter: charter[:], After: ledger.Marshal(&after)})
-		if err != nil {
-			return noting(errors.New("the node did not give it"), callError(err))
-		}
-		for _, encoded := range page.GetCharters() {
-			c := new(ledger.Charter)
-			if err := ledger.Unmarshal(encoded, c); err != nil {
-				return err
-			}
-			if !after.Less(c.Round) {
-				return errors.New("the charters are out of order")
-			}
-			if err := v.lineage.Add(c); err != nil {
-				return err
-			}
-			after = c.Round
-		}
-		more = page.GetMore() && len(page.GetCharters()) > 0
-	}
-	return nil
-}
-
 // decode is check for an encoded commit.
 func (v *verifier) decode(ctx context.Context, from link, encoded []byte) (*ledger.Commit, error) {
 	commit := new(ledger.Commit)
@@ -140,15 +111,6 @@ func (v *verifier) end(ctx context.Context, from link, fresh bool) (ledger.Posit
 
 // Genesis returns the root of trust that the client verifies against.
 func (c *Client) Genesis() *ledger.Genesis { return c.verifier.lineage.Genesis() }
-
-// WithLineage returns a copy of one of this client's receipts that can be
-// checked against genesis alone. The lineage is large, and the same for many
-// receipts, so it is left out until asked for.
-func (c *Client) WithLineage(receipt *ledger.Receipt) *ledger.Receipt {
-	whole, proposals := *receipt, receipt.Commit.Proposals
-	whole.Lineage = c.verifier.lineage.Anchored(proposals[len(proposals)-1].Charter)
-	return &whole
-}
 
 // signal wakes whoever waits on a channel of capacity 1.
 func signal(ch chan<- struct{}) {

@@ -20,7 +20,14 @@ func (c *Client) watch(ctx context.Context, limit time.Duration) (context.Contex
 	ctx, release := c.within(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
 	dog := &watchdog{limit: cmp.Or(limit, math.MaxInt64)}
-	dog.timer = time.AfterFunc(dog.limit, func() { cancel(stalled(limit)) })
+	dog.timer = time.AfterFunc(math.MaxInt64, func() {
+		if c.verifier.fetcher.progressedWithin(limit) {
+			dog.feed()
+		} else {
+			cancel(stalled(limit))
+		}
+	})
+	dog.feed()
 	return ctx, dog, func() {
 		dog.rest()
 		release()

@@ -22,7 +22,7 @@ type Lineage struct {
 	entries    map[Hash]*entry
 	recoveries map[uint64]*Recovery // by era
 	anchor     Link                 // the latest
-	highest    Round
+	highest    Link
 	shelf      Shelf
 	held       []Hash // the charters in memory that may go back on the shelf, oldest first
 }

@@ -19,7 +19,7 @@ func (l *Lineage) ancestry(to Hash, after Round) iter.Seq[*entry] {
 	}
 }
 
-// read loads the entries' charters, in the order given, until they pass maxBytes or one is missing.
+// read loads the entries' charters, in the order given, until one is missing, or they pass maxBytes and are at least two.
 func (l *Lineage) read(entries iter.Seq[*entry], maxBytes int) (charters []*Charter) {
 	for e := range entries {
 		c := l.load(e)
@@ -27,7 +27,7 @@ func (l *Lineage) read(entries iter.Seq[*entry], maxBytes int) (charters []*Char
 			break
 		}
 		charters = append(charters, c)
-		if maxBytes -= Size(c); maxBytes <= 0 {
+		if maxBytes -= Size(c); maxBytes <= 0 && len(charters) > 1 {
 			break
 		}
 	}
@@ -60,6 +60,12 @@ func (l *Lineage) Anchored(to Hash) []*Charter {
 	return l.oldestFirst(entries, unlimited)
 }
 
+// For returns the charters that a receipt with the given commit needs.
+func (l *Lineage) For(c *Commit) []*Charter {
+	first, last := &c.Proposals[0], &c.Proposals[len(c.Proposals)-1]
+	return append(l.Anchored(first.Charter), l.Path(last.Charter, first.Round)...)
+}
+
 // Page is Path for someone who has the line up to the round after. It stops at about maxBytes, and reports whether more
 // follows. Unless whole is set, it skips to the latest anchor if the asker has nothing, or is far behind that anchor.
 func (l *Lineage) Page(to Hash, after Round, maxBytes int, whole bool) (page []*Charter, more bool) {
@@ -78,6 +84,15 @@ func (l *Lineage) Page(to Hash, after Round, maxBytes int, whole bool) (page []*
 	return page, len(page) < len(entries)
 }
 
+// PageFor is Page for someone who is to check the blocks from first to last. It skips no further than first.
+func (l *Lineage) PageFor(first, last *Header, after Round, maxBytes int) (page []*Charter, more bool) {
+	if page, more = l.Page(first.Charter, after, maxBytes, false); more {
+		return page, true
+	}
+	rest, more := l.Page(last.Charter, MaxRound(after, first.Round), maxBytes, true)
+	return append(page, rest...), more
+}
+
 // Ancestors returns about maxBytes of the line that ends in the given charter, newest first.
 func (l *Lineage) Ancestors(to Hash, maxBytes int) []*Charter {
 	return l.read(l.ancestry(to, Round{}), maxBytes)
@@ -90,12 +105,30 @@ func (l *Lineage) LatestAnchor() Link {
 	return l.anchor
 }
 
+// Highest returns the place of the charter with the highest round.
+func (l *Lineage) Highest() Link {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.highest
+}
+
+// Unanchored returns the place of a charter that has neither an anchor nor its base's charter,
+// if the line that ends in the given one begins at such. Only a shelf's losses leave any.
+func (l *Lineage) Unanchored(to Hash) (lowest Link, _ bool) {
+	for e := range l.ancestry(to, Round{}) {
+		if lowest = e.Link; e.Anchored {
+			return lowest, false
+		}
+	}
+	return lowest, lowest != Link{} && lowest.Parent != l.id
+}
+
 // Before returns the highest round below the given one of which the lineage has a charter.
 func (l *Lineage) Before(round Round) (before Round) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if l.highest.Less(round) {
-		return l.highest
+	if l.highest.Round.Less(round) {
+		return l.highest.Round
 	}
 	for _, e := range l.entries {
 		if e.Round.Less(round) {
@@ -128,6 +161,18 @@ func (l *Lineage) CheckAncestors(hash Hash, charters []*Charter) error {
 		}
 	}
 	return nil
+}
+
+// Unshelved returns the charters of the line that ends in the given one that are above the last on the shelf, oldest first.
+func (l *Lineage) Unshelved(to Hash, shelf Shelf) []*Charter {
+	var entries []*entry
+	for e := range l.ancestry(to, Round{}) {
+		if shelf.Has(e.Link) {
+			break
+		}
+		entries = append(entries, e)
+	}
+	return l.oldestFirst(entries, unlimited)
 }
 
 // Departure follows a block's line down to the last block that it has of the given round or a lower one.

@@ -102,12 +102,27 @@ func (l *Lineage) Recoveries() []*Recovery {
 	return slices.SortedFunc(maps.Values(all), func(a, b *Recovery) int { return cmp.Compare(a.Generation, b.Generation) })
 }
 
-// Overriding returns the first recovery met that overrides the block, or nil.
-func (l *Lineage) Overriding(block Tip) *Recovery {
+// Overrider returns the first recovery met that gives up a committed block, or nil. Besides what [Recovery.Overrides] says,
+// it finds a block on another branch below the base, if the lineage has the era's first charter and shows that much.
+func (l *Lineage) Overrider(block *Header) *Recovery {
 	for _, r := range l.Recoveries() {
-		if r.Overrides(block) {
+		if r.Overrides(block.Tip()) {
+			return r
+		} else if block.Round.Generation >= r.Generation {
+			continue
+		}
+		if base := l.baseOf(r); base != nil && l.Diverge(block, base) {
 			return r
 		}
+	}
+	return nil
+}
+
+// baseOf returns the header of a recovery's base, if the line of the highest charter passes through it.
+func (l *Lineage) baseOf(r *Recovery) *Header {
+	top := l.Highest()
+	if base := l.Departure(&Header{Round: top.Round, Charter: top.Hash}, Round{Generation: r.Generation}); base != nil && base.Tip() == r.Base {
+		return base
 	}
 	return nil
 }
@@ -115,6 +130,14 @@ func (l *Lineage) Overriding(block Tip) *Recovery {
 // Root returns the key that signs an era's enrolments and anchors: the one that its recovery names, or else that of genesis.
 // Whoever has a charter of an era has its recovery.
 func (l *Lineage) Root(era uint64) Key { return l.rootUnder(l.Recovery(era)) }
+
+// LatestRoot returns the root key of the latest era that is known. It is for what belongs to no block, such as a node's word on itself.
+func (l *Lineage) LatestRoot() Key {
+	if all := l.Recoveries(); len(all) > 0 {
+		return all[len(all)-1].Root
+	}
+	return l.genesis.Root
+}
 
 func (l *Lineage) rootUnder(r *Recovery) Key {
 	if r == nil {

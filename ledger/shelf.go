@@ -64,7 +64,9 @@ func (c *Charter) recovery() *Recovery {
 }
 
 func (l *Lineage) put(e *entry) {
-	l.entries[e.Hash], l.highest = e, MaxRound(l.highest, e.Round)
+	if l.entries[e.Hash] = e; l.highest.Round.Less(e.Round) {
+		l.highest = e.Link
+	}
 	if e.Anchored && l.anchor.Round.Less(e.Round) {
 		l.anchor = e.Link
 	}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/ledger"
 )
 
 // clientFlags are the flags that every client command takes.
@@ -60,6 +61,7 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) er
 				flags.options.Seen = io.NewSectionReader(bundle, 0, info.Size())
 			}
 		}
+		flags.options.OnLineage = reportLineage(cmd)
 		c, err := client.Dial(cmd.Context(), profile, flags.options)
 		if err != nil {
 			return withExitCode(err)
@@ -67,6 +69,18 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) er
 		return withExitCode(cmp.Or(run(c, args), c.Close()))
 	}
 	return cmd
+}
+
+// reportLineage says, once a second, how a long copy of the lineage is getting on.
+func reportLineage(cmd *cobra.Command) func(ledger.Round, int) {
+	last := time.Now()
+	return func(reached ledger.Round, bytes int) {
+		if time.Since(last) >= time.Second {
+			last = time.Now()
+			cli.Progress(cmd, "Verifying the log's lineage, which is done only once: %.1f MB so far, up to round %v. An anchor would spare new clients this.",
+				float64(bytes)/1e6, reached)
+		}
+	}
 }
 
 func withExitCode(err error) error {

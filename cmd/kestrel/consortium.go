@@ -15,7 +15,7 @@ import (
 func consortiumCommand() *cobra.Command {
 	dir := new(string)
 	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
-		foundCommand(dir), enrolCommand(dir), genesisCommand(dir), signRecoveryCommand(dir))
+		foundCommand(dir), enrolCommand(dir), genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir))
 	for _, child := range cmd.Commands() {
 		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
 		cli.Require(child, "dir")
@@ -27,7 +27,7 @@ func foundCommand(dir *string) *cobra.Command {
 	var name string
 	cmd := &cobra.Command{
 		Use:   "found --dir DIR --name NAME",
-		Short: "Make a consortium's root key",
+		Short: "Make a consortium's root key and recovery key",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := setup.Found(*dir, name)
@@ -37,7 +37,8 @@ func foundCommand(dir *string) *cobra.Command {
 			key := c.RootKey()
 			return cli.Print(cmd, map[string]any{"root": key},
 				"Founded %s, with root key %x.\nBack %s up and keep it off the nodes: whoever holds it can enrol anyone.\n"+
-					"Next, run `kestrel node init` on each node's machine.", name, key[:], *dir)
+					"Move %s offline, to two safe places: it alone can begin a new era, and cannot be replaced.\n"+
+					"Next, run `kestrel node init` on each node's machine.", name, key[:], *dir, filepath.Join(*dir, setup.RecoveryKeyFile))
 		},
 	}
 	cmd.Flags().StringVar(&name, "name", "", "the consortium's name")

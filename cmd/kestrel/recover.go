@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/cluster/forkdetector"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
@@ -18,49 +20,106 @@ import (
 )
 
 func signRecoveryCommand(dir *string) *cobra.Command {
-	var keep, proof string
-	var nodes []string
+	var r setup.Restoration
+	var proof, profile string
 	cmd := &cobra.Command{
-		Use:   "recover --dir DIR --keep DATA --nodes NAME,...",
-		Short: "After a fork, sign that the log goes on from one branch",
-		Long: `Sign that the log goes on from the last block in one node's data folder, with
-the named nodes as its acceptors and matchmakers, and without the convicted keys.
-Stop every node first. See "A fork" in docs/runbook.md.`,
+		Use:   "recover --dir DIR --key FILE [--keep DATA,...] [--archive URL] --nodes NAME,...",
+		Short: "The last resort: sign that the log goes on in a new era, from what is left of it",
+		Long: `Sign that the log goes on from the last block that survives whole in some nodes'
+data folders and the archive, with the named nodes as its acceptors and
+matchmakers. Acknowledged entries after that block are given up. It is for a
+fork, or the loss of a majority's disks. Stop every node first.
+See "The last resort" in docs/runbook.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := setup.Open(*dir)
+			c, err := setup.OpenToRecover(*dir)
 			if err != nil {
 				return setupError(err)
 			}
-			verdict, err := readVerdict(cmp.Or(proof, filepath.Join(keep, forkdetector.Folder, forkdetector.ProofFile)))
-			if err != nil {
+			if r.Verdict, err = findVerdict(proof, r.Folders); err != nil {
 				return err
 			}
-			plan, path, err := c.Recover(keep, nodes, verdict)
+			if profile != "" {
+				if r.Profile, err = client.LoadProfile(profile); err != nil {
+					return cli.Exit(cli.ExitUsage, err)
+				}
+			}
+			restored, err := c.Recover(cmd.Context(), r)
 			if err != nil {
 				return setupError(err)
 			}
-			base, named := plan.Base(), audit.Findings(verdict)
-			return cli.Print(cmd, map[string]any{"recovery": path, "next_position": base.End(), "height": base.Height, "named": named},
-				"The log is to go on from position %d, after block %d, on this proof:%s\n"+
-					"Wrote %s, which holds patient data. Run `kestrel node recover` with it on every honest node.",
-				base.End(), base.Height, describeFindings(named), path)
+			return printRestored(cmd, restored, "Run `kestrel node recover` with it on every honest node.")
 		},
 	}
-	cmd.Flags().StringVar(&keep, "keep", "", "the `DATA` folder, or a copy, of a stopped node on the branch to keep")
-	cmd.Flags().StringSliceVar(&nodes, "nodes", nil, "the next acceptors and matchmakers")
-	cmd.Flags().StringVar(&proof, "proof", "", "the proof `FILE` (default: the one that the kept node saved)")
-	cli.Require(cmd, "keep", "nodes")
+	flags := cmd.Flags()
+	flags.StringVar(&r.KeyFile, "key", "", "the recovery key's `FILE` (default: where found left it)")
+	flags.StringSliceVar(&r.Folders, "keep", nil, "the `DATA` folders, or copies, of stopped nodes on the branch to keep")
+	flags.StringVar(&r.Archive, "archive", "", "the archive's `URL`, if there is one and it holds that branch")
+	flags.StringSliceVar(&r.Nodes, "nodes", nil, "the next acceptors and matchmakers")
+	flags.StringVar(&proof, "proof", "", "after a fork, the proof `FILE` (default: one that a kept node saved)")
+	flags.StringSliceVar(&r.Revoke, "revoke", nil, "the `NAME`s of keys to revoke, such as any that were revoked in the blocks that are lost")
+	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
+	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
+	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes whose claim to hold more is not believed")
+	flags.DurationVar(&r.GiveUp, "give-up", setup.DefaultGiveUp, "refuse if the survivors show that more than this much of the log would be given up")
+	flags.BoolVar(&r.DryRun, "dry-run", false, "say where the log would go on from, and sign nothing")
+	cli.Require(cmd, "nodes")
 	return cmd
+}
+
+// findVerdict reads the named proof, or else the first that one of the folders holds. There may be none.
+func findVerdict(path string, folders []string) (ledger.Verdict, error) {
+	for _, folder := range folders {
+		saved := filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile)
+		if _, err := os.Stat(saved); err == nil && path == "" {
+			if verdict, err := readVerdict(saved); err == nil {
+				return verdict, nil
+			}
+		}
+	}
+	if path == "" {
+		return nil, nil
+	}
+	return readVerdict(path)
+}
+
+func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
+	named := audit.Findings(r.Verdict)
+	text := fmt.Sprintf("The log is to go on from position %d, after block %d. ENTRIES FROM POSITION %d ON MAY BE LOST, though they were acknowledged.",
+		r.Base.End(), r.Base.Height, r.Base.End())
+	if known := r.Top.End() - r.Base.End(); known > 0 {
+		text += fmt.Sprintf("\nAt least %d are: they were committed, and not all of them survive.", known)
+	}
+	if len(r.Answered) == 0 {
+		text += "\nNo node of the old log answered. That is as it should be if they are stopped, and proves nothing if this machine is cut off."
+	} else {
+		text += fmt.Sprintf("\n%s answered, and could commit nothing. Stop them before you go on.", strings.Join(r.Answered, ", "))
+	}
+	if len(named) > 0 {
+		text += "\nIt rests on this proof:" + describeFindings(named)
+	}
+	result := map[string]any{"next_position": r.Base.End(), "height": r.Base.Height, "known_lost": r.Top.End() - r.Base.End(), "named": named}
+	if r.Plan != nil {
+		result["recovery"], result["era"] = r.File, r.Plan.Era()
+		if r.Plan.Holder != "" {
+			text += fmt.Sprintf("\nThe history is in %s. If its node is not among those named, give one of them that folder with --history.", r.Plan.Holder)
+		}
+		text += fmt.Sprintf("\nWrote %s, which begins era %d and holds patient data. %s", r.File, r.Plan.Era(), next)
+	}
+	if r.NewRoot {
+		text += "\nThe root key is new. First send every node and client the files in its issued folder."
+	}
+	return cli.Print(cmd, result, "%s", text)
 }
 
 func applyRecoveryCommand() *cobra.Command {
 	var path string
+	var history []string
 	cmd := &cobra.Command{
 		Use:   "recover --config FILE RECOVERY",
-		Short: "After a fork, bring a stopped node to the branch that the consortium chose",
-		Long: `Bring a stopped node's data folder to the branch that the consortium chose.
-Nothing is deleted: what is not shown to be on that branch is set aside, as
+		Short: "Bring a stopped node into the new era that the consortium has signed",
+		Long: `Bring a stopped node's data folder, which may be empty, to the recovery's base.
+Nothing is deleted: a folder that holds more, or another branch, is set aside, as
 evidence and for ` + "`kestrel orphans`" + `. It is safe to repeat.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -73,7 +132,7 @@ evidence and for ` + "`kestrel orphans`" + `. It is safe to repeat.`,
 			if err = cmp.Or(err, ledger.Unmarshal(data, &plan)); err != nil {
 				return cli.Usagef("%s is no recovery: %v", args[0], err)
 			}
-			outcome, err := plan.Apply(c.Genesis, c.Credentials.Key, c.DataDir)
+			outcome, err := plan.Apply(c.Genesis, c.Credentials.Key, c.DataDir, filepath.Dir(path), history...)
 			if err != nil {
 				return err
 			}
@@ -81,6 +140,7 @@ evidence and for ` + "`kestrel orphans`" + `. It is safe to repeat.`,
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")
+	cmd.Flags().StringSliceVar(&history, "history", nil, "copy the history from these `DATA` folders of other, stopped nodes too")
 	cli.Require(cmd, "config")
 	return cmd
 }
@@ -89,7 +149,7 @@ func describeRecovered(name string, plan *recovery.Plan, outcome recovery.Outcom
 	if outcome.Already {
 		return name + " has been recovered already. Nothing was changed."
 	}
-	text := fmt.Sprintf("%s now stands at position %d of the kept branch, and may be started.", name, plan.Base().End())
+	text := fmt.Sprintf("%s now stands at position %d, in era %d, and may be started.", name, plan.Base().End(), plan.Era())
 	if !outcome.Seated {
 		text += " It has no vote in the first election."
 	}

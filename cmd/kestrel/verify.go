@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -11,24 +13,27 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
 
 func verifyCommand() *cobra.Command {
 	var genesis string
+	var later []string
 	cmd := &cobra.Command{
 		Use:     "verify --genesis FILE PATH",
 		Short:   "Check a receipt, a refusal or a proof, offline, against genesis alone",
 		Example: "  kestrel verify --genesis genesis.json receipts/17.json\n  kestrel verify --genesis genesis.json proof.json",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(cmd *cobra.Command, args []string) error { return verify(cmd, genesis, args[0]) },
+		RunE:    func(cmd *cobra.Command, args []string) error { return verify(cmd, genesis, args[0], later) },
 	}
 	cmd.Flags().StringVar(&genesis, "genesis", "", "the log's genesis `FILE`")
+	cmd.Flags().StringSliceVar(&later, "era", nil, "a recovery's `FILE`, or a receipt or evidence from after it: say if that era overrode the receipt")
 	cli.Require(cmd, "genesis")
 	return cmd
 }
 
-func verify(cmd *cobra.Command, genesisPath, path string) error {
+func verify(cmd *cobra.Command, genesisPath, path string, later []string) error {
 	genesis, err := config.ReadGenesis(genesisPath)
 	if err != nil {
 		return cli.Exit(cli.ExitUsage, err)
@@ -37,6 +42,12 @@ func verify(cmd *cobra.Command, genesisPath, path string) error {
 	if err != nil {
 		return cli.Exit(cli.ExitUsage, err)
 	}
+	lineage := ledger.NewLineage(genesis)
+	for _, path := range later {
+		if err := learnEras(lineage, path); err != nil {
+			return cli.Usagef("%s shows no later era of this log: %v", path, err)
+		}
+	}
 	check := verifyReceipt
 	switch formatOf(data) {
 	case ledger.ProofFormat:
@@ -44,7 +55,9 @@ func verify(cmd *cobra.Command, genesisPath, path string) error {
 	case ledger.RefusalFormat:
 		check = verifyRefusal
 	}
-	if err := check(cmd, genesis, data); err != nil {
+	if err := check(cmd, lineage, data); errors.Is(err, errOverridden) {
+		return err
+	} else if err != nil {
 		_ = cli.Print(cmd, map[string]any{"valid": false, "reason": err.Error()}, "NOT VALID") // the exit code says it too
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -58,37 +71,44 @@ func formatOf(data []byte) string {
 	return file.Format
 }
 
-func verifyProof(cmd *cobra.Command, genesis *ledger.Genesis, data []byte) error {
+func verifyProof(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) error {
 	var verdict ledger.Verdict
 	if err := json.Unmarshal(data, &verdict); err != nil {
 		return err
 	}
-	if err := ledger.NewLineage(genesis).CheckVerdict(verdict); err != nil {
+	if err := lineage.CheckVerdict(verdict); err != nil {
 		return err
 	}
 	named := audit.Findings(verdict)
-	return cli.Print(cmd, map[string]any{"valid": true, "named": named}, "Valid: in log %v,%s", genesis.ID(), describeFindings(named))
+	return cli.Print(cmd, map[string]any{"valid": true, "named": named}, "Valid: in log %v,%s", lineage.ID(), describeFindings(named))
 }
 
-func verifyReceipt(cmd *cobra.Command, genesis *ledger.Genesis, data []byte) error {
+func verifyReceipt(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) error {
 	var receipt ledger.Receipt
 	if err := json.Unmarshal(data, &receipt); err != nil {
 		return err
 	}
-	if err := ledger.NewLineage(genesis).CheckReceipt(&receipt); err != nil {
+	if err := lineage.CheckReceipt(&receipt); err != nil {
 		return err
 	}
 	e := &receipt.Entry
-	return cli.Print(cmd, map[string]any{"valid": true, "position": receipt.Position},
-		"Valid: position %d of log %v holds entry %d of writer %q, from %q at %q.", receipt.Position, genesis.ID(), e.Sequence, e.Writer, e.System, e.Origin)
+	if r := lineage.Overrider(&receipt.Commit.Proposals[0].Header); r != nil {
+		_ = cli.Print(cmd, map[string]any{"valid": true, "position": receipt.Position, "overridden": true, "era": r.Era(), "era_from_position": r.End},
+			"Valid, but OVERRIDDEN: log %v did put entry %d of writer %q at %q in position %d.\n"+
+				"The recovery key then began era %d from position %d, without that block. Its holder answers for the loss.",
+			lineage.ID(), e.Sequence, e.Writer, e.Origin, receipt.Position, r.Era(), r.End) // the exit code says it too
+		return errOverridden
+	}
+	return cli.Print(cmd, map[string]any{"valid": true, "position": receipt.Position, "overridden": false},
+		"Valid: position %d of log %v holds entry %d of writer %q, from %q at %q.", receipt.Position, lineage.ID(), e.Sequence, e.Writer, e.System, e.Origin)
 }
 
-func verifyRefusal(cmd *cobra.Command, genesis *ledger.Genesis, data []byte) error {
+func verifyRefusal(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) error {
 	var refusal ledger.Refusal
 	if err := json.Unmarshal(data, &refusal); err != nil {
 		return err
 	}
-	if err := ledger.NewLineage(genesis).CheckRefusal(&refusal); err != nil {
+	if err := lineage.CheckRefusal(&refusal); err != nil {
 		return err
 	}
 	refused, e := &client.ConditionError{Refusal: &refusal}, &refusal.Listing.Entry
@@ -97,5 +117,31 @@ func verifyRefusal(cmd *cobra.Command, genesis *ledger.Genesis, data []byte) err
 		result["conflict_position"] = winner
 	}
 	return cli.Print(cmd, result,
-		"Valid: log %v gave no position to entry %d of writer %q, from %q at %q: %v.", genesis.ID(), e.Sequence, e.Writer, e.System, e.Origin, refused)
+		"Valid: log %v gave no position to entry %d of writer %q, from %q at %q: %v.", lineage.ID(), e.Sequence, e.Writer, e.System, e.Origin, refused)
+}
+
+var errOverridden = errors.New("a later era has overridden the receipt")
+
+// learnEras adds to the lineage the recoveries in a recovery's file, a receipt or an evidence bundle.
+func learnEras(lineage *ledger.Lineage, path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var plan recovery.Plan
+	var receipt ledger.Receipt
+	switch {
+	case bytes.HasPrefix(data, []byte(audit.BundleMarker)):
+		_, err = audit.ReadBundle(bytes.NewReader(data), func(r audit.Record) {
+			if r.Charter != nil {
+				_ = lineage.Add(r.Charter) // a bundle may hold anything
+			}
+		})
+		return err
+	case json.Unmarshal(data, &receipt) == nil:
+		return lineage.CheckReceipt(&receipt)
+	case ledger.Unmarshal(data, &plan) == nil:
+		return errors.Join(lineage.AddRecovery(&plan.Recovery.Signed), lineage.Add(plan.Charters...))
+	}
+	return errors.New("it is no recovery, receipt or evidence bundle")
 }

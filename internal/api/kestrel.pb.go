@@ -2137,7 +2137,9 @@ type ReportRequest struct {
 	// An evidence bundle of commits that conflict, each after its lineage.
 	Exhibit []byte `protobuf:"bytes,1,opt,name=exhibit,proto3" json:"exhibit,omitempty"`
 	// Each is an encoded ledger.Proof.
-	Proofs        [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Proofs [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// In place of the rest: an encoded ledger.Charter with an anchor, for the node to keep and pass on.
+	Anchor        []byte `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2186,6 +2188,13 @@ func (x *ReportRequest) GetProofs() [][]byte {
 	return nil
 }
 
+func (x *ReportRequest) GetAnchor() []byte {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
 type ReportResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2227,7 +2236,11 @@ type LineageRequest struct {
 	// The hash of the last charter wanted. Empty means the latest certified one.
 	Charter []byte `protobuf:"bytes,1,opt,name=charter,proto3" json:"charter,omitempty"`
 	// An encoded ledger.Round. Only charters of later rounds are wanted. Empty means all.
-	After         []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Skip nothing. Otherwise a caller that has no charter, or is far behind an anchor, gets those from the latest anchor on.
+	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// About how much to send. 0 means the most, which is 1 MiB.
+	MaxBytes      uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2276,12 +2289,28 @@ func (x *LineageRequest) GetAfter() []byte {
 	return nil
 }
 
+func (x *LineageRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *LineageRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 type LineageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is an encoded ledger.Charter. Oldest first.
 	Charters [][]byte `protobuf:"bytes,1,rep,name=charters,proto3" json:"charters,omitempty"`
 	// There are more: ask again, after the last one's round.
-	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// The node's latest anchored ledger.Charter, if the caller should have that charter already. It shortens receipts.
+	Anchor        []byte `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2328,6 +2357,13 @@ func (x *LineageResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *LineageResponse) GetAnchor() []byte {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
 }
 
 type EvidenceRequest struct {
@@ -3893,17 +3929,21 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\fHeadResponse\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12#\n" +
 	"\rnext_position\x18\x02 \x01(\x04R\fnextPosition\x12\x18\n" +
-	"\aexhibit\x18\x03 \x01(\fR\aexhibit\"A\n" +
+	"\aexhibit\x18\x03 \x01(\fR\aexhibit\"Y\n" +
 	"\rReportRequest\x12\x18\n" +
 	"\aexhibit\x18\x01 \x01(\fR\aexhibit\x12\x16\n" +
-	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\x10\n" +
-	"\x0eReportResponse\"@\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x16\n" +
+	"\x06anchor\x18\x03 \x01(\fR\x06anchor\"\x10\n" +
+	"\x0eReportResponse\"s\n" +
 	"\x0eLineageRequest\x12\x18\n" +
 	"\acharter\x18\x01 \x01(\fR\acharter\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\fR\x05after\"A\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"Y\n" +
 	"\x0fLineageResponse\x12\x1a\n" +
 	"\bcharters\x18\x01 \x03(\fR\bcharters\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x11\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x16\n" +
+	"\x06anchor\x18\x03 \x01(\fR\x06anchor\"\x11\n" +
 	"\x0fEvidenceRequest\"*\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle\"\x10\n" +

@@ -52,7 +52,12 @@ func NewIncarnation() ledger.Incarnation {
 
 // NewAuthority founds a consortium on a root key.
 func NewAuthority(name string, key ed25519.PrivateKey) (*Authority, error) {
+	return newAuthority(name, key, nil)
+}
+
+func newAuthority(name string, key ed25519.PrivateKey, uris []*url.URL) (*Authority, error) {
 	template := newTemplate(pkix.Name{CommonName: name}, rootLifetime)
+	template.URIs = uris
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
 	root, err := certify(template, ledger.KeyOf(key), template, key)

@@ -15,7 +15,7 @@ type Credentials struct {
 	Identity
 	Grant
 	PrivateKey ed25519.PrivateKey
-	RootKey    ledger.Key // the caller must check that its genesis names this key
+	RootKey    ledger.Key // see Teach
 
 	roots   *x509.CertPool
 	renewal *renewal

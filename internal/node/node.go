@@ -100,6 +100,9 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 		loop: newLoop(), started: make(chan struct{}), done: ctx.Done(),
 	}
 
+	if err := c.Credentials.Teach(n.lineage); err != nil {
+		return err
+	}
 	durable, err := n.openStores()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", errDisk, err)
@@ -158,7 +161,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error {
 		return server.Serve(ctx, clients, server.Config{
 			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Log: n.history, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
-			GatewayOnly: c.GatewayOnly, Dial: m.Dial, Maker: n.makerConfig(),
+			GatewayOnly: c.GatewayOnly, Dial: m.Dial, AddAnchor: n.history.AddAnchor, Maker: n.makerConfig(),
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.forkDetector.Compare(nil)); err != nil { // the other side of any fork
 					return err

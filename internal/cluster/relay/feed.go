@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/ledger"
 )
 
@@ -81,10 +81,8 @@ func (r *Relay) fill(p *response, a *ask) {
 		p.Snapshot, p.Refused = nil, true
 		return
 	}
-	for _, b := range span.Blocks {
-		p.Blocks = append(p.Blocks, &state.Block{Block: b})
-	}
-	p.Certificate, p.Charters = span.Certificate, r.config.Lineage.Path(span.Blocks[len(span.Blocks)-1].Charter, a.Known)
+	m := paxos.NewBlocks(r.config.Lineage, a.Known, p.Snapshot, span)
+	p.Charters, p.Snapshot, p.Blocks, p.Certificate = m.Charters, m.Snapshot, m.Committed, m.Certificate
 }
 
 // read returns committed outlines, or nil.

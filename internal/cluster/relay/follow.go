@@ -27,6 +27,7 @@ type follower struct {
 	lastID uint64
 
 	taken     ledger.Tip    // the core's last block, which its status may not show yet
+	known     ledger.Round  // the last round of a lineage that takes several answers, or zero
 	grewAt    time.Duration // when the core last took a span
 	usual     time.Duration // from an ask to its answer, when the parent did not wait
 	spanBytes uint64        // to ask for
@@ -148,7 +149,7 @@ func (f *follower) onNews(p *parent, news *response) {
 // ask completes an ask, sends it, and returns its ID.
 func (f *follower) ask(p *parent, a ask) uint64 {
 	f.lastID++
-	a.ID, a.Known = f.lastID, f.reached().Round
+	a.ID, a.Known = f.lastID, ledger.MaxRound(f.known, f.reached().Round)
 	if f.guest() {
 		a.NodeInfo = &f.config.NodeInfo
 	}

@@ -89,14 +89,17 @@ func (f *follower) onSpan(ctx context.Context, p *parent, answer *response) {
 	if prompt {
 		p.asked = 0
 	}
-	if len(answer.Blocks) == 0 {
+	if len(answer.Blocks) == 0 && !f.takeCharters(ctx, p, answer) {
 		if p.from > 0 {
 			p.pacedTil = p.askedAt + quietPace // in case it does not wait
 		}
+	}
+	if len(answer.Blocks) == 0 {
 		return
 	}
 	grew, err := f.take(ctx, p, answer)
 	if err != nil {
+		f.known = ledger.Round{} // the charters so far may have been of another line
 		f.leave(p, "it sent something wrong", "err", err)
 		return
 	}
@@ -122,6 +125,23 @@ func (f *follower) onSpan(ctx context.Context, p *parent, answer *response) {
 			f.leave(primary, "others send the blocks and it does not")
 		}
 	}
+}
+
+// takeCharters takes an answer that is only a page of a long lineage, and reports whether that got it further.
+func (f *follower) takeCharters(ctx context.Context, p *parent, answer *response) bool {
+	if len(answer.Charters) == 0 || f.config.NodeInfo.GatewayOnly {
+		return false
+	}
+	page := &paxos.Blocks{Charters: answer.Charters}
+	_, _ = f.config.Take(ctx, p.key, page) // Paged tells whether they were kept
+	known, ok := page.Paged(f.config.Lineage)
+	if !ok {
+		f.known = ledger.Round{}
+	} else if f.known.Less(known) {
+		f.known = known
+		return true
+	}
+	return false
 }
 
 // noteWait sizes spans to the link. Only an answer that left blocks behind shows how fast the link is.

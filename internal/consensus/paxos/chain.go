@@ -355,6 +355,9 @@ func (ch *chain) take(snapshot *state.Snapshot, blocks []*state.Block, certifica
 // replay rebuilds the chain from the disk, with the checks that a peer's blocks
 // get. What fails them is left out, and is fetched again like anything missing.
 func (ch *chain) replay(disk *Disk, recovery *Recovery) {
+	if disk.Shelf != nil {
+		ch.lineage.Recall(disk.Shelf, disk.Shelved...)
+	}
 	for _, charter := range disk.Charters {
 		_ = ch.learn(charter)
 	}

@@ -67,8 +67,11 @@ type Disk struct {
 	// lost a synced hard state or a synced block above its last certificate, for
 	// then the node must not speak for its old seats.
 	HardState []byte
-	Charters  []*ledger.Charter // in the order written
-	Snapshot  *state.Snapshot   // nil means genesis
+	// The charters on the Shelf were verified before they were written, and are read only when they are used.
+	Shelf    ledger.Shelf
+	Shelved  []ledger.Link
+	Charters []*ledger.Charter // any others, in the order written
+	Snapshot *state.Snapshot   // nil means genesis
 	// Committed runs from the snapshot's checkpoint, or height 1, as far as it
 	// can be read without a gap. Its first span may start at the checkpoint.
 	Committed []ledger.Span

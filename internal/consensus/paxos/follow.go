@@ -232,6 +232,9 @@ func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 	f := &c.follow
 	heightBefore, pendingBefore := c.chain.committed.Height, len(c.chain.pending)
 	err := c.takeBlocks(m)
+	if err != nil {
+		f.known = ledger.Round{} // the charters so far may have been of another line
+	}
 	if errors.Is(err, errEarly) || errors.Is(err, ledger.ErrUnknownCharter) {
 		err = nil // it answers an earlier fetch
 	}
@@ -239,10 +242,8 @@ func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 		c.afterCommit()
 	}
 	helped := c.chain.committed.Height > heightBefore || len(c.chain.pending) > pendingBefore
-	f.known = ledger.Round{}
-	if len(m.Charters) == maxFetchCharters && err == nil {
-		// More charters follow. The last one was not kept, since no block has named it yet, so it is asked for again.
-		f.known, helped = m.Charters[len(m.Charters)-1].Base.Round, true
+	if known, ok := m.Paged(c.Lineage); ok && f.known.Less(known) {
+		f.known, helped = known, true
 	}
 	if from == f.source && helped {
 		if c.now < f.askedAt+fetchTimeout/2 {

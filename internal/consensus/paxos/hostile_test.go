@@ -256,13 +256,19 @@ func TestOnlyChartersThatTheirLeadersNamedAreKept(t *testing.T) {
 func TestALongLineageComesInPages(t *testing.T) {
 	l := ledgertest.New(1, 1, 1)
 	v := newVictim(t, l)
-	for range maxFetchCharters + 1 {
+	for range 3 * CharterBytes / ledger.Size(l.Charter()) {
 		l.Open(l.ByYield(l.Seat(0), l.Group(0)))
 	}
-	v.mustHear(&Blocks{Charters: l.Charters[1:][:maxFetchCharters]})
-	rest := committed(l, 2)
-	if rest.Charters = l.Lineage.Path(l.Head().Charter, v.follow.known); len(rest.Charters) > 2 {
-		t.Errorf("it asks for %d charters more", len(rest.Charters))
+	pages, span := 0, l.Span(2, l.Head().Height)
+	rest := NewBlocks(l.Lineage, l.Charters[0].Round, nil, span)
+	for ; len(rest.Committed) == 0; rest = NewBlocks(l.Lineage, v.follow.known, nil, span) {
+		if v.mustHear(rest); ledger.Size(rest) > 2*CharterBytes || pages > 10 {
+			t.Fatalf("page %d has %d bytes", pages, ledger.Size(rest))
+		}
+		pages++
+	}
+	if rest.Committed = committed(l, 2).Committed; pages < 2 {
+		t.Errorf("the lineage took %d pages", pages)
 	}
 	if v.mustHear(rest); v.chain.committed != l.Head() {
 		t.Errorf("it stopped at block %d", v.chain.committed.Height)

@@ -1,14 +1,16 @@
 package paxos
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"time"
 
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
-// A Recovery is how the log goes on after a fork. A node holds it until the new
+// A Recovery is how the log goes on in a new era. A node holds it until the new
 // era has a commit. It stands to that era as genesis does to the first: it names
 // seats that have never signed, and an ordinary election among them opens a round.
 type Recovery struct {
@@ -68,4 +70,31 @@ func (ch *chain) writtenOff(round ledger.Round) bool {
 func (r *Recovery) Code(c *ledger.Codec) {
 	r.Signed.Code(c)
 	ledger.List(c, &r.Changes)
+}
+
+// A Replay gives committed blocks all the checks of a start, with no node. It is how a recovery finds the state at its base.
+type Replay struct {
+	chain chain
+	from  *state.Snapshot
+}
+
+// NewReplay starts from a snapshot, or from genesis if that is nil.
+func NewReplay(lineage *ledger.Lineage, from *state.Snapshot) *Replay {
+	core := New(Config{Lineage: lineage, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}, &Disk{}, time.Time{})
+	return &Replay{core.chain, from}
+}
+
+// Take applies the next span. The first must begin at the snapshot's checkpoint.
+func (r *Replay) Take(span *ledger.Span) error {
+	blocks := openAll(span.Blocks)
+	if len(blocks) == 0 || len(blocks) < len(span.Blocks) {
+		return errors.New("a block is damaged")
+	}
+	r.chain.out = new(Effects) // nothing is written or sent
+	return r.chain.take(r.from, blocks, &span.Certificate)
+}
+
+// At returns the last block taken, the membership after it, and the snapshot of the last checkpoint, if there was one.
+func (r *Replay) At() (ledger.Proposal, *state.Membership, *state.Snapshot) {
+	return r.chain.committed, r.chain.state.Membership, r.chain.snapshot
 }

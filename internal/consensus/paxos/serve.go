@@ -10,8 +10,9 @@ import (
 
 const (
 	// FetchBytes is about how much of the committed log one reply should carry.
-	FetchBytes       = 4 << 20
-	maxFetchCharters = 1024
+	FetchBytes = 4 << 20
+	// CharterBytes is about how much of the lineage one reply carries. The asker's loop takes a fifth of a second to verify that.
+	CharterBytes = 1 << 20
 
 	pollFor  = fetchTimeout / 2 // how long a fetch waits at its source for a commit
 	maxPolls = 1024
@@ -50,25 +51,20 @@ func (c *Core) answerPolls() {
 // with the pending ones up to the block that it wants.
 func (c *Core) serve(to ledger.Key, m *Fetch) {
 	ch := &c.chain
-	pending, _ := ch.path(m.Want)
-	newest := ch.committed.Charter
-	if len(pending) > 0 {
-		newest = pending[len(pending)-1].Charter
-	}
-	reply := &Blocks{Charters: c.Lineage.Path(newest, m.Known)}
-	switch {
-	case len(reply.Charters) >= maxFetchCharters:
-		reply.Charters = reply.Charters[:maxFetchCharters]
-	case m.From <= ch.committed.Height:
+	if m.From <= ch.committed.Height {
 		c.out.Serve = append(c.out.Serve, Serve{
-			to: to, from: m.From, after: m.After, far: m.From < ch.installBelow, snapshot: ch.snapshot, reply: reply,
+			to: to, from: m.From, after: m.After, far: m.From < ch.installBelow, snapshot: ch.snapshot, lineage: c.Lineage, known: m.Known,
 		})
 		return
-	default:
-		held := slices.IndexFunc(pending, func(l *link) bool { return l.hash == m.Have })
-		for _, l := range pending[held+1:] {
-			reply.Pending = append(reply.Pending, l.Block)
-		}
+	}
+	reply := new(Blocks)
+	pending, _ := ch.path(m.Want)
+	if len(pending) > 0 {
+		reply.Charters = c.Lineage.Path(pending[len(pending)-1].Charter, ch.committed.Round)
+	}
+	held := slices.IndexFunc(pending, func(l *link) bool { return l.hash == m.Have })
+	for _, l := range pending[held+1:] {
+		reply.Pending = append(reply.Pending, l.Block)
 	}
 	c.send(reply, to)
 }
@@ -81,7 +77,8 @@ type Serve struct {
 	after    ledger.Hash
 	far      bool // the asker is so far behind that it should install the snapshot
 	snapshot *state.Snapshot
-	reply    *Blocks
+	lineage  *ledger.Lineage
+	known    ledger.Round
 }
 
 // Asker returns the asker's committed block.
@@ -91,20 +88,44 @@ func (s Serve) Asker() (ledger.Height, ledger.Hash) { return s.from - 1, s.after
 // committed log. It does not touch the core, so it may run beside it.
 func (s Serve) Complete(read func(from ledger.Height) (*ledger.Span, error)) Envelope {
 	var span *ledger.Span
+	var snapshot *state.Snapshot
 	if !s.far {
 		span, _ = read(s.from)
 	}
 	if span == nil && s.snapshot != nil && s.snapshot.Height > s.from {
 		span, _ = read(s.snapshot.Height)
-		s.reply.Snapshot = s.snapshot
+		snapshot = s.snapshot
 	}
-	if span == nil {
-		s.reply.Snapshot = nil // an empty reply sends the asker elsewhere
-	} else {
-		s.reply.Certificate = span.Certificate
-		for _, b := range span.Blocks {
-			s.reply.Committed = append(s.reply.Committed, &state.Block{Block: b})
-		}
+	reply := new(Blocks) // an empty one sends the asker elsewhere
+	if span != nil {
+		reply = NewBlocks(s.lineage, s.known, snapshot, span)
 	}
-	return Envelope{[]ledger.Key{s.to}, s.reply}
+	return Envelope{[]ledger.Key{s.to}, reply}
+}
+
+// NewBlocks returns a span, by way of a snapshot unless that is nil, for a node that has the lineage up to
+// the round known. If that node lacks more than a page of charters, it returns only the next page.
+func NewBlocks(lineage *ledger.Lineage, known ledger.Round, snapshot *state.Snapshot, span *ledger.Span) *Blocks {
+	charters, more := lineage.PageFor(&span.Blocks[0].Header, &span.Blocks[len(span.Blocks)-1].Header, known, CharterBytes)
+	if more {
+		return &Blocks{Charters: charters}
+	}
+	m := &Blocks{Charters: charters, Snapshot: snapshot, Certificate: span.Certificate}
+	for _, b := range span.Blocks {
+		m.Committed = append(m.Committed, &state.Block{Block: b})
+	}
+	return m
+}
+
+// Paged returns the round after which to ask for more charters, if the message was only a page of them and the lineage has
+// taken it. Its last charter was not kept, since no block has named it yet, and so is asked for again.
+func (m *Blocks) Paged(lineage *ledger.Lineage) (ledger.Round, bool) {
+	if len(m.Charters) == 0 || len(m.Committed)+len(m.Pending) > 0 {
+		return ledger.Round{}, false
+	}
+	kept := lineage.Charter(m.Charters[len(m.Charters)-1].Base.Charter)
+	if kept == nil {
+		return ledger.Round{}, false
+	}
+	return kept.Round, true
 }

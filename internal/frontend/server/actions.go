@@ -8,8 +8,10 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/ledger"
 )
+
+// maxVouchSearchBytes is how much of the lineage is searched for vouches: about the last 1,500 charters.
+const maxVouchSearchBytes = 8 << 20
 
 func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.ActionsResponse, error) {
 	res := new(api.ActionsResponse)
@@ -28,7 +30,7 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 			res.Actions = append(res.Actions, &api.Action{UnixMs: change.Time, Operator: change.Operator(), Command: command(change, membership)})
 		}
 		// A vouch counts only if a round was opened with it, and is then in that round's charter.
-		for _, charter := range s.lineage.Path(status.Committed.Charter, ledger.Round{}) {
+		for _, charter := range s.lineage.Ancestors(status.Committed.Charter, maxVouchSearchBytes) {
 			for _, v := range charter.Vouches {
 				res.Actions = append(res.Actions, &api.Action{
 					UnixMs: charter.Base.Time, Operator: v.Operator.Name,

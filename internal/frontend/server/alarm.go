@@ -61,6 +61,9 @@ func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.Repor
 		return nil, wire(err)
 	}
 	defer turn.release(1)
+	if len(req.Anchor) > 0 {
+		return &api.ReportResponse{}, s.takeAnchor(req.Anchor)
+	}
 	proofs := make(ledger.Verdict, len(req.Proofs))
 	for i := range proofs {
 		proofs[i] = new(ledger.Proof)

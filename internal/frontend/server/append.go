@@ -140,8 +140,7 @@ func (s *server) document(receipt *ledger.Receipt, withLineage bool) (string, er
 }
 
 func (s *server) addLineage(receipt *ledger.Receipt) {
-	proposals := receipt.Commit.Proposals
-	receipt.Lineage = s.lineage.Anchored(proposals[len(proposals)-1].Charter)
+	receipt.Lineage = s.lineage.For(&receipt.Commit)
 }
 
 // checkWriter requires a caller that this node may sign for. The acceptors see only the node's

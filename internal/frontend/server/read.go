@@ -28,8 +28,6 @@ const (
 	logTimeout = 25 * time.Second
 	// spansHeartbeat lets a verifying reader tell within half a second that this node has gone silent.
 	spansHeartbeat = 150 * time.Millisecond
-
-	maxPageCharters = 128
 )
 
 // A Log reads committed blocks, as history.History does.
@@ -343,29 +341,4 @@ func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRespo
 		}
 		return err
 	})
-}
-
-// Lineage answers even on a released node, whose last receipts its clients must check.
-func (s *server) Lineage(_ context.Context, req *api.LineageRequest) (*api.LineageResponse, error) {
-	to := s.node.Status().Committed.Charter
-	if len(req.Charter) > 0 {
-		if err := ledger.Unmarshal(req.Charter, &to); err != nil {
-			return nil, wire(invalid("charter: %w", err))
-		}
-	}
-	var after ledger.Round
-	if len(req.After) > 0 {
-		if err := ledger.Unmarshal(req.After, &after); err != nil {
-			return nil, wire(invalid("after: %w", err))
-		}
-	}
-	if s.lineage.Charter(to) == nil {
-		return nil, wire(fmt.Errorf("%w %v: this node may be behind", ledger.ErrUnknownCharter, to))
-	}
-	path := s.lineage.Path(to, after)
-	res := &api.LineageResponse{More: len(path) > maxPageCharters}
-	for _, c := range path[:min(len(path), maxPageCharters)] {
-		res.Charters = append(res.Charters, ledger.Marshal(c))
-	}
-	return res, nil
 }

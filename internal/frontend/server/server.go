@@ -60,7 +60,8 @@ type Config struct {
 	Node         Node
 	ForkDetector ForkDetector
 	Evidence     func(io.Writer) error // writes the disk's evidence as a bundle
-	Monitor      http.Handler          // serves metrics and health checks
+	AddAnchor    func(*ledger.Charter) error
+	Monitor      http.Handler // serves metrics and health checks
 	Logger       *slog.Logger
 
 	Maker maker.Config // of which the node sets only Advance, Made and Meter
@@ -86,6 +87,7 @@ type Node interface {
 type server struct {
 	credentials  *enrol.Credentials
 	lineage      *ledger.Lineage
+	addAnchor    func(*ledger.Charter) error
 	gateway      *gateway.Gateway
 	blocks       Log
 	barriers     *barrier.Queue
@@ -111,7 +113,7 @@ type server struct {
 // Serve answers clients on listener, which it closes, until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
-		credentials: config.Credentials, lineage: config.Lineage, gateway: config.Gateway, barriers: config.Barriers,
+		credentials: config.Credentials, lineage: config.Lineage, addAnchor: config.AddAnchor, gateway: config.Gateway, barriers: config.Barriers,
 		blocks: config.Log, node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
 		upstream: newUpstream(&config), gatewayOnly: config.GatewayOnly,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),

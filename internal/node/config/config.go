@@ -78,7 +78,7 @@ func (f *File) load(dir string) (*Node, error) {
 	case !credentials.Seat && !f.Replica && !f.GatewayOnly:
 		return nil, fmt.Errorf("%s has no right to a seat, so it cannot be a spare: set replica or gateway_only, "+
 			"or have its request enrolled with --rights node,seat", credentials.Name)
-	case credentials.RootKey != genesis.Root:
+	case credentials.Teach(ledger.NewLineage(genesis)) != nil:
 		return nil, errors.New("genesis and root are of different consortiums: use the files that were issued together")
 	}
 	return &Node{

@@ -6,6 +6,7 @@
 // The background work is a set of chores, each on a goroutine of its own:
 //
 //	backfill.go  fills holes
+//	lineage.go   copies the charters before an anchor, and passes anchors on
 //	chores.go    checks the disk, and drops what is beyond retention
 //	scrub.go     reads the whole disk again and again, to find damage
 //	archiver.go  uploads archive objects and verifies them
@@ -67,6 +68,7 @@ type History struct {
 	problems       problems
 
 	checked      atomic.Bool   // the store's files have been found to be there
+	lineageWhole atomic.Bool   // every charter from genesis is here
 	discardable  atomic.Uint64 // the height below which the operator lets entries go
 	archived     atomic.Uint64 // the height below which they are in the archive
 	archiveWhole atomic.Bool   // the archive goes back to the first block
@@ -97,7 +99,7 @@ func (h *History) Run(ctx context.Context) {
 	for range serveWorkers {
 		tasks.Go(func() { h.serve(ctx) })
 	}
-	chores := []chore{h.check, h.retain, (&backfill{History: h}).step, (&scrub{History: h}).step, (&scrub{History: h, bodies: true}).step}
+	chores := []chore{h.check, h.retain, (&lineageFill{History: h}).step, (&backfill{History: h}).step, (&scrub{History: h}).step, (&scrub{History: h, bodies: true}).step}
 	if h.archive != nil {
 		a := &archiver{History: h}
 		chores = append(chores, a.step, a.watch)
@@ -152,7 +154,7 @@ func (h *History) Holding() paxos.Holding {
 		// A majority verified the evidence with the entries before KeepFrom passed them.
 		needed.Low = h.keepFrom()
 	}
-	holding.Evidence = len(inventory.Proven.Holes(needed)) == 0
+	holding.Evidence = len(inventory.Proven.Holes(needed)) == 0 && (h.lineageWhole.Load() || h.archiveWhole.Load() || holding.Through == 0)
 	return holding
 }
 

@@ -19,6 +19,8 @@ const (
 	askHeight   frameKind = 4 // a store.Range of the one block that has Position
 	found       frameKind = 5
 	notFound    frameKind = 6
+	askCharters frameKind = 16 // a store.Evidence of the charter whose hash is Hash and those before it, newest first
+	askAnchor   frameKind = 17 // a store.Evidence of the latest anchored charter, or of none if its hash is Hash
 )
 
 const envelopeBytes = 9
@@ -76,7 +78,7 @@ func (h *History) Receive(from ledger.Key, frame []byte) error {
 	switch body := frame[envelopeBytes:]; in.Kind {
 	case found, notFound:
 		h.peers.deliver(in.ID, answer{from, in.Kind == found, body})
-	case askSpan, askChain, askEvidence, askHeight:
+	case askSpan, askChain, askEvidence, askHeight, askCharters, askAnchor:
 		if err := ledger.Unmarshal(body, &in.request); err != nil {
 			return fmt.Errorf("history request: %w", err)
 		}
@@ -128,6 +130,8 @@ func (h *History) lookUp(in *incoming) (ledger.Coder, error) {
 			h.lent.ReserveN(time.Now(), min(ledger.Size(chain), h.lent.Burst()))
 		}
 		return chain, err
+	case askCharters, askAnchor:
+		return h.charters(in, maxBytes)
 	case askEvidence:
 		return h.store.Evidence(in.Heights)
 	default:

@@ -24,7 +24,7 @@ import (
 	"sync"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/storage/store/vfs"
+	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

@@ -87,8 +87,7 @@ func (u *unfiled) forget(filed *unfiled) {
 // contents is all that a store knows without reading a file.
 type contents struct {
 	catalog
-	unfiled  unfiled
-	charters map[ledger.Hash]*ledger.Charter
+	unfiled unfiled
 }
 
 // apply takes in one record, whether it has just been synced or is being replayed.
@@ -101,10 +100,7 @@ func (c *contents) apply(e *event) {
 	case kindHardState, kindReminder:
 		c.HardState = e.hardState
 	case kindCharter:
-		if hash := e.charter.Hash(); c.charters[hash] == nil {
-			c.charters[hash] = e.charter
-			c.unfiled.charters = append(c.unfiled.charters, e.charter)
-		}
+		c.unfiled.charters = append(c.unfiled.charters, e.charter)
 	case kindBlock:
 		segment.span(e.proposal.Height)
 		if u := c.findUndecided(&e.proposal.Header); u == nil {

@@ -55,7 +55,7 @@ type view struct {
 }
 
 func viewOf(durable *paxos.Disk) view {
-	return view{string(durable.HardState), len(durable.Charters), tipOf(durable), committedHeights(durable).High}
+	return view{string(durable.HardState), len(durable.Shelved), tipOf(durable), committedHeights(durable).High}
 }
 
 // views returns the view after each prefix of the writes, beginning with the empty one.

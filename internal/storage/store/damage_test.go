@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/storage/shelf"
 	"example.com/kestrel/ledger"
 )
 
@@ -161,15 +162,19 @@ func TestScrubRewritesSmallFiles(t *testing.T) {
 	r := openRig(t, log, vfs.NewMem())
 	r.sync(slices.Concat([]paxos.Write{{Charter: log.Charters[0]}}, installSnapshot(log, snapshot))...)
 	r.settle()
-	for _, name := range []string{catalogFile, snapshotFile, chartersFile} {
+	for _, name := range []string{catalogFile, snapshotFile, evidenceDir + "/" + shelf.BundleFile} {
 		flipBit(t, r.fs, name, disk.LabelBytes+disk.HeadBytes)
 	}
 	r.scrubAll()
 	if must(disk.ReadItem[catalog](r.folder, catalogFile)) == nil {
 		t.Error("the catalog is still damaged")
 	}
-	if r = r.reopen(); r.durable.Snapshot == nil || len(r.durable.Charters) != 1 {
-		t.Errorf("found snapshot %v and %d charters", r.durable.Snapshot != nil, len(r.durable.Charters))
+	if !slices.Equal(r.Shelf().Lost(), []ledger.Hash{log.Charters[0].Hash()}) {
+		t.Error("the damaged charter is not known to be lost")
+	}
+	check(t, r.FillCharters(log.Charters[0])) // as package history does
+	if r = r.reopen(); r.durable.Snapshot == nil || r.durable.Shelf.Load(log.Charters[0].Hash()) == nil {
+		t.Errorf("found snapshot %v and %d charters", r.durable.Snapshot != nil, len(r.durable.Shelved))
 	}
 }
 

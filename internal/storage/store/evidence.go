@@ -209,10 +209,10 @@ func ReadEvidence(dir string, log ledger.Hash, visit func(*Evidence) error) erro
 	if err != nil {
 		return err
 	}
-	if found.rebuilt && len(found.segments) == 0 && len(s.charters) == 0 {
+	if found.rebuilt && len(found.segments) == 0 && len(s.shelf.Links()) == 0 {
 		return fmt.Errorf("%s is %w", dir, ErrNoData)
 	}
-	if err := visit(&Evidence{Charters: s.sortedCharters()}); err != nil {
+	if err := s.eachCharter(visit); err != nil {
 		return err
 	}
 	if err := s.eachEvidence(visit); err != nil {

@@ -61,7 +61,7 @@ func (s *Store) file() error {
 
 func (s *Store) fileAway(work *unfiled) error {
 	if len(work.charters) > 0 {
-		if err := disk.AppendItems(s.folder, chartersFile, work.charters...); err != nil {
+		if err := s.shelf.Put(work.charters...); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/consensus/paxos"
@@ -79,7 +78,7 @@ func (s *Store) open() (*paxos.Disk, error) {
 			return nil, err
 		}
 	}
-	durable := &paxos.Disk{Snapshot: snapshot, Charters: s.sortedCharters()}
+	durable := &paxos.Disk{Snapshot: snapshot}
 	next, err := s.readCommitted(durable)
 	if err != nil {
 		return nil, err
@@ -88,12 +87,9 @@ func (s *Store) open() (*paxos.Disk, error) {
 		return nil, err
 	}
 	durable.HardState = s.HardState
-	return durable, s.begin(found, next)
-}
-
-// sortedCharters puts each charter after its base's, even one that was lost and written again.
-func (s *Store) sortedCharters() []*ledger.Charter {
-	return slices.SortedFunc(maps.Values(s.charters), func(a, b *ledger.Charter) int { return a.Round.Compare(b.Round) })
+	err = s.begin(found, next) // which puts the journals' charters on the shelf
+	durable.Shelf, durable.Shelved = s.shelf, s.shelf.Links()
+	return durable, err
 }
 
 // tidy deletes segments that hold nothing, and syncs those that were replayed:

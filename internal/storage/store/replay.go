@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/storage/shelf"
 	"example.com/kestrel/ledger"
 )
 
@@ -149,12 +150,8 @@ func (s *Store) load() (*survey, error) {
 	} else if saved != nil {
 		s.catalog = *saved
 	}
-	charters, _, err := disk.ReadItems[ledger.Charter](s.folder, chartersFile)
-	if err != nil {
+	if s.shelf, err = shelf.Open(s.folder.FS, s.folder.Path(evidenceDir), s.folder.Log); err != nil {
 		return nil, err
-	}
-	for _, c := range charters {
-		s.charters[c.Hash()] = c
 	}
 	sizes, err := s.folder.List(disk.SegmentsDir)
 	if err != nil {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 
@@ -116,6 +115,8 @@ func (s *Store) Scrub(from ledger.Height, maxBytes int) (next ledger.Height, byt
 	next = heights.Low - 1
 	if next == 0 {
 		err = s.withFiles(s.mendSmallFiles)
+	} else {
+		err = s.withFiles(func() error { s.scrubCharters(); return nil })
 	}
 	return next, bytes + heights.Len()*proposalBytes, err
 }
@@ -155,9 +156,6 @@ func (s *Store) scrubCertificates(p page) error {
 
 // mendSmallFiles writes again, if they are damaged, the files whose content is also in memory.
 func (s *Store) mendSmallFiles() error {
-	s.mu.Lock()
-	charters := slices.Collect(maps.Values(s.charters))
-	s.mu.Unlock()
 	if saved, err := disk.ReadItem[catalog](s.folder, catalogFile); err != nil {
 		return err
 	} else if saved == nil {
@@ -169,27 +167,8 @@ func (s *Store) mendSmallFiles() error {
 	if err := s.file(); err != nil {
 		return err
 	}
-	if err := s.mendCharters(charters); err != nil {
-		return err
-	}
+	s.scrubCharters()
 	return s.mendSnapshot()
-}
-
-func (s *Store) mendCharters(charters []*ledger.Charter) error {
-	filed, _, err := disk.ReadItems[ledger.Charter](s.folder, chartersFile)
-	if err != nil {
-		return err
-	}
-	present := map[ledger.Hash]bool{}
-	for _, c := range filed {
-		present[c.Hash()] = true
-	}
-	lost := slices.DeleteFunc(charters, func(c *ledger.Charter) bool { return present[c.Hash()] })
-	if len(lost) == 0 {
-		return nil
-	}
-	s.logger.Warn("damage found on the disk", "what", chartersFile)
-	return disk.AppendItems(s.folder, chartersFile, lost...)
 }
 
 func (s *Store) mendSnapshot() error {

@@ -24,6 +24,7 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/storage/shelf"
 	"example.com/kestrel/ledger"
 )
 
@@ -34,7 +35,6 @@ const (
 	scratchFile  = "scratch"
 	indexDir     = "index"
 	evidenceDir  = "evidence"
-	chartersFile = evidenceDir + "/charters"
 )
 
 // A Range is consecutive heights, and Ranges a set of heights.
@@ -64,6 +64,7 @@ type Store struct {
 	folder    disk.Folder
 	index     table[place, *place]
 	proposals table[ledger.Proposal, *ledger.Proposal]
+	shelf     *shelf.Shelf
 	logger    *slog.Logger
 	pool      *disk.Pool
 	lock      io.Closer
@@ -89,6 +90,7 @@ type Store struct {
 	saved      *catalog
 	fill       journal
 	fillNumber uint64
+	unscrubbed []ledger.Link // the charters that this pass has yet to read
 
 	snapshotting  sync.Mutex
 	savedSnapshot *state.Snapshot
@@ -113,7 +115,7 @@ func newStore(dir string, o Options) *Store {
 		proposals: table[ledger.Proposal, *ledger.Proposal]{f, evidenceDir, "proposals"},
 		logger:    o.Logger,
 		pool:      disk.NewPool(f, o.SegmentBytes),
-		contents:  contents{unfiled: newUnfiled(), charters: map[ledger.Hash]*ledger.Charter{}},
+		contents:  contents{unfiled: newUnfiled()},
 		reading:   make(chan struct{}, maxReadsAtOnce),
 		queued:    make(chan struct{}, 1),
 		hurry:     make(chan struct{}, 1),

@@ -20,86 +20,185 @@ type Outcome struct {
 	SetAside string `json:"set_aside"` // where its old contents are, unless they were kept in place
 }
 
-// Apply brings a stopped node's data folder to the plan's base. It may be
-// repeated, and must be if it is interrupted.
-func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir string) (Outcome, error) {
-	if err := p.check(genesis); err != nil {
+// Apply brings a stopped node's data folder to the plan's base. It may be repeated, and must be if it is interrupted.
+//
+// A node may take its seat in the recovery only once, or the seat could forget what it has signed. An erased
+// disk cannot tell, so Apply leaves a mark in keyDir, which holds the node's key and outlasts its disk.
+// It copies the kept branch's history from the given other folders too.
+func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir string, history ...string) (Outcome, error) {
+	if _, err := p.Check(genesis); err != nil {
 		return Outcome{}, fmt.Errorf("the recovery is damaged, or of another log: %w", err)
 	}
-	s, disk, err := store.Open(dir, storeOptions(genesis.ID()))
-	if err != nil {
-		return Outcome{}, err
-	}
-	if disk.Era() >= p.Era() {
-		return Outcome{Already: true}, s.Close()
-	}
-	// A disk with no hard state gets no seat. It may have had this seat before, and lost the record of what it signed.
+	mark := filepath.Join(keyDir, fmt.Sprintf("era-%d.begun", p.Era()))
 	_, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
-	outcome := Outcome{Seated: named && disk.HardState != nil}
-	if !p.extends(s.Inventory()) {
-		if err := s.Close(); err != nil {
-			return Outcome{}, err
+	outcome, err := p.apply(genesis.ID(), node, filepath.Clean(dir), named && !exists(mark), history)
+	if err == nil {
+		err = errors.Join(os.WriteFile(mark, nil, 0o600), vfs.OS{}.SyncDir(keyDir))
+	}
+	return outcome, err
+}
+
+func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, history []string) (outcome Outcome, err error) {
+	f, err := openFolder(dir, log)
+	if err != nil {
+		return outcome, err
+	}
+	if f.era >= p.Era() {
+		return Outcome{Already: true}, f.Close()
+	}
+	if outcome.Seated = seated; !p.extends(f.Inventory()) {
+		if err := f.Close(); err != nil {
+			return outcome, err
 		}
-		if outcome.SetAside, err = setAside(filepath.Clean(dir), p.Era()); err != nil {
-			return Outcome{}, err
+		if err = setAside(dir, p.Era()); err == nil {
+			f, err = openFolder(dir, log)
 		}
-		if s, _, err = store.Open(dir, storeOptions(genesis.ID())); err != nil {
+		if err != nil {
 			return outcome, err
 		}
 	}
-	// The hard state comes last, so the old seats are given up in the step that takes the new one.
-	writes := append(p.writesAbove(s.Inventory().Top.Height), paxos.Write{HardState: p.Recovery.HardState(node, outcome.Seated)})
-	synced := make(chan struct{})
-	s.Write(writes, func() { close(synced) })
-	select {
-	case err = <-s.Failed():
-	case <-synced:
+	defer f.Close()
+	if err := p.write(f); err != nil {
+		return outcome, err
 	}
-	return outcome, errors.Join(err, s.Close())
+	if aside := asideName(dir, p.Era(), 1); exists(aside) {
+		outcome.SetAside, history = aside, append(history, aside)
+	}
+	for _, other := range history {
+		if err := p.copyHistory(log, other, f); err != nil {
+			return outcome, fmt.Errorf("copying history from %s: %w", other, err)
+		}
+	}
+	// The hard state comes last, so the old seats are given up in the step that takes the new one.
+	if err := f.packs.Close(); err != nil {
+		return outcome, err
+	}
+	return outcome, errors.Join(f.sync(paxos.Write{HardState: p.Recovery.HardState(node, seated)}), f.Store.Close())
+}
+
+// names reports whether the plan has the block, or its child.
+func (p *Plan) names(block ledger.Tip) bool {
+	return slices.ContainsFunc(slices.Concat(p.Earlier, p.Spans), func(span ledger.Span) bool {
+		return slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool {
+			return b.Parent == block.Hash || b.Height == block.Height && b.Tip() == block
+		})
+	})
 }
 
 // extends reports whether all that a disk has committed is shown to be on the kept branch.
 func (p *Plan) extends(disk store.Inventory) bool {
-	if disk.Top.Height == 0 {
-		return true
-	}
 	whole := len(disk.Proven.Holes(store.Range{Low: 1, High: disk.Top.Height})) == 0 // a hole can hide a change of branch
-	return whole && slices.ContainsFunc(p.Spans, func(span ledger.Span) bool {
-		return slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return b.Tip() == disk.Top || b.Parent == disk.Top.Hash })
-	})
+	return disk.Top.Height == 0 || whole && p.names(disk.Top)
 }
 
-// writesAbove returns what the core would have written on its way from a height to the base.
-func (p *Plan) writesAbove(height ledger.Height) (writes []paxos.Write) {
-	for _, c := range p.Charters {
-		writes = append(writes, paxos.Write{Charter: c})
+// write adds to a folder what the core would have written on its way to the base, and all the entries that the plan carries.
+func (p *Plan) write(f *folder) error {
+	if err := f.FillCharters(p.Charters...); err != nil {
+		return err
 	}
+	top := f.Inventory().Top.Height
 	for _, span := range p.Spans {
-		span.Blocks = slices.DeleteFunc(slices.Clone(span.Blocks), func(b *ledger.Block) bool { return b.Height <= height })
-		if len(span.Blocks) == 0 {
+		outlines, err := f.keep(span.Blocks)
+		if err != nil {
+			return err
+		}
+		if span.Blocks = slices.DeleteFunc(outlines, func(b *ledger.Block) bool { return b.Height <= top }); len(span.Blocks) == 0 {
 			continue
 		}
+		var writes []paxos.Write
 		for _, b := range span.Blocks {
 			writes = append(writes, paxos.Write{Block: b})
 		}
-		writes = append(writes, paxos.Write{Commit: &span})
-		if p.Snapshot != nil && span.Blocks[0].Height == p.Snapshot.Height {
+		if writes = append(writes, paxos.Write{Commit: &span}); p.Snapshot != nil && span.Blocks[0].Height == p.Snapshot.Height {
 			writes = append(writes, paxos.Write{Snapshot: p.Snapshot})
 		}
+		if err := f.sync(writes...); err != nil {
+			return err
+		}
 	}
-	return writes
+	for _, span := range slices.Concat(p.Earlier, p.Spans) {
+		if err := f.fill(&store.Chain{Blocks: span.Blocks, Certificates: []ledger.Certificate{span.Certificate}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyHistory copies from another folder whatever it has of the kept branch, below the plan's blocks.
+// Each block is named by the parent hash of the one above, so nothing of another branch comes with it.
+func (p *Plan) copyHistory(log ledger.Hash, dir string, f *folder) error {
+	old, err := openExisting(dir, log)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	for rest := (store.Range{Low: 1, High: p.Base().Height}); ; {
+		holes := f.Inventory().Held.Holes(rest)
+		if len(holes) == 0 {
+			return nil
+		}
+		hole := holes[len(holes)-1]
+		next, err := copyTop(old, f, hole)
+		if err != nil {
+			return err
+		}
+		rest.High = next
+	}
+}
+
+// copyTop copies the top of a hole, or failing that its evidence. It returns the highest height that is still worth trying.
+func copyTop(old, f *folder, hole store.Range) (ledger.Height, error) {
+	if above, err := f.Proposal(hole.High + 1); err == nil {
+		if chain, err := old.ReadChain(hole, above.Parent, readBytes); err == nil {
+			for i, b := range chain.Blocks {
+				chain.Blocks[i] = withBodies(b, old)
+			}
+			return chain.Blocks[0].Height - 1, f.fill(chain)
+		}
+		if err := copyEvidence(old, f, hole, above.Parent); err != nil {
+			return 0, err
+		}
+	}
+	for _, held := range slices.Backward(old.Inventory().Held) {
+		if held.High < hole.High && held.High >= hole.Low {
+			return held.High, nil
+		}
+	}
+	return hole.Low - 1, nil
+}
+
+// copyEvidence copies the proposals of blocks whose entries are gone, down from the one with the given hash.
+func copyEvidence(old, f *folder, heights store.Range, hash ledger.Hash) error {
+	for heights.Len() > 0 {
+		e, err := old.Evidence(heights)
+		if err != nil || e.Proposals[len(e.Proposals)-1].Hash() != hash {
+			return nil //nolint:nilerr // peers or the archive may have the rest
+		}
+		if err := f.FillEvidence(e); err != nil {
+			return err
+		}
+		heights.High, hash = e.Proposals[0].Height-1, e.Proposals[0].Parent
+	}
+	return nil
+}
+
+func asideName(dir string, era uint64, attempt int) string {
+	if attempt > 1 {
+		return fmt.Sprintf("%s.before-recovery-%d.%d", dir, era, attempt)
+	}
+	return fmt.Sprintf("%s.before-recovery-%d", dir, era)
 }
 
 // setAside renames a data folder, durably, to a name that nothing has.
-func setAside(dir string, era uint64) (string, error) {
-	aside := fmt.Sprintf("%s.before-recovery-%d", dir, era)
-	for again := 2; exists(aside); again++ {
-		aside = fmt.Sprintf("%s.before-recovery-%d.%d", dir, era, again)
+func setAside(dir string, era uint64) error {
+	attempt := 1
+	for exists(asideName(dir, era, attempt)) {
+		attempt++
 	}
-	if err := os.Rename(dir, aside); err != nil {
-		return "", fmt.Errorf("setting the data folder aside: %w; if it is a mount point, move its files to a folder inside it, and point data_dir there", err)
+	if err := os.Rename(dir, asideName(dir, era, attempt)); err != nil {
+		return fmt.Errorf("setting the data folder aside: %w; if it is a mount point, move its files to a folder inside it, and point data_dir there", err)
 	}
-	return aside, vfs.OS{}.SyncDir(filepath.Dir(dir))
+	return vfs.OS{}.SyncDir(filepath.Dir(dir))
 }
 
 func exists(path string) bool {

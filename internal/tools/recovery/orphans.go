@@ -107,7 +107,12 @@ func (o *Orphans) noteParting(block *ledger.Header) {
 		return
 	}
 	for block.Height > 0 && !o.kept[block.Hash()] {
-		block = &o.lineage.Charter(block.Charter).Base.Header
+		c := o.lineage.Charter(block.Charter)
+		if c == nil { // below an anchor
+			o.from = 0
+			return
+		}
+		block = &c.Base.Header
 	}
 	o.from = min(o.from, block.End())
 }
@@ -118,19 +123,13 @@ func (o *Orphans) add(position ledger.Position, e ledger.Entry) {
 
 // AddFolder takes a data folder that is not in use. It fails with store.ErrNoData for any other folder.
 func (o *Orphans) AddFolder(dir string) error {
-	s, disk, err := openFolder(dir, o.lineage.ID())
+	f, err := openExisting(dir, o.lineage.ID())
 	if err != nil {
 		return err
 	}
-	defer s.Close()
-	packs, err := openPacks(dir, o.lineage.ID())
-	if err != nil {
-		return err
-	}
-	defer packs.Close()
-	if err := o.lineage.Add(disk.Charters...); err != nil {
-		return err
-	}
+	defer f.Close()
+	f.teach(o.lineage)
+	s, packs := f.Store, f.packs
 	inventory := s.Inventory()
 	for _, run := range inventory.Proven { // one by one, because a node may have skipped from one branch to another
 		abandoned, err := o.abandoned(s, run)

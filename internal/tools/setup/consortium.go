@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -58,9 +59,19 @@ func Open(dir string) (*Consortium, error) {
 	if err != nil {
 		return nil, inputf("%w: give the folder that `kestrel consortium found` made", err)
 	}
+	return open(dir, key)
+}
+
+// OpenToRecover is Open for a folder whose root key may be lost.
+func OpenToRecover(dir string) (*Consortium, error) {
+	key, _ := enrol.ReadKey(filepath.Join(dir, rootKeyFile)) // Recover then needs a new one
+	return open(dir, key)
+}
+
+func open(dir string, key ed25519.PrivateKey) (*Consortium, error) {
 	root, err := enrol.ReadCertificate(filepath.Join(dir, rootFile))
 	if err != nil {
-		return nil, err
+		return nil, inputf("%w: give the folder that `kestrel consortium found` made", err)
 	}
 	return &Consortium{dir, &enrol.Authority{PrivateKey: key, Root: root}}, nil
 }

@@ -1,49 +1,199 @@
 package setup
 
 import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
 
-// Recover signs a recovery that keeps the branch in a data folder and seats the
-// named nodes. It returns the plan and its file, which stays in the consortium's
-// folder so that no era is ever signed for twice.
-func (c *Consortium) Recover(keep string, names []string, verdict ledger.Verdict) (*recovery.Plan, string, error) {
-	genesis, err := c.Genesis()
-	if err != nil {
-		return nil, "", err
-	} else if genesis == nil {
-		return nil, "", inputf("this consortium has no log yet")
+// DefaultGiveUp is more than an archive usually lags. To give up more, someone should look first.
+const DefaultGiveUp = 10 * time.Minute
+
+// recoveryFile names an era's plan. The files stay in the consortium's folder, so that no era is ever signed for twice.
+const recoveryFile = "recovery-%d"
+
+// A Restoration is a request for a new era.
+type Restoration struct {
+	KeyFile string   // of the recovery key; empty means where Found left it
+	Folders []string // of stopped nodes on the branch to keep
+	Archive string   // a URL, or empty
+
+	// Nodes names the next acceptors and matchmakers. If it is empty, Choose is asked, given the membership
+	// at the base and the folder that has the history.
+	Nodes  []string
+	Choose func(membership *state.Membership, holder string) ([]string, error)
+
+	Verdict ledger.Verdict // after a fork
+	Revoke  []string       // names
+	NewRoot bool
+
+	Profile *client.Profile // with which to ask the old log's nodes; nil means that the root key enrols one
+	Despite []string        // nodes that are not asked
+	GiveUp  time.Duration   // the most of the log, by its own clock, that the survivors may show to be lost
+	DryRun  bool
+}
+
+// Restored says what a Restoration came to.
+type Restored struct {
+	Restoration
+	Base, Top ledger.Header  // the last block kept, and the highest known to have been committed
+	Answered  []string       // the nodes of the old log that are still running
+	Plan      *recovery.Plan // nil after a dry run
+	File      string
+}
+
+// Recover finds how much of the log survives, does its best to show that the old log is over, and signs a new era.
+func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, error) {
+	genesis, err := c.requireGenesis()
+	switch {
+	case err != nil:
+		return nil, err
+	case len(r.Folders) == 0 && r.Archive == "":
+		return nil, inputf("there is nothing to go on from: give a data folder, or the archive")
+	case c.authority.PrivateKey == nil && !r.NewRoot:
+		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
 	}
-	choice := recovery.Choice{Keep: keep, Verdict: verdict}
-	for _, name := range names {
+	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive)
+	if err != nil {
+		return nil, inputError{err}
+	}
+	draft, err := survivors.Draft(ctx)
+	if err = errors.Join(err, survivors.Close()); err != nil {
+		return nil, err
+	}
+	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top}
+	if restored.Answered, err = c.probe(ctx, r, survivors.Top.Height); err != nil || r.DryRun {
+		return restored, err
+	}
+	if lost := time.Duration(restored.Top.Time-restored.Base.Time) * time.Millisecond; restored.Top.End() > restored.Base.End() && lost > r.GiveUp {
+		return nil, fmt.Errorf("no survivor has all of block %d, so the log would go back by %v, to position %d of %d: add other survivors, or allow that with --give-up",
+			restored.Base.Height+1, lost.Round(time.Second), restored.Base.End(), restored.Top.End())
+	}
+	if len(r.Nodes) == 0 {
+		if r.Nodes, err = r.Choose(draft.Membership, draft.Holder); err != nil {
+			return nil, err
+		}
+	}
+	if restored.Plan, err = c.signEra(genesis, draft, r); err != nil {
+		return nil, err
+	}
+	restored.File = filepath.Join(c.dir, fmt.Sprintf(recoveryFile, restored.Plan.Era()))
+	return restored, nil
+}
+
+func (c *Consortium) requireGenesis() (*ledger.Genesis, error) {
+	genesis, err := c.Genesis()
+	if genesis == nil && err == nil {
+		err = inputf("this consortium has no log yet")
+	}
+	return genesis, err
+}
+
+func (c *Consortium) probe(ctx context.Context, r Restoration, top ledger.Height) ([]string, error) {
+	if r.Profile == nil && c.authority.PrivateKey == nil {
+		return nil, inputf("without the root key, the old log's nodes can be asked only as a client: give a profile")
+	}
+	holders, err := c.holders()
+	if err == nil && r.Profile == nil {
+		r.Profile, err = c.Reader()
+	}
+	if err != nil {
+		return nil, err
+	}
+	profile := *r.Profile
+	var nodes []string
+	for _, h := range holders {
+		if h.Node && !slices.Contains(r.Despite, h.Name) {
+			nodes, profile.Addresses = append(nodes, h.Name), append(profile.Addresses, h.request.Node.ClientAddress)
+		}
+	}
+	return recovery.Probe(ctx, &profile, nodes, top)
+}
+
+// signEra signs the draft and writes it down, with any new root key.
+func (c *Consortium) signEra(genesis *ledger.Genesis, draft *recovery.Draft, r Restoration) (*recovery.Plan, error) {
+	key, err := enrol.ReadKey(cmp.Or(r.KeyFile, filepath.Join(c.dir, RecoveryKeyFile)))
+	if err != nil {
+		return nil, inputf("the recovery key: %w", err)
+	} else if ledger.KeyOf(key) != genesis.Recovery {
+		return nil, inputf("that is not the recovery key that genesis names")
+	}
+	root := c.authority.PrivateKey
+	if r.NewRoot {
+		root = enrol.NewKey()
+	}
+	choice, err := c.choice(r, root)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := draft.Sign(key, choice)
+	if err != nil {
+		return nil, inputError{err}
+	}
+	if err := writeFiles(c.dir, file{fmt.Sprintf(recoveryFile, plan.Era()), ledger.Marshal(plan), secret}); err != nil || !r.NewRoot {
+		return plan, err
+	}
+	return plan, c.replaceRoot(root, &plan.Recovery.Signed, func(h holder) bool {
+		revoked := slices.ContainsFunc(plan.Recovery.Changes, func(change state.Change) bool { return change.Kind == state.Revoke && change.Node == h.Key })
+		return !revoked && !draft.Membership.IsRevoked(h.Key)
+	})
+}
+
+func (c *Consortium) choice(r Restoration, root ed25519.PrivateKey) (recovery.Choice, error) {
+	choice := recovery.Choice{Root: ledger.KeyOf(root), Verdict: r.Verdict}
+	for _, name := range r.Nodes {
 		f, err := c.founder(name)
 		if err != nil {
-			return nil, "", err
+			return choice, err
 		}
-		choice.Nodes = append(choice.Nodes, state.NodeInfo{Enrolment: f.Enrolment, PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress})
+		choice.Nodes = append(choice.Nodes, state.NodeInfo{Enrolment: f.Enrolment.Sign(root), PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress})
 	}
-	const fileName = "recovery-%d"
+	for _, name := range r.Revoke {
+		h, err := c.holder(name)
+		if err != nil {
+			return choice, inputf("no key named %q is enrolled: %w", name, err)
+		}
+		choice.Revoke = append(choice.Revoke, h.Key)
+	}
 	earlier, _ := filepath.Glob(filepath.Join(c.dir, "recovery-*")) // the pattern is sound
 	for _, path := range earlier {
 		var era uint64
-		if _, err := fmt.Sscanf(filepath.Base(path), fileName, &era); err == nil {
+		if _, err := fmt.Sscanf(filepath.Base(path), recoveryFile, &era); err == nil {
 			choice.LeastEra = max(choice.LeastEra, era+1)
 		}
 	}
-	key, err := enrol.ReadKey(filepath.Join(c.dir, RecoveryKeyFile))
+	return choice, nil
+}
+
+// replaceRoot makes the key that a recovery names the consortium's, and enrols again the holders that stay.
+func (c *Consortium) replaceRoot(key ed25519.PrivateKey, r *ledger.Recovery, stays func(holder) bool) error {
+	holders, err := c.holders()
 	if err != nil {
-		return nil, "", inputError{err}
+		return err
 	}
-	plan, err := recovery.Make(genesis, key, choice)
-	if err != nil {
-		return nil, "", inputError{err}
+	if c.authority, err = enrol.NewEraAuthority(c.authority.Root.Subject.CommonName, key, r); err != nil {
+		return err
 	}
-	name := fmt.Sprintf(fileName, plan.Era())
-	return plan, filepath.Join(c.dir, name), writeFiles(c.dir, file{name, ledger.Marshal(plan), secret})
+	if old := filepath.Join(c.dir, rootKeyFile); os.Rename(old, fmt.Sprintf("%s.before-era-%d", old, r.Era())) != nil {
+		_ = os.Remove(old) // it is lost already
+	}
+	err = writeFiles(c.dir, file{rootFile, enrol.EncodeCertificate(c.authority.Root), public}, file{rootKeyFile, enrol.EncodeKey(key), secret})
+	for _, h := range holders {
+		if err == nil && stays(h) {
+			err = c.Enrol(h.request, h.Hospital, h.Rights())
+		}
+	}
+	return err
 }

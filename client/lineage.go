@@ -1,0 +1,295 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/storage/shelf"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// Several calls may each fetch a first page at once, so it is small. The rest is fetched once, in the background.
+	firstPageBytes = 32 << 10
+	pageBytes      = 256 << 10
+
+	// A node is given this long for a page. Each page earns it more, at the slowest rate that is put up with.
+	pageTimeout         = 20 * time.Second
+	leastBytesPerSecond = 8 << 10
+
+	maxStepsBack = 8  // from the highest charter known, to find where a node's line leaves the client's
+	saveEvery    = 16 // charters; fewer cost the next client less to fetch than to save
+)
+
+// A lineageFetcher gets the charters that the client lacks, and keeps them on disk. With no anchor an old log
+// has hundreds of megabytes of them, so a long fetch outlasts the call that began it, and the next client resumes it.
+type lineageFetcher struct {
+	client  *Client
+	lineage *ledger.Lineage
+	dir     string       // or empty
+	shelf   *shelf.Shelf // or nil
+
+	jobs       chan *lineageJob
+	saves      chan ledger.Hash
+	unsaved    atomic.Int64
+	progressAt atomic.Int64 // when a job last took a page, in Unix nanoseconds
+
+	mu  sync.Mutex
+	job *lineageJob // in progress, or nil
+}
+
+// A lineageJob is a fetch of more than a page.
+type lineageJob struct {
+	address string
+	to      ledger.Hash
+	after   ledger.Round
+	done    chan struct{}
+	err     error
+}
+
+// newLineageFetcher starts the lineage from what earlier clients have verified. Without that it is only slower.
+func newLineageFetcher(c *Client, profile *Profile) *lineageFetcher {
+	f := &lineageFetcher{client: c, lineage: c.verifier.lineage, jobs: make(chan *lineageJob, 1), saves: make(chan ledger.Hash, 1)}
+	if f.dir = profile.LineageDir; f.dir != "" {
+		if s, err := shelf.Open(vfs.OS{}, f.dir, f.lineage.ID()); err == nil {
+			f.shelf = s
+			f.lineage.Recall(s, s.Links()...)
+		}
+	}
+	return f
+}
+
+// fetch adds a charter to the lineage, with as many of those before it as it takes. The charter is of the given round, or a lower one.
+func (f *lineageFetcher) fetch(ctx context.Context, from link, charter ledger.Hash, below ledger.Round) error {
+	if f.lineage.Charter(charter) != nil {
+		return nil
+	}
+	for after, steps := f.lineage.Before(below), 0; f.lineage.Charter(charter) == nil; {
+		f.mu.Lock()
+		job := f.job
+		f.mu.Unlock()
+		if job != nil {
+			select {
+			case <-ctx.Done():
+				return errors.New("the lineage is still being copied")
+			case <-job.done:
+			}
+			if job.err != nil && job.address == from.address {
+				return job.err
+			}
+			after = f.lineage.Before(below)
+			continue
+		}
+		reached, _, more, err := f.page(ctx, from, charter, after, firstPageBytes)
+		switch {
+		case more:
+			f.start(&lineageJob{address: from.address, to: charter, after: reached, done: make(chan struct{})})
+		case err == nil && f.lineage.Charter(charter) != nil:
+			f.saveSoon(charter)
+		case after == ledger.Round{} || err != nil && !errors.Is(err, ledger.ErrUnknownCharter):
+			return errors.Join(errNoLineage, err)
+		case steps < maxStepsBack: // the charter does not descend from the one of that round
+			after, steps = f.lineage.Before(after), steps+1
+		default:
+			after = ledger.Round{}
+		}
+	}
+	return nil
+}
+
+var errNoLineage = errors.New("the node did not give it")
+
+// page adds the next charters that lead to the given one. It returns the round of the last, and their size.
+func (f *lineageFetcher) page(ctx context.Context, from link, to ledger.Hash, after ledger.Round, maxBytes uint64) (_ ledger.Round, bytes int, more bool, _ error) {
+	page, err := from.Lineage(ctx, &api.LineageRequest{Charter: to[:], After: ledger.Marshal(&after), MaxBytes: maxBytes})
+	if err != nil {
+		return after, 0, false, noting(errors.New("the call failed"), callError(err))
+	}
+	charters, err := decodeCharters(page.GetCharters(), after)
+	if err == nil {
+		err = f.lineage.Add(charters...)
+	}
+	if err != nil || len(charters) == 0 {
+		return after, 0, false, err
+	}
+	if anchor := new(ledger.Charter); ledger.Unmarshal(page.GetAnchor(), anchor) == nil && anchor.Anchor != nil {
+		_ = f.lineage.Add(anchor) // it would only have shortened receipts
+	}
+	for _, encoded := range page.GetCharters() {
+		bytes += len(encoded)
+	}
+	f.unsaved.Add(int64(len(charters)))
+	return charters[len(charters)-1].Round, bytes, page.GetMore(), nil
+}
+
+// decodeCharters requires charters whose rounds rise from after, so that a fetch cannot go round in circles.
+func decodeCharters(page [][]byte, after ledger.Round) (charters []*ledger.Charter, _ error) {
+	for _, encoded := range page {
+		c := new(ledger.Charter)
+		if err := ledger.Unmarshal(encoded, c); err != nil {
+			return nil, err
+		}
+		if !after.Less(c.Round) {
+			return nil, errors.New("the charters are out of order")
+		}
+		charters, after = append(charters, c), c.Round
+	}
+	return charters, nil
+}
+
+// start begins the job, unless another is in progress.
+func (f *lineageFetcher) start(job *lineageJob) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.job == nil {
+		f.job = job
+		f.jobs <- job
+	}
+}
+
+// run does the long fetches and the saving, until the client is closed.
+func (f *lineageFetcher) run() {
+	for {
+		select {
+		case job := <-f.jobs:
+			job.err = f.copy(job)
+			f.mu.Lock()
+			f.job = nil
+			f.mu.Unlock()
+			close(job.done)
+			f.save(job.to)
+		case charter := <-f.saves:
+			f.save(charter)
+		case <-f.client.ctx.Done():
+			return
+		}
+	}
+}
+
+func (f *lineageFetcher) copy(job *lineageJob) error {
+	ctx, cancel := context.WithCancel(f.client.ctx)
+	defer cancel()
+	from, deadline, total := f.client.newLink(ctx, job.address, ""), time.Now().Add(pageTimeout), 0
+	timer := time.AfterFunc(pageTimeout, cancel)
+	defer timer.Stop()
+	for {
+		after, bytes, more, err := f.page(ctx, from, job.to, job.after, pageBytes)
+		if !more {
+			return err
+		}
+		now, earned := time.Now(), time.Duration(bytes)*time.Second/leastBytesPerSecond
+		deadline = now.Add(min(deadline.Sub(now)+earned, pageTimeout))
+		timer.Reset(deadline.Sub(now))
+		f.progressAt.Store(now.UnixNano())
+		job.after, total = after, total+bytes
+		if last := f.lineage.Highest(); f.unsaved.Load() >= 16*saveEvery {
+			f.save(last.Hash)
+		}
+		if report := f.client.options.OnLineage; report != nil {
+			report(after, total)
+		}
+	}
+}
+
+// progressedWithin reports whether a long fetch has lately taken a page.
+func (f *lineageFetcher) progressedWithin(d time.Duration) bool {
+	return time.Since(time.Unix(0, f.progressAt.Load())) < d
+}
+
+func (f *lineageFetcher) saveSoon(charter ledger.Hash) {
+	if f.unsaved.Load() >= saveEvery {
+		select {
+		case f.saves <- charter:
+		default:
+		}
+	}
+}
+
+// save puts a charter's line on the shelf, if it can: the folder may be read-only, or another process may be at it.
+func (f *lineageFetcher) save(charter ledger.Hash) {
+	if f.shelf == nil || f.unsaved.Load() < saveEvery || (vfs.OS{}).MkdirAll(f.dir) != nil {
+		return
+	}
+	lock, err := vfs.OS{}.Lock(f.dir)
+	if err != nil {
+		return
+	}
+	defer lock.Close()
+	f.unsaved.Store(0)
+	_ = f.shelf.Put(append(f.lineage.Unshelved(f.lineage.LatestAnchor().Hash, f.shelf), f.lineage.Unshelved(charter, f.shelf)...)...)
+}
+
+// WithLineage returns a copy of one of this client's receipts that can be checked against genesis alone. It holds the
+// charters since the latest anchor, which are large, and the same for many receipts, so they are left out until asked for.
+func (c *Client) WithLineage(receipt *ledger.Receipt) *ledger.Receipt {
+	lineage, whole := c.verifier.lineage, *receipt
+	for range maxStepsBack { // charters that the disk has lost are fetched again
+		whole.Lineage = lineage.For(&receipt.Commit)
+		missing, lost := lineage.Unanchored(receipt.Commit.Proposals[0].Charter)
+		if !lost || c.refetch(missing) != nil {
+			break
+		}
+	}
+	return &whole
+}
+
+func (c *Client) refetch(missing ledger.Link) error {
+	ctx, _, cancel := c.watch(c.ctx, pageTimeout)
+	defer cancel()
+	return pick(ctx, c.nodes, anyNode, func(ctx context.Context, n *node) (struct{}, error) {
+		return struct{}{}, c.verifier.fetcher.fetch(ctx, n.link(), missing.Parent, missing.Round)
+	}).err
+}
+
+// Charters calls each with the charters that lead to the given one and are of rounds above after, in pages, oldest first.
+// It skips none for an anchor, and verifies none: that is for the caller's own [ledger.Lineage]. It is how a registrar follows the log.
+func (c *Client) Charters(ctx context.Context, to ledger.Hash, after ledger.Round, each func([]*ledger.Charter) error) error {
+	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	for more := true; more; dog.feed() {
+		a := pick(ctx, c.nodes, anyNode, func(ctx context.Context, n *node) (*api.LineageResponse, error) {
+			page, err := n.link().Lineage(ctx, &api.LineageRequest{Charter: to[:], After: ledger.Marshal(&after), Whole: true})
+			return page, callError(err)
+		})
+		charters, err := decodeCharters(a.value.GetCharters(), after)
+		if a.err != nil || len(charters) == 0 {
+			return errors.Join(a.err, err)
+		}
+		dog.rest()
+		if err := each(charters); err != nil {
+			return fmt.Errorf("the lineage from %s: %w", a.node.name(), err)
+		}
+		after, more = charters[len(charters)-1].Round, a.value.GetMore()
+	}
+	return nil
+}
+
+// Anchor hands the cluster an anchored charter. Nodes pass it on, and receipts then begin there.
+func (c *Client) Anchor(ctx context.Context, anchored *ledger.Charter) error {
+	if anchored.Anchor == nil {
+		return fmt.Errorf("%w: the charter has no anchor", ErrInvalid)
+	} else if err := c.verifier.lineage.Add(anchored); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, tellTimeout)
+	defer cancel()
+	return c.tell(ctx, &api.ReportRequest{Anchor: ledger.Marshal(anchored)})
+}
+
+// Head returns the commit of a block that was made after the call began.
+func (c *Client) Head(ctx context.Context) (*ledger.Commit, error) {
+	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	if err := c.pickByEnd(ctx, anyNode, true).err; err != nil {
+		return nil, err
+	}
+	c.verifier.mu.Lock()
+	defer c.verifier.mu.Unlock()
+	return c.verifier.headCommit, nil
+}

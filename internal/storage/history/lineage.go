@@ -1,0 +1,125 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	lineagePoll = 500 * time.Millisecond
+	// anchorPoll is how often a node asks a peer for a newer anchor. The registrar tells only a few nodes.
+	anchorPoll       = 10 * time.Second
+	charterPageBytes = 512 << 10
+)
+
+// A lineageFill keeps the node's lineage whole. A newcomer starts from an anchor, and copies the charters before
+// it here, newest first: each is named by the one after, so no signature needs checking and no peer is trusted.
+type lineageFill struct {
+	*History
+	below   ledger.Hash  // the lowest charter so far, while a gap is being filled
+	whole   ledger.Round // the lineage has no gap up to this round
+	askedAt time.Time    // for an anchor
+}
+
+func (f *lineageFill) step(ctx context.Context) time.Duration {
+	lineage, head := f.config.Lineage, f.config.Status().Committed
+	if head.Height == 0 {
+		return f.unhurried(backfillPoll)
+	}
+	for _, hash := range f.store.Shelf().Lost() {
+		if c := lineage.Charter(hash); c == nil || f.store.FillCharters(c) != nil { // it may still be in memory
+			f.whole, f.below = ledger.Round{}, ledger.Hash{}
+		}
+	}
+	if f.below == (ledger.Hash{}) {
+		f.below = head.Charter
+	}
+	missing, gap := lineage.Gap(f.below, f.whole)
+	f.lineageWhole.Store(!gap)
+	if self := f.self(); self == nil || !self.HasRole() && !self.Replica {
+		return f.unhurried(backfillPoll)
+	}
+	if gap {
+		began := time.Now()
+		if f.fill(ctx, missing) != nil {
+			return stuckPoll
+		}
+		return min(time.Since(began), maxRest) // which leaves the live log half of whatever is scarce
+	}
+	if f.below == head.Charter {
+		f.whole = head.Round
+	}
+	if f.below = (ledger.Hash{}); time.Since(f.askedAt) > anchorPoll && lineage.LatestAnchor().Round.Less(head.Round) {
+		f.askedAt = time.Now()
+		f.askForAnchor(ctx)
+	}
+	return f.unhurried(lineagePoll)
+}
+
+func (f *lineageFill) fill(ctx context.Context, missing ledger.Hash) error {
+	lineage := f.config.Lineage
+	r := request{Heights: store.Range{Low: 1, High: 1}, Hash: missing, MaxBytes: charterPageBytes}
+	page, err := ask(ctx, f.History, askCharters, r, func(page *store.Evidence) error {
+		if len(page.Charters) == 0 {
+			return errors.New("it holds no charter")
+		}
+		return lineage.CheckAncestors(missing, page.Charters)
+	})
+	if err == nil {
+		err = f.store.FillCharters(page.Charters...)
+	}
+	if err != nil {
+		return err
+	}
+	links := make([]ledger.Link, len(page.Charters))
+	for i, c := range page.Charters {
+		links[i] = c.Link()
+	}
+	lineage.Recall(f.store.Shelf(), links...)
+	f.below = links[len(links)-1].Hash
+	return nil
+}
+
+// askForAnchor asks one peer, which answers with its latest anchor unless that is this node's.
+func (f *lineageFill) askForAnchor(ctx context.Context) {
+	r := request{Heights: store.Range{Low: 1, High: 1}, Hash: f.config.Lineage.LatestAnchor().Hash}
+	if page, err := ask(ctx, f.History, askAnchor, r, func(*store.Evidence) error { return nil }); err == nil && len(page.Charters) == 1 {
+		_ = f.AddAnchor(page.Charters[0]) // the peer may be ahead, or lying; another is asked next time
+	}
+}
+
+// AddAnchor verifies the anchor of a charter that this node has, and keeps it.
+func (h *History) AddAnchor(c *ledger.Charter) error {
+	link := c.Link()
+	switch lineage := h.config.Lineage; {
+	case !link.Anchored:
+		return errors.New("the charter has no anchor")
+	case !lineage.Has(ledger.Link{Hash: link.Hash}):
+		return fmt.Errorf("%w %v: this node may be behind", ledger.ErrUnknownCharter, link.Hash)
+	default:
+		if err := lineage.Add(c); err != nil {
+			return err
+		}
+	}
+	return h.store.FillCharters(c)
+}
+
+// charters answers askCharters and askAnchor.
+func (h *History) charters(in *incoming, maxBytes int) (*store.Evidence, error) {
+	lineage, e := h.config.Lineage, new(store.Evidence)
+	if in.Kind == askCharters {
+		if e.Charters = lineage.Ancestors(in.Hash, maxBytes); len(e.Charters) == 0 {
+			return nil, store.ErrMissing
+		}
+	} else if latest := lineage.LatestAnchor().Hash; latest != in.Hash {
+		if c := lineage.Charter(latest); c != nil {
+			e.Charters = append(e.Charters, c)
+		}
+	}
+	return e, nil
+}

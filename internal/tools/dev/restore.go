@@ -1,0 +1,102 @@
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/tools/setup"
+)
+
+// Consortium returns the cluster's registrar.
+func (c *Cluster) Consortium() *setup.Consortium { return c.consortium }
+
+// Restore begins a new era from whatever disks and archive a stopped cluster has left, and brings every node into it.
+// Spares, and then new nodes, take the places of acceptors whose keys are gone.
+func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
+	genesis, err := config.ReadGenesis(c.GenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := c.Nodes()
+	if err != nil {
+		return nil, err
+	}
+	var seated []string
+	r := setup.Restoration{Archive: c.settings.Archive, GiveUp: setup.DefaultGiveUp}
+	r.Choose = func(membership *state.Membership, holder string) (_ []string, err error) {
+		seated, err = c.chooseSeats(nodes, membership, holder)
+		return seated, err
+	}
+	for _, n := range nodes {
+		if n.PID != 0 {
+			return nil, fmt.Errorf("%s is running, and the log may still be able to commit: run `kestrel dev down` first", n.Name)
+		}
+		found := errors.New("found")
+		if err := store.ReadEvidence(n.DataDir, genesis.ID(), func(*store.Evidence) error { return found }); errors.Is(err, found) {
+			r.Folders = append(r.Folders, n.DataDir)
+		}
+	}
+	restored, err := c.consortium.Recover(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return restored, c.beginEra(restored, seated)
+}
+
+// chooseSeats keeps as many of the acceptors as it can, and the node that has the history.
+func (c *Cluster) chooseSeats(nodes []Node, membership *state.Membership, holder string) (seated []string, _ error) {
+	size := len(membership.Acceptors())
+	for _, wanted := range []func(Node, *state.Member) bool{
+		func(n Node, m *state.Member) bool { return n.DataDir == holder && (m.HasRole() || m.Spare()) },
+		func(_ Node, m *state.Member) bool { return m.Acceptor },
+		func(_ Node, m *state.Member) bool { return m.Spare() },
+	} {
+		for _, n := range nodes {
+			m := membership.Named(n.Name)
+			if m != nil && wanted(n, m) && !membership.IsRevoked(m.Key()) && len(seated) < size && !slices.Contains(seated, n.Name) {
+				seated = append(seated, n.Name)
+			}
+		}
+	}
+	for len(seated) < size {
+		name, err := c.addNode(spare)
+		if err != nil {
+			return nil, err
+		}
+		seated = append(seated, name)
+	}
+	return seated, nil
+}
+
+// beginEra applies a plan to every node. If the node that has the history is not seated, one that is copies it first.
+func (c *Cluster) beginEra(restored *setup.Restored, seated []string) error {
+	apply := func(name string, history ...string) error {
+		n, err := config.Load(c.configPath(name))
+		if err == nil {
+			_, err = restored.Plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, filepath.Dir(c.configPath(name)), history...)
+		}
+		return err
+	}
+	first, err := c.Node(seated[0])
+	if holder := restored.Plan.Holder; err == nil && holder != "" && holder != first.DataDir {
+		err = apply(first.Name, holder)
+	}
+	if err != nil {
+		return err
+	}
+	names, err := c.names()
+	var group errgroup.Group
+	group.SetLimit(maxSetUps)
+	for _, name := range names {
+		group.Go(func() error { return apply(name) })
+	}
+	return errors.Join(err, group.Wait())
+}

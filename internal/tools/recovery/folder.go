@@ -1,0 +1,135 @@
+package recovery
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/storage/disk"
+	"example.com/kestrel/internal/storage/packstore"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/ledger"
+)
+
+// A folder is a stopped node's data, opened.
+type folder struct {
+	*store.Store
+	dir   string
+	packs *packstore.Store
+	found *paxos.Disk
+	era   uint64 // the latest that the node has taken part in
+}
+
+// openFolder opens a data folder, which may be missing or empty.
+func openFolder(dir string, log ledger.Hash) (*folder, error) {
+	segmentBytes := disk.SegmentBytesFor(64 << 20) // small, since usually little is written
+	s, found, err := store.Open(dir, store.Options{Log: log, Logger: slog.New(slog.DiscardHandler), SegmentBytes: segmentBytes})
+	if err != nil {
+		return nil, err
+	}
+	packs, err := packstore.Open(dir, packstore.Options{Log: log, SegmentBytes: segmentBytes})
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	era := found.Era()
+	found.Committed, found.Pending = nil, nil // they can be large, and are read again if wanted
+	return &folder{s, dir, packs, found, era}, nil
+}
+
+// openExisting is openFolder for a folder that must be a node's. It fails with store.ErrNoData for any other, and leaves that alone.
+func openExisting(dir string, log ledger.Hash) (*folder, error) {
+	found := errors.New("found")
+	if err := store.ReadEvidence(dir, log, func(*store.Evidence) error { return found }); !errors.Is(err, found) {
+		return nil, err
+	}
+	return openFolder(dir, log)
+}
+
+func (f *folder) Close() error { return errors.Join(f.packs.Close(), f.Store.Close()) }
+
+// teach verifies the folder's charters, and adds them to the lineage. It passes over any that fail.
+func (f *folder) teach(lineage *ledger.Lineage) {
+	for _, link := range f.found.Shelved {
+		if lineage.Has(link) {
+			continue
+		}
+		if c := f.found.Shelf.Load(link.Hash); c != nil {
+			_ = lineage.Add(c) // if it matters, a block fails its check
+		}
+	}
+}
+
+// whole returns the heights of which the folder is known to have the outline and every body.
+func (f *folder) whole(within store.Range) (whole store.Ranges) {
+	for _, held := range f.Inventory().Held {
+		for _, bodies := range f.packs.Whole() {
+			if both := held.Overlap(bodies).Overlap(within); both.Len() > 0 {
+				whole = append(whole, both)
+			}
+		}
+	}
+	return whole
+}
+
+// keep stores the bodies that the blocks carry, and returns the blocks without them. Close makes the bodies durable.
+func (f *folder) keep(blocks []*ledger.Block) (outlines []*ledger.Block, _ error) {
+	for _, b := range blocks {
+		outline := b.Outline()
+		f.packs.Listed(outline)
+		for i := range b.Packs {
+			if b.Packs[i].Body == nil {
+				continue
+			}
+			var synced chan struct{}
+			var done func()
+			if f.packs.Backlog() > readBytes {
+				synced = make(chan struct{})
+				done = func() { close(synced) }
+			}
+			if f.packs.Put(&b.Packs[i].Pack, done); synced != nil {
+				select {
+				case err := <-f.packs.Failed():
+					return nil, err
+				case <-synced:
+				}
+			}
+		}
+		outlines = append(outlines, outline)
+	}
+	return outlines, nil
+}
+
+// fill stores committed blocks with the bodies that they carry.
+func (f *folder) fill(chain *store.Chain) error {
+	outlines, err := f.keep(chain.Blocks)
+	if err != nil || len(f.Inventory().Held.Holes(store.Range{Low: outlines[0].Height, High: outlines[len(outlines)-1].Height})) == 0 {
+		return err
+	}
+	return f.Fill(&store.Chain{Blocks: outlines, Certificates: chain.Certificates})
+}
+
+// sync makes the writes durable.
+func (f *folder) sync(writes ...paxos.Write) error {
+	synced := make(chan struct{})
+	f.Write(writes, func() { close(synced) })
+	select {
+	case err := <-f.Failed():
+		return err
+	case <-synced:
+		return nil
+	}
+}
+
+// withBodies returns a copy of a block with as many of its bodies as the folders have.
+func withBodies(b *ledger.Block, folders ...*folder) *ledger.Block {
+	filled := &ledger.Block{Proposal: b.Proposal, Packs: slices.Clone(b.Packs), Records: b.Records}
+	for i := range filled.Packs {
+		for l, next := &filled.Packs[i], 0; l.Body == nil && next < len(folders); next++ {
+			if l.Body, _ = folders[next].packs.Body(&l.PackHeader); l.CheckHashes() != nil {
+				l.Body = nil
+			}
+		}
+	}
+	return filled
+}

@@ -1,0 +1,81 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+// probeTimeout is long enough for an election.
+const probeTimeout = 5 * time.Second
+
+// ErrAlive reports a log that needs no recovery, or that has more than the survivors show.
+var ErrAlive = errors.New("the old log is still running")
+
+// Probe does its best to show that the old log can commit nothing, and that none of the named nodes that can be reached
+// holds more than the survivors' top. It returns those that answered. Silence proves nothing: this machine may be cut off.
+func Probe(ctx context.Context, profile *client.Profile, nodes []string, top ledger.Height) (answered []string, _ error) {
+	dial := func(node string) (*client.Client, error) {
+		return client.Dial(ctx, profile, client.Options{Node: node, Timeout: probeTimeout})
+	}
+	if !anyListens(ctx, profile) {
+		return nil, ctx.Err()
+	}
+	var mu sync.Mutex
+	var ahead []string
+	var committed error
+	var probes sync.WaitGroup
+	for _, node := range nodes {
+		probes.Go(func() {
+			c, err := dial(node)
+			if err != nil {
+				return
+			}
+			defer c.Close()
+			var freshErr error
+			var asking sync.WaitGroup
+			asking.Go(func() { _, freshErr = c.Head(ctx) })
+			status, err := c.Status(ctx)
+			asking.Wait()
+			mu.Lock()
+			defer mu.Unlock()
+			if answered = append(answered, node); freshErr == nil {
+				committed = fmt.Errorf("%w: it has just committed a block, by way of %s. Replace its dead members instead, or stop every node", ErrAlive, node)
+			} else if err == nil && status.Height > top {
+				ahead = append(ahead, node)
+			}
+		})
+	}
+	probes.Wait()
+	slices.Sort(answered)
+	if slices.Sort(ahead); committed == nil && len(ahead) > 0 {
+		committed = fmt.Errorf("%w: %s may hold more than block %d. Stop each and add its data folder, or pass over it with --despite",
+			ErrAlive, strings.Join(ahead, ", "), top)
+	}
+	return answered, errors.Join(committed, ctx.Err())
+}
+
+// anyListens spares the wait when every address refuses a connection, as it does when the nodes are stopped.
+func anyListens(ctx context.Context, profile *client.Profile) bool {
+	var listens atomic.Bool
+	var dials sync.WaitGroup
+	for _, address := range profile.Addresses {
+		dials.Go(func() {
+			if conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address); err == nil {
+				listens.Store(true)
+				_ = conn.Close()
+			}
+		})
+	}
+	dials.Wait()
+	return listens.Load()
+}

@@ -1,0 +1,275 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/ledger"
+)
+
+// maxCarriedBytes bounds the entries in a plan, which is made and applied in memory.
+const maxCarriedBytes = 4 << 30
+
+// Survivors is what is left of a log: some stopped nodes' data folders, an archive, or both. None is trusted.
+type Survivors struct {
+	lineage *ledger.Lineage
+	folders []*folder // the one that has got furthest comes first
+	archive *archived // or nil
+
+	// Top is the highest block that any of them shows to be committed.
+	Top ledger.Header
+}
+
+// Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
+func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string) (_ *Survivors, err error) {
+	s := &Survivors{lineage: ledger.NewLineage(genesis)}
+	defer func() {
+		if err != nil {
+			_ = s.Close() // nothing was written
+		}
+	}()
+	for _, dir := range dirs {
+		f, err := openExisting(dir, s.lineage.ID())
+		if err != nil {
+			return nil, err
+		}
+		s.folders = append(s.folders, f)
+		f.teach(s.lineage)
+	}
+	if archiveURL != "" {
+		if s.archive, err = openArchive(ctx, archiveURL, s.lineage); err != nil {
+			return nil, fmt.Errorf("the archive: %w", err)
+		}
+	}
+	return s, s.compare()
+}
+
+// Close unlocks the folders.
+func (s *Survivors) Close() (err error) {
+	for _, f := range s.folders {
+		err = errors.Join(err, f.Close())
+	}
+	return err
+}
+
+// compare orders the folders, and requires that they can be of one log.
+func (s *Survivors) compare() error {
+	tops := map[*folder]*ledger.Proposal{}
+	var usable []*folder
+	for _, f := range s.folders {
+		top, err := f.Proposal(f.Inventory().Top.Height)
+		if err == nil && s.lineage.CheckProposal(top) == nil && s.lineage.Overrider(&top.Header) == nil {
+			tops[f], usable = top, append(usable, f)
+		} else if err := f.Close(); err != nil { // it is empty, or an earlier recovery has given up its branch
+			return err
+		}
+	}
+	s.folders = usable
+	slices.SortStableFunc(usable, func(a, b *folder) int {
+		return cmp.Or(tops[b].Round.Compare(tops[a].Round), cmp.Compare(tops[b].Height, tops[a].Height))
+	})
+	for i, f := range usable {
+		for _, behind := range usable[i+1:] {
+			same, err := f.Proposal(tops[behind].Height)
+			if err == nil && same.Header != tops[behind].Header || s.lineage.Diverge(&tops[f].Header, &tops[behind].Header) {
+				return fmt.Errorf("%s and %s are on different branches of a fork: give only folders of the branch to keep", f.dir, behind.dir)
+			}
+		}
+	}
+	if len(usable) > 0 {
+		s.Top = tops[usable[0]].Header
+	}
+	return nil
+}
+
+// spans calls take with the span from a height that each survivor has, until it returns true.
+func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int, take func(span *ledger.Span, archived bool) bool) (bool, error) {
+	for _, f := range s.folders {
+		if span, err := f.Read(from, maxBytes); err == nil && take(span, false) {
+			return true, nil
+		} else if err != nil && !errors.Is(err, store.ErrMissing) {
+			return false, fmt.Errorf("%s: %w", f.dir, err)
+		}
+	}
+	if s.archive == nil {
+		return false, nil
+	}
+	span, err := s.archive.read(ctx, from)
+	if span == nil && err == nil {
+		return false, nil
+	} else if err != nil { // an outage must not pass for the end of the log
+		return false, fmt.Errorf("the archive, at block %d: %w", from, err)
+	}
+	return take(span, true), nil
+}
+
+// next returns a span from a height that passes check and of which every body survives, or nil. If carry
+// is set the span has its bodies, and otherwise they are only known to be there.
+func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, check func(*ledger.Span) error) (next *ledger.Span, err error) {
+	take := func(span *ledger.Span, archived bool) bool {
+		if carry && !archived {
+			span = &ledger.Span{Blocks: slices.Clone(span.Blocks), Certificate: span.Certificate}
+			for i, b := range span.Blocks {
+				span.Blocks[i] = withBodies(b, s.folders...)
+			}
+		}
+		if !slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !b.Whole() && (carry || !s.holdBodies(b)) }) && check(span) == nil {
+			next = span
+		}
+		return next != nil
+	}
+	for _, maxBytes := range []int{readBytes, 1} { // the second finds the last certified block before a hole
+		if found, err := s.spans(ctx, from, maxBytes, take); found || err != nil {
+			return next, err
+		}
+	}
+	return nil, nil
+}
+
+func (s *Survivors) holdBodies(b *ledger.Block) bool {
+	return !slices.ContainsFunc(b.Packs, func(l ledger.Listing) bool {
+		return l.Body == nil && !slices.ContainsFunc(s.folders, func(f *folder) bool { return f.packs.Has(&l.PackHeader) })
+	})
+}
+
+// A base is a block from which the log can go on.
+type base struct {
+	ledger.Proposal
+	membership *state.Membership
+	snapshot   *state.Snapshot // of its last checkpoint, or nil
+}
+
+func (b *base) checkpoint() ledger.Height {
+	if b.snapshot == nil {
+		return 1
+	}
+	return b.snapshot.Height
+}
+
+// errHole reports entries that must be kept, and that no survivor has.
+type errHole struct{ at ledger.Height }
+
+func (e errHole) Error() string { return fmt.Sprintf("no survivor has all of block %d", e.at) }
+
+// salvage returns a plan that lacks only its recovery. The base is the highest block up to which nothing that must
+// be kept is missing. The state there has to be replayed from a snapshot at or below it, so the newest is tried first.
+func (s *Survivors) salvage(ctx context.Context) (*Plan, *base, error) {
+	starts, err := s.snapshots(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	hole, why := errHole{at: 1 << 62}, errors.New("the survivors hold no committed block")
+	var best *base
+	for _, start := range starts {
+		if start.height >= hole.at {
+			continue
+		}
+		if best, err = s.replay(ctx, start); err != nil {
+			return nil, nil, err
+		} else if best.Height == 0 || best.Height >= hole.at {
+			continue
+		}
+		p, err := s.gather(ctx, best)
+		if !errors.As(err, &hole) {
+			return p, best, err
+		}
+		why = fmt.Errorf("%w, and none has what it takes to go on from before it: add other nodes' data folders, or the archive", hole)
+	}
+	return nil, nil, why
+}
+
+// A start is somewhere to replay from.
+type start struct {
+	height ledger.Height
+	load   func() (*state.Snapshot, error)
+}
+
+// snapshots lists the starts, newest first. The last is genesis.
+func (s *Survivors) snapshots(ctx context.Context) (starts []start, _ error) {
+	for _, f := range s.folders {
+		if snapshot := f.found.Snapshot; snapshot != nil {
+			starts = append(starts, start{snapshot.Height, func() (*state.Snapshot, error) { return snapshot, nil }})
+		}
+	}
+	if s.archive != nil {
+		archived, err := s.archive.starts(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("the archive: %w", err)
+		}
+		starts = append(starts, archived...)
+	}
+	slices.SortStableFunc(starts, func(a, b start) int { return cmp.Compare(b.height, a.height) })
+	return append(starts, start{1, func() (*state.Snapshot, error) { return nil, nil }}), nil
+}
+
+// replay goes from a start for as long as blocks survive whole. It stays at height 0 if the start is of no use.
+func (s *Survivors) replay(ctx context.Context, from start) (*base, error) {
+	snapshot, err := from.load()
+	if err != nil {
+		return &base{}, ctx.Err() // an older one may do
+	}
+	replay := paxos.NewReplay(s.lineage, snapshot)
+	for next := from.height; ; {
+		span, err := s.next(ctx, next, false, replay.Take)
+		if err = cmp.Or(err, ctx.Err()); span == nil || err != nil {
+			b := new(base)
+			b.Proposal, b.membership, b.snapshot = replay.At()
+			return b, err
+		}
+		next = span.Certificate.Tip.Height + 1
+	}
+}
+
+// gather reads what a plan carries: every block since the base's checkpoint, and those earlier ones that must be
+// kept and that the best folder lacks.
+func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
+	p = &Plan{Snapshot: b.snapshot, Charters: s.lineage.Path(b.Charter, ledger.Round{})}
+	earlier := store.Range{Low: b.membership.KeepFrom, High: b.checkpoint() - 1}
+	var held store.Ranges
+	most := -1
+	for _, f := range s.folders {
+		whole, count := f.whole(earlier), 0
+		for _, r := range whole {
+			count += r.Len()
+		}
+		if count > most {
+			held, most, p.Holder = whole, count, f.dir
+		}
+	}
+	room := maxCarriedBytes
+	for _, hole := range held.Holes(earlier) {
+		spans, err := s.read(ctx, hole, &room)
+		if err != nil {
+			return nil, err
+		}
+		p.Earlier = append(p.Earlier, spans...)
+	}
+	if p.Spans, err = s.read(ctx, store.Range{Low: b.checkpoint(), High: b.Height}, &room); err != nil {
+		return nil, err
+	}
+	if *p.Base() != b.Header {
+		return nil, fmt.Errorf("the survivors disagree about block %d", b.Height)
+	}
+	return p, nil
+}
+
+// read returns whole spans that cover the heights, and takes their size from room.
+func (s *Survivors) read(ctx context.Context, heights store.Range, room *int) (spans []ledger.Span, _ error) {
+	for heights.Len() > 0 {
+		span, err := s.next(ctx, heights.Low, true, s.lineage.CheckSpan)
+		if err != nil || span == nil {
+			return nil, cmp.Or(err, error(errHole{heights.Low}))
+		}
+		if *room -= ledger.Size(span); *room < 0 {
+			return nil, fmt.Errorf("no one folder has all but %d GiB of the entries that must be kept: add the folder of an acceptor of long standing", maxCarriedBytes>>30)
+		}
+		spans, heights.Low = append(spans, *span), span.Certificate.Tip.Height+1
+	}
+	return spans, nil
+}

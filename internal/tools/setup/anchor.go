@@ -1,0 +1,110 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/storage/shelf"
+	"example.com/kestrel/ledger"
+)
+
+// lineageDir holds every charter that the registrar has verified. Its bundle is the published lineage.
+const lineageDir = "lineage"
+
+// LineagePath returns the evidence bundle of every charter from genesis to the last anchor.
+func (c *Consortium) LineagePath() string { return filepath.Join(c.dir, lineageDir, shelf.BundleFile) }
+
+// Reader returns the profile of a reader whose key exists only in this process.
+func (c *Consortium) Reader() (*client.Profile, error) {
+	genesis, err := c.requireGenesis()
+	if err != nil {
+		return nil, err
+	}
+	holders, err := c.holders()
+	if err != nil {
+		return nil, err
+	}
+	key := enrol.NewKey()
+	grant, err := c.authority.Issue(enrol.Identity{Name: "registrar", Hospital: "registrar", Key: ledger.KeyOf(key), Reader: true})
+	if err != nil {
+		return nil, err
+	}
+	profile := &client.Profile{Genesis: genesis, Root: grant.Root, Certificate: grant.Certificate, Key: key}
+	for _, h := range holders {
+		if h.Node {
+			profile.Addresses = append(profile.Addresses, h.request.Node.ClientAddress)
+		}
+	}
+	return profile, nil
+}
+
+// Anchor verifies every charter since the last anchor, adds them to the published lineage, anchors the
+// present one and hands that to the cluster. It returns the anchored charter, and how many were new.
+func (c *Consortium) Anchor(ctx context.Context, options client.Options) (_ *ledger.Charter, added int, _ error) {
+	profile, err := c.Reader()
+	if err != nil {
+		return nil, 0, err
+	}
+	lineage, dir := ledger.NewLineage(profile.Genesis), filepath.Join(c.dir, lineageDir)
+	published, err := shelf.Open(vfs.OS{}, dir, lineage.ID())
+	if err != nil {
+		return nil, 0, err
+	}
+	lineage.Recall(published, published.Links()...)
+	last := lineage.LatestAnchor()
+
+	conn, err := client.Dial(ctx, profile, options)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer conn.Close()
+	commit, err := conn.Head(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	head := &commit.Proposals[0].Header
+	err = conn.Charters(ctx, head.Charter, last.Round, func(charters []*ledger.Charter) error {
+		for _, charter := range charters {
+			charter.Anchor = nil // only those that this folder records count here
+		}
+		if err := lineage.Add(charters...); err != nil {
+			return err
+		}
+		added += len(charters)
+		return published.Put(charters...)
+	})
+	if err = errors.Join(err, checkAnchorable(lineage, commit, last)); err != nil {
+		return nil, 0, err
+	}
+	anchored := lineage.SignAnchor(*lineage.Charter(head.Charter), c.authority.PrivateKey)
+	if err := lineage.Add(anchored); err != nil {
+		return nil, 0, err
+	}
+	if err := published.Put(anchored); err != nil {
+		return nil, 0, err
+	}
+	return anchored, added, conn.Anchor(ctx, anchored)
+}
+
+// checkAnchorable requires a commit whose line goes back to genesis by way of the last anchor, unless a new era has given that up.
+func checkAnchorable(lineage *ledger.Lineage, commit *ledger.Commit, last ledger.Link) error {
+	head := &commit.Proposals[0].Header
+	if err := lineage.CheckCommit(commit); err != nil {
+		return err
+	}
+	if missing, gap := lineage.Gap(head.Charter, ledger.Round{}); gap {
+		return fmt.Errorf("the published lineage lacks charter %v: move its folder away, and it is copied afresh", missing)
+	}
+	if !last.Anchored || last.Round.Generation.Era() < head.Round.Generation.Era() {
+		return nil
+	}
+	if left := lineage.Departure(head, last.Round); left == nil || left.Charter != last.Hash {
+		return fmt.Errorf("%w: block %d does not descend from the last anchor, of round %v", client.ErrForked, head.Height, last.Round)
+	}
+	return nil
+}
