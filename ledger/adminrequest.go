@@ -2,60 +2,114 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
+)
+
+const (
+	// MaxCommandBytes has room to replace every acceptor and every matchmaker, by the longest names.
+	MaxCommandBytes = 8 << 10
+	// RequestBlocks is for how many blocks an admin request is good: four minutes or more, even at the peak.
+	RequestBlocks = 1 << 16
 )
 
 // A Command is what an operator asks for, in words. It gives members by their names, which
 // are under the root key's signature, so that no node's word says whom it means.
 type Command string
 
+// A Verb is how a command begins.
+type Verb string
+
+// Each verb is followed by its arguments, with a space before each.
+const (
+	VerbReplace Verb = "replace"                   // OLD=NEW...
+	VerbCancel  Verb = "cancel the replacement of" // OLD
+	VerbAdd     Verb = "add"                       // NEW...
+	VerbRemove  Verb = "remove"                    // OLD...
+	VerbRevoke  Verb = "revoke the key"            // HEX
+)
+
+func (v Verb) command(args ...string) Command {
+	return Command(string(v) + " " + strings.Join(args, " "))
+}
+
 // Replacing is the command of making swaps, each given as OLD=NEW.
-func Replacing(swaps ...string) Command { return Command("replace " + strings.Join(swaps, " ")) }
+func Replacing(swaps ...string) Command { return VerbReplace.command(swaps...) }
 
 // Cancelling is the command of giving a leaver its roles back.
-func Cancelling(name string) Command { return Command("cancel the replacement of " + name) }
+func Cancelling(name string) Command { return VerbCancel.command(name) }
+
+// Adding is the command of making members acceptors, besides the present ones.
+func Adding(names ...string) Command { return VerbAdd.command(names...) }
+
+// Removing is the command of taking members' roles away, with no successors.
+func Removing(names ...string) Command { return VerbRemove.command(names...) }
 
 // Revoking is the command of revoking a key.
-func Revoking(key Key) Command { return Command(fmt.Sprintf("revoke the key %x", key[:])) }
+func Revoking(key Key) Command { return VerbRevoke.command(fmt.Sprintf("%x", key[:])) }
+
+// Split returns the verb and at least one argument, or nothing if the command has no known verb.
+func (c Command) Split() (Verb, []string) {
+	for _, verb := range []Verb{VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke} {
+		if args, ok := strings.CutPrefix(string(c), string(verb)+" "); ok {
+			return verb, strings.Split(args, " ")
+		}
+	}
+	return "", nil
+}
 
 // An AdminRequest is an operator's signature on a command. Every node checks it, so none can
 // merely claim that an operator asked.
 type AdminRequest struct {
 	Operator Enrolment
-	// Unseen is the number of the first action that the operator had not seen. An action from
-	// there on that concerns the same nodes voids the admin request, unless the command is a revocation.
-	Unseen    uint64
+	// Seen is the height that the log had reached when the operator asked. A later
+	// change to the roles of a member that the command names voids the request.
+	Seen      Height
+	Command   Command
 	Signature Signature
 }
 
-// Sign returns the admin request, signed for a command with the operator's key.
-func (w AdminRequest) Sign(log Hash, command Command, operator ed25519.PrivateKey) *AdminRequest {
-	w.Signature = sign(operator, w.message(log, command))
-	return &w
+// Last returns the height of the last block that may hold the request.
+func (r *AdminRequest) Last() Height { return r.Seen + RequestBlocks }
+
+// ID names the request. Signing the same thing again does not change it.
+func (r *AdminRequest) ID() Hash {
+	return sha256.Sum256(append(r.message(Hash{}), r.Operator.Key[:]...))
 }
 
-// CheckAdminRequest requires an enrolled operator's admin request for the command.
-func (l *Lineage) CheckAdminRequest(w *AdminRequest, command Command) error {
-	if w == nil {
-		return fmt.Errorf("no operator has asked to %s", command)
+// Sign returns the admin request, signed with the operator's key.
+func (r AdminRequest) Sign(log Hash, operator ed25519.PrivateKey) *AdminRequest {
+	r.Signature = sign(operator, r.message(log))
+	return &r
+}
+
+// CheckAdminRequest requires an enrolled operator's signature, on a command that is safe to show on a terminal.
+func (l *Lineage) CheckAdminRequest(r *AdminRequest) error {
+	if len(r.Command) > MaxCommandBytes || strings.ContainsFunc(string(r.Command), func(c rune) bool { return c < ' ' || c > '~' }) {
+		return errors.New("the command is too long, or is not printable ASCII")
 	}
-	if err := w.Operator.Verify(l.genesis.Root, RoleOperator); err != nil {
+	if err := r.Operator.Verify(l.genesis.Root, RoleOperator); err != nil {
 		return err
 	}
-	return verify(w.Operator.Key, w.message(l.id, command), w.Signature)
+	return verify(r.Operator.Key, r.message(l.id), r.Signature)
 }
 
-func (w *AdminRequest) message(log Hash, command Command) []byte {
+func (r *AdminRequest) message(log Hash) []byte {
 	return message(kindAdminRequest, func(c *Codec) {
 		log.Code(c)
-		Uint64(c, &w.Unseen)
-		c.Fixed([]byte(command))
+		Uint64(c, &r.Seen)
+		c.Fixed([]byte(r.Command))
 	})
 }
 
-func (w *AdminRequest) Code(c *Codec) {
-	w.Operator.Code(c)
-	Uint64(c, &w.Unseen)
-	w.Signature.Code(c)
+func (r *AdminRequest) Code(c *Codec) {
+	r.Operator.Code(c)
+	Uint64(c, &r.Seen)
+	command := []byte(r.Command)
+	if c.Bytes(&command); c.Decoding() {
+		r.Command = Command(command)
+	}
+	r.Signature.Code(c)
 }

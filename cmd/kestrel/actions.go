@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +15,7 @@ import (
 func actionsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "actions",
-		Short: "List what operators have done, as the log records it",
+		Short: "List what operators have asked for, and what the cluster has done by itself",
 		Args:  cobra.NoArgs,
 	}
 	return withClient(cmd, func(c *client.Client, _ []string) error {
@@ -22,8 +24,19 @@ func actionsCommand() *cobra.Command {
 			cli.Progress(cmd, "%d earlier actions are only in the log's blocks.", forgotten)
 		}
 		for _, a := range actions {
-			err = cmp.Or(err, cli.Print(cmd, a, "%s  %s: %s", a.Time.Format(time.RFC3339), cmp.Or(a.Operator, "(self-healing)"), a.Command))
+			err = cmp.Or(err, cli.Print(cmd, a, "%s  %s", a.Time.Format(time.RFC3339), describeAction(a)))
 		}
 		return err
 	})
+}
+
+func describeAction(a client.Action) string {
+	switch {
+	case a.Operator == "":
+		return fmt.Sprintf("(the cluster): %s; witnessed by %s", a.Command, strings.Join(a.Witnesses, ", "))
+	case a.Refusal != "":
+		return fmt.Sprintf("%s: %s; REFUSED: %s", a.Operator, a.Command, a.Refusal)
+	default:
+		return a.Operator + ": " + a.Command
+	}
 }

@@ -169,7 +169,7 @@ func (o *operation) replaceAndLook() {
 		o.t.Error("a released node was given what was appended after its release")
 	}
 	actions := o.run("", "actions").exits(cli.ExitDone).stdout
-	if o.said = append(o.said, actions); !regexp.MustCompile(`^20\S+  [a-z]\S*: replace n1=n4\n$`).MatchString(actions) {
+	if o.said = append(o.said, actions); !regexp.MustCompile(`^20\S+  [a-z]\S*: replace n1=n4\n\S+  \(the cluster\): release n1; witnessed by n\d(, n\d)+\n$`).MatchString(actions) {
 		o.t.Errorf("the actions are %q", actions)
 	}
 

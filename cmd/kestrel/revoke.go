@@ -22,8 +22,8 @@ connections too. It cannot be undone: the holder needs a new key and a new name.
 
 Name a member, or give the key's certificate (the consortium keeps each one in
 issued/NAME), or the key in hexadecimal. A revoked node keeps its roles, like a
-dead one, until it is replaced. An operator's key is refused only once operators
-of two hospitals have revoked it.`,
+dead one, until it is replaced. Another hospital's key, and any operator's, is
+refused only once operators of two hospitals have revoked it.`,
 		Example: "  kestrel revoke n3\n  kestrel revoke consortium/issued/pharmacy/certificate.pem",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -37,16 +37,18 @@ of two hospitals have revoked it.`,
 			return err
 		}
 		const unseconded = "is refused once an operator of another hospital revokes it too."
+		inForce := seconded || id.Hospital == c.Hospital() && !id.Operator
 		said := fmt.Sprintf("Revoked the key of %s at %s (%v).", id.Name, id.Hospital, id.Key)
 		switch {
 		case id.Name == "" && seconded:
 			said = fmt.Sprintf("Revoked the key %x.", id.Key[:])
 		case id.Name == "":
-			said = fmt.Sprintf("Revoked the key %x, which is no member's. If it is an operator's, it %s", id.Key[:], unseconded)
-		case id.Operator && !seconded:
-			said = fmt.Sprintf("Not yet revoked: the key of the operator %s at %s (%v) %s", id.Name, id.Hospital, id.Key, unseconded)
+			said = fmt.Sprintf("Revoked the key %x, which is no member's. If it is an operator's, or not your hospital's, it %s", id.Key[:], unseconded)
+		case !inForce:
+			said = fmt.Sprintf("Not yet revoked: the key of %s at %s (%v) %s", id.Name, id.Hospital, id.Key, unseconded)
 		}
-		return cli.Print(cmd, map[string]any{"revoked": id.Key, "name": id.Name, "hospital": id.Hospital, "seconded": seconded}, "%s", said)
+		result := map[string]any{"revoked": id.Key, "name": id.Name, "hospital": id.Hospital, "seconded": seconded, "in_force": inForce}
+		return cli.Print(cmd, result, "%s", said)
 	})
 }
 

@@ -15,6 +15,13 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// runAs runs a command as an operator of the given hospital.
+func (c cluster) runAs(hospital, line string) outcome {
+	path, err := c.OperatorFor(hospital)
+	check(c.t, err)
+	return kestrel(c.t, "", append(strings.Fields(line), "--profile", path, "--timeout", "1m")...)
+}
+
 func TestRevokedClientGetsNothing(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	path, err := c.ProfileFor("south")
@@ -36,7 +43,7 @@ func TestRevokedClientGetsNothing(t *testing.T) {
 			}
 			break
 		}
-		c.run("", "revoke "+filepath.Join(filepath.Dir(path), "certificate.pem")).exits(cli.ExitDone)
+		c.runAs("south", "revoke "+filepath.Join(filepath.Dir(path), "certificate.pem")).exits(cli.ExitDone)
 		c.run("secret\n", "append").exits(cli.ExitDone)
 	}
 	c.run("", "read --fresh --node n1").exits(cli.ExitDone) // so that each has committed it
@@ -57,12 +64,15 @@ func TestRevokedLeaderIsCutOffAndReplaced(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	var before, after client.Status
 	c.run("", "status --json").decode(&before)
-	if said := c.run("", "revoke "+before.Leader).exits(cli.ExitDone).stdout; !strings.Contains(said, "the key of "+before.Leader+" at ") {
-		t.Errorf("it does not say whose key it revoked: %s", said)
+	for _, by := range [][2]string{{"east", "Not yet revoked: the key of "}, {"west", "Revoked the key of "}} {
+		if said := c.runAs(by[0], "revoke "+before.Leader).exits(cli.ExitDone).stdout; !strings.HasPrefix(said, by[1]+before.Leader+" at ") {
+			t.Errorf("the operator of %s is told: %s", by[0], said)
+		}
 	}
 	c.run("secret\n", "append").exits(cli.ExitDone)
 	other := before.Acceptors[(slices.Index(before.Acceptors, before.Leader)+1)%3]
-	c.run("", "revoke "+other).exits(cli.ExitUsage, "no quorum")
+	c.runAs("east", "revoke "+other).exits(cli.ExitDone)
+	c.runAs("west", "revoke "+other).exits(cli.ExitUsage, "no quorum")
 
 	c.run("", "member replace "+before.Leader+"=n4").exits(cli.ExitDone)
 	c.run("", "member replace n4="+before.Leader).exits(cli.ExitUsage, "revoked")

@@ -70,14 +70,10 @@ const (
 	LogMembersProcedure = "/kestrel.v1.Log/Members"
 	// LogStatusProcedure is the fully-qualified name of the Log's Status RPC.
 	LogStatusProcedure = "/kestrel.v1.Log/Status"
-	// AdminReplaceProcedure is the fully-qualified name of the Admin's Replace RPC.
-	AdminReplaceProcedure = "/kestrel.v1.Admin/Replace"
-	// AdminCancelProcedure is the fully-qualified name of the Admin's Cancel RPC.
-	AdminCancelProcedure = "/kestrel.v1.Admin/Cancel"
+	// AdminSubmitProcedure is the fully-qualified name of the Admin's Submit RPC.
+	AdminSubmitProcedure = "/kestrel.v1.Admin/Submit"
 	// AdminVouchProcedure is the fully-qualified name of the Admin's Vouch RPC.
 	AdminVouchProcedure = "/kestrel.v1.Admin/Vouch"
-	// AdminRevokeProcedure is the fully-qualified name of the Admin's Revoke RPC.
-	AdminRevokeProcedure = "/kestrel.v1.Admin/Revoke"
 	// AdminActionsProcedure is the fully-qualified name of the Admin's Actions RPC.
 	AdminActionsProcedure = "/kestrel.v1.Admin/Actions"
 )
@@ -630,19 +626,16 @@ func (UnimplementedLogHandler) Status(context.Context, *StatusRequest) (*StatusR
 
 // AdminClient is a client for the kestrel.v1.Admin service.
 type AdminClient interface {
-	// Replace gives every role of some members to others, in one change, and
-	// reports progress until the old ones are released. The change goes on if the
-	// stream breaks; repeat the request, to any node, to watch it again.
-	Replace(context.Context, *ReplaceRequest) (*connect.ServerStreamForClient[ReplaceResponse], error)
-	// Cancel gives a member that is not yet released its roles back.
-	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
+	// Submit hands in an operator's signed command: to replace, add or remove members, to
+	// cancel a replacement, or to revoke a key. It reports progress until the command has
+	// taken full effect, or fails with the refusal that the log has recorded. Send the
+	// same request to every acceptor: they then see to it that the leader acts on it, and
+	// no one node's answer need be believed. The change goes on if the stream breaks.
+	Submit(context.Context, *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error)
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
-	// Revoke records in the log that a node's or a client's key is to be refused,
-	// for good. It returns once that is committed, and may be repeated.
-	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
-	// Actions lists what operators have done, as the log records it.
+	// Actions lists what operators and the cluster itself have done, as the log records it.
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 }
 
@@ -657,28 +650,16 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 	baseURL = strings.TrimRight(baseURL, "/")
 	adminMethods := File_kestrel_v1_kestrel_proto.Services().ByName("Admin").Methods()
 	return &adminClient{
-		replace: connect.NewClient[ReplaceRequest, ReplaceResponse](
+		submit: connect.NewClient[SubmitRequest, SubmitResponse](
 			httpClient,
-			baseURL+AdminReplaceProcedure,
-			connect.WithSchema(adminMethods.ByName("Replace")),
-			connect.WithClientOptions(opts...),
-		),
-		cancel: connect.NewClient[CancelRequest, CancelResponse](
-			httpClient,
-			baseURL+AdminCancelProcedure,
-			connect.WithSchema(adminMethods.ByName("Cancel")),
+			baseURL+AdminSubmitProcedure,
+			connect.WithSchema(adminMethods.ByName("Submit")),
 			connect.WithClientOptions(opts...),
 		),
 		vouch: connect.NewClient[VouchRequest, VouchResponse](
 			httpClient,
 			baseURL+AdminVouchProcedure,
 			connect.WithSchema(adminMethods.ByName("Vouch")),
-			connect.WithClientOptions(opts...),
-		),
-		revoke: connect.NewClient[RevokeRequest, RevokeResponse](
-			httpClient,
-			baseURL+AdminRevokeProcedure,
-			connect.WithSchema(adminMethods.ByName("Revoke")),
 			connect.WithClientOptions(opts...),
 		),
 		actions: connect.NewClient[ActionsRequest, ActionsResponse](
@@ -692,39 +673,19 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // adminClient implements AdminClient.
 type adminClient struct {
-	replace *connect.Client[ReplaceRequest, ReplaceResponse]
-	cancel  *connect.Client[CancelRequest, CancelResponse]
+	submit  *connect.Client[SubmitRequest, SubmitResponse]
 	vouch   *connect.Client[VouchRequest, VouchResponse]
-	revoke  *connect.Client[RevokeRequest, RevokeResponse]
 	actions *connect.Client[ActionsRequest, ActionsResponse]
 }
 
-// Replace calls kestrel.v1.Admin.Replace.
-func (c *adminClient) Replace(ctx context.Context, req *ReplaceRequest) (*connect.ServerStreamForClient[ReplaceResponse], error) {
-	return c.replace.CallServerStream(ctx, connect.NewRequest(req))
-}
-
-// Cancel calls kestrel.v1.Admin.Cancel.
-func (c *adminClient) Cancel(ctx context.Context, req *CancelRequest) (*CancelResponse, error) {
-	response, err := c.cancel.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
+// Submit calls kestrel.v1.Admin.Submit.
+func (c *adminClient) Submit(ctx context.Context, req *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error) {
+	return c.submit.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Vouch calls kestrel.v1.Admin.Vouch.
 func (c *adminClient) Vouch(ctx context.Context, req *VouchRequest) (*VouchResponse, error) {
 	response, err := c.vouch.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// Revoke calls kestrel.v1.Admin.Revoke.
-func (c *adminClient) Revoke(ctx context.Context, req *RevokeRequest) (*RevokeResponse, error) {
-	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -742,19 +703,16 @@ func (c *adminClient) Actions(ctx context.Context, req *ActionsRequest) (*Action
 
 // AdminHandler is an implementation of the kestrel.v1.Admin service.
 type AdminHandler interface {
-	// Replace gives every role of some members to others, in one change, and
-	// reports progress until the old ones are released. The change goes on if the
-	// stream breaks; repeat the request, to any node, to watch it again.
-	Replace(context.Context, *ReplaceRequest, *connect.ServerStream[ReplaceResponse]) error
-	// Cancel gives a member that is not yet released its roles back.
-	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
+	// Submit hands in an operator's signed command: to replace, add or remove members, to
+	// cancel a replacement, or to revoke a key. It reports progress until the command has
+	// taken full effect, or fails with the refusal that the log has recorded. Send the
+	// same request to every acceptor: they then see to it that the leader acts on it, and
+	// no one node's answer need be believed. The change goes on if the stream breaks.
+	Submit(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
-	// Revoke records in the log that a node's or a client's key is to be refused,
-	// for good. It returns once that is committed, and may be repeated.
-	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
-	// Actions lists what operators have done, as the log records it.
+	// Actions lists what operators and the cluster itself have done, as the log records it.
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 }
 
@@ -765,28 +723,16 @@ type AdminHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	adminMethods := File_kestrel_v1_kestrel_proto.Services().ByName("Admin").Methods()
-	adminReplaceHandler := connect.NewServerStreamHandlerSimple(
-		AdminReplaceProcedure,
-		svc.Replace,
-		connect.WithSchema(adminMethods.ByName("Replace")),
-		connect.WithHandlerOptions(opts...),
-	)
-	adminCancelHandler := connect.NewUnaryHandlerSimple(
-		AdminCancelProcedure,
-		svc.Cancel,
-		connect.WithSchema(adminMethods.ByName("Cancel")),
+	adminSubmitHandler := connect.NewServerStreamHandlerSimple(
+		AdminSubmitProcedure,
+		svc.Submit,
+		connect.WithSchema(adminMethods.ByName("Submit")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminVouchHandler := connect.NewUnaryHandlerSimple(
 		AdminVouchProcedure,
 		svc.Vouch,
 		connect.WithSchema(adminMethods.ByName("Vouch")),
-		connect.WithHandlerOptions(opts...),
-	)
-	adminRevokeHandler := connect.NewUnaryHandlerSimple(
-		AdminRevokeProcedure,
-		svc.Revoke,
-		connect.WithSchema(adminMethods.ByName("Revoke")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminActionsHandler := connect.NewUnaryHandlerSimple(
@@ -797,14 +743,10 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 	)
 	return "/kestrel.v1.Admin/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case AdminReplaceProcedure:
-			adminReplaceHandler.ServeHTTP(w, r)
-		case AdminCancelProcedure:
-			adminCancelHandler.ServeHTTP(w, r)
+		case AdminSubmitProcedure:
+			adminSubmitHandler.ServeHTTP(w, r)
 		case AdminVouchProcedure:
 			adminVouchHandler.ServeHTTP(w, r)
-		case AdminRevokeProcedure:
-			adminRevokeHandler.ServeHTTP(w, r)
 		case AdminActionsProcedure:
 			adminActionsHandler.ServeHTTP(w, r)
 		default:
@@ -816,20 +758,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 // UnimplementedAdminHandler returns CodeUnimplemented from all methods.
 type UnimplementedAdminHandler struct{}
 
-func (UnimplementedAdminHandler) Replace(context.Context, *ReplaceRequest, *connect.ServerStream[ReplaceResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Replace is not implemented"))
-}
-
-func (UnimplementedAdminHandler) Cancel(context.Context, *CancelRequest) (*CancelResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Cancel is not implemented"))
+func (UnimplementedAdminHandler) Submit(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Submit is not implemented"))
 }
 
 func (UnimplementedAdminHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Vouch is not implemented"))
-}
-
-func (UnimplementedAdminHandler) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Revoke is not implemented"))
 }
 
 func (UnimplementedAdminHandler) Actions(context.Context, *ActionsRequest) (*ActionsResponse, error) {

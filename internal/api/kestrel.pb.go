@@ -188,27 +188,35 @@ type Stage int32
 
 const (
 	Stage_STAGE_UNSPECIFIED Stage = 0
+	// A newcomer that it names has not been admitted, so it is not yet handed to the leader.
+	Stage_STAGE_UNADMITTED Stage = 1
+	// It has been handed to the leader.
+	Stage_STAGE_SUBMITTED Stage = 2
 	// The change is in the log, and will be finished whoever leads.
-	Stage_STAGE_COMMITTED Stage = 1
-	// No old member is among the certified acceptors.
-	Stage_STAGE_SWITCHED Stage = 2
-	// The old members may be switched off.
-	Stage_STAGE_RELEASED Stage = 3
+	Stage_STAGE_COMMITTED Stage = 3
+	// No old member has a certified seat.
+	Stage_STAGE_SWITCHED Stage = 4
+	// Nothing is left to do. Old members may be switched off.
+	Stage_STAGE_DONE Stage = 5
 )
 
 // Enum value maps for Stage.
 var (
 	Stage_name = map[int32]string{
 		0: "STAGE_UNSPECIFIED",
-		1: "STAGE_COMMITTED",
-		2: "STAGE_SWITCHED",
-		3: "STAGE_RELEASED",
+		1: "STAGE_UNADMITTED",
+		2: "STAGE_SUBMITTED",
+		3: "STAGE_COMMITTED",
+		4: "STAGE_SWITCHED",
+		5: "STAGE_DONE",
 	}
 	Stage_value = map[string]int32{
 		"STAGE_UNSPECIFIED": 0,
-		"STAGE_COMMITTED":   1,
-		"STAGE_SWITCHED":    2,
-		"STAGE_RELEASED":    3,
+		"STAGE_UNADMITTED":  1,
+		"STAGE_SUBMITTED":   2,
+		"STAGE_COMMITTED":   3,
+		"STAGE_SWITCHED":    4,
+		"STAGE_DONE":        5,
 	}
 )
 
@@ -3164,32 +3172,30 @@ func (x *Seat) GetSeat() []byte {
 	return nil
 }
 
-type ReplaceRequest struct {
+type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Swaps []*Swap                `protobuf:"bytes,1,rep,name=swaps,proto3" json:"swaps,omitempty"`
-	// An encoded ledger.AdminRequest for these swaps, signed with the caller's key. It
-	// holds ActionsResponse.next, from before the request was first sent, and is void
-	// if an action from there on concerns one of its nodes. So it serves once, and a
-	// late copy cannot undo a later decision.
-	AdminRequest  []byte `protobuf:"bytes,2,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
+	// An encoded ledger.AdminRequest, signed with the caller's key. It holds
+	// ActionsResponse.height from before it was first sent, and is refused if the roles of
+	// a member that it names have changed since. So a late copy cannot undo a later decision.
+	AdminRequest  []byte `protobuf:"bytes,1,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReplaceRequest) Reset() {
-	*x = ReplaceRequest{}
+func (x *SubmitRequest) Reset() {
+	*x = SubmitRequest{}
 	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReplaceRequest) String() string {
+func (x *SubmitRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReplaceRequest) ProtoMessage() {}
+func (*SubmitRequest) ProtoMessage() {}
 
-func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
+func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3201,107 +3207,46 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
-func (*ReplaceRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
+func (*SubmitRequest) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
-func (x *ReplaceRequest) GetSwaps() []*Swap {
-	if x != nil {
-		return x.Swaps
-	}
-	return nil
-}
-
-func (x *ReplaceRequest) GetAdminRequest() []byte {
+func (x *SubmitRequest) GetAdminRequest() []byte {
 	if x != nil {
 		return x.AdminRequest
 	}
 	return nil
 }
 
-// A Swap names two members.
-type Swap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Old           string                 `protobuf:"bytes,1,opt,name=old,proto3" json:"old,omitempty"`
-	New           string                 `protobuf:"bytes,2,opt,name=new,proto3" json:"new,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Swap) Reset() {
-	*x = Swap{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Swap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Swap) ProtoMessage() {}
-
-func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Swap.ProtoReflect.Descriptor instead.
-func (*Swap) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
-}
-
-func (x *Swap) GetOld() string {
-	if x != nil {
-		return x.Old
-	}
-	return ""
-}
-
-func (x *Swap) GetNew() string {
-	if x != nil {
-		return x.New
-	}
-	return ""
-}
-
-// A ReplaceResponse comes at each new stage, and about once a second. The
-// stream ends without an error only after STAGE_RELEASED.
-type ReplaceResponse struct {
+// A SubmitResponse comes at once, at each new stage, and about once a second. The
+// stream ends without an error only after STAGE_DONE.
+type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage Stage                  `protobuf:"varint,1,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
 	// What is being waited for, in a sentence.
 	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	// Milliseconds from the request's arrival to each stage, once it is reached.
-	SwitchedMs    float64 `protobuf:"fixed64,3,opt,name=switched_ms,json=switchedMs,proto3" json:"switched_ms,omitempty"`
-	ReleasedMs    float64 `protobuf:"fixed64,4,opt,name=released_ms,json=releasedMs,proto3" json:"released_ms,omitempty"`
+	// For a revocation: two hospitals have revoked the key. Another hospital's key, or an operator's, is refused only then.
+	Seconded      bool `protobuf:"varint,3,opt,name=seconded,proto3" json:"seconded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReplaceResponse) Reset() {
-	*x = ReplaceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+func (x *SubmitResponse) Reset() {
+	*x = SubmitResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReplaceResponse) String() string {
+func (x *SubmitResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReplaceResponse) ProtoMessage() {}
+func (*SubmitResponse) ProtoMessage() {}
 
-func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,127 +3257,30 @@ func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReplaceResponse.ProtoReflect.Descriptor instead.
-func (*ReplaceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+// Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
+func (*SubmitResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
-func (x *ReplaceResponse) GetStage() Stage {
+func (x *SubmitResponse) GetStage() Stage {
 	if x != nil {
 		return x.Stage
 	}
 	return Stage_STAGE_UNSPECIFIED
 }
 
-func (x *ReplaceResponse) GetDetail() string {
+func (x *SubmitResponse) GetDetail() string {
 	if x != nil {
 		return x.Detail
 	}
 	return ""
 }
 
-func (x *ReplaceResponse) GetSwitchedMs() float64 {
+func (x *SubmitResponse) GetSeconded() bool {
 	if x != nil {
-		return x.SwitchedMs
+		return x.Seconded
 	}
-	return 0
-}
-
-func (x *ReplaceResponse) GetReleasedMs() float64 {
-	if x != nil {
-		return x.ReleasedMs
-	}
-	return 0
-}
-
-type CancelRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The name of the member that is leaving.
-	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// As in ReplaceRequest.
-	AdminRequest  []byte `protobuf:"bytes,2,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CancelRequest) Reset() {
-	*x = CancelRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CancelRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CancelRequest) ProtoMessage() {}
-
-func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
-func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
-}
-
-func (x *CancelRequest) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *CancelRequest) GetAdminRequest() []byte {
-	if x != nil {
-		return x.AdminRequest
-	}
-	return nil
-}
-
-type CancelResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CancelResponse) Reset() {
-	*x = CancelResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CancelResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CancelResponse) ProtoMessage() {}
-
-func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
-func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return false
 }
 
 type VouchRequest struct {
@@ -3445,7 +3293,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3305,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3318,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -3488,7 +3336,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3348,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,20 +3361,20 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 type ActionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Leave the list out.
-	OnlyCount     bool `protobuf:"varint,1,opt,name=only_count,json=onlyCount,proto3" json:"only_count,omitempty"`
+	// Give only the height, at once, even without a quorum.
+	OnlyHeight    bool `protobuf:"varint,1,opt,name=only_height,json=onlyHeight,proto3" json:"only_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3386,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,31 +3399,32 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
-func (x *ActionsRequest) GetOnlyCount() bool {
+func (x *ActionsRequest) GetOnlyHeight() bool {
 	if x != nil {
-		return x.OnlyCount
+		return x.OnlyHeight
 	}
 	return false
 }
 
 type ActionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The latest 1,024 changes, and every vouch that opened a round. Oldest first.
+	// The latest 1,024 requests, releases and self-healings, the last trim, and every
+	// vouch that opened a round. Oldest first.
 	Actions []*Action `protobuf:"bytes,1,rep,name=actions,proto3" json:"actions,omitempty"`
-	// How many earlier changes are only in the log's blocks.
+	// How many earlier ones are only in the log's blocks, not counting trims.
 	Forgotten uint64 `protobuf:"varint,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	// The number that the next change will get, counting from 1.
-	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	// The height that the answer is true of.
+	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3436,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3449,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -3617,9 +3466,9 @@ func (x *ActionsResponse) GetForgotten() uint64 {
 	return 0
 }
 
-func (x *ActionsResponse) GetNext() uint64 {
+func (x *ActionsResponse) GetHeight() uint64 {
 	if x != nil {
-		return x.Next
+		return x.Height
 	}
 	return 0
 }
@@ -3630,15 +3479,19 @@ type Action struct {
 	UnixMs uint64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Empty if the cluster acted by itself.
 	Operator string `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
-	// What was done, in words.
-	Command       string `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	// What was done or asked for, in words.
+	Command string `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	// Why it was not done. Empty if it was.
+	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// If the cluster acted by itself, the acceptors that signed for it.
+	Witnesses     []string `protobuf:"bytes,5,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3503,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3516,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -3687,102 +3540,18 @@ func (x *Action) GetCommand() string {
 	return ""
 }
 
-type RevokeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded ledger.AdminRequest for revoking it, signed with the caller's key.
-	AdminRequest  []byte `protobuf:"bytes,1,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
-	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevokeRequest) Reset() {
-	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevokeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevokeRequest) ProtoMessage() {}
-
-func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+func (x *Action) GetRefusal() string {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Refusal
 	}
-	return mi.MessageOf(x)
+	return ""
 }
 
-// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
-func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
-}
-
-func (x *RevokeRequest) GetAdminRequest() []byte {
+func (x *Action) GetWitnesses() []string {
 	if x != nil {
-		return x.AdminRequest
+		return x.Witnesses
 	}
 	return nil
-}
-
-func (x *RevokeRequest) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-type RevokeResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Operators of two hospitals have revoked the key. An operator's is refused only then.
-	Seconded      bool `protobuf:"varint,1,opt,name=seconded,proto3" json:"seconded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevokeResponse) Reset() {
-	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevokeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevokeResponse) ProtoMessage() {}
-
-func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
-func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
-}
-
-func (x *RevokeResponse) GetSeconded() bool {
-	if x != nil {
-		return x.Seconded
-	}
-	return false
 }
 
 var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
@@ -4009,43 +3778,29 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\brecalled\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\brecalled\".\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04seat\x18\x02 \x01(\fR\x04seat\"]\n" +
-	"\x0eReplaceRequest\x12&\n" +
-	"\x05swaps\x18\x01 \x03(\v2\x10.kestrel.v1.SwapR\x05swaps\x12#\n" +
-	"\radmin_request\x18\x02 \x01(\fR\fadminRequest\"*\n" +
-	"\x04Swap\x12\x10\n" +
-	"\x03old\x18\x01 \x01(\tR\x03old\x12\x10\n" +
-	"\x03new\x18\x02 \x01(\tR\x03new\"\x94\x01\n" +
-	"\x0fReplaceResponse\x12'\n" +
+	"\x04seat\x18\x02 \x01(\fR\x04seat\"4\n" +
+	"\rSubmitRequest\x12#\n" +
+	"\radmin_request\x18\x01 \x01(\fR\fadminRequest\"m\n" +
+	"\x0eSubmitResponse\x12'\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1f\n" +
-	"\vswitched_ms\x18\x03 \x01(\x01R\n" +
-	"switchedMs\x12\x1f\n" +
-	"\vreleased_ms\x18\x04 \x01(\x01R\n" +
-	"releasedMs\"H\n" +
-	"\rCancelRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12#\n" +
-	"\radmin_request\x18\x02 \x01(\fR\fadminRequest\"\x10\n" +
-	"\x0eCancelResponse\"$\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
+	"\bseconded\x18\x03 \x01(\bR\bseconded\"$\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05vouch\x18\x01 \x01(\fR\x05vouch\"\x0f\n" +
-	"\rVouchResponse\"/\n" +
-	"\x0eActionsRequest\x12\x1d\n" +
-	"\n" +
-	"only_count\x18\x01 \x01(\bR\tonlyCount\"q\n" +
+	"\rVouchResponse\"1\n" +
+	"\x0eActionsRequest\x12\x1f\n" +
+	"\vonly_height\x18\x01 \x01(\bR\n" +
+	"onlyHeight\"u\n" +
 	"\x0fActionsResponse\x12,\n" +
 	"\aactions\x18\x01 \x03(\v2\x12.kestrel.v1.ActionR\aactions\x12\x1c\n" +
-	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\x04R\x04next\"W\n" +
+	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"\x8f\x01\n" +
 	"\x06Action\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
-	"\acommand\x18\x03 \x01(\tR\acommand\"F\n" +
-	"\rRevokeRequest\x12#\n" +
-	"\radmin_request\x18\x01 \x01(\fR\fadminRequest\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\",\n" +
-	"\x0eRevokeResponse\x12\x1a\n" +
-	"\bseconded\x18\x01 \x01(\bR\bseconded*\xa3\x02\n" +
+	"\acommand\x18\x03 \x01(\tR\acommand\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1c\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xa3\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +
@@ -4067,12 +3822,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x10STANDING_SERVING\x10\x01\x12\x14\n" +
 	"\x10STANDING_LEAVING\x10\x02\x12\x18\n" +
 	"\x14STANDING_WITHDRAWING\x10\x03\x12\x15\n" +
-	"\x11STANDING_RELEASED\x10\x04*[\n" +
+	"\x11STANDING_RELEASED\x10\x04*\x82\x01\n" +
 	"\x05Stage\x12\x15\n" +
-	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x13\n" +
-	"\x0fSTAGE_COMMITTED\x10\x01\x12\x12\n" +
-	"\x0eSTAGE_SWITCHED\x10\x02\x12\x12\n" +
-	"\x0eSTAGE_RELEASED\x10\x032\x9d\b\n" +
+	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10STAGE_UNADMITTED\x10\x01\x12\x13\n" +
+	"\x0fSTAGE_SUBMITTED\x10\x02\x12\x13\n" +
+	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
+	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
+	"\n" +
+	"STAGE_DONE\x10\x052\x9d\b\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -4089,12 +3847,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xd1\x02\n" +
-	"\x05Admin\x12D\n" +
-	"\aReplace\x12\x1a.kestrel.v1.ReplaceRequest\x1a\x1b.kestrel.v1.ReplaceResponse0\x01\x12?\n" +
-	"\x06Cancel\x12\x19.kestrel.v1.CancelRequest\x1a\x1a.kestrel.v1.CancelResponse\x12<\n" +
-	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12?\n" +
-	"\x06Revoke\x12\x19.kestrel.v1.RevokeRequest\x1a\x1a.kestrel.v1.RevokeResponse\x12B\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xcc\x01\n" +
+	"\x05Admin\x12A\n" +
+	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
+	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
@@ -4110,7 +3866,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Standing)(0),                // 1: kestrel.v1.Standing
@@ -4156,19 +3912,14 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*Peer)(nil),                 // 41: kestrel.v1.Peer
 	(*Campaign)(nil),             // 42: kestrel.v1.Campaign
 	(*Seat)(nil),                 // 43: kestrel.v1.Seat
-	(*ReplaceRequest)(nil),       // 44: kestrel.v1.ReplaceRequest
-	(*Swap)(nil),                 // 45: kestrel.v1.Swap
-	(*ReplaceResponse)(nil),      // 46: kestrel.v1.ReplaceResponse
-	(*CancelRequest)(nil),        // 47: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),       // 48: kestrel.v1.CancelResponse
-	(*VouchRequest)(nil),         // 49: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 50: kestrel.v1.VouchResponse
-	(*ActionsRequest)(nil),       // 51: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 52: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 53: kestrel.v1.Action
-	(*RevokeRequest)(nil),        // 54: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 55: kestrel.v1.RevokeResponse
-	nil,                          // 56: kestrel.v1.TraceResponse.OthersEntry
+	(*SubmitRequest)(nil),        // 44: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 45: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 46: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 47: kestrel.v1.VouchResponse
+	(*ActionsRequest)(nil),       // 48: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 49: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 50: kestrel.v1.Action
+	nil,                          // 51: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -4181,7 +3932,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	17, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
 	19, // 8: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	11, // 9: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	56, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	51, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	25, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	23, // 12: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	24, // 13: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
@@ -4191,54 +3942,49 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	41, // 17: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
 	42, // 18: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
 	43, // 19: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	45, // 20: kestrel.v1.ReplaceRequest.swaps:type_name -> kestrel.v1.Swap
-	2,  // 21: kestrel.v1.ReplaceResponse.stage:type_name -> kestrel.v1.Stage
-	53, // 22: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	4,  // 23: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	6,  // 24: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	9,  // 25: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	13, // 26: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	15, // 27: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
-	18, // 28: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	21, // 29: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	21, // 30: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	26, // 31: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	28, // 32: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	30, // 33: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	32, // 34: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	34, // 35: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	36, // 36: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	39, // 37: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	44, // 38: kestrel.v1.Admin.Replace:input_type -> kestrel.v1.ReplaceRequest
-	47, // 39: kestrel.v1.Admin.Cancel:input_type -> kestrel.v1.CancelRequest
-	49, // 40: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	54, // 41: kestrel.v1.Admin.Revoke:input_type -> kestrel.v1.RevokeRequest
-	51, // 42: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	5,  // 43: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	7,  // 44: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	10, // 45: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	14, // 46: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	16, // 47: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
-	20, // 48: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	22, // 49: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	22, // 50: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	27, // 51: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	29, // 52: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	31, // 53: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	33, // 54: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	35, // 55: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	37, // 56: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	40, // 57: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	46, // 58: kestrel.v1.Admin.Replace:output_type -> kestrel.v1.ReplaceResponse
-	48, // 59: kestrel.v1.Admin.Cancel:output_type -> kestrel.v1.CancelResponse
-	50, // 60: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	55, // 61: kestrel.v1.Admin.Revoke:output_type -> kestrel.v1.RevokeResponse
-	52, // 62: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	43, // [43:63] is the sub-list for method output_type
-	23, // [23:43] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 20: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	50, // 21: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	4,  // 22: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	6,  // 23: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	9,  // 24: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	13, // 25: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	15, // 26: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
+	18, // 27: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	21, // 28: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	21, // 29: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	26, // 30: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	28, // 31: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	30, // 32: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	32, // 33: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	34, // 34: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	36, // 35: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	39, // 36: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	44, // 37: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	46, // 38: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	48, // 39: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	5,  // 40: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	7,  // 41: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	10, // 42: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	14, // 43: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	16, // 44: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
+	20, // 45: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	22, // 46: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	22, // 47: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	27, // 48: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	29, // 49: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	31, // 50: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	33, // 51: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	35, // 52: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	37, // 53: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	40, // 54: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	45, // 55: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	47, // 56: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	49, // 57: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	40, // [40:58] is the sub-list for method output_type
+	22, // [22:40] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -4255,7 +4001,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   54,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

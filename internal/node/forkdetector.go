@@ -32,10 +32,10 @@ func (n *node) report(proofs ledger.Verdict) {
 func (n *node) halted() bool { return n.forkDetector.Alarm().Fork != nil }
 
 // barred is safe to call from the moment that the network is up.
-func (n *node) barred(key ledger.Key) bool {
+func (n *node) barred(key ledger.Key, hospital string) bool {
 	select {
 	case <-n.started:
-		return n.forkDetector.Barred(key)
+		return n.forkDetector.Barred(key) || n.Status().Membership.Revokes(key, hospital)
 	default:
 		return false // nothing is sent yet, and receive asks again
 	}

@@ -267,7 +267,7 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 		return nil
 	}
 	switch {
-	case n.barred(from): // the network asked before the disk had been read
+	case n.barred(from, ""): // the network asked before the disk had been read
 		return nil
 	case lane == peer.History:
 		return n.history.Receive(from, frame)

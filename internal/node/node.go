@@ -250,13 +250,9 @@ func (n *node) Wake() {
 	}
 }
 
-// Request passes an operator's change to the leader.
-func (n *node) Request(change state.Change) {
-	n.do(func() {
-		if leader := n.core.Leader().Node; leader != (ledger.Key{}) {
-			n.act(paxos.Effects{Send: []paxos.Envelope{{To: []ledger.Key{leader}, Message: &paxos.Request{Change: change}}}})
-		}
-	})
+// Request hands an operator's request to the core, which passes it on.
+func (n *node) Request(request *ledger.AdminRequest) {
+	n.do(func() { n.step(n.seat.Node, &paxos.Request{AdminRequest: *request}) })
 }
 
 // sendBarrier passes a barrier to the leader.

@@ -15,7 +15,7 @@ import (
 func TestARevokedKeysFrameThatCameDuringTheStartIsDropped(t *testing.T) {
 	log, thief := ledgertest.New(1, 3, 0), ledger.Key{1}
 	n := &node{loop: newLoop(), started: make(chan struct{})}
-	if n.barred(thief) {
+	if n.barred(thief, "") {
 		t.Fatal("the network would not have let the frame in")
 	}
 

@@ -39,7 +39,7 @@ func emptyNode(t *testing.T, l *ledgertest.Log) *node {
 	s, _, err := store.Open(dir, store.Options{Log: l.ID, Logger: logger, SegmentBytes: disk.SegmentBytesFor(1)})
 	n.must(err)
 	t.Cleanup(func() { n.must(s.Close()) })
-	n.status = paxos.Status{Committed: lineage.Start().Header, Membership: state.New(l.Genesis).Membership}
+	n.status = paxos.Status{Committed: lineage.Start().Header, Membership: state.New(lineage).Membership}
 	n.Detector, err = New(Config{
 		Store: s, Lineage: lineage, Status: func() *paxos.Status { return &n.status }, Wake: func() {},
 		Send: func(_ ledger.Key, frame []byte) { n.outbox = append(n.outbox, frame) }, Learn: func(ledger.Key, string) {},

@@ -47,7 +47,7 @@ func (n *Network) serve(raw net.Conn) {
 	}
 	r, lane := n.remote(c.peer.Key), theirs.lane
 	r.setAddress(heard, theirs.address)
-	if lane == greeting || n.config.Barred(r.key) {
+	if lane == greeting || n.config.Barred(r.key, c.peer.Hospital) {
 		return
 	}
 
@@ -57,7 +57,7 @@ func (n *Network) serve(raw net.Conn) {
 	defer in.receiving.Unlock()
 	for in.holds(c) {
 		frame, err := readFrame(c.tls, lane.MaxFrameBytes())
-		if n.config.Barred(r.key) {
+		if n.config.Barred(r.key, c.peer.Hospital) {
 			r.warn("hung up on a peer whose key is revoked or convicted", "name", c.peer.Name)
 			return
 		}

@@ -103,7 +103,8 @@ type Config struct {
 
 	// Barred, unless it is nil, is asked about each frame. A node that it reports
 	// is sent nothing, and is hung up on.
-	Barred func(ledger.Key) bool
+	// The hospital is that of the node's certificate, or empty if the frame is one to send.
+	Barred func(node ledger.Key, hospital string) bool
 
 	// Ended, unless it is nil, is told when a node's address has worked and now refuses
 	// connections, as it does once the node's process has ended. It must not block.
@@ -145,7 +146,7 @@ func Listen(config Config) (*Network, error) {
 		config.Dial = Dial
 	}
 	if config.Barred == nil {
-		config.Barred = func(ledger.Key) bool { return false }
+		config.Barred = func(ledger.Key, string) bool { return false }
 	}
 	n := &Network{
 		config:     config,
@@ -167,7 +168,7 @@ func (n *Network) Address() string { return n.config.Advertise }
 // Send writes or queues a frame, which must not be changed afterwards. It never blocks: it
 // drops the frame if too much is waiting, or if the peer cannot soon be reached.
 func (n *Network) Send(to ledger.Key, lane Lane, frame []byte) {
-	if n.config.Barred(to) {
+	if n.config.Barred(to, "") {
 		return
 	}
 	r := n.remote(to)

@@ -490,7 +490,7 @@ func BenchmarkLane(b *testing.B) {
 func TestABarredNodeIsHungUpOnBeforeItSendsAnything(t *testing.T) {
 	authority := enroltest.Authority(t)
 	config := nodeConfig(t, authority, "south")
-	config.Barred = func(ledger.Key) bool { return true }
+	config.Barred = func(ledger.Key, string) bool { return true }
 	north, south := start(t, nodeConfig(t, authority, "north")), start(t, config)
 	c, err := north.dial(t.Context(), south.Address(), Blocks)
 	if err != nil {

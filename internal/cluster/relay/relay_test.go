@@ -304,7 +304,7 @@ func FuzzDecode(f *testing.F) {
 
 func TestARevokedAcceptorIsNoContact(t *testing.T) {
 	log := ledgertest.New(1, 3, 0)
-	log.Add(state.Controls{Changes: []state.Change{{Kind: state.Revoke, Node: log.Seat(1).Node}}})
+	log.Revoke(log.Seat(1).Node)
 	if contacts := Contacts(log.State.Membership); len(contacts) != 2 {
 		t.Errorf("the contacts are %v", contacts)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -46,8 +47,9 @@ type campaign struct {
 	vouches  []ledger.Vouch   // from operators
 	short    []*ledger.Quorum // the quorums that it still lacks, for the status
 
-	awaited   ledger.Hash // the base, while its packs are being fetched
-	awaitedAt time.Duration
+	awaited       ledger.Hash // the base, while its packs are being fetched
+	awaitedAt     time.Duration
+	heedsSuspects bool // it has waited long enough for a quorum without them
 
 	groups map[ledger.Hash]ledger.Group // those that the matchmakers' lists name by hash
 }
@@ -85,7 +87,8 @@ func (c *Core) pursueCampaign() {
 	outdated := b.certified != c.chain.committed.Charter || b.round.Generation != c.membership().Generation
 	needless := b.book == nil && !b.planned() && c.spokenFor()
 	late := b.planned() && c.now > max(b.startedAt, b.answerAt)+planTimeout
-	if outranked || outdated || needless || late && b.book == nil {
+	unwanted := b.charter == nil && !c.membership().Allows(b.nodes, c.chain.charter().Acceptors, state.IsAcceptor) // no matchmaker would book it
+	if outranked || outdated || unwanted || needless || late && b.book == nil {
 		c.campaign = nil
 		c.postponeElection(retryEvery)
 		return

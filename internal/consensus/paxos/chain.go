@@ -67,7 +67,7 @@ func newChain(lineage *ledger.Lineage, signer *safety.Signer, out *Effects) chai
 	start := lineage.Start()
 	return chain{
 		lineage: lineage, signer: signer, out: out,
-		committed: start, hash: start.Hash(), state: state.New(lineage.Genesis()),
+		committed: start, hash: start.Hash(), state: state.New(lineage),
 		pending: map[ledger.Hash]*link{},
 	}
 }
@@ -188,37 +188,7 @@ func (ch *chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot
 			return nil, fmt.Errorf("block %d: its checkpoint names another state", b.Height)
 		}
 	}
-	for i := range b.Changes {
-		if err := ch.checkChange(&b.Changes[i], s.Membership, &b.Header); err != nil {
-			return nil, fmt.Errorf("block %d: %w", b.Height, err)
-		}
-	}
 	return snapshot, s.Apply(b)
-}
-
-// checkChange makes the checks that need the lineage or the header, which the membership
-// lacks. They keep a corrupt leader from making a change that is not its to make.
-func (ch *chain) checkChange(change *state.Change, membership *state.Membership, in *ledger.Header) error {
-	switch charter := ch.lineage.Charter(in.Charter); {
-	case change.Kind == state.Admit:
-		return change.NodeInfo.Enrolment.Verify(ch.lineage.Genesis().Root, ledger.RoleNode)
-	case change.Kind == state.Trim && change.KeepFrom > in.Height:
-		return errors.New("it trims blocks that are yet to come")
-	case change.AdminRequest != nil, change.Kind == state.Cancel,
-		change.Kind == state.Revoke && (charter.Recovery == nil || in.Height > charter.Base.Height+1):
-		return ch.lineage.CheckAdminRequest(change.AdminRequest, membership.Command(change))
-	case change.Kind == state.Succeed:
-		ready, err := readySeats(ch.lineage.ID(), change.Ready, func(round ledger.Round) bool { return round.Generation == membership.Generation+1 })
-		switch {
-		case err != nil:
-			return err
-		case !isReady(change.Matchmakers, ready, membership.Matchmakers):
-			return errors.New("its matchmakers are not ready")
-		case !membership.Allows(change.Matchmakers, membership.Matchmakers, func(m *state.Member) bool { return m.Matchmaker || m.IsLeaver() }):
-			return errors.New("its matchmakers are not the membership's")
-		}
-	}
-	return nil
 }
 
 // extend makes pending a block that has been applied to the working state.
@@ -278,7 +248,7 @@ func (ch *chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 	if !ch.leadsTo(&blocks[0].Header) || ch.writtenOff(blocks[0].Round) {
 		return fmt.Errorf("the snapshot at height %d is of a branch that leaves the committed log", snapshot.Height)
 	}
-	s, err := snapshot.Restore(blocks[0])
+	s, err := snapshot.Restore(blocks[0], ch.lineage)
 	if err != nil {
 		return err
 	}

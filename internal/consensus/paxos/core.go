@@ -70,6 +70,11 @@ type Core struct {
 	campaign *campaign // while it tries to open a round
 	lead     *leader   // while it owns one
 	report   report
+
+	held      []*held       // operators' requests, oldest first
+	passAt    time.Duration // when to pass the oldest on again
+	watches   map[ledger.Key]*watch
+	suspicion suspicion
 }
 
 // New starts an incarnation from what the disk holds. The caller must make the first
@@ -91,6 +96,7 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 	c.view = newView()
 	c.mempool = mempool.New(c.seat, c.Lineage, c.InlineBytes)
 	c.mempool.Commit(c.chain.state, c.chain.committed.Height, nil)
+	c.watches, c.suspicion.outgoingSince = map[ledger.Key]*watch{}, map[ledger.Key]time.Duration{}
 	c.noteRound(c.signer.Highest())
 	c.postponeElection(electionTimeout)
 	return c
@@ -122,7 +128,11 @@ func (c *Core) Step(from ledger.Key, message Message) error {
 	case *Blocks:
 		return c.onBlocks(from, m)
 	case *Request:
-		return c.onRequest(m)
+		return c.onRequest(from, m)
+	case *Petition:
+		c.onPetition(from, m)
+	case *Witnessed:
+		return c.onWitnessed(m)
 	case *Barrier:
 		return c.onBarrier(from, m)
 	case *Transfer:
@@ -157,6 +167,7 @@ func (c *Core) Tick(now time.Time) {
 		return
 	}
 	c.heartbeat()
+	c.passOnRequest()
 	c.reconcile()
 	c.runForLeader()
 	c.pursueCampaign()

@@ -33,7 +33,7 @@
 //  3. A vote, promise, match or stop is signed only after the disk bears it out.
 //     Until then it is a [Pledge], which has no signature to leak.
 //  4. A leader releases a leaver, or lets entries go, only when a majority of the
-//     acceptors say that they can do without them. No other node checks this (custody.go).
+//     acceptors have signed that they can do without them. Every node checks this (witness.go).
 //
 // None of these depends on a timer.
 //
@@ -58,6 +58,8 @@
 //
 //	changes.go     how a change gets into the membership
 //	reconciler.go     how the leader makes the groups match the membership
+//	witness.go     how acceptors check what the leader suggests
+//	suspect.go     what happens when an operator's request is overdue
 //	heal.go        replacing a dead member without an operator
 //	custody.go     when a copy of the log may go
 //	heed.go        who has a say, and what becomes of a released node

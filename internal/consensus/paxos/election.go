@@ -33,7 +33,7 @@ func (c *Core) runForLeader() {
 
 // spokenFor reports whether a leader or a candidate should be left to its work.
 func (c *Core) spokenFor() bool {
-	return c.leaderAlive() || c.now < min(c.view.candidateUntil, c.view.backoffUntil)
+	return c.trustedLeaderAlive() || c.now < min(c.view.candidateUntil, c.view.backoffUntil) && !c.suspects(c.view.candidate.Leader.Node)
 }
 
 // postponeElection puts this node's next campaign off, and further by its rank among the acceptors.

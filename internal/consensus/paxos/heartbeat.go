@@ -25,6 +25,9 @@ func (c *Core) heartbeat() {
 		return
 	}
 	v.heartbeatAt, v.heartbeats = c.now+heartbeatEvery, v.heartbeats+1
+	v.recent = [...]ledger.Height{v.recent[1], v.recent[2], c.chain.committed.Height}
+	c.keepWatch()
+	c.timeRequests()
 	c.review()
 	switch {
 	case c.lead != nil:
@@ -36,7 +39,6 @@ func (c *Core) heartbeat() {
 
 // heartbeatAsLeader sends heartbeats to the learners, the other matchmakers, and now and then the spares.
 func (c *Core) heartbeatAsLeader() {
-	c.lead.recent = [...]ledger.Height{c.lead.recent[1], c.lead.recent[2], c.chain.committed.Height}
 	learners := c.learners(c.lead.charter)
 	toLearners := c.ownHeartbeat()
 	toLearners.IsLearner = true
@@ -94,6 +96,9 @@ func (c *Core) onHeartbeat(from ledger.Key, m *Heartbeat) error {
 	if from != m.NodeInfo.Enrolment.Key || m.Leading != nil && m.Leading.Tip.Round.Leader != m.Seat() {
 		return fmt.Errorf("the heartbeat of %v speaks for another", from)
 	}
+	if c.suspects(from) {
+		m = c.discount(m)
+	}
 	if v.peers[from] != nil || len(v.peers) < maxPeers {
 		lasts := aliveFor
 		if member := c.membership().Member(from); member == nil || !member.HasRole() && !member.IsLeaver() {
@@ -109,6 +114,9 @@ func (c *Core) onHeartbeat(from ledger.Key, m *Heartbeat) error {
 		v.hint = m.Leader
 	}
 	seated := c.seated(from)
+	if seated && m.IsLearner {
+		c.Wake()
+	}
 	if seated {
 		c.noteRound(m.Highest)
 	}

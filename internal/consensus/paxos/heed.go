@@ -32,6 +32,9 @@ func (c *Core) released(node ledger.Key) bool { return c.membership().Released(n
 // heeds reports whether the sender may send such a message.
 // Revoked and convicted keys are turned away before they reach the core.
 func (c *Core) heeds(from ledger.Key, message Message) bool {
+	if c.suspects(from) && !c.heedsSuspect(message) {
+		return false
+	}
 	switch message.(type) {
 	case *Fetch, *Request, *Barrier:
 		return !c.released(from)

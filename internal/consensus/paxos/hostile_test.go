@@ -117,16 +117,12 @@ func changing(change state.Change) state.Controls {
 }
 
 func replacing(l *ledgertest.Log, old, heir int) state.Controls {
-	return changing(l.Requested(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: l.Seat(old).Node, New: l.Seat(heir).Node}}}))
+	return changing(l.Request(l.Operator, ledger.Replacing(l.Nodes[old].Enrolment.Name+"="+l.Nodes[heir].Enrolment.Name)))
 }
 
 // succession names the next matchmakers, of whom the given seats are ready.
 func succession(l *ledgertest.Log, next ledger.Group, ready ...ledger.Seat) state.Controls {
-	change := state.Change{Kind: state.Succeed, Matchmakers: next}
-	for _, seat := range ready {
-		change.Ready = append(change.Ready, l.Sign(seat, ledger.Statement{Kind: ledger.KindReady, Round: ledger.Round{Generation: 1}}))
-	}
-	return changing(change)
+	return changing(l.Succession(next, ready...))
 }
 
 func TestASnapshotOfAnotherBranchBringsNoSecondStop(t *testing.T) {
@@ -186,7 +182,7 @@ func TestMatchmakersThatAreNotReadyGetNoVote(t *testing.T) {
 	}
 	for why, controls := range map[string]state.Controls{"not ready": succession(l, ghosts, own), "bad signature": forged, "stray": stale} {
 		v, branch := newVictim(t, l), l.Fork()
-		branch.Add(controls)
+		branch.AddUnchecked(controls)
 		v.mustRefuse(pending(branch, 2), why)
 	}
 }
@@ -194,7 +190,7 @@ func TestMatchmakersThatAreNotReadyGetNoVote(t *testing.T) {
 func TestATrimOfBlocksToComeGetsNoVote(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	v := newVictim(t, l)
-	l.Add(changing(state.Change{Kind: state.Trim, KeepFrom: math.MaxUint64}))
+	l.AddUnchecked(changing(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: math.MaxUint64})))
 	v.mustRefuse(pending(l, 2), "trims")
 }
 
@@ -275,56 +271,99 @@ func TestALongLineageComesInPages(t *testing.T) {
 	}
 }
 
-func TestEveryActionNeedsAnOperatorsAdminRequest(t *testing.T) {
+// Package state tests each rule. This shows that the core applies them, to a request and to a block.
+func TestNoChangeIsMadeOnTheLeadersWord(t *testing.T) {
 	l := ledgertest.New(1, 3, 3)
-	swap := func(old, heir int) state.Swap { return state.Swap{Old: l.Seat(old).Node, New: l.Seat(heir).Node} }
 	l.Add(replacing(l, 2, 3))
-	actions := []state.Change{
-		{Kind: state.Replace, Swaps: []state.Swap{swap(0, 4), swap(1, 5)}},
-		{Kind: state.Replace, Swaps: []state.Swap{swap(0, 5), swap(1, 4)}},
-		{Kind: state.Cancel, Node: l.Seat(2).Node},
-		{Kind: state.Revoke, Node: ledger.Key{1}},
-		{Kind: state.Revoke, Node: ledger.Key{2}},
-	}
-	impostor := &ledgertest.Member{Enrolment: l.Operator.Enrolment, Private: l.Nodes[0].Private}
-	for i, action := range actions {
-		borrowed, redated := action, l.Requested(l.Operator, action)
-		borrowed.AdminRequest = l.Requested(l.Operator, actions[(i+1)%len(actions)]).AdminRequest
-		redated.AdminRequest.Unseen--
-		newVictim(t, l).mustRefuse(&Request{action}, "no operator")
-		if action.Kind == state.Cancel {
-			redated = borrowed // the membership refuses that one first
-		}
-		for _, c := range []struct {
-			why    string
-			change state.Change
-		}{
-			{"bad signature", borrowed}, {"bad signature", redated},
-			{"bad signature", l.Requested(impostor, action)}, {"not enrolled", l.Requested(l.Nodes[0], action)},
-		} {
-			v, branch := newVictim(t, l), l.Fork()
-			branch.Add(changing(c.change))
-			v.mustRefuse(&Request{c.change}, c.why)
-			v.mustRefuse(pending(branch, 3), c.why)
-		}
-		if action.Kind != state.Replace { // no membership takes that one, so no test can put it in a block
-			v, branch := newVictim(t, l), l.Fork()
-			branch.Add(changing(action))
-			v.mustRefuse(pending(branch, 3), "no operator")
-		}
+	forged := l.Request(&ledgertest.Member{Enrolment: l.Operator.Enrolment, Private: l.Nodes[0].Private}, ledger.Cancelling("n3"))
+	newVictim(t, l).mustRefuse(&Request{*forged.AdminRequest}, "bad signature")
+	last := l.Head().Height + state.DeedBlocks
+	for why, change := range map[string]state.Change{
+		"bad signature":    forged,
+		"no operator":      {Kind: state.Revoke, Node: ledger.Key{1}},
+		"0 witnesses":      {Kind: state.Trim, KeepFrom: 2, Last: last},
+		"needs 2":          {Kind: state.Heal, Node: l.Seat(1).Node, Spare: l.Seat(4).Node, Last: last},
+		"still has a seat": l.Witnessed(state.Deed{Kind: state.Release, Node: l.Seat(2).Node}),
+	} {
 		v, branch := newVictim(t, l), l.Fork()
-		branch.Add(changing(l.Requested(l.Operator, action)))
-		v.mustHear(pending(branch, 3))
+		branch.AddUnchecked(changing(change))
+		v.mustRefuse(pending(branch, 3), why)
+	}
+}
+
+// witnesses reports whether the victim signs for a deed when its leader asks.
+func (v *victim) witnesses(deed state.Deed) bool {
+	deed.Last = v.chain.committed.Height + state.DeedBlocks
+	round := v.chain.committed.Round
+	if err := v.Step(round.Leader.Node, &Petition{Round: round, Deed: deed}); err != nil {
+		v.t.Fatal(err)
+	}
+	return slices.ContainsFunc(v.Effects().Send, func(e Envelope) bool { _, is := e.Message.(*Witnessed); return is })
+}
+
+func TestAnAcceptorWitnessesOnlyWhatItsOwnDiskBearsOut(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	l.Add(replacing(l, 2, 3))
+	l.Reconcile()
+	l.Append("a")
+	base, release := l.Charter().Base.Height, state.Deed{Kind: state.Release, Node: l.Seat(2).Node}
+	clearance, whole := state.Deed{Kind: state.Release, Node: release.Node, Clearance: true}, Holding{From: 1, Through: base + 1, Evidence: true}
+	want := func(signs bool, deed state.Deed, holding Holding) {
+		t.Helper()
+		v := newVictim(t, l)
+		if v.Observe(holding, 0); v.witnesses(deed) != signs {
+			t.Errorf("with %+v on its disk, it witnesses %+v: %v", holding, deed, !signs)
+		}
+	}
+	want(false, state.Deed{Kind: state.Trim, KeepFrom: 2}, whole)
+	want(false, state.Deed{Kind: state.Trim, KeepFrom: 3}, Holding{Dispensable: 2})
+	want(true, state.Deed{Kind: state.Trim, KeepFrom: 2}, Holding{Dispensable: 2})
+	want(true, release, whole)
+	want(false, release, Holding{From: 2, Through: base + 1, Evidence: true})
+	want(false, release, Holding{From: 1, Through: base, Evidence: true})
+	want(false, release, Holding{From: 1, Through: base + 1})
+	want(true, clearance, Holding{Through: base + 1})
+	want(false, clearance, Holding{Through: base}) // after a crash it would book the old group
+	want(false, state.Deed{Kind: state.Heal, Node: l.Seat(0).Node}, whole)
+
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: base + 1}))
+	want(true, release, Holding{From: base + 3, Through: base + 3, Evidence: true})
+}
+
+func TestAMatchmakerClearsOnlyALeaverThatItHasNotBookedAndWillNot(t *testing.T) {
+	l := ledgertest.New(1, 3, 1)
+	l.Add(replacing(l, 2, 3))
+	v := newVictim(t, l)
+	book := func(number uint64) bool {
+		m := &Book{Round: ledger.Round{Number: number, Leader: l.Seat(0)}, Acceptors: l.Group(0, 1, 3)}
+		for _, seat := range m.Acceptors {
+			m.Ready = append(m.Ready, l.Sign(seat, ledger.Statement{Kind: ledger.KindReady, Round: m.Round}))
+		}
+		v.mustHear(m)
+		return v.signer.LastBooking().Round == m.Round
+	}
+	clears := func() bool {
+		v.mustHear(committed(l, v.chain.committed.Height+1))
+		v.Observe(Holding{Through: l.Head().Height}, 0)
+		return v.witnesses(state.Deed{Kind: state.Release, Node: l.Seat(3).Node, Clearance: true})
+	}
+	if !book(2) {
+		t.Fatal("it does not book the wanted group")
+	}
+	if l.Command(ledger.Cancelling("n3")); clears() {
+		t.Error("it clears a leaver that it has booked")
+	}
+	l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
+	if l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2))); !clears() || book(4) {
+		t.Error("above that booking it does not clear the leaver, or books it again")
 	}
 }
 
 func TestAReleasedKeyThatClaimsToLeadIsOfferedNoPacks(t *testing.T) {
 	l := ledgertest.New(1, 3, 1)
 	thief := l.Seat(2)
-	l.Add(state.Controls{Changes: []state.Change{
-		{Kind: state.Replace, Swaps: []state.Swap{{Old: thief.Node, New: l.Seat(3).Node}}}, {Kind: state.Release, Node: thief.Node},
-	}})
-	l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 3)))
+	l.Add(replacing(l, 2, 3))
+	l.Release(thief.Node)
 	v := newVictim(t, l)
 	round := ledger.Round{Number: l.Head().Round.Number + 1, Leader: thief}
 	heartbeat := &Heartbeat{NodeInfo: state.NodeInfo{Enrolment: l.Nodes[2].Enrolment}, Incarnation: thief.Incarnation, Leading: &Leading{Tip: ledger.Tip{Round: round}}}
@@ -348,7 +387,7 @@ func TestALeaderCannotPickItsOwnGroups(t *testing.T) {
 	}
 	book(9, l.Group(0, 1, 2))
 	v.wantConsistent(ledger.KindMatch)
-	l.Add(succession(l, own, own...))
+	l.AddUnchecked(succession(l, own, own...))
 	v.mustRefuse(pending(l, 2), "not the membership's")
 }
 

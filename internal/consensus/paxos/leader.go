@@ -45,7 +45,7 @@ func newLeader(now time.Duration) *leader {
 
 func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
 	l.charter, l.hash, l.movedAt = charter, charter.Hash(), now
-	l.beganAt, l.succession, l.transfer = now, nil, nil
+	l.beganAt, l.succession, l.transfer, l.petitions = now, nil, nil, nil
 }
 
 // stepDown gives up the lead, with any changes that were waiting for a block.
@@ -94,7 +94,7 @@ func (c *Core) propose() {
 
 	// A checkpoint at each replacement leaves its newcomers little to fetch.
 	var snapshot *state.Snapshot
-	replacing := slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Kind == state.Replace })
+	replacing := slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Seats() })
 	if replacing || l.sinceCheckpoint >= c.CheckpointBytes || b.Height >= max(l.checkpoint, c.chain.checkpoint())+maxCheckpointBlocks {
 		snapshot = s.Snapshot(b.Height)
 		b.Checkpoint = new(snapshot.Hash())
@@ -102,7 +102,7 @@ func (c *Core) propose() {
 	c.mempool.Fill(s, b)
 	membership := s.Membership
 	for _, change := range l.changes {
-		if next, err := membership.With(&change, b.Round); err == nil {
+		if next, err := membership.With(&change, c.nextPlace()); err == nil {
 			membership, b.Changes = next, append(b.Changes, change)
 		}
 	}

@@ -3,6 +3,7 @@ package paxos
 import (
 	"fmt"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -41,17 +42,18 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 
 // mayBook reports whether later elections can count on finding the acceptors. Until a
 // higher round has a certificate, each election will need a quorum of them, so a
-// booking of absent nodes could stall the log for good. They must also be the membership's.
+// booking of absent nodes could stall the log for good. They must also be the certified
+// nodes or the wanted ones, which is what lets a leaver be released (custody.go).
 func (c *Core) mayBook(m *Book) (bool, error) {
 	if err := m.Acceptors.Check(c.Lineage.Genesis().Policy.LeastAcceptors); err != nil {
 		return false, err
 	}
-	ready, err := readySeats(c.Lineage.ID(), m.Ready, func(round ledger.Round) bool { return round == m.Round })
+	ready, err := state.ReadySeats(c.Lineage.ID(), m.Ready, func(round ledger.Round) bool { return round == m.Round })
 	if err != nil {
 		return false, fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
 	certified := c.chain.charter().Acceptors
-	return c.membership().Allows(m.Acceptors, certified, isLearner) && isReady(m.Acceptors, ready, certified), nil
+	return c.membership().Allows(m.Acceptors.Nodes(), certified, state.IsAcceptor) && state.IsReady(m.Acceptors, ready, certified), nil
 }
 
 // onStop ends a generation whose successor the log has decided on.

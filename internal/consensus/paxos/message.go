@@ -37,7 +37,7 @@ type Heartbeat struct {
 	Campaigning ledger.Round // its own, once it has asked to book it
 
 	Leading       *Leading   // from the leader
-	IsLearner     bool       // from the leader: the receiver is one of its learners
+	IsLearner     bool       // from the leader: the receiver is one of its learners; from an acceptor: it should follow the log
 	Dismissed     bool       // from the leader: the receiver has been released
 	Leader        ledger.Key // from others: who leads, and where
 	LeaderAddress string
@@ -81,8 +81,21 @@ type Blocks struct {
 // Barrier asks the leader to put a node's barrier in its next block.
 type Barrier struct{ state.Barrier }
 
-// Request carries an operator's change to the leader.
-type Request struct{ Change state.Change }
+// Request carries an operator's request to an acceptor, and from there to the leader.
+type Request struct{ ledger.AdminRequest }
+
+// Petition asks a seat to witness a deed in the sender's round.
+type Petition struct {
+	Round ledger.Round
+	Deed  state.Deed
+}
+
+// Witnessed answers a Petition. A seat that will not sign says nothing.
+type Witnessed struct {
+	Round   ledger.Round
+	Deed    state.Deed
+	Witness ledger.Witness
+}
 
 // Transfer asks a node to open the next round, to which the sender will yield.
 type Transfer struct {

@@ -1,10 +1,10 @@
 package paxos
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -46,7 +46,7 @@ func (v *preVote) group(certified ledger.Group) ledger.Group {
 		}
 		carried = append(carried, seat)
 	}
-	if group := ledger.NewGroup(slices.Concat(ready, carried)...); isReady(group, ready, certified) {
+	if group := ledger.NewGroup(slices.Concat(ready, carried)...); state.IsReady(group, ready, certified) {
 		return group
 	}
 	return nil
@@ -56,34 +56,4 @@ func (v *preVote) group(certified ledger.Group) ledger.Group {
 // yet to answer, so as not to need a second change for it.
 func (c *Core) awaited(v *preVote) bool {
 	return c.now < v.startedAt+planTimeout/2 && slices.ContainsFunc(v.silent(), c.alive)
-}
-
-// readySeats returns the seats that signed the statements. Each must be a genuine
-// statement of readiness, for a round that fits.
-func readySeats(log ledger.Hash, statements []ledger.Statement, fits func(ledger.Round) bool) ([]ledger.Seat, error) {
-	var ready []ledger.Seat
-	for _, s := range statements {
-		if s.Kind != ledger.KindReady || !fits(s.Round) || s.Recalled || len(ready) == ledger.MaxGroupSeats {
-			return nil, fmt.Errorf("it holds a stray %v", s.Kind)
-		}
-		if err := s.Verify(log); err != nil {
-			return nil, err
-		}
-		ready = append(ready, s.By)
-	}
-	return ready, nil
-}
-
-// isReady reports whether a majority of the group is ready, and every other
-// seat is carried over from the certified group.
-func isReady(group ledger.Group, ready []ledger.Seat, certified ledger.Group) bool {
-	count := 0
-	for _, seat := range group {
-		if slices.Contains(ready, seat) {
-			count++
-		} else if !certified.Has(seat) {
-			return false
-		}
-	}
-	return count >= group.Majority()
 }

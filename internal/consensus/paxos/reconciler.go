@@ -19,14 +19,14 @@ const (
 type reconciler struct {
 	since      time.Duration // when the node began to lead
 	beganAt    time.Duration // when its present round began
-	leap       ledger.Round  // the last round that it has tried to open far above all others; see release
 	succession *preVote      // for the next generation of matchmakers
 	transfer   *transfer
 	transfers  int           // counts attempts, so that each asks another node
 	askAt      time.Duration // when to repeat the pre-vote or the leadership transfer
 	trimAt     time.Duration
+	trimTo     ledger.Height // the last trim that it sought
+	petitions  []*petition
 
-	recent  [3]ledger.Height             // the committed height at each of the last heartbeats, oldest first
 	soundAt map[ledger.Key]time.Duration // when each member was last seen fit for its roles
 }
 
@@ -56,18 +56,19 @@ func (c *Core) reconcile() {
 	if l.charter != certified {
 		return // the round has no certificate yet
 	}
+	c.pursuePetitions()
 	c.heal()
 	c.trim()
 
 	acceptors, matchmakers := c.seatable()
-	unfit := c.congested || c.retiring
+	unfit := c.congested || c.retiring || c.outgoingFor(c.seat.Node, handOverAfter)
 	leaving := !slices.Contains(acceptors, c.seat.Node)
 	switch {
 	case c.proposedMembership().Generation > membership.Generation || c.queued(state.Succeed):
 		// Wait for the next matchmakers to be committed.
 	case membership.Generation == l.charter.Round.Generation &&
 		(!slices.Equal(matchmakers, membership.Matchmakers.Nodes()) || c.restarted(membership.Matchmakers)):
-		c.succeed(matchmakers)
+		c.succeed(matchmakers, false)
 	case (unfit || leaving) && c.transferLeadership(acceptors):
 		// Another node will open the next round.
 	case leaving:
@@ -107,7 +108,7 @@ func (c *Core) proposedMembership() *state.Membership {
 func (c *Core) restarted(group ledger.Group) bool {
 	return slices.ContainsFunc(group, func(seat ledger.Seat) bool {
 		p := c.peer(seat.Node)
-		return p != nil && p.Incarnation != seat.Incarnation && c.caughtUp(seat.Node, c.chain.charter().Base.Height+1)
+		return p != nil && p.Incarnation != seat.Incarnation && !c.suspects(seat.Node) && c.caughtUp(seat.Node, c.chain.charter().Base.Height+1)
 	})
 }
 
@@ -119,15 +120,21 @@ func (c *Core) caughtUp(node ledger.Key, height ledger.Height) bool {
 
 // keepsUp reports whether a node is alive and no more than a few heartbeats behind.
 func (c *Core) keepsUp(node ledger.Key) bool {
-	return c.caughtUp(node, max(c.lead.recent[0], c.chain.charter().Base.Height+1)) && !c.peer(node).Unfit
+	return c.caughtUp(node, max(c.view.recent[0], c.chain.charter().Base.Height+1)) && !c.peer(node).Unfit
 }
 
-// seatable returns the nodes that the membership wants, once every newcomer among
-// them keeps up and a majority is alive. Until then it returns the present ones.
+// seatable returns the nodes that the membership wants, once they are ready. Until then it returns the present ones.
 func (c *Core) seatable() (acceptors, matchmakers []ledger.Key) {
-	membership, present := c.membership(), c.chain.charter().Acceptors
-	acceptors = membership.Keys(func(m *state.Member) bool { return m.Acceptor })
-	matchmakers = membership.Keys(func(m *state.Member) bool { return m.Matchmaker })
+	membership := c.membership()
+	if c.wantedAreReady() {
+		return membership.Keys(state.IsAcceptor), membership.Keys(state.IsMatchmaker)
+	}
+	return c.chain.charter().Acceptors.Nodes(), membership.Matchmakers.Nodes()
+}
+
+// wantedAreReady reports whether, in each group that the membership wants, every newcomer keeps up and a majority is alive.
+func (c *Core) wantedAreReady() bool {
+	membership := c.membership()
 	ready := func(nodes []ledger.Key, present ledger.Group) bool {
 		alive := 0
 		for _, node := range nodes {
@@ -139,14 +146,11 @@ func (c *Core) seatable() (acceptors, matchmakers []ledger.Key) {
 		}
 		return alive > len(nodes)/2
 	}
-	if ready(acceptors, present) && ready(matchmakers, membership.Matchmakers) {
-		return acceptors, matchmakers
-	}
-	return present.Nodes(), membership.Matchmakers.Nodes()
+	return ready(membership.Keys(state.IsAcceptor), c.chain.charter().Acceptors) && ready(membership.Keys(state.IsMatchmaker), membership.Matchmakers)
 }
 
-// succeed finds the next matchmakers' seats, and proposes them.
-func (c *Core) succeed(nodes []ledger.Key) {
+// succeed finds the next matchmakers' seats, and proposes them: always, or only if they differ from the present ones.
+func (c *Core) succeed(nodes []ledger.Key, always bool) {
 	l, membership := c.lead, c.membership()
 	if v := l.succession; v == nil || !slices.Equal(v.nodes, nodes) || c.now > v.startedAt+planTimeout {
 		// The round is never opened. Its number is the time, so that no answer to an earlier pre-vote fits it.
@@ -155,7 +159,7 @@ func (c *Core) succeed(nodes []ledger.Key) {
 	}
 	group := l.succession.group(membership.Matchmakers)
 	if group != nil && !c.awaited(l.succession) {
-		if !slices.Equal(group, membership.Matchmakers) {
+		if always || !slices.Equal(group, membership.Matchmakers) {
 			c.change(state.Change{Kind: state.Succeed, Matchmakers: group, Ready: l.succession.ready})
 		}
 		l.succession = nil
@@ -168,7 +172,7 @@ func (c *Core) succeed(nodes []ledger.Key) {
 // already, whose links are warm; then a prompt one; then one with few writers. It reports whether there was one.
 func (c *Core) transferLeadership(acceptors []ledger.Key) bool {
 	l := c.lead
-	fit := slices.DeleteFunc(c.others(acceptors), func(node ledger.Key) bool { return !c.keepsUp(node) })
+	fit := slices.DeleteFunc(c.others(acceptors), func(node ledger.Key) bool { return !c.keepsUp(node) || c.suspects(node) || c.outgoingFor(node, 0) })
 	seated := slices.DeleteFunc(slices.Clone(fit), func(node ledger.Key) bool { return !l.charter.Acceptors.Has(c.peer(node).Seat()) })
 	if len(seated) > 0 && l.transfers < len(seated) {
 		fit = seated

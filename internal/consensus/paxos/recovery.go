@@ -35,10 +35,18 @@ func (r *Recovery) HardState(node ledger.Key, seated bool) []byte {
 // Era returns the latest era in which the disk shows the node to have taken part.
 func (d *Disk) Era() uint64 { return d.signed().Highest().Generation.Era() }
 
+// founding returns what stands in for a charter, from the recovery's base until the era's first commit.
+func (r *Recovery) founding(base ledger.Proposal) *ledger.Charter {
+	seats := r.Signed.Matchmakers
+	return &ledger.Charter{Round: ledger.Round{Generation: r.Signed.Generation}, Acceptors: seats, Base: base, Matches: ledger.Quorum{Of: seats}}
+}
+
 // Membership returns the membership with which the era begins, given that of the base.
-func (r *Recovery) Membership(membership *state.Membership) (_ *state.Membership, err error) {
+func (r *Recovery) Membership(membership *state.Membership, lineage *ledger.Lineage) (_ *state.Membership, err error) {
+	at := state.Place{Lineage: lineage, Charter: r.founding(ledger.Proposal{}), Height: r.Signed.Base.Height + 1}
+	at.Charter.Recovery, at.Charter.Base.Height = &r.Signed, r.Signed.Base.Height
 	for i := range r.Changes {
-		if membership, err = membership.With(&r.Changes[i], ledger.Round{Generation: r.Signed.Generation}); err != nil {
+		if membership, err = membership.With(&r.Changes[i], at); err != nil {
 			return nil, err
 		}
 	}
@@ -53,12 +61,8 @@ func (ch *chain) beginEra(r *Recovery) {
 	if r == nil || ch.hash != r.Signed.Base.Hash || ch.lineage.AddRecovery(&r.Signed) != nil {
 		return
 	}
-	if membership, err := r.Membership(ch.state.Membership); err == nil {
-		seats := r.Signed.Matchmakers
-		ch.state.Membership, ch.workingAt = membership, ledger.Hash{}
-		ch.founding = &ledger.Charter{
-			Round: ledger.Round{Generation: r.Signed.Generation}, Acceptors: seats, Base: ch.committed, Matches: ledger.Quorum{Of: seats},
-		}
+	if membership, err := r.Membership(ch.state.Membership, ch.lineage); err == nil {
+		ch.state.Membership, ch.workingAt, ch.founding = membership, ledger.Hash{}, r.founding(ch.committed)
 	}
 }
 

@@ -37,6 +37,7 @@ type view struct {
 	electAt     time.Duration // when this node may campaign
 	heartbeatAt time.Duration
 	heartbeats  int
+	recent      [3]ledger.Height // this node's committed height at each of its last heartbeats, oldest first
 
 	peers    map[ledger.Key]*peer
 	contacts []ledger.Key // every node heard of, in order
@@ -117,7 +118,9 @@ func (c *Core) hearLeader(round ledger.Round, isLearner bool) bool {
 		v.leaderUntil, c.follow.fedUntil = c.now+aliveFor, c.now+aliveFor
 		c.Wake()
 	}
-	c.postponeElection(electionTimeout)
+	if !c.suspects(round.Leader.Node) {
+		c.postponeElection(electionTimeout)
+	}
 	return true
 }
 

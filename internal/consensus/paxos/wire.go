@@ -13,7 +13,7 @@ import (
 var messageTypes = []reflect.Type{
 	reflect.TypeFor[mempool.Copy](), reflect.TypeFor[Propose](), reflect.TypeFor[Vote](), reflect.TypeFor[Certify](),
 	reflect.TypeFor[Heartbeat](), reflect.TypeFor[Fetch](), reflect.TypeFor[Blocks](),
-	reflect.TypeFor[Request](), reflect.TypeFor[Transfer](), reflect.TypeFor[PreVote](),
+	reflect.TypeFor[Request](), reflect.TypeFor[Petition](), reflect.TypeFor[Witnessed](), reflect.TypeFor[Transfer](), reflect.TypeFor[PreVote](),
 	reflect.TypeFor[Book](), reflect.TypeFor[Stop](), reflect.TypeFor[Prepare](), reflect.TypeFor[Answer](),
 	reflect.TypeFor[mempool.Offer](), reflect.TypeFor[mempool.Held](), reflect.TypeFor[Barrier](),
 }
@@ -42,7 +42,6 @@ func Decode(frame []byte) (Message, error) {
 }
 
 func (m *Certify) Code(c *ledger.Codec) { m.Certificate.Code(c) }
-func (m *Request) Code(c *ledger.Codec) { m.Change.Code(c) }
 func (m *Stop) Code(c *ledger.Codec)    { m.Round.Code(c) }
 
 func (m *Propose) Code(c *ledger.Codec) {
@@ -119,6 +118,17 @@ func (m *Blocks) Code(c *ledger.Codec) {
 	ledger.Pointers(c, &m.Committed)
 	m.Certificate.Code(c)
 	ledger.Pointers(c, &m.Pending)
+}
+
+func (m *Petition) Code(c *ledger.Codec) {
+	m.Round.Code(c)
+	m.Deed.Code(c)
+}
+
+func (m *Witnessed) Code(c *ledger.Codec) {
+	m.Round.Code(c)
+	m.Deed.Code(c)
+	m.Witness.Code(c)
 }
 
 func (m *Transfer) Code(c *ledger.Codec) {

@@ -1,9 +1,9 @@
 package state
 
 import (
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/ledger"
 )
@@ -11,77 +11,172 @@ import (
 // maxActions bounds those that a membership remembers. Older ones are only in their blocks.
 const maxActions = 1024
 
-// Actions is the latest changes that operators asked for, and the replacements
-// that the cluster made by itself. They are numbered from 1.
+// Actions is the record of what operators have asked for, and of the cluster's own deeds.
 type Actions struct {
+	Latest    []Action // oldest first
 	Forgotten uint64
-	Latest    []Change
+
+	// With an archive there are several trims a second, so only the last is kept.
+	LastTrim Action
+	Trims    uint64
+
+	floors []floor // one for each hospital that has had a request forgotten
 }
 
-// Next returns the number of the next action.
-func (a *Actions) Next() uint64 { return a.Forgotten + uint64(len(a.Latest)) + 1 }
+// A floor voids a hospital's requests from before its last forgotten one, so that none is decided twice.
+type floor struct {
+	hospital string
+	height   ledger.Height
+}
 
-// add records a change, unless another that concerns the same nodes has overtaken it. So an
-// admin request serves once, and a replacement that was held up does not undo its own cancelling.
-func (a *Actions) add(change *Change) error {
-	w := change.AdminRequest
-	if w == nil && change.Kind != Replace {
-		return nil
-	}
-	if w != nil && change.Kind != Revoke {
-		if w.Unseen <= a.Forgotten || w.Unseen > a.Next() {
-			return errors.New("the request is of another time: make it again")
+// An Action is one admin request or deed. It holds no sentence: nodes must agree on its bytes, whatever their version.
+type Action struct {
+	Kind   ChangeKind
+	Height ledger.Height
+	Time   uint64
+
+	Request            ledger.Hash // its ID
+	Operator, Hospital string
+	Command            string // cut short, if it is long
+	Refusal            Refusal
+
+	Node, Spare string // the names of the members concerned, unless the command has them
+	Witnesses   []string
+}
+
+// Outcome returns the action that decided a request, or nil.
+func (a *Actions) Outcome(request *ledger.AdminRequest) *Action {
+	id := request.ID()
+	for i := len(a.Latest) - 1; i >= 0 && a.Latest[i].Height > request.Seen; i-- {
+		if a.Latest[i].Request == id {
+			return &a.Latest[i]
 		}
-		for _, later := range a.Latest[w.Unseen-a.Forgotten-1:] {
-			if slices.ContainsFunc(later.nodes(), func(node ledger.Key) bool { return slices.Contains(change.nodes(), node) }) {
-				return fmt.Errorf("one of its nodes has been changed since it was asked for (by %q): look at the status, and ask again", later.Operator())
-			}
-		}
-	}
-	a.Latest = append(slices.Clip(a.Latest), *change)
-	if len(a.Latest) > maxActions {
-		a.Forgotten, a.Latest = a.Forgotten+1, a.Latest[1:]
 	}
 	return nil
 }
 
-// Operator names who asked for an action, or is empty if the cluster acted by itself.
-func (change *Change) Operator() string {
-	if change.AdminRequest == nil {
-		return ""
+func (a *Actions) floor(hospital string) ledger.Height {
+	if i := slices.IndexFunc(a.floors, func(f floor) bool { return f.hospital == hospital }); i >= 0 {
+		return a.floors[i].height
 	}
-	return change.AdminRequest.Operator.Name
+	return 0
 }
 
-// Command returns what the admin request of an action must be signed for.
-func (r *Membership) Command(action *Change) ledger.Command {
-	switch action.Kind {
-	case Cancel:
-		return ledger.Cancelling(r.NameOf(action.Node))
-	case Revoke:
-		return ledger.Revoking(action.Node)
-	default:
-		var swaps []string
-		for _, s := range action.Swaps {
-			swaps = append(swaps, r.NameOf(s.Old)+"="+r.NameOf(s.New))
+// add makes room by forgetting the oldest action of whoever has the most. So one
+// operator can neither erase the others' record nor void their requests.
+func (a *Actions) add(action Action) {
+	a.Latest = append(slices.Clip(a.Latest), action)
+	if len(a.Latest) <= maxActions {
+		return
+	}
+	counts, busiest := map[string]int{}, ""
+	for i := range a.Latest {
+		hospital := a.Latest[i].Hospital
+		if counts[hospital]++; counts[hospital] > counts[busiest] {
+			busiest = hospital
 		}
-		return ledger.Replacing(swaps...)
+	}
+	oldest := slices.IndexFunc(a.Latest, func(action Action) bool { return action.Hospital == busiest })
+	others := slices.DeleteFunc(slices.Clone(a.floors), func(f floor) bool { return f.hospital == busiest })
+	a.floors = slices.Concat(others, []floor{{busiest, a.Latest[oldest].Height}})
+	a.Latest, a.Forgotten = slices.Delete(a.Latest, oldest, oldest+1), a.Forgotten+1
+}
+
+// Describe says in words what an action of this membership did, or was asked to do.
+func (r *Membership) Describe(a *Action) string {
+	switch {
+	case a.Kind == Trim:
+		return fmt.Sprintf("let acceptors drop the entries before block %d (trim %d, the latest)", r.KeepFrom, r.Actions.Trims)
+	case a.Kind == Heal:
+		return string(ledger.Replacing(a.Node + "=" + a.Spare))
+	case a.Kind == Release:
+		return "release " + a.Node
+	case a.Node != "":
+		return "revoke the key of " + a.Node
+	default:
+		return a.Command
 	}
 }
 
-// nodes lists those that an action names.
-func (change *Change) nodes() []ledger.Key {
-	if change.Kind != Replace {
-		return []ledger.Key{change.Node}
-	}
-	var nodes []ledger.Key
-	for _, s := range change.Swaps {
-		nodes = append(nodes, s.Old, s.New)
-	}
-	return nodes
+// A Refusal says why a request was not obeyed. The zero value means that it was.
+type Refusal struct {
+	reason  reason
+	subject string
 }
+
+type reason uint8
+
+// The numbers are part of the format, so add only at the end. The sentences are not.
+const (
+	malformed reason = iota + 1
+	noSuchMember
+	namedTwice
+	overtaken
+	noRole
+	hasRole
+	revoked
+	gatewayOnly
+	notSeatable
+	notLeaving
+	replacedInTurn
+	shrinking
+	tooMany
+	tooFew
+	majority
+	ownKey
+	tooManyRevoked
+	quorumRevoked
+)
+
+var sentences = map[reason]string{
+	malformed:      "the command is malformed, or unknown to this version",
+	noSuchMember:   `no member is named "@"`,
+	namedTwice:     "@ may appear only once in a command",
+	overtaken:      "the roles of @ have changed since this was asked for: look at the status, and ask again",
+	noRole:         "@ is neither an acceptor nor a matchmaker",
+	hasRole:        "@ is already an acceptor or a matchmaker",
+	revoked:        "the key of @ is revoked",
+	gatewayOnly:    "@ is a gateway only",
+	notSeatable:    "@ is not enrolled with the right to a seat",
+	notLeaving:     "@ is not being replaced",
+	replacedInTurn: "@ has been replaced in its turn: cancel that first",
+	shrinking:      "@ is being removed: wait until it is released",
+	tooMany:        "there is no room for @: a group has at most " + fmt.Sprint(ledger.MaxGroupSeats) + " seats",
+	tooFew:         "too few would be left: genesis requires @ acceptors, and its own number of matchmakers",
+	majority:       "the hospital @ would have a majority of the acceptors or of the matchmakers",
+	ownKey:         "that is your own key: have other operators revoke it",
+	tooManyRevoked: "@ has revoked as many keys as one hospital may: ask an operator of another",
+	quorumRevoked:  "there might be no quorum without the revoked nodes: replace them, and wait for their release, first",
+}
+
+func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }
+
+func clip(s string) string { return s[:min(len(s), ledger.MaxStringBytes)] }
+
+// Refused reports whether the request was refused.
+func (r Refusal) Refused() bool { return r.reason != 0 }
+
+func (r Refusal) String() string { return strings.Replace(sentences[r.reason], "@", r.subject, 1) }
 
 func (a *Actions) Code(c *ledger.Codec) {
-	ledger.Uint64(c, &a.Forgotten)
 	ledger.List(c, &a.Latest)
+	ledger.Uint64(c, &a.Forgotten)
+	a.LastTrim.Code(c)
+	ledger.Uint64(c, &a.Trims)
+	ledger.Each(c, &a.floors, func(f *floor) {
+		c.String(&f.hospital)
+		ledger.Uint64(c, &f.height)
+	})
+}
+
+func (a *Action) Code(c *ledger.Codec) {
+	ledger.Byte(c, &a.Kind)
+	ledger.Uint64(c, &a.Height)
+	ledger.Uint64(c, &a.Time)
+	a.Request.Code(c)
+	ledger.Byte(c, &a.Refusal.reason)
+	for _, s := range [...]*string{&a.Refusal.subject, &a.Operator, &a.Hospital, &a.Command, &a.Node, &a.Spare} {
+		c.String(s)
+	}
+	ledger.Each(c, &a.Witnesses, c.String)
 }

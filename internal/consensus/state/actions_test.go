@@ -2,7 +2,7 @@ package state_test
 
 import (
 	"encoding/binary"
-	"strings"
+	"slices"
 	"testing"
 
 	"example.com/kestrel/internal/consensus/state"
@@ -10,92 +10,190 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-func wantRefused(t *testing.T, l *ledgertest.Log, change state.Change, why string) {
-	t.Helper()
-	if _, err := l.State.Membership.With(&change, l.Head().Round); err == nil || !strings.Contains(err.Error(), why) {
-		t.Errorf("got %v, want a refusal that says %q", err, why)
-	}
-}
-
-func commit(l *ledgertest.Log, change state.Change) state.Change {
-	l.Add(state.Controls{Changes: []state.Change{change}})
-	return change
-}
-
 func TestAnAdminRequestServesOnce(t *testing.T) {
-	l := ledgertest.New(1, 3, 2)
-	c := clerk{l.Consortium}
-	replace := commit(l, l.Requested(l.Operator, c.replace(1, 4)))
-	cancel := commit(l, l.Requested(l.Operator, c.cancel(1)))
-	wantRefused(t, l, replace, "changed since")
-	commit(l, l.Requested(l.Operator, c.replace(1, 4)))
-	wantRefused(t, l, cancel, "changed since")
-	wantRefused(t, l, commit(l, l.Requested(l.Operator, state.Change{Kind: state.Revoke, Node: c.key(5)})), "already")
+	c := newClerk(t, 3, 2)
+	request := func(command ledger.Command) state.Change { return c.Request(c.Operator, command) }
+	replace, heldUp, refused := request(ledger.Replacing("n1=n4")), request(ledger.Replacing("n1=n5")), request(ledger.Cancelling("n2"))
+	check(t, c.try(replace))
+	c.wantRefused(c.try(replace), "has been decided")
+	c.tell("cancel n1")
+	c.wantRefused(c.try(replace), "has been decided")
+	c.wantRefused(c.try(heldUp), "n1 have changed since")
+	unknown := request(ledger.Adding("n6"))
+	c.wantRefused(c.try(unknown), "no member")
+	c.tell("admit n6")
+	c.wantRefused(c.try(unknown), "has been decided")
 
-	cancel.AdminRequest.Unseen = 0
-	wantRefused(t, l, cancel, "another time")
+	for _, height := range []ledger.Height{refused.AdminRequest.Seen, refused.AdminRequest.Last() + 1} {
+		at := c.Place()
+		at.Height = height
+		_, err := c.membership().With(&refused, at)
+		c.wantRefused(err, "another time")
+	}
 }
 
-func TestSelfHealingMakesOneSwapToASpareAndNoMajority(t *testing.T) {
-	l := ledgertest.New(1, 3, 2)
-	c := clerk{l.Consortium}
-	heal := func(pairs ...int) state.Change {
-		return state.Change{Kind: state.Replace, Swaps: c.replace(pairs...).Swaps}
+func TestAnAdminRequestNeedsAnOperatorsSignature(t *testing.T) {
+	c, command := newClerk(t, 3, 2), ledger.Replacing("n1=n4")
+	reworded, redated := c.Request(c.Operator, command), c.Request(c.Operator, command)
+	reworded.AdminRequest.Command = ledger.Replacing("n1=n5")
+	redated.AdminRequest.Seen--
+	impostor := &ledgertest.Member{Enrolment: c.Operator.Enrolment, Private: c.Nodes[0].Private}
+	for _, change := range []state.Change{reworded, redated, c.Request(impostor, command)} {
+		c.wantRefused(c.try(change), "bad signature")
 	}
-	replica, sibling := c.admit(6), c.admit(7)
-	replica.NodeInfo.Replica, sibling.NodeInfo.Enrolment.Hospital = true, c.nodeInfo(1).Enrolment.Hospital
-	commit(l, replica)
-	commit(l, sibling)
-	for _, change := range []state.Change{heal(1, 4, 2, 5), heal(1, 6), heal(2, 7)} {
-		wantRefused(t, l, change, "self-healing may not")
+	c.wantRefused(c.try(c.Request(c.Nodes[0], command)), "not enrolled")
+	c.wantRefused(c.try(c.Request(c.Operator, "add \x1b[2J")), "printable")
+	c.wantRefused(c.try(state.Change{Kind: state.Revoke, Node: c.key("n4")}), "no operator")
+	c.wantRefused(c.try(state.Change{Kind: state.Recover, Matchmakers: c.Group(0)}), "no operator")
+}
+
+func TestOneHospitalRevokesOnlyItsOwnKeys(t *testing.T) {
+	c, client := newClerk(t, 3, 1), ledger.Key{1}
+	for _, key := range []ledger.Key{c.key("n1"), c.key("n4"), client} {
+		check(t, c.try(c.Request(c.operatorOf("n2"), ledger.Revoking(key))))
 	}
-	commit(l, heal(1, 7))
-	commit(l, heal(2, 4))
+	if r := c.membership(); r.IsRevoked(c.key("n1")) || r.Released(c.key("n4")) || r.Revokes(client, "hospital-n1") || !r.Revokes(client, "hospital-n2") {
+		t.Errorf("one hospital has revoked another's key, or not its own: %v", r.Revoked)
+	}
+	for _, key := range []ledger.Key{c.key("n1"), c.key("n4"), client} {
+		check(t, c.try(c.Request(c.operatorOf("n3"), ledger.Revoking(key))))
+	}
+	if r := c.membership(); !r.IsRevoked(c.key("n1")) || !r.Released(c.key("n4")) || !r.Revokes(client, "hospital-n1") {
+		t.Errorf("two hospitals have not revoked the keys: %v", r.Revoked)
+	}
+	c.tell("revoke n5")
+	c.wantRefused(c.do("admit n5"), "is revoked")
 }
 
 func TestDeposingAnOperatorTakesTwoHospitalsAndLeavesOne(t *testing.T) {
-	l := ledgertest.New(1, 3, 1)
-	a, b, c, colleague := l.Operator, l.Enrol(ledger.RoleOperator, "b"), l.Enrol(ledger.RoleOperator, "c"), l.Enrol(ledger.RoleOperator, "d")
-	colleague.Enrolment.Hospital = a.Enrolment.Hospital
-	revoke := func(by, whom *ledgertest.Member) state.Change {
-		return l.Requested(by, state.Change{Kind: state.Revoke, Node: whom.Enrolment.Key})
+	c := newClerk(t, 3, 1)
+	a, b, third, colleague := c.Operator, c.operatorOf("b"), c.operatorOf("c"), c.operatorOf("operator")
+	revoke := func(by, whom *ledgertest.Member) error {
+		return c.try(c.Request(by, ledger.Revoking(whom.Enrolment.Key)))
 	}
-	commit(l, revoke(a, b))
-	commit(l, revoke(a, c))
-	wantRefused(t, l, revoke(colleague, b), "already")
-
-	commit(l, revoke(b, a))
-	commit(l, revoke(c, a))
-	wantRefused(t, l, revoke(a, colleague), "is revoked")
-	wantRefused(t, l, l.Requested(a, clerk{l.Consortium}.replace(1, 4)), "is revoked")
-
-	commit(l, revoke(b, c))
-	wantRefused(t, l, revoke(b, b), "your own key")
-	if r := l.State.Membership; !r.Deposed(a.Enrolment.Key) || !r.Deposed(c.Enrolment.Key) || r.Deposed(b.Enrolment.Key) {
+	for _, pair := range [][2]*ledgertest.Member{{a, b}, {a, third}, {colleague, b}, {b, a}, {third, a}, {b, third}} {
+		check(t, revoke(pair[0], pair[1]))
+	}
+	c.wantRefused(revoke(a, colleague), "is revoked")
+	c.wantRefused(c.do("replace n1=n4"), "is revoked")
+	c.wantRefused(revoke(b, b), "your own key")
+	if r := c.membership(); !r.Deposed(a.Enrolment.Key) || !r.Deposed(third.Enrolment.Key) || r.Deposed(b.Enrolment.Key) {
 		t.Errorf("the revocations are %v", r.Revoked)
 	}
 }
 
-func TestAnOperatorCannotUseUpTheRevocationsThatWouldDeposeIt(t *testing.T) {
-	l := ledgertest.New(1, 3, 1)
-	thief, membership := l.Operator.Enrolment, l.State.Membership
-	revoke := func(by *ledger.AdminRequest, key ledger.Key) error {
-		next, err := membership.With(&state.Change{Kind: state.Revoke, Node: key, AdminRequest: by}, l.Head().Round)
-		if err == nil {
-			membership = next
-		}
-		return err
-	}
-	var key ledger.Key
-	for i := uint64(0); revoke(&ledger.AdminRequest{Operator: thief}, key) == nil; i++ {
-		binary.BigEndian.PutUint64(key[:], i+1)
-	}
-	for _, hospital := range []string{"east", "west"} {
-		if err := revoke(&ledger.AdminRequest{Operator: ledger.Enrolment{Hospital: hospital, Key: ledger.Key{1}}}, thief.Key); err != nil {
-			t.Errorf("%s cannot revoke it: %v", hospital, err)
+func TestAFloodOfRequestsHarmsOnlyItsOwnHospital(t *testing.T) {
+	c, thief := newClerk(t, 3, 1), ledger.Key{}
+	c.tell("revoke n4")
+	first, waiting := c.Request(c.Operator, ledger.Adding("n5")), c.Request(c.operatorOf("n1"), ledger.Adding("n5"))
+	c.wantRefused(c.try(first), "no member")
+	for i := uint64(1); ; i++ {
+		binary.BigEndian.PutUint64(thief[:], i)
+		change := c.Request(c.Operator, ledger.Revoking(thief))
+		if c.Change(change); c.membership().Actions.Outcome(change.AdminRequest).Refusal.Refused() {
+			break
 		}
 	}
-	if err := revoke(nil, l.Seat(3).Node); err != nil {
-		t.Errorf("a recovery cannot revoke a liar: %v", err)
+	if actions := c.membership().Actions; actions.Forgotten == 0 || actions.Latest[0].Node != "n4" {
+		t.Errorf("%d actions are forgotten, and the first is %+v", actions.Forgotten, actions.Latest[0])
+	}
+	c.tell("admit n5")
+	c.wantRefused(c.try(first), "another time") // its refusal is forgotten, and must not turn into a success
+	check(t, c.try(waiting))
+	for _, by := range []string{"n1", "n2"} {
+		check(t, c.try(c.Request(c.operatorOf(by), ledger.Revoking(c.Operator.Enrolment.Key))))
+	}
+}
+
+// deeds returns one of each kind, all of which the log would take.
+func deeds(t *testing.T) (clerk, []state.Deed) {
+	c := newClerk(t, 5, 3)
+	c.tell("replace n1=n6, seat")
+	c.Open(c.ByYield(c.Head().Round.Leader, c.Charter().Acceptors))
+	return c, []state.Deed{
+		{Kind: state.Trim, KeepFrom: 3}, {Kind: state.Release, Node: c.key("n1")}, {Kind: state.Heal, Node: c.key("n2"), Spare: c.key("n7")},
+	}
+}
+
+func TestADeedNeedsWitnessesFromAMajorityOfItsRound(t *testing.T) {
+	c, all := deeds(t)
+	for i, deed := range all {
+		good := c.Witnessed(deed)
+		deed = good.Deed()
+		other := c.Witnessed(all[(i+1)%len(all)])
+		earlier, later, clearance := deed.Testimony(c.Charter().Base.Round), deed, deed
+		later.Last++
+		clearance.Clearance = true
+		by := good.Witnesses[2].By
+		restarted := ledger.Seat{Node: by.Node, Incarnation: 2}
+		for _, third := range []struct {
+			why       string
+			witnesses []ledger.Witness
+		}{
+			{"needs 3", nil},
+			{"counted twice", good.Witnesses[:1]},
+			{"no seat", c.Witnesses(deed, c.Seat(0))},
+			{"no seat", c.Witnesses(deed, restarted)},
+			{"bad signature", other.Witnesses[2:3]},
+			{"bad signature", c.Witnesses(later, by)},
+			{"bad signature", c.Witnesses(clearance, by)},
+			{"bad signature", []ledger.Witness{earlier.Sign(c.ID, by, c.Member(by.Node).Private)}},
+		} {
+			change := good
+			change.Witnesses = slices.Concat(good.Witnesses[:2], third.witnesses)
+			c.wantRefused(c.try(change), third.why)
+		}
+		late := c.Place()
+		late.Height = good.Last + 1
+		_, err := c.membership().With(&good, late)
+		c.wantRefused(err, "another time")
+		good.Witnesses = good.Witnesses[:3]
+		check(t, c.try(good))
+	}
+}
+
+func TestWitnessesCannotBeUsedAfterAnOperatorHasUndoneTheDeed(t *testing.T) {
+	c := newClerk(t, 3, 1)
+	heal := c.Witnessed(state.Deed{Kind: state.Heal, Node: c.key("n1"), Spare: c.key("n4")})
+	check(t, c.try(heal))
+	c.tell("cancel n1, release n4")
+	c.wantRefused(c.try(heal), "have changed since")
+}
+
+func TestAReleaseNeedsWitnessesThatStay(t *testing.T) {
+	c, all := deeds(t)
+	release := c.Witnessed(all[1])
+	c.tell("replace n2=n7")
+	c.wantRefused(c.try(release), "leaving too")
+}
+
+func TestAReleaseNeedsEveryMatchmakerUnlessTheGenerationIsNewer(t *testing.T) {
+	c := newClerk(t, 5, 1)
+	releaseBy := func(matchmakers int) error {
+		change := c.Witnessed(state.Deed{Kind: state.Release, Node: c.key("n1")})
+		change.Clearances = change.Clearances[:matchmakers]
+		return c.try(change)
+	}
+	c.tell("replace n1=n6, seat")
+	c.wantRefused(releaseBy(4), "needs 5")
+	c.tell("seat")
+	c.wantRefused(releaseBy(2), "needs 3")
+	c.Open(c.ByYield(c.Head().Round.Leader, c.Charter().Acceptors)) // rounds in between might have seated it again
+	c.wantRefused(releaseBy(4), "needs 5")
+	c.tell("seat")
+	check(t, releaseBy(3))
+}
+
+func TestTrimsTakeNoRoomAmongTheActions(t *testing.T) {
+	c := newClerk(t, 3, 1)
+	c.tell("replace n1=n4")
+	trim := func(to ledger.Height) error { return c.try(c.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: to})) }
+	for range 20 {
+		check(t, trim(c.Head().Height))
+	}
+	c.wantRefused(trim(2), "trims nothing")
+	c.wantRefused(trim(c.Head().Height+1), "had not committed")
+	if actions := c.membership().Actions; len(actions.Latest) != 1 || actions.Trims != 20 || len(actions.LastTrim.Witnesses) != 3 {
+		t.Errorf("the actions are %+v", actions)
 	}
 }

@@ -8,19 +8,24 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A Change is a control record that alters the membership.
+// A Change is a control record that alters the membership. It carries its own authority, which
+// every node checks: none is made on the leader's word.
 type Change struct {
 	Kind ChangeKind
+	Time uint64 // by the leader's clock, as in a header
 
-	NodeInfo    NodeInfo      // Admit
-	Swaps       []Swap        // Replace
-	Node        ledger.Key    // Cancel, Release, Revoke
-	Time        uint64        // by the leader's clock, as in a header
-	Matchmakers ledger.Group  // Succeed, Recover
-	KeepFrom    ledger.Height // Trim
-
+	NodeInfo     NodeInfo             // Admit
+	AdminRequest *ledger.AdminRequest // Request
+	Node         ledger.Key           // Heal, Release, Revoke
+	Spare        ledger.Key           // Heal
+	KeepFrom     ledger.Height        // Trim
+	Matchmakers  ledger.Group         // Succeed, Recover
 	Ready        []ledger.Statement   // Succeed: the matchmakers' own word that they are there
-	AdminRequest *ledger.AdminRequest // Replace, Cancel, Revoke: nil only for self-healing and in a recovery
+
+	// Heal, Release, Trim: see deed.go.
+	Last       ledger.Height
+	Witnesses  []ledger.Witness // acceptors'
+	Clearances []ledger.Witness // matchmakers', for a Release
 }
 
 // A ChangeKind says which of a change's fields count.
@@ -29,183 +34,145 @@ type ChangeKind uint8
 // The numbers are part of the format.
 const (
 	Admit   ChangeKind = 1 // add a member, or update its node info
-	Replace ChangeKind = 2 // hand members' roles to others
-	Cancel  ChangeKind = 3 // give a leaving member its roles back
+	Request ChangeKind = 2 // do what an operator asks, or record why not
+	Heal    ChangeKind = 3 // give a failed member's roles to a spare
 	Release ChangeKind = 4 // the log no longer needs a leaver
 	Succeed ChangeKind = 5 // decide the next generation of matchmakers
 	Trim    ChangeKind = 6 // raise KeepFrom
-	Revoke  ChangeKind = 7 // refuse a key from now on
+	Revoke  ChangeKind = 7 // in a recovery, refuse a key from now on
 	Recover ChangeKind = 8 // begin an era after a fork, with every role given to the named seats
 )
 
-// A Swap gives every role of one member to another.
-type Swap struct{ Old, New ledger.Key }
+// Seats reports whether the change may give a role to a node that has none.
+func (change *Change) Seats() bool {
+	if change.Kind != Request {
+		return change.Kind == Heal
+	}
+	verb, _ := change.AdminRequest.Command.Split()
+	return verb == ledger.VerbReplace || verb == ledger.VerbAdd
+}
 
-// With returns the membership after a change made in the given round, or says why
-// the change cannot be made.
-func (r *Membership) With(change *Change, round ledger.Round) (*Membership, error) {
-	return r.withAll([]Change{*change}, round)
+// A Place is the block that a change is made in.
+type Place struct {
+	Lineage *ledger.Lineage
+	Charter *ledger.Charter // the block's; once that is committed, its groups are the certified ones
+	Height  ledger.Height
+}
+
+// With returns the membership after a change, or says why no block at that place may hold the change.
+func (r *Membership) With(change *Change, at Place) (*Membership, error) {
+	return r.withAll([]Change{*change}, at)
 }
 
 // withAll copies the members once at most, for there may be thousands.
-func (r *Membership) withAll(changes []Change, round ledger.Round) (*Membership, error) {
+func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
+	if at.Charter == nil {
+		return nil, ledger.ErrUnknownCharter
+	}
 	next := *r
 	if slices.ContainsFunc(changes, func(change Change) bool { return change.Kind != Trim }) {
 		next.Members = append(make([]Member, 0, len(r.Members)+len(changes)), r.Members...)
 	}
 	for i := range changes {
-		if err := next.make(&changes[i], round); err != nil {
+		if err := next.make(&changes[i], at); err != nil {
 			return nil, err
 		}
 	}
 	return &next, nil
 }
 
-func (r *Membership) make(change *Change, round ledger.Round) (err error) {
-	if w := change.AdminRequest; w != nil && r.Deposed(w.Operator.Key) {
-		return fmt.Errorf("operator %s is revoked", w.Operator.Name)
-	}
+func (r *Membership) make(change *Change, at Place) error {
 	switch change.Kind {
 	case Admit:
-		err = r.admit(change.NodeInfo)
-	case Replace:
-		if change.AdminRequest == nil && !r.Heals(change.Swaps...) {
-			return errors.New("no operator has asked for the replacement, and self-healing may not make it")
-		}
-		err = r.replace(change.Swaps)
-	case Cancel:
-		err = r.cancel(change.Node)
-	case Release:
-		err = r.release(change.Node)
+		return r.admit(change.NodeInfo, at)
+	case Request:
+		return r.decide(change, at)
+	case Heal, Release, Trim:
+		return r.perform(change, at)
 	case Succeed:
-		err = r.succeed(round.Generation, change.Matchmakers)
-	case Trim:
-		r.KeepFrom = max(r.KeepFrom, change.KeepFrom)
-	case Revoke:
-		err = r.revoke(change.Node, change.AdminRequest)
-	case Recover:
-		err = r.recover(round.Generation, change.Matchmakers)
+		return r.succeed(change, at)
+	case Revoke, Recover:
+		return r.recover(change, at)
 	default:
-		err = fmt.Errorf("unknown kind of change %d", change.Kind)
+		return fmt.Errorf("unknown kind of change %d", change.Kind)
 	}
-	if err != nil {
-		return err
-	}
-	return r.Actions.add(change)
 }
 
-func (r *Membership) admit(nodeInfo NodeInfo) error {
-	m := r.Member(nodeInfo.Enrolment.Key)
-	switch named := r.Named(nodeInfo.Enrolment.Name); {
-	case r.IsRevoked(nodeInfo.Enrolment.Key):
-		return fmt.Errorf("the key of %s is revoked", nodeInfo.Enrolment.Name)
+func (r *Membership) admit(nodeInfo NodeInfo, at Place) error {
+	e := &nodeInfo.Enrolment
+	if err := e.Verify(at.Lineage.Root(at.Charter.Round.Generation.Era()), ledger.RoleNode); err != nil {
+		return err
+	}
+	m := r.Member(e.Key)
+	switch {
+	case r.Revokes(e.Key, e.Hospital):
+		return fmt.Errorf("the key of %s is revoked", e.Name)
+	case m == nil && r.retired.has(e.Key):
+		return fmt.Errorf("%s was released long ago: set the machine up again, with a new key and name", e.Name)
 	case !nodeInfo.plain():
-		return fmt.Errorf("the addresses and the site of %s must be UTF-8, with no control characters", nodeInfo.Enrolment.Name)
-	case named != m:
-		return fmt.Errorf("the name %s and its key do not go together in this log", nodeInfo.Enrolment.Name)
-	case m != nil && m.Seated() && !nodeInfo.Enrolment.Seatable: // no charter could name it
-		return fmt.Errorf("%s has a seat, and this enrolment gives no right to one", m.Name())
+		return fmt.Errorf("the addresses and the site of %s must be UTF-8, with no control characters", e.Name)
+	case r.Named(e.Name) != m, m != nil && m.Enrolment.Hospital != e.Hospital:
+		return fmt.Errorf("the name %s, its hospital and its key do not go together in this log", e.Name)
+	case m != nil && m.Seated() && !e.Seatable: // no charter could name it
+		return fmt.Errorf("%s has a seat, and this enrolment gives no right to one", e.Name)
 	case m == nil:
-		r.Members = append(r.Members, Member{NodeInfo: nodeInfo})
+		r.enter(nodeInfo)
 	default:
 		m.NodeInfo = nodeInfo
 	}
 	return nil
 }
 
-// Made reports whether the swap has been made already, so that a request can be repeated.
-func (r *Membership) Made(s Swap) bool {
-	old := r.Member(s.Old)
-	return old != nil && !old.HasRole() && old.Successor == s.New
-}
-
-// Heals reports whether a leader may make the swaps unasked: one, to a spare. Losing
-// one hospital must not come to cost a quorum where it did not before.
-func (r *Membership) Heals(swaps ...Swap) bool {
-	if len(swaps) != 1 {
-		return false
+func (r *Membership) succeed(change *Change, at Place) error {
+	next, round := change.Matchmakers, at.Charter.Round
+	ready, err := ReadySeats(at.Lineage.ID(), change.Ready, func(ready ledger.Round) bool { return ready.Generation == round.Generation+1 })
+	switch err = errors.Join(err, next.Check(at.Lineage.Genesis().Policy.LeastMatchmakers)); {
+	case round.Generation != r.Generation:
+		return fmt.Errorf("generation %d already has a successor", round.Generation)
+	case err != nil:
+		return err
+	case !IsReady(next, ready, r.Matchmakers):
+		return errors.New("its matchmakers are not ready")
+	case !r.Allows(next.Nodes(), r.Matchmakers, IsMatchmaker):
+		return errors.New("its matchmakers are not the membership's")
 	}
-	old, newcomer := r.Member(swaps[0].Old), r.Member(swaps[0].New)
-	if old == nil || newcomer == nil || !newcomer.Spare() {
-		return false
-	}
-	at, acceptors := newcomer.Enrolment.Hospital, r.Keys(func(m *Member) bool { return m.Acceptor })
-	return at == old.Enrolment.Hospital || r.RolesAt(at) < len(acceptors)/2
-}
-
-func (r *Membership) replace(swaps []Swap) error {
-	named := map[ledger.Key]bool{}
-	for _, s := range swaps {
-		old, newcomer := r.Member(s.Old), r.Member(s.New)
-		switch {
-		case old == nil || newcomer == nil:
-			return errors.New("only members can replace or be replaced")
-		case old == newcomer || named[s.Old] || named[s.New]:
-			return errors.New("a node may appear only once in a replacement")
-		case r.Made(s):
-		case !old.HasRole():
-			return fmt.Errorf("%s is neither an acceptor nor a matchmaker", old.Name())
-		case r.IsRevoked(s.New):
-			return fmt.Errorf("the key of %s is revoked", newcomer.Name())
-		case !newcomer.Enrolment.Seatable:
-			return fmt.Errorf("%s is not enrolled with the right to a seat", newcomer.Name())
-		case newcomer.GatewayOnly:
-			return fmt.Errorf("%s is a gateway only", newcomer.Name())
-		case newcomer.HasRole():
-			return fmt.Errorf("%s is already an acceptor or a matchmaker", newcomer.Name())
-		default:
-			handOver(old, newcomer, Leaving)
-		}
-		named[s.Old], named[s.New] = true, true
-	}
-	return nil
-}
-
-func (r *Membership) cancel(node ledger.Key) error {
-	old := r.Member(node)
-	if old == nil || old.Standing != Leaving {
-		return fmt.Errorf("%s is not being replaced", r.NameOf(node))
-	}
-	if r.IsRevoked(node) {
-		return fmt.Errorf("the key of %s is revoked", old.Name())
-	}
-	newcomer := r.Member(old.Successor)
-	if !newcomer.HasRole() {
-		return fmt.Errorf("%s has been replaced in its turn: cancel that first", newcomer.Name())
-	}
-	handOver(newcomer, old, Withdrawing)
-	return nil
-}
-
-func handOver(from, to *Member, standing Standing) {
-	*to = Member{NodeInfo: to.NodeInfo, Acceptor: from.Acceptor, Matchmaker: from.Matchmaker}
-	*from = Member{NodeInfo: from.NodeInfo, Standing: standing, Successor: to.Key()}
-}
-
-func (r *Membership) release(node ledger.Key) error {
-	switch m := r.Member(node); {
-	case m == nil || !m.IsLeaver():
-		return fmt.Errorf("%s is not a leaver", r.NameOf(node))
-	case m.Standing == Withdrawing && !r.IsRevoked(node):
-		*m = Member{NodeInfo: m.NodeInfo}
-	default:
-		m.Standing = Released
-	}
-	return nil
-}
-
-func (r *Membership) succeed(old ledger.Generation, next ledger.Group) error {
-	if old != r.Generation {
-		return fmt.Errorf("generation %d already has a successor", old)
-	}
-	for _, seat := range next {
-		if r.Member(seat.Node) == nil {
-			return fmt.Errorf("matchmaker %v is not a member", seat.Node)
+	r.Generation, r.Matchmakers = round.Generation+1, next
+	for i := range r.Members {
+		if m := &r.Members[i]; m.IsLeaver() && !slices.Contains(at.Charter.Acceptors.Nodes(), m.Key()) {
+			m.LeftBy = round
 		}
 	}
-	least := uint8(len(r.Matchmakers))
-	r.Generation, r.Matchmakers = old+1, next
-	return next.Check(least)
+	return nil
+}
+
+// ReadySeats returns the seats that signed the statements. Each must be a genuine
+// statement of readiness, for a round that fits.
+func ReadySeats(log ledger.Hash, statements []ledger.Statement, fits func(ledger.Round) bool) ([]ledger.Seat, error) {
+	var ready []ledger.Seat
+	for _, s := range statements {
+		if s.Kind != ledger.KindReady || !fits(s.Round) || s.Recalled || len(ready) == ledger.MaxGroupSeats {
+			return nil, fmt.Errorf("it holds a stray %v", s.Kind)
+		}
+		if err := s.Verify(log); err != nil {
+			return nil, err
+		}
+		ready = append(ready, s.By)
+	}
+	return ready, nil
+}
+
+// IsReady reports whether a majority of the group is ready, and every other
+// seat is carried over from the certified group.
+func IsReady(group ledger.Group, ready []ledger.Seat, certified ledger.Group) bool {
+	count := 0
+	for _, seat := range group {
+		if slices.Contains(ready, seat) {
+			count++
+		} else if !certified.Has(seat) {
+			return false
+		}
+	}
+	return count >= group.Majority()
 }
 
 func (change *Change) Code(c *ledger.Codec) {
@@ -214,25 +181,28 @@ func (change *Change) Code(c *ledger.Codec) {
 	switch change.Kind {
 	case Admit:
 		change.NodeInfo.Code(c)
-	case Replace:
-		ledger.Each(c, &change.Swaps, func(s *Swap) {
-			s.Old.Code(c)
-			s.New.Code(c)
-		})
-		ledger.Optional(c, &change.AdminRequest)
+	case Request:
+		ledger.Pointer(c, &change.AdminRequest)
+	case Heal:
+		change.Node.Code(c)
+		change.Spare.Code(c)
 	case Release:
 		change.Node.Code(c)
-	case Cancel, Revoke:
-		change.Node.Code(c)
-		ledger.Optional(c, &change.AdminRequest)
+		ledger.List(c, &change.Clearances)
+	case Trim:
+		ledger.Uint64(c, &change.KeepFrom)
 	case Succeed:
 		change.Matchmakers.Code(c)
 		ledger.List(c, &change.Ready)
+	case Revoke:
+		change.Node.Code(c)
 	case Recover:
 		change.Matchmakers.Code(c)
-	case Trim:
-		ledger.Uint64(c, &change.KeepFrom)
 	default:
 		c.Reject("unknown kind of change")
+	}
+	if change.Kind == Heal || change.Kind == Release || change.Kind == Trim {
+		ledger.Uint64(c, &change.Last)
+		ledger.List(c, &change.Witnesses)
 	}
 }

@@ -26,7 +26,7 @@ func (s *State) CanList(h *ledger.PackHeader, height ledger.Height) error {
 		return ErrAhead
 	case h.Era < era, h.Last < height, !s.Makers.admits(h):
 		return ErrVoid
-	case s.Membership.IsRevoked(h.Signer.Key), s.Membership.Released(h.Signer.Key):
+	case s.Membership.Revokes(h.Signer.Key, h.Signer.Hospital), s.Membership.Released(h.Signer.Key):
 		return fmt.Errorf("%w: the key of %s is revoked or released", ErrVoid, h.Signer.Name)
 	}
 	return nil

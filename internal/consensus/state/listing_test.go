@@ -81,7 +81,7 @@ func TestTheWindowOfKeysSlidesAndSurvivesASnapshot(t *testing.T) {
 	check(t, ledger.Unmarshal(ledger.Marshal(original.Snapshot(1)), &sent))
 	checkpoint := &state.Block{Block: new(ledger.Block), Controls: state.Controls{Checkpoint: new(original.Snapshot(1).Hash())}}
 	checkpoint.Height = 1
-	restored, err := sent.Restore(checkpoint)
+	restored, err := sent.Restore(checkpoint, nil)
 	check(t, err)
 	for _, table := range []*table{{original.Clone(), original.next}, {restored, original.next}, original} {
 		got := []string{table.order(since("old", 0)), table.order(since("recent", recent)), table.order(since("recent", recent+1))}

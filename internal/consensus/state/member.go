@@ -38,7 +38,22 @@ type Member struct {
 	Acceptor, Matchmaker bool // the roles that it should have
 	Standing             Standing
 	Successor            ledger.Key // who took over its roles
+
+	Rank    uint8         // its place among the acceptors, which passes to its successor
+	Changed ledger.Height // the block that last changed its roles
+	LeftBy  ledger.Round  // for a leaver, the last round without it that decided a generation; see ClearancesFor
 }
+
+// A Role picks out the members that should be in one of the two groups.
+type Role func(*Member) bool
+
+// IsAcceptor is a Role.
+func IsAcceptor(m *Member) bool { return m.Acceptor }
+
+// IsMatchmaker is a Role.
+func IsMatchmaker(m *Member) bool { return m.Matchmaker }
+
+var roles = []Role{IsAcceptor, IsMatchmaker}
 
 // A Standing is where a member is in its service.
 type Standing uint8

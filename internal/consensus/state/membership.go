@@ -10,7 +10,8 @@ import (
 // leader works to make the certified groups match it, so a change that is
 // committed gets finished whoever leads.
 type Membership struct {
-	Members []Member // in order of admission
+	Members []Member // in order of admission, until places are used again
+	retired retired
 
 	Generation  ledger.Generation // the newest that the log has decided on
 	Matchmakers ledger.Group      // that generation's
@@ -26,9 +27,12 @@ type Membership struct {
 func newMembership(genesis *ledger.Genesis) *Membership {
 	r := &Membership{KeepFrom: 1}
 	_, r.Matchmakers = genesis.Groups()
-	for _, f := range genesis.Founders {
+	for i, f := range genesis.Founders {
 		nodeInfo := NodeInfo{Enrolment: f.Enrolment, PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress}
 		r.Members = append(r.Members, Member{NodeInfo: nodeInfo, Acceptor: f.Acceptor, Matchmaker: f.Matchmaker})
+		if f.Acceptor {
+			r.Members[i].Rank = uint8(len(r.Keys(IsAcceptor)) - 1)
+		}
 	}
 	return r
 }
@@ -41,7 +45,7 @@ func (r *Membership) Member(key ledger.Key) *Member {
 	return nil
 }
 
-// Index returns the member's place, which never changes, or -1.
+// Index returns the member's place, which does not change until long after its release, or -1.
 func (r *Membership) Index(key ledger.Key) int {
 	for i := range r.Members {
 		if k := &r.Members[i].Enrolment.Key; k[0] == key[0] && *k == key { // the first byte nearly always decides
@@ -69,8 +73,10 @@ func (r *Membership) Named(name string) *Member {
 
 // Released reports whether the key is that of a member that has been let go.
 func (r *Membership) Released(key ledger.Key) bool {
-	m := r.Member(key)
-	return m != nil && m.Standing == Released
+	if m := r.Member(key); m != nil {
+		return m.Standing == Released
+	}
+	return r.retired.has(key)
 }
 
 // NameOf returns the member's name, or its key if it is no member.
@@ -95,36 +101,19 @@ func (r *Membership) Keys(want func(*Member) bool) []ledger.Key {
 
 // Acceptors lists the members that should be acceptors, each newcomer where its leaver was.
 func (r *Membership) Acceptors() (acceptors []*Member) {
-	unlisted, successors := map[ledger.Key]*Member{}, map[ledger.Key]ledger.Key{}
 	for i := range r.Members {
 		if m := &r.Members[i]; m.Acceptor {
-			unlisted[m.Key()] = m
-		} else if m.Successor != (ledger.Key{}) {
-			successors[m.Key()] = m.Successor
-		}
-	}
-	for i := 0; len(unlisted) > 0; i++ {
-		key := r.Members[i].Key()
-		for next, ok := successors[key]; ok; next, ok = successors[key] {
-			delete(successors, key)
-			key = next
-		}
-		if m := unlisted[key]; m != nil {
 			acceptors = append(acceptors, m)
-			delete(unlisted, key)
 		}
 	}
+	slices.SortStableFunc(acceptors, func(a, b *Member) int { return int(a.Rank) - int(b.Rank) })
 	return acceptors
 }
 
-// Allows reports whether next may follow the present group: it is as large, and
-// each of its nodes is wanted or in that group already. So a leader cannot pick its own.
-func (r *Membership) Allows(next, present ledger.Group, wanted func(*Member) bool) bool {
-	return len(next) == len(present) && !slices.ContainsFunc(next, func(seat ledger.Seat) bool {
-		_, stays := present.SeatOf(seat.Node)
-		m := r.Member(seat.Node)
-		return m == nil || !stays && !wanted(m)
-	})
+// Allows reports whether the nodes, in key order, may follow the present group: they are the
+// same nodes, or exactly those that have the role. So a leader cannot pick its own, nor mix the two.
+func (r *Membership) Allows(next []ledger.Key, present ledger.Group, role Role) bool {
+	return slices.Equal(next, present.Nodes()) || slices.Equal(next, r.Keys(role))
 }
 
 // RolesAt counts a hospital's members that have roles.
@@ -139,7 +128,13 @@ func (r *Membership) Code(c *ledger.Codec) {
 		c.Bool(&m.Matchmaker)
 		ledger.Byte(c, &m.Standing)
 		m.Successor.Code(c)
+		ledger.Byte(c, &m.Rank)
+		ledger.Uint64(c, &m.Changed)
+		if m.IsLeaver() {
+			m.LeftBy.Code(c)
+		}
 	})
+	c.Bytes((*[]byte)(&r.retired))
 	ledger.Uint64(c, &r.Generation)
 	r.Matchmakers.Code(c)
 	ledger.Uint64(c, &r.KeepFrom)

@@ -2,8 +2,10 @@ package state_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,47 +14,91 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A clerk writes changes that name nodes by number: 1 to 3 have roles, and 4 and 5 are spares.
-type clerk struct{ *ledgertest.Consortium }
-
-func newClerk() clerk { return clerk{ledgertest.NewConsortium(1, 3, 2)} }
-
-func (c clerk) nodeInfo(n int) state.NodeInfo {
-	return state.NodeInfo{Enrolment: c.Enrol(ledger.RoleNode, fmt.Sprint("n", n)).Enrolment}
+// A clerk changes the membership of a log whose nodes are n1, n2, ..., each of its own hospital.
+type clerk struct {
+	*ledgertest.Log
+	t *testing.T
 }
 
-func (c clerk) key(n int) ledger.Key { return c.nodeInfo(n).Enrolment.Key }
-
-func (c clerk) admit(n int) state.Change {
-	return state.Change{Kind: state.Admit, NodeInfo: c.nodeInfo(n)}
+func newClerk(t *testing.T, acceptors, spares int) clerk {
+	return clerk{ledgertest.New(1, acceptors, spares), t}
 }
 
-func (c clerk) cancel(n int) state.Change { return state.Change{Kind: state.Cancel, Node: c.key(n)} }
+func (c clerk) membership() *state.Membership { return c.State.Membership }
 
-func (c clerk) release(n int) state.Change { return state.Change{Kind: state.Release, Node: c.key(n)} }
+func (c clerk) key(name string) ledger.Key { return c.Enrol(ledger.RoleNode, name).Enrolment.Key }
 
-func (c clerk) replace(pairs ...int) state.Change {
-	change := state.Change{Kind: state.Replace, AdminRequest: &ledger.AdminRequest{Operator: c.Operator.Enrolment, Unseen: 1}}
-	for ; len(pairs) > 0; pairs = pairs[2:] {
-		change.Swaps = append(change.Swaps, state.Swap{Old: c.key(pairs[0]), New: c.key(pairs[1])})
+// admission returns that of a node whose enrolment alter may change.
+func (c clerk) admission(name string, alter func(*ledger.Enrolment)) state.Change {
+	e := c.Enrol(ledger.RoleNode, name).Enrolment
+	if alter != nil {
+		alter(&e)
 	}
-	return change
+	return state.Change{Kind: state.Admit, NodeInfo: state.NodeInfo{Enrolment: e.Sign(c.Root)}}
 }
 
-func (c clerk) succeed(nodes ...int) state.Change {
-	var seats []ledger.Seat
-	for _, n := range nodes {
-		seats = append(seats, ledger.Seat{Node: c.key(n), Incarnation: 2})
-	}
-	return state.Change{Kind: state.Succeed, Matchmakers: ledger.NewGroup(seats...)}
+// operatorOf returns an operator of the named node's hospital.
+func (c clerk) operatorOf(node string) *ledgertest.Member {
+	operator := c.Enrol(ledger.RoleOperator, "operator-of-"+node)
+	operator.Enrolment.Hospital = "hospital-" + node
+	operator.Enrolment = operator.Enrolment.Sign(c.Root)
+	return operator
 }
 
-// with makes a change whose operator, if it has one, has seen every action.
-func with(r *state.Membership, change state.Change) (*state.Membership, error) {
-	if change.AdminRequest != nil {
-		change.AdminRequest.Unseen = r.Actions.Next()
+// try commits the change if a block may hold it. It returns why not, or the refusal that the block records.
+func (c clerk) try(change state.Change) error {
+	before := ledger.Marshal(c.membership())
+	_, err := c.membership().With(&change, c.Place())
+	if !bytes.Equal(before, ledger.Marshal(c.membership())) {
+		c.t.Error("a membership that may be shared was changed")
 	}
-	return r.With(&change, ledger.Round{})
+	if err != nil {
+		return err
+	}
+	if c.Change(change); change.Kind == state.Request {
+		if refusal := c.membership().Actions.Outcome(change.AdminRequest).Refusal; refusal.Refused() {
+			return errors.New(refusal.String())
+		}
+	}
+	return nil
+}
+
+// do takes one step of a story: an operator's command, or "admit NAME", "seat", "release NAME", "heal OLD NEW", "revoke NAME".
+func (c clerk) do(step string) error {
+	switch words := strings.Fields(step); words[0] {
+	case "admit":
+		return c.try(c.admission(words[1], nil))
+	case "seat":
+		c.Reconcile()
+		return nil
+	case "release":
+		return c.try(c.Witnessed(state.Deed{Kind: state.Release, Node: c.key(words[1])}))
+	case "heal":
+		return c.try(c.Witnessed(state.Deed{Kind: state.Heal, Node: c.key(words[1]), Spare: c.key(words[2])}))
+	case "revoke":
+		return c.try(c.Request(c.operatorOf(words[1]), ledger.Revoking(c.key(words[1]))))
+	case "cancel":
+		return c.try(c.Request(c.Operator, ledger.Cancelling(words[1])))
+	default:
+		return c.try(c.Request(c.Operator, ledger.Command(step)))
+	}
+}
+
+// tell takes steps that must succeed. They are separated by commas.
+func (c clerk) tell(story string) {
+	c.t.Helper()
+	for step := range strings.SplitSeq(story, ", ") {
+		if err := c.do(step); err != nil {
+			c.t.Fatalf("%s: %v", step, err)
+		}
+	}
+}
+
+func (c clerk) wantRefused(err error, why string) {
+	c.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), why) {
+		c.t.Errorf("got %v, want a refusal that says %q", err, why)
+	}
 }
 
 // sketch has a letter for each member: P has roles, s is a spare, and l, w and r are the standings.
@@ -68,120 +114,179 @@ func sketch(r *state.Membership) (letters string) {
 }
 
 func TestMembershipChanges(t *testing.T) {
-	c := newClerk()
-	type changes = []state.Change
-	renamed, rekeyed := c.admit(1), c.admit(6)
-	renamed.NodeInfo.Enrolment.Name, rekeyed.NodeInfo.Enrolment.Name = "n6", "n1"
-	for name, story := range map[string]struct {
-		changes changes
-		want    string // the sketch, or part of the last change's error
-	}{
-		"admit":                    {changes{c.admit(6), c.admit(6), c.admit(1)}, "PPPsss"},
-		"admit a new name":         {changes{renamed}, "do not go together"},
-		"admit a new key":          {changes{rekeyed}, "do not go together"},
-		"replace two":              {changes{c.replace(1, 4, 2, 5)}, "llPPP"},
-		"repeat, even overlapped":  {changes{c.replace(1, 4), c.release(1), c.replace(1, 4, 2, 5)}, "rlPPP"},
-		"repeat after a later one": {changes{c.replace(1, 4), c.replace(4, 5), c.replace(1, 4)}, "lPPlP"},
-		"replace back":             {changes{c.replace(1, 4), c.release(1), c.replace(4, 1)}, "PPPls"},
-		"released stays released":  {changes{c.replace(1, 4), c.release(1), c.admit(1)}, "rPPPs"},
-		"replace a spare":          {changes{c.replace(4, 5)}, "neither an acceptor"},
-		"replace twice":            {changes{c.replace(1, 4), c.replace(1, 5)}, "neither an acceptor"},
-		"replace by an acceptor":   {changes{c.replace(1, 4, 2, 3)}, "already an acceptor"},
-		"replace by a stranger":    {changes{c.replace(1, 6)}, "only members"},
-		"replace by itself":        {changes{c.replace(1, 1)}, "only once"},
-		"replace in a chain":       {changes{c.replace(1, 4, 4, 5)}, "only once"},
-		"cancel":                   {changes{c.replace(1, 4), c.cancel(1)}, "PPPws"},
-		"cancel, and release":      {changes{c.replace(1, 4), c.cancel(1), c.release(4)}, "PPPss"},
-		"cancel too late":          {changes{c.replace(1, 4), c.release(1), c.cancel(1)}, "not being replaced"},
-		"cancel out of turn":       {changes{c.replace(1, 4), c.replace(4, 5), c.cancel(1)}, "cancel that first"},
-		"cancel in turn":           {changes{c.replace(1, 4), c.replace(4, 5), c.cancel(4), c.cancel(1)}, "PPPww"},
-		"release an acceptor":      {changes{c.release(1)}, "not a leaver"},
-		"release a stranger":       {changes{c.release(6)}, "not a leaver"},
-		"succeed twice":            {changes{c.succeed(1, 2, 4), c.succeed(1, 2, 5)}, "already has a successor"},
-		"succeed with too few":     {changes{c.succeed(1, 2)}, "want 3 to"},
-		"succeed with a stranger":  {changes{c.succeed(1, 2, 6)}, "not a member"},
-		"unknown":                  {changes{{Kind: 99}}, "unknown kind"},
+	for story, want := range map[string]string{ // the sketch, or part of the last step's refusal
+		"admit n6, admit n6, admit n1":                         "PPPsss",
+		"replace n1=n4 n2=n5":                                  "llPPP",
+		"replace n1=n4, seat, release n1, replace n1=n4 n2=n5": "rlPPP",
+		"replace n1=n4, replace n4=n5, replace n1=n4":          "lPPlP",
+		"replace n1=n4, seat, release n1, replace n4=n1":       "PPPls",
+		"replace n1=n4, seat, release n1, admit n1":            "rPPPs",
+		"replace n4=n5":                                      "neither an acceptor",
+		"replace n1=n4, replace n1=n5":                       "neither an acceptor",
+		"replace n1=n4 n2=n3":                                "already an acceptor",
+		"replace n1=n6":                                      "no member is named",
+		"replace n1=n1":                                      "only once",
+		"replace n1=n4 n4=n5":                                "only once",
+		"revoke n4, replace n1=n4":                           "is revoked",
+		"replace n1=n4, cancel n1":                           "PPPws",
+		"replace n1=n4, cancel n1, release n4":               "PPPss",
+		"replace n1=n4, seat, release n1, cancel n1":         "not being replaced",
+		"replace n1=n4, replace n4=n5, cancel n1":            "cancel that first",
+		"replace n1=n4, replace n4=n5, cancel n4, cancel n1": "PPPww",
+		"release n1":                                         "not a leaver",
+		"release n6":                                         "no member",
+		"replace n1=n4, release n1":                          "still has a seat",
+		"heal n1 n4":                                         "lPPPs",
+		"heal n4 n5":                                         "self-healing may not",
+		"heal n1 n2":                                         "self-healing may not",
+		"add n4 n5, add n4":                                  "PPPPP",
+		"add n4 n5, seat, remove n1 n2, seat, release n1":    "rlPPP",
+		"remove n1, add n4":                                  "being removed",
+		"remove n1, cancel n1":                               "not being replaced",
+		"remove n1 n2 n3":                                    "too few",
+		"remove n4":                                          "neither an acceptor",
+		"promote n4":                                         "malformed",
 	} {
-		membership, got := state.New(c.Genesis).Membership, ""
-		for i, change := range story.changes {
-			before := ledger.Marshal(membership)
-			next, err := with(membership, change)
-			if !bytes.Equal(before, ledger.Marshal(membership)) {
-				t.Errorf("%s: a membership that may be shared was changed", name)
-			}
-			if i < len(story.changes)-1 || err == nil {
-				check(t, err)
-				membership, got = next, sketch(next)
-			} else {
-				got = err.Error()
-			}
+		c, last := newClerk(t, 3, 2), story
+		if i := strings.LastIndex(story, ", "); i >= 0 {
+			c.tell(story[:i])
+			last = story[i+2:]
 		}
-		if !strings.Contains(got, story.want) {
-			t.Errorf("%s: got %q, want %q", name, got, story.want)
+		before, err := sketch(c.membership()), c.do(last)
+		got := sketch(c.membership())
+		if err != nil && got == before {
+			got = err.Error()
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%s: got %q, want %q", story, got, want)
 		}
 	}
 }
 
-func TestGenerationsAndKeepFromOnlyRise(t *testing.T) {
-	c := newClerk()
-	membership, last := state.New(c.Genesis).Membership, c.succeed(3, 4, 5)
-	for i, change := range []state.Change{c.succeed(1, 2, 4), last, {Kind: state.Trim, KeepFrom: 9}, {Kind: state.Trim, KeepFrom: 5}} {
-		var err error
-		membership, err = membership.With(&change, ledger.Round{Generation: ledger.Generation(i)})
-		check(t, err)
+func TestANameAHospitalAndAKeyStayTogether(t *testing.T) {
+	c := newClerk(t, 3, 0)
+	c.wantRefused(c.try(c.admission("n1", func(e *ledger.Enrolment) { e.Name = "n6" })), "do not go together")
+	c.wantRefused(c.try(c.admission("n6", func(e *ledger.Enrolment) { e.Name = "n1" })), "do not go together")
+	c.wantRefused(c.try(c.admission("n1", func(e *ledger.Enrolment) { e.Hospital = "other" })), "do not go together")
+	forged := c.admission("n6", nil)
+	forged.NodeInfo.Enrolment.Name = "n7"
+	c.wantRefused(c.try(forged), "bad signature")
+}
+
+func TestOnlyAnEnrolmentGivesTheRightToASeat(t *testing.T) {
+	c, replica := newClerk(t, 3, 0), func(e *ledger.Enrolment) { e.Seatable = false }
+	check(t, c.try(c.admission("n4", replica))) // its node info says that it is a spare
+	c.wantRefused(c.do("heal n1 n4"), "self-healing may not")
+	c.wantRefused(c.do("replace n1=n4"), "right to a seat")
+	c.wantRefused(c.do("add n4"), "right to a seat")
+	c.wantRefused(c.try(c.admission("n1", replica)), "has a seat")
+}
+
+func TestNoChangeGivesAHospitalAMajority(t *testing.T) {
+	c := newClerk(t, 5, 1)
+	for _, name := range []string{"a", "b", "c"} {
+		check(t, c.try(c.admission(name, func(e *ledger.Enrolment) { e.Hospital = "hospital-n1" })))
 	}
-	if membership.Generation != 2 || membership.Matchmakers.Hash() != last.Matchmakers.Hash() || membership.KeepFrom != 9 {
-		t.Errorf("generation %d, keeping from %d", membership.Generation, membership.KeepFrom)
+	c.wantRefused(c.do("replace n2=a n3=b"), "hospital-n1 would have a majority")
+	c.tell("replace n2=a")
+	c.wantRefused(c.do("heal n3 b"), "self-healing may not")
+	c.wantRefused(c.do("add b c"), "would have a majority")
+	c.wantRefused(c.do("remove n3 n4"), "would have a majority")
+	c.tell("heal a b, replace n1=n6, replace n3=c")
+	c.wantRefused(c.do("cancel n1"), "would have a majority")
+}
+
+func TestTheNextMatchmakersAreThePresentOrTheWanted(t *testing.T) {
+	c := newClerk(t, 3, 2)
+	succeed := func(nodes ...int) error { return c.try(c.Succession(c.Group(nodes...), c.Group(nodes...)...)) }
+	c.tell("replace n1=n4 n2=n5")
+	c.wantRefused(succeed(0, 2, 3), "not the membership's")
+	c.wantRefused(succeed(2, 3), "not the membership's")
+	check(t, succeed(2, 3, 4))
+	c.wantRefused(succeed(2, 3, 4), "already has a successor")
+}
+
+// An election may have to settle any group that was ever wanted or certified, until its leavers are released.
+func TestNoCommandsLeaveAGroupWithoutAQuorum(t *testing.T) {
+	for seed := range uint64(60) {
+		c, rng := newClerk(t, 3+2*int(seed%3), 4), rand.New(rand.NewPCG(seed, 1))
+		name := func() string { return fmt.Sprint("n", 1+rng.IntN(len(c.Nodes))) }
+		groups := [][]ledger.Key{c.Charter().Acceptors.Nodes()}
+		for range 60 {
+			step := []string{"revoke " + name(), "revoke " + name(), "replace " + name() + "=" + name(), "cancel " + name(),
+				"add " + name(), "remove " + name(), "release " + name(), "seat"}[rng.IntN(8)]
+			if c.do(step) != nil {
+				continue
+			}
+			if step == "seat" {
+				groups = nil
+			}
+			r := c.membership()
+			groups = slices.DeleteFunc(append(groups, r.Keys(state.IsAcceptor)), func(group []ledger.Key) bool {
+				return slices.ContainsFunc(group, func(node ledger.Key) bool { return !r.Member(node).Seated() })
+			})
+			for _, group := range groups {
+				if left := slices.DeleteFunc(slices.Clone(group), r.IsRevoked); len(left) <= len(group)/2 {
+					t.Fatalf("seed %d: after %q a group of %d has %d left", seed, step, len(group), len(left))
+				}
+			}
+		}
 	}
 }
 
-func TestNoChangesLoseOrAddARole(t *testing.T) {
-	c, rng := newClerk(), rand.New(rand.NewPCG(1, 1))
-	var changes []state.Change
-	for n := 1; n <= 6; n++ {
-		changes = append(changes, c.admit(n), c.cancel(n), c.release(n))
-		for heir := 1; heir <= 6; heir++ {
-			changes = append(changes, c.replace(n, heir), c.replace(n, heir, 1+rng.IntN(6), 1+rng.IntN(6)))
-		}
-	}
-	membership := state.New(c.Genesis).Membership
-	for range 20_000 {
-		if next, err := with(membership, changes[rng.IntN(len(changes))]); err == nil {
-			membership = next
-		}
-		if len(membership.Keys((*state.Member).HasRole)) != 3 || strings.Count(sketch(membership), "P") != 3 {
-			t.Fatalf("the membership is %s", sketch(membership))
-		}
-	}
+func TestRevocationsCountAgainstTheCertifiedGroup(t *testing.T) {
+	c := newClerk(t, 7, 1)
+	c.tell("replace n1=n8, revoke n1, revoke n2, revoke n3")
+	c.wantRefused(c.do("revoke n4"), "no quorum") // the wanted group would still have one
+	c.tell("seat, release n1, revoke n4")
+	c.wantRefused(c.do("remove n5"), "no quorum")
 }
 
 func TestANewcomerIsListedWhereItsLeaverWas(t *testing.T) {
-	c := newClerk()
-	membership := state.New(c.Genesis).Membership
-	for _, step := range []struct {
-		change state.Change
-		want   string
-	}{
-		{c.replace(1, 5), "n5 n2 n3"},
-		{c.release(1), "n5 n2 n3"},
-		{c.replace(5, 4), "n4 n2 n3"},
-		{c.cancel(5), "n5 n2 n3"},
-		{c.release(4), "n5 n2 n3"},
-		{c.replace(2, 4), "n5 n4 n3"},
+	c := newClerk(t, 3, 2)
+	for _, step := range []struct{ story, want string }{
+		{"replace n1=n5", "n5 n2 n3"},
+		{"seat, release n1", "n5 n2 n3"},
+		{"replace n5=n4", "n4 n2 n3"},
+		{"cancel n5, release n4", "n5 n2 n3"},
+		{"remove n2, seat, release n2, add n4 n1", "n5 n4 n3 n1"},
 	} {
-		var err error
-		if step.change.AdminRequest != nil {
-			step.change.AdminRequest.Unseen = membership.Actions.Next()
-		}
-		if membership, err = membership.With(&step.change, ledger.Round{}); err != nil {
-			t.Fatal(err)
-		}
+		c.tell(step.story)
 		var names []string
-		for _, m := range membership.Acceptors() {
+		for _, m := range c.membership().Acceptors() {
 			names = append(names, m.Name())
 		}
 		if got := strings.Join(names, " "); got != step.want {
 			t.Fatalf("the acceptors are %s, want %s", got, step.want)
 		}
+	}
+}
+
+func TestReleasedMembersShrinkAndAreNeverTakenForNew(t *testing.T) {
+	const released = 3 * state.KeptReleased
+	c := newClerk(t, 3, 0)
+	for i := range released {
+		c.tell(fmt.Sprintf("admit m%d, revoke m%[1]d", i))
+	}
+	c.tell("admit n4")
+	var restored state.Membership
+	check(t, ledger.Unmarshal(ledger.Marshal(c.membership()), &restored))
+	if len(restored.Members) != 4+state.KeptReleased || restored.Retired() != released-state.KeptReleased || restored.Index(c.key("n3")) != 2 {
+		t.Errorf("%d members are whole, and %d retired", len(restored.Members), restored.Retired())
+	}
+	for i := range released {
+		if !restored.Released(c.key(fmt.Sprint("m", i))) {
+			t.Fatalf("m%d is not known to be released", i)
+		}
+	}
+
+	c.tell("replace n1=n4, seat, release n1")
+	for i := range state.KeptReleased + 1 {
+		c.tell(fmt.Sprintf("admit later%d, revoke later%[1]d", i))
+	}
+	c.wantRefused(c.do("admit n1"), "released long ago")
+	c.wantRefused(c.do("replace n2=n1"), "no member is named")
+	if c.membership().Released(c.key("n5")) {
+		t.Error("a stranger is taken for released")
 	}
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"example.com/kestrel/ledger"
@@ -12,10 +11,8 @@ import (
 // all shared one bound, an operator could use it up and so never be revoked.
 const maxRevoked = 1 << 12
 
-// ErrQuorumRevoked reports a revocation after which nothing could be committed, not even a remedy.
-var ErrQuorumRevoked = errors.New("without that node there would be no quorum: replace it, or those revoked before it, first")
-
-// A Revocation is one hospital's word that a key is to be refused, for good. A key has two at most.
+// A Revocation is one hospital's word that a key is to be refused, for good. A key has two at most. One is enough
+// if the key is that hospital's own, and not an operator's. The log does not know whose a client's key is, so whoever asks says.
 type Revocation struct {
 	Key ledger.Key
 	By  string // the hospital of the admin request's operator, or empty in a recovery
@@ -30,82 +27,98 @@ func (r *Membership) revocations(key ledger.Key) (of []Revocation, end int) {
 	return r.Revoked[i:end], end
 }
 
-// IsRevoked reports whether the log has revoked the key of a node, a writer or a reader.
-func (r *Membership) IsRevoked(key ledger.Key) bool {
-	of, _ := r.revocations(key)
-	return len(of) > 0
+// Revokes reports whether the log has revoked a key that the given hospital holds. For an operator's, ask Deposed.
+func (r *Membership) Revokes(key ledger.Key, hospital string) bool { return r.revokedBy(key, hospital) }
+
+// IsRevoked is Revokes for a member. Of any other key it knows only whether it is Deposed.
+func (r *Membership) IsRevoked(node ledger.Key) bool {
+	if of, _ := r.revocations(node); len(of) == 0 {
+		return false
+	} else if m := r.Member(node); m != nil {
+		return r.Revokes(node, m.Enrolment.Hospital)
+	}
+	return r.Deposed(node)
 }
 
-// Deposed reports whether the log has revoked an operator's key. That takes operators
-// of two hospitals, so that none can rid itself of those who could revoke it.
-func (r *Membership) Deposed(key ledger.Key) bool {
+// Deposed reports whether two hospitals, or a recovery, have revoked a key. That is what it takes for another
+// hospital's key. It is also what it takes for an operator's, so that none can rid itself of its colleagues.
+func (r *Membership) Deposed(key ledger.Key) bool { return r.revokedBy(key, "") }
+
+// revokedBy reports whether a revocation by the hospital would add nothing.
+func (r *Membership) revokedBy(key ledger.Key, hospital string) bool {
 	of, _ := r.revocations(key)
-	return len(of) > 1
+	return len(of) > 1 || len(of) == 1 && (of[0].By == hospital || of[0].By == "")
 }
 
-// RevokedBy reports whether a revocation by the hospital would add nothing.
-func (r *Membership) RevokedBy(key ledger.Key, hospital string) bool {
-	of, _ := r.revocations(key)
-	return len(of) > 1 || slices.Contains(of, Revocation{key, hospital})
-}
-
-func (r *Membership) countRevokedBy(hospital string) (n int) {
+func (r *Membership) revoke(key ledger.Key, operator *ledger.Enrolment, at Place) Refusal {
+	already := 0
 	for i := range r.Revoked {
-		if r.Revoked[i].By == hospital {
-			n++
+		if r.Revoked[i].By == operator.Hospital {
+			already++
 		}
 	}
-	return n
-}
-
-// Outlasts reports whether a majority of the nodes is left if key is revoked too.
-func (r *Membership) Outlasts(nodes []ledger.Key, key ledger.Key) bool {
-	left := slices.DeleteFunc(slices.Clone(nodes), func(node ledger.Key) bool { return node == key || r.IsRevoked(node) })
-	return len(left) > len(nodes)/2
-}
-
-// revoke leaves a member its roles. It is then like a dead one, and is replaced in the same way.
-func (r *Membership) revoke(key ledger.Key, adminRequest *ledger.AdminRequest) error {
-	revocation := Revocation{Key: key}
-	if adminRequest != nil {
-		revocation.By = adminRequest.Operator.Hospital
-	}
-	of, end := r.revocations(key)
 	switch {
-	case adminRequest == nil && len(of) > 0:
-		return nil
-	case r.RevokedBy(key, revocation.By):
-		return errors.New("the key is revoked already")
-	case adminRequest != nil && adminRequest.Operator.Key == key: // so one operator is always left
-		return errors.New("that is your own key: have other operators revoke it")
-	case r.countRevokedBy(revocation.By) >= maxRevoked:
-		return fmt.Errorf("your hospital has revoked %d keys, which is the most: ask an operator of another", maxRevoked)
-	case !r.Outlasts(r.Keys(func(m *Member) bool { return m.Acceptor }), key),
-		!r.Outlasts(r.Keys(func(m *Member) bool { return m.Matchmaker }), key):
-		return ErrQuorumRevoked
+	case r.revokedBy(key, operator.Hospital):
+		return Refusal{}
+	case operator.Key == key: // so one operator is always left
+		return refuse(ownKey, "")
+	case already >= maxRevoked:
+		return refuse(tooManyRevoked, operator.Hospital)
 	}
-	r.Revoked = slices.Insert(slices.Clone(r.Revoked), end, revocation)
-	if m := r.Member(key); m != nil && m.Standing == Serving && !m.HasRole() {
-		m.Standing = Released
+	r.record(Revocation{key, operator.Hospital}, at.Height)
+	if m := r.Member(key); m != nil && m.Seated() && r.IsRevoked(key) {
+		return r.checkQuorums(at.Charter)
 	}
-	return nil
+	return Refusal{}
 }
 
-// recover takes the membership into the era of the given generation, unless it is
-// there already. The other members that had roles become spares: all that they
-// owed has been written off.
-func (r *Membership) recover(generation ledger.Generation, seats ledger.Group) error {
-	if generation.Era() <= r.Generation.Era() {
+// record leaves a revoked member its roles. It is then like a dead one, and is replaced in the same way.
+func (r *Membership) record(revocation Revocation, at ledger.Height) {
+	_, end := r.revocations(revocation.Key)
+	r.Revoked = slices.Insert(slices.Clone(r.Revoked), end, revocation)
+	if m := r.Member(revocation.Key); m != nil && m.Standing == Serving && !m.HasRole() && r.IsRevoked(m.Key()) {
+		m.Standing, m.Changed = Released, at
+	}
+}
+
+// checkQuorums refuses a state in which some group might lack a quorum for good, so that not even
+// a remedy could be committed. Besides the wanted groups and the certified ones, an election may have
+// to settle any group that was booked in between. All of those are made of members that have the role
+// or are leavers. So the revoked among all such members must be a minority of the smallest group.
+func (r *Membership) checkQuorums(certified *ledger.Charter) Refusal {
+	check := func(role Role, size int) bool {
+		lost := r.Keys(func(m *Member) bool { return (role(m) || m.IsLeaver()) && r.IsRevoked(m.Key()) })
+		return 2*len(lost) < min(size, len(r.Keys(role)))
+	}
+	if !check(IsAcceptor, len(certified.Acceptors)) || !check(IsMatchmaker, min(len(certified.Matchmakers()), len(r.Matchmakers))) {
+		return refuse(quorumRevoked, "")
+	}
+	return Refusal{}
+}
+
+// recover makes one of the changes with which an era begins. Each may be made twice: by
+// a recovered node when it starts, and then in the era's first block.
+func (r *Membership) recover(change *Change, at Place) error {
+	generation, seats := at.Charter.Round.Generation, change.Matchmakers
+	switch {
+	case at.Charter.Recovery == nil || at.Height != at.Charter.Base.Height+1:
+		return errors.New("no operator has asked for it, and the block begins no era")
+	case change.Kind == Revoke && !r.Deposed(change.Node):
+		r.record(Revocation{Key: change.Node}, at.Height)
+		return nil
+	case change.Kind == Revoke, generation.Era() <= r.Generation.Era():
 		return nil
 	}
+	// The other members that had roles become spares: all that they owed has been written off.
 	for i := range r.Members {
 		m := &r.Members[i]
-		_, seated := seats.SeatOf(m.Key())
-		switch {
+		switch rank := slices.Index(seats.Nodes(), m.Key()); {
 		case r.IsRevoked(m.Key()):
-			*m = Member{NodeInfo: m.NodeInfo, Standing: Released}
-		case seated || m.Standing != Released:
-			*m = Member{NodeInfo: m.NodeInfo, Acceptor: seated, Matchmaker: seated}
+			*m = Member{NodeInfo: m.NodeInfo, Standing: Released, Changed: at.Height}
+		case rank >= 0:
+			*m = Member{NodeInfo: m.NodeInfo, Acceptor: true, Matchmaker: true, Rank: uint8(rank), Changed: at.Height}
+		case m.Standing != Released:
+			*m = Member{NodeInfo: m.NodeInfo, Changed: at.Height}
 		}
 	}
 	if len(r.Keys((*Member).HasRole)) != len(seats) {

@@ -21,7 +21,7 @@ type table struct {
 }
 
 func newTable() *table {
-	return &table{state.New(ledgertest.NewConsortium(1, 1, 0).Genesis), ledger.Header{Height: 1}}
+	return &table{state.New(ledger.NewLineage(ledgertest.NewConsortium(1, 1, 0).Genesis)), ledger.Header{Height: 1}}
 }
 
 func (t *table) Lookup(w state.Writer) (state.Session, error) { return t.Sessions.Lookup(w) }

@@ -23,16 +23,18 @@ type State struct {
 	Keys       *Keys
 	Membership *Membership // replaced, never changed, so that it can be shared
 	Frontier   ledger.Frontier
+
+	lineage *ledger.Lineage // has the charter of each block that is applied; not encoded
 }
 
 // New returns the state at genesis.
-func New(genesis *ledger.Genesis) *State {
-	return &State{Sessions: &Sessions{}, Makers: &Makers{}, Keys: &Keys{}, Membership: newMembership(genesis)}
+func New(lineage *ledger.Lineage) *State {
+	return &State{Sessions: &Sessions{}, Makers: &Makers{}, Keys: &Keys{}, Membership: newMembership(lineage.Genesis()), lineage: lineage}
 }
 
 // Clone returns a copy that can be applied to separately.
 func (s *State) Clone() *State {
-	return &State{Sessions: s.Sessions.Clone(), Makers: s.Makers.clone(), Keys: s.Keys.clone(), Frontier: s.Frontier, Membership: s.Membership}
+	return &State{Sessions: s.Sessions.Clone(), Makers: s.Makers.clone(), Keys: s.Keys.clone(), Frontier: s.Frontier, Membership: s.Membership, lineage: s.lineage}
 }
 
 // Apply checks b, and moves the state past it. After an error the state must be thrown away.
@@ -66,7 +68,7 @@ func (s *State) finish(b *Block) error {
 	s.Frontier = s.Frontier.With(&b.Header)
 	s.Makers.sweep(b.Height)
 	if len(b.Changes) > 0 {
-		membership, err := s.Membership.withAll(b.Changes, b.Round)
+		membership, err := s.Membership.withAll(b.Changes, Place{s.lineage, s.lineage.Charter(b.Charter), b.Height})
 		if err != nil {
 			return fmt.Errorf("block %d: %w", b.Height, err)
 		}
@@ -117,11 +119,11 @@ func (s *Snapshot) Hash() ledger.Hash {
 }
 
 // Restore returns the state just before checkpoint, which must name the snapshot.
-func (s *Snapshot) Restore(checkpoint *Block) (*State, error) {
+func (s *Snapshot) Restore(checkpoint *Block, lineage *ledger.Lineage) (*State, error) {
 	if checkpoint.Height != s.Height || checkpoint.Checkpoint == nil || *checkpoint.Checkpoint != s.Hash() {
 		return nil, errors.New("the snapshot is not the one that its checkpoint names")
 	}
-	state := new(State)
+	state := &State{lineage: lineage}
 	if err := ledger.Unmarshal(s.State, state); err != nil {
 		return nil, err
 	}

@@ -14,14 +14,16 @@ func entry(writer string, sequence uint64) ledger.Entry {
 	return ledger.Entry{Origin: "north", System: "ward", Writer: writer, Sequence: sequence, Payload: []byte("order")}
 }
 
-// sampleLog has every kind of control record in block 2, and a checkpoint at block 3.
+// sampleLog has most kinds of control record in block 2, and a checkpoint at block 3.
 func sampleLog() (*ledgertest.Log, *state.Snapshot) {
 	l := ledgertest.New(1, 3, 2)
-	c := clerk{l.Consortium}
+	c := clerk{Log: l}
+	ready := l.Group(0, 2, 3)
 	l.Add(state.Controls{
 		Barriers: []state.Barrier{{Gateway: l.Seat(1), Root: ledger.Hash{7}}},
 		Changes: []state.Change{
-			c.admit(6), c.replace(1, 4, 2, 6), c.cancel(1), c.release(2), c.succeed(1, 3, 6), {Kind: state.Trim, KeepFrom: 2},
+			c.admission("n6", nil), l.Witnessed(state.Deed{Kind: state.Heal, Node: c.key("n2"), Spare: c.key("n4")}),
+			l.Request(l.Operator, ledger.Cancelling("n5")), l.Succession(ready, ready...),
 		},
 	}, entry("a", 1), entry("a", 2), entry("b@0", 1), entry("a", 3))
 	snapshot := l.Checkpoint()
@@ -33,16 +35,16 @@ func TestSnapshotStandsInForHistory(t *testing.T) {
 	l, snapshot := sampleLog()
 	var sent state.Snapshot
 	check(t, ledger.Unmarshal(ledger.Marshal(snapshot), &sent))
-	restored, err := sent.Restore(l.Block(3))
+	restored, err := sent.Restore(l.Block(3), l.Lineage)
 	check(t, err)
-	replayed := state.New(l.Genesis)
+	replayed := state.New(l.Lineage)
 	for s, blocks := range map[*state.State][]*state.Block{restored: l.Blocks[2:], replayed: l.Blocks} {
 		for _, b := range blocks {
 			var received state.Block
 			check(t, ledger.Unmarshal(ledger.Marshal(b), &received))
 			check(t, s.Apply(&received))
 		}
-		if !bytes.Equal(ledger.Marshal(s), ledger.Marshal(l.State)) || sketch(s.Membership) != "PrPwsP" {
+		if !bytes.Equal(ledger.Marshal(s), ledger.Marshal(l.State)) || sketch(s.Membership) != "PlPPss" {
 			t.Errorf("the state after %d blocks differs: its membership is %s", len(blocks), sketch(s.Membership))
 		}
 	}
@@ -54,7 +56,7 @@ func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 		"other height": {Height: 4, State: good.State}, "other state": l.State.Snapshot(3), "cut": {Height: 3, State: good.State[1:]},
 	} {
 		for _, b := range l.Blocks {
-			if _, err := s.Restore(b); err == nil {
+			if _, err := s.Restore(b, l.Lineage); err == nil {
 				t.Errorf("%s: restored at block %d", name, b.Height)
 			}
 		}
@@ -64,7 +66,7 @@ func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 // Nodes of different versions must agree on these bytes, or they reject each other's checkpoints.
 func TestEncodingsArePinned(t *testing.T) {
 	l, snapshot := sampleLog()
-	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "20a520fcd258 99e5bd623174" {
+	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "1a9adf4fb923 7b3e6546e1e6" {
 		t.Errorf("the control records and the snapshot hash to %s", got)
 	}
 }
@@ -95,7 +97,7 @@ func FuzzDecoders(f *testing.F) {
 				t.Errorf("%T has two encodings", v)
 			}
 			if v == &block.Controls {
-				_ = state.New(l.Genesis).Apply(&block)
+				_ = state.New(l.Lineage).Apply(&block)
 			}
 		}
 	})

@@ -20,6 +20,7 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/frontend/gateway/gatewaytest"
 	"example.com/kestrel/internal/frontend/server"
 	"example.com/kestrel/ledger"
 )
@@ -67,9 +68,7 @@ func (f *front) client(hospital string) (*caller, ledger.Key) {
 
 // revoke has operators of two hospitals revoke a key.
 func (n *node) revoke(key ledger.Key) {
-	for _, hospital := range []string{"east", "west"} {
-		n.change(state.Change{Kind: state.Revoke, Node: key, AdminRequest: &ledger.AdminRequest{Operator: ledger.Enrolment{Hospital: hospital}}})
-	}
+	n.lead(func(l *gatewaytest.Leader) { l.Revoke(key) })
 }
 
 // open returns an append stream that has been let in.
@@ -103,10 +102,7 @@ func TestOneOperatorCannotShutOutTheOthers(t *testing.T) {
 		return n.with(enroltest.Credentials(t, n.authority, enrol.Identity{Name: "operator", Hospital: hospital, Operator: true}), true)
 	}
 	revoke := func(by, whom *caller) (seconded bool) {
-		key := whom.credentials.Key
-		res, err := by.admin.Revoke(t.Context(), &api.RevokeRequest{Key: key[:], AdminRequest: by.adminRequest(ledger.Revoking(key))})
-		n.must(err)
-		return res.Seconded
+		return by.wantStage(by.command(ledger.Revoking(whom.credentials.Key)), api.Stage_STAGE_DONE).GetSeconded()
 	}
 	thief, south, east := operator("north"), operator("south"), operator("east")
 	if revoke(thief, south) || revoke(thief, east) || revoke(operator("north"), east) || revoke(south, thief) || !revoke(east, thief) {
@@ -114,6 +110,19 @@ func TestOneOperatorCannotShutOutTheOthers(t *testing.T) {
 	}
 	thief.post("Admin/Actions", `{}`, 403, "revoked")
 	south.post("Admin/Actions", `{}`, 200)
+}
+
+func TestOneHospitalCannotShutOutAnothersClient(t *testing.T) {
+	n := start(t)
+	for _, by := range []struct {
+		hospital string
+		then     int
+	}{{"south", 200}, {"north", 403}} {
+		own := n.as(enrol.Identity{Reader: true}, true)
+		operator := n.with(enroltest.Credentials(t, n.authority, enrol.Identity{Name: "operator", Hospital: by.hospital, Operator: true}), true)
+		operator.wantStage(operator.command(ledger.Revoking(own.credentials.Key)), api.Stage_STAGE_DONE)
+		own.post("Log/Members", `{}`, by.then)
+	}
 }
 
 func TestRevokedKeysTakeNothingFromTheirHospital(t *testing.T) {

@@ -218,15 +218,16 @@ func TestStalledClientsAreCutOff(t *testing.T) {
 func TestALateReplacementDoesNotUndoItsCancelling(t *testing.T) {
 	c := start(t).grpc()
 	c.wantStage(c.replace("n2", "n4"), api.Stage_STAGE_COMMITTED)
-	c.post("Admin/Cancel", c.cancelling("n2"), 200)
+	late := c.requested.Load()
+	c.wantStage(c.command(ledger.Cancelling("n2")), api.Stage_STAGE_DONE)
 
 	// One copy was held up on its way to the leader, and another on its way to this node.
-	c.change(*c.requested.Load())
-	c.wantRefusal(c.replaceBy(ledger.Marshal(c.requested.Load().AdminRequest), "n2", "n4"))
+	c.change(state.Change{Kind: state.Request, AdminRequest: late})
+	c.wantRefusal(c.submit(ledger.Marshal(late)))
 	if m := c.Status().Membership.Named("n2"); m.Standing != state.Serving {
 		t.Fatalf("n2 is %+v", m)
 	}
-	c.post("Admin/Actions", `{}`, 200, `"next":"3"`, `"command":"replace n2=n4","operator":"pharmacy"`, `"command":"cancel the replacement of n2"`)
+	c.post("Admin/Actions", `{}`, 200, `"command":"replace n2=n4","operator":"pharmacy"`, `"command":"cancel the replacement of n2"`)
 	c.wantStage(c.replace("n2", "n4"), api.Stage_STAGE_COMMITTED)
 }
 

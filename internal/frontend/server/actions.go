@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/consensus/state"
 )
 
 // maxVouchSearchBytes is how much of the lineage is searched for vouches: about the last 1,500 charters.
@@ -15,19 +14,28 @@ const maxVouchSearchBytes = 8 << 20
 
 func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.ActionsResponse, error) {
 	res := new(api.ActionsResponse)
+	if req.OnlyHeight {
+		return res, s.outlast(func() error {
+			res.Height = uint64(s.node.Status().Committed.Height)
+			return nil
+		})
+	}
 	return res, s.use(ctx, func(ctx context.Context) error {
 		status, err := s.freshStatus(ctx)
 		if err != nil {
 			return err
 		}
 		membership := status.Membership
-		res.Next, res.Forgotten = membership.Actions.Next(), membership.Actions.Forgotten
-		if req.OnlyCount {
-			return nil
+		res.Height, res.Forgotten = uint64(status.Committed.Height), membership.Actions.Forgotten
+		actions := membership.Actions.Latest
+		if membership.Actions.Trims > 0 {
+			actions = append(slices.Clip(actions), membership.Actions.LastTrim)
 		}
-		for i := range membership.Actions.Latest {
-			change := &membership.Actions.Latest[i]
-			res.Actions = append(res.Actions, &api.Action{UnixMs: change.Time, Operator: change.Operator(), Command: command(change, membership)})
+		for i := range actions {
+			a := &actions[i]
+			res.Actions = append(res.Actions, &api.Action{
+				UnixMs: a.Time, Operator: a.Operator, Command: membership.Describe(a), Refusal: a.Refusal.String(), Witnesses: a.Witnesses,
+			})
 		}
 		// A vouch counts only if a round was opened with it, and is then in that round's charter.
 		for _, charter := range s.lineage.Ancestors(status.Committed.Charter, maxVouchSearchBytes) {
@@ -41,11 +49,4 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 		slices.SortStableFunc(res.Actions, func(a, b *api.Action) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
 		return nil
 	})
-}
-
-func command(change *state.Change, membership *state.Membership) string {
-	if change.Kind == state.Revoke {
-		return "revoke the key of " + membership.NameOf(change.Node)
-	}
-	return string(membership.Command(change))
 }

@@ -16,116 +16,36 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-const (
-	// admissionTimeout is how long a node that was just started has to appear in the membership.
-	admissionTimeout = 3 * time.Second
-	// requestInterval is how often a change is sent to the leader until it is in the log.
-	requestInterval = 200 * time.Millisecond
+// requestInterval is how often a request is handed to the core until the log has decided it.
+const requestInterval = 200 * time.Millisecond
 
-	maxSwaps = 2 * ledger.MaxGroupSeats
-)
-
-func (s *server) Replace(ctx context.Context, req *api.ReplaceRequest, client *connect.ServerStream[api.ReplaceResponse]) error {
-	start := time.Now()
-	var named []string
-	for _, swap := range req.Swaps[:min(len(req.Swaps), maxSwaps)] {
-		named = append(named, swap.Old+"="+swap.New)
-	}
-	if len(named) == 0 || len(req.Swaps) > maxSwaps {
-		return wire(invalid("give 1 to %d swaps", maxSwaps))
-	}
-	adminRequest, err := s.adminRequest(ctx, req.AdminRequest, ledger.Replacing(named...))
-	if err != nil {
-		return err
-	}
-	return s.outlast(func() error {
-		swaps, err := s.resolve(ctx, req.Swaps)
-		if err != nil {
-			return err
-		}
-		change := state.Change{Kind: state.Replace, Swaps: swaps, AdminRequest: adminRequest}
-		err = s.change(ctx, change, func(r *state.Membership) bool {
-			return !slices.ContainsFunc(swaps, func(swap state.Swap) bool { return !r.Made(swap) })
-		})
-		if err != nil {
-			return err
-		}
-		return s.report(ctx, swaps, start, client)
-	})
-}
-
-// adminRequest decodes one that the caller has signed for the command.
-func (s *server) adminRequest(ctx context.Context, encoded []byte, command ledger.Command) (*ledger.AdminRequest, error) {
-	w := new(ledger.AdminRequest)
-	switch err := cmp.Or(ledger.Unmarshal(encoded, w), s.lineage.CheckAdminRequest(w, command)); {
+// Submit needs no barrier, so it works while a corrupt leader commits nothing.
+func (s *server) Submit(ctx context.Context, req *api.SubmitRequest, client *connect.ServerStream[api.SubmitResponse]) error {
+	request := new(ledger.AdminRequest)
+	switch err := cmp.Or(ledger.Unmarshal(req.AdminRequest, request), s.lineage.CheckAdminRequest(request)); {
 	case err != nil:
-		return nil, wire(invalid("admin request: %w", err))
-	case w.Operator.Key != caller(ctx).Key:
-		return nil, wire(invalid("the admin request is signed by %s, who must hand it in", w.Operator.Name))
+		return wire(invalid("admin request: %w", err))
+	case request.Operator.Key != caller(ctx).Key:
+		return wire(invalid("the admin request is signed by %s, who must hand it in", request.Operator.Name))
 	}
-	return w, nil
+	return s.outlast(func() error { return s.report(ctx, request, client) })
 }
 
-// resolve turns names into keys, by a fresh membership.
-func (s *server) resolve(ctx context.Context, named []*api.Swap) ([]state.Swap, error) {
-	if _, err := s.freshStatus(ctx); err != nil {
-		return nil, err
-	}
-	admission, cancel := context.WithTimeout(ctx, admissionTimeout)
-	defer cancel()
-	var swaps []state.Swap
-	for _, swap := range named {
-		status, err := s.await(admission, func(status *paxos.Status) bool { return status.Membership.Named(swap.New) != nil })
-		old := status.Membership.Named(swap.Old)
-		switch {
-		case ctx.Err() != nil:
-			return nil, context.Cause(ctx)
-		case old == nil:
-			return nil, invalid("no member is named %.255q", swap.Old)
-		case err != nil:
-			return nil, invalid("no member is named %.255q: enrol and start that node, and it joins by itself", swap.New)
-		}
-		swaps = append(swaps, state.Swap{Old: old.Key(), New: status.Membership.Named(swap.New).Key()})
-	}
-	return swaps, nil
-}
-
-// change asks the leader for a change until made finds it in the membership. The
-// caller has had a fresh status, so a membership that refuses it is not an old one.
-func (s *server) change(ctx context.Context, change state.Change, made func(*state.Membership) bool) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
-	defer cancel()
-	var asked time.Time
-	var refused error
-	_, err := s.await(ctx, func(status *paxos.Status) bool {
-		_, refused = status.Membership.With(&change, status.Committed.Round)
-		switch {
-		case made(status.Membership):
-			refused = nil
-			return true
-		case refused == nil && time.Since(asked) > requestInterval:
-			asked = time.Now()
-			s.node.Request(change)
-		}
-		return refused != nil
-	})
-	if refused != nil {
-		return invalid("%w", refused)
-	}
-	return err
-}
-
-// report streams a replacement's progress until it is over.
-func (s *server) report(ctx context.Context, swaps []state.Swap, start time.Time, client *connect.ServerStream[api.ReplaceResponse]) error {
+// report hands a request to the core until the log has decided it, and streams its progress until it is over.
+func (s *server) report(ctx context.Context, request *ledger.AdminRequest, client *connect.ServerStream[api.SubmitResponse]) error {
 	beat := s.newHeartbeat()
 	defer beat.Stop()
-	res := new(api.ReplaceResponse)
-	for res.Stage != api.Stage_STAGE_RELEASED {
-		var stage api.Stage
+	var asked time.Time
+	for last := (*api.SubmitResponse)(nil); last.GetStage() != api.Stage_STAGE_DONE; {
+		var res *api.SubmitResponse
 		var ended error
 		_, err := s.await(ctx, func(status *paxos.Status) bool {
-			stage, res.Detail, ended = progress(status, swaps)
-			if ended != nil || stage > res.Stage {
+			res, ended = s.progress(status, request, last.GetStage())
+			if res.GetStage() == api.Stage_STAGE_SUBMITTED && time.Since(asked) > requestInterval {
+				asked = time.Now()
+				s.node.Request(request)
+			}
+			if ended != nil || last == nil || res.Stage > last.Stage {
 				return true
 			}
 			if status.Released() { // it hears no more of the log, and would report this stage for ever
@@ -143,14 +63,7 @@ func (s *server) report(ctx context.Context, swaps []state.Swap, start time.Time
 		if err = cmp.Or(err, ended); err != nil {
 			return err
 		}
-		elapsed := float64(time.Since(start).Microseconds()) / 1000
-		res.Stage = max(res.Stage, stage)
-		if res.Stage >= api.Stage_STAGE_SWITCHED {
-			res.SwitchedMs = cmp.Or(res.SwitchedMs, elapsed)
-		}
-		if res.Stage == api.Stage_STAGE_RELEASED {
-			res.ReleasedMs = elapsed
-		}
+		res.Stage, last = max(res.Stage, last.GetStage()), res
 		if err := client.Send(res); err != nil {
 			return err
 		}
@@ -158,53 +71,52 @@ func (s *server) report(ctx context.Context, swaps []state.Swap, start time.Time
 	return nil
 }
 
-// progress says how far swaps that were made have got, and what they wait for.
-func progress(status *paxos.Status, swaps []state.Swap) (api.Stage, string, error) {
-	var voting, leaving []string
-	for _, swap := range swaps {
-		old := status.Membership.Member(swap.Old)
-		if !status.Membership.Made(swap) {
-			return 0, "", invalid("the replacement of %s was cancelled, or undone by a later one", old.Name())
-		}
-		if _, seated := status.Charter.Acceptors.SeatOf(swap.Old); seated {
-			voting = append(voting, old.Name())
-		}
-		if old.Standing != state.Released {
-			leaving = append(leaving, old.Name())
-		}
+// progress says how far a request has got and what it waits for, given the stage that it had reached before.
+func (s *server) progress(status *paxos.Status, request *ledger.AdminRequest, before api.Stage) (*api.SubmitResponse, error) {
+	membership, order := status.Membership, state.Parse(request.Command)
+	switch outcome := membership.Actions.Outcome(request); {
+	case status.Committed.Height < request.Seen:
+		return &api.SubmitResponse{Detail: s.credentials.Name + " is catching up"}, nil
+	case outcome != nil && outcome.Refusal.Refused():
+		return nil, invalid("%v", outcome.Refusal)
+	case membership.Satisfies(request):
+		return effect(status, order), nil
+	case outcome != nil, before >= api.Stage_STAGE_COMMITTED:
+		return nil, invalid("the change was cancelled, or undone by a later one")
 	}
-	var why string
-	if len(status.Problems) > 0 {
-		why = ": " + strings.Join(status.Problems, "; ")
+	if err := membership.CheckRequest(request, state.Place{Lineage: s.lineage, Height: status.Committed.Height + 1}); err != nil {
+		return nil, invalid("%w", err)
 	}
-	switch {
-	case len(voting) > 0:
-		return api.Stage_STAGE_COMMITTED, fmt.Sprintf("waiting for a round without %s%s", strings.Join(voting, ", "), why), nil
-	case len(leaving) > 0:
-		return api.Stage_STAGE_SWITCHED, fmt.Sprintf("waiting until the log no longer needs %s%s", strings.Join(leaving, ", "), why), nil
-	default:
-		return api.Stage_STAGE_RELEASED, "the old members may be switched off", nil
+	unknown := func(name string) bool { return membership.Named(name) == nil }
+	if i := slices.IndexFunc(order.New, unknown); i >= 0 && order.Verb != ledger.VerbCancel && !slices.ContainsFunc(order.Old, unknown) {
+		detail := fmt.Sprintf("no member is named %.255q yet: enrol and start that node, and it joins by itself", order.New[i])
+		return &api.SubmitResponse{Stage: api.Stage_STAGE_UNADMITTED, Detail: detail}, nil
 	}
+	return &api.SubmitResponse{Stage: api.Stage_STAGE_SUBMITTED, Detail: "waiting for the leader to commit the request"}, nil
 }
 
-func (s *server) Cancel(ctx context.Context, req *api.CancelRequest) (*api.CancelResponse, error) {
-	adminRequest, err := s.adminRequest(ctx, req.AdminRequest, ledger.Cancelling(req.Node))
-	if err != nil {
-		return nil, err
+// effect says how far the certified groups have followed an order that the membership satisfies.
+func effect(status *paxos.Status, order state.Order) *api.SubmitResponse {
+	membership, seated := status.Membership, slices.Concat(status.Charter.Acceptors.Nodes(), status.Charter.Matchmakers().Nodes())
+	those := func(names []string, test func(*state.Member) bool) string {
+		return strings.Join(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !test(membership.Named(name)) }), ", ")
 	}
-	return &api.CancelResponse{}, s.outlast(func() error {
-		status, err := s.freshStatus(ctx)
-		if err != nil {
-			return err
+	waiting := func(stage api.Stage, what, who string) *api.SubmitResponse {
+		if len(status.Problems) > 0 {
+			who += ": " + strings.Join(status.Problems, "; ")
 		}
-		m := status.Membership.Named(req.Node)
-		if m == nil {
-			return invalid("no member is named %.255q", req.Node)
-		}
-		// A member that has its roles is what was asked for, so the request can be repeated.
-		change := state.Change{Kind: state.Cancel, Node: m.Key(), AdminRequest: adminRequest}
-		return s.change(ctx, change, func(r *state.Membership) bool { return r.Member(m.Key()).HasRole() })
-	})
+		return &api.SubmitResponse{Stage: stage, Detail: "waiting " + what + " " + who}
+	}
+	if who := those(order.Old, func(m *state.Member) bool { return slices.Contains(seated, m.Key()) }); who != "" {
+		return waiting(api.Stage_STAGE_COMMITTED, "for a round without", who)
+	}
+	if who := those(order.New, func(m *state.Member) bool { return !slices.Contains(seated, m.Key()) }); who != "" && order.Verb == ledger.VerbAdd {
+		return waiting(api.Stage_STAGE_COMMITTED, "for a round with", who)
+	}
+	if who := those(order.Old, (*state.Member).IsLeaver); who != "" {
+		return waiting(api.Stage_STAGE_SWITCHED, "until the log no longer needs", who)
+	}
+	return &api.SubmitResponse{Stage: api.Stage_STAGE_DONE, Seconded: membership.Deposed(order.Key)}
 }
 
 func (s *server) Vouch(ctx context.Context, req *api.VouchRequest) (*api.VouchResponse, error) {

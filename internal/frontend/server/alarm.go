@@ -26,15 +26,21 @@ var errForked = errors.New("the log has forked, and this node serves no appends 
 
 func (s *server) halted() bool { return s.forkDetector.Alarm().Fork != nil }
 
-// barred reports whether a key is refused. One hospital's revocation does not hold against an operator.
+// barred reports whether a key is refused. One hospital's revocation holds only against its own keys, and not against an operator.
 func (s *server) barred(id enrol.Identity) bool {
-	return s.forkDetector.Barred(id.Key) && (!id.Operator || s.node.Status().Membership.Deposed(id.Key))
+	membership := s.node.Status().Membership
+	if id.Operator {
+		return membership.Deposed(id.Key)
+	}
+	return s.forkDetector.Barred(id.Key) || membership.Revokes(id.Key, id.Hospital)
 }
 
-// checkKey is asked at each call and each write, so that a revocation reaches calls that are open.
+// checkKey is asked at each call and each write, so that a revocation or a release reaches calls that are open.
 func (s *server) checkKey(ctx context.Context) error {
 	if c := callOf(ctx); s.barred(c.caller) || s.barred(c.sender) {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
+	} else if c.passedOn() && s.node.Status().Membership.Released(c.sender.Key) {
+		return wire(errReleased)
 	}
 	return nil
 }
@@ -88,30 +94,4 @@ func (s *server) addAlarm(res *api.StatusResponse, membership *state.Membership)
 	}
 	res.Fork = alarm.Fork != nil
 	res.Healthy = res.Healthy && !res.Fork
-}
-
-func (s *server) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
-	var key ledger.Key
-	if err := ledger.Unmarshal(req.Key, &key); err != nil {
-		return nil, wire(invalid("key: %w", err))
-	}
-	adminRequest, err := s.adminRequest(ctx, req.AdminRequest, ledger.Revoking(key))
-	if err != nil {
-		return nil, err
-	}
-	res := new(api.RevokeResponse)
-	return res, s.outlast(func() error {
-		status, err := s.freshStatus(ctx)
-		if err != nil {
-			return err
-		}
-		// The membership guards the groups that it wants. During a replacement, others are still in office.
-		if r, c := status.Membership, status.Charter; !r.Outlasts(c.Acceptors.Nodes(), key) || !r.Outlasts(c.Matchmakers().Nodes(), key) {
-			return invalid("%w", state.ErrQuorumRevoked)
-		}
-		return s.change(ctx, state.Change{Kind: state.Revoke, Node: key, AdminRequest: adminRequest}, func(r *state.Membership) bool {
-			res.Seconded = r.Deposed(key)
-			return r.RevokedBy(key, adminRequest.Operator.Hospital)
-		})
-	})
 }

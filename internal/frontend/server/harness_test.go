@@ -2,10 +2,8 @@ package server_test
 
 import (
 	"context"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -45,7 +43,7 @@ type node struct {
 	idle      atomic.Bool
 	unhealthy atomic.Bool
 	requests  atomic.Int64
-	requested atomic.Pointer[state.Change] // the last replacement
+	requested atomic.Pointer[ledger.AdminRequest] // the last
 	vouches   atomic.Int64
 	peers     atomic.Pointer[map[ledger.Key]paxos.PeerStatus]
 }
@@ -121,19 +119,24 @@ func (n *node) Status() *paxos.Status {
 }
 
 // Request loses the first request, and commits the others if it can.
-func (n *node) Request(change state.Change) {
-	if change.Kind == state.Replace {
-		n.requested.Store(&change)
-	}
+func (n *node) Request(request *ledger.AdminRequest) {
+	n.requested.Store(request)
 	if n.requests.Add(1) > 1 && !n.cutOff.Load() {
-		n.change(change)
+		n.change(state.Change{Kind: state.Request, AdminRequest: request})
 	}
+}
+
+// lead has the leader add to the log.
+func (n *node) lead(add func(*gatewaytest.Leader)) {
+	n.leader.Lock()
+	defer n.leader.Unlock()
+	add(n.leader)
 }
 
 func (n *node) change(change state.Change) {
 	n.leader.Lock()
 	defer n.leader.Unlock()
-	if _, err := n.leader.State.Membership.With(&change, n.leader.Head().Round); err == nil {
+	if _, err := n.leader.State.Membership.With(&change, n.leader.Place()); err == nil {
 		n.leader.Add(state.Controls{Changes: []state.Change{change}})
 	}
 }
@@ -200,13 +203,8 @@ func (n *node) with(credentials *enrol.Credentials, http2 bool) *caller {
 
 // adminRequest signs for a command, as of now.
 func (c *caller) adminRequest(command ledger.Command) []byte {
-	w := ledger.AdminRequest{Operator: *c.credentials.Enrolment, Unseen: c.Status().Membership.Actions.Next()}
-	return ledger.Marshal(w.Sign(c.leader.ID, command, c.credentials.PrivateKey))
-}
-
-// cancelling returns a request in JSON.
-func (c *caller) cancelling(name string) string {
-	return fmt.Sprintf(`{"node":%q,"adminRequest":%q}`, name, base64.StdEncoding.EncodeToString(c.adminRequest(ledger.Cancelling(name))))
+	request := ledger.AdminRequest{Operator: *c.credentials.Enrolment, Seen: c.Status().Committed.Height, Command: command}
+	return ledger.Marshal(request.Sign(c.leader.ID, c.credentials.PrivateKey))
 }
 
 // A reply is the answer to a JSON request.

@@ -75,7 +75,7 @@ type Config struct {
 // A Node is the consensus core, as far as a server can see it. Only the methods with a context block.
 type Node interface {
 	Status() *paxos.Status
-	Request(state.Change) // to the leader; may be lost
+	Request(*ledger.AdminRequest) // for the leader; may be lost
 	Vouch(context.Context, ledger.Vouch) error
 	Session(context.Context, state.Writer) (state.Session, error)      // as of the last committed block
 	Learn(context.Context, []*ledger.Charter, []ledger.Proposal) error // adds the charters that the proposals name to the lineage

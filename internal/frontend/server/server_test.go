@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/frontend/gateway/gatewaytest"
 	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/ledger"
 )
@@ -69,10 +70,6 @@ func TestBadRequestsAreRefusedWithoutQuotingThem(t *testing.T) {
 		{"Log/ReadPage", `{"fesh":true}`, "fesh"},
 		{"Log/ReadPage", `{"from":1,"last":1}`, "not both"},
 		{"Log/Lineage", `{"charter":"AAAA"}`, "charter"},
-		{"Admin/Cancel", c.cancelling("nobody"), "no member"},
-		{"Admin/Cancel", c.cancelling("n4"), "not being replaced"},
-		{"Admin/Cancel", `{"node":"n4"}`, "admin request"},
-		{"Admin/Cancel", c.curl().cancelling("n4"), "must hand it in"},
 		{"Admin/Vouch", `{"vouch":"AAAA"}`, "malformed"},
 	} {
 		if r := c.post(bad.method, bad.body, 400, bad.says); strings.Contains(r.text, "SECRET") {
@@ -88,7 +85,7 @@ func TestEachCallNeedsItsRight(t *testing.T) {
 	operator, peer := n.as(enrol.Identity{Operator: true}, false), n.as(enrol.Identity{Node: true}, false)
 	for method, holder := range map[string]*caller{
 		"Log/Append": writer, "Log/AppendBatch": writer, "Log/LastSequence": writer, "Log/AppendStream": writer, "Log/Read": reader, "Log/ReadPage": reader, "Log/Receipt": reader,
-		"Admin/Replace": operator, "Admin/Cancel": operator, "Admin/Vouch": operator, "Admin/Actions": operator,
+		"Admin/Submit": operator, "Admin/Vouch": operator, "Admin/Actions": operator,
 	} {
 		for _, c := range []*caller{writer, reader, operator, peer} {
 			if c != holder {
@@ -255,17 +252,21 @@ func TestStreamsEndAtShutdown(t *testing.T) {
 	ends(api.Reason_REASON_OUTCOME_UNKNOWN)
 }
 
-func (c *caller) replace(old, heir string) *connect.ServerStreamForClient[api.ReplaceResponse] {
-	return c.replaceBy(c.adminRequest(ledger.Replacing(old+"="+heir)), old, heir)
+func (c *caller) replace(old, heir string) *connect.ServerStreamForClient[api.SubmitResponse] {
+	return c.command(ledger.Replacing(old + "=" + heir))
 }
 
-func (c *caller) replaceBy(adminRequest []byte, old, heir string) *connect.ServerStreamForClient[api.ReplaceResponse] {
-	stream, err := c.admin.Replace(c.Context(), &api.ReplaceRequest{Swaps: []*api.Swap{{Old: old, New: heir}}, AdminRequest: adminRequest})
+func (c *caller) command(command ledger.Command) *connect.ServerStreamForClient[api.SubmitResponse] {
+	return c.submit(c.adminRequest(command))
+}
+
+func (c *caller) submit(adminRequest []byte) *connect.ServerStreamForClient[api.SubmitResponse] {
+	stream, err := c.admin.Submit(c.Context(), &api.SubmitRequest{AdminRequest: adminRequest})
 	c.must(err)
 	return stream
 }
 
-func (c *caller) wantStage(stream *connect.ServerStreamForClient[api.ReplaceResponse], stage api.Stage) *api.ReplaceResponse {
+func (c *caller) wantStage(stream *connect.ServerStreamForClient[api.SubmitResponse], stage api.Stage) *api.SubmitResponse {
 	c.Helper()
 	for stream.Receive() && stream.Msg().GetStage() < stage {
 		continue
@@ -276,7 +277,7 @@ func (c *caller) wantStage(stream *connect.ServerStreamForClient[api.ReplaceResp
 	return stream.Msg()
 }
 
-func (c *caller) wantRefusal(stream *connect.ServerStreamForClient[api.ReplaceResponse]) {
+func (c *caller) wantRefusal(stream *connect.ServerStreamForClient[api.SubmitResponse]) {
 	c.Helper()
 	for stream.Receive() {
 		continue
@@ -293,16 +294,11 @@ func TestReplacedNodeFinishesItsReplacementAndSendsClientsAway(t *testing.T) {
 	c.wantRefusal(c.replace("n1", "n5"))
 	c.wantRefusal(c.replace("n2", "n4"))
 
-	l := c.leader
-	l.Lock()
-	l.Open(l.ByYield(l.Seat(1), l.Group(1, 2, 3)))
-	l.Unlock()
+	c.lead((*gatewaytest.Leader).Reconcile)
 	c.wantStage(first, api.Stage_STAGE_SWITCHED)
-	c.change(state.Change{Kind: state.Release, Node: c.key(0)})
-	if res := c.wantStage(first, api.Stage_STAGE_RELEASED); res.GetSwitchedMs() <= 0 || res.GetReleasedMs() <= res.GetSwitchedMs() {
-		t.Error(res)
-	}
-	c.wantStage(repeated, api.Stage_STAGE_RELEASED)
+	c.lead(func(l *gatewaytest.Leader) { l.Release(c.key(0)) })
+	c.wantStage(first, api.Stage_STAGE_DONE)
+	c.wantStage(repeated, api.Stage_STAGE_DONE)
 
 	ends(api.Reason_REASON_RELEASED)
 	c.post("Log/Append", order(1, "one"), 503, "REASON_RELEASED")
@@ -312,9 +308,8 @@ func TestReplacedNodeFinishesItsReplacementAndSendsClientsAway(t *testing.T) {
 		t.Error(lineage.text)
 	}
 
-	l.Lock()
-	l.Add(state.Controls{Changes: []state.Change{l.Requested(l.Operator, state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: c.key(1), New: c.key(0)}}})}})
-	l.Unlock()
+	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n2=n1")) })
+	c.lead((*gatewaytest.Leader).Reconcile)
 	c.post("Log/Append", order(1, "one"), 200)
 }
 
@@ -322,24 +317,29 @@ func TestCancelEndsTheReplacement(t *testing.T) {
 	c := start(t).grpc()
 	stream := c.replace("n2", "n4")
 	c.wantStage(stream, api.Stage_STAGE_COMMITTED)
-	c.post("Admin/Cancel", c.cancelling("n2"), 200)
-	c.post("Admin/Cancel", c.cancelling("n2"), 200)
+	c.wantStage(c.command(ledger.Cancelling("n2")), api.Stage_STAGE_DONE)
+	c.wantStage(c.command(ledger.Cancelling("n2")), api.Stage_STAGE_DONE)
 	c.wantRefusal(stream)
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	c := start(t).grpc()
+	c.wantRefusal(c.command(ledger.Cancelling("nobody")))
+	c.wantRefusal(c.command(ledger.Cancelling("n4")))
+	c.wantRefusal(c.submit(nil))
+	c.wantRefusal(c.submit(c.grpc().adminRequest(ledger.Replacing("n2=n4")))) // its signer must hand it in
+	c.post("Admin/Actions", `{}`, 200, `"refusal":"n4 is not being replaced"`)
 }
 
 func TestReplaceWaitsForANewcomer(t *testing.T) {
 	c := start(t).grpc()
-	c.leader.Lock()
-	newcomer, height := c.leader.Enrol(ledger.RoleNode, "n6"), c.leader.Head().Height
-	c.leader.Unlock()
-	go func() {
-		for head := c.gateway.Head(); head.Height <= height; head = c.gateway.Head() {
-			<-head.Moved() // with the request's barrier
-		}
-		c.change(state.Change{Kind: state.Admit, NodeInfo: state.NodeInfo{Enrolment: newcomer.Enrolment}})
-	}()
-	c.wantStage(c.replace("n2", "n6"), api.Stage_STAGE_COMMITTED)
-	c.wantRefusal(c.replace("n3", "n7"))
+	stream := c.replace("n2", "n6")
+	c.wantStage(stream, api.Stage_STAGE_UNADMITTED)
+	c.lead(func(l *gatewaytest.Leader) {
+		l.Change(state.Change{Kind: state.Admit, NodeInfo: state.NodeInfo{Enrolment: l.Enrol(ledger.RoleNode, "n6").Enrolment}})
+	})
+	c.wantStage(stream, api.Stage_STAGE_COMMITTED)
+	c.wantRefusal(c.replace("n7", "n8"))
 }
 
 func TestVouchMustBeTheCallersOwn(t *testing.T) {
@@ -385,7 +385,7 @@ func TestAReleasedNodeStopsReportingAnotherReplacement(t *testing.T) {
 	c.wantStage(c.replace("n1", "n4"), api.Stage_STAGE_COMMITTED)
 	other := c.replace("n2", "n5")
 	c.wantStage(other, api.Stage_STAGE_COMMITTED)
-	c.change(state.Change{Kind: state.Release, Node: c.key(0)})
+	c.lead(func(l *gatewaytest.Leader) { l.Release(c.key(0)) })
 	for beats := 0; other.Receive(); beats++ {
 		if beats == 3 {
 			t.Fatal("it reports on, though it will never hear how that replacement ends")

@@ -134,7 +134,7 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 			Lineage: lineage, Read: forge,
 			Wake: func() {}, Send: func(to ledger.Key, frame []byte) { network.Send(to, peer.Relay, frame) },
 		},
-		&paxos.Status{Leader: ledger.Seat{Incarnation: 1}, Committed: ledger.Header{Height: 1 << 30}, Membership: state.New(c.Genesis).Membership})
+		&paxos.Status{Leader: ledger.Seat{Incarnation: 1}, Committed: ledger.Header{Height: 1 << 30}, Membership: state.New(ledger.NewLineage(c.Genesis)).Membership})
 	close(ready)
 	return lies
 }

@@ -37,7 +37,8 @@ func New(seed uint64, acceptors, spares int) *Log {
 // Start is New for a genesis that a test has altered.
 func (c *Consortium) Start() *Log {
 	c.ID = c.Genesis.ID()
-	l := &Log{Consortium: c, Lineage: ledger.NewLineage(c.Genesis), State: state.New(c.Genesis)}
+	l := &Log{Consortium: c, Lineage: ledger.NewLineage(c.Genesis)}
+	l.State = state.New(l.Lineage)
 	group, _ := c.Genesis.Groups()
 	l.Open(l.ByPromises(c.Seat(0), group))
 	return l
@@ -192,11 +193,4 @@ func must(err error) {
 	if err != nil {
 		panic("ledgertest: " + err.Error())
 	}
-}
-
-// Requested returns an action with an operator's admin request, as of the log's head.
-func (l *Log) Requested(by *Member, action state.Change) state.Change {
-	membership := l.State.Membership
-	action.AdminRequest = ledger.AdminRequest{Operator: by.Enrolment, Unseen: membership.Actions.Next()}.Sign(l.ID, membership.Command(&action), by.Private)
-	return action
 }

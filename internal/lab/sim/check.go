@@ -31,7 +31,7 @@ type checker struct {
 func newChecker(genesis *ledger.Genesis) checker {
 	lineage := ledger.NewLineage(genesis)
 	return checker{
-		next: map[string]uint64{}, membership: state.New(genesis).Membership, charter: lineage.Charter(lineage.ID()),
+		next: map[string]uint64{}, membership: state.New(lineage).Membership, charter: lineage.Charter(lineage.ID()),
 		lineage: lineage, syncedBy: map[ledger.Hash][]*Machine{}, record: newRecord(lineage),
 	}
 }
@@ -110,7 +110,7 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 		w.next[e.Writer] = e.Sequence
 	}
 	for i := range b.Changes {
-		membership, err := w.membership.With(&b.Changes[i], b.Round)
+		membership, err := w.membership.With(&b.Changes[i], state.Place{Lineage: m.lineage, Charter: m.lineage.Charter(b.Charter), Height: b.Height})
 		if err != nil {
 			w.fail("%v holds a change that cannot be made: %v", b.Tip(), err)
 			return

@@ -103,51 +103,59 @@ func (w *World) Append(limit time.Duration) bool {
 	return w.Await(limit, func() bool { return wr.acked == wr.sent })
 }
 
-// request sends an operator's change through a live member.
-func (w *World) request(change state.Change) {
-	live := slices.DeleteFunc(w.Members(), func(m *Machine) bool { return m.core == nil })
-	if len(live) > 0 {
-		change.AdminRequest = w.adminRequest(&change)
-		m := live[w.rng.IntN(len(live))]
-		m.act(func() { m.toLeader(&paxos.Request{Change: change}) })
+// Command has the operator hand a command to every live member that has a role, as the client does.
+func (w *World) Command(command ledger.Command) *ledger.AdminRequest {
+	request := ledger.AdminRequest{Operator: w.operatorEnrolment(), Seen: ledger.Height(len(w.log)), Command: command}.Sign(w.lineage.ID(), w.operator)
+	w.hand(request)
+	return request
+}
+
+func (w *World) hand(request *ledger.AdminRequest) {
+	for _, m := range w.Members() {
+		if !w.liars[m.Key()] || w.forked { // the liars of a fork are honest with each side
+			m.step(m, &paxos.Request{AdminRequest: *request})
+		}
 	}
 }
 
-func (w *World) adminRequest(change *state.Change) *ledger.AdminRequest {
-	var names state.Membership // a newcomer may not be in the log's yet
-	for _, m := range w.machines {
-		names.Members = append(names.Members, state.Member{NodeInfo: m.nodeInfo})
+// Insist is Command once the given machines are admitted. It goes on for a while, until the log has decided the request.
+func (w *World) Insist(command ledger.Command, newcomers ...*Machine) {
+	var request *ledger.AdminRequest
+	var ask func(times int)
+	ask = func(times int) {
+		switch {
+		case times == 0, request != nil && w.membership.Actions.Outcome(request) != nil:
+			return
+		case slices.ContainsFunc(newcomers, func(m *Machine) bool { return w.membership.Member(m.Key()) == nil }):
+		case request == nil:
+			request = w.Command(command)
+		default:
+			w.hand(request)
+		}
+		w.after(resendAfter, func() { ask(times - 1) })
 	}
-	return ledger.AdminRequest{Operator: w.operatorEnrolment(), Unseen: w.membership.Actions.Next()}.Sign(w.lineage.ID(), names.Command(change), w.operator)
+	ask(10)
 }
 
 func (w *World) operatorEnrolment() ledger.Enrolment {
-	return ledger.Enrolment{Role: ledger.RoleOperator, Name: "operator", Key: ledger.KeyOf(w.operator)}.Sign(w.root)
+	return ledger.Enrolment{Role: ledger.RoleOperator, Name: "operator", Hospital: "mercy", Key: ledger.KeyOf(w.operator)}.Sign(w.root)
 }
 
 // Replace asks, and for a while keeps asking, for each machine to be replaced by a new one.
 func (w *World) Replace(old ...*Machine) (heirs []*Machine) {
-	change := state.Change{Kind: state.Replace}
+	var swaps []string
 	for _, m := range old {
 		heir := w.AddSpare()
 		w.note("replace", m)
-		heirs, change.Swaps = append(heirs, heir), append(change.Swaps, state.Swap{Old: m.Key(), New: heir.Key()})
+		heirs, swaps = append(heirs, heir), append(swaps, m.Name+"="+heir.Name)
 	}
-	var ask func(times int)
-	ask = func(times int) {
-		if times > 0 && !w.membership.Made(change.Swaps[0]) {
-			w.request(change)
-			w.after(resendAfter, func() { ask(times - 1) })
-		}
-	}
-	ask(10)
+	w.Insist(ledger.Replacing(swaps...), heirs...)
 	return heirs
 }
 
 // Released reports whether the log has released the machine.
 func (w *World) Released(m *Machine) bool {
-	member := w.membership.Member(m.Key())
-	return member != nil && member.Standing == state.Released
+	return w.membership.Released(m.Key())
 }
 
 // Vouch vouches for the given machines' disks to every candidate that waits on them.

@@ -121,7 +121,7 @@ func (e *explorer) fault() {
 	default:
 		if leaving := e.membership.Keys((*state.Member).IsLeaver); len(leaving) > 0 {
 			e.note("cancel", e.byKey[leaving[0]])
-			e.request(state.Change{Kind: state.Cancel, Node: leaving[0]})
+			e.Command(ledger.Cancelling(e.byKey[leaving[0]].Name))
 		}
 	}
 }

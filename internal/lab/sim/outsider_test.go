@@ -36,7 +36,7 @@ func (s story) usurp(m *Machine) {
 		s.after(10*time.Millisecond, again)
 		round := ledger.Round{Generation: s.membership.Generation, Number: uint64(s.now), Leader: seat}
 		propose := &paxos.Propose{Block: &state.Block{Block: new(ledger.Block)}}
-		_ = state.New(s.genesis).Seal(propose.Block)
+		_ = state.New(s.lineage).Seal(propose.Block)
 		propose.Round = round
 		for _, to := range s.machines {
 			if to.core == nil || s.membership.Member(to.Key()) == nil { // it learns addresses from the membership

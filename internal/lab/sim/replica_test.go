@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
-	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -70,7 +69,7 @@ func TestReplicaIsSilentUntilItIsGivenARole(t *testing.T) {
 	// It is given a role while it is down and has lost its disk, and is then needed for a quorum.
 	s.Intercept = nil
 	replica.Restore(0)
-	s.request(state.Change{Kind: state.Replace, Swaps: []state.Swap{{Old: s.followers()[0].Key(), New: replica.Key()}}})
+	s.Insist(ledger.Replacing(s.followers()[0].Name + "=" + replica.Name))
 	s.await("it has a role", func() bool { return s.membership.Member(replica.Key()).Acceptor })
 	replica.Start()
 	s.awaitHealth()

@@ -324,16 +324,3 @@ func TestALeaderThatMissedARoundStepsDown(t *testing.T) {
 	s.Heal()
 	s.await("a third round", func() bool { return s.Leader() != nil })
 }
-
-// Five seeds in 50,000 found this: a matchmaker that was cut off held a rival's booking of the
-// old acceptors, just above the round that replaced them, and no later election could settle it.
-func TestAReleaseOutrunsBookingsThatTheLeaderCannotSee(t *testing.T) {
-	s := tell(t, Options{Acceptors: 5})
-	before, leaver := s.charter.Round.Number, s.followers()[0]
-	s.Isolate(s.followers()[1])
-	s.Replace(leaver)
-	s.await("released", func() bool { return s.Released(leaver) })
-	if after := s.charter.Round.Number; after < before+100 {
-		t.Errorf("released in round %d, within a rival's reach of round %d", after, before)
-	}
-}

@@ -159,6 +159,17 @@ func (c *Cluster) profileFor(folder, hospital, system string) (string, error) {
 	return filepath.Join(dir, setup.ProfileFile), c.enrolClient(dir, system, hospital, "writer", "reader")
 }
 
+// OperatorFor returns the path of a profile for an operator of any hospital.
+func (c *Cluster) OperatorFor(hospital string) (string, error) {
+	unlock, err := c.lock()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	dir := c.path(hospitalsDir, hospital+".operator")
+	return filepath.Join(dir, setup.ProfileFile), c.enrolClient(dir, hospital+".operator", hospital, "operator")
+}
+
 // Nodes lists the nodes in order, running or not, except any whose whole folder has been erased.
 func (c *Cluster) Nodes() ([]Node, error) {
 	names, err := c.names()

@@ -166,7 +166,7 @@ func (p *Plan) checkRecovery(lineage *ledger.Lineage, membership *state.Membersh
 	if state.HashChanges(p.Recovery.Changes) != r.Changes {
 		return errors.New("its changes are not those that the recovery key signed")
 	}
-	membership, err := p.Recovery.Membership(membership)
+	membership, err := p.Recovery.Membership(membership, lineage)
 	if err == nil && !slices.Equal(membership.Matchmakers, r.Matchmakers) {
 		return errors.New("its changes seat other nodes than the recovery does")
 	}

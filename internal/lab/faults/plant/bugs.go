@@ -76,7 +76,7 @@ var bugs = []Bug{
 		Breaks: "acknowledged appends can never be read again",
 		Exposure: "with no archive and some seconds of log, slow the disks of as many spares as there are acceptors by 100 ms, " +
 			"replace all the acceptors in one request, and erase them the moment that it returns",
-		edits: []Edit{{"internal/consensus/paxos/custody.go", " && p.Holding.Covers(membership, certified.Base.Height+1)", ""}},
+		edits: []Edit{{"internal/consensus/paxos/custody.go", " && c.holding.Covers(c.membership(), last)", ""}},
 	},
 	{
 		Name:     "outage-counts-as-archived",

@@ -1,0 +1,249 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	resubmitAfter = 200 * time.Millisecond // to a node whose call has failed
+	heightGrace   = 100 * time.Millisecond // to wait for more heights once a majority has given one
+	streamSilence = 5 * time.Second        // a node reports every second
+	copiesEvery   = time.Second
+)
+
+// A submission is one operator's command, on its way through every acceptor.
+type submission struct {
+	client    *Client
+	newcomers []string
+	report    func(Progress) // may be nil
+
+	began    time.Time
+	stage    api.Stage // the highest that enough nodes have reported
+	progress Progress
+	seconded bool
+
+	reports  map[*node]*api.SubmitResponse // each node's last
+	refusals map[*node]error
+	voice    *node // whose words say what is waited for
+	trouble  error
+	copies   atomic.Pointer[string] // how far the newcomers have got with history
+}
+
+// needed returns how many nodes must agree. One of them may lie, unless the cluster is too small to tell.
+func (s *submission) needed() int {
+	if len(s.client.nodes.best(s.client.governs)) < 2 {
+		return 1
+	}
+	return 2
+}
+
+func (s *submission) run(ctx context.Context, command ledger.Command) error {
+	c := s.client
+	if err := c.maySign(); err != nil {
+		return err
+	}
+	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	s.reports, s.refusals = map[*node]*api.SubmitResponse{}, map[*node]error{}
+	seen, err := s.height(ctx)
+	if err != nil {
+		return err
+	}
+	request := ledger.AdminRequest{Operator: *c.credentials.Enrolment, Seen: seen, Command: command}
+	req := &api.SubmitRequest{AdminRequest: ledger.Marshal(request.Sign(c.verifier.lineage.ID(), c.credentials.PrivateKey))}
+	s.began = time.Now()
+	if len(s.newcomers) > 0 {
+		go s.watchCopies(ctx)
+	}
+	// The newcomers report too, since they may be the only nodes left to.
+	suits := func(n *node) bool { return c.governs(n) || slices.Contains(s.newcomers, n.name()) }
+	err = fanOut(ctx, c, suits, func(ctx context.Context, n *node, tell func(*api.SubmitResponse)) error {
+		return c.submitTo(ctx, n, req, tell)
+	}, func(a answer[*api.SubmitResponse]) (bool, error) {
+		if a.err != nil {
+			return false, s.fail(a.node, a.err)
+		}
+		if s.hear(a.node, a.value) {
+			dog.feed()
+		}
+		return s.stage == api.Stage_STAGE_DONE, nil
+	})
+	switch {
+	case err == nil || final(err):
+		return err
+	case s.stage == api.Stage_STAGE_UNADMITTED:
+		return fmt.Errorf("%w: %s", ErrInvalid, s.progress.Waiting)
+	case s.progress.Waiting != "":
+		s.trouble = errors.New(s.progress.Waiting)
+	}
+	return fmt.Errorf("%w: the change may yet be made; repeat the command to watch it: %w", ErrOutcomeUnknown, noting(err, s.trouble))
+}
+
+// height returns how far the log has got. It asks for no barrier, which a corrupt leader could
+// hold up. It takes the second highest answer, so that no one node can make the request early or stale.
+func (s *submission) height(ctx context.Context) (ledger.Height, error) {
+	c := s.client
+	asking, enough := context.WithCancel(ctx)
+	defer enough()
+	heights := map[*node]uint64{}
+	err := fanOut(asking, c, c.governs, func(ctx context.Context, n *node, tell func(uint64)) error {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		res, err := n.link().admin.Actions(ctx, &api.ActionsRequest{OnlyHeight: true})
+		if err == nil {
+			tell(res.GetHeight())
+		}
+		return callError(err)
+	}, func(a answer[uint64]) (bool, error) {
+		if a.err != nil {
+			return false, s.fail(a.node, a.err)
+		}
+		heights[a.node] = a.value
+		voting := len(c.nodes.best(func(n *node) bool { return n.view.Load().GetVoting() }))
+		if len(heights) >= max(s.needed(), voting/2+1) {
+			time.AfterFunc(heightGrace, enough)
+		}
+		return len(heights) >= len(c.nodes.best(c.governs)), nil
+	})
+	if ctx.Err() != nil {
+		return 0, ended(ctx, noting(errors.New("too few acceptors answered"), s.trouble))
+	} else if final(err) {
+		return 0, err
+	}
+	clear(s.refusals)
+	sorted := slices.Sorted(maps.Values(heights))
+	return ledger.Height(sorted[max(0, len(sorted)-s.needed())]), nil
+}
+
+// fail notes that a call to a node has failed. It returns the error if that is final, and enough nodes say so.
+func (s *submission) fail(n *node, err error) error {
+	s.trouble = fmt.Errorf("%s: %w", n.name(), err)
+	if n == s.voice {
+		s.voice = nil
+	}
+	if final(err) {
+		if s.refusals[n] = err; len(s.refusals) >= s.needed() {
+			return err
+		}
+	}
+	return nil
+}
+
+// hear takes one node's report, and reports whether that is progress.
+func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
+	s.reports[n] = res
+	best := slices.SortedFunc(maps.Values(s.reports), func(a, b *api.SubmitResponse) int { return cmp.Compare(b.GetStage(), a.GetStage()) })
+	if len(best) < s.needed() {
+		return false
+	}
+	best, p := best[:s.needed()], s.progress
+	if stage := min(best[len(best)-1].GetStage(), api.Stage_STAGE_DONE); stage > s.stage {
+		s.stage, s.voice = stage, nil
+	}
+	if s.stage >= api.Stage_STAGE_SWITCHED && p.Switched == 0 {
+		p.Switched = time.Since(s.began)
+	}
+	if s.stage == api.Stage_STAGE_DONE {
+		s.progress = Progress{Switched: p.Switched, Released: time.Since(s.began)}
+		s.seconded = !slices.ContainsFunc(best, func(r *api.SubmitResponse) bool { return !r.GetSeconded() })
+		return true
+	}
+	if res.GetStage() == s.stage && cmp.Or(s.voice, n) == n {
+		s.voice, p.Waiting = n, res.GetDetail()+*cmp.Or(s.copies.Load(), new(string))
+	}
+	if p == s.progress {
+		return false
+	}
+	if s.progress = p; s.report != nil {
+		s.report(p)
+	}
+	return true
+}
+
+// submitTo submits a request to one node, and passes its reports on until it ends.
+func (c *Client) submitTo(ctx context.Context, n *node, req *api.SubmitRequest, tell func(*api.SubmitResponse)) error {
+	ctx, silence, cancel := c.watch(ctx, streamSilence)
+	defer cancel()
+	call, err := n.link().admin.Submit(ctx, req)
+	if err != nil {
+		return callError(err)
+	}
+	defer call.Close() //nolint:errcheck // the stream is over
+	for call.Receive() {
+		silence.feed()
+		if tell(call.Msg()); call.Msg().GetStage() == api.Stage_STAGE_DONE {
+			return nil
+		}
+	}
+	return callError(cmp.Or(call.Err(), errors.New("it stopped reporting")))
+}
+
+// fanOut calls every node that suits, also those that come to later, and repeats each call until it succeeds.
+// It gives take all that the calls tell and their errors, one at a time, until take is done or fails, or ctx ends.
+func fanOut[T any](
+	ctx context.Context, c *Client, suits filter,
+	call func(ctx context.Context, n *node, tell func(T)) error, take func(answer[T]) (done bool, _ error),
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, called := make(chan answer[T]), map[*node]bool{}
+	pass := func(a answer[T]) {
+		select {
+		case answers <- a:
+		case <-ctx.Done():
+		}
+	}
+	for {
+		for _, n := range c.nodes.best(func(n *node) bool { return !called[n] && suits(n) }) {
+			called[n] = true
+			go func() {
+				for {
+					err := call(ctx, n, func(value T) { pass(answer[T]{n, value, nil}) })
+					if err == nil || ctx.Err() != nil {
+						return
+					}
+					if pass(answer[T]{node: n, err: err}); !sleep(ctx, resubmitAfter) {
+						return
+					}
+				}
+			}()
+		}
+		select {
+		case a := <-answers:
+			if done, err := take(a); done || err != nil {
+				return err
+			}
+		case <-time.After(resubmitAfter):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// watchCopies asks the leader what the newcomers hold. No other node knows, and
+// without it a long copy would look like no progress.
+func (s *submission) watchCopies(ctx context.Context) {
+	for sleep(ctx, copiesEvery) {
+		views, err := s.client.views(ctx)
+		if err != nil || !leads(views[0].value) {
+			continue
+		}
+		var copies string
+		for _, p := range views[0].value.GetPeers() {
+			if slices.Contains(s.newcomers, p.GetName()) && p.GetHoldsFrom() > 1 {
+				copies += fmt.Sprintf("; %s holds history back to block %d", p.GetName(), p.GetHoldsFrom())
+			}
+		}
+		s.copies.Store(&copies)
+	}
+}

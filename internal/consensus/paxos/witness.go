@@ -1,0 +1,133 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// The leader only suggests a trim, a release or a self-healing. It asks the seats to witness the deed,
+// each of them checks the grounds for itself, and the control record carries their signatures.
+// Package state has the rules by which every node then checks that record.
+
+// petitionFor is how long the leader collects witnesses before it starts afresh, so that none is stale.
+const petitionFor = 2 * time.Second
+
+// A petition is the leader's collection of witnesses for one deed.
+type petition struct {
+	change       state.Change
+	since, askAt time.Duration
+}
+
+// seek starts a petition for the deed, unless there is one, and returns it.
+func (c *Core) seek(deed state.Deed) *petition {
+	l := c.lead
+	for _, p := range l.petitions {
+		if deed.Last = p.change.Last; deed == p.change.Deed() {
+			return p
+		}
+	}
+	deed.Last = c.chain.committed.Height + state.DeedBlocks
+	p := &petition{change: deed.Change(), since: c.now}
+	l.petitions = append(l.petitions, p)
+	c.ask(p)
+	return p
+}
+
+// pursuePetitions drops the petitions that are old or overtaken, and asks again for the others.
+func (c *Core) pursuePetitions() {
+	l := c.lead
+	l.petitions = slices.DeleteFunc(l.petitions, func(p *petition) bool {
+		return c.now > p.since+petitionFor || c.membership().CheckDeed(p.change.Deed(), c.place()) != nil && p.change.Kind != state.Heal
+	})
+	for _, p := range l.petitions {
+		c.ask(p)
+	}
+}
+
+// ask asks the seats that have not signed, if it is time to.
+func (c *Core) ask(p *petition) {
+	if !c.due(&p.askAt) {
+		return
+	}
+	unsigned := func(group ledger.Group, signed []ledger.Witness) []ledger.Key {
+		return slices.DeleteFunc(slices.Clone(group), func(seat ledger.Seat) bool { return hasSigned(signed, seat) }).Nodes()
+	}
+	charter, deed := c.lead.charter, p.change.Deed()
+	c.send(&Petition{Round: charter.Round, Deed: deed}, unsigned(charter.Acceptors, p.change.Witnesses)...)
+	if deed.Kind == state.Release {
+		deed.Clearance = true
+		c.send(&Petition{Round: charter.Round, Deed: deed}, unsigned(charter.Matchmakers(), p.change.Clearances)...)
+	}
+}
+
+func hasSigned(witnesses []ledger.Witness, seat ledger.Seat) bool {
+	return slices.ContainsFunc(witnesses, func(w ledger.Witness) bool { return w.By == seat })
+}
+
+// onPetition witnesses a deed for the leader of the certified round, if this seat finds its grounds true.
+func (c *Core) onPetition(from ledger.Key, m *Petition) {
+	certified, deed := c.chain.charter(), m.Deed
+	group := certified.Acceptors
+	if deed.Clearance {
+		group = certified.Matchmakers()
+	}
+	if m.Round != certified.Round || from != m.Round.Leader.Node || !group.Has(c.seat) {
+		return
+	}
+	if deed.Kind == state.Heal {
+		c.watch(deed.Node, deed.Spare)
+	}
+	if c.membership().CheckDeed(deed, c.place()) == nil && c.findsTrue(deed) {
+		witness := deed.Testimony(m.Round).Sign(c.Lineage.ID(), c.seat, c.Key)
+		c.send(&Witnessed{Round: m.Round, Deed: deed, Witness: witness}, from)
+	}
+}
+
+// findsTrue reports whether this node has itself seen the grounds for a deed.
+func (c *Core) findsTrue(deed state.Deed) bool {
+	switch {
+	case deed.Clearance:
+		return deed.Kind == state.Release && c.clears(deed.Node)
+	case deed.Kind == state.Trim:
+		return deed.KeepFrom <= c.holding.Dispensable
+	case deed.Kind == state.Release:
+		return c.takesOver()
+	default:
+		return c.findsFailed(deed.Node) && c.alive(deed.Spare)
+	}
+}
+
+// onWitnessed adds a witness to its petition, and queues the change once the membership would take it.
+func (c *Core) onWitnessed(m *Witnessed) error {
+	l := c.lead
+	if l == nil || m.Round != l.charter.Round {
+		return nil
+	}
+	deed := m.Deed
+	deed.Clearance = false
+	i := slices.IndexFunc(l.petitions, func(p *petition) bool { return p.change.Deed() == deed })
+	if i < 0 {
+		return nil
+	}
+	change, by := &l.petitions[i].change, m.Witness.By
+	list, counts := &change.Clearances, l.charter.Matchmakers().Has(by) && deed.Kind == state.Release
+	if !m.Deed.Clearance {
+		// One witness that does not count would spoil the list.
+		list, counts = &change.Witnesses, l.charter.Acceptors.Has(by) && (deed.Kind != state.Release || c.stays(by.Node))
+	}
+	if !counts || hasSigned(*list, by) {
+		return nil
+	}
+	if err := m.Deed.Testimony(m.Round).Verify(c.Lineage.ID(), m.Witness); err != nil {
+		return err
+	}
+	*list = append(*list, m.Witness)
+	if len(change.Witnesses) >= l.charter.Acceptors.Majority() && c.mayPropose(change) == nil {
+		c.change(*change)
+		l.petitions = slices.Delete(l.petitions, i, i+1)
+	}
+	return nil
+}

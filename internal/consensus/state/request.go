@@ -1,0 +1,264 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/ledger"
+)
+
+// A genuine admin request can always be put in a block: the block either obeys it or records a
+// refusal, and every node works out which. So a leader has no excuse for leaving one out.
+
+// CheckRequest says why no block at the place may hold the request, if none may. Only a
+// forgery is the sender's fault. The other reasons are wrapped in ErrSpent.
+func (r *Membership) CheckRequest(request *ledger.AdminRequest, at Place) error {
+	if err := at.Lineage.CheckAdminRequest(request); err != nil {
+		return err
+	}
+	switch operator := &request.Operator; {
+	case r.Deposed(operator.Key):
+		return fmt.Errorf("%w: operator %s is revoked", ErrSpent, operator.Name)
+	case at.Height <= request.Seen, at.Height > request.Last(), request.Seen < r.Actions.floor(operator.Hospital):
+		return fmt.Errorf("%w: it is of another time, so make it again", ErrSpent)
+	case r.Actions.Outcome(request) != nil:
+		return fmt.Errorf("%w: it has been decided", ErrSpent)
+	}
+	return nil
+}
+
+// ErrSpent reports a genuine admin request that a block may not hold.
+var ErrSpent = errors.New("the request is void")
+
+// decide obeys a request or refuses it, and records which.
+func (r *Membership) decide(change *Change, at Place) error {
+	request := change.AdminRequest
+	if err := r.CheckRequest(request, at); err != nil {
+		return err
+	}
+	action := Action{
+		Kind: Request, Height: at.Height, Time: change.Time, Request: request.ID(),
+		Operator: request.Operator.Name, Hospital: request.Operator.Hospital, Command: clip(string(request.Command)),
+	}
+	order, trial := Parse(request.Command), *r
+	if m := r.Member(order.Key); m != nil {
+		action.Node = m.Name()
+	}
+	trial.Members = slices.Clone(r.Members)
+	if action.Refusal = trial.obey(order, request, at); !action.Refusal.Refused() {
+		action.Refusal = trial.checkHospitals(r)
+	}
+	if !action.Refusal.Refused() {
+		*r = trial
+	}
+	r.Actions.add(action)
+	return nil
+}
+
+// An Order is a command, taken apart. Its verb is empty if the command is malformed.
+type Order struct {
+	Verb     ledger.Verb
+	Old, New []string // the members that are to lose roles, and to gain them; in a replacement they pair up
+	Key      ledger.Key
+}
+
+// Parse takes a command apart.
+func Parse(command ledger.Command) Order {
+	verb, args := command.Split()
+	order := Order{Verb: verb}
+	switch verb {
+	case ledger.VerbReplace:
+		for _, swap := range args {
+			old, newcomer, _ := strings.Cut(swap, "=")
+			order.Old, order.New = append(order.Old, old), append(order.New, newcomer)
+		}
+	case ledger.VerbAdd, ledger.VerbCancel:
+		order.New = args
+	case ledger.VerbRemove:
+		order.Old = args
+	case ledger.VerbRevoke:
+		if order.Key.UnmarshalText([]byte(args[0])) != nil {
+			return Order{}
+		}
+	}
+	if len(args) > 2*ledger.MaxGroupSeats || len(args) > 1 && (verb == ledger.VerbCancel || verb == ledger.VerbRevoke) {
+		return Order{}
+	}
+	return order
+}
+
+// Satisfies reports whether the membership is as the request wants it, so that a command can be repeated.
+func (r *Membership) Satisfies(request *ledger.AdminRequest) bool {
+	order := Parse(request.Command)
+	for i, name := range order.Old {
+		var successor *Member
+		if order.Verb == ledger.VerbReplace {
+			successor = r.Named(order.New[i])
+		}
+		if old := r.Named(name); old == nil || !old.gaveWayTo(successor) || order.Verb == ledger.VerbReplace && successor == nil {
+			return false
+		}
+	}
+	switch order.Verb {
+	case ledger.VerbAdd, ledger.VerbCancel:
+		return !slices.ContainsFunc(order.New, func(name string) bool {
+			m := r.Named(name)
+			return m == nil || !m.HasRole() || order.Verb == ledger.VerbAdd && !m.Acceptor
+		})
+	case ledger.VerbRevoke:
+		return r.revokedBy(order.Key, request.Operator.Hospital)
+	default:
+		return order.Verb != ""
+	}
+}
+
+// gaveWayTo reports whether the member has lost its roles to the successor, or to no one if that is nil.
+func (m *Member) gaveWayTo(successor *Member) bool {
+	if successor == nil {
+		return m.Standing != Serving && m.Successor == ledger.Key{}
+	}
+	return m.Standing != Serving && m.Successor == successor.Key()
+}
+
+func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) Refusal {
+	names := slices.Concat(order.Old, order.New)
+	for i, name := range names {
+		switch m := r.Named(name); {
+		case m == nil:
+			return refuse(noSuchMember, name)
+		case slices.Contains(names[:i], name):
+			return refuse(namedTwice, name)
+		case m.Changed > request.Seen && !r.Satisfies(request): // so a late copy does not undo a later decision
+			return refuse(overtaken, name)
+		}
+	}
+	switch order.Verb {
+	case ledger.VerbReplace:
+		return r.replace(order, at)
+	case ledger.VerbCancel:
+		return r.cancel(r.Named(order.New[0]), at)
+	case ledger.VerbAdd:
+		return r.add(order.New, at)
+	case ledger.VerbRemove:
+		return r.remove(order.Old, at)
+	case ledger.VerbRevoke:
+		return r.revoke(order.Key, &request.Operator, at)
+	default:
+		return refuse(malformed, "")
+	}
+}
+
+func (r *Membership) replace(order Order, at Place) Refusal {
+	for i := range order.Old {
+		old, newcomer := r.Named(order.Old[i]), r.Named(order.New[i])
+		if old.gaveWayTo(newcomer) {
+			continue
+		} else if !old.HasRole() {
+			return refuse(noRole, old.Name())
+		} else if refusal := r.checkNewcomer(newcomer); refusal.Refused() {
+			return refusal
+		}
+		handOver(old, newcomer, Leaving, at.Height)
+	}
+	return Refusal{}
+}
+
+func (r *Membership) checkNewcomer(m *Member) Refusal {
+	switch {
+	case r.IsRevoked(m.Key()):
+		return refuse(revoked, m.Name())
+	case m.GatewayOnly:
+		return refuse(gatewayOnly, m.Name())
+	case !m.Enrolment.Seatable:
+		return refuse(notSeatable, m.Name())
+	case m.HasRole():
+		return refuse(hasRole, m.Name())
+	}
+	return Refusal{}
+}
+
+func (r *Membership) cancel(old *Member, at Place) Refusal {
+	switch newcomer := r.Member(old.Successor); {
+	case old.HasRole():
+	case old.Standing != Leaving || newcomer == nil:
+		return refuse(notLeaving, old.Name())
+	case r.IsRevoked(old.Key()):
+		return refuse(revoked, old.Name())
+	case !newcomer.HasRole():
+		return refuse(replacedInTurn, newcomer.Name())
+	default:
+		handOver(newcomer, old, Withdrawing, at.Height)
+	}
+	return Refusal{}
+}
+
+func handOver(from, to *Member, standing Standing, at ledger.Height) {
+	*to = Member{NodeInfo: to.NodeInfo, Acceptor: from.Acceptor, Matchmaker: from.Matchmaker, Rank: from.Rank, Changed: at}
+	*from = Member{NodeInfo: from.NodeInfo, Standing: standing, Successor: to.Key(), Changed: at}
+}
+
+// add makes acceptors. They become matchmakers too, unless those are a group apart.
+func (r *Membership) add(names []string, at Place) Refusal {
+	// A smaller group may have been booked, and checkQuorums could not tell its size from then on.
+	if removed := r.Keys(func(m *Member) bool { return m.IsLeaver() && m.gaveWayTo(nil) }); len(removed) > 0 {
+		return refuse(shrinking, r.NameOf(removed[0]))
+	}
+	both := slices.Equal(r.Keys(IsAcceptor), r.Keys(IsMatchmaker))
+	for _, name := range names {
+		m := r.Named(name)
+		if m.Acceptor {
+			continue
+		} else if refusal := r.checkNewcomer(m); refusal.Refused() {
+			return refusal
+		}
+		acceptors, rank := r.Acceptors(), uint8(0)
+		if len(acceptors) == ledger.MaxGroupSeats {
+			return refuse(tooMany, name)
+		}
+		for int(rank) < len(acceptors) && acceptors[rank].Rank == rank {
+			rank++
+		}
+		*m = Member{NodeInfo: m.NodeInfo, Acceptor: true, Matchmaker: both, Rank: rank, Changed: at.Height}
+	}
+	return Refusal{}
+}
+
+func (r *Membership) remove(names []string, at Place) Refusal {
+	for _, name := range names {
+		if m := r.Named(name); m.HasRole() {
+			*m = Member{NodeInfo: m.NodeInfo, Standing: Leaving, Changed: at.Height}
+		} else if !m.gaveWayTo(nil) {
+			return refuse(noRole, name)
+		}
+	}
+	policy := at.Lineage.Genesis().Policy
+	if len(r.Keys(IsAcceptor)) < max(1, int(policy.LeastAcceptors)) || len(r.Keys(IsMatchmaker)) < max(1, int(policy.LeastMatchmakers)) {
+		return refuse(tooFew, fmt.Sprint(max(1, policy.LeastAcceptors)))
+	}
+	return r.checkQuorums(at.Charter)
+}
+
+// checkHospitals refuses a change that gives a hospital a majority of a group, unless the group had one seat.
+// Allows lets a round seat only a group that was wanted as a whole, so no mixture in between can have one either.
+func (r *Membership) checkHospitals(before *Membership) Refusal {
+	for _, role := range roles {
+		if hospital := r.dominant(role); hospital != "" && hospital != before.dominant(role) && len(before.Keys(role)) > 1 {
+			return refuse(majority, hospital)
+		}
+	}
+	return Refusal{}
+}
+
+// dominant returns the hospital that has a majority of the members with a role, if one has.
+func (r *Membership) dominant(role Role) string {
+	nodes, seats := r.Keys(role), map[string]int{}
+	for _, node := range nodes {
+		hospital := r.Member(node).Enrolment.Hospital
+		if seats[hospital]++; seats[hospital] > len(nodes)/2 {
+			return hospital
+		}
+	}
+	return ""
+}
