@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/cli"
@@ -40,7 +41,14 @@ func TestAppendReadAndVerify(t *testing.T) {
 	c.run("", "read --fresh --raw --from 1 --limit 2 --node n3").exits(0).prints("bb\r\nccc\n")
 	c.run("", "read --fresh --raw --last 7").exits(0).prints("ccc\n" + largest)
 	c.run("", "read --from 99").exits(0).prints("")
-	c.run("", "read --limit 1 --json").exits(0).prints(`{"position":0,"origin":"hospital-01","writer":"w","sequence":1,"payload":"YQ=="}` + "\n")
+	var first struct{ Time time.Time }
+	c.run("", "read --limit 1 --json").exits(0).decode(&first)
+	made := first.Time.Format(time.RFC3339Nano)
+	c.run("", "read --limit 1 --json --since "+made).exits(0).
+		prints(`{"position":0,"time":"` + made + `","origin":"hospital-01","system":"dev","writer":"w","sequence":1,"payload":"YQ=="}` + "\n")
+	c.run("", "read --limit 1 --raw --since 1h").exits(0).prints("a\n")
+	c.run("", "read --since "+first.Time.Add(time.Hour).Format(time.RFC3339)).exits(0).prints("")
+	c.run("", "read --since yesterday").exits(cli.ExitUsage, "neither a time")
 
 	path := filepath.Join(receipts, "1.json")
 	verify := func() outcome { return kestrel(t, "", "verify", "--json", "--genesis", c.GenesisPath(), path) }

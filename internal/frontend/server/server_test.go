@@ -68,7 +68,7 @@ func TestBadRequestsAreRefusedWithoutQuotingThem(t *testing.T) {
 		{"Log/Append", order(1, ""), "0 bytes"},
 		{"Log/Append", order(1, strings.Repeat("x", ledger.MaxPayloadBytes+1)), "1048577 bytes"},
 		{"Log/ReadPage", `{"fesh":true}`, "fesh"},
-		{"Log/ReadPage", `{"from":1,"last":1}`, "not both"},
+		{"Log/ReadPage", `{"from":1,"last":1}`, "only one of"},
 		{"Log/Lineage", `{"charter":"AAAA"}`, "charter"},
 		{"Admin/Vouch", `{"vouch":"AAAA"}`, "malformed"},
 	} {

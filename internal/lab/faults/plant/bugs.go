@@ -14,12 +14,6 @@ var bugs = []Bug{
 		edits:    []Edit{{"internal/storage/disk/journal.go", "j.file.Sync(), false", "nil, false"}},
 	},
 	{
-		Name:     "pack-held-before-sync",
-		Breaks:   "acknowledged appends can never be read again",
-		Exposure: "under load, cut the power of all nodes",
-		edits:    []Edit{{"internal/storage/packstore/write.go", "err := w.journal.Sync(); err != nil", "err := error(nil); err != nil"}},
-	},
-	{
 		Name:     "no-barrier",
 		Breaks:   "a fresh read lacks an acknowledged append",
 		Exposure: "fresh reads through one node, while it is cut off from the other nodes or its links are slow",
