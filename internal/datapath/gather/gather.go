@@ -83,6 +83,7 @@ type Gatherer struct {
 	config  Config
 	stopped chan struct{}
 	plan    atomic.Pointer[plan]
+	size    func(body []byte) int // what a body costs its link; tests pretend that bodies are larger
 
 	fetcher *fetcher
 	server  *server
@@ -92,7 +93,7 @@ type Gatherer struct {
 
 // New returns a Gatherer that takes the blocks committed so far for history.
 func New(config Config) *Gatherer {
-	g := &Gatherer{config: config, stopped: make(chan struct{})}
+	g := &Gatherer{config: config, stopped: make(chan struct{}), size: func(body []byte) int { return len(body) }}
 	g.fetcher, g.server, g.gauge, g.walker = newFetcher(g), newServer(g), newGauge(g), newWalker(g)
 	return g
 }

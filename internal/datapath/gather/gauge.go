@@ -16,7 +16,6 @@ const (
 	burstTime  = 50 * time.Millisecond // of the spare rate, that need not wait
 
 	pingEvery   = 20 * time.Millisecond
-	maxPinged   = 7
 	echoLife    = 10 * pingEvery
 	targetDelay = 5 * time.Millisecond
 	speedUp     = 1.1 // at each ping
@@ -28,9 +27,10 @@ const (
 	// The gauge rests this long after anything last had to wait.
 	restAfter = time.Second
 
-	// An acceptor pings the others this often, to notice the loss of a holder.
+	// With an archive, an acceptor pings the others at least this often. One that has
+	// echoed nothing for lostAfter is a lost holder, and is reported for lostFor.
 	watchEvery = 250 * time.Millisecond
-	lostHolder = time.Second
+	lostFor    = time.Second
 )
 
 // A direction is one side of this node's link.
@@ -53,6 +53,7 @@ type gauge struct {
 	spare    [2]spare
 	paths    map[ledger.Key]*path
 	waitedAt time.Time
+	unheard  map[ledger.Key]time.Duration // how long each seated acceptor has been pinged in vain
 }
 
 type spare struct {
@@ -99,27 +100,36 @@ func (g *gauge) run(ctx context.Context) {
 		case <-wanted:
 		case <-timer.C:
 		}
-		plan := g.currentPlan(g.config.View())
-		nodes, wait := plan.pools[0], idleRest
-		if wanted = g.wanted; g.adjust() {
-			if len(nodes) == 0 {
-				nodes = plan.pools[1]
-			}
-			nodes, wait, wanted = nodes[:min(len(nodes), maxPinged)], pingEvery, nil
-		} else if plan.acceptor && g.config.Archived {
-			wait = watchEvery
-		} else {
-			nodes = nil
+		view := g.config.View()
+		plan, measuring := g.currentPlan(view), g.adjust()
+		var nodes []ledger.Key
+		wait := idleRest
+		switch wanted = g.wanted; {
+		case measuring:
+			nodes, wait, wanted = plan.neighbours(), pingEvery, nil
+		case plan.acceptor && g.config.Archived:
+			nodes, wait = plan.holders, watchEvery
 		}
-		if plan.acceptor && nodes != nil {
-			nodes = plan.holders
-		}
+		g.notePings(view.Charter.Acceptors, nodes, wait)
 		frame := encode(&ping{Stamp: uint64(time.Since(g.start)) + 1}) //nolint:gosec // not negative
 		for _, node := range nodes {
 			g.config.Send(node, AskLane, frame)
 		}
 		timer.Reset(wait)
 	}
+}
+
+// notePings counts silence by the pings, not by the clock, so that a node that was paused blames no one.
+func (g *gauge) notePings(seated ledger.Group, nodes []ledger.Key, wait time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	unheard := map[ledger.Key]time.Duration{}
+	for _, node := range nodes {
+		if _, ok := seated.SeatOf(node); ok {
+			unheard[node] = g.unheard[node] + wait
+		}
+	}
+	g.unheard = unheard
 }
 
 // adjust moves the spare rates, and reports whether they are in demand.
@@ -155,11 +165,12 @@ func (g *gauge) adjust() bool {
 func (g *gauge) onEcho(from ledger.Key, m *ping) {
 	plan := g.currentPlan(g.config.View())
 	trip := time.Since(g.start) - time.Duration(m.Stamp-1) //nolint:gosec // a wild stamp spoils only its sender's path
-	if m.Stamp == 0 || trip < 0 || !slices.Contains(plan.pools[0], from) && !slices.Contains(plan.holders, from) {
+	if m.Stamp == 0 || trip < 0 || !slices.Contains(plan.neighbours(), from) {
 		return
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	delete(g.unheard, from)
 	p, now := g.paths[from], time.Now()
 	if p == nil {
 		p = &path{trips: [3]time.Duration{trip, trip, trip}, bases: [2]time.Duration{trip, trip}}
@@ -171,16 +182,14 @@ func (g *gauge) onEcho(from ledger.Key, m *ping) {
 	p.trips, p.bases[0], p.heardAt = [3]time.Duration{trip, p.trips[0], p.trips[1]}, min(p.bases[0], trip), now
 }
 
-// lostLately reports whether one of the nodes fell silent within the given time.
-func (g *gauge) lostLately(nodes []ledger.Key, within time.Duration) bool {
+// lostHolder reports whether a seated acceptor has just fallen silent.
+func (g *gauge) lostHolder() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return slices.ContainsFunc(nodes, func(node ledger.Key) bool {
-		heardAt := g.start
-		if p := g.paths[node]; p != nil {
-			heardAt = p.heardAt
+	for _, silence := range g.unheard {
+		if silence > lostAfter && silence <= lostAfter+lostFor {
+			return true
 		}
-		silence := time.Since(heardAt)
-		return silence > lostHolder && silence < lostHolder+within
-	})
+	}
+	return false
 }

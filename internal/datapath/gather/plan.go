@@ -120,7 +120,8 @@ func formCells(membership *state.Membership) (cells []cell, parents []int) {
 		parent := -1
 		if i > 0 {
 			at := max(0, slices.IndexFunc(places, func(above int) bool { return siteOf(above) == siteOf(i) }))
-			parent, places = places[at], slices.Delete(places, at, at+1)
+			parent = places[at]
+			places = slices.Delete(places, at, at+1)
 		}
 		var c cell
 		for _, member := range group {
@@ -188,6 +189,14 @@ func (p *plan) upstream(s stripe) iter.Seq[ledger.Key] {
 			}
 		}
 	}
+}
+
+// neighbours lists a few nodes whose round trips show how busy this node's link is.
+func (p *plan) neighbours() []ledger.Key {
+	if near := p.pools[0]; p.replica() && len(near) > 0 {
+		return near[:min(len(near), cellSize)]
+	}
+	return p.holders
 }
 
 func (p *plan) replica() bool { return len(p.cells) > 0 }

@@ -232,7 +232,7 @@ func (s *server) lookUp(q *queue, jobs []job) (answers []answer) {
 			held = append(held, j)
 			continue
 		}
-		answers, bytes = append(answers, answer{ID: j.Key.ID, Body: body}), bytes+len(body)
+		answers, bytes = append(answers, answer{ID: j.Key.ID, Body: body}), bytes+s.size(body)
 	}
 	s.charge(q, bytes)
 	s.putBack(q, jobs[done:], held)

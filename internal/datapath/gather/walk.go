@@ -15,8 +15,6 @@ import (
 const (
 	// With an archive, an acceptor gathers a block that the archive has not taken within custodyLag.
 	custodyLag = 10 * time.Second
-	// It also gathers what a lost holder may have held: the blocks up to lostMargin after the loss was noticed.
-	lostMargin = time.Second
 
 	// A walk pauses while this much that it has asked for is missing, or this many blocks are unfinished.
 	aheadBytes  = 64 << 20
@@ -106,7 +104,7 @@ func (w *walker) due(view View) disk.Range {
 	if !plan.replica() {
 		due.Low = max(due.Low, view.Membership.KeepFrom)
 	}
-	lost := plan.acceptor && w.config.Archived && w.gauge.lostLately(view.Charter.Acceptors.Nodes(), lostMargin)
+	lost := plan.acceptor && w.config.Archived && w.gauge.lostHolder()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.marks = slices.DeleteFunc(w.marks, func(m mark) bool { return m.height < due.Low })
@@ -260,7 +258,8 @@ func (w *walker) copyHistory(ctx context.Context) {
 		if rest = idleRest; w.currentPlan(w.config.View()).acceptor {
 			rest = busyRest
 		}
-		if c.pass(ctx); c.failed == 0 {
+		c.pass(ctx)
+		if c.stuckAt = c.failed; c.failed == 0 {
 			c.soundAt = time.Now()
 		} else {
 			rest = max(rest, min(time.Since(c.soundAt), idleRest), time.Since(began))
@@ -273,7 +272,8 @@ func (w *walker) copyHistory(ctx context.Context) {
 type copier struct {
 	walker *walker
 	walk
-	soundAt  time.Time // when a pass last ended with no failure
+	stuckAt  ledger.Height // a block that the last pass could not fill, or 0
+	soundAt  time.Time     // when a pass last ended with no failure
 	reportAt time.Time
 	pace     float64 // blocks a second
 }
@@ -333,7 +333,7 @@ func (c *copier) report() {
 	if p.Left, p.Stuck = 0, nil; c.pace >= 1 {
 		p.Left = time.Duration(float64(left) / c.pace * float64(time.Second))
 	}
-	if c.failed != 0 && left > 0 && time.Since(c.soundAt) > stuckAfter {
-		p.Stuck = fmt.Errorf("the entries of block %d are missing here: %w", c.failed, ErrMissing)
+	if c.stuckAt != 0 && left > 0 && time.Since(c.soundAt) > stuckAfter {
+		p.Stuck = fmt.Errorf("the entries of block %d are missing here: %w", c.stuckAt, ErrMissing)
 	}
 }
