@@ -218,8 +218,8 @@ func (g *Gatherer) await(ctx context.Context, requests []request) error {
 // Whole returns an unbroken run of blocks whose outlines and bodies are all synced here: the run that
 // has KeepFrom, or else the highest. If there is none, from is above through. It is cheap.
 func (g *Gatherer) Whole() (from, through ledger.Height) {
-	keepFrom, best := g.config.View().Membership.KeepFrom, disk.Range{Low: 1}
-	held := g.config.Held()
+	keepFrom, held := g.config.View().Membership.KeepFrom, g.config.Held()
+	best := disk.Range{Low: keepFrom, High: keepFrom - 1}
 	for _, bodies := range g.config.Packs.Whole() {
 		for _, outlines := range held {
 			if run := bodies.Overlap(outlines); run.Len() > 0 && !best.Has(keepFrom) {

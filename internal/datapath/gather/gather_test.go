@@ -124,7 +124,7 @@ func TestLatenessMakesNoMoreBytes(t *testing.T) {
 	squeezes := map[string]func(*world, float64){
 		"acceptors' sending": func(w *world, part float64) {
 			for _, m := range w.acceptors {
-				m.out.bytesPerSecond = part * worldLink / 6
+				m.out.bytesPerSecond = part * worldLink / 5
 			}
 		},
 		"replicas' sending": func(w *world, part float64) {

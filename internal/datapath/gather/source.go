@@ -17,7 +17,7 @@ const (
 	mostWindowBytes  = 8 << 20
 
 	// A source that lives answers within holdFor. A silent one is asked for nothing until it echoes a ping.
-	silentAfter = 2 * holdFor
+	silentAfter = holdFor + 50*time.Millisecond
 	probeEvery  = 500 * time.Millisecond
 
 	// A source lags if its oldest want is older than leastLag and twice that of a typical source.
@@ -44,7 +44,6 @@ type source struct {
 	silent     bool
 	probedAt   time.Duration
 	usedAt     time.Duration
-	benchedAt  time.Duration
 	benchedTil time.Duration
 	strikes    int
 	lackedAt   [signerBuckets]time.Duration
@@ -65,7 +64,7 @@ type line struct {
 	recentBytes float64 // delivered, fading over windowTime
 	deliveredAt time.Duration
 	answeredAt  time.Duration // or when it began to owe
-	fullAt      time.Duration // when the source last had no room to send
+	fullAt      time.Duration // when the source last lagged, or had no room to send
 }
 
 func (l *line) enqueue(w *want) {
@@ -184,53 +183,77 @@ func (f *fetcher) best(pool []ledger.Key, w *want) (best *source) {
 	return best
 }
 
-// judge benches the sources that have fallen silent, or that lag behind the others. When all are late,
-// as after a stall or on a thin link, none lags: asking elsewhere would only load the acceptors.
+// judge finds the sources that have fallen silent, or that lag behind the others. When all are late, as
+// after a stall or on a thin link, none lags: asking elsewhere would only make more bytes.
 func (f *fetcher) judge() {
 	maps.DeleteFunc(f.sources, func(_ ledger.Key, s *source) bool {
 		return f.now > s.usedAt+forgetAfter && !slices.ContainsFunc(s.lines[:], func(l line) bool { return l.queuedBytes+l.owedBytes > 0 })
 	})
-	lags := map[*source]time.Duration{}
+	lags, carriers := f.lags()
 	for _, s := range f.sources {
-		for c := range s.lines {
-			if l := &s.lines[c]; !s.silent && l.owedBytes > 0 && f.now-l.answeredAt > silentAfter+lateFactor*f.usual[c] {
-				f.bench(s, "it has fallen silent")
+		lagging := lags[s] > leastLag && lags[s] > leastLag+2*f.typicalLag(lags, s)
+		for c := range classes {
+			patience := silentAfter + lateFactor*f.usual[c]
+			if c == live && (lagging || f.now < s.benchedTil) {
+				patience = silentAfter
+			} else if c == live {
+				patience += lostAfter
+			}
+			if l := &s.lines[c]; l.owedBytes > 0 && f.now-l.answeredAt > patience {
 				s.silent = true
 			}
 		}
-		if l := &s.lines[live]; !s.silent && f.now >= s.benchedTil && (l.owedBytes > 0 || f.now < l.deliveredAt+lacksFor) {
-			lags[s] = 0
+		if lagging {
+			s.lines[live].fullAt = f.now
 		}
-	}
-	for _, w := range f.wants {
-		if w.class == live && w.line != nil {
-			if lag, ok := lags[w.line.source]; ok {
-				lags[w.line.source] = max(lag, f.now-w.placedAt)
-			}
-		}
-	}
-	for s, lag := range lags {
-		if lag > leastLag && lag > leastLag+2*f.typicalLag(lags, s) {
+		// Any holder will do for an acceptor that is only slow, so it just gets less until it has caught up.
+		if lagging && (carriers[s] || s.silent) {
 			f.bench(s, "it lags behind the others")
 		}
 	}
 }
 
-// typicalLag returns the median lag of the sources like s: mates, or else those above the cell.
-// If s is the only one of its kind, the other kind stands in.
-func (f *fetcher) typicalLag(lags map[*source]time.Duration, s *source) time.Duration {
-	var alike, unlike []time.Duration
-	for other, lag := range lags {
-		if f.plan.mate(other.node) != f.plan.mate(s.node) {
-			unlike = append(unlike, lag)
-		} else if other != s {
-			alike = append(alike, lag)
+// lags returns the age of the oldest live want at each source in use, and which sources were asked as carriers.
+func (f *fetcher) lags() (lags map[*source]time.Duration, carriers map[*source]bool) {
+	lags, carriers = map[*source]time.Duration{}, map[*source]bool{}
+	for _, s := range f.sources {
+		if l := &s.lines[live]; !s.silent && f.now >= s.benchedTil && (l.owedBytes > 0 || f.now < l.deliveredAt+lacksFor) {
+			lags[s] = 0
 		}
 	}
-	if len(alike) == 0 {
-		alike = unlike
+	for _, w := range f.wants {
+		if w.class != live || w.line == nil {
+			continue
+		}
+		if s := w.line.source; hasKey(lags, s) {
+			lags[s], carriers[s] = max(lags[s], f.now-w.placedAt), carriers[s] || w.hold
+		}
 	}
-	return median(alike)
+	return lags, carriers
+}
+
+func hasKey[K comparable, V any](m map[K]V, key K) bool {
+	_, ok := m[key]
+	return ok
+}
+
+// typicalLag returns the median lag of the other sources above this node's cell. For a mate it is at least
+// the median of the other mates. If there is only one source above the cell, the mates stand in.
+func (f *fetcher) typicalLag(lags map[*source]time.Duration, s *source) time.Duration {
+	var mates, above []time.Duration
+	for other, lag := range lags {
+		switch {
+		case other == s:
+		case f.plan.mate(other.node):
+			mates = append(mates, lag)
+		default:
+			above = append(above, lag)
+		}
+	}
+	if f.plan.mate(s.node) || len(above) == 0 {
+		return max(median(mates), median(above))
+	}
+	return median(above)
 }
 
 // median sorts the values, and returns the higher of the middle two, or 0 for none.
@@ -248,7 +271,7 @@ func (f *fetcher) bench(s *source, why string) {
 	if f.now > s.benchedTil+benchFor<<maxStrikes {
 		s.strikes = 0
 	}
-	s.benchedAt, s.benchedTil = f.now, f.now+benchFor<<s.strikes
+	s.lines[live].fullAt, s.benchedTil = f.now, f.now+benchFor<<s.strikes
 	s.strikes = min(s.strikes+1, maxStrikes)
 	f.config.Logger.Info("benched a source of entries", "source", f.view.Membership.NameOf(s.node), "why", why, "for", s.benchedTil-f.now)
 }

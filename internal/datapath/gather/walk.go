@@ -98,10 +98,11 @@ func (w *walker) commit(b *ledger.Block) {
 }
 
 // due returns the heights that the live walk should have asked for by now.
-func (w *walker) due(view View) disk.Range {
+// A replica goes on below KeepFrom, for its readers' sake, while other nodes still have those bodies.
+func (w *walker) due(view View, stillKept bool) disk.Range {
 	plan := w.currentPlan(view)
 	due := disk.Range{Low: w.reached(), High: view.Committed}
-	if !plan.replica() {
+	if !plan.replica() || !stillKept {
 		due.Low = max(due.Low, view.Membership.KeepFrom)
 	}
 	lost := plan.acceptor && w.config.Archived && w.gauge.lostHolder()
@@ -213,7 +214,8 @@ func (w *walker) followLive(ctx context.Context) {
 		case <-timer.C:
 		}
 		view := w.config.View()
-		due := w.due(view)
+		due := w.due(view, k.failed >= view.Membership.KeepFrom || k.failed == 0)
+		k.failed = 0
 		for room := k.room(); due.Len() > 0 && room > 0 && len(k.steps) < aheadBlocks; due.Low++ {
 			if b, err := w.config.Outline(due.Low); err == nil { // or else a snapshot has passed over it
 				room -= k.add(b)

@@ -75,7 +75,7 @@ type want struct {
 	began  time.Duration
 
 	waiters []func([]byte)
-	tried   []*source // have said that they lack it
+	tried   []*source // have said that they lack it, or nothing
 
 	line     *line // nil while no source is left to try
 	hold     bool
@@ -305,7 +305,10 @@ func (f *fetcher) tick(overslept time.Duration) bool {
 		case w.line == nil:
 			w.tried = nil
 			f.place(w)
-		case w.line.source.silent, w.askedAt == 0 && w.placedAt < w.line.source.benchedAt:
+		case w.line.source.silent:
+			w.tried = append(w.tried, w.line.source)
+			f.place(w)
+		case w.askedAt == 0 && w.placedAt < w.line.fullAt:
 			f.place(w)
 		case w.askedAt != 0 && f.now-w.askedAt > (lostAfter+lateFactor*f.usual[w.class])<<w.losses:
 			w.losses = min(w.losses+1, maxStrikes)
@@ -317,7 +320,11 @@ func (f *fetcher) tick(overslept time.Duration) bool {
 
 // hopeless reports whether to give up on a want that no source could serve.
 func (f *fetcher) hopeless(w *want) bool {
-	return f.now-w.began > tryFor[w.class] || w.class != urgent && w.height < f.view.Membership.KeepFrom
+	limit := tryFor[w.class]
+	if w.class != urgent && w.height < f.view.Membership.KeepFrom { // no node need have it
+		limit /= 5
+	}
+	return f.now-w.began > limit
 }
 
 // findLocal ends the wants that have no source and whose bodies have come some other way.

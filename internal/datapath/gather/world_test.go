@@ -219,7 +219,7 @@ func (m *member) send(to ledger.Key, lane Lane, frame []byte) {
 		frame = encode(r)
 	}
 	if w.connections[c] == nil {
-		p := &pipe{make(chan []byte, 1<<10), make(chan []byte, 1<<10)}
+		p := &pipe{make(chan []byte, 256), make(chan []byte, 256)}
 		w.connections[c] = p
 		go w.transmit(c, p)
 		go w.deliver(c, p)
