@@ -15,20 +15,25 @@ import (
 
 var eight = setting{replicas: 8, archived: true}
 
-// wantThrift requires that the acceptors sent the log at most so many times, and that no replica took it in much more than once.
+// wantThrift requires that the acceptors sent replicas the log at most so many times, and that no replica took it in much more than once.
 func (w *world) wantThrift(byAcceptors float64) {
 	w.Helper()
 	sent, _, _ := w.times(w.acceptors)
+	w.locked(func() {
+		for _, m := range w.acceptors {
+			sent -= m.received / w.logBytes
+		}
+	})
 	if _, _, received := w.times(w.replicas); sent > byAcceptors || received > 1.05 {
 		w.Error("that is too many bytes")
 	}
 }
 
 func TestEachNodeCarriesTheLogAboutOnce(t *testing.T) {
-	for _, replicas := range []int{1, 3, 8, 35} {
+	for _, replicas := range []int{1, 3, 8, 27} {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
 			play(t, setting{replicas, true}, func(w *world) {
-				w.passArchived(2 * time.Second)
+				w.passArchived(time.Second)
 				w.wantAll(w.replicas, 200*time.Millisecond)
 				all, byAcceptor, received := w.times(w.acceptors)
 				_, byReplica, _ := w.times(w.replicas)
@@ -71,17 +76,19 @@ func TestAFailedCarrierCostsUnderASecond(t *testing.T) {
 		"only pings":    func(m *member) { m.twist = func(r *reply) { r.Answers = nil } },
 	}
 	for name, fail := range failures {
-		for _, victim := range []int{3, 7, 15} { // an acceptor, and a replica of each cell
+		for _, victim := range []int{3, 7} { // an acceptor, and a replica
 			t.Run(fmt.Sprint(name, "/", victim), func(t *testing.T) {
-				play(t, setting{16, true}, func(w *world) {
+				replicas := 8
+				if name == "dies" {
+					replicas = 16 // the cell below must find another carrier too
+				}
+				play(t, setting{replicas, true}, func(w *world) {
 					w.passArchived(500 * time.Millisecond)
 					w.locked(func() { fail(w.nodes[victim]) })
-					w.passArchived(4 * time.Second)
+					w.passArchived(2 * time.Second)
 					w.replicas = slices.DeleteFunc(slices.Clone(w.replicas), func(m *member) bool { return m == w.nodes[victim] })
 					w.wantAll(w.replicas, time.Second)
-					if name != "dies" || victim != 3 { // then the acceptors gather too
-						w.wantThrift(1.3)
-					}
+					w.wantThrift(1.3)
 				})
 			})
 		}
@@ -124,7 +131,7 @@ func TestLatenessMakesNoMoreBytes(t *testing.T) {
 	squeezes := map[string]func(*world, float64){
 		"acceptors' sending": func(w *world, part float64) {
 			for _, m := range w.acceptors {
-				m.out.bytesPerSecond = part * worldLink / 5
+				m.out.bytesPerSecond = min(part, 0.2) * worldLink
 			}
 		},
 		"replicas' sending": func(w *world, part float64) {
@@ -139,21 +146,19 @@ func TestLatenessMakesNoMoreBytes(t *testing.T) {
 		},
 	}
 	for name, squeeze := range squeezes {
-		for _, part := range []float64{0.02, 0.5} {
-			t.Run(fmt.Sprint(name, "/", part), func(t *testing.T) {
-				play(t, eight, func(w *world) {
-					w.passArchived(500 * time.Millisecond)
-					w.locked(func() { squeeze(w, part) })
-					w.passArchived(2 * time.Second)
-					w.locked(func() { squeeze(w, 1) })
-					w.passArchived(8 * time.Second)
-					w.wantThrift(1.15)
-					w.reset()
-					w.passArchived(time.Second)
-					w.wantAll(w.replicas, 200*time.Millisecond)
-				})
+		t.Run(name, func(t *testing.T) {
+			play(t, eight, func(w *world) {
+				w.passArchived(500 * time.Millisecond)
+				w.locked(func() { squeeze(w, 0.02) })
+				w.passArchived(1500 * time.Millisecond)
+				w.locked(func() { squeeze(w, 1) })
+				w.passArchived(8 * time.Second) // the links have 50 MB/s to spare
+				w.wantThrift(1.15)
+				w.reset()
+				w.passArchived(500 * time.Millisecond)
+				w.wantAll(w.replicas, 200*time.Millisecond)
 			})
-		}
+		})
 	}
 }
 

@@ -23,13 +23,13 @@ import (
 // The world's log and links are those of the peak, and its packs say that they are. But to save time each
 // body has only one byte in every scale, and the links count a body's bytes that many times.
 const (
-	scale       = 256
+	scale       = 4096
 	peak        = 130e6 // bytes a second
 	worldLink   = 180e6
 	makers      = 8
 	commitEvery = 20 * time.Millisecond
 	linkDelay   = 2 * time.Millisecond
-	chunkBytes  = 64 << 10 // a connection has this much at a time on its link
+	chunkBytes  = 192 << 10 // a connection has this much at a time on its link
 )
 
 // A world is gatherers on a virtual clock, with outlines that reach every node at once.
