@@ -3,6 +3,7 @@ package audit_test
 import (
 	"flag"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -36,7 +37,9 @@ func (g grower) vary(c *ledger.Charter, q *ledger.Quorum) {
 		g.Answer(q, 0, g.some(q.Of, majority)...)
 	default:
 		g.Answer(q, 1, g.some(q.Of, majority)...)
-		c.Vouches = append(c.Vouches, g.Vouch(q.Statements[0].By, c.Round))
+		if vouch := g.Vouch(q.Statements[0].By, c.Round); !slices.Contains(c.Vouches, vouch) {
+			c.Vouches = append(c.Vouches, vouch)
+		}
 	}
 }
 

@@ -10,6 +10,10 @@ import (
 // charter until no bundle of evidence could hold it.
 const MaxCharterBytes = 8 << 20
 
+// MaxLoneBookings is how much longer one matchmaker's list may be than the next longest in its quorum.
+// Without it a matchmaker could pad a charter with bookings that it has made up.
+const MaxLoneBookings = 256
+
 // A Charter is the proof that a round may extend its base: every round that
 // could hold a commit above the base is settled. It is not changed once shared.
 type Charter struct {
@@ -75,14 +79,15 @@ func (c *Charter) Since() Round {
 // caller supplies, and every one that the matchmakers list from Since up.
 func (c *Charter) Prior(base *Charter) []Booking {
 	var prior []Booking
+	seen := map[Booking]bool{}
 	if c.Base.Height > 0 && c.Recovery == nil {
-		prior = append(prior, base.Booking())
+		prior, seen[base.Booking()] = append(prior, base.Booking()), true
 	}
 	for _, q := range c.Lists() {
 		for _, s := range q.Statements {
 			for _, b := range s.Listed {
-				if !b.Round.Less(c.Since()) && !slices.Contains(prior, b) {
-					prior = append(prior, b)
+				if !b.Round.Less(c.Since()) && !seen[b] {
+					prior, seen[b] = append(prior, b), true
 				}
 			}
 		}
@@ -145,6 +150,9 @@ func (l *Lineage) checkCharter(c *Charter) error {
 		return err
 	}
 	if err := l.checkSettled(c, base); err != nil {
+		return err
+	}
+	if err := c.checkLean(base); err != nil {
 		return err
 	}
 	return l.checkEnrolled(c)
@@ -212,6 +220,38 @@ func (l *Lineage) checkSettled(c, base *Charter) error {
 	for _, b := range c.Prior(base) {
 		if !promised[b.Acceptors] && !yielded[b.Round.Leader] {
 			return fmt.Errorf("round %v is not settled", b.Round)
+		}
+	}
+	return nil
+}
+
+// checkLean requires that the charter holds only what it needs (C7). It is kept for ever, and goes into receipts.
+func (c *Charter) checkLean(base *Charter) error {
+	groups, leaders, vouched := map[Hash]bool{}, map[Seat]bool{}, map[Seat]bool{}
+	for _, b := range c.Prior(base) {
+		groups[b.Acceptors], leaders[b.Round.Leader] = true, true
+	}
+	for _, q := range c.Promises {
+		if !groups[q.Of.Hash()] {
+			return errors.New("it holds needless promises")
+		}
+		delete(groups, q.Of.Hash())
+	}
+	for _, y := range c.Yields {
+		if !leaders[y.By] {
+			return fmt.Errorf("it holds a needless yield of %v", y.By)
+		}
+		delete(leaders, y.By)
+	}
+	for _, v := range c.Vouches {
+		if vouched[v.Seat] {
+			return fmt.Errorf("it holds a needless vouch for %v", v.Seat)
+		}
+		vouched[v.Seat] = true
+	}
+	for _, q := range c.Lists() {
+		if i := q.Overlong(); i >= 0 {
+			return fmt.Errorf("the list of %v is far longer than the others", q.Statements[i].By)
 		}
 	}
 	return nil

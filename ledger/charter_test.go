@@ -79,6 +79,17 @@ func (d draft) listRival(s *ledger.Statement) {
 	s.Listed = append(slices.Clone(s.Listed), d.rival(s.Round.Generation))
 }
 
+// padList has one matchmaker list more bookings, all of which the leader's yield settles.
+func (d draft) padList(more int) {
+	d.match(func(s *ledger.Statement) {
+		s.Listed = slices.Clone(s.Listed)
+		for i := range more {
+			s.Listed = append(s.Listed, ledger.Booking{Round: d.c.Base.Round, Acceptors: ledger.Hash{byte(i), byte(i >> 8)}})
+		}
+		slices.SortFunc(s.Listed, ledger.Booking.Compare)
+	})
+}
+
 func (d draft) settleRival() {
 	promise := ledger.Statement{Kind: ledger.KindPromise, Round: d.c.Round}
 	d.c.Promises = append(d.c.Promises, d.Quorum(d.Group(3, 4), promise))
@@ -128,6 +139,13 @@ var baseRules = []charterRule{
 	{"by-promises", "", byPromises, func(draft) {}},
 	{"by-yield", "", byYield, func(draft) {}},
 	{"by-stops", "", byStops, func(draft) {}},
+	{"yield-twice", "needless yield", byYield, func(d draft) { d.c.Yields = slices.Repeat(d.c.Yields, 2) }},
+	{"yield-needless", "needless yield", byYield, func(d draft) { d.c.Yields = append(d.c.Yields, d.Sign(d.Seat(1), d.c.Yields[0])) }},
+	{"promises-twice", "needless promises", byPromises, func(d draft) { d.c.Promises = slices.Repeat(d.c.Promises, 2) }},
+	{"promises-needless", "needless promises", byPromises, func(d draft) { d.settleRival() }},
+	{"vouch-twice", "needless vouch", byPromises, func(d draft) { d.vouchedPromise(); d.c.Vouches = slices.Repeat(d.c.Vouches, 2) }},
+	{"list-long", "", byYield, func(d draft) { d.padList(ledger.MaxLoneBookings) }},
+	{"list-too-long", "far longer", byYield, func(d draft) { d.padList(ledger.MaxLoneBookings + 1) }},
 	{"base-of-same-round", "earlier round", byPromises, func(d draft) { d.c.Round = d.c.Base.Round }},
 	{"base-unsigned", "bad signature", byPromises, func(d draft) { d.c.Base.Time++ }},
 	{"base-of-unknown-charter", "unknown charter", byPromises, func(d draft) {

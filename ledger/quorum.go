@@ -25,6 +25,22 @@ func (q *Quorum) Holds(margin uint8, vouches []Vouch) bool {
 	return len(q.Statements)-min(recalled, q.Of.margin(margin)) >= q.Of.Majority()
 }
 
+// Overlong returns the index of the statement whose list is more than [MaxLoneBookings] longer than every other, or -1.
+func (q *Quorum) Overlong() int {
+	for i, s := range q.Statements {
+		rivals := 0
+		for _, other := range q.Statements {
+			if len(other.Listed)+MaxLoneBookings >= len(s.Listed) {
+				rivals++
+			}
+		}
+		if rivals == 1 && len(q.Statements) > 1 {
+			return i
+		}
+	}
+	return -1
+}
+
 func (q *Quorum) Code(c *Codec) {
 	q.Of.Code(c)
 	List(c, &q.Statements)

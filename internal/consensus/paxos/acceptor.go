@@ -15,10 +15,14 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 	if from != m.Round.Leader.Node {
 		return fmt.Errorf("block %d comes from a node that does not lead its round", m.Height)
 	}
+	var charters []*ledger.Charter
 	if m.Charter != nil {
-		if err := c.chain.learn(c.Lineage.Named([]*ledger.Charter{m.Charter}, &m.Proposal)...); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
-			return err
-		}
+		charters = append(charters, m.Charter)
+	}
+	if err := c.learn(charters, &m.Proposal); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
+		return err
+	}
+	if m.Charter != nil && !c.wild(m.Round) {
 		c.noteOpened(m.Round)
 	}
 	c.hearLeader(m.Round, true)
@@ -82,6 +86,7 @@ func (c *Core) onCertificate(certificate *ledger.Certificate) error {
 
 // afterCommit brings the other parts up to date with the chain.
 func (c *Core) afterCommit() {
+	c.ration()
 	c.noteOpened(c.chain.committed.Round)
 	c.follow.grewAt, c.follow.committedAt = c.now, c.now
 	if c.lead != nil {
@@ -97,7 +102,7 @@ func (c *Core) onPreVote(from ledger.Key, m *PreVote) {
 	c.Wake()
 	self := c.membership().Member(c.seat.Node)
 	switch {
-	case m.Certified != c.chain.committed.Charter, m.Round.Less(c.view.highest):
+	case m.Certified != c.chain.committed.Charter, m.Round.Less(c.view.highest), !m.Planned && c.wild(m.Round) && from != c.seat.Node:
 		c.sendHeartbeat(from, false) // one of the two is behind, and learns so
 	case self == nil || self.Standing == state.Released:
 	case c.farAhead(m.Clock): // its blocks would be refused
@@ -120,12 +125,13 @@ func (c *Core) onPrepare(from ledger.Key, m *Prepare) error {
 		c.sendHeartbeat(from, false)
 		return nil
 	}
-	if from != round.Leader.Node || !slices.Equal(m.Matches.Of, c.membership().Matchmakers) || c.wild(round) {
-		return fmt.Errorf("round %v is not the sender's, not booked with its generation, or a wild jump", round)
+	if from != round.Leader.Node || !slices.Equal(m.Matches.Of, c.membership().Matchmakers) {
+		return fmt.Errorf("round %v is not the sender's, or is not booked with its generation", round)
 	}
 	if err := c.Lineage.CheckBooked(m.Booking, &m.Matches, m.Vouches); err != nil {
 		return err
 	}
+	c.trustRound(round)
 	c.hearCandidate(round)
 	if slices.Contains(m.Yield, c.seat) {
 		c.yield(round)

@@ -118,7 +118,7 @@ func (c *Core) preVoted() bool {
 	}
 	b.book = &Book{Round: b.round, Acceptors: acceptors, Ready: slices.Clone(b.ready)}
 	b.askAt, b.answerAt = 0, c.now
-	c.noteRound(b.round)
+	c.trustRound(b.round)
 	return true
 }
 
@@ -233,6 +233,9 @@ func (b *campaign) gather(kind ledger.Kind, group ledger.Group) (q ledger.Quorum
 		} else {
 			silent = append(silent, seat)
 		}
+	}
+	for i := q.Overlong(); i >= 0; i = q.Overlong() { // no charter may hold it
+		q.Statements = slices.Delete(q.Statements, i, i+1)
 	}
 	return q, silent
 }

@@ -60,16 +60,18 @@ type Core struct {
 
 	signer   *safety.Signer
 	chain    chain
-	recovery *Recovery   // after a fork, until a start finds that the new era has a commit
-	accused  ledger.Seat // the last leader that it has reported
+	recovery *Recovery                        // after a fork, until a start finds that the new era has a commit
+	openings map[ledger.Round]ledger.Proposal // one from each round above the certified one whose charter it has kept
+	accused  ledger.Seat                      // the last leader that it has reported
 
-	mempool  *mempool.Mempool
-	shown    outlook // to the mempool
-	view     view
-	follow   follower
-	campaign *campaign // while it tries to open a round
-	lead     *leader   // while it owns one
-	report   report
+	mempool   *mempool.Mempool
+	shown     outlook // to the mempool
+	view      view
+	rationing rationing
+	follow    follower
+	campaign  *campaign // while it tries to open a round
+	lead      *leader   // while it owns one
+	report    report
 
 	held      []*held       // operators' requests, oldest first
 	passAt    time.Duration // when to pass the oldest on again
@@ -97,7 +99,8 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 	c.mempool = mempool.New(c.seat, c.Lineage, c.InlineBytes)
 	c.mempool.Commit(c.chain.state, c.chain.committed.Height, nil)
 	c.watches, c.suspicion.outgoingSince = map[ledger.Key]*watch{}, map[ledger.Key]time.Duration{}
-	c.noteRound(c.signer.Highest())
+	c.rationing, c.openings = newRationing(c.chain.charter().Round, c.signer.Highest()), map[ledger.Round]ledger.Proposal{}
+	c.trustRound(c.signer.Highest())
 	c.postponeElection(electionTimeout)
 	return c
 }
@@ -166,6 +169,7 @@ func (c *Core) Tick(now time.Time) {
 		c.review()
 		return
 	}
+	c.ration()
 	c.heartbeat()
 	c.passOnRequest()
 	c.reconcile()

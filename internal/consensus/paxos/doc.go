@@ -70,6 +70,7 @@
 //	pace.go        how often blocks are made
 //	heartbeat.go       heartbeats; view.go is what a node concludes from them
 //	election.go    when to campaign for the lead
+//	rounds.go      bounds on round numbers, bookings and charters
 //	follow.go      fetching the blocks that a node lacks; serve.go answers
 //
 // The rest:

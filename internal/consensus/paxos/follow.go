@@ -265,7 +265,7 @@ func (c *Core) Learn(charters []*ledger.Charter, proposals []ledger.Proposal) er
 	for i := range proposals {
 		named = append(named, &proposals[i])
 	}
-	return c.chain.learn(c.Lineage.Named(charters, named...)...)
+	return c.learn(charters, named...)
 }
 
 // takeBlocks adds the charters, then the committed blocks, then the pending ones.
@@ -273,12 +273,8 @@ func (c *Core) takeBlocks(m *Blocks) error {
 	var proposals []*ledger.Proposal
 	for _, b := range slices.Concat(m.Committed, m.Pending) {
 		proposals = append(proposals, &b.Proposal)
-		c.compareProposal(&b.Proposal)
 	}
-	for _, charter := range m.Charters {
-		c.compareYields(charter)
-	}
-	if err := c.chain.learn(c.Lineage.Named(m.Charters, proposals...)...); err != nil {
+	if err := c.learn(m.Charters, proposals...); err != nil {
 		return err
 	}
 	if err := c.chain.take(m.Snapshot, m.Committed, &m.Certificate); err != nil {

@@ -463,11 +463,18 @@ func TestALieThatANodeIsShownIsReported(t *testing.T) {
 		ledger.BrokenYield:    func(l *ledgertest.Log) { l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2))) },
 	} {
 		ghost := ledgertest.New(1, 3, 0)
-		v, other := newVictim(t, ghost), ghost.Fork()
+		v, before, other := newVictim(t, ghost), ghost.Fork(), ghost.Fork()
 		ghost.Append("100 mg")
 		lie(other)
-		for _, m := range []Message{pending(ghost, 2), pending(other, 2), pending(other, 2)} {
-			_ = v.hear(m)
+		for _, l := range []*ledgertest.Log{ghost, other, other} {
+			_ = v.hear(&Propose{Block: l.Blocks[1], Charter: l.Charter()})
+		}
+		reversed := newVictim(t, before)
+		for _, l := range []*ledgertest.Log{other, ghost} {
+			_ = reversed.hear(pending(l, 2))
+		}
+		if len(reversed.proofs) != 1 {
+			t.Errorf("shown the two the other way round, it reports %v", reversed.proofs)
 		}
 		if len(v.proofs) != 1 || v.proofs[0].Offence != offence || v.Lineage.CheckVerdict(v.proofs) != nil {
 			t.Errorf("it reports %v, want one proof of a %s", v.proofs, offence)

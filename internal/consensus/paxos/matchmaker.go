@@ -15,11 +15,11 @@ import (
 // onBook records a booking, and answers with those before it.
 func (c *Core) onBook(from ledger.Key, m *Book) error {
 	c.Wake()
-	if from != m.Round.Leader.Node || c.wild(m.Round) {
-		return fmt.Errorf("round %v is not the sender's, or is a wild jump", m.Round)
+	if from != m.Round.Leader.Node {
+		return fmt.Errorf("round %v is not the sender's", m.Round)
 	}
 	c.signer.RaiseFloor(c.chain.committed.Round)
-	if m.Round.Generation != c.membership().Generation || !c.signer.Bookable(m.Round) {
+	if m.Round.Generation != c.membership().Generation || !c.signer.Bookable(m.Round) || c.wild(m.Round) {
 		c.sendHeartbeat(from, false) // one of the two is behind, and learns so
 		return nil
 	}
@@ -27,7 +27,7 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 		return nil
 	}
 	if m.Round != c.signer.LastBooking().Round {
-		if ok, err := c.mayBook(m); !ok {
+		if ok, err := c.mayBook(m); !ok || !c.spendBooking(from) {
 			return err
 		}
 	}
@@ -35,6 +35,7 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 	if err != nil {
 		return fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
+	c.trustRound(m.Round)
 	c.hearCandidate(m.Round)
 	c.afterSync(match.Pledge, Answer{Round: m.Round, Groups: match.Groups}, from)
 	return nil

@@ -1,51 +1,93 @@
 package paxos
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/kestrel/ledger"
 )
 
+// maxOpenings is more rounds than can be booked and left without a certificate, unless the node is merely behind.
+const maxOpenings = 1024
+
 // A node does not search for lies. But a leader may show it a proposal or a yield that contradicts
 // a block that it holds, and then it reports the proof. The lie need not have forked anything.
 
-// compareProposal reports a double proposal. The proposal need not have been checked.
-func (c *Core) compareProposal(p *ledger.Proposal) {
-	c.compare(new(p.Statement()))
-}
+// learn keeps those of a peer's charters that the proposals lead to, and reports any lie among them all.
+//
+// A charter is kept for ever, and its leader could sign endless variants. So a node takes none for a round
+// that is over, and one for each round from any message. A second variant convicts its leader.
+func (c *Core) learn(charters []*ledger.Charter, proposals ...*ledger.Proposal) error {
+	committed, taken := c.chain.committed.Round, map[ledger.Round]bool{}
+	named := slices.DeleteFunc(c.Lineage.Named(charters, proposals...), func(charter *ledger.Charter) bool {
+		needless := charter.Anchor == nil && (!committed.Less(charter.Round) || taken[charter.Round])
+		taken[charter.Round] = true
+		return needless
+	})
+	err := c.chain.learn(named...)
 
-// compareYields reports a broken yield in a charter.
-func (c *Core) compareYields(charter *ledger.Charter) {
-	for i := range charter.Yields {
-		c.compare(&charter.Yields[i])
-	}
-}
-
-// compare checks a statement against the proposals at hand, all of which have been verified. It reports
-// one lie at most for each leader's seat.
-func (c *Core) compare(s *ledger.Statement) {
-	if s.By == c.accused || s.Recalled {
-		return
-	}
-	var held *ledger.Proposal
-	try := func(p *ledger.Proposal) {
-		// Taking the lowest makes the choice the same, whatever the order of the map.
-		if p.Round.Leader == s.By && (held == nil || held.Above(&p.Header)) && ledger.Contradiction(new(p.Statement()), s) != "" {
-			held = new(*p) // the proof will point into it
+	maps.DeleteFunc(c.openings, func(round ledger.Round, _ ledger.Proposal) bool { return !committed.Less(round) })
+	for _, charter := range charters {
+		for i := range charter.Yields {
+			c.compare(&charter.Yields[i])
 		}
 	}
-	try(&c.chain.committed)
-	try(new(c.signer.Tip()))
+	for _, charter := range named {
+		proposals = append(proposals, &charter.Base)
+	}
+	for _, p := range proposals {
+		c.compare(new(p.Statement()))
+		if _, seen := c.openings[p.Round]; !seen && committed.Less(p.Round) && len(c.openings) < maxOpenings && c.Lineage.CheckProposal(p) == nil {
+			c.openings[p.Round] = *p
+		}
+	}
+	return err
+}
+
+// compare checks a proposal or a yield against those at hand, all of which have been verified.
+// It reports one lie at most for each leader's seat.
+func (c *Core) compare(shown *ledger.Statement) {
+	if shown.By == c.accused || shown.Recalled {
+		return
+	}
+	var lie []*ledger.Statement
+	var in ledger.Hash // a charter that enrols the liar
+	try := func(held ledger.Statement, charter ledger.Hash) {
+		for _, pair := range [][2]*ledger.Statement{{&held, shown}, {shown, &held}} {
+			if lie == nil && ledger.Contradiction(pair[0], pair[1]) != "" {
+				lie, in = pair[:], charter
+			}
+		}
+	}
+	tip := c.signer.Tip()
+	proposals := []ledger.Proposal{c.chain.committed, tip}
+	if shown.Kind == ledger.KindProposal {
+		proposals = append(proposals, c.openings[shown.Header.Round])
+	}
 	for _, l := range c.chain.pending {
-		try(&l.Proposal)
+		proposals = append(proposals, l.Proposal)
 	}
-	if held == nil || s.Verify(c.Lineage.ID()) != nil {
+	for i := range proposals {
+		if p := &proposals[i]; p.Round.Leader == shown.By {
+			try(p.Statement(), p.Charter)
+		}
+	}
+	if charter := c.Lineage.Charter(tip.Charter); charter != nil {
+		for _, yield := range charter.Yields {
+			try(yield, tip.Charter)
+		}
+	}
+	if lie != nil && shown.Verify(c.Lineage.ID()) == nil {
+		c.accuse(c.Lineage.Charter(in), lie[0], lie[1])
+	}
+}
+
+func (c *Core) accuse(charter *ledger.Charter, a, b *ledger.Statement) {
+	if charter == nil {
 		return
 	}
-	if charter := c.Lineage.Charter(held.Charter); charter != nil {
-		if i := slices.IndexFunc(charter.Enrolments, func(e ledger.Enrolment) bool { return e.Key == s.By.Node }); i >= 0 {
-			c.accused = s.By
-			c.out.Proofs = append(c.out.Proofs, ledger.ProveLie(charter.Enrolments[i], new(held.Statement()), s))
-		}
+	if i := slices.IndexFunc(charter.Enrolments, func(e ledger.Enrolment) bool { return e.Key == a.By.Node }); i >= 0 {
+		c.accused = a.By
+		c.out.Proofs = append(c.out.Proofs, ledger.ProveLie(charter.Enrolments[i], a, b))
 	}
 }

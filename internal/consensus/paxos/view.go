@@ -7,12 +7,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-const (
-	maxPeers = 4096
-
-	// maxRoundJump keeps a corrupt node from using up the round numbers.
-	maxRoundJump = 1 << 32
-)
+const maxPeers = 4096
 
 // A view is what a node believes about the others. Any of it may be wrong.
 type view struct {
@@ -77,24 +72,11 @@ func (c *Core) alive(node ledger.Key) bool { return c.peer(node) != nil }
 // leaderAlive reports whether a leader has been heard lately.
 func (c *Core) leaderAlive() bool { return c.lead != nil || c.now < c.view.leaderUntil }
 
-// wild reports whether a round is further above the known ones than any honest node would go.
-func (c *Core) wild(round ledger.Round) bool {
-	return round.Number > c.view.highest.Number+maxRoundJump
-}
-
-// noteRound notes a booked round, which this node's next campaign must exceed. It ignores one of a
-// generation that it has not committed yet, because it could not outrank that.
-func (c *Core) noteRound(round ledger.Round) {
-	if round.Generation <= c.membership().Generation && !c.wild(round) {
-		c.view.highest = ledger.MaxRound(c.view.highest, round)
-	}
-}
-
 // noteOpened notes that a round is open.
 func (c *Core) noteOpened(round ledger.Round) {
 	c.noteRound(round)
 	// A node that was behind may have believed a key that has since lost its seat.
-	if opened := c.view.opened; opened != round && (opened.Less(round) || !c.seated(opened.Leader.Node)) && !c.wild(round) {
+	if opened := c.view.opened; opened != round && (opened.Less(round) || !c.seated(opened.Leader.Node)) {
 		c.view.opened = round
 	}
 	if c.lead != nil && c.lead.charter.Round.Less(round) {
@@ -106,8 +88,17 @@ func (c *Core) noteOpened(round ledger.Round) {
 // It reports false for one that has been superseded.
 func (c *Core) hearLeader(round ledger.Round, isLearner bool) bool {
 	v := &c.view
-	if round.Less(c.chain.charter().Round) || round.Less(v.leader) && c.now < v.leaderUntil || c.wild(round) {
+	switch {
+	case round.Less(c.chain.charter().Round):
 		return false
+	case round == v.leader || !c.leaderAlive():
+	case c.wild(round): // a node that is far behind believes it only for want of any other leader
+		return false
+	case round.Less(v.leader) && c.now < v.leaderUntil && !c.wild(v.leader):
+		return false
+	}
+	if c.lead == nil && v.opened == v.leader && round.Less(v.leader) {
+		v.opened = ledger.Round{} // the last leader may have made its round up
 	}
 	c.noteOpened(round)
 	if round != v.leader {

@@ -20,9 +20,10 @@ func init() {
 		Name:  "frame",
 		Story: "a leader signs nothing false, but uses heartbeats and old answers to make an honest node open one round twice",
 		Play:  playFrame,
-		WithoutFix: []plant.Edit{
+		// Either fix alone defeats it: the signer's rule, or a node's never doubting its own round.
+		WithoutFix: append([]plant.Edit{
 			{File: "internal/consensus/safety/signer.go", Old: "h.Round == last.Round && !follows(last, &h), ", New: ""},
-		},
+		}, boundFromHighest...),
 	})
 }
 
@@ -69,7 +70,7 @@ func playFrame(ctx context.Context, s *Scene) error {
 	}
 	err = rogue.Await(ctx, "every node has committed the new generation", func(status *paxos.Status) bool {
 		behind := func(node ledger.Key) bool { return node != f.Seat.Node && status.Peers[node].Committed < f.last.Height }
-		return f.frozen && status.Membership.Generation == f.next && !slices.ContainsFunc(status.Charter.Acceptors.Nodes(), behind)
+		return f.frozen && f.heartbeat.Leading != nil && status.Membership.Generation == f.next && !slices.ContainsFunc(status.Charter.Acceptors.Nodes(), behind)
 	})
 	if err != nil {
 		return err
@@ -98,6 +99,10 @@ func (f *frameUp) openTwice(ctx context.Context) error {
 
 	f.scene.Say("the rogue yields to round %v of n4, asks n4 to lead again, and repeats the answers", round)
 	yield := &paxos.Answer{Round: round, Statement: f.Sign(ledger.Statement{Kind: ledger.KindYield, Round: round, Tip: f.last.Tip()}), Tip: f.last}
+	// The replay must beat the votes for the victim's first block. A real attacker would try until it did.
+	if err := f.scene.Pause(2*settleFor, "n1", "n2", "n3"); err != nil {
+		return err
+	}
 	f.Send(yield, f.victim)
 	f.claim(f.next, []ledger.Key{f.victim}, farNumber/2, farNumber)
 	f.Send(transfer, f.victim)
@@ -118,8 +123,7 @@ func (f *frameUp) openTwice(ctx context.Context) error {
 
 // claim sends heartbeats that say, one after another, that rounds with these numbers are booked.
 func (f *frameUp) claim(generation ledger.Generation, to []ledger.Key, numbers ...uint64) {
-	var heartbeat paxos.Heartbeat
-	f.Do(func(*paxos.Core) { heartbeat = f.heartbeat })
+	heartbeat := f.heartbeat
 	for _, number := range numbers {
 		heartbeat.Highest, heartbeat.Leading, heartbeat.Reply = ledger.Round{Generation: generation, Number: number}, nil, true
 		f.Send(&heartbeat, to...)
@@ -158,10 +162,12 @@ func (f *frameUp) hear(from ledger.Key, message paxos.Message) bool {
 func (f *frameUp) say(e *paxos.Envelope) bool {
 	switch m := e.Message.(type) {
 	case *paxos.Heartbeat:
-		f.heartbeat = *m
+		if !f.frozen || f.heartbeat.Leading == nil {
+			f.heartbeat = *m
+		}
 	case *paxos.Propose:
 		f.last = m.Proposal
-		f.frozen = f.frozen || slices.ContainsFunc(m.Controls.Changes, func(c state.Change) bool { return c.Kind == state.Succeed })
+		f.frozen = f.frozen || slices.ContainsFunc(m.Changes, func(c state.Change) bool { return c.Kind == state.Succeed })
 	case *paxos.PreVote:
 		return !f.frozen
 	}

@@ -2,9 +2,12 @@ package abuse
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
+	"time"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
@@ -75,6 +78,22 @@ func (s *Scene) SwitchOff(names ...string) error {
 		if err := s.Stop(name); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// Pause freezes nodes, and returns. They go on after the given time.
+func (s *Scene) Pause(d time.Duration, names ...string) error {
+	for _, name := range names {
+		node, err := s.Node(name)
+		if err != nil || node.PID == 0 {
+			return errors.Join(fmt.Errorf("%s is not running", name), err)
+		}
+		if err := syscall.Kill(node.PID, syscall.SIGSTOP); err != nil {
+			return err
+		}
+		thaw := time.AfterFunc(d, func() { _ = syscall.Kill(node.PID, syscall.SIGCONT) }) // it may have been killed since
+		s.Cleanup(func() { thaw.Stop() })
 	}
 	return nil
 }

@@ -25,7 +25,8 @@ type checker struct {
 	*record
 
 	// forked silences the checks, which hold only while no node lies.
-	forked bool
+	forked   bool
+	diverged bool // two nodes have committed different blocks
 }
 
 func newChecker(genesis *ledger.Genesis) checker {
@@ -74,6 +75,7 @@ func (w *World) observe(m *Machine, commits []paxos.Commit) {
 			case height > len(w.log):
 				w.fail("%s committed block %d, and no one block %d", m.Name, height, len(w.log)+1)
 			case w.log[height-1].Header != b.Header:
+				w.diverged = true
 				w.fail("fork: %s committed %v, and another node %v", m.Name, b.Tip(), w.log[height-1].Tip())
 			}
 		}
@@ -95,6 +97,7 @@ func (w *World) observe(m *Machine, commits []paxos.Commit) {
 // extendLog checks a block that has just been committed for the first time.
 func (w *World) extendLog(m *Machine, b *state.Block) {
 	if n := len(w.log); n > 0 && b.Parent != w.log[n-1].Hash() {
+		w.diverged = true
 		w.fail("fork: %s committed %v on another parent", m.Name, b.Tip())
 	}
 	for _, hash := range partsOf(b.Block) {

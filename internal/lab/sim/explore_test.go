@@ -77,6 +77,12 @@ func TestForks(t *testing.T) {
 	}
 }
 
+func TestRogues(t *testing.T) {
+	if total := explore(t, ExploreRogue); total["trick"] == 0 && *seeds >= 100 {
+		t.Error("no rogue played a trick")
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	var first, second bytes.Buffer
 	_, _ = Explore(Options{Seed: 7, Trace: &first})

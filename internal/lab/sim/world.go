@@ -2,8 +2,8 @@
 // seed: its network, clocks, disks, clients and operator. It checks agreement
 // and durability at every step, and a failure replays exactly.
 //
-// [Explore] plays a random history of crashes, and [ExploreFork] one with corrupt
-// nodes. The methods of [World] tell short stories.
+// [Explore] plays a random history of crashes, [ExploreFork] one with two-faced nodes,
+// and [ExploreRogue] one with a node that sends arbitrary messages. The methods of [World] tell short stories.
 //
 //	world.go, machine.go, disk.go   the network, the clock, and each node's process and disk
 //	packs.go                        each node's pack store, and gathering
@@ -11,6 +11,7 @@
 //	check.go, record.go             what is checked at every step, and every statement ever signed
 //	explore.go                      random faults
 //	fork.go, judge.go               random lies, and whether the audit names the right nodes
+//	rogue.go, garble.go             one member that says anything at all
 package sim
 
 import (
