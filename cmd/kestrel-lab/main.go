@@ -30,6 +30,7 @@ func divert() {
 func rootCommand() *cobra.Command {
 	return cli.Root("kestrel-lab", "Test Kestrel's promises on throwaway clusters of real processes",
 		swapCommand(),
+		ageCommand(),
 		scaleCommand(),
 		plotCommand(),
 		chartCommand(),

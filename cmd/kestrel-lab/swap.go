@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/lab/age"
 	"example.com/kestrel/internal/lab/faults"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/bench"
@@ -41,6 +42,8 @@ type swap struct {
 	stall, pauseFor                 time.Duration
 	dead                            int
 	site                            site
+	aged                            bool
+	age                             age.Options
 
 	cmd      *cobra.Command
 	cluster  *scratch.Cluster
@@ -64,10 +67,11 @@ type swapResult struct {
 
 	siteResult
 	recoveryResult
+	agedResult
 }
 
 func swapCommand() *cobra.Command {
-	s := &swap{config: bench.Defaults(), retain: defaultRetain}
+	s := &swap{config: bench.Defaults(), retain: defaultRetain, age: age.ElevenYears}
 	s.config.Rate, s.config.Duration = 20_000, 20*time.Second
 	cmd := &cobra.Command{
 		Use:   "swap --rate N --duration D",
@@ -91,10 +95,13 @@ func swapCommand() *cobra.Command {
 	flags.BoolVar(&s.stallLeader, "stall-leader", false, "make the leader one of those that --stall freezes")
 	flags.DurationVar(&s.pauseFor, "pause", 0, "freeze an acceptor that does not lead for this long, instead of replacing anything")
 	flags.IntVar(&s.dead, "dead", 0, "kill this many acceptors before the load, instead of replacing anything")
+	flags.BoolVar(&s.aged, "aged", false, "use a log that is eleven years old: 40,000 charters, as many released members and a million writers")
+	flags.IntVar(&s.age.Charters, "aged-charters", s.age.Charters, "the charters, and released members, of --aged")
+	flags.IntVar(&s.age.Writers, "aged-writers", s.age.Writers, "the writers of --aged")
 	s.site.addFlags(flags)
 	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver", "kill-other", "pause-other", "flood", "slow-other", "thin-other",
 		"thin-newcomer", "stall", "pause", "dead")
-	for _, flag := range []string{"link", "replicas", "archive"} { // the simulated machines have none of these
+	for _, flag := range []string{"link", "replicas", "archive", "aged"} { // the simulated machines have none of these
 		cmd.MarkFlagsMutuallyExclusive(flag, "slow-other", "thin-other")
 	}
 	cmd.MarkFlagsMutuallyExclusive("thin-other", "via")
@@ -131,7 +138,11 @@ func (s *swap) run(ctx context.Context) (err error) {
 		s.cluster, err = scratch.Adopt(ctx, s.machines.Dir())
 	} else {
 		defer func() { err = errors.Join(err, s.site.close()) }()
-		s.cluster, err = s.site.start(ctx, dev.Options{Acceptors: swapAcceptors, Spares: swapSpares, Retain: int64(s.retain)})
+		options := dev.Options{Acceptors: swapAcceptors, Spares: swapSpares, Retain: int64(s.retain)}
+		if s.aged {
+			options.Created = func(c *dev.Cluster) error { return age.Cluster(c, s.age) }
+		}
+		s.cluster, err = s.site.start(ctx, options)
 	}
 	if err != nil {
 		return err
@@ -146,6 +157,11 @@ func (s *swap) run(ctx context.Context) (err error) {
 // prepare does what the flags ask for before the load.
 func (s *swap) prepare(ctx context.Context) error {
 	s.config.Profile = s.cluster.Profile
+	if s.aged {
+		if err := s.measureAge(ctx); err != nil {
+			return err
+		}
+	}
 	if err := s.site.useReplicas(ctx, s.cluster, &s.config, s.cmd.Flags().Changed("clients")); err != nil {
 		return err
 	}

@@ -58,7 +58,8 @@ func (o Options) check() error {
 	return o.settings().config([]string{"localhost:1", "localhost:2", "localhost:3"}).Check()
 }
 
-func create(o Options) error {
+// Create makes a cluster, and starts none of its nodes.
+func Create(o Options) error {
 	if err := o.check(); err != nil {
 		return fmt.Errorf("%w: %w", setup.ErrInput, err)
 	}
@@ -83,6 +84,11 @@ func create(o Options) error {
 	}
 	if err := c.found(o); err != nil {
 		return err
+	}
+	if o.Created != nil {
+		if err := o.Created(c); err != nil {
+			return err
+		}
 	}
 	data, err := json.Marshal(c.settings)
 	if err != nil {

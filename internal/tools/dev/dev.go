@@ -41,6 +41,9 @@ type Options struct {
 	Configure func(name string, f *config.File) error
 	Prepare   func(name string, cmd *exec.Cmd)
 
+	// Created, if set, may change a new cluster's disks before any node has run.
+	Created func(*Cluster) error
+
 	// These count only when Dir holds no cluster yet. Nodes are named n1, n2, ...:
 	// acceptors first, then spares, then replicas.
 	Acceptors, Spares, Replicas int
@@ -81,7 +84,7 @@ func Exists(dir string) bool {
 // the nodes that it started.
 func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if !Exists(o.Dir) {
-		if err := create(o); err != nil {
+		if err := Create(o); err != nil {
 			return nil, err
 		}
 	}

@@ -46,6 +46,9 @@ func Start(ctx context.Context, options dev.Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context, options dev.Options) (err error) {
+	if err := dev.Create(options); err != nil { // which can take long, but waits for nothing
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout+time.Duration(options.Replicas)*replicaTimeout)
 	defer cancel()
 	if c.Cluster, err = dev.Up(ctx, options); err != nil {

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/age"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/ledger"
+)
+
+// An agedResult is what age costs a new client and a restart.
+type agedResult struct {
+	ReceiptBytes  int     `json:"receipt_bytes,omitempty"`   // as a file that verifies against genesis
+	FirstAppendMS float64 `json:"first_append_ms,omitempty"` // from nothing but a profile to a verified receipt
+	StartMS       float64 `json:"start_ms,omitempty"`        // of an acceptor that has its disk, until it serves
+}
+
+func ageCommand() *cobra.Command {
+	o, cluster := age.ElevenYears, dev.Options{Acceptors: swapAcceptors, Spares: swapSpares}
+	cmd := &cobra.Command{
+		Use:   "age --dir DIR",
+		Short: "Make a dev cluster that is eleven years old, for `kestrel dev up` to start",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if dev.Exists(cluster.Dir) {
+				return cli.Usagef("%s holds a cluster already", cluster.Dir)
+			}
+			cluster.Created = func(c *dev.Cluster) error { return age.Cluster(c, o) }
+			if err := dev.Create(cluster); err != nil {
+				return err
+			}
+			return cli.Print(cmd, map[string]string{"dir": cluster.Dir}, "Start it with: kestrel dev up --dir %s", cluster.Dir)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cluster.Dir, "dir", "", "the cluster's folder")
+	flags.IntVar(&o.Charters, "charters", o.Charters, "how many charters, and released members")
+	flags.IntVar(&o.Writers, "writers", o.Writers, "how many writers")
+	flags.BoolVar(&o.Anchored, "anchored", o.Anchored, "anchor every hundredth charter")
+	cli.Require(cmd, "dir")
+	return cmd
+}
+
+// measureAge restarts an acceptor, and then appends as a client that has never been here.
+func (s *swap) measureAge(ctx context.Context) error {
+	swaps, err := s.cluster.LeaderAndAnother(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.cluster.Kill(swaps[1].Old); err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := s.cluster.Start(ctx, swaps[1].Old); err != nil {
+		return err
+	}
+	s.result.StartMS = bench.Milliseconds(time.Since(began))
+	if err := s.cluster.WaitHealthy(ctx); err != nil {
+		return err
+	}
+	profile, err := s.cluster.Profile("new-hospital")
+	if err != nil {
+		return err
+	}
+	began = time.Now()
+	c, err := client.Dial(ctx, profile, client.Options{Timeout: time.Minute})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	w, err := c.NewWriter(ctx)
+	if err != nil {
+		return err
+	}
+	receipt, err := w.Append(ctx, "", []byte("the first order"))
+	if err != nil {
+		return err
+	}
+	s.result.FirstAppendMS = bench.Milliseconds(time.Since(began))
+	file, err := json.Marshal(c.WithLineage(receipt))
+	var saved ledger.Receipt
+	if err = cmp.Or(err, json.Unmarshal(file, &saved), ledger.NewLineage(profile.Genesis).CheckReceipt(&saved)); err != nil {
+		return fmt.Errorf("a new client's receipt: %w", err)
+	}
+	s.result.ReceiptBytes = len(file)
+	cli.Progress(s.cmd, "a start took %.0f ms; a new client's first append %.0f ms, with a receipt of %d bytes", s.result.StartMS, s.result.FirstAppendMS, len(file))
+	return nil
+}

@@ -1,0 +1,272 @@
+// Package age makes a new dev cluster look years old, in seconds.
+//
+// The lineage is real: every charter replaces one member and begins a generation, and passes a verifier's checks.
+// So is the evidence, a certified block for each charter. The replicated state is made directly and certified as a
+// checkpoint, and the blocks before it count as discarded. Spares get nothing, so they join as newcomers would.
+package age
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/storage/disk"
+	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/ledger"
+)
+
+// Options say how old.
+type Options struct {
+	Charters int // and as many released members
+	Writers  int // each with the longest id allowed
+	// Anchored has an anchor on every hundredth charter. The last is as far back as leaves room for a start and a swap.
+	Anchored bool
+}
+
+// ElevenYears is ten replacements a day.
+var ElevenYears = Options{Charters: 40_000, Writers: 1_000_000, Anchored: true}
+
+const (
+	anchorEvery, lastAnchorBack = 100, 90
+	hospitals                   = 60
+	betweenCharters             = 144 * time.Minute
+)
+
+// A past is a log's history in the making.
+type past struct {
+	Options
+	lineage  *ledger.Lineage
+	root     ed25519.PrivateKey
+	founders ledger.Group
+	keys     map[ledger.Key]ed25519.PrivateKey
+	nodes    map[ledger.Key]ledger.Enrolment
+	released []ledger.Enrolment
+
+	charters []*ledger.Charter
+	evidence store.Evidence
+	last     *ledger.Span // the checkpoint
+	snapshot *state.Snapshot
+}
+
+// Cluster ages a cluster that has never been started. Its acceptors must be its matchmakers.
+func Cluster(c *dev.Cluster, o Options) error {
+	if o.Charters < 2 || o.Writers < 0 {
+		return errors.New("an aged log has at least two charters")
+	}
+	nodes, err := c.Nodes()
+	if err != nil {
+		return err
+	}
+	p := &past{Options: o, root: c.Consortium().Authority().PrivateKey, keys: map[ledger.Key]ed25519.PrivateKey{}, nodes: map[ledger.Key]ledger.Enrolment{}}
+	var aged []*config.Node
+	for _, node := range nodes {
+		n, err := config.Load(node.Config)
+		if err != nil {
+			return err
+		}
+		p.lineage, p.keys[n.Credentials.Key], p.nodes[n.Credentials.Key] = ledger.NewLineage(n.Genesis), n.Credentials.PrivateKey, *n.Credentials.Enrolment
+		p.founders, _ = n.Genesis.Groups()
+		if _, seated := p.founders.SeatOf(n.Credentials.Key); seated || n.Replica {
+			aged = append(aged, n)
+		}
+	}
+	if err := p.live(); err != nil {
+		return err
+	}
+	var writing errgroup.Group
+	for _, n := range aged {
+		writing.Go(func() error { return p.write(n) })
+	}
+	return writing.Wait()
+}
+
+// inParallel calls do for each number below n.
+func inParallel(n int, do func(i int)) {
+	var workers sync.WaitGroup
+	for w, count := 0, runtime.GOMAXPROCS(0); w < count; w++ {
+		workers.Go(func() {
+			for i := w; i < n; i += count {
+				do(i)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// live makes the charters and their blocks. Only what depends on the block before is signed in turn.
+func (p *past) live() error {
+	sessions := sync.OnceValue(p.sessions)
+	go sessions()
+	p.enrol()
+	p.charters = make([]*ledger.Charter, p.Charters)
+	inParallel(p.Charters, func(i int) { p.charters[i] = p.booked(i + 1) })
+
+	s, head := state.New(p.lineage.Genesis()), p.lineage.Start()
+	for i, c := range p.charters {
+		if c.Base = head; i > 0 {
+			c.Yields = []ledger.Statement{p.sign(head.Round.Leader, ledger.Statement{Kind: ledger.KindYield, Round: c.Round, Tip: head.Tip()})}
+		}
+		b, err := p.block(s, &head, c, state.Controls{})
+		if err != nil {
+			return err
+		}
+		head, p.evidence.Proposals = b.Proposal, append(p.evidence.Proposals, b.Proposal)
+	}
+	p.evidence.Certificates = make([]ledger.Certificate, p.Charters)
+	inParallel(p.Charters, func(i int) {
+		p.evidence.Certificates[i] = p.certify(&p.evidence.Proposals[i], p.charters[i])
+		if back := p.Charters - 1 - i - min(lastAnchorBack, p.Charters/2); p.Anchored && back >= 0 && back%anchorEvery == 0 {
+			p.charters[i] = p.lineage.SignAnchor(*p.charters[i], p.root)
+		}
+	})
+
+	last := p.charters[p.Charters-1]
+	membership, err := p.membership(s.Membership, last, head.Height+1)
+	if err != nil {
+		return err
+	}
+	s.Sessions, s.Membership = sessions(), membership
+	p.snapshot = s.Snapshot(head.Height + 1)
+	b, err := p.block(s, &head, last, state.Controls{Checkpoint: new(p.snapshot.Hash())})
+	if err == nil {
+		p.last = &ledger.Span{Blocks: []*ledger.Block{b}, Certificate: p.certify(&b.Proposal, last)}
+	}
+	return err
+}
+
+// enrol makes the members that came and went.
+func (p *past) enrol() {
+	keys := make([]ed25519.PrivateKey, p.Charters+len(p.founders))
+	p.released = make([]ledger.Enrolment, len(keys))
+	inParallel(len(keys), func(i int) {
+		keys[i] = enrol.NewKey()
+		e := ledger.Enrolment{Role: ledger.RoleNode, Name: fmt.Sprint("old-", i), Hospital: hospital(i), Key: ledger.KeyOf(keys[i]), Seatable: true}
+		p.released[i] = e.Sign(p.root)
+	})
+	for i, e := range p.released {
+		p.keys[e.Key], p.nodes[e.Key] = keys[i], e
+	}
+}
+
+func hospital(i int) string { return fmt.Sprintf("hospital-%02d", i%hospitals+1) }
+
+// group returns the acceptors and matchmakers of a generation. The founders have the first and the last.
+func (p *past) group(generation int) ledger.Group {
+	if generation == 0 || generation == p.Charters {
+		return p.founders
+	}
+	var seats []ledger.Seat
+	for _, e := range p.released[generation:][:len(p.founders)] {
+		seats = append(seats, ledger.Seat{Node: e.Key, Incarnation: 1})
+	}
+	return ledger.NewGroup(seats...)
+}
+
+func (p *past) booking(generation int) ledger.Booking {
+	group := p.group(generation)
+	return ledger.Booking{Round: ledger.Round{Generation: ledger.Generation(generation), Number: uint64(generation), Leader: group[0]}, Acceptors: group.Hash()}
+}
+
+// booked returns a generation's charter, but for its base and its yield.
+func (p *past) booked(generation int) *ledger.Charter {
+	booking := p.booking(generation)
+	stop := ledger.Statement{Kind: ledger.KindStop, Round: ledger.Round{Generation: booking.Round.Generation - 1}, Group: booking.Acceptors}
+	if generation > 1 {
+		before := p.booking(generation - 1)
+		stop.Floor, stop.Listed = before.Round, []ledger.Booking{before}
+	}
+	c := &ledger.Charter{Round: booking.Round, Acceptors: p.group(generation), Stops: []ledger.Quorum{p.quorum(p.group(generation-1), stop)}}
+	c.Matches = p.quorum(c.Acceptors, ledger.Statement{Kind: ledger.KindMatch, Round: booking.Round, Group: booking.Acceptors})
+	for _, node := range c.Nodes() {
+		c.Enrolments = append(c.Enrolments, p.nodes[node])
+	}
+	return c
+}
+
+func (p *past) sign(by ledger.Seat, s ledger.Statement) ledger.Statement {
+	s.By = by
+	return s.Sign(p.lineage.ID(), p.keys[by.Node])
+}
+
+func (p *past) quorum(of ledger.Group, s ledger.Statement) ledger.Quorum {
+	q := ledger.Quorum{Of: of}
+	for _, seat := range of[:of.Majority()] {
+		q.Statements = append(q.Statements, p.sign(seat, s))
+	}
+	return q
+}
+
+// block makes the next block, which has no entries, and moves the state past it.
+func (p *past) block(s *state.State, parent *ledger.Proposal, c *ledger.Charter, controls state.Controls) (*ledger.Block, error) {
+	ago := time.Duration(p.Charters-int(parent.Height)) * betweenCharters
+	b := &state.Block{Block: &ledger.Block{}, Controls: controls}
+	b.Header = ledger.Header{Round: c.Round, Charter: c.Hash(), Height: parent.Height + 1, Parent: parent.Hash(), Time: uint64(time.Now().Add(-ago).UnixMilli())}
+	if err := s.Seal(b); err != nil {
+		return nil, err
+	}
+	b.Signature = p.sign(c.Round.Leader, b.Statement()).Signature
+	return b.Block, nil
+}
+
+func (p *past) certify(b *ledger.Proposal, c *ledger.Charter) ledger.Certificate {
+	certificate := ledger.Certificate{Tip: b.Tip()}
+	for _, vote := range p.quorum(c.Acceptors, ledger.Statement{Kind: ledger.KindVote, Tip: certificate.Tip}).Statements {
+		certificate.Votes = append(certificate.Votes, ledger.Vote{By: vote.By, Signature: vote.Signature})
+	}
+	return certificate
+}
+
+// sessions returns the table after one entry of each writer, which it gets from a log of its own.
+func (p *past) sessions() *state.Sessions {
+	const writersPerSystem = 4096
+	l := ledgertest.New(1, 1, 0)
+	padding := strings.Repeat("w", ledger.MaxStringBytes-len("12345678@0"))
+	for first := 0; first < p.Writers; first += writersPerSystem {
+		system := first / writersPerSystem
+		entries := make([]ledger.Entry, min(writersPerSystem, p.Writers-first))
+		for i := range entries {
+			id := fmt.Sprintf("%s%08d@0", padding, first+i)
+			entries[i] = ledger.Entry{Origin: hospital(system), System: fmt.Sprint("old-", system/hospitals), Writer: id, Sequence: 1, Payload: []byte{0}}
+		}
+		l.Add(state.Controls{}, entries...)
+	}
+	return l.State.Sessions
+}
+
+// membership returns the founders' in the last generation, with all the others released.
+func (p *past) membership(founding *state.Membership, last *ledger.Charter, checkpoint ledger.Height) (*state.Membership, error) {
+	m := *founding
+	m.Members = slices.Clone(m.Members)
+	for _, e := range p.released {
+		m.Members = append(m.Members, state.Member{NodeInfo: state.NodeInfo{Enrolment: e, PeerAddress: "127.0.0.1:9", ClientAddress: "127.0.0.1:9"}, Standing: state.Released})
+	}
+	m.Generation, m.KeepFrom = last.Round.Generation, checkpoint
+	return &m, nil
+}
+
+// write gives a node the disk that it would have had. Its hard state stays, and names the seat that it has in the last charter.
+func (p *past) write(n *config.Node) error {
+	s, _, err := store.Open(n.DataDir, store.Options{Log: p.lineage.ID(), Logger: slog.New(slog.DiscardHandler), SegmentBytes: disk.SegmentBytesFor(1)})
+	if err != nil {
+		return err
+	}
+	for charters := range slices.Chunk(p.charters, 4096) {
+		err = errors.Join(err, s.FillCharters(charters...))
+	}
+	s.Write([]paxos.Write{{Block: p.last.Blocks[0]}, {Commit: p.last}, {Snapshot: p.snapshot}}, nil)
+	return errors.Join(err, s.FillEvidence(&p.evidence), s.Close())
+}
