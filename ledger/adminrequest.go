@@ -85,12 +85,12 @@ func (r AdminRequest) Sign(log Hash, operator ed25519.PrivateKey) *AdminRequest 
 	return &r
 }
 
-// CheckAdminRequest requires an enrolled operator's signature, on a command that is safe to show on a terminal.
-func (l *Lineage) CheckAdminRequest(r *AdminRequest) error {
+// CheckAdminRequest requires the signature of an operator who is enrolled in the era, on a command that is safe to show on a terminal.
+func (l *Lineage) CheckAdminRequest(r *AdminRequest, era uint64) error {
 	if len(r.Command) > MaxCommandBytes || strings.ContainsFunc(string(r.Command), func(c rune) bool { return c < ' ' || c > '~' }) {
 		return errors.New("the command is too long, or is not printable ASCII")
 	}
-	if err := r.Operator.Verify(l.genesis.Root, RoleOperator); err != nil {
+	if err := r.Operator.Verify(l.Root(era), RoleOperator); err != nil {
 		return err
 	}
 	return verify(r.Operator.Key, r.message(l.id), r.Signature)

@@ -131,13 +131,20 @@ func (l *Lineage) baseOf(r *Recovery) *Header {
 // Whoever has a charter of an era has its recovery.
 func (l *Lineage) Root(era uint64) Key { return l.rootUnder(l.Recovery(era)) }
 
-// LatestRoot returns the root key of the latest era that is known. It is for what belongs to no block, such as a node's word on itself.
-func (l *Lineage) LatestRoot() Key {
-	if all := l.Recoveries(); len(all) > 0 {
-		return all[len(all)-1].Root
+// Latest returns the latest era that is known.
+func (l *Lineage) Latest() (era uint64) {
+	for ; l != nil; l = l.trunk {
+		l.mu.RLock()
+		for known := range l.recoveries {
+			era = max(era, known)
+		}
+		l.mu.RUnlock()
 	}
-	return l.genesis.Root
+	return era
 }
+
+// LatestRoot returns the latest era's root key. It is for what belongs to no block, such as a node's word on itself.
+func (l *Lineage) LatestRoot() Key { return l.Root(l.Latest()) }
 
 func (l *Lineage) rootUnder(r *Recovery) Key {
 	if r == nil {

@@ -11,6 +11,11 @@ func HashChanges(changes []Change) ledger.Hash {
 	return sha256.Sum256(ledger.Marshal((*changeList)(&changes)))
 }
 
+// beginsEra reports whether the block is the first after a recovery's base.
+func (at Place) beginsEra() bool {
+	return at.Charter != nil && at.Charter.Recovery != nil && at.Height == at.Charter.Base.Height+1
+}
+
 type changeList []Change
 
 func (l *changeList) Code(c *ledger.Codec) { ledger.List(c, (*[]Change)(l)) }

@@ -15,7 +15,7 @@ import (
 // CheckRequest says why no block at the place may hold the request, if none may. Only a
 // forgery is the sender's fault. The other reasons are wrapped in ErrSpent.
 func (r *Membership) CheckRequest(request *ledger.AdminRequest, at Place) error {
-	if err := at.Lineage.CheckAdminRequest(request); err != nil {
+	if err := at.Lineage.CheckAdminRequest(request, at.Charter.Round.Generation.Era()); err != nil {
 		return err
 	}
 	switch operator := &request.Operator; {

@@ -101,7 +101,7 @@ func (r *Membership) checkQuorums(certified *ledger.Charter) Refusal {
 func (r *Membership) recover(change *Change, at Place) error {
 	generation, seats := at.Charter.Round.Generation, change.Matchmakers
 	switch {
-	case at.Charter.Recovery == nil || at.Height != at.Charter.Base.Height+1:
+	case !at.beginsEra():
 		return errors.New("no operator has asked for it, and the block begins no era")
 	case change.Kind == Revoke && !r.Deposed(change.Node):
 		r.record(Revocation{Key: change.Node}, at.Height)

@@ -67,8 +67,13 @@ func (s *State) Seal(b *Block) error {
 func (s *State) finish(b *Block) error {
 	s.Frontier = s.Frontier.With(&b.Header)
 	s.Makers.sweep(b.Height)
+	at := Place{s.lineage, s.lineage.Charter(b.Charter), b.Height}
+	// Nodes that were recovered have made an era's first changes already, so the state before that block cannot be a checkpoint.
+	if at.beginsEra() && (HashChanges(b.Changes) != at.Charter.Recovery.Changes || b.Checkpoint != nil) {
+		return fmt.Errorf("block %d begins an era, and does not hold just the changes that the recovery key signed", b.Height)
+	}
 	if len(b.Changes) > 0 {
-		membership, err := s.Membership.withAll(b.Changes, Place{s.lineage, s.lineage.Charter(b.Charter), b.Height})
+		membership, err := s.Membership.withAll(b.Changes, at)
 		if err != nil {
 			return fmt.Errorf("block %d: %w", b.Height, err)
 		}

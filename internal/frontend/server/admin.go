@@ -22,7 +22,7 @@ const requestInterval = 200 * time.Millisecond
 // Submit needs no barrier, so it works while a corrupt leader commits nothing.
 func (s *server) Submit(ctx context.Context, req *api.SubmitRequest, client *connect.ServerStream[api.SubmitResponse]) error {
 	request := new(ledger.AdminRequest)
-	switch err := cmp.Or(ledger.Unmarshal(req.AdminRequest, request), s.lineage.CheckAdminRequest(request)); {
+	switch err := cmp.Or(ledger.Unmarshal(req.AdminRequest, request), s.lineage.CheckAdminRequest(request, s.lineage.Latest())); {
 	case err != nil:
 		return wire(invalid("admin request: %w", err))
 	case request.Operator.Key != caller(ctx).Key:

@@ -115,7 +115,7 @@ func (p *past) live() error {
 	p.charters = make([]*ledger.Charter, p.Charters)
 	inParallel(p.Charters, func(i int) { p.charters[i] = p.booked(i + 1) })
 
-	s, head := state.New(p.lineage.Genesis()), p.lineage.Start()
+	s, head := state.New(p.lineage), p.lineage.Start()
 	for i, c := range p.charters {
 		if c.Base = head; i > 0 {
 			c.Yields = []ledger.Statement{p.sign(head.Round.Leader, ledger.Statement{Kind: ledger.KindYield, Round: c.Round, Tip: head.Tip()})}
@@ -249,13 +249,18 @@ func (p *past) sessions() *state.Sessions {
 
 // membership returns the founders' in the last generation, with all the others released.
 func (p *past) membership(founding *state.Membership, last *ledger.Charter, checkpoint ledger.Height) (*state.Membership, error) {
-	m := *founding
-	m.Members = slices.Clone(m.Members)
-	for _, e := range p.released {
-		m.Members = append(m.Members, state.Member{NodeInfo: state.NodeInfo{Enrolment: e, PeerAddress: "127.0.0.1:9", ClientAddress: "127.0.0.1:9"}, Standing: state.Released})
+	m := founding
+	for i, e := range p.released {
+		info := state.NodeInfo{Enrolment: e, PeerAddress: "127.0.0.1:9", ClientAddress: "127.0.0.1:9"}
+		next, err := m.With(&state.Change{Kind: state.Admit, NodeInfo: info}, state.Place{Lineage: p.lineage, Charter: last})
+		if err != nil {
+			return nil, err
+		}
+		member := next.Member(e.Key)
+		m, member.Standing, member.Changed = next, state.Released, min(ledger.Height(i), checkpoint-1)
 	}
 	m.Generation, m.KeepFrom = last.Round.Generation, checkpoint
-	return &m, nil
+	return m, nil
 }
 
 // write gives a node the disk that it would have had. Its hard state stays, and names the seat that it has in the last charter.

@@ -72,7 +72,7 @@ func (l *Log) ByRecovery(proof *ledger.Proof, leader ledger.Seat, acceptors, mat
 	round := ledger.Round{Generation: head.Round.Generation.NextEra(), Number: 1, Leader: leader}
 	c := l.booked(round, acceptors, matchmakers)
 	r := ledger.Recovery{Base: head.Tip(), End: head.End(), Generation: round.Generation, Matchmakers: matchmakers, Root: ledger.KeyOf(l.Root)}
-	if proof != nil {
+	if r.Changes = state.HashChanges(nil); proof != nil {
 		r.Proof = ledger.Marshal(proof)
 	}
 	c.Recovery = r.Sign(l.ID, l.RecoveryKey)

@@ -147,7 +147,7 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, draft *recovery.Draft, r R
 	}
 	return plan, c.replaceRoot(root, &plan.Recovery.Signed, func(h holder) bool {
 		revoked := slices.ContainsFunc(plan.Recovery.Changes, func(change state.Change) bool { return change.Kind == state.Revoke && change.Node == h.Key })
-		return !revoked && !draft.Membership.IsRevoked(h.Key)
+		return !revoked && (!draft.Membership.Revokes(h.Key, h.Hospital) || h.Operator && !draft.Membership.Deposed(h.Key))
 	})
 }
 
