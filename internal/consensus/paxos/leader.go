@@ -31,6 +31,9 @@ type leader struct {
 	changes  []state.Change
 	barriers []state.Barrier
 
+	// pushingBack holds packs back while most acceptors are seconds behind in gathering committed ones.
+	pushingBack bool
+
 	proposeAt       time.Duration
 	checkpoint      ledger.Height // the last one proposed
 	sinceCheckpoint int           // bytes
@@ -74,7 +77,7 @@ func (c *Core) canPropose() bool {
 // hasWork reports whether something waits for the leader's next block.
 func (c *Core) hasWork() bool {
 	last := c.signer.Proposed().Hash()
-	return len(c.lead.changes)+len(c.lead.barriers) > 0 || c.chain.holds(last) && c.mempool.Waiting(c.chain.stateAfter(last))
+	return len(c.lead.changes)+len(c.lead.barriers) > 0 || !c.lead.pushingBack && c.chain.holds(last) && c.mempool.Waiting(c.chain.stateAfter(last))
 }
 
 // draft returns an empty block of the leader's round, to follow parent.
@@ -99,7 +102,9 @@ func (c *Core) propose() {
 		snapshot = s.Snapshot(b.Height)
 		b.Checkpoint = new(snapshot.Hash())
 	}
-	c.mempool.Fill(s, b)
+	if !l.pushingBack {
+		c.mempool.Fill(s, b)
+	}
 	membership := s.Membership
 	for _, change := range l.changes {
 		if next, err := membership.With(&change, c.nextPlace()); err == nil {

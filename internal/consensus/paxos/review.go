@@ -85,6 +85,15 @@ func (c *Core) reviewMembers(r *report) {
 			through = min(through, p.Committed)
 		}
 	}
+	behind := 0
+	for _, node := range certified.Acceptors.Nodes() {
+		if p := c.peer(node); p != nil && p.Holding.Behind {
+			behind++
+		}
+	}
+	if c.lead.pushingBack = behind >= certified.Acceptors.Majority(); c.lead.pushingBack {
+		r.say("appends are being slowed, since most acceptors are seconds behind in copying them: see to their links and disks, or to the archive")
+	}
 	if certified.Round != c.view.highest || certified.Round.Generation != membership.Generation {
 		r.say("a new round is being opened")
 	}

@@ -17,7 +17,7 @@ const (
 
 	pingEvery   = 20 * time.Millisecond
 	echoLife    = 10 * pingEvery
-	targetDelay = 5 * time.Millisecond
+	targetDelay = 8 * time.Millisecond
 	speedUp     = 1.1 // at each ping
 	slowDown    = 0.8
 
@@ -53,6 +53,7 @@ type gauge struct {
 	spare    [2]spare
 	paths    map[ledger.Key]*path
 	waitedAt time.Time
+	delay    time.Duration                // the last median
 	unheard  map[ledger.Key]time.Duration // how long each seated acceptor has been pinged in vain
 }
 
@@ -145,14 +146,16 @@ func (g *gauge) adjust() bool {
 			delete(g.paths, node)
 		}
 	}
-	resting := now.Sub(g.waitedAt) > restAfter
+	resting, delay, before := now.Sub(g.waitedAt) > restAfter, median(delays), g.delay
+	g.delay = delay
 	for d := range g.spare {
 		s := &g.spare[d]
 		switch {
 		case resting:
 			s.rate = firstSpare
 		case len(delays) == 0:
-		case median(delays) > targetDelay:
+		case delay > targetDelay && delay < before: // the queue is already draining
+		case delay > targetDelay:
 			s.rate = max(s.rate*slowDown, leastSpare)
 		case s.waited || s.freeAt.After(now):
 			s.rate *= speedUp

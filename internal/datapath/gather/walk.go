@@ -27,6 +27,10 @@ const (
 	// A node that is further behind than this skips to the end, and leaves the gap to be copied as history.
 	maxBehindBlocks = 1 << 13
 
+	// History is asked for in small lots, evenly, since a burst would queue.
+	askTogether = 32
+	leastWait   = 2 * time.Millisecond
+
 	markEvery = 50 * time.Millisecond
 	// A body that has come and is still not synced after this long has been lost.
 	syncWithin = 5 * time.Second
@@ -148,8 +152,8 @@ type step struct {
 	cameAt  time.Time // when it was first seen to lack nothing
 }
 
-// add begins to make a block whole, and returns about how many bytes that takes.
-func (k *walk) add(b *ledger.Block) (bytes int) {
+// add takes on a block, and returns the requests that will make it whole.
+func (k *walk) add(b *ledger.Block) (lacking []request) {
 	s := &step{block: b}
 	k.steps = append(k.steps, s)
 	then := func(body []byte) {
@@ -160,12 +164,12 @@ func (k *walk) add(b *ledger.Block) (bytes int) {
 	}
 	for _, r := range requestsFor(b, k.class, true) {
 		if !k.config.Packs.Holds(r.key) {
-			r.then, bytes = then, bytes+weight(&r.pack.PackHeader)
+			r.then = then
 			s.lacking.Add(1)
-			k.asks = append(k.asks, r)
+			lacking = append(lacking, r)
 		}
 	}
-	return bytes
+	return lacking
 }
 
 func (k *walk) flush() {
@@ -218,7 +222,9 @@ func (w *walker) followLive(ctx context.Context) {
 		k.failed = 0
 		for room := k.room(); due.Len() > 0 && room > 0 && len(k.steps) < aheadBlocks; due.Low++ {
 			if b, err := w.config.Outline(due.Low); err == nil { // or else a snapshot has passed over it
-				room -= k.add(b)
+				for _, r := range k.add(b) {
+					k.asks, room = append(k.asks, r), room-weight(&r.pack.PackHeader)
+				}
 			}
 		}
 		k.flush()
@@ -300,13 +306,12 @@ func (c *copier) pass(ctx context.Context) {
 
 // copy asks for a block's bodies, once the link and the disk have room for them.
 func (c *copier) copy(ctx context.Context, b *ledger.Block) {
-	var wait time.Duration
-	if bytes := c.add(b); bytes > 0 {
-		wait = c.gauge.reserve(inward, bytes)
-	}
-	if wait > 0 || len(c.asks) >= maxFrameRefs/16 || len(c.steps)%64 == 0 {
-		sleep(ctx, wait)
-		c.flush()
+	for _, r := range c.add(b) {
+		if wait := c.gauge.reserve(inward, weight(&r.pack.PackHeader)); wait > leastWait || len(c.asks) >= askTogether {
+			c.flush()
+			sleep(ctx, wait)
+		}
+		c.asks = append(c.asks, r)
 	}
 	for c.reap(); (c.room() <= 0 || c.config.Packs.Backlog() > maxBacklogBytes) && sleep(ctx, blockedRest); c.reap() {
 		c.flush()

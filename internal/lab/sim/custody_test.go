@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -61,5 +62,25 @@ func TestOnlyAMajorityTrimsAndNewcomersNeedNothingTrimmed(t *testing.T) {
 	}
 	s.Replace(members...)
 	s.await("released", func() bool { return s.Released(members[0]) })
+	s.append()
+}
+
+func TestOnlyAMajorityThatIsBehindHoldsAppendsBackAndNeverABarrier(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	members := s.Members()
+	members[0].behind, members[1].behind = true, true
+	s.Run(time.Second)
+	s.append()
+	members[2].behind = true
+	if s.Run(time.Second); s.Append(2 * time.Second) {
+		t.Fatal("an append was taken")
+	}
+	leader, height := s.Leader(), len(s.log)
+	leader.act(func() { leader.toLeader(&paxos.Barrier{Barrier: state.Barrier{Gateway: leader.Status().Seat}}) })
+	s.await("a barrier is committed", func() bool { return len(s.log) > height })
+	if s.Leader() != leader || s.writers[0].acked == s.writers[0].sent {
+		t.Fatal("the leader was deposed, or the append rode with the barrier")
+	}
+	members[2].behind = false
 	s.append()
 }

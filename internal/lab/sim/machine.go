@@ -34,6 +34,7 @@ type Machine struct {
 	tickAt       time.Duration
 	skew         time.Duration // of its clock
 
+	behind       bool          // it says that it is seconds behind in gathering
 	dispensable  ledger.Height // what it has verified in an archive, which is not simulated
 	crashAtWrite int           // if above 0, counts down the writes until it loses power
 	destroyed    bool

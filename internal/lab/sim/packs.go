@@ -82,5 +82,5 @@ func (m *Machine) holding() paxos.Holding {
 	for d.wholeThrough < d.top && !slices.ContainsFunc(d.committed[d.wholeThrough+1].Packs, lacks) {
 		d.wholeThrough++
 	}
-	return paxos.Holding{From: d.from, Through: d.wholeThrough, Evidence: true, Dispensable: m.dispensable}
+	return paxos.Holding{From: d.from, Through: d.wholeThrough, Evidence: true, Dispensable: m.dispensable, Behind: m.behind}
 }
