@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/enrol"
@@ -21,9 +23,11 @@ type Options struct {
 	// Timeout is how long a call, or the appends in flight, go on without
 	// progress before they fail with a retryable error. Zero means for ever.
 	Timeout time.Duration
+	// DialContext, if set, makes the client's TCP connections, such as through a proxy. The client adds TLS.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Evidence, if set, receives an evidence bundle of every charter and commit
-	// that the client verifies, before it acts on them. That is all an auditor
-	// needs from this client if the log forks, and it holds no patient data. If a
+	// that the client verifies, before it acts on them: some 10 GB a day at the peak, with no
+	// patient data. An audit does not need it, given [Profile.KeptDir]. If a
 	// write fails, reads end with [ErrEvidence], and so does Close; appends go on.
 	Evidence io.Writer
 	// Seen, if set, is the evidence that an earlier client saved. The new one then
@@ -41,16 +45,26 @@ type Client struct {
 	tls         *tls.Config
 	verifier    *verifier
 	nodes       *directory
+	keeper      *keeper
 	appender    *appender
 	maker       *maker.Maker // nil if the client cannot sign
+
+	usualEnd atomic.Int64 // how long a fresh end has lately taken
 
 	dating chan struct{} // held while datedAt is used
 	// datedAt is when a fresh head was last fetched for dating writers.
 	datedAt time.Time
 
-	ctx     context.Context // ends at Close, and every connection with it
-	cancel  context.CancelFunc
-	running sync.WaitGroup
+	fetching   chan struct{} // held while a list's charter is fetched
+	accusation chan struct{} // one hospital says that a node in use is barred
+
+	ctx      context.Context // ends as Close begins, and every call with it
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	sockets  context.Context // ends as Close does, and every connection with it
+	hangUp   context.CancelFunc
+	close    func() error // runs once
+	keptFile string       // set by Close
 }
 
 // Dial returns once a node has answered, which need not mean that the cluster
@@ -66,25 +80,32 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 		tls:         credentials.ClientTLS(),
 		verifier:    newVerifier(profile.Genesis),
 		dating:      make(chan struct{}, 1),
+		fetching:    make(chan struct{}, 1),
+		accusation:  make(chan struct{}, 1),
 	}
 	c.verifier.saved.to, c.verifier.onFork = options.Evidence, c.onFork
 	c.verifier.fetcher = newLineageFetcher(c, profile)
 	if err := credentials.Teach(c.verifier.lineage); err != nil {
 		return nil, fmt.Errorf("%w: profile: %w", ErrInvalid, err)
 	}
+	c.keeper = openKeeper(c.verifier.kept, profile.KeptDir, c.verifier.lineage.ID())
 	if options.Seen != nil {
 		if err := c.verifier.startFrom(options.Seen); err != nil {
 			return nil, err
 		}
 	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.sockets, c.hangUp = context.WithCancel(context.Background())
+	c.ctx, c.cancel = context.WithCancel(c.sockets)
 	c.nodes, c.appender, c.maker = newDirectory(c, profile), newAppender(c), c.newMaker()
 	c.running.Go(c.verifier.fetcher.run)
+	c.verifier.nodes, c.close = c.nodes, sync.OnceValue(c.shutDown)
 	if err := c.discover(ctx); err != nil {
-		c.cancel()
+		c.hangUp()
 		return nil, err
 	}
 	c.running.Go(c.keepUp)
+	c.running.Go(c.keepConfirming)
+	c.running.Go(func() { c.keeper.run(c.ctx) })
 	c.running.Go(c.appender.run)
 	if c.maker != nil {
 		c.running.Go(func() { c.maker.Run(c.ctx) })
@@ -94,10 +115,35 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 
 // Close ends every call in progress, and returns when every append has had its
 // result. Those that were sent and not answered get [ErrOutcomeUnknown].
-func (c *Client) Close() error {
+//
+// It then has the last commits confirmed, which takes one round trip on a sound cluster, and at most two seconds
+// or the client's timeout. It returns a [*ForkError] if the client has met one, and [ErrEvidence] if commits are
+// neither confirmed nor saved. See also [Client.Unconfirmed].
+func (c *Client) Close() error { return c.close() }
+
+func (c *Client) shutDown() (err error) {
 	c.cancel()
 	c.running.Wait()
-	return c.verifier.saved.close()
+	c.keeper.write()
+	c.confirmRest()
+	c.hangUp()
+	c.keptFile, err = c.keeper.close()
+	unsaved := c.verifier.saved.close()
+	if fork := c.verifier.fork.Load(); fork != nil {
+		return fork
+	} else if commits, _ := c.Unconfirmed(); commits > 0 && err != nil {
+		return fmt.Errorf("%w: %d commits are not confirmed by two hospitals: %w", ErrEvidence, commits, err)
+	}
+	return unsaved
+}
+
+// End returns the log's length. If it is fresh, it counts every append that was acknowledged before the call began.
+func (c *Client) End(ctx context.Context, fresh bool) (ledger.Position, error) {
+	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	err := c.pickByEnd(ctx, anyNode, fresh).err
+	head := c.verifier.latest()
+	return head.End(), err
 }
 
 // within returns a context that also ends when the client is closed.

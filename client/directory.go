@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,8 +16,6 @@ import (
 )
 
 const (
-	maxNodes = 4096
-
 	// A node that fails is left alone for a time that doubles with each failure,
 	// and is used only for want of others until it has gone a while without one.
 	minRest  = 25 * time.Millisecond
@@ -26,36 +25,44 @@ const (
 	// For this long a newcomer is the last choice of readers, since it is still copying the log.
 	newFor = 10 * time.Second
 
-	// listLife is how long a list of members outranks those of lower heights.
-	// Lists are not signed, so one false height must not count for ever.
-	listLife = 10 * time.Second
+	// Of nodes that are otherwise equal, a client prefers the nearest. It counts distance in steps
+	// of nearBy, so that clients still spread over the nodes of one site.
+	nearBy = 10 * time.Millisecond
+
+	// A client whose hospital has a replica or a gateway-only node asks an acceptor only on one turn in this many.
+	acceptorTurns = 5
 )
 
 // A rank says how good a node is to use. Lower is better.
 type rank int
 
 const (
-	rankOwn     rank = iota // follows the log or is a gateway only, at the client's own hospital
-	rankServing             // follows the log
-	rankSpare               // would have to be woken, or is another hospital's gateway
+	rankOwn     rank = iota // an acceptor, a replica or a gateway-only node, at the client's own hospital
+	rankServing             // an acceptor
+	rankSpare               // would have to be woken, or may be about to become an acceptor
 	rankLeaving             // may be switched off at any moment
-	rankStray               // released, or in no list: a last resort
+	rankStray               // released, or only an address: a last resort
 )
 
-// A node is an address at which a member is, or was.
+// A node is a member at one address.
 type node struct {
-	address string
-	order   uint64                     // breaks ties, differently in each client, to spread the load
-	link    func() link                // for all but appends, which must not queue behind reads
-	view    atomic.Pointer[api.Member] // nil if the latest list does not have it
+	info      ledger.NodeInfo // verified; zero if only the address is known
+	address   string
+	order     uint64                     // breaks ties, differently in each client, to spread the load
+	link      func() link                // for all but appends, which must not queue behind reads
+	view      atomic.Pointer[api.Member] // what the client believes of it, or nil
+	heard     atomic.Bool                // it has answered for itself, and has not failed to since
+	overtaken atomic.Bool                // a node that was asked later answered first, and it has not answered since
 
 	// Guarded by the directory's lock.
-	idleAt   time.Time // when it was last listed as not following the log
-	failures int
-	failedAt time.Time
+	hearsay
+	idleAt    time.Time     // when it was last known not to follow the log
+	roundTrip time.Duration // 0 until it has been reached
+	failures  int
+	failedAt  time.Time
 }
 
-func (n *node) name() string { return cmp.Or(n.view.Load().GetName(), n.address) }
+func (n *node) name() string { return cmp.Or(n.info.Enrolment.Name, n.address) }
 
 func (n *node) shunned() bool { return time.Since(n.failedAt) < shunTime }
 
@@ -63,128 +70,68 @@ func (n *node) resting() bool {
 	return time.Since(n.failedAt) < min(minRest<<min(n.failures, 8), maxRest)
 }
 
-// A directory is the nodes that the client knows of. It holds only hints: a
-// false one can cost time, but whatever any node sends is verified.
+// A directory is the nodes that the client may use: those of its own hospital, the acceptors and
+// those that could become acceptors, and the one that the caller names. See members.go for whom it believes.
 type directory struct {
 	client    *Client
 	cacheFile string
+	seeds     []string // addresses at which to look for members, and for nothing else
 
-	mu       sync.Mutex
-	nodes    map[string]*node // by address
-	list     *api.MembersResponse
-	listedAt time.Time
+	mu      sync.Mutex
+	nodes   map[ledger.Key]*node
+	aliases map[string]*node // the profile's addresses at which such a node answers, though it gives another
+	charter *ledger.Charter  // the latest that is verified
+	enough  int              // hospitals, for their word to be believed
+	lists   []list           // the latest few, each from another node
+	barred  map[ledger.Key]map[string]bool
 }
 
 func newDirectory(c *Client, profile *Profile) *directory {
-	d := &directory{client: c, cacheFile: profile.CacheFile, nodes: map[string]*node{}}
-	for _, address := range profile.addresses() {
-		d.add(address)
+	d := &directory{
+		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(),
+		nodes: map[ledger.Key]*node{}, aliases: map[string]*node{}, barred: map[ledger.Key]map[string]bool{},
 	}
+	for _, f := range profile.Genesis.Founders {
+		if info := f.NodeInfo(); d.wants(&info) {
+			d.add(info)
+		}
+	}
+	d.seat(c.verifier.lineage.Charter(c.verifier.lineage.ID()))
 	return d
 }
 
-func (d *directory) add(address string) {
-	if address == "" || d.nodes[address] != nil {
-		return
-	}
-	if len(d.nodes) >= maxNodes {
-		maps.DeleteFunc(d.nodes, func(_ string, n *node) bool { return d.rank(n) == rankStray })
-	}
-	if len(d.nodes) < maxNodes {
-		connect := func() link { return d.client.newLink(d.client.ctx, address, d.client.options.Node) }
-		d.nodes[address] = &node{address: address, order: rand.Uint64(), link: sync.OnceValue(connect)} //nolint:gosec // no secret
-	}
+func (d *directory) newNode(info ledger.NodeInfo, address string) *node {
+	n := &node{info: info, address: address, order: rand.Uint64()} //nolint:gosec // no secret
+	n.link = sync.OnceValue(func() link { return d.linkTo(d.client.sockets, n) })
+	return n
 }
 
-// adopt takes a node's list of members, unless a later one is known.
-func (d *directory) adopt(list *api.MembersResponse) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if list.GetHeight() < d.list.GetHeight() && time.Since(d.listedAt) < listLife {
-		return
-	}
-	wasListed := d.list != nil
-	d.list, d.listedAt = list, time.Now()
-	members := map[string]*api.Member{}
-	for _, m := range list.GetMembers() {
-		if address := m.GetClientAddress(); members[address] == nil || d.claim(m) >= d.claim(members[address]) {
-			members[address] = m
-		}
-	}
-	for address, m := range members {
-		if !released(m) || m.GetName() == d.client.options.Node {
-			d.add(address)
-		}
-	}
-	for address, n := range d.nodes {
-		if wasListed && !d.following(n) {
-			n.idleAt = time.Now()
-		}
-		n.view.Store(members[address])
-	}
+// linkTo returns a new link at which only the given node may answer.
+func (d *directory) linkTo(ctx context.Context, n *node) link {
+	return d.client.newLink(ctx, n.address, n.info.Enrolment.Name)
 }
 
-// claim ranks the members that give one address. A later member may have that of one that
-// was released, but any node can give any address, and must not hide one that the client needs.
-func (d *directory) claim(m *api.Member) int {
-	switch {
-	case released(m):
-		return 0
-	case m.GetName() == d.client.options.Node:
-		return 3
-	case hasRole(m), m.GetHospital() == d.client.credentials.Hospital:
-		return 2
-	}
-	return 1
-}
-
-// member returns what the latest list says of the named member, or nil.
-func (d *directory) member(name string) *api.Member {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return memberNamed(d.list.GetMembers(), name)
-}
-
-// Enrolments returns the root key's word on each member that a node last listed.
-// Only operators are given them.
-func (c *Client) Enrolments() (enrolments []ledger.Enrolment) {
-	c.nodes.mu.Lock()
-	members := c.nodes.list.GetMembers()
-	c.nodes.mu.Unlock()
-	for _, m := range members {
-		var e ledger.Enrolment
-		if ledger.Unmarshal(m.GetEnrolment(), &e) == nil && e.Verify(c.credentials.RootKey, ledger.RoleNode) == nil {
-			enrolments = append(enrolments, e)
-		}
-	}
-	return enrolments
-}
-
-func memberNamed(members []*api.Member, name string) *api.Member {
-	for _, m := range members {
-		if m.GetName() == name {
-			return m
-		}
-	}
-	return nil
+func (d *directory) all() []*node {
+	return slices.AppendSeq(slices.Collect(maps.Values(d.nodes)), maps.Values(d.aliases))
 }
 
 func released(m *api.Member) bool { return m.GetStanding() == api.Standing_STANDING_RELEASED }
 func hasRole(m *api.Member) bool  { return m.GetAcceptor() || m.GetMatchmaker() }
-func holdsLog(m *api.Member) bool { return hasRole(m) || m.GetReplica() }
+func relayed(m *api.Member) bool  { return m.GetReplica() || m.GetGatewayOnly() }
 
 func (d *directory) rank(n *node) rank {
-	switch m := n.view.Load(); {
-	case m == nil || released(m):
+	m := n.view.Load()
+	switch own := m.GetHospital() == d.client.credentials.Hospital; {
+	case m == nil || released(m) || m.GetBarred():
 		return rankStray
 	case m.GetStanding() != api.Standing_STANDING_SERVING:
 		return rankLeaving
-	case m.GetHospital() == d.client.credentials.Hospital && (holdsLog(m) || m.GetGatewayOnly()):
+	case own && (m.GetVoting() || relayed(m) && n.heard.Load()):
 		return rankOwn
-	case !holdsLog(m):
-		return rankSpare
+	case m.GetVoting():
+		return rankServing
 	}
-	return rankServing
+	return rankSpare
 }
 
 // A filter says which nodes suit a purpose. It is called with the directory locked.
@@ -192,26 +139,54 @@ type filter func(*node) bool
 
 func anyNode(*node) bool { return true }
 
+// following reports whether the node follows the log and will go on doing so.
+func (d *directory) following(n *node) bool { return d.rank(n) <= rankServing }
+
 // best lists the nodes that the client may use and that suit, best first.
 func (d *directory) best(suits filter) []*node {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	only, scores, newcomer := d.client.options.Node, map[*node]rank{}, map[*node]int{}
-	for _, n := range d.nodes {
+	only, scores := d.client.options.Node, map[*node][3]int64{}
+	for _, n := range d.all() {
 		if only != "" && n.name() != only || n.view.Load().GetBarred() || !suits(n) {
 			continue
 		}
-		scores[n] = d.rank(n)
-		if n.shunned() {
-			scores[n] += rankStray
+		score := [3]int64{int64(d.rank(n)), 0, int64(cmp.Or(n.roundTrip, time.Hour) / nearBy)}
+		if n.shunned() || n.overtaken.Load() {
+			score[0] += int64(rankStray)
 		}
 		if time.Since(n.idleAt) < newFor {
-			newcomer[n] = 1
+			score[1] = 1
 		}
+		scores[n] = score
 	}
 	return slices.SortedFunc(maps.Keys(scores), func(a, b *node) int {
-		return cmp.Or(cmp.Compare(scores[a], scores[b]), cmp.Compare(newcomer[a], newcomer[b]), cmp.Compare(a.order, b.order))
+		x, y := scores[a], scores[b]
+		return cmp.Or(slices.Compare(x[:], y[:]), cmp.Compare(a.order, b.order))
 	})
+}
+
+// inTurn returns a node for a routine question, or nil. It is not always the same one, so that
+// a node which is cut off, or lies, cannot make its view last.
+func (d *directory) inTurn(turn int, doubtful bool) *node {
+	nodes := d.best(func(n *node) bool { return d.following(n) && !n.shunned() })
+	if len(nodes) == 0 {
+		return nil
+	} else if !nodes[0].view.Load().GetVoting() && turn%acceptorTurns != 0 && !doubtful {
+		return nodes[0]
+	}
+	return nodes[rand.IntN(len(nodes))] //nolint:gosec // no secret
+}
+
+// noteDistance takes the time that a connection to a node took. The least counts, since any may have been held up.
+func (d *directory) noteDistance(address string, roundTrip time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, n := range d.nodes {
+		if n.address == address {
+			n.roundTrip = min(cmp.Or(n.roundTrip, roundTrip), roundTrip)
+		}
+	}
 }
 
 // blame notes that a node failed, and returns err with the node's name.
@@ -226,23 +201,23 @@ func (d *directory) blame(n *node, err error) error {
 	return fmt.Errorf("%s: %w", n.name(), err)
 }
 
-// addresses lists, in order, those of the nodes that suit, even ones that the client may not use.
-func (d *directory) addresses(suits filter) []string {
+// addresses lists those of the nodes that suit, best first, even ones that the client may not use.
+func (d *directory) addresses(suits filter) (addresses []string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var addresses []string
-	for address, n := range d.nodes {
-		if suits(n) {
-			addresses = append(addresses, address)
-		}
+	nodes := slices.DeleteFunc(d.all(), func(n *node) bool { return !suits(n) })
+	slices.SortFunc(nodes, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(d.rank(a), d.rank(b)), cmp.Compare(a.address, b.address))
+	})
+	for _, n := range nodes {
+		addresses = append(addresses, n.address)
 	}
-	slices.Sort(addresses)
 	return addresses
 }
 
-// following reports whether the node follows the log and will go on doing so.
-func (d *directory) following(n *node) bool { return d.rank(n) <= rankServing }
-
+// save replaces the cached addresses, unless the directory rests on the word of too few hospitals.
 func (d *directory) save() {
-	saveCache(d.cacheFile, d.addresses(func(n *node) bool { return d.rank(n) < rankStray }))
+	if d.informed() {
+		saveCache(d.cacheFile, d.addresses(func(n *node) bool { return d.rank(n) < rankStray }))
+	}
 }

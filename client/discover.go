@@ -5,22 +5,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"math"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
 )
 
 const (
 	refreshEvery  = time.Second
 	refreshPause  = 20 * time.Millisecond // between refreshes, however fast rounds change
 	surveyTimeout = 3 * time.Second
-	surveyGrace   = 300 * time.Millisecond // to wait for a better list once there is one
+	surveyGrace   = 300 * time.Millisecond // to wait for better lists once there is one
 	surveyPause   = 100 * time.Millisecond
-	maxSurveyed   = 64 // nodes asked at once
+
+	// A survey asks surveyWidth nodes at once, and as many more after each surveyPause.
+	surveyWidth = 16
+	maxSurveyed = 256
+
+	// charterTimeout bounds the wait for a list's charter. A long lineage is left to the first call that needs it.
+	charterTimeout = time.Second
 )
 
-// discover finds the first list of members.
+// discover finds the first lists of members.
 func (c *Client) discover(ctx context.Context) error {
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
@@ -47,34 +55,47 @@ func (c *Client) discover(ctx context.Context) error {
 	return nil
 }
 
-// survey asks every known address for the members, and then those that the
-// answers name, until it has a list that is up to date or can do no better.
+// A survey asks known addresses for the members, and then those that the answers name. It ends when enough
+// hospitals have given lists that are up to date and the client's own nodes have answered, or it can do no better.
+type survey struct {
+	*Client
+	answers   chan surveyed
+	asked     map[string]bool
+	waiting   map[string]bool
+	hospitals map[string]bool // whose lists are up to date
+}
+
+type surveyed struct {
+	address, hospital string
+	current           bool
+	err               error
+}
+
 func (c *Client) survey(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	answers := make(chan answer[bool], maxSurveyed)
-	asked, waiting := map[string]bool{}, 0
+	s := &survey{c, make(chan surveyed, maxSurveyed), map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	ticker := time.NewTicker(surveyPause)
+	defer ticker.Stop()
 	err := errors.New("no node answered")
-	for {
-		addresses := c.nodes.addresses(func(n *node) bool { return !asked[n.address] })
-		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-		for _, address := range addresses[:min(len(addresses), maxSurveyed-waiting)] {
-			asked[address] = true
-			waiting++
-			go func() {
-				current, err := c.askMembers(ctx, c.newLink(ctx, address, ""))
-				answers <- answer[bool]{value: current, err: err}
-			}()
-		}
-		if waiting == 0 {
+	for width := surveyWidth; ; {
+		if s.askMore(ctx, width); len(s.waiting) == 0 {
 			return err
 		}
-		a := <-answers
-		waiting--
+		var a surveyed
+		select {
+		case <-ticker.C:
+			width = min(width+surveyWidth, maxSurveyed)
+			continue
+		case a = <-s.answers:
+		}
+		if delete(s.waiting, a.address); a.current {
+			s.hospitals[a.hospital] = true
+		}
 		// Some nodes lag an admission, so a list that lacks the client's only node is no reason to stop.
 		usable := c.options.Node == "" || c.nodes.member(c.options.Node) != nil
 		switch {
-		case a.value && usable:
+		case usable && s.complete():
 			return nil
 		case a.err == nil:
 			if err = nil; usable {
@@ -88,56 +109,111 @@ func (c *Client) survey(ctx context.Context) error {
 	}
 }
 
+// askMore asks by address and takes any member's answer, since a new machine may have the address of an old one.
+func (s *survey) askMore(ctx context.Context, width int) {
+	for _, address := range slices.Concat(s.nodes.addresses(s.unheard), s.nodes.addresses(anyNode), s.nodes.seeds) {
+		if ctx.Err() != nil || len(s.waiting) >= width {
+			return
+		} else if s.asked[address] || address == "" {
+			continue
+		}
+		s.asked[address], s.waiting[address] = true, true
+		go func() {
+			a, from := surveyed{address: address}, s.newLink(ctx, address, "")
+			if a.current, a.err = s.askMembers(ctx, from); a.err == nil {
+				a.hospital = from.peer.Load().Hospital
+				s.nodes.noteAlias(address, from.peer.Load().Key)
+			}
+			s.answers <- a
+		}()
+	}
+}
+
+// unheard reports whether a node would be the best to use, if it answered.
+func (c *Client) unheard(n *node) bool {
+	m := n.view.Load()
+	return c.options.Node == "" && m.GetHospital() == c.credentials.Hospital && relayed(m) && !released(m) && !m.GetBarred() && !n.heard.Load()
+}
+
+func (s *survey) complete() bool {
+	return len(s.hospitals) >= s.nodes.enoughHospitals() &&
+		len(s.nodes.addresses(func(n *node) bool { return s.unheard(n) && (s.waiting[n.address] || !s.asked[n.address]) })) == 0
+}
+
 // askMembers adopts a node's list, and reports whether it is likely to be up to date.
 func (c *Client) askMembers(ctx context.Context, from link) (current bool, _ error) {
-	list, err := from.Members(ctx, &api.MembersRequest{})
+	res, err := from.Members(ctx, &api.MembersRequest{Brief: !c.credentials.Operator, Also: c.options.Node})
 	if err != nil {
 		return false, callError(err)
 	}
-	if id := c.verifier.lineage.ID(); !bytes.Equal(list.GetLog(), id[:]) {
-		return false, fmt.Errorf("%s serves another log than the profile's genesis", list.GetNode())
+	if id := c.verifier.lineage.ID(); !bytes.Equal(res.GetLog(), id[:]) {
+		return false, fmt.Errorf("%s serves another log than the profile's genesis", res.GetNode())
 	}
-	c.nodes.adopt(list)
+	if len(res.GetCharter()) == len(ledger.Hash{}) {
+		c.learnCharter(ctx, from, ledger.Hash(res.GetCharter()))
+	}
+	sender := *from.peer.Load()
+	if c.nodes.adopt(list{sender, res}) {
+		signal(c.accusation)
+	}
 	signal(c.appender.reconsider)
-	self := memberNamed(list.GetMembers(), list.GetNode())
-	return list.GetLeader() != "" && (holdsLog(self) || self.GetGatewayOnly()), nil
+	self := memberNamed(res.GetMembers(), sender.Name)
+	return res.GetLeader() != "" && (hasRole(self) || relayed(self)), nil
 }
 
-// keepUp follows the members and the head until the client is closed. A new
-// round prompts it, since that is how the members change.
+// learnCharter verifies the charter that a list names, if that is quick. Many nodes name the same, and it is fetched from one.
+func (c *Client) learnCharter(ctx context.Context, from link, hash ledger.Hash) {
+	ctx, cancel := context.WithTimeout(ctx, charterTimeout)
+	defer cancel()
+	if v := c.verifier; v.lineage.Charter(hash) == nil {
+		select {
+		case c.fetching <- struct{}{}:
+			defer func() { <-c.fetching }()
+		case <-time.After(surveyPause):
+		}
+		_ = v.fetcher.fetch(ctx, from, hash, ledger.Round{Generation: math.MaxUint64}) // without it, the list only adds candidates
+	}
+	c.nodes.seat(c.verifier.lineage.Charter(hash))
+}
+
+// keepUp follows the members until the client is closed. A new round prompts it, since that is how the members change.
 func (c *Client) keepUp() {
 	ticker := time.NewTicker(refreshEvery)
 	defer ticker.Stop()
-	for sleep(c.ctx, refreshPause) {
+	for turn := 1; sleep(c.ctx, refreshPause); turn++ {
+		accused := false
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-ticker.C:
 		case <-c.verifier.newRound:
+			signal(c.appender.reconsider)
+		case <-c.accusation:
+			accused = true
 		}
-		if !c.refresh() && c.options.Node == "" {
+		if doubted := c.nodes.best(func(n *node) bool { return (c.unheard(n) || n.overtaken.Load()) && !n.shunned() }); len(doubted) > 0 {
+			c.running.Go(func() { c.refresh(doubted[turn%len(doubted)]) })
+		}
+		if (accused || !c.refresh(c.nodes.inTurn(turn, false))) && c.options.Node == "" {
 			_ = c.survey(c.ctx) // calls report the cluster's absence; here it is only waited out
 		}
 		c.nodes.save()
 	}
 }
 
-// refresh asks one node, a different one each time, so that a node which is cut
-// off cannot make its old view last. It reports whether the answer was up to date.
-func (c *Client) refresh() bool {
-	nodes := c.nodes.best(func(n *node) bool { return c.nodes.following(n) && !n.shunned() })
-	if len(nodes) == 0 {
+// refresh asks one node, if it is not nil, and reports whether the answer was up to date.
+func (c *Client) refresh(n *node) bool {
+	if n == nil {
 		return false
 	}
-	n := nodes[rand.IntN(len(nodes))] //nolint:gosec // no secret
-	ctx, cancel := context.WithTimeout(c.ctx, refreshEvery)
+	ctx, cancel := context.WithTimeout(c.ctx, refreshEvery+charterTimeout)
 	defer cancel()
 	current, err := c.askMembers(ctx, n.link())
-	if current {
-		_, err = c.verifier.end(ctx, n.link(), false)
-	}
-	if err != nil {
+	if err != nil && c.ctx.Err() == nil {
+		n.heard.Store(false)
 		_ = c.nodes.blame(n, err)
+	} else if current {
+		n.overtaken.Store(false)
 	}
 	return current
 }

@@ -41,7 +41,7 @@ var (
 	// ErrForked reports that two certified blocks hold one position, which
 	// cannot happen unless a node has lied or lost its state. See [ForkError].
 	ErrForked = errors.New("the log has forked")
-	// ErrEvidence reports that writing to [Options.Evidence] failed.
+	// ErrEvidence reports that writing to [Options.Evidence] failed, or to [Profile.KeptDir] when that mattered.
 	ErrEvidence = errors.New("the evidence could not be saved")
 	// ErrClosed reports a call on a client that has been closed.
 	ErrClosed = errors.New("the client is closed")

@@ -97,7 +97,12 @@ func (c *Client) Evidence(ctx context.Context, node string, w io.Writer) error {
 }
 
 func (c *Client) linkTo(ctx context.Context, node string) (link, error) {
-	switch member := c.nodes.member(node); {
+	member := c.nodes.member(node)
+	if member == nil && node != "" && !strings.Contains(node, ":") { // it may be another hospital's replica
+		got := pick(ctx, c.nodes, anyNode, membersWith(node))
+		member = memberNamed(got.value.GetMembers(), node)
+	}
+	switch {
 	case member != nil:
 		return c.newLink(ctx, member.GetClientAddress(), node), nil
 	case strings.Contains(node, ":"):
@@ -110,4 +115,11 @@ func (c *Client) linkTo(ctx context.Context, node string) (link, error) {
 		return link{}, best.err
 	}
 	return best.node.link(), nil
+}
+
+func membersWith(name string) func(context.Context, *node) (*api.MembersResponse, error) {
+	return func(ctx context.Context, n *node) (*api.MembersResponse, error) {
+		list, err := n.link().Members(ctx, &api.MembersRequest{Brief: true, Also: name})
+		return list, callError(err)
+	}
 }

@@ -3,13 +3,16 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -46,6 +49,8 @@ type fakeNode struct {
 	api.UnimplementedLogHandler
 	*fakeCluster
 	member   *api.Member
+	info     ledger.NodeInfo
+	key      ed25519.PrivateKey
 	server   *http.Server
 	follower *gatewaytest.Follower
 	maker    *maker.Maker
@@ -57,6 +62,10 @@ type fakeNode struct {
 	frozen     bool            // its append streams give no sign of life
 	packs      int             // from clients that sign
 	lags       bool            // once it has been sent entries, it answers them one by one, and no barrier
+	heads      int             // calls
+	stale      bool            // it commits no nonce
+	secretive  bool            // it shows no exhibit
+	denies     bool            // it says that the client may not ask for the head
 	view       *ledgertest.Log // what it serves to readers, if not the cluster's log
 	// A hook alters a response, withholds it by emptying it, or ends the stream.
 	onAnswer    func(*api.AppendStreamResponse) error
@@ -99,13 +108,29 @@ func (f *fakeCluster) addNodeOf(hospital string) *fakeNode {
 	}}
 	mux := http.NewServeMux()
 	mux.Handle(api.NewLogHandler(n))
-	credentials := enroltest.Credentials(f.t, f.authority, enrol.Identity{Name: name, Hospital: n.member.GetHospital(), Node: true})
+	n.key = f.log.Nodes[len(f.nodes)].Private
+	id := enrol.Identity{Name: name, Hospital: n.member.GetHospital(), Key: ledger.KeyOf(n.key), Node: true}
+	n.sign(func(info *ledger.NodeInfo) {
+		info.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: name, Hospital: id.Hospital, Key: id.Key, Seatable: true}.Sign(f.log.Root)
+		info.ClientAddress, info.Replica = listener.Addr().String(), id.Hospital == "hospital-n1" // so it serves with or without a seat
+	})
+	grant, err := f.authority.Issue(id, "127.0.0.1")
+	check(f.t, err)
+	credentials, err := enrol.NewCredentials(n.key, *grant)
+	check(f.t, err)
 	n.server = &http.Server{Handler: mux, TLSConfig: credentials.ServerTLS(), ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: time.Minute}
 	go func() { _ = n.server.ServeTLS(listener, "", "") }()
 	f.t.Cleanup(n.kill)
 	n.startAppends()
 	f.nodes = append(f.nodes, n)
 	return n
+}
+
+// sign changes what the node says of itself.
+func (n *fakeNode) sign(change func(*ledger.NodeInfo)) {
+	n.info.Serial++
+	change(&n.info)
+	n.info = n.info.Sign(n.log.ID, n.key)
 }
 
 func (n *fakeNode) kill() { _ = n.server.Close() }
@@ -134,6 +159,12 @@ func (f *fakeCluster) waitFor(what string, done func() bool) {
 }
 
 func (f *fakeCluster) dial(options client.Options) *client.Client {
+	options.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.Contains(address, ".invalid") { // a founder that the test does not run
+			return nil, errors.New("no such host")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
 	c, err := client.Dial(deadline(f.t), f.profile, options)
 	check(f.t, err)
 	f.t.Cleanup(func() { _ = c.Close() })
@@ -147,35 +178,12 @@ func (n *fakeNode) readable() *ledgertest.Log {
 	return n.log
 }
 
-func (n *fakeNode) Members(context.Context, *api.MembersRequest) (*api.MembersResponse, error) {
-	n.mu.Lock()
-	list := &api.MembersResponse{Node: n.member.GetName(), Log: n.log.ID[:], Height: uint64(n.log.Head().Height), Leader: "n1"}
-	for _, other := range n.nodes {
-		list.Members = append(list.Members, other.member)
-	}
-	hook := n.onMembers
-	if n.mu.Unlock(); hook != nil {
-		hook(list)
-	}
-	return list, nil
-}
-
 // holdsBack keeps the other nodes from answering until the first has been used, if the test
 // is about the first. On a busy machine the client would otherwise, and rightly, pass it over.
 func (n *fakeNode) holdsBack() bool {
 	first := n.nodes[0]
 	tested := n.onlyFirst || first.lags || first.onAnswer != nil || first.onSpan != nil || first.onSelection != nil || first.onPage != nil
 	return tested && n != first && first.received == 0 && !first.read
-}
-
-func (n *fakeNode) Head(ctx context.Context, request *api.HeadRequest) (*api.HeadResponse, error) {
-	err := n.await(ctx, func() bool {
-		quorum := !n.stalled && (!n.onlyFirst || n == n.nodes[0]) && (!n.lags || n.received == 0)
-		return (quorum || !request.GetFresh()) && !n.holdsBack()
-	})
-	defer n.mu.Unlock()
-	height := n.readable().Head().Height
-	return &api.HeadResponse{Commit: ledger.Marshal(n.readable().Commit(height, height))}, err
 }
 
 // Lineage gives one charter a page.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -18,10 +19,6 @@ import (
 )
 
 const (
-	// maxWitnessed bounds the recent heads that nodes are asked to compare with their own
-	// logs. The latest alone would not do, because a node that is behind it cannot judge it.
-	maxWitnessed = 8
-
 	maxTold     = 8 // nodes that are handed evidence; they tell the rest
 	tellTimeout = 2 * time.Second
 )
@@ -34,7 +31,7 @@ type ForkError struct {
 	Abandoned bool
 	// Evidence is a bundle for `kestrel audit`. It holds no patient data.
 	Evidence []byte
-	// File is where the evidence was saved, beside [Profile.CacheFile], or empty.
+	// File is where the evidence was saved, in [Profile.KeptDir], or empty.
 	File string
 
 	conflict *audit.Conflict
@@ -54,15 +51,9 @@ func (e *ForkError) Error() string {
 	return text
 }
 
-// compare requires that a verified commit can be in one log with the head.
-func (v *verifier) compare(commit *ledger.Commit) error {
-	v.mu.Lock()
-	head := v.headCommit
-	v.mu.Unlock()
-	if head == nil {
-		return nil
-	}
-	// Two of its blocks can tell: the one nearest to the head's height, and the last.
+// compare requires that a verified commit can be in one log with a kept block.
+func (v *verifier) compare(head, commit *ledger.Commit) error {
+	// Two of its blocks can tell: the one nearest to the kept one's height, and the last.
 	first, last := commit.Proposals[0].Height, commit.Certificate.Tip.Height
 	nearest := min(max(head.Certificate.Tip.Height, first), last)
 	for _, height := range []ledger.Height{nearest, last} {
@@ -78,19 +69,6 @@ func (v *verifier) compare(commit *ledger.Commit) error {
 }
 
 var errStale = errors.New("it is on a branch that a recovery has given up")
-
-// witness adds the head, and commit unless it is nil, to the recent heads that nodes are asked
-// to compare with their logs. It returns them all.
-func (v *verifier) witness(commit *ledger.Commit) []*ledger.Commit {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, c := range []*ledger.Commit{v.headCommit, commit} {
-		if c != nil && !slices.ContainsFunc(v.witnessed, func(o *ledger.Commit) bool { return o.Certificate.Tip == c.Certificate.Tip }) {
-			v.witnessed = append(slices.Clone(v.witnessed[max(0, len(v.witnessed)+1-maxWitnessed):]), c)
-		}
-	}
-	return v.witnessed
-}
 
 // headersOf encodes the heads for a request. The list begins with genesis, so that even a new
 // client sends one, and is told of any fork that the node knows of.
@@ -110,6 +88,7 @@ func (v *verifier) judge(exhibit []byte, ours []*ledger.Commit) error {
 	if err != nil {
 		return fmt.Errorf("it sent a bad proof: %w", err)
 	}
+	v.kept.teach(v.lineage)
 	era := audit.Era(ours...)
 	conflict := cmp.Or(audit.FindConflict(v.lineage, ours, theirs, era), audit.FindConflict(v.lineage, theirs, theirs, era))
 	if conflict == nil {
@@ -121,6 +100,7 @@ func (v *verifier) judge(exhibit []byte, ours []*ledger.Commit) error {
 // forked returns the client's one ForkError, once its evidence is kept and the cluster told.
 func (v *verifier) forked(conflict *audit.Conflict, abandoned bool) error {
 	v.forking.Do(func() {
+		v.kept.teach(v.lineage)
 		v.saved.add(v.lineage, conflict[0])
 		v.saved.add(v.lineage, conflict[1])
 		e := &ForkError{Abandoned: abandoned, Evidence: audit.Exhibit(v.lineage, conflict[:]...), conflict: conflict}
@@ -130,15 +110,17 @@ func (v *verifier) forked(conflict *audit.Conflict, abandoned bool) error {
 	return v.fork.Load()
 }
 
-// onFork saves the evidence beside the cache file, and hands it to the cluster.
+// onFork saves the evidence with what is kept, and hands it to the cluster. If the log has been
+// recovered, that evidence takes the place of what is kept, so that the next process can go on.
 func (c *Client) onFork(e *ForkError) {
-	if c.nodes.cacheFile != "" {
+	if c.keeper.dir != "" {
 		id := sha256.Sum256(e.Evidence)
-		if file := fmt.Sprintf("%s.fork-%x%s", c.nodes.cacheFile, id[:4], audit.BundleSuffix); writeSynced(file, e.Evidence) == nil {
+		if file := filepath.Join(c.keeper.dir, fmt.Sprintf("fork-%x%s", id[:4], audit.BundleSuffix)); writeSynced(file, e.Evidence) == nil {
 			e.File = file
+			c.keeper.abandoned.Store(e.Abandoned)
 		}
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, tellTimeout)
+	ctx, cancel := context.WithTimeout(c.sockets, tellTimeout)
 	defer cancel()
 	_ = c.tell(ctx, &api.ReportRequest{Exhibit: e.conflict.Brief(c.verifier.lineage)}) // the caller has the evidence either way
 }
@@ -194,8 +176,7 @@ func (v *verifier) startFrom(bundle io.Reader) error {
 		switch c := r.Commit; {
 		case r.Charter != nil:
 			_ = v.lineage.Add(r.Charter) // if a bad one matters, CheckCommit fails below
-		case c == nil || len(c.Proposals) == 0 || c.Certificate.Tip != c.Proposals[len(c.Proposals)-1].Tip():
-		case highest == nil || c.Certificate.Tip.Height > highest.Certificate.Tip.Height:
+		case isWhole(c) && tipOf(c).Height > tipOf(highest).Height:
 			highest = c
 		}
 	})
@@ -205,6 +186,8 @@ func (v *verifier) startFrom(bundle io.Reader) error {
 	if err := v.lineage.CheckCommit(highest); err != nil {
 		return fmt.Errorf("%w: the earlier evidence is damaged, or of another log: %w", ErrInvalid, err)
 	}
-	v.advance(highest)
+	v.kept.inherit(audit.Record{Commit: highest})
+	v.headCommit = lastOf(highest)
+	v.head = v.headCommit.Proposals[0].Header
 	return nil
 }

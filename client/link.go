@@ -43,16 +43,20 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 		if err == nil && name != "" && id.Name != name {
 			return fmt.Errorf("%s answered in place of %s", id.Name, name)
 		}
+		if c.nodes.isBarred(id.Key) {
+			return fmt.Errorf("the key of %s is revoked or convicted", id.Name)
+		}
 		peer.Store(&id)
 		return err
 	}
 	transport := &http.Transport{
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
-			dialer := net.Dialer{Timeout: connectTimeout, Resolver: &net.Resolver{Dial: dialNameServer}}
-			conn, err := dialer.DialContext(ctx, network, address)
+			began := time.Now()
+			conn, err := c.connect(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}
+			c.nodes.noteDistance(address, time.Since(began))
 			return &socket{conn, context.AfterFunc(ctx, func() { _ = conn.Close() })}, nil
 		},
 		TLSClientConfig:     config,
@@ -72,6 +76,15 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 		connect.WithAcceptCompression("gzip", nil, nil), // it would cost more than all the checking
 		connect.WithReadMaxBytes(api.MaxResponseBytes))
 	return link{api.NewLogClient(client, url, options), address, api.NewAdminClient(client, url, options), peer}
+}
+
+func (c *Client) connect(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if c.options.DialContext != nil {
+		return c.options.DialContext(ctx, network, address)
+	}
+	return (&net.Dialer{Resolver: &net.Resolver{Dial: dialNameServer}}).DialContext(ctx, network, address)
 }
 
 // dialNameServer ends a query with its lookup. The resolver would wait out its

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -34,6 +35,10 @@ type Profile struct {
 	// LineageDir, if set, is a folder for the charters that clients have verified, so that none is fetched twice.
 	// What is there is trusted as genesis is.
 	LineageDir string
+	// KeptDir, if set, is a folder for the commits that nodes of two hospitals have not yet confirmed, and for the
+	// highest one. If a node has lied, that is the evidence for `kestrel audit`. It holds no patient data, takes under 10 MB
+	// for each running client, and may be shared. Without it a client still confirms, but forgets all when it ends.
+	KeptDir string
 	// CertificateFile, if set, is read for each new connection, so that a
 	// certificate that is renewed there needs no restart.
 	CertificateFile string
@@ -47,6 +52,7 @@ type profileFile struct {
 	Key         string   `toml:"key"`
 	Enrolment   string   `toml:"enrolment"`
 	Addresses   []string `toml:"addresses"`
+	Kept        string   `toml:"kept"`
 }
 
 // LoadProfile reads a profile, in which paths are relative to its own folder:
@@ -57,8 +63,9 @@ type profileFile struct {
 //	key         = "key.pem"
 //	enrolment   = "enrolment.json" # operators only
 //	addresses   = ["log.north.example:7400"]
+//	kept        = "/var/lib/pharmacy/kestrel" # optional
 //
-// Its CacheFile is path with ".members" added.
+// Its CacheFile is path with ".members" added. Unless it sets kept, its KeptDir is path with ".kept" added.
 func LoadProfile(path string) (*Profile, error) {
 	var f profileFile
 	meta, err := toml.DecodeFile(path, &f)
@@ -74,8 +81,8 @@ func LoadProfile(path string) (*Profile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}
-	p.CacheFile = path + ".members"
 	p.LineageDir = path + ".lineage"
+	p.CacheFile, p.KeptDir = path+".members", cmp.Or(p.KeptDir, path+".kept")
 	return p, nil
 }
 
@@ -100,7 +107,7 @@ func (f *profileFile) load(dir string) (*Profile, error) {
 	}
 	return &Profile{
 		Genesis: genesis, Root: c.Root, Certificate: c.Certificate, Key: c.PrivateKey, Enrolment: c.Enrolment,
-		Addresses: f.Addresses, CertificateFile: in(f.Certificate),
+		Addresses: f.Addresses, CertificateFile: in(f.Certificate), KeptDir: in(f.Kept),
 	}, nil
 }
 
@@ -119,7 +126,7 @@ func (p *Profile) credentials() (*enrol.Credentials, error) {
 // addresses lists everywhere that a node may be found.
 func (p *Profile) addresses() []string {
 	cached, _ := os.ReadFile(p.CacheFile) // the cache is only a hint
-	addresses := slices.Concat(p.Addresses, strings.Fields(string(cached)))
+	addresses := slices.Concat(strings.Fields(string(cached)), p.Addresses)
 	for _, f := range p.Genesis.Founders {
 		addresses = append(addresses, f.ClientAddress)
 	}

@@ -9,6 +9,8 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/ledger"
 )
 
@@ -57,9 +59,11 @@ func (f *fakeCluster) served() (blocks []int) {
 	return blocks
 }
 
-// elsewhere puts every node in another hospital than the client's.
+// elsewhere makes every node an acceptor, of another hospital than the client's.
 func (f *fakeCluster) elsewhere() *fakeCluster {
-	f.do(func() { f.nodes[0].member.Hospital = "hospital-n0" })
+	c := enroltest.Credentials(f.t, f.authority, enrol.Identity{Name: "ward", Hospital: "hospital-n0", Reader: true})
+	f.profile.Certificate, f.profile.Key = c.Certificate, c.PrivateKey
+	f.do(func() { f.log.Open(f.log.ByYield(f.log.Seat(0), f.log.Group([]int{0, 1, 2, 3, 4}[:len(f.nodes)]...))) })
 	return f
 }
 

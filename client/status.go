@@ -97,7 +97,9 @@ func askStatus(ctx context.Context, n *node) (*api.StatusResponse, error) {
 func (c *Client) views(ctx context.Context) ([]view, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodes := c.nodes.best(func(n *node) bool { return hasRole(n.view.Load()) || c.nodes.rank(n) == rankLeaving })
+	nodes := c.nodes.best(func(n *node) bool {
+		return hasRole(n.view.Load()) || n.view.Load().GetVoting() || c.nodes.rank(n) == rankLeaving
+	})
 	answers := make(chan view, len(nodes)+1)
 	for _, n := range nodes {
 		go func() {

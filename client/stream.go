@@ -125,7 +125,7 @@ type nodeCarrier struct {
 // openStream succeeds only once the node has shown that it can get something
 // committed. So nothing is resent while the cluster as a whole is stalled.
 func (c *Client) openStream(ctx context.Context, n *node) (*stream, error) {
-	l := c.newLink(ctx, n.address, c.options.Node)
+	l := c.nodes.linkTo(ctx, n)
 	if _, err := c.verifier.end(ctx, l, true); err != nil {
 		return nil, err
 	}

@@ -32,8 +32,9 @@ type submission struct {
 	progress Progress
 	seconded bool
 
-	reports  map[*node]*api.SubmitResponse // each node's last
-	refusals map[*node]error
+	// Nodes are counted by name, since one node may give several addresses.
+	reports  map[string]*api.SubmitResponse // each node's last
+	refusals map[string]error
 	voice    *node // whose words say what is waited for
 	trouble  error
 	copies   atomic.Pointer[string] // how far the newcomers have got with history
@@ -41,7 +42,7 @@ type submission struct {
 
 // needed returns how many nodes must agree. One of them may lie, unless the cluster is too small to tell.
 func (s *submission) needed() int {
-	if len(s.client.nodes.best(s.client.governs)) < 2 {
+	if s.client.options.Node != "" || len(s.client.nodes.best(s.client.governs)) < 2 {
 		return 1
 	}
 	return 2
@@ -54,7 +55,7 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	}
 	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	s.reports, s.refusals = map[*node]*api.SubmitResponse{}, map[*node]error{}
+	s.reports, s.refusals = map[string]*api.SubmitResponse{}, map[string]error{}
 	seen, err := s.height(ctx)
 	if err != nil {
 		return err
@@ -95,7 +96,7 @@ func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 	c := s.client
 	asking, enough := context.WithCancel(ctx)
 	defer enough()
-	heights := map[*node]uint64{}
+	heights := map[string]uint64{}
 	err := fanOut(asking, c, c.governs, func(ctx context.Context, n *node, tell func(uint64)) error {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
@@ -108,7 +109,7 @@ func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 		if a.err != nil {
 			return false, s.fail(a.node, a.err)
 		}
-		heights[a.node] = a.value
+		heights[a.node.name()] = a.value
 		voting := len(c.nodes.best(func(n *node) bool { return n.view.Load().GetVoting() }))
 		if len(heights) >= max(s.needed(), voting/2+1) {
 			time.AfterFunc(heightGrace, enough)
@@ -132,7 +133,7 @@ func (s *submission) fail(n *node, err error) error {
 		s.voice = nil
 	}
 	if final(err) {
-		if s.refusals[n] = err; len(s.refusals) >= s.needed() {
+		if s.refusals[n.name()] = err; len(s.refusals) >= s.needed() {
 			return err
 		}
 	}
@@ -141,7 +142,7 @@ func (s *submission) fail(n *node, err error) error {
 
 // hear takes one node's report, and reports whether that is progress.
 func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
-	s.reports[n] = res
+	s.reports[n.name()] = res
 	best := slices.SortedFunc(maps.Values(s.reports), func(a, b *api.SubmitResponse) int { return cmp.Compare(b.GetStage(), a.GetStage()) })
 	if len(best) < s.needed() {
 		return false

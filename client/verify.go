@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
 
@@ -17,24 +16,33 @@ type verifier struct {
 	fetcher  *lineageFetcher
 	newRound chan struct{} // signalled when the head enters a round: the members may have changed
 	saved    savedEvidence
+	kept     *kept
+	nodes    *directory
 
 	onFork  func(*ForkError)
 	forking sync.Once
 	fork    atomic.Pointer[ForkError]
 
 	mu         sync.Mutex
-	head       ledger.Header    // the highest block known to be committed
-	headCommit *ledger.Commit   // of that block alone, or nil at genesis
-	witnessed  []*ledger.Commit // some earlier heads; replaced, never changed
+	head       ledger.Header  // the highest block that this process has verified
+	headCommit *ledger.Commit // of that block alone, or nil at genesis
 }
 
 func newVerifier(genesis *ledger.Genesis) *verifier {
-	return &verifier{lineage: ledger.NewLineage(genesis), newRound: make(chan struct{}, 1)}
+	return &verifier{lineage: ledger.NewLineage(genesis), kept: newKept(), newRound: make(chan struct{}, 1)}
 }
 
-// check verifies a commit, fetching from its sender any charters that it needs.
-// Everything that the client believes about the log passes through here.
+// check verifies a commit, fetching from its sender any charters that it needs, and keeps it.
+// Everything that the client believes about the log passes through here. It waits for no disk.
 func (v *verifier) check(ctx context.Context, from link, commit *ledger.Commit) error {
+	if err := v.verify(ctx, from, commit); err != nil {
+		return err
+	}
+	return v.accept(commit)
+}
+
+// verify requires a valid commit that contradicts none that is kept, as far as the two alone can show.
+func (v *verifier) verify(ctx context.Context, from link, commit *ledger.Commit) error {
 	if fork := v.fork.Load(); fork != nil {
 		return fork
 	}
@@ -50,27 +58,34 @@ func (v *verifier) check(ctx context.Context, from link, commit *ledger.Commit) 
 	if err := v.lineage.CheckCommit(commit); err != nil {
 		return fmt.Errorf("it sent a bad proof: %w", err)
 	}
-	if err := v.compare(commit); err != nil {
-		return err
+	for _, kept := range v.kept.near(commit) {
+		if err := v.compare(kept, commit); err != nil {
+			return err
+		}
 	}
-	v.saved.add(v.lineage, commit)
-	v.advance(commit)
 	return nil
 }
 
-// advance makes the last block of a verified commit the head, if it is higher.
-func (v *verifier) advance(commit *ledger.Commit) {
-	last := commit.Proposals[len(commit.Proposals)-1:]
-	h := &last[0].Header
+// accept keeps a verified commit, and makes its last block the head if it is higher.
+func (v *verifier) accept(commit *ledger.Commit) error {
+	v.saved.add(v.lineage, commit)
+	if err := v.kept.add(v.lineage, commit); err != nil {
+		return err
+	}
+	h := &commit.Proposals[len(commit.Proposals)-1].Header
 	v.mu.Lock()
-	defer v.mu.Unlock()
-	if h.Height <= v.head.Height {
-		return
+	old := v.head
+	if h.Height > old.Height {
+		v.head, v.headCommit = *h, lastOf(commit)
 	}
-	if v.head.Height > 0 && h.Round != v.head.Round {
-		signal(v.newRound)
+	v.mu.Unlock()
+	if h.Height > old.Height && h.Round != old.Round {
+		v.nodes.seat(v.lineage.Charter(h.Charter))
+		if old.Height > 0 {
+			signal(v.newRound)
+		}
 	}
-	v.head, v.headCommit = *h, &ledger.Commit{Proposals: last, Certificate: commit.Certificate}
+	return nil
 }
 
 func (v *verifier) latest() ledger.Header {
@@ -86,27 +101,6 @@ func (v *verifier) decode(ctx context.Context, from link, encoded []byte) (*ledg
 		return nil, err
 	}
 	return commit, v.check(ctx, from, commit)
-}
-
-// end asks a node for the log's length. A node can give a fresh one only while
-// it is in touch with a quorum, so this is also the test of a node worth using.
-func (v *verifier) end(ctx context.Context, from link, fresh bool) (ledger.Position, error) {
-	if fork := v.fork.Load(); fork != nil {
-		return 0, fork
-	}
-	seen := v.witness(nil)
-	head, err := from.Head(ctx, &api.HeadRequest{Fresh: fresh, Seen: v.headersOf(seen)})
-	if err != nil {
-		return 0, callError(err)
-	} else if len(head.GetExhibit()) > 0 {
-		return 0, v.judge(head.GetExhibit(), seen)
-	}
-	commit, err := v.decode(ctx, from, head.GetCommit())
-	if err != nil {
-		return 0, err
-	}
-	v.witness(commit)
-	return commit.Proposals[len(commit.Proposals)-1].End(), nil
 }
 
 // Genesis returns the root of trust that the client verifies against.

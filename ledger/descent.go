@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"math/bits"
 	"slices"
 )
@@ -64,19 +63,23 @@ func Descent(from, to Height) []Height {
 	return heights
 }
 
-// Ancestor returns the header's ancestor at height, given the proposals at the heights that
-// Descent lists. It checks the hashes that link them, and no signature.
-func (h *Header) Ancestor(height Height, descent []Proposal) (*Header, error) {
-	for i := range descent {
-		next := &descent[i].Header
-		hash := next.Hash()
-		if (next.Height != h.Height-1 || hash != h.Parent) && (next.Height != Jump(h.Height) || hash != h.Skip) {
-			return nil, fmt.Errorf("block %d does not name the block %d that is shown below it", h.Height, next.Height)
+// Headers is headers by their hashes.
+type Headers map[Hash]*Header
+
+// Ancestry returns the hash of a block, and of each ancestor that the headers link it to.
+// If that block is committed, so are they all.
+func (headers Headers) Ancestry(from Hash) map[Hash]bool {
+	reached := map[Hash]bool{from: true}
+	for next := []Hash{from}; len(next) > 0; {
+		h := headers[next[len(next)-1]]
+		if next = next[:len(next)-1]; h == nil {
+			continue
 		}
-		h = next
+		for _, named := range []Hash{h.Skip, h.Parent} {
+			if !reached[named] {
+				reached[named], next = true, append(next, named)
+			}
+		}
 	}
-	if h.Height != height {
-		return nil, fmt.Errorf("the descent ends at block %d, and not at block %d", h.Height, height)
-	}
-	return h, nil
+	return reached
 }

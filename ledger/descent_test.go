@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"math"
 	"math/bits"
-	"slices"
 	"testing"
 
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -33,13 +32,6 @@ func TestDescentIsShortAtAnyAge(t *testing.T) {
 	}
 }
 
-func descent(l *ledgertest.Log, from, to ledger.Height) (proposals []ledger.Proposal) {
-	for _, height := range ledger.Descent(from, to) {
-		proposals = append(proposals, l.Block(height).Proposal)
-	}
-	return proposals
-}
-
 func TestDescentFindsEveryAncestorAndNoOther(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	other := l.Fork()
@@ -49,18 +41,14 @@ func TestDescentFindsEveryAncestorAndNoOther(t *testing.T) {
 	}
 	for _, top := range l.Blocks {
 		for to := ledger.Height(2); to < top.Height; to++ {
-			path := descent(l, top.Height, to)
-			if got, err := top.Ancestor(to, path); err != nil || *got != l.Block(to).Header {
-				t.Fatalf("from %d to %d: %v", top.Height, to, err)
-			}
-			if _, err := top.Ancestor(to, path[:len(path)-1]); err == nil {
-				t.Fatalf("from %d to %d: a short descent passed", top.Height, to)
-			}
-			for i := range path {
-				forged := slices.Concat(path[:i], descent(other, top.Height, to)[i:])
-				if _, err := top.Ancestor(to, forged); err == nil {
-					t.Fatalf("from %d to %d: step %d crossed to another branch", top.Height, to, i)
+			headers := ledger.Headers{top.Hash(): &top.Header}
+			for _, height := range ledger.Descent(top.Height, to) {
+				if height > to {
+					headers[l.Block(height).Hash()], headers[other.Block(height).Hash()] = &l.Block(height).Header, &other.Block(height).Header
 				}
+			}
+			if reached := headers.Ancestry(top.Hash()); !reached[l.Block(to).Hash()] || reached[other.Block(to).Hash()] {
+				t.Fatalf("from %d, the wrong block %d is reached", top.Height, to)
 			}
 		}
 	}

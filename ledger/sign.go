@@ -26,12 +26,15 @@ const (
 	KindStop     Kind = 6
 	KindReady    Kind = 7
 
+	kindHead Kind = 9
+
 	kindEnrolment    Kind = 16
 	kindVouch        Kind = 17
 	kindRecovery     Kind = 18
 	kindAdminRequest Kind = 19
 	kindPack         Kind = 20
 	kindAnchor       Kind = 22
+	kindNodeInfo     Kind = 21
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

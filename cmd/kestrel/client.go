@@ -66,7 +66,14 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) er
 		if err != nil {
 			return withExitCode(err)
 		}
-		return withExitCode(cmp.Or(run(c, args), c.Close()))
+		err = run(c, args)
+		if closing := c.Close(); err == nil || errors.Is(closing, client.ErrForked) && !errors.Is(err, client.ErrForked) {
+			err = errors.Join(closing, err)
+		}
+		if commits, file := c.Unconfirmed(); commits > 0 && file != "" && !errors.Is(err, client.ErrForked) {
+			cli.Progress(cmd, "two hospitals have not yet confirmed what this command verified; the evidence is kept in %s", file)
+		}
+		return withExitCode(err)
 	}
 	return cmd
 }

@@ -91,6 +91,7 @@ func (d *demo) prescribe(ctx context.Context, node, order string) (*ledger.Recei
 	if err != nil {
 		return nil, err
 	}
+	profile.KeptDir += "-at-" + node // a client that remembered the other branch would refuse this one
 	c, err := client.Dial(ctx, profile, client.Options{Node: node})
 	if err != nil {
 		return nil, err

@@ -51,7 +51,13 @@ func (f forked) node(name string) dev.Node {
 	return node
 }
 
+// run runs a command as a client that has kept nothing.
 func (f forked) run(stdin string, args ...string) outcome {
+	check(f.t, os.RemoveAll(f.OperatorPath()+".kept"))
+	return f.runAgain(stdin, args...)
+}
+
+func (f forked) runAgain(stdin string, args ...string) outcome {
 	return kestrel(f.t, stdin, append(args, "--profile", f.OperatorPath(), "--timeout", "1m")...)
 }
 
@@ -120,6 +126,23 @@ func TestClientCarriesAForkAcrossAPartition(t *testing.T) {
 	check(t, f.Kill(f.Honest()...))
 	check(t, f.Restart(deadline(t), "n7"))
 	f.run("more\n", "append", "--node", "n7").exits(cli.ExitFork, "the log has forked")
+}
+
+func TestDefaultCommandsRememberTheirBranch(t *testing.T) {
+	f := fork(t, "hidden-vote")
+	winner, loser := f.Readers[0].Node, f.Readers[1].Node
+	f.run("", "read", "--node", loser, "--hospital", "hospital-01").exits(cli.ExitDone)
+	f.runAgain("", "read", "--node", winner).exits(cli.ExitFork, "the log has forked", "the evidence is in")
+	if out := kestrel(t, "", "audit", "--genesis", f.GenesisPath(), f.OperatorPath()+".kept").exits(cli.ExitFork).stdout; !strings.Contains(out, "n1 of hospital-01 voted") {
+		t.Errorf("the audit of what was kept says %q", out)
+	}
+
+	// After a recovery, the profile is told once that its branch is gone, and can then go on.
+	check(t, f.HealNetwork())
+	f.awaitAlarm(winner)
+	f.recover(winner)
+	f.runAgain("", "read", "--fresh").exits(cli.ExitFork, "recovered without a branch that this client saw")
+	f.runAgain("after\n", "append").exits(cli.ExitDone)
 }
 
 // TestRecovery follows docs/runbook.md, "A fork".

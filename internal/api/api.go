@@ -15,6 +15,8 @@ import (
 const (
 	// MaxRequestBytes bounds one message to a node.
 	MaxRequestBytes = 4 << 20
+	// MaxSeenHeaders bounds those in one request for the head.
+	MaxSeenHeaders = 256
 	// MaxResponseAnswers keeps a response to appends under the 4 MiB that gRPC clients expect.
 	MaxResponseAnswers = 2048
 	// MaxBatchEntries bounds one AppendBatch.

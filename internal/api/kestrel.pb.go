@@ -125,6 +125,59 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{0}
 }
 
+// Confirm asks for two hospitals' signed heads, with their descent to every header seen.
+type Confirm int32
+
+const (
+	// Send none. The descent leads from the commit to the highest header seen.
+	Confirm_CONFIRM_UNSPECIFIED Confirm = 0
+	// Send those that the node has. They may be some seconds old.
+	Confirm_CONFIRM_AS_KNOWN Confirm = 1
+	// Wait up to half a second for heads that are as high as the headers seen.
+	Confirm_CONFIRM_SOON Confirm = 2
+)
+
+// Enum value maps for Confirm.
+var (
+	Confirm_name = map[int32]string{
+		0: "CONFIRM_UNSPECIFIED",
+		1: "CONFIRM_AS_KNOWN",
+		2: "CONFIRM_SOON",
+	}
+	Confirm_value = map[string]int32{
+		"CONFIRM_UNSPECIFIED": 0,
+		"CONFIRM_AS_KNOWN":    1,
+		"CONFIRM_SOON":        2,
+	}
+)
+
+func (x Confirm) Enum() *Confirm {
+	p := new(Confirm)
+	*p = x
+	return p
+}
+
+func (x Confirm) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Confirm) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_kestrel_proto_enumTypes[1].Descriptor()
+}
+
+func (Confirm) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_kestrel_proto_enumTypes[1]
+}
+
+func (x Confirm) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Confirm.Descriptor instead.
+func (Confirm) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{1}
+}
+
 // A Standing is where a member is in its service.
 type Standing int32
 
@@ -168,11 +221,11 @@ func (x Standing) String() string {
 }
 
 func (Standing) Descriptor() protoreflect.EnumDescriptor {
-	return file_kestrel_v1_kestrel_proto_enumTypes[1].Descriptor()
+	return file_kestrel_v1_kestrel_proto_enumTypes[2].Descriptor()
 }
 
 func (Standing) Type() protoreflect.EnumType {
-	return &file_kestrel_v1_kestrel_proto_enumTypes[1]
+	return &file_kestrel_v1_kestrel_proto_enumTypes[2]
 }
 
 func (x Standing) Number() protoreflect.EnumNumber {
@@ -181,7 +234,7 @@ func (x Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standing.Descriptor instead.
 func (Standing) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{1}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{2}
 }
 
 type Stage int32
@@ -231,11 +284,11 @@ func (x Stage) String() string {
 }
 
 func (Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_kestrel_v1_kestrel_proto_enumTypes[2].Descriptor()
+	return file_kestrel_v1_kestrel_proto_enumTypes[3].Descriptor()
 }
 
 func (Stage) Type() protoreflect.EnumType {
-	return &file_kestrel_v1_kestrel_proto_enumTypes[2]
+	return &file_kestrel_v1_kestrel_proto_enumTypes[3]
 }
 
 func (x Stage) Number() protoreflect.EnumNumber {
@@ -244,7 +297,7 @@ func (x Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Stage.Descriptor instead.
 func (Stage) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{2}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{3}
 }
 
 // A Failure says why an entry has no receipt, or why a call failed. A failed
@@ -2024,10 +2077,13 @@ func (x *ReceiptResponse) GetReceipt() string {
 
 type HeadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in ReadRequest.
+	// As in ReadRequest, and on the node's word. A nonce does the same with proof.
 	Fresh bool `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	// Up to 16 encoded ledger.Headers that the caller holds to be committed.
-	Seen          [][]byte `protobuf:"bytes,2,rep,name=seen,proto3" json:"seen,omitempty"`
+	// Up to 256 encoded ledger.Headers that the caller holds to be committed.
+	Seen [][]byte `protobuf:"bytes,2,rep,name=seen,proto3" json:"seen,omitempty"`
+	// If set, 32 random bytes. The commit's first block is then made after them.
+	Nonce         []byte  `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Confirm       Confirm `protobuf:"varint,4,opt,name=confirm,proto3,enum=kestrel.v1.Confirm" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2076,15 +2132,36 @@ func (x *HeadRequest) GetSeen() [][]byte {
 	return nil
 }
 
+func (x *HeadRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *HeadRequest) GetConfirm() Confirm {
+	if x != nil {
+		return x.Confirm
+	}
+	return Confirm_CONFIRM_UNSPECIFIED
+}
+
 type HeadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded ledger.Commit of one block.
+	// An encoded ledger.Commit, usually of one block.
 	Commit []byte `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The length of the log at that block.
+	// The length of the log at its last block.
 	NextPosition uint64 `protobuf:"varint,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
 	// In place of the rest, if the request has headers and the node knows of a fork
 	// or holds other blocks: an evidence bundle of the commits that show it.
-	Exhibit       []byte `protobuf:"bytes,3,opt,name=exhibit,proto3" json:"exhibit,omitempty"`
+	Exhibit []byte `protobuf:"bytes,3,opt,name=exhibit,proto3" json:"exhibit,omitempty"`
+	// An encoded ledger.NoncePath, from the request's nonce to the commit's first block.
+	NoncePath []byte `protobuf:"bytes,4,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
+	// Encoded ledger.Headers. With those of the request and the commit, they link the
+	// highest block to the lower ones. A long descent is cut short at its lower end.
+	Descent [][]byte `protobuf:"bytes,5,rep,name=descent,proto3" json:"descent,omitempty"`
+	// Each an encoded ledger.Head: this node's, and one of another hospital's node.
+	Heads         [][]byte `protobuf:"bytes,6,rep,name=heads,proto3" json:"heads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2136,6 +2213,27 @@ func (x *HeadResponse) GetNextPosition() uint64 {
 func (x *HeadResponse) GetExhibit() []byte {
 	if x != nil {
 		return x.Exhibit
+	}
+	return nil
+}
+
+func (x *HeadResponse) GetNoncePath() []byte {
+	if x != nil {
+		return x.NoncePath
+	}
+	return nil
+}
+
+func (x *HeadResponse) GetDescent() [][]byte {
+	if x != nil {
+		return x.Descent
+	}
+	return nil
+}
+
+func (x *HeadResponse) GetHeads() [][]byte {
+	if x != nil {
+		return x.Heads
 	}
 	return nil
 }
@@ -2456,7 +2554,11 @@ func (x *EvidenceResponse) GetBundle() []byte {
 }
 
 type MembersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leave out released members, and other hospitals' replicas and gateway-only nodes, unless they are barred.
+	Brief bool `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
+	// With brief: the name of one more member to list.
+	Also          string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2491,6 +2593,20 @@ func (*MembersRequest) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
+func (x *MembersRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
+}
+
+func (x *MembersRequest) GetAlso() string {
+	if x != nil {
+		return x.Also
+	}
+	return ""
+}
+
 type MembersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the node that answered.
@@ -2500,8 +2616,10 @@ type MembersResponse struct {
 	// The height that the answer is true of. Of two answers, prefer the higher.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// Empty if the node has not heard from one lately.
-	Leader        string    `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	Members       []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	Leader  string    `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Members []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	// The hash of its last certified charter, which names the acceptors with proof: see Lineage.
+	Charter       []byte `protobuf:"bytes,6,opt,name=charter,proto3" json:"charter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2571,6 +2689,13 @@ func (x *MembersResponse) GetMembers() []*Member {
 	return nil
 }
 
+func (x *MembersResponse) GetCharter() []byte {
+	if x != nil {
+		return x.Charter
+	}
+	return nil
+}
+
 type Member struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2591,8 +2716,8 @@ type Member struct {
 	GatewayOnly bool `protobuf:"varint,13,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
 	// Where it says that it is. May be empty.
 	Site string `protobuf:"bytes,14,opt,name=site,proto3" json:"site,omitempty"`
-	// An encoded ledger.Enrolment, which proves its name and key. Members gives it to operators only.
-	Enrolment []byte `protobuf:"bytes,15,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
+	// An encoded ledger.NodeInfo, which proves its name, key and address. Only Members sets it.
+	NodeInfo []byte `protobuf:"bytes,15,opt,name=node_info,json=nodeInfo,proto3" json:"node_info,omitempty"`
 	// It is among the acceptors that last certified a block. A leaver is a good gateway until that ends.
 	Voting        bool `protobuf:"varint,16,opt,name=voting,proto3" json:"voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2713,9 +2838,9 @@ func (x *Member) GetSite() string {
 	return ""
 }
 
-func (x *Member) GetEnrolment() []byte {
+func (x *Member) GetNodeInfo() []byte {
 	if x != nil {
-		return x.Enrolment
+		return x.NodeInfo
 	}
 	return nil
 }
@@ -3691,14 +3816,20 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
 	"\x0fReceiptResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\tR\areceipt\"7\n" +
+	"\areceipt\x18\x01 \x01(\tR\areceipt\"|\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\x12\x12\n" +
-	"\x04seen\x18\x02 \x03(\fR\x04seen\"e\n" +
+	"\x04seen\x18\x02 \x03(\fR\x04seen\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12-\n" +
+	"\aconfirm\x18\x04 \x01(\x0e2\x13.kestrel.v1.ConfirmR\aconfirm\"\xb4\x01\n" +
 	"\fHeadResponse\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12#\n" +
 	"\rnext_position\x18\x02 \x01(\x04R\fnextPosition\x12\x18\n" +
-	"\aexhibit\x18\x03 \x01(\fR\aexhibit\"Y\n" +
+	"\aexhibit\x18\x03 \x01(\fR\aexhibit\x12\x1d\n" +
+	"\n" +
+	"nonce_path\x18\x04 \x01(\fR\tnoncePath\x12\x18\n" +
+	"\adescent\x18\x05 \x03(\fR\adescent\x12\x14\n" +
+	"\x05heads\x18\x06 \x03(\fR\x05heads\"Y\n" +
 	"\rReportRequest\x12\x18\n" +
 	"\aexhibit\x18\x01 \x01(\fR\aexhibit\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x16\n" +
@@ -3715,14 +3846,17 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06anchor\x18\x03 \x01(\fR\x06anchor\"\x11\n" +
 	"\x0fEvidenceRequest\"*\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
-	"\x06bundle\x18\x01 \x01(\fR\x06bundle\"\x10\n" +
-	"\x0eMembersRequest\"\x95\x01\n" +
+	"\x06bundle\x18\x01 \x01(\fR\x06bundle\":\n" +
+	"\x0eMembersRequest\x12\x14\n" +
+	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x12\n" +
+	"\x04also\x18\x02 \x01(\tR\x04also\"\xaf\x01\n" +
 	"\x0fMembersResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
-	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\"\x9c\x03\n" +
+	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
+	"\acharter\x18\x06 \x01(\fR\acharter\"\x9b\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -3737,8 +3871,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tsuccessor\x18\t \x01(\tR\tsuccessor\x12\x16\n" +
 	"\x06barred\x18\f \x01(\bR\x06barred\x12!\n" +
 	"\fgateway_only\x18\r \x01(\bR\vgatewayOnly\x12\x12\n" +
-	"\x04site\x18\x0e \x01(\tR\x04site\x12\x1c\n" +
-	"\tenrolment\x18\x0f \x01(\fR\tenrolment\x12\x16\n" +
+	"\x04site\x18\x0e \x01(\tR\x04site\x12\x1b\n" +
+	"\tnode_info\x18\x0f \x01(\fR\bnodeInfo\x12\x16\n" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\"\x0f\n" +
 	"\rStatusRequest\"\xdf\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
@@ -3816,7 +3950,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fREASON_RELEASED\x10\t\x12\x19\n" +
 	"\x15REASON_OTHER_HOSPITAL\x10\v\x12\x11\n" +
 	"\rREASON_FORKED\x10\n" +
-	"*\x81\x01\n" +
+	"*J\n" +
+	"\aConfirm\x12\x17\n" +
+	"\x13CONFIRM_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10CONFIRM_AS_KNOWN\x10\x01\x12\x10\n" +
+	"\fCONFIRM_SOON\x10\x02*\x81\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STANDING_SERVING\x10\x01\x12\x14\n" +
@@ -3865,126 +4003,128 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_kestrel_proto_rawDescData
 }
 
-var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
-	(Standing)(0),                // 1: kestrel.v1.Standing
-	(Stage)(0),                   // 2: kestrel.v1.Stage
-	(*Failure)(nil),              // 3: kestrel.v1.Failure
-	(*AppendRequest)(nil),        // 4: kestrel.v1.AppendRequest
-	(*AppendResponse)(nil),       // 5: kestrel.v1.AppendResponse
-	(*AppendBatchRequest)(nil),   // 6: kestrel.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),  // 7: kestrel.v1.AppendBatchResponse
-	(*Outcome)(nil),              // 8: kestrel.v1.Outcome
-	(*AppendStreamRequest)(nil),  // 9: kestrel.v1.AppendStreamRequest
-	(*AppendStreamResponse)(nil), // 10: kestrel.v1.AppendStreamResponse
-	(*Acknowledgement)(nil),      // 11: kestrel.v1.Acknowledgement
-	(*Refusal)(nil),              // 12: kestrel.v1.Refusal
-	(*LastSequenceRequest)(nil),  // 13: kestrel.v1.LastSequenceRequest
-	(*LastSequenceResponse)(nil), // 14: kestrel.v1.LastSequenceResponse
-	(*PackStreamRequest)(nil),    // 15: kestrel.v1.PackStreamRequest
-	(*PackStreamResponse)(nil),   // 16: kestrel.v1.PackStreamResponse
-	(*Listed)(nil),               // 17: kestrel.v1.Listed
-	(*TraceRequest)(nil),         // 18: kestrel.v1.TraceRequest
-	(*Resent)(nil),               // 19: kestrel.v1.Resent
-	(*TraceResponse)(nil),        // 20: kestrel.v1.TraceResponse
-	(*ReadRequest)(nil),          // 21: kestrel.v1.ReadRequest
-	(*ReadResponse)(nil),         // 22: kestrel.v1.ReadResponse
-	(*Selection)(nil),            // 23: kestrel.v1.Selection
-	(*SelectedPack)(nil),         // 24: kestrel.v1.SelectedPack
-	(*Entry)(nil),                // 25: kestrel.v1.Entry
-	(*ReceiptRequest)(nil),       // 26: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 27: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 28: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 29: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 30: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 31: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 32: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 33: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 34: kestrel.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),     // 35: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 36: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 37: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 38: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 39: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 40: kestrel.v1.StatusResponse
-	(*Peer)(nil),                 // 41: kestrel.v1.Peer
-	(*Campaign)(nil),             // 42: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 43: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 44: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 45: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 46: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 47: kestrel.v1.VouchResponse
-	(*ActionsRequest)(nil),       // 48: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 49: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 50: kestrel.v1.Action
-	nil,                          // 51: kestrel.v1.TraceResponse.OthersEntry
+	(Confirm)(0),                 // 1: kestrel.v1.Confirm
+	(Standing)(0),                // 2: kestrel.v1.Standing
+	(Stage)(0),                   // 3: kestrel.v1.Stage
+	(*Failure)(nil),              // 4: kestrel.v1.Failure
+	(*AppendRequest)(nil),        // 5: kestrel.v1.AppendRequest
+	(*AppendResponse)(nil),       // 6: kestrel.v1.AppendResponse
+	(*AppendBatchRequest)(nil),   // 7: kestrel.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),  // 8: kestrel.v1.AppendBatchResponse
+	(*Outcome)(nil),              // 9: kestrel.v1.Outcome
+	(*AppendStreamRequest)(nil),  // 10: kestrel.v1.AppendStreamRequest
+	(*AppendStreamResponse)(nil), // 11: kestrel.v1.AppendStreamResponse
+	(*Acknowledgement)(nil),      // 12: kestrel.v1.Acknowledgement
+	(*Refusal)(nil),              // 13: kestrel.v1.Refusal
+	(*LastSequenceRequest)(nil),  // 14: kestrel.v1.LastSequenceRequest
+	(*LastSequenceResponse)(nil), // 15: kestrel.v1.LastSequenceResponse
+	(*PackStreamRequest)(nil),    // 16: kestrel.v1.PackStreamRequest
+	(*PackStreamResponse)(nil),   // 17: kestrel.v1.PackStreamResponse
+	(*Listed)(nil),               // 18: kestrel.v1.Listed
+	(*TraceRequest)(nil),         // 19: kestrel.v1.TraceRequest
+	(*Resent)(nil),               // 20: kestrel.v1.Resent
+	(*TraceResponse)(nil),        // 21: kestrel.v1.TraceResponse
+	(*ReadRequest)(nil),          // 22: kestrel.v1.ReadRequest
+	(*ReadResponse)(nil),         // 23: kestrel.v1.ReadResponse
+	(*Selection)(nil),            // 24: kestrel.v1.Selection
+	(*SelectedPack)(nil),         // 25: kestrel.v1.SelectedPack
+	(*Entry)(nil),                // 26: kestrel.v1.Entry
+	(*ReceiptRequest)(nil),       // 27: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 28: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 29: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 30: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 31: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 32: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 33: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 34: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 35: kestrel.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 36: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 37: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 38: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 39: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 40: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 41: kestrel.v1.StatusResponse
+	(*Peer)(nil),                 // 42: kestrel.v1.Peer
+	(*Campaign)(nil),             // 43: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 44: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 45: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 46: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 47: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 48: kestrel.v1.VouchResponse
+	(*ActionsRequest)(nil),       // 49: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 50: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 51: kestrel.v1.Action
+	nil,                          // 52: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
-	4,  // 1: kestrel.v1.AppendBatchRequest.entries:type_name -> kestrel.v1.AppendRequest
-	8,  // 2: kestrel.v1.AppendBatchResponse.outcomes:type_name -> kestrel.v1.Outcome
-	3,  // 3: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
-	11, // 4: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	12, // 5: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
-	3,  // 6: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
-	17, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
-	19, // 8: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
-	11, // 9: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	51, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
-	25, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	23, // 12: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	24, // 13: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	38, // 14: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	1,  // 15: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	38, // 16: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	41, // 17: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	42, // 18: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	43, // 19: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	2,  // 20: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	50, // 21: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	4,  // 22: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	6,  // 23: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	9,  // 24: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	13, // 25: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	15, // 26: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
-	18, // 27: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	21, // 28: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	21, // 29: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	26, // 30: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	28, // 31: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	30, // 32: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	32, // 33: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	34, // 34: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	36, // 35: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	39, // 36: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	44, // 37: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	46, // 38: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	48, // 39: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	5,  // 40: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	7,  // 41: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	10, // 42: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	14, // 43: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	16, // 44: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
-	20, // 45: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	22, // 46: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	22, // 47: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	27, // 48: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	29, // 49: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	31, // 50: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	33, // 51: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	35, // 52: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	37, // 53: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	40, // 54: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	45, // 55: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	47, // 56: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	49, // 57: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	40, // [40:58] is the sub-list for method output_type
-	22, // [22:40] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 1: kestrel.v1.AppendBatchRequest.entries:type_name -> kestrel.v1.AppendRequest
+	9,  // 2: kestrel.v1.AppendBatchResponse.outcomes:type_name -> kestrel.v1.Outcome
+	4,  // 3: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
+	12, // 4: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	13, // 5: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
+	4,  // 6: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
+	18, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
+	20, // 8: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
+	12, // 9: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	52, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	26, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	24, // 12: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
+	25, // 13: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	1,  // 14: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	39, // 15: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	2,  // 16: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	39, // 17: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	42, // 18: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	43, // 19: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	44, // 20: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	3,  // 21: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	51, // 22: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	5,  // 23: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	7,  // 24: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	10, // 25: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	14, // 26: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	16, // 27: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
+	19, // 28: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	22, // 29: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	22, // 30: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	27, // 31: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	29, // 32: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	31, // 33: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	33, // 34: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	35, // 35: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	37, // 36: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	40, // 37: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	45, // 38: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	47, // 39: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	49, // 40: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	6,  // 41: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	8,  // 42: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	11, // 43: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	15, // 44: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	17, // 45: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
+	21, // 46: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	23, // 47: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	23, // 48: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	28, // 49: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	30, // 50: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	32, // 51: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	34, // 52: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	36, // 53: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	38, // 54: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	41, // 55: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	46, // 56: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	48, // 57: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	50, // 58: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	41, // [41:59] is the sub-list for method output_type
+	23, // [23:41] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -4000,7 +4140,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   2,

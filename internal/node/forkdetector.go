@@ -16,6 +16,7 @@ func (n *node) newForkDetector() (*forkdetector.Detector, error) {
 	return forkdetector.New(forkdetector.Config{
 		Store: n.store, Lineage: n.lineage, Status: n.Status, Wake: n.Wake, Parents: n.relay.Parents, Neighbours: n.relay.Neighbours,
 		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.Gossip, frame) }, Learn: n.network.Learn,
+		Enrolment: *n.config.Credentials.Enrolment, Key: n.config.Credentials.PrivateKey,
 		FS: n.machine.FS, DataDir: n.config.DataDir, Logger: n.log,
 	})
 }

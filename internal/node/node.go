@@ -189,7 +189,7 @@ func (n *node) begin(durable *paxos.Disk) (err error) {
 		Lineage: n.lineage, Key: c.Credentials.PrivateKey, NodeInfo: nodeInfo, Incarnation: n.seat.Incarnation,
 		CheckpointBytes: int(c.RetainBytes / 4), ReplaceAfter: c.ReplaceAfter,
 	}, durable, n.machine.Now())
-	n.relay = n.newRelay(nodeInfo)
+	n.relay = n.newRelay(n.core.NodeInfo)
 	n.publish()
 	n.gather = n.newGatherer()
 

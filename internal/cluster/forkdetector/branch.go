@@ -30,8 +30,11 @@ func (w *Detector) Compare(theirs []ledger.Header) []byte {
 	if alarm := w.Alarm(); alarm.Fork != nil {
 		return alarm.exhibit
 	}
+	proven := w.config.Store.Inventory().Proven
 	rivals, head := w.rivals(theirs), w.config.Status().Committed
-	diverges := func(h ledger.Header) bool { return w.config.Lineage.Diverge(&head, &h) }
+	diverges := func(h ledger.Header) bool {
+		return h.Height > 0 && !proven.Has(h.Height) && w.config.Lineage.Diverge(&head, &h)
+	}
 	if len(rivals) == 0 && !slices.ContainsFunc(theirs, diverges) {
 		return nil
 	}

@@ -11,6 +11,7 @@ package forkdetector
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"slices"
 	"sync"
@@ -39,6 +40,9 @@ type Config struct {
 	Status  func() *paxos.Status
 	Wake    func() // makes an idle node follow the log for a while
 
+	Enrolment ledger.Enrolment
+	Key       ed25519.PrivateKey // signs heads, and nothing else
+
 	Parents, Neighbours func() []ledger.Key // the relay's
 
 	Send  func(to ledger.Key, frame []byte) // never blocks, and may lose the frame
@@ -60,6 +64,8 @@ type Detector struct {
 	// lineage, because the core assumes that any charter in that one is on its disk.
 	lineage *ledger.Lineage
 	unsaved bool // the alarm has yet to reach the disk
+
+	signed signedHeads
 
 	mu      sync.Mutex
 	callers map[ledger.Key]*caller
@@ -115,7 +121,7 @@ func (w *Detector) gossip() *Gossip {
 		era = alarm.Fork.Era() // so that recovered nodes answer until it can go on
 	}
 	return &Gossip{
-		Heads: w.heads(), Era: era, Forked: alarm.Fork != nil,
+		Heads: w.heads(), Signed: w.ownHead(), Era: era, Forked: alarm.Fork != nil,
 		Convicted: alarm.convicted, Revoked: uint64(len(membership.Revoked)),
 	}
 }
@@ -135,6 +141,7 @@ func (w *Detector) Receive(from ledger.Key, frame []byte) error {
 	if m.Gossip.Revoked > uint64(len(w.config.Status().Membership.Revoked)) {
 		w.config.Wake() // an idle node must learn whom to refuse
 	}
+	w.hearHead(from, m.Gossip.Signed)
 	if w.hear(from) {
 		if answer := w.answer(m.Gossip); len(answer.Exhibit)+len(answer.Proofs) > 0 {
 			w.show(from, answer)

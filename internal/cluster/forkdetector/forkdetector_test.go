@@ -43,6 +43,7 @@ func emptyNode(t *testing.T, l *ledgertest.Log) *node {
 	n.Detector, err = New(Config{
 		Store: s, Lineage: lineage, Status: func() *paxos.Status { return &n.status }, Wake: func() {},
 		Send: func(_ ledger.Key, frame []byte) { n.outbox = append(n.outbox, frame) }, Learn: func(ledger.Key, string) {},
+		Enrolment: l.Nodes[0].Enrolment, Key: l.Nodes[0].Private,
 		FS: vfs.OS{}, DataDir: dir, Logger: logger,
 		Parents: func() []ledger.Key { return nil }, Neighbours: func() []ledger.Key { return nil },
 	})

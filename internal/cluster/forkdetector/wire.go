@@ -2,8 +2,8 @@ package forkdetector
 
 import "example.com/kestrel/ledger"
 
-// MaxHeads bounds the headers that one call or gossip message may ask to have compared.
-const MaxHeads = 16
+// maxHeads bounds the headers that one gossip message may ask to have compared.
+const maxHeads = 16
 
 // A message is head gossip, or else evidence.
 type message struct {
@@ -15,7 +15,8 @@ type message struct {
 // A Gossip is a node's unproven word on what it knows. A false one can only draw evidence, or fail to.
 type Gossip struct {
 	Heads     []ledger.Header
-	Era       uint64 // the latest that it needs no proof of
+	Signed    *ledger.Head // for the receiver to pass on to its clients
+	Era       uint64       // the latest that it needs no proof of
 	Forked    bool
 	Convicted []ledger.Key
 	Revoked   uint64 // how many keys
@@ -30,9 +31,10 @@ func (m *message) Code(c *ledger.Codec) {
 
 func (b *Gossip) Code(c *ledger.Codec) {
 	ledger.List(c, &b.Heads)
-	if len(b.Heads) > MaxHeads {
+	if len(b.Heads) > maxHeads {
 		c.Reject("head gossip with too many heads")
 	}
+	ledger.Optional(c, &b.Signed)
 	ledger.Uint64(c, &b.Era)
 	c.Bool(&b.Forked)
 	ledger.List(c, &b.Convicted)

@@ -26,6 +26,15 @@ type held struct {
 	until    time.Duration
 }
 
+// signNodeInfo gives the node info a serial above any earlier one: the time, unless the clock has gone back.
+func (c *Core) signNodeInfo() {
+	c.NodeInfo.Serial = c.clock()
+	if self := c.membership().Member(c.seat.Node); self != nil {
+		c.NodeInfo.Serial = max(c.NodeInfo.Serial, self.Serial+1)
+	}
+	c.NodeInfo = c.NodeInfo.Sign(c.Lineage.ID(), c.Key)
+}
+
 // Admit asks for a node to be made a member, given node info that it has shown. It does nothing
 // unless this node leads.
 func (c *Core) Admit(nodeInfo state.NodeInfo) error {

@@ -95,6 +95,7 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 	c.chain = newChain(c.Lineage, c.signer, &c.out)
 	c.chain.replay(disk, c.recovery)
 	c.signer.Begin(c.chain.charter(), c.chain.committed.Round)
+	c.signNodeInfo()
 	c.view = newView()
 	c.mempool = mempool.New(c.seat, c.Lineage, c.InlineBytes)
 	c.mempool.Commit(c.chain.state, c.chain.committed.Height, nil)

@@ -39,6 +39,7 @@ func (c *Core) heartbeat() {
 
 // heartbeatAsLeader sends heartbeats to the learners, the other matchmakers, and now and then the spares.
 func (c *Core) heartbeatAsLeader() {
+	_ = c.admit(c.NodeInfo) // as it does for those who answer; an error would not change
 	learners := c.learners(c.lead.charter)
 	toLearners := c.ownHeartbeat()
 	toLearners.IsLearner = true

@@ -103,13 +103,21 @@ func (r *Membership) admit(nodeInfo NodeInfo, at Place) error {
 	if err := e.Verify(at.Lineage.Root(at.Charter.Round.Generation.Era()), ledger.RoleNode); err != nil {
 		return err
 	}
-	m := r.Member(e.Key)
+	m, unsigned := r.Member(e.Key), nodeInfo.Verify(at.Lineage.ID())
+	recovering := at.Charter.Recovery != nil && at.Height == at.Charter.Base.Height+1
+	if recovering && unsigned != nil { // the recovery key answers for it, until the node signs it again
+		nodeInfo.Serial, nodeInfo.Signature = 1, ledger.Signature{}
+	}
 	switch {
+	case !recovering && unsigned != nil: // or a leader could give out false addresses
+		return fmt.Errorf("the node info of %s: %w", e.Name, unsigned)
+	case !recovering && m != nil && nodeInfo.Serial <= m.Serial:
+		return fmt.Errorf("the log has later node info of %s", e.Name)
 	case r.Revokes(e.Key, e.Hospital):
 		return fmt.Errorf("the key of %s is revoked", e.Name)
 	case m == nil && r.retired.has(e.Key):
 		return fmt.Errorf("%s was released long ago: set the machine up again, with a new key and name", e.Name)
-	case !nodeInfo.plain():
+	case !plain(&nodeInfo):
 		return fmt.Errorf("the addresses and the site of %s must be UTF-8, with no control characters", e.Name)
 	case r.Named(e.Name) != m, m != nil && m.Enrolment.Hospital != e.Hospital:
 		return fmt.Errorf("the name %s, its hospital and its key do not go together in this log", e.Name)

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -11,22 +10,10 @@ import (
 )
 
 // A NodeInfo is what a node says of itself.
-type NodeInfo struct {
-	Enrolment     ledger.Enrolment
-	PeerAddress   string
-	ClientAddress string
-	Site          string // where it runs, if that is shared with other hospitals' nodes
-	Replica       bool   // it follows the log even when it has no role
-	GatewayOnly   bool   // it holds no log, and takes no part
-}
-
-// Location names the nodes that are near this one.
-func (nodeInfo *NodeInfo) Location() string {
-	return cmp.Or(nodeInfo.Site, nodeInfo.Enrolment.Hospital)
-}
+type NodeInfo = ledger.NodeInfo
 
 // plain reports whether the node info's words can be given to every client, and shown on a terminal.
-func (nodeInfo *NodeInfo) plain() bool {
+func plain(nodeInfo *NodeInfo) bool {
 	return !slices.ContainsFunc([]string{nodeInfo.PeerAddress, nodeInfo.ClientAddress, nodeInfo.Site}, func(s string) bool {
 		return !utf8.ValidString(s) || strings.ContainsFunc(s, unicode.IsControl)
 	})
@@ -91,12 +78,3 @@ func (m *Member) IsLeaver() bool { return m.Standing == Leaving || m.Standing ==
 
 // Seated reports whether the member has a role, or has yet to be released from one.
 func (m *Member) Seated() bool { return m.HasRole() || m.IsLeaver() }
-
-func (nodeInfo *NodeInfo) Code(c *ledger.Codec) {
-	nodeInfo.Enrolment.Code(c)
-	c.String(&nodeInfo.PeerAddress)
-	c.String(&nodeInfo.ClientAddress)
-	c.String(&nodeInfo.Site)
-	c.Bool(&nodeInfo.Replica)
-	c.Bool(&nodeInfo.GatewayOnly)
-}

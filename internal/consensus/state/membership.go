@@ -28,8 +28,7 @@ func newMembership(genesis *ledger.Genesis) *Membership {
 	r := &Membership{KeepFrom: 1}
 	_, r.Matchmakers = genesis.Groups()
 	for i, f := range genesis.Founders {
-		nodeInfo := NodeInfo{Enrolment: f.Enrolment, PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress}
-		r.Members = append(r.Members, Member{NodeInfo: nodeInfo, Acceptor: f.Acceptor, Matchmaker: f.Matchmaker})
+		r.Members = append(r.Members, Member{NodeInfo: f.NodeInfo(), Acceptor: f.Acceptor, Matchmaker: f.Matchmaker})
 		if f.Acceptor {
 			r.Members[i].Rank = uint8(len(r.Keys(IsAcceptor)) - 1)
 		}
@@ -55,10 +54,10 @@ func (r *Membership) Index(key ledger.Key) int {
 	return -1
 }
 
-// Has reports whether the node info is a member's present one.
+// Has reports whether the node info is a member's present one, and is signed or is from genesis.
 func (r *Membership) Has(nodeInfo NodeInfo) bool {
 	m := r.Member(nodeInfo.Enrolment.Key)
-	return m != nil && m.NodeInfo == nodeInfo
+	return m != nil && m.Same(nodeInfo) && (m.Serial == 0 || m.Signature != ledger.Signature{})
 }
 
 // Named returns the member with the given name, or nil.

@@ -34,7 +34,7 @@ func (c clerk) admission(name string, alter func(*ledger.Enrolment)) state.Chang
 	if alter != nil {
 		alter(&e)
 	}
-	return state.Change{Kind: state.Admit, NodeInfo: state.NodeInfo{Enrolment: e.Sign(c.Root)}}
+	return c.Admission(state.NodeInfo{Enrolment: e.Sign(c.Root)}, c.Enrol(ledger.RoleNode, name).Private)
 }
 
 // operatorOf returns an operator of the named node's hospital.
@@ -288,5 +288,23 @@ func TestReleasedMembersShrinkAndAreNeverTakenForNew(t *testing.T) {
 	c.wantRefused(c.do("replace n2=n1"), "no member is named")
 	if c.membership().Released(c.key("n5")) {
 		t.Error("a stranger is taken for released")
+	}
+}
+
+func TestOnlyANodeItselfCanChangeItsAddress(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	victim := l.Nodes[1]
+	at := func(serial uint64, address string) state.NodeInfo {
+		return state.NodeInfo{Enrolment: victim.Enrolment, Serial: serial, ClientAddress: address}
+	}
+	l.Change(l.Admission(at(5, "new:1"), victim.Private))
+	place := state.Place{Lineage: l.Lineage, Charter: l.Charter(), Height: l.Head().Height + 1}
+	for why, change := range map[string]state.Change{
+		"bad signature":   l.Admission(at(6, "false:1"), l.Nodes[0].Private),
+		"later node info": l.Admission(at(4, "old:1"), victim.Private),
+	} {
+		if _, err := l.State.Membership.With(&change, place); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("got %v, want %q", err, why)
+		}
 	}
 }

@@ -43,7 +43,7 @@ func (f *front) Barred(key ledger.Key) bool { return key == f.key(0) && f.convic
 
 func (n *node) front() *front {
 	credentials := enroltest.Credentials(n, n.authority, enrol.Identity{Name: "front", Hospital: "north", Node: true})
-	n.change(state.Change{Kind: state.Admit, NodeInfo: state.NodeInfo{Enrolment: *credentials.Enrolment, GatewayOnly: true}})
+	n.change(n.leader.Admission(state.NodeInfo{Enrolment: *credentials.Enrolment, GatewayOnly: true}, credentials.PrivateKey))
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
 	f := &front{node: n, address: "https://" + listener.Addr().String(), credentials: credentials}
@@ -291,20 +291,20 @@ func TestNoNodesOwnWordsSpoilTheMembersOrTheStatus(t *testing.T) {
 	for name, say := range map[string]func(*node, state.NodeInfo){
 		"site": func(n *node, nodeInfo state.NodeInfo) {
 			nodeInfo.Site = "\xff"
-			n.change(state.Change{Kind: state.Admit, NodeInfo: nodeInfo})
+			n.change(n.leader.Admission(nodeInfo, n.leader.Member(nodeInfo.Enrolment.Key).Private))
 		},
 		"address": func(n *node, nodeInfo state.NodeInfo) {
 			nodeInfo.ClientAddress = "\xff"
-			n.change(state.Change{Kind: state.Admit, NodeInfo: nodeInfo})
+			n.change(n.leader.Admission(nodeInfo, n.leader.Member(nodeInfo.Enrolment.Key).Private))
 		},
 		"problem": func(n *node, nodeInfo state.NodeInfo) {
-			n.change(state.Change{Kind: state.Admit, NodeInfo: nodeInfo})
+			n.change(n.leader.Admission(nodeInfo, n.leader.Member(nodeInfo.Enrolment.Key).Private))
 			n.peers.Store(&map[ledger.Key]paxos.PeerStatus{nodeInfo.Enrolment.Key: {Alive: true, Problems: []string{"\xff"}}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
-			say(n, state.NodeInfo{Enrolment: *enroltest.Credentials(n, n.authority, enrol.Identity{Name: "spare", Hospital: "south", Node: true}).Enrolment})
+			say(n, state.NodeInfo{Enrolment: n.leader.Enrol(ledger.RoleNode, "spare").Enrolment})
 			c := n.grpc()
 			_, err := c.log.Members(t.Context(), &api.MembersRequest{})
 			n.must(err)

@@ -19,6 +19,8 @@ type ForkDetector interface {
 	Alarm() *forkdetector.Alarm
 	Barred(ledger.Key) bool
 	Compare(seen []ledger.Header) (exhibit []byte)
+	Heads(ctx context.Context, atLeast ledger.Height) []*ledger.Head
+	Descent(heights, known []ledger.Height) (headers []*ledger.Header, whole bool)
 	Report(exhibit []byte, proofs ledger.Verdict) error
 }
 
@@ -43,22 +45,6 @@ func (s *server) checkKey(ctx context.Context) error {
 		return wire(errReleased)
 	}
 	return nil
-}
-
-// compare returns an exhibit if a client's blocks are not this node's, or the log is known to have forked.
-func (s *server) compare(seen [][]byte) ([]byte, error) {
-	if len(seen) == 0 {
-		return nil, nil
-	} else if len(seen) > forkdetector.MaxHeads {
-		return nil, wire(invalid("give at most %d headers", forkdetector.MaxHeads))
-	}
-	headers := make([]ledger.Header, len(seen))
-	for i := range seen {
-		if err := ledger.Unmarshal(seen[i], &headers[i]); err != nil {
-			return nil, wire(invalid("seen: %w", err))
-		}
-	}
-	return s.forkDetector.Compare(headers), nil
 }
 
 func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {

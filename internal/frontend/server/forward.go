@@ -44,10 +44,11 @@ func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
 }
 
 func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
-	if !f.gatewayOnly && (!req.Fresh || !f.relayed()) || f.halted() {
+	if !f.gatewayOnly && (!isFresh(req) || !f.relayed()) || f.halted() {
 		return f.server.Head(ctx, req)
 	}
-	if exhibit, err := f.compare(req.Seen); err != nil || exhibit != nil { // this node's branch may not be the upstream's
+	seen, err := decodeSeen(req.Seen)
+	if exhibit := f.compare(seen); err != nil || exhibit != nil { // this node's branch may not be the upstream's
 		return &api.HeadResponse{Exhibit: exhibit}, err
 	}
 	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Head, req)

@@ -268,3 +268,6 @@ func (calm) Alarm() *forkdetector.Alarm          { return new(forkdetector.Alarm
 func (c calm) Barred(key ledger.Key) bool        { return c.n.Status().Membership.IsRevoked(key) }
 func (calm) Compare([]ledger.Header) []byte      { return nil }
 func (calm) Report([]byte, ledger.Verdict) error { return nil }
+
+func (calm) Heads(context.Context, ledger.Height) []*ledger.Head   { return nil }
+func (calm) Descent(_, _ []ledger.Height) ([]*ledger.Header, bool) { return nil, true }

@@ -324,21 +324,3 @@ func (s *server) receiptAt(ctx context.Context, position ledger.Position) (*ledg
 	}
 	return receipt, receipt.Entry.Decode(entries[index])
 }
-
-func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
-	exhibit, err := s.compare(req.Seen)
-	res := &api.HeadResponse{Exhibit: exhibit}
-	if err != nil || exhibit != nil {
-		return res, err
-	}
-	return res, s.use(ctx, func(ctx context.Context) error {
-		head, err := s.head(ctx, req.Fresh)
-		if err == nil && req.Fresh {
-			res.Exhibit, err = s.compare(req.Seen) // it may only now have reached their heights
-		}
-		if err == nil && res.Exhibit == nil {
-			res.Commit, res.NextPosition = ledger.Marshal(&head.Commit), uint64(head.End())
-		}
-		return err
-	})
-}

@@ -336,7 +336,8 @@ func TestReplaceWaitsForANewcomer(t *testing.T) {
 	stream := c.replace("n2", "n6")
 	c.wantStage(stream, api.Stage_STAGE_UNADMITTED)
 	c.lead(func(l *gatewaytest.Leader) {
-		l.Change(state.Change{Kind: state.Admit, NodeInfo: state.NodeInfo{Enrolment: l.Enrol(ledger.RoleNode, "n6").Enrolment}})
+		newcomer := l.Enrol(ledger.RoleNode, "n6")
+		l.Change(l.Admission(state.NodeInfo{Enrolment: newcomer.Enrolment}, newcomer.Private))
 	})
 	c.wantStage(stream, api.Stage_STAGE_COMMITTED)
 	c.wantRefusal(c.replace("n7", "n8"))

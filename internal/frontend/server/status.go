@@ -22,15 +22,19 @@ const (
 	verdictTimeout = 500 * time.Millisecond
 )
 
-func (s *server) Members(ctx context.Context, _ *api.MembersRequest) (*api.MembersResponse, error) {
-	status, log := s.node.Status(), s.lineage.ID()
+func (s *server) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
+	status, log, id := s.node.Status(), s.lineage.ID(), caller(ctx)
 	res := &api.MembersResponse{
 		Node: s.credentials.Name, Log: log[:], Height: uint64(status.Committed.Height),
-		Leader: s.leaderName(status), Members: s.members(status),
+		Leader: s.leaderName(status), Charter: status.Committed.Charter[:],
 	}
-	if caller(ctx).Operator {
-		for i, m := range res.Members {
-			m.Enrolment = ledger.Marshal(&status.Membership.Members[i].Enrolment)
+	for i := range status.Membership.Members {
+		m := &status.Membership.Members[i]
+		useful := m.Standing != state.Released && (!m.Relayed() || m.Enrolment.Hospital == id.Hospital)
+		if !req.Brief || useful || m.Name() == req.Also || m.Name() == res.Node || s.forkDetector.Barred(m.Key()) {
+			member := s.member(status, m)
+			member.NodeInfo = ledger.Marshal(&m.NodeInfo)
+			res.Members = append(res.Members, member)
 		}
 	}
 	return res, nil
@@ -166,18 +170,22 @@ var standings = map[state.Standing]api.Standing{
 }
 
 func (s *server) members(status *paxos.Status) []*api.Member {
-	membership, voting := status.Membership, status.Charter.Acceptors.Nodes()
-	list := make([]*api.Member, len(membership.Members))
-	for i := range membership.Members {
-		m := &membership.Members[i]
-		list[i] = &api.Member{
-			Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
-			Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
-			GatewayOnly: m.GatewayOnly, Barred: s.forkDetector.Barred(m.Key()), Voting: slices.Contains(voting, m.Key()),
-		}
-		if m.Successor != (ledger.Key{}) {
-			list[i].Successor = membership.NameOf(m.Successor)
-		}
+	list := make([]*api.Member, len(status.Membership.Members))
+	for i := range list {
+		list[i] = s.member(status, &status.Membership.Members[i])
 	}
 	return list
+}
+
+func (s *server) member(status *paxos.Status, m *state.Member) *api.Member {
+	_, voting := status.Charter.Acceptors.SeatOf(m.Key())
+	member := &api.Member{
+		Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
+		Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
+		GatewayOnly: m.GatewayOnly, Barred: s.forkDetector.Barred(m.Key()), Voting: voting,
+	}
+	if m.Successor != (ledger.Key{}) {
+		member.Successor = status.Membership.NameOf(m.Successor)
+	}
+	return member
 }

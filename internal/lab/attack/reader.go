@@ -30,6 +30,7 @@ func (f *Fork) newReader(ctx context.Context, node string) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	profile.KeptDir += "-at-" + node // the two readers are strangers to each other
 	r := &Reader{Node: node}
 	if r.evidence, err = os.CreateTemp(filepath.Dir(f.GenesisPath()), "reader-"); err != nil {
 		return nil, err
@@ -44,7 +45,13 @@ func (f *Fork) newReader(ctx context.Context, node string) (*Reader, error) {
 }
 
 // Close closes the client and its evidence.
-func (r *Reader) Close() error { return errors.Join(r.Client.Close(), r.evidence.Close()) }
+func (r *Reader) Close() error {
+	err := r.Client.Close()
+	if errors.Is(err, client.ErrForked) { // as it was meant to be
+		err = nil
+	}
+	return errors.Join(err, r.evidence.Close())
+}
 
 // append appends the payloads, all in flight at once.
 func (r *Reader) append(ctx context.Context, payloads ...string) error {

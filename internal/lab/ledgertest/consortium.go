@@ -20,6 +20,7 @@ type Consortium struct {
 	Operator    *Member
 
 	seed    uint64
+	serial  uint64 // of the last admission
 	members map[ledger.Key]*Member
 }
 

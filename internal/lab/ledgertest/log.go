@@ -1,6 +1,8 @@
 package ledgertest
 
 import (
+	"cmp"
+	"crypto/ed25519"
 	"slices"
 
 	"example.com/kestrel/internal/consensus/state"
@@ -193,4 +195,11 @@ func must(err error) {
 	if err != nil {
 		panic("ledgertest: " + err.Error())
 	}
+}
+
+// Admission returns the change that admits a node, with node info that it has signed. By default that is its latest.
+func (c *Consortium) Admission(info ledger.NodeInfo, key ed25519.PrivateKey) state.Change {
+	c.serial++
+	info.Serial = cmp.Or(info.Serial, c.serial)
+	return state.Change{Kind: state.Admit, NodeInfo: info.Sign(c.ID, key)}
 }

@@ -79,7 +79,9 @@ func (c *Cluster) dial(ctx context.Context) error {
 func (c *Cluster) Remove() error {
 	var errs []error
 	if c.Operator != nil {
-		errs = append(errs, c.Operator.Close())
+		if err := c.Operator.Close(); !errors.Is(err, client.ErrForked) { // which is no fault in cleaning up
+			errs = append(errs, err)
+		}
 	}
 	if c.Cluster != nil {
 		nodes, err := c.Nodes()

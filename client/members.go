@@ -1,0 +1,280 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
+)
+
+// No one node can steer a client. The client learns
+//
+//   - who the acceptors are from the latest charter that it has verified;
+//   - where a node is from node info that the node itself has signed, or from genesis;
+//   - that a node in use is leaving only from that node; and
+//   - that a node is revoked, convicted or gone only from the lists of two hospitals.
+//
+// Beyond that a list of members can only add candidates, which rank below the acceptors.
+
+const (
+	maxNodes      = 1024
+	maxNewNodes   = 128 // from one list, acceptors aside
+	maxLists      = 8
+	maxBarredKeys = 1 << 14 // of which one hospital may bring in an eighth
+)
+
+// A list is one node's word on the members.
+type list struct {
+	from enrol.Identity
+	*api.MembersResponse
+}
+
+// hearsay is what lists have said of a node.
+type hearsay struct {
+	roles   *api.Member     // the word that stands on its roles and standing, or nil
+	ownWord uint64          // the height of its own last list
+	goneBy  map[string]bool // the hospitals whose last lists have it released, or lack it
+}
+
+// wants reports whether the client might use a node. Another hospital's replica is used only if it is named, or is seated.
+func (d *directory) wants(info *ledger.NodeInfo) bool {
+	e, c := &info.Enrolment, d.client
+	return info.ClientAddress != "" && (e.Name == c.options.Node || e.Hospital == c.credentials.Hospital ||
+		d.votes(e.Key) || e.Seatable && !info.Replica && !info.GatewayOnly)
+}
+
+func (d *directory) votes(key ledger.Key) bool {
+	return d.charter != nil && slices.ContainsFunc(d.charter.Acceptors, func(s ledger.Seat) bool { return s.Node == key })
+}
+
+// add puts in a node, in the place of any earlier word of its own.
+func (d *directory) add(info ledger.NodeInfo) {
+	n := d.newNode(info, info.ClientAddress)
+	if old := d.nodes[info.Enrolment.Key]; old != nil {
+		if old.address == n.address { // so calls in progress need not move
+			n.link, n.order, n.hearsay, n.idleAt, n.roundTrip = old.link, old.order, old.hearsay, old.idleAt, old.roundTrip
+			n.heard.Store(old.heard.Load())
+		}
+		old.view.Store(nil)
+	}
+	d.nodes[info.Enrolment.Key] = n
+}
+
+// seat takes the acceptors from a verified charter, unless a later one is known.
+func (d *directory) seat(charter *ledger.Charter) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if charter == nil || d.charter != nil && !d.charter.Round.Less(charter.Round) {
+		return
+	}
+	d.charter = charter
+	hospitals, enrolments := map[string]bool{}, slices.Clone(charter.Enrolments)
+	for _, f := range d.client.Genesis().Founders {
+		enrolments = append(enrolments, f.Enrolment)
+	}
+	for i := range enrolments {
+		if e := &enrolments[i]; d.votes(e.Key) {
+			hospitals[e.Hospital] = true
+		}
+	}
+	d.enough = min(2, len(hospitals))
+	d.review()
+}
+
+// enoughHospitals returns how many must agree: two, unless the whole cluster is one hospital's.
+func (d *directory) enoughHospitals() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.enough
+}
+
+// informed reports whether enough hospitals have given lists.
+func (d *directory) informed() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.lists) > 0 && (d.enough == 1 || slices.ContainsFunc(d.lists, func(l list) bool { return l.from.Hospital != d.lists[0].from.Hospital }))
+}
+
+func (d *directory) isBarred(key ledger.Key) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.barred[key]) >= d.enough
+}
+
+// adopt takes what it may from a list. It reports whether the list newly bars a node in use, on one hospital's word.
+func (d *directory) adopt(l list) (accuses bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	listed, added := map[ledger.Key]*api.Member{}, 0
+	for _, m := range l.GetMembers() {
+		if len(m.GetKey()) != len(ledger.Key{}) {
+			continue
+		}
+		key := ledger.Key(m.GetKey())
+		listed[key] = m
+		needed := d.votes(key) || d.nodes[key] != nil || m.GetName() == d.client.options.Node
+		if (needed || !released(m) && !m.GetBarred() && added < maxNewNodes && len(d.nodes) < maxNodes) && d.learn(key, m) {
+			added++
+		}
+	}
+	// Old keys are thrown out with their machines, so only acceptors and the hospital's own nodes may speak against another.
+	witness := d.votes(l.from.Key) || l.from.Hospital == d.client.credentials.Hospital
+	for key, n := range d.nodes {
+		d.hear(n, l, listed[key], witness)
+	}
+	if witness {
+		accuses = d.hearBarred(l.from.Hospital, listed)
+	}
+	d.review()
+	d.lists = slices.DeleteFunc(d.lists, func(o list) bool { return o.from.Key == l.from.Key })
+	d.lists = append(d.lists[max(0, len(d.lists)+1-maxLists):], l)
+	return accuses
+}
+
+// learn adds a member's node info, if it is wanted, later than any known, and signed.
+func (d *directory) learn(key ledger.Key, m *api.Member) bool {
+	var info ledger.NodeInfo
+	if ledger.Unmarshal(m.GetNodeInfo(), &info) != nil || info.Enrolment.Key != key || d.nodes[key] == nil && !d.wants(&info) {
+		return false
+	}
+	old := d.nodes[key]
+	if old != nil && (info.Serial <= old.info.Serial || info.Same(old.info)) || d.client.verifier.lineage.CheckNodeInfo(&info) != nil {
+		return false
+	}
+	d.add(info)
+	return true
+}
+
+// hear takes a list's word on one node. The member is nil if the list lacks it.
+func (d *directory) hear(n *node, l list, m *api.Member, witness bool) {
+	key := n.info.Enrolment.Key
+	switch inUse := d.votes(key) || n.heard.Load(); {
+	case m == nil:
+	case l.from.Key == key:
+		n.roles, n.ownWord = m, l.GetHeight()
+		n.heard.Store(true)
+	case !inUse,
+		// A replacement may have been cancelled. This can only make the node better to use.
+		m.GetStanding() == api.Standing_STANDING_SERVING && (hasRole(m) || !d.votes(key)) && l.GetHeight() > n.ownWord:
+		n.roles = m
+	}
+	if !witness {
+		return
+	}
+	if delete(n.goneBy, l.from.Hospital); m == nil || released(m) {
+		if n.goneBy == nil {
+			n.goneBy = map[string]bool{}
+		}
+		n.goneBy[l.from.Hospital] = true
+	}
+}
+
+func (d *directory) hearBarred(hospital string, listed map[ledger.Key]*api.Member) (accuses bool) {
+	brought := 0
+	for _, by := range d.barred {
+		if len(by) == 1 && by[hospital] {
+			brought++
+		}
+	}
+	for key, m := range listed {
+		if !m.GetBarred() || d.barred[key][hospital] {
+			continue
+		}
+		if d.barred[key] == nil {
+			if brought++; d.nodes[key] == nil && (brought > maxBarredKeys/8 || len(d.barred) >= maxBarredKeys) {
+				continue
+			}
+			d.barred[key] = map[string]bool{}
+		}
+		d.barred[key][hospital] = true
+		accuses = accuses || d.nodes[key] != nil && len(d.barred[key]) < d.enough
+	}
+	return accuses
+}
+
+// review works out each node's view again, and forgets the nodes that are gone.
+func (d *directory) review() {
+	maps.DeleteFunc(d.nodes, func(key ledger.Key, n *node) bool {
+		e, voting, was := &n.info.Enrolment, d.votes(key), n.view.Load()
+		if len(n.goneBy) >= d.enough && !voting && e.Name != d.client.options.Node || !d.wants(&n.info) {
+			n.view.Store(nil)
+			return true
+		}
+		if len(d.lists) > 0 && !was.GetVoting() && voting && d.rank(n) != rankOwn {
+			n.idleAt = time.Now()
+		}
+		if n.roles == nil || voting && !was.GetVoting() && !n.heard.Load() {
+			n.roles = &api.Member{Acceptor: voting, Standing: api.Standing_STANDING_SERVING}
+		}
+		n.view.Store(&api.Member{
+			Name: e.Name, Hospital: e.Hospital, Key: e.Key[:], ClientAddress: n.address, Replica: n.info.Replica, GatewayOnly: n.info.GatewayOnly,
+			Acceptor: n.roles.GetAcceptor() || voting && !was.GetVoting(), Matchmaker: n.roles.GetMatchmaker(), Standing: n.roles.GetStanding(),
+			Voting: voting, Barred: len(d.barred[key]) >= d.enough,
+		})
+		return false
+	})
+	maps.DeleteFunc(d.aliases, func(_ string, n *node) bool { return d.nodes[n.info.Enrolment.Key].barredOrGone() })
+}
+
+func (n *node) barredOrGone() bool { return n == nil || n.view.Load().GetBarred() }
+
+// noteAlias lets a node be used at an address that it does not give, as from behind a firewall, as a last resort.
+func (d *directory) noteAlias(address string, key ledger.Key) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if n := d.nodes[key]; !n.barredOrGone() && n.address != address && d.aliases[address] == nil && slices.Contains(d.seeds, address) {
+		d.aliases[address] = d.newNode(n.info, address)
+	}
+}
+
+// enrolled calls visit, until that returns false, for each member in the latest lists whose enrolment holds.
+func (d *directory) enrolled(wanted func(*api.Member) bool, visit func(*ledger.NodeInfo) bool) {
+	d.mu.Lock()
+	lists := slices.Clone(d.lists)
+	d.mu.Unlock()
+	seen := map[ledger.Key]bool{}
+	for _, l := range slices.Backward(lists) {
+		for _, m := range l.GetMembers() {
+			var info ledger.NodeInfo
+			if !wanted(m) || ledger.Unmarshal(m.GetNodeInfo(), &info) != nil || seen[info.Enrolment.Key] || info.Enrolment.Name != m.GetName() {
+				continue
+			}
+			if d.client.verifier.lineage.CheckNode(&info.Enrolment) == nil {
+				if seen[info.Enrolment.Key] = true; !visit(&info) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// member returns the key of the named member and an address that it may have, or nil.
+func (d *directory) member(name string) (member *api.Member) {
+	d.enrolled(func(m *api.Member) bool { return m.GetName() == name }, func(info *ledger.NodeInfo) bool {
+		member = &api.Member{Name: name, Key: info.Enrolment.Key[:], ClientAddress: info.ClientAddress}
+		return false
+	})
+	return member
+}
+
+// Enrolments returns the root key's word on each member that nodes have lately listed.
+// Only an operator's client asks for them all.
+func (c *Client) Enrolments() (enrolments []ledger.Enrolment) {
+	c.nodes.enrolled(func(*api.Member) bool { return true }, func(info *ledger.NodeInfo) bool {
+		enrolments = append(enrolments, info.Enrolment)
+		return true
+	})
+	return enrolments
+}
+
+func memberNamed(members []*api.Member, name string) *api.Member {
+	for _, m := range members {
+		if m.GetName() == name {
+			return m
+		}
+	}
+	return nil
+}
