@@ -12,7 +12,6 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/archive"
-	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -70,9 +69,10 @@ func TestAuditMixesSourcesAndGoesOnPastBadOnes(t *testing.T) {
 	l, genesis := attack.Right, saveJSON(t, dir+"/genesis.json", attack.Left.Genesis)
 	shelf, err := archive.Open("file://"+dir+"/archive", l.ID)
 	check(t, err)
-	commit := l.Commit(1, 4)
-	evidence := &store.Evidence{Charters: l.Charters, Proposals: commit.Proposals, Certificates: []ledger.Certificate{commit.Certificate}}
-	check(t, shelf.Put(t.Context(), archive.Spans{*l.Span(1, 4)}, evidence))
+	marker := ledger.Hash{1}
+	check(t, shelf.Mark(t.Context(), marker))
+	_, err = shelf.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(1, 4)})
+	check(t, err)
 	bundle := dir + "/north.evidence"
 	kestrel(t, "", "evidence", "export", "--genesis", genesis, "--out", bundle, saveJSON(t, dir+"/1.json", attack.Receipts[0]), bundle).exits(cli.ExitDone)
 	attack.Receipts[0].Entry.Payload = []byte("take 500 mg")

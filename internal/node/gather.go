@@ -29,7 +29,7 @@ func (n *node) newGatherer() *gather.Gatherer {
 
 // holding says what this node can be counted on for: the history knows of its outlines, and the gatherer of its bodies.
 func (n *node) holding() paxos.Holding {
-	progress, h := n.gather.Progress(), n.history.Holding()
+	progress, h := n.gather.Progress(), n.withCustody(n.history.Holding())
 	outlines := h.Through
 	if outlines == 0 {
 		return h

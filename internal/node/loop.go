@@ -271,6 +271,10 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 		return nil
 	case lane == peer.History:
 		return n.history.Receive(from, frame)
+	case lane == peer.Custody && n.keeper == nil:
+		return nil
+	case lane == peer.Custody:
+		return n.keeper.Receive(from, frame)
 	case lane == peer.Gossip:
 		return n.forkDetector.Receive(from, frame)
 	case lane == peer.Relay && n.halted():

@@ -28,6 +28,7 @@ import (
 	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/internal/frontend/server"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/storage/custody"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/history"
 	"example.com/kestrel/internal/storage/packstore"
@@ -56,6 +57,7 @@ type node struct {
 	packs        *packstore.Store
 	network      *peer.Network
 	history      *history.History
+	keeper       *custody.Keeper // nil if the log has no archive
 	gateway      *gateway.Gateway
 	waits        maker.Meter
 	barriers     *barrier.Queue
@@ -154,6 +156,9 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error { n.gather.Run(ctx); return nil })
 	tasks.Go(func() error { n.shrink(ctx); return nil })
 	tasks.Go(func() error { n.history.Run(ctx); return nil })
+	if n.keeper != nil {
+		tasks.Go(func() error { n.keeper.Run(ctx); return nil })
+	}
 	tasks.Go(func() error { n.forkDetector.Run(ctx); return nil })
 	tasks.Go(func() error { n.checkSelf(ctx); return nil })
 	monitor := n.monitor()
@@ -193,17 +198,18 @@ func (n *node) begin(durable *paxos.Disk) (err error) {
 	n.publish()
 	n.gather = n.newGatherer()
 
-	n.history, err = history.New(history.Config{
+	past := history.Config{
 		Store: n.store, Packs: n.packs, Lineage: n.lineage, Self: n.seat.Node, Status: n.status.Load, Parents: n.relay.Parents, Logger: n.log,
 		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.History, frame) },
 		Fill: func(ctx context.Context, blocks []*ledger.Block) ([]*ledger.Block, error) {
 			return n.gather.Fill(ctx, blocks)
 		},
-		RetainBytes: c.RetainBytes, RetainAge: c.RetainAge, Discard: c.Discard, Archive: c.Archive,
-	})
-	if err != nil {
+		RetainBytes: c.RetainBytes, RetainAge: c.RetainAge, Discard: c.Discard,
+	}
+	if err := n.openArchive(&past); err != nil {
 		return err
 	}
+	n.history = history.New(past)
 	if n.forkDetector, err = n.newForkDetector(); err != nil {
 		return err
 	}

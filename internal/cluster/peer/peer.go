@@ -38,27 +38,28 @@ type Lane uint8
 
 // The numbers are part of the format.
 const (
-	Control   Lane = 0 // small messages of the protocol
-	Blocks    Lane = 1 // proposals, and offers of packs for them
-	Copies    Lane = 2 // packs, from their homes to their holders
-	History   Lane = 3 // backfill and reads of old blocks
-	Gossip    Lane = 4 // heads to compare, and evidence of forks
-	Relay     Lane = 5 // committed outlines, on their way to replicas
-	Bodies    Lane = 6 // of packs that were committed a moment ago, or that a vote waits for
-	Fetched   Lane = 7 // outlines and snapshots that a node has asked for
-	Asks      Lane = 8 // for bodies
-	OldBodies Lane = 9 // of history
+	Control   Lane = 0  // small messages of the protocol
+	Blocks    Lane = 1  // proposals, and offers of packs for them
+	Copies    Lane = 2  // packs, from their homes to their holders
+	History   Lane = 3  // backfill and reads of old blocks
+	Gossip    Lane = 4  // heads to compare, and evidence of forks
+	Relay     Lane = 5  // committed outlines, on their way to replicas
+	Bodies    Lane = 6  // of packs that were committed a moment ago, or that a vote waits for
+	Fetched   Lane = 7  // outlines and snapshots that a node has asked for
+	Asks      Lane = 8  // for bodies
+	OldBodies Lane = 9  // of history
+	Custody   Lane = 10 // signatures for what is in the archive
 
-	laneCount = 10
+	laneCount = 11
 )
 
 func (l Lane) String() string {
-	return [laneCount]string{"control", "blocks", "copies", "history", "gossip", "relay", "bodies", "fetched", "asks", "old bodies"}[l]
+	return [laneCount]string{"control", "blocks", "copies", "history", "gossip", "relay", "bodies", "fetched", "asks", "old bodies", "custody"}[l]
 }
 
 // MaxFrameBytes bounds one frame on the lane.
 func (l Lane) MaxFrameBytes() int {
-	if l == Control {
+	if l == Control || l == Custody {
 		return 4 << 20
 	}
 	return 128 << 20
@@ -66,7 +67,7 @@ func (l Lane) MaxFrameBytes() int {
 
 // maxQueueBytes bounds what waits for one peer, except that an empty queue takes any frame.
 func (l Lane) maxQueueBytes() int {
-	if l == Control {
+	if l == Control || l == Custody {
 		return 8 << 20
 	}
 	return 64 << 20

@@ -78,9 +78,13 @@ func (c *Core) trim() {
 	}
 	l.trimAt = c.now + trimEvery
 	var heights []ledger.Height
+	deed, markers := state.Deed{Kind: state.Trim}, map[ledger.Hash]int{}
 	for _, seat := range l.charter.Acceptors {
 		if p := c.peer(seat.Node); p != nil && p.Seat() == seat {
 			heights = append(heights, min(p.Holding.Dispensable, c.chain.committed.Height))
+			if markers[p.Holding.Archive]++; markers[p.Holding.Archive] >= l.charter.Acceptors.Majority() && c.proposedMembership().Archive == (ledger.Hash{}) {
+				deed.Archive = p.Holding.Archive
+			}
 		}
 	}
 	slices.Sort(heights)
@@ -90,7 +94,7 @@ func (c *Core) trim() {
 		i--
 	}
 	if i >= 0 && heights[i] > keepFrom {
-		l.trimTo = heights[i]
-		c.seek(state.Deed{Kind: state.Trim, KeepFrom: l.trimTo})
+		l.trimTo, deed.KeepFrom = heights[i], heights[i]
+		c.seek(deed)
 	}
 }

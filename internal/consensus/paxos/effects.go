@@ -116,9 +116,12 @@ type Holding struct {
 	// Evidence says that every header from height 1 to the last synced is synced here,
 	// or verified in the archive.
 	Evidence bool
-	// Entries below Dispensable need no copy on a node: this one has verified
-	// them in the archive, or its operator lets them be discarded.
+	// Entries below Dispensable need no copy on a node: two hospitals have signed that they are in
+	// the archive with the marker Archive, or this node's operator lets them be discarded.
 	Dispensable ledger.Height
+	Archive     ledger.Hash
+	// ArchiveFault says that the node finds the archive away, behind, or short of what was left to it.
+	ArchiveFault bool
 }
 
 // Covers reports whether the holder has all that the membership says to keep, up to height.

@@ -79,6 +79,8 @@ func (c *Core) reviewMembers(r *report) {
 			r.say("%s is catching up, and waits for its seat", m.Name())
 		case m.Acceptor && !p.Holding.Current(membership, certified):
 			r.say("%s is copying history%s", m.Name(), timeLeft(p.Holding.CopyTime))
+		case m.Acceptor && p.Holding.ArchiveFault:
+			r.say("the archive needs attention")
 		case m.Acceptor:
 			through = min(through, p.Holding.synced())
 		default:

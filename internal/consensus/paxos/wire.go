@@ -66,6 +66,8 @@ func (p *Heartbeat) Code(c *ledger.Codec) {
 	codeDuration(c, &p.Holding.CopyTime)
 	c.Bool(&p.Holding.Evidence)
 	ledger.Uint64(c, &p.Holding.Dispensable)
+	p.Holding.Archive.Code(c)
+	c.Bool(&p.Holding.ArchiveFault)
 	c.Bool(&p.Unfit)
 	codeProblems(c, &p.Problems, maxOwnProblems)
 	p.Highest.Code(c)

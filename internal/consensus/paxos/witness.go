@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -92,7 +93,9 @@ func (c *Core) findsTrue(deed state.Deed) bool {
 	case deed.Clearance:
 		return deed.Kind == state.Release && c.clears(deed.Node)
 	case deed.Kind == state.Trim:
-		return deed.KeepFrom <= c.holding.Dispensable
+		// What this node's word rests on must be the archive that the log records, by now or by this trim.
+		marker := cmp.Or(c.membership().Archive, deed.Archive)
+		return deed.KeepFrom <= c.holding.Dispensable && (c.holding.Archive == marker || c.holding.Archive == ledger.Hash{} && deed.Archive == ledger.Hash{})
 	case deed.Kind == state.Release:
 		return c.takesOver()
 	default:

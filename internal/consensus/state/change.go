@@ -19,6 +19,7 @@ type Change struct {
 	Node         ledger.Key           // Heal, Release, Revoke
 	Spare        ledger.Key           // Heal
 	KeepFrom     ledger.Height        // Trim
+	Archive      ledger.Hash          // Trim
 	Matchmakers  ledger.Group         // Succeed, Recover
 	Ready        []ledger.Statement   // Succeed: the matchmakers' own word that they are there
 
@@ -199,6 +200,7 @@ func (change *Change) Code(c *ledger.Codec) {
 		ledger.List(c, &change.Clearances)
 	case Trim:
 		ledger.Uint64(c, &change.KeepFrom)
+		change.Archive.Code(c)
 	case Succeed:
 		change.Matchmakers.Code(c)
 		ledger.List(c, &change.Ready)

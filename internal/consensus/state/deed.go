@@ -18,6 +18,7 @@ type Deed struct {
 	Kind        ChangeKind
 	Node, Spare ledger.Key
 	KeepFrom    ledger.Height
+	Archive     ledger.Hash // in a trim, the marker that the log is to record; zero if it has one, or has no archive
 	Last        ledger.Height
 
 	// Clearance makes it a matchmaker's part in a release: "from my floor up I list
@@ -27,12 +28,12 @@ type Deed struct {
 
 // Deed returns what the change's acceptors witness.
 func (change *Change) Deed() Deed {
-	return Deed{Kind: change.Kind, Node: change.Node, Spare: change.Spare, KeepFrom: change.KeepFrom, Last: change.Last}
+	return Deed{Kind: change.Kind, Node: change.Node, Spare: change.Spare, KeepFrom: change.KeepFrom, Archive: change.Archive, Last: change.Last}
 }
 
 // Change returns the change that does the deed, as yet with no witness.
 func (d Deed) Change() Change {
-	return Change{Kind: d.Kind, Node: d.Node, Spare: d.Spare, KeepFrom: d.KeepFrom, Last: d.Last}
+	return Change{Kind: d.Kind, Node: d.Node, Spare: d.Spare, KeepFrom: d.KeepFrom, Archive: d.Archive, Last: d.Last}
 }
 
 // Testimony returns what a witness of the deed signs in a round.
@@ -48,6 +49,8 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 		return errors.New("its witnesses are of another time")
 	case d.Kind == Trim && (d.KeepFrom <= r.KeepFrom || d.KeepFrom > seen):
 		return errors.New("it trims nothing, or blocks that its witnesses had not committed")
+	case d.Archive != (ledger.Hash{}) && (d.Kind != Trim || r.Archive != ledger.Hash{}):
+		return errors.New("only one trim may record the archive's marker")
 	case d.Kind == Trim:
 		return nil
 	case m == nil || m.Changed > seen:
@@ -94,6 +97,9 @@ func (r *Membership) perform(change *Change, at Place) error {
 	}
 	switch m := r.Member(change.Node); change.Kind {
 	case Trim:
+		if change.Archive != (ledger.Hash{}) {
+			r.Archive, r.ArchivedFrom = change.Archive, r.KeepFrom
+		}
 		r.KeepFrom, r.Actions.LastTrim, r.Actions.Trims = change.KeepFrom, action, r.Actions.Trims+1
 		return nil
 	case Heal:
@@ -166,5 +172,6 @@ func (d *Deed) Code(c *ledger.Codec) {
 	d.Node.Code(c)
 	d.Spare.Code(c)
 	ledger.Uint64(c, &d.KeepFrom)
+	d.Archive.Code(c)
 	ledger.Uint64(c, &d.Last)
 }

@@ -19,6 +19,10 @@ type Membership struct {
 	// KeepFrom is the lowest height whose entries acceptors must hold. Those
 	// below are in the archive, or discarded by the operators' choice.
 	KeepFrom ledger.Height
+	// Archive is the marker of the log's one archive, which has the blocks from ArchivedFrom
+	// to KeepFrom. The first trim that rests on an archive sets both, for good.
+	Archive      ledger.Hash
+	ArchivedFrom ledger.Height
 
 	Revoked []Revocation // in order of keys
 	Actions Actions
@@ -137,6 +141,8 @@ func (r *Membership) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &r.Generation)
 	r.Matchmakers.Code(c)
 	ledger.Uint64(c, &r.KeepFrom)
+	r.Archive.Code(c)
+	ledger.Uint64(c, &r.ArchivedFrom)
 	ledger.List(c, &r.Revoked)
 	r.Actions.Code(c)
 }

@@ -75,6 +75,12 @@ func newGauge(g *Gatherer) *gauge {
 	return &gauge{Gatherer: g, start: time.Now(), wanted: newSignal(), spare: [2]spare{{rate: firstSpare}, {rate: firstSpare}}, paths: map[ledger.Key]*path{}}
 }
 
+// SpareIn takes bytes from what the live log leaves of the inward link, and returns how long to wait for them.
+func (g *Gatherer) SpareIn(bytes int) time.Duration { return g.gauge.reserve(inward, bytes) }
+
+// SpareOut is SpareIn for the outward link.
+func (g *Gatherer) SpareOut(bytes int) time.Duration { return g.gauge.reserve(outward, bytes) }
+
 // reserve takes bytes from the spare rate, in turn with other callers, and returns how long the caller must wait.
 func (g *gauge) reserve(d direction, bytes int) time.Duration {
 	g.mu.Lock()

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/archive"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
 )
@@ -185,12 +187,14 @@ func (b *backfill) fillEvidence(ctx context.Context, hole store.Range) error {
 }
 
 func (b *backfill) archivedChain(ctx context.Context, hole store.Range, hash ledger.Hash) (*store.Chain, error) {
-	spans, err := b.archiveObjectAt(ctx, hole.High)
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	piece, err := b.archive.At(ctx, hole.High, archive.WithBodies)
 	if err != nil {
 		return nil, err
 	}
 	chain := new(store.Chain)
-	for _, span := range spans {
+	for _, span := range piece.Spans {
 		for _, block := range span.Blocks {
 			if hole.Has(block.Height) {
 				chain.Blocks = append(chain.Blocks, block)
@@ -207,13 +211,25 @@ func (b *backfill) archivedChain(ctx context.Context, hole store.Range, hash led
 }
 
 func (b *backfill) archivedEvidence(ctx context.Context, hole store.Range, hash ledger.Hash) (*store.Evidence, error) {
-	return fromArchive(ctx, b.History, hole.High, func(ctx context.Context, archiveObject store.Range) (*store.Evidence, error) {
-		e, err := b.archive.Evidence(ctx, archiveObject)
-		if err != nil {
-			return nil, err
-		}
-		e.Proposals = slices.DeleteFunc(e.Proposals, func(p ledger.Proposal) bool { return !hole.Has(p.Height) })
-		e.Certificates = slices.DeleteFunc(e.Certificates, func(c ledger.Certificate) bool { return !hole.Has(c.Tip.Height) })
-		return e, b.checkEvidence(e, hole, hash)
-	})
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	piece, err := b.archive.Find(ctx, hole.High, archive.EvidenceOnly)
+	if err != nil {
+		return nil, err
+	}
+	e := &piece.Evidence
+	e.Proposals = slices.DeleteFunc(e.Proposals, func(p ledger.Proposal) bool { return !hole.Has(p.Height) })
+	e.Certificates = slices.DeleteFunc(e.Certificates, func(c ledger.Certificate) bool { return !hole.Has(c.Tip.Height) })
+	return e, b.checkEvidence(e, hole, hash)
+}
+
+// together calls do for all the items at once, and returns their errors in order.
+func together[T any](items []T, do func(T) error) []error {
+	errs := make([]error, len(items))
+	var tasks sync.WaitGroup
+	for i, item := range items {
+		tasks.Go(func() { errs[i] = do(item) })
+	}
+	tasks.Wait()
+	return errs
 }

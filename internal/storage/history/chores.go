@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"example.com/kestrel/internal/storage/store"
 )
 
 const (
@@ -31,7 +33,7 @@ func (h *History) check(context.Context) time.Duration {
 
 // retain drops the entries that are both beyond this node's retention and below
 // KeepFrom. Only the log can raise that, so no two nodes count on each other's copy.
-func (h *History) retain(context.Context) time.Duration {
+func (h *History) retain(ctx context.Context) time.Duration {
 	began := time.Now()
 	var since time.Time
 	if h.config.RetainAge > 0 {
@@ -42,7 +44,11 @@ func (h *History) retain(context.Context) time.Duration {
 	if h.config.Discard {
 		h.discardable.Store(uint64(retainFrom))
 	}
-	if below := min(retainFrom, h.keepFrom()); below > 1 {
+	below := min(retainFrom, h.keepFrom())
+	if held := h.store.Inventory().Held; h.config.Custody != nil && len(held) > 0 {
+		below = h.config.Custody.Release(ctx, store.Range{Low: held[0].Low, High: below - 1})
+	}
+	if below > 1 {
 		_, _ = h.packs.Drop(below), h.store.Drop(below) // each reports its own failure
 	}
 	return h.unhurried(rest)

@@ -99,8 +99,7 @@ func (c *cluster) start(i int, config Config) *node {
 	config.Fill = n.fill
 	n.committed.CompareAndSwap(nil, &ledger.Header{})
 	config.Store, config.Lineage, config.Self, config.Status, config.Send = disk, c.log.Lineage, n.key, n.status, n.send
-	n.History, err = New(config)
-	c.must(err)
+	n.History = New(config)
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
 	running.Go(func() { n.Run(ctx) })

@@ -1,5 +1,5 @@
 // Package history looks after the committed log behind the tip. It fills the
-// holes that snapshot installs and damage leave, archives and drops old entries, reads
+// holes that snapshot installs and damage leave, drops old entries, reads
 // through to peers and the archive, and says what this node can be counted on
 // to hold. Nothing here is on the path of a vote.
 //
@@ -9,10 +9,9 @@
 //	lineage.go   copies the charters before an anchor, and passes anchors on
 //	chores.go    checks the disk, and drops what is beyond retention
 //	scrub.go     reads the whole disk again and again, to find damage
-//	archiver.go  uploads archive objects and verifies them
 //
-// read.go serves old reads. Whatever comes from another node (peers.go, wire.go) or from
-// the archive (archiveobject.go) is verified before it is believed (verify.go).
+// read.go serves old reads. Whatever comes from another node (peers.go, wire.go) is verified
+// before it is believed (verify.go). Package custody fills the archive, and package archive verifies what is read from it.
 package history
 
 import (
@@ -22,7 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/consensus/paxos"
@@ -49,48 +47,55 @@ type Config struct {
 	// The node's own retention ends at whichever of these comes first. Zero is no limit.
 	RetainBytes int64
 	RetainAge   time.Duration
-	Discard     bool   // entries beyond the retention may be lost for good
-	Archive     string // a URL, or empty
+	Discard     bool // entries beyond the retention may be lost for good
+
+	// Both are nil if the log has no archive.
+	Archive *archive.Archive
+	Custody Custody
 
 	Logger *slog.Logger
 }
 
+// Custody is this node's part in archiving.
+type Custody interface {
+	// Release returns the height below which the node may drop the given blocks, which KeepFrom has passed.
+	Release(context.Context, store.Range) ledger.Height
+	// Whole reports whether the archive stands in for all the evidence below KeepFrom.
+	Whole() bool
+}
+
 // A History is safe for concurrent use.
 type History struct {
-	config         Config
-	store          *store.Store
-	packs          *packstore.Store
-	archive        *archive.Archive // nil if there is none
-	peers          peers
-	requests       chan incoming
-	lent           *rate.Limiter // bytes, to replicas' backfill
-	archiveObjects archiveObjectCache
-	problems       problems
+	config   Config
+	store    *store.Store
+	packs    *packstore.Store
+	archive  *archive.Reader // nil if there is none
+	peers    peers
+	requests chan incoming
+	lent     *rate.Limiter // bytes, to replicas' backfill
+	problems problems
 
 	checked      atomic.Bool   // the store's files have been found to be there
 	lineageWhole atomic.Bool   // every charter from genesis is here
 	discardable  atomic.Uint64 // the height below which the operator lets entries go
-	archived     atomic.Uint64 // the height below which they are in the archive
-	archiveWhole atomic.Bool   // the archive goes back to the first block
 }
 
-// New checks the configuration. It does no I/O.
-func New(c Config) (*History, error) {
+// New does no I/O.
+func New(c Config) *History {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	h := &History{config: c, store: c.Store, packs: c.Packs, requests: make(chan incoming, maxWaitingRequests), lent: rate.NewLimiter(replicaBytesPerSecond, 2*maxAnswerBytes)}
-	h.problems.logger, h.archiveObjects.downloads = c.Logger, semaphore.NewWeighted(cachedArchiveObjects)
+	h.problems.logger = c.Logger
 	for _, hole := range c.Store.Inventory().Held.Holes(store.Range{Low: 1, High: maxHeight}) {
 		c.Packs.Doubt(hole)
 	}
-	if c.Archive != "" {
-		var err error
-		if h.archive, err = archive.Open(c.Archive, c.Lineage.ID()); err != nil {
-			return nil, err
-		}
+	if c.Archive != nil {
+		// The node's own lineage gets its charters only by way of its disk.
+		h.archive = archive.NewReader(c.Archive, c.Lineage.Branch())
+		h.archive.Accept = func(p *archive.Piece) error { return p.CheckBranch(c.Store.Proposal) }
 	}
-	return h, nil
+	return h
 }
 
 // Run does the background work until ctx ends.
@@ -100,13 +105,6 @@ func (h *History) Run(ctx context.Context) {
 		tasks.Go(func() { h.serve(ctx) })
 	}
 	chores := []chore{h.check, h.retain, (&lineageFill{History: h}).step, (&backfill{History: h}).step, (&scrub{History: h}).step, (&scrub{History: h, bodies: true}).step}
-	if h.archive != nil {
-		a := &archiver{History: h}
-		chores = append(chores, a.step, a.watch)
-		if !h.config.Discard {
-			chores = append(chores, h.probe)
-		}
-	}
 	for _, c := range chores {
 		tasks.Go(func() { c.repeat(ctx) })
 	}
@@ -145,16 +143,17 @@ func (h *History) Holding() paxos.Holding {
 		return paxos.Holding{From: 1}
 	}
 	inventory := h.store.Inventory()
-	holding := paxos.Holding{From: 1, Dispensable: ledger.Height(max(h.discardable.Load(), h.archived.Load()))}
+	holding := paxos.Holding{From: 1, Dispensable: ledger.Height(h.discardable.Load())}
 	if n := len(inventory.Held); n > 0 {
 		holding.From, holding.Through = inventory.Held[n-1].Low, inventory.Held[n-1].High
 	}
 	needed := store.Range{Low: 1, High: holding.Through}
-	if h.archiveWhole.Load() {
-		// A majority verified the evidence with the entries before KeepFrom passed them.
+	archived := h.config.Custody != nil && h.config.Custody.Whole()
+	if archived {
+		// Two hospitals verified the evidence with the entries before KeepFrom passed them.
 		needed.Low = h.keepFrom()
 	}
-	holding.Evidence = len(inventory.Proven.Holes(needed)) == 0 && (h.lineageWhole.Load() || h.archiveWhole.Load() || holding.Through == 0)
+	holding.Evidence = len(inventory.Proven.Holes(needed)) == 0 && (h.lineageWhole.Load() || archived || holding.Through == 0)
 	return holding
 }
 
@@ -162,9 +161,9 @@ func (h *History) Holding() paxos.Holding {
 func (h *History) Forget() {
 	h.store.Forget()
 	h.packs.Forget()
-	h.archiveObjects.mu.Lock()
-	defer h.archiveObjects.mu.Unlock()
-	h.archiveObjects.archiveObjects = nil
+	if h.archive != nil {
+		h.archive.Forget()
+	}
 }
 
 // Problems says, in sentences, what an operator should know. It is cheap.

@@ -196,7 +196,7 @@ func TestHoldingDropsWhenAFileVanishes(t *testing.T) {
 		n.stop()
 		c.must(n.fs.Remove(dataDir + "/evidence/0000000000.proposals"))
 		n = c.start(0, Config{})
-		if idle, _ := New(n.config); idle.Holding().Through > 0 {
+		if New(n.config).Holding().Through > 0 {
 			c.Fatal("it makes claims before it has looked at its files")
 		}
 		for range 100 {
@@ -282,11 +282,7 @@ func TestAReadGetsOnlyTheBodiesThatItNeeds(t *testing.T) {
 
 func TestBodiesThatNoPeerHasComeFromTheArchive(t *testing.T) {
 	simulate(t, 30, func(c *cluster) {
-		config := Config{Archive: "file://" + c.TempDir()}
-		holder, n := c.start(0, config).followOutlines(1, 30, true), c.start(1, config).followOutlines(1, 30, false)
-		c.awaitArchived(30, holder, n)
-		holder.stop()
-		n.wantLog(1, 30)
+		c.start(1, c.archived("file://"+c.TempDir(), 30)).followOutlines(1, 30, false).wantLog(1, 30)
 	})
 }
 

@@ -14,9 +14,6 @@ const (
 	diskScrub
 	packScrub
 	holes
-	archiveFailing
-	archiveBehind
-	archiveLacking
 	topics
 )
 

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"example.com/kestrel/internal/storage/archive"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
 )
@@ -43,9 +45,20 @@ func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int
 		return nil, h.explain(ctx, from, err)
 	}
 	if span, err = h.withBodies(ctx, span, needed); err != nil && h.archive != nil && ctx.Err() == nil {
-		span, err = h.readArchive(ctx, from, maxBytes)
+		span, err = h.readArchive(ctx, store.AsWhole, from, maxBytes)
 	}
 	return span, h.explain(ctx, from, err)
+}
+
+// ReadFromNodes is Read, but never from the archive.
+func (h *History) ReadFromNodes(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	span, err := h.store.ReadBy(store.AsWhole, from, maxBytes)
+	if err != nil {
+		if span, err = h.askSpan(ctx, store.AsWhole, from, maxBytes); err != nil {
+			return nil, err
+		}
+	}
+	return h.withBodies(ctx, span, everyPack)
 }
 
 // withBodies returns a copy of a span that has the bodies which are needed.
@@ -87,7 +100,7 @@ func (h *History) explain(ctx context.Context, from ledger.Height, err error) er
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	discarded := h.archive == nil && errors.Is(err, errNoPeer) || h.config.Discard && errors.Is(err, errNotArchived)
+	discarded := h.archive == nil && errors.Is(err, errNoPeer) || h.archive != nil && archive.Lacks(err) && h.writtenOff(from)
 	if discarded && from < h.keepFrom() {
 		return h.gone(ctx)
 	}
@@ -103,41 +116,50 @@ func (h *History) readAnywhere(ctx context.Context, m store.Measure, from ledger
 	var archiveErr error
 	archiveFirst := h.archive != nil && from < h.keepFrom()
 	if archiveFirst {
-		span, archiveErr = h.readArchive(ctx, from, maxBytes)
+		span, archiveErr = h.readArchive(ctx, m, from, maxBytes)
 		if archiveErr == nil {
 			return span, nil
 		}
 	}
-	r := request{Heights: store.Range{Low: from, High: from}, MaxBytes: uint64(max(maxBytes, 0)), Measure: m}
-	span, err = ask(ctx, h, askSpan, r, func(s *ledger.Span) error { return h.checkSpan(s, from) })
+	span, err = h.askSpan(ctx, m, from, maxBytes)
 	switch {
 	case err == nil || h.archive == nil:
 		return span, err
 	case archiveFirst:
 		return nil, archiveErr
 	default:
-		return h.readArchive(ctx, from, maxBytes)
+		return h.readArchive(ctx, m, from, maxBytes)
 	}
 }
 
-func (h *History) readArchive(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
-	spans, err := h.archiveObjectAt(ctx, from)
-	if err != nil {
-		return nil, err
+func (h *History) askSpan(ctx context.Context, m store.Measure, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	r := request{Heights: store.Range{Low: from, High: from}, MaxBytes: uint64(max(maxBytes, 0)), Measure: m}
+	return ask(ctx, h, askSpan, r, func(s *ledger.Span) error { return h.checkSpan(s, from) })
+}
+
+// archiveTimeout bounds one read from the archive.
+const archiveTimeout = time.Minute
+
+func (h *History) readArchive(ctx context.Context, m store.Measure, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	if m == store.AsWhole {
+		return h.archive.Read(ctx, from, maxBytes)
 	}
-	read := new(ledger.Span)
-	for _, span := range spans {
-		if span.Certificate.Tip.Height < from {
-			continue
-		}
-		maxBytes -= ledger.Size(&span)
-		if maxBytes < 0 && len(read.Blocks) > 0 {
-			break
-		}
-		read.Blocks = append(read.Blocks, span.Blocks[from-span.Blocks[0].Height:]...)
-		read.Certificate, from = span.Certificate, span.Certificate.Tip.Height+1
+	return h.archive.Outlines(ctx, from, maxBytes)
+}
+
+// writtenOff reports whether the operators have said that the archive need not have a block's entries.
+func (h *History) writtenOff(height ledger.Height) bool {
+	a := h.config.Archive
+	if h.config.Discard || height < max(h.config.Status().Membership.ArchivedFrom, a.From) {
+		return true
 	}
-	return read, nil
+	if a.Expire == 0 {
+		return false
+	}
+	p, err := h.store.Proposal(height)
+	return err == nil && a.MayHaveExpired(&p.Header)
 }
 
 // gone returns a GoneError, unless the first position that is left cannot be found.
@@ -175,7 +197,7 @@ func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height,
 	height, err := h.store.Locate(p)
 	committed := h.config.Status().Committed
 	switch {
-	case err == nil && (height >= h.keepFrom() || h.archive != nil && !h.config.Discard || h.store.Inventory().Held.Has(height)):
+	case err == nil && (height >= h.keepFrom() || h.archive != nil && !h.writtenOff(height) || h.store.Inventory().Held.Has(height)):
 		return height, nil
 	case err == nil:
 		return height, h.confirm(ctx, height, p)
@@ -196,7 +218,10 @@ func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height,
 	case err == nil:
 		return hint.Low, unreadable
 	case h.archive != nil:
-		return h.locateInArchive(ctx, p)
+		if height, err = h.archive.Locate(ctx, p, committed.Height); err != nil { // no peer has the old evidence
+			return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
+		}
+		return height, nil
 	default:
 		return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
 	}
@@ -220,28 +245,3 @@ func (h *History) confirm(ctx context.Context, height ledger.Height, p ledger.Po
 }
 
 func holds(b *ledger.Block, p ledger.Position) bool { return b.First <= p && p < b.End() }
-
-// locateInArchive bisects the archive objects. It is needed only while no peer has the old evidence.
-func (h *History) locateInArchive(ctx context.Context, p ledger.Position) (ledger.Height, error) {
-	for left := (store.Range{Low: 1, High: h.config.Status().Committed.Height}); left.Len() > 0; {
-		middle := left.Low + (left.High-left.Low)/2
-		spans, err := h.archiveObjectAt(ctx, middle)
-		if errors.Is(err, errNotArchived) {
-			left.High = middle - 1
-			continue
-		} else if err != nil {
-			return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
-		}
-		for _, span := range spans {
-			if i := slices.IndexFunc(span.Blocks, func(b *ledger.Block) bool { return holds(b, p) }); i >= 0 {
-				return span.Blocks[i].Height, nil
-			}
-		}
-		if p < spans[0].Blocks[0].First {
-			left.High = spans.Heights().Low - 1
-		} else {
-			left.Low = spans.Heights().High + 1
-		}
-	}
-	return 0, fmt.Errorf("position %d cannot be found now: %w", p, errNotArchived)
-}

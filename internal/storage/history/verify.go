@@ -27,7 +27,7 @@ func (h *History) hashAt(height ledger.Height) (ledger.Hash, error) {
 }
 
 // maxVerifiers bounds the cores that check signatures and hashes, which is most of
-// the work of copying evidence or reading the archive.
+// the work of copying evidence.
 const maxVerifiers = 4
 
 // checkEvidence requires a signed chain within heights that ends in the block
@@ -99,14 +99,6 @@ func (h *History) checkSpan(span *ledger.Span, from ledger.Height) error {
 		return err
 	}
 	return h.checkBranch(span.Certificate.Tip)
-}
-
-// checkWholeSpan requires every body as well.
-func (h *History) checkWholeSpan(span *ledger.Span, from ledger.Height) error {
-	if i := slices.IndexFunc(span.Blocks, func(b *ledger.Block) bool { return !b.Whole() }); i >= 0 {
-		return fmt.Errorf("block %d lacks the body of a pack", span.Blocks[i].Height)
-	}
-	return h.checkSpan(span, from)
 }
 
 // checkBranch refuses a certified block if this node knows another at its

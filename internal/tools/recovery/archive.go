@@ -2,18 +2,44 @@ package recovery
 
 import (
 	"context"
-	"errors"
 
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/storage/archive"
 	"example.com/kestrel/ledger"
 )
 
-// archived is an archive as a survivor.
-type archived struct{}
+// archivedBytes is how much is read from the archive at a time.
+const archivedBytes = 8 << 20
 
-func openArchive(context.Context, string, *ledger.Lineage) (*archived, error) {
-	return nil, errors.New("a recovery cannot read one yet")
+// archived is an archive as a survivor.
+type archived struct{ reader *archive.Reader }
+
+func openArchive(ctx context.Context, address string, lineage *ledger.Lineage) (*archived, error) {
+	a, err := archive.Open(address, lineage.ID())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := a.Marker(ctx); err != nil { // an empty mount point must not pass for an empty log
+		return nil, err
+	}
+	reader := archive.NewReader(a, lineage)
+	_, err = reader.FindEras(ctx)
+	return &archived{reader}, err
 }
 
-func (*archived) read(context.Context, ledger.Height) (*ledger.Span, error) { return nil, nil }
+// read returns nothing if the archive has no sound copy of the block.
+func (a *archived) read(ctx context.Context, from ledger.Height) (*ledger.Span, error) {
+	span, err := a.reader.Read(ctx, from, archivedBytes)
+	if archive.Lacks(err) {
+		return nil, nil
+	}
+	return span, err
+}
 
-func (*archived) starts(context.Context) ([]start, error) { return nil, nil }
+func (a *archived) starts(ctx context.Context) (starts []start, err error) {
+	names, err := a.reader.Snapshots(ctx)
+	for _, name := range names {
+		starts = append(starts, start{name.High, func() (*state.Snapshot, error) { return a.reader.Snapshot(ctx, name) }})
+	}
+	return starts, err
+}

@@ -76,8 +76,8 @@ var bugs = []Bug{
 		Name:     "outage-counts-as-archived",
 		Breaks:   "acknowledged appends can never be read again",
 		Exposure: "with an archive and a small retention, write several times as much during an outage of the archive",
-		edits: []Edit{{"internal/storage/history/archiver.go", "\t\treturn archiveRetry\n\tcase progress:",
-			"a.archived.Store(uint64(a.store.Inventory().Top.Height)); return archiveRetry\n\tcase progress:"}},
+		edits: []Edit{{"internal/node/archive.go", "max(h.Dispensable, standing.Below)", "h.Through"},
+			{"internal/storage/history/chores.go", "h.config.Custody != nil && len(held) > 0", "len(held) < 0"}},
 	},
 	{
 		Name:     "no-election",
