@@ -84,7 +84,7 @@ func (s *server) progress(status *paxos.Status, request *ledger.AdminRequest, be
 	case outcome != nil, before >= api.Stage_STAGE_COMMITTED:
 		return nil, invalid("the change was cancelled, or undone by a later one")
 	}
-	if err := membership.CheckRequest(request, state.Place{Lineage: s.lineage, Height: status.Committed.Height + 1}); err != nil {
+	if err := membership.CheckRequest(request, state.Place{Lineage: s.lineage, Charter: status.Charter, Height: status.Committed.Height + 1}); err != nil {
 		return nil, invalid("%w", err)
 	}
 	unknown := func(name string) bool { return membership.Named(name) == nil }
