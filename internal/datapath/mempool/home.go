@@ -27,6 +27,8 @@ type home struct {
 
 	holders    []*peer // the acceptors to send copies to, best first
 	countsSelf bool
+	usualDelay time.Duration
+	extraBytes int // of the ration that is used
 
 	unoffered []*outgoing
 	offerAt   time.Duration
@@ -131,7 +133,7 @@ func (m *Mempool) copy(o *outgoing) bool {
 		case p.suspect && len(p.copies) == 0:
 			to = append(to, m.noteCopy(o, p))
 		case p.suspect, c != nil && c.answered && m.now < c.at+repeatEvery:
-		case c != nil && !c.answered && p.delay(c.at, m.now) < overdueAfter:
+		case c != nil && !c.answered && p.delay(c.at, m.now) < m.overdueAfter():
 			need--
 		case c != nil && !c.answered:
 			overdue++
@@ -141,13 +143,17 @@ func (m *Mempool) copy(o *outgoing) bool {
 	}
 	o.spread = unheld <= 0
 	slices.SortStableFunc(candidates, func(a, b *peer) int {
-		return cmp.Compare(max(a.queue(m.now), lateAfter), max(b.queue(m.now), lateAfter))
+		return cmp.Compare(max(a.queue(m.now), m.lateAfter()), max(b.queue(m.now), m.lateAfter()))
 	})
 	for _, p := range candidates {
-		// An overdue copy is made up for only by a prompt holder. If none is, the delay is on this node's own link.
-		if need > overdue || need > 0 && p.queue(m.now) <= lateAfter {
-			to, need = append(to, m.noteCopy(o, p)), need-1
+		if need <= overdue {
+			// An overdue copy is made up for only by a prompt holder. If none is, the delay is on this node's own link.
+			if need <= 0 || p.queue(m.now) > m.lateAfter() || m.extraBytes >= extraBurstBytes {
+				break
+			}
+			m.extraBytes += len(o.Body)
 		}
+		to, need = append(to, m.noteCopy(o, p)), need-1
 	}
 	m.send(&Copy{Pack: *o.Pack}, to...)
 	if !o.offered && need > 0 && len(o.copies) == 0 {

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -210,6 +211,19 @@ func TestAStalledMajorityIsSentNothingTwice(t *testing.T) {
 	clear(r.frozen)
 	r.load(500 * time.Millisecond)
 	r.settle(10*time.Millisecond, 3.1)
+}
+
+// Machines that are short of processor time answer late and in no order.
+func TestAGeneralSlowdownCostsFewCopies(t *testing.T) {
+	r, random := newRig(t), mathrand.New(mathrand.NewPCG(1, 2))
+	for range 150 {
+		for i := 1; i < len(r.pools); i++ {
+			r.frozen[i] = i != origin && random.IntN(3) > 0
+		}
+		r.load(20 * time.Millisecond)
+	}
+	clear(r.frozen)
+	r.settle(10*time.Millisecond, 3.4)
 }
 
 func TestLostCopiesAndOffersAreSentAgain(t *testing.T) {

@@ -10,10 +10,19 @@ import (
 
 // A home judges each holder by how long the holder's oldest copy has gone unanswered, beyond
 // the least time that the holder has lately needed. That is the queue on its link and its disk.
+// When all holders are slow, none is to blame, so the first two limits grow with the usual delay.
 const (
 	lateAfter    = 8 * time.Millisecond  // the holder is given new packs only if there is no other
 	overdueAfter = 25 * time.Millisecond // the copy is no longer counted on
 	lostAfter    = time.Second           // the holder's copies are taken for lost
+
+	// The usual delay is an average over about this many copies.
+	usualCopies = 64
+
+	// Copies that make up for overdue ones are rationed to one part in extraShare of those
+	// that are answered. The burst is enough for three holders that fail at the peak.
+	extraShare      = 10
+	extraBurstBytes = 8 << 20
 
 	// maxCopyBytes bounds what is on its way to one holder.
 	maxCopyBytes = 4 << 20
@@ -75,12 +84,18 @@ func (p *peer) queue(now time.Duration) time.Duration {
 	return p.delay(p.copies[0].at, now)
 }
 
+func (h *home) lateAfter() time.Duration    { return max(lateAfter, 2*h.usualDelay) }
+func (h *home) overdueAfter() time.Duration { return max(overdueAfter, 4*h.usualDelay) }
+
 // answered takes off the peer's queue the copies that it holds or has refused.
 func (m *Mempool) answered(p *peer, refused []ledger.Hash) {
 	p.copies = slices.DeleteFunc(p.copies, func(c *sentCopy) bool {
 		if p.held.has(c.id) {
 			took := max(m.now-c.at, 1)
 			p.least[0] = min(cmp.Or(p.least[0], took), took)
+			// One holder's long stall must not pass for a general one.
+			m.usualDelay += (min(p.delay(c.at, m.now), m.overdueAfter()) - m.usualDelay) / usualCopies
+			m.extraBytes = max(0, m.extraBytes-c.bytes/extraShare)
 		} else if !slices.Contains(refused, c.id) {
 			return false
 		}
