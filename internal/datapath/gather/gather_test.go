@@ -106,6 +106,27 @@ func TestThePeakHoldsWithThreeAcceptorsDead(t *testing.T) {
 	})
 }
 
+func TestAnAcceptorWhoseLinkIsBusyIsSpared(t *testing.T) {
+	play(t, eight, func(w *world) {
+		busy := w.acceptors[2]
+		for i := range 1000 {
+			if i == 500 {
+				w.reset()
+			}
+			w.locked(func() { busy.out.carry(worldLink * 0.95 / 250) }) // its appends leave less than half of its even share
+			if time.Sleep(time.Second / 250); i%5 == 0 {
+				w.commit()
+			}
+		}
+		w.locked(func() {
+			if t.Logf("its appends queued for at most %v", busy.out.worstQueue); busy.out.worstQueue > 50*time.Millisecond {
+				t.Error("that is too long")
+			}
+		})
+		w.wantAll(w.replicas, 200*time.Millisecond)
+	})
+}
+
 func TestAStallClearsWithoutMoreBytes(t *testing.T) {
 	play(t, eight, func(w *world) {
 		w.passArchived(time.Second)

@@ -61,6 +61,8 @@ type line struct {
 	queuedBytes int
 	owedBytes   int
 
+	leastWait, queueing time.Duration // from an ask to its answer: the least, and the usual excess
+
 	recentBytes float64 // delivered, fading over windowTime
 	deliveredAt time.Duration
 	answeredAt  time.Duration // or when it began to owe
@@ -86,6 +88,21 @@ func (l *line) recent(now time.Duration) float64 {
 
 func (l *line) delivered(w *want, now time.Duration) {
 	l.recentBytes, l.deliveredAt = l.recent(now)+float64(w.bytes), now
+}
+
+// noteWait takes the time from an ask to the first answer, of a source that did not wait for the body.
+func (l *line) noteWait(wait time.Duration) {
+	if l.leastWait += l.leastWait / 1024; l.leastWait == 0 || wait < l.leastWait { // it creeps up, since routes change
+		l.leastWait = wait
+	}
+	l.queueing += (wait - l.leastWait - l.queueing) / usualOver
+}
+
+// load is what the source would owe with the want. What it has lately sent counts a little, so that idle
+// sources take turns. Queueing counts a lot: a busy home's appends wait in the same queue.
+func (l *line) load(w *want, now time.Duration) float64 {
+	busy := float64(l.queueing) / float64(targetDelay) * math.Exp(float64(l.answeredAt-now)/float64(lacksFor)) // fades, or it would never be asked again
+	return (float64(l.queuedBytes+l.owedBytes+w.bytes) + l.recent(now)/4) * (1 + busy*busy)
 }
 
 // take returns the earliest wants that the window has room for, and counts them as asked.
@@ -155,9 +172,9 @@ func (f *fetcher) choose(w *want) (s *source, hold bool) {
 	return nil, false
 }
 
-// best returns the source that is likeliest to have the body, and of equals the one that owes least.
+// best returns the source that is likeliest to have the body, and of equals the least loaded.
 func (f *fetcher) best(pool []ledger.Key, w *want) (best *source) {
-	var bestRank, bestLoad int
+	bestRank, bestLoad := 0, 0.0
 	for _, node := range pool {
 		s := f.usable(node, w)
 		if s == nil {
@@ -174,8 +191,7 @@ func (f *fetcher) best(pool []ledger.Key, w *want) (best *source) {
 		case node == f.view.Leader: // it holds few packs, and has outlines to send
 			rank = 1
 		}
-		// What a source has lately sent counts a little, so that idle sources take turns.
-		load := l.queuedBytes + l.owedBytes + int(l.recent(f.now)/usualOver)
+		load := l.load(w, f.now)
 		if best == nil || rank < bestRank || rank == bestRank && load < bestLoad {
 			best, bestRank, bestLoad = s, rank, load
 		}

@@ -229,6 +229,11 @@ func (f *fetcher) onReply(from ledger.Key, m *reply) (unaskedBytes int) {
 	}
 	f.lock()
 	s.lines[m.Class].answeredAt, s.silent = f.now, false
+	if len(wants) > 0 {
+		if w := wants[0]; w != nil && w.line == &s.lines[m.Class] && w.askedAt != 0 && !w.hold {
+			w.line.noteWait(f.now - w.askedAt)
+		}
+	}
 	var came []ledger.Hash
 	var waited time.Duration
 	for i, w := range wants {
