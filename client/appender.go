@@ -35,7 +35,8 @@ type appender struct {
 	move       *move
 	ready      []*pending // results to hand over
 	timeout    time.Duration
-	patience   time.Duration
+	stayAway   time.Duration
+	returnAt   time.Time // to the hospital's node, after it was slow
 	progressed bool      // an oldest entry has been answered since the last tick
 	progressAt time.Time // the last tick with progress, or with nothing waiting
 	heardAt    time.Time // from the stream
@@ -44,7 +45,7 @@ type appender struct {
 
 func newAppender(c *Client) *appender {
 	return &appender{
-		client: c, room: semaphore.NewWeighted(MaxInFlightBytes), timeout: minTimeout, patience: minPatience,
+		client: c, room: semaphore.NewWeighted(MaxInFlightBytes), timeout: minTimeout, stayAway: minStayAway,
 		wanted: make(chan struct{}, 1), reconsider: make(chan struct{}, 1),
 	}
 }
@@ -178,7 +179,7 @@ func (a *appender) onReply(r reply) error {
 		a.use(a.next)
 	case a.move != nil && errors.Is(a.move.cause, errSilent):
 		a.endMove()
-	case a.next != nil && a.oldestWait() == 0:
+	case a.next != nil && a.drained():
 		a.use(a.next)
 	}
 	return nil
@@ -237,14 +238,20 @@ func (a *appender) deliver() {
 	a.ready = a.ready[:0]
 }
 
-// oldestWait returns how long ago the oldest unanswered entry was sent, or 0 if there is none.
-func (a *appender) oldestWait() time.Duration {
+// oldestWait returns how long ago the oldest unanswered entry was sent, and was accepted. Both are 0 if there is none.
+func (a *appender) oldestWait() (sent, accepted time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.sent) == 0 {
-		return 0
+		return 0, 0
 	}
-	return max(1, time.Since(a.sent[0].sentAt))
+	return max(1, time.Since(a.sent[0].sentAt)), time.Since(a.sent[0].acceptedAt)
+}
+
+// drained reports whether the stream has answered all that it was sent.
+func (a *appender) drained() bool {
+	sent, _ := a.oldestWait()
+	return sent == 0
 }
 
 func (a *appender) onTick() error {
@@ -257,7 +264,6 @@ func (a *appender) onTick() error {
 	if a.progressed || idle {
 		a.progressed, a.progressAt, a.trouble = false, time.Now(), nil
 		a.timeout = max(minTimeout, a.timeout-a.timeout/16)
-		a.patience = max(minPatience, a.patience-a.patience/512)
 	}
 	if limit := a.client.options.Timeout; limit > 0 && time.Since(a.progressAt) > limit {
 		if a.trouble == nil && a.stream != nil && a.stream.node == nil {

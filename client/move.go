@@ -17,8 +17,12 @@ const (
 	// maker. Resending could swamp a thin link, so the timeout doubles with each such move, and shrinks only while there is progress.
 	minTimeout = 100 * time.Millisecond
 	maxTimeout = 8 * time.Second
-	// The patience is the same for a node that is alive, and keeps an entry waiting.
-	minPatience = time.Second
+	// A node that is alive is left when it keeps an entry waiting for the patience. It then has maxDrain to answer what
+	// it was sent. It may simply be too small for the load, so the time until it is tried again doubles each time.
+	patience    = time.Second
+	maxDrain    = 4 * time.Second
+	minStayAway = 5 * time.Second
+	maxStayAway = 5 * time.Minute
 	// firstStart is how long a new client tries its hospital's nodes alone, unless they fail. Nothing is on its way yet, and connecting takes a while.
 	firstStart = time.Second
 )
@@ -110,9 +114,12 @@ func (a *appender) onFound(next answer[*stream]) error {
 		a.next = s
 		a.mu.Unlock()
 		if cause != nil {
-			a.patience = min(2*a.patience, maxTimeout)
+			if time.Since(a.returnAt) > maxStayAway {
+				a.stayAway = minStayAway
+			}
+			a.returnAt, a.stayAway = time.Now().Add(a.stayAway), min(2*a.stayAway, maxStayAway)
 		}
-		if a.oldestWait() > 0 {
+		if !a.drained() {
 			return nil
 		}
 	}
@@ -133,7 +140,7 @@ func (a *appender) onMembers() {
 	}
 	switch nodes, present := a.client.nodes, a.stream.node; {
 	case present == nil:
-		if a.oldestWait() < minPatience/4 && len(nodes.best(a.client.ownNode)) > 0 {
+		if _, waited := a.oldestWait(); waited < patience/4 && time.Now().After(a.returnAt) && len(nodes.best(a.client.ownNode)) > 0 {
 			a.seek(nil, false)
 		}
 	case nodes.rank(present) != rankOwn && !present.view.Load().GetVoting(): // a leaver is good until its newcomer has caught up
@@ -143,17 +150,18 @@ func (a *appender) onMembers() {
 
 // watchStream runs at each tick.
 func (a *appender) watchStream() {
-	waited, atNode := min(a.oldestWait(), time.Since(a.stream.since)), a.stream.node != nil
-	silent := atNode && min(waited, time.Since(a.heardAt)) > a.timeout
+	sent, accepted := a.oldestWait()
+	age, atNode := time.Since(a.stream.since), a.stream.node != nil
+	silent := atNode && min(sent, age, time.Since(a.heardAt)) > a.timeout
 	switch {
 	case a.next != nil:
-		if silent || waited == 0 || time.Since(a.next.since) > a.patience {
+		if silent || sent == 0 || time.Since(a.progressAt) > patience || time.Since(a.next.since) > maxDrain {
 			a.use(a.next)
 		}
 	case atNode && a.client.options.Node != "", a.move != nil && errors.Is(a.move.cause, errSilent):
 	case silent:
 		a.seek(errSilent, true)
-	case waited > a.patience && (a.move == nil || a.move.cause == nil):
+	case min(accepted, age) > patience && (a.move == nil || a.move.cause == nil):
 		a.seek(errSlow, true)
 	}
 }

@@ -14,11 +14,12 @@ const pendingBytes = 1 << 10
 
 // A pending is an entry from its acceptance to its result.
 type pending struct {
-	writer  *Writer
-	done    func(*ledger.Receipt, error)
-	entry   ledger.Entry
-	encoded []byte
-	leaf    ledger.Hash
+	writer     *Writer
+	done       func(*ledger.Receipt, error)
+	entry      ledger.Entry
+	encoded    []byte
+	leaf       ledger.Hash
+	acceptedAt time.Time
 
 	// Guarded by the appender's lock.
 	next     *pending  // of the same writer
@@ -33,6 +34,7 @@ type pending struct {
 func (p *pending) encode(sequence uint64) {
 	e := &p.entry
 	e.Sequence = sequence
+	p.acceptedAt = time.Now()
 	p.encoded = ledger.Marshal(e)
 	p.leaf = ledger.LeafHash(p.encoded)
 	e.Payload = p.encoded[len(p.encoded)-len(e.Payload):] // the caller may reuse its own copy

@@ -24,7 +24,8 @@ type Lineage struct {
 	anchor     Link                 // the latest
 	highest    Link
 	shelf      Shelf
-	held       []Hash // the charters in memory that may go back on the shelf, oldest first
+	signers    map[signer]bool // of packs; verified
+	held       []Hash          // the charters in memory that may go back on the shelf, oldest first
 }
 
 // NewLineage starts from a genesis that has passed its Check.

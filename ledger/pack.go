@@ -45,14 +45,42 @@ func (h PackHeader) Sign(log Hash, private ed25519.PrivateKey) PackHeader {
 
 // CheckPack requires a pack header that is within bounds, and signed by an enrolled node or writer.
 func (l *Lineage) CheckPack(h *PackHeader) error {
-	role := RoleNode
-	if h.Signer.Role == RoleWriter {
-		role = RoleWriter
-	}
-	if err := errors.Join(h.checkBounds(), h.Signer.Verify(l.Root(h.Era), role)); err != nil {
+	if err := errors.Join(h.checkBounds(), l.checkSigner(&h.Signer, l.Root(h.Era))); err != nil {
 		return err
 	}
 	return verify(h.Signer.Key, h.message(l.id), h.Signature)
+}
+
+// maxSigners bounds the enrolments that a lineage remembers as verified.
+const maxSigners = 4096
+
+type signer struct {
+	Enrolment
+	root Key
+}
+
+// checkSigner verifies an enrolment once, and not for each of its packs.
+func (l *Lineage) checkSigner(e *Enrolment, root Key) error {
+	l.mu.RLock()
+	known := l.signers[signer{*e, root}]
+	l.mu.RUnlock()
+	if known {
+		return nil
+	}
+	role := RoleNode
+	if e.Role == RoleWriter {
+		role = RoleWriter
+	}
+	if err := e.Verify(root, role); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.signers == nil || len(l.signers) >= maxSigners {
+		l.signers = map[signer]bool{}
+	}
+	l.signers[signer{*e, root}] = true
+	return nil
 }
 
 func (h *PackHeader) checkBounds() error {

@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"time"
+
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -16,6 +18,9 @@ type Status struct {
 	Charter    *ledger.Charter   // that block's: the certified acceptors and matchmakers
 	Membership *state.Membership // as of that block
 	Snapshot   *state.Snapshot   // of the last committed checkpoint, if there is one
+
+	// CopyQueue is how long the packs that this node is a home to wait for its link, or for their holders.
+	CopyQueue time.Duration
 
 	// HealthyThrough is 0 unless the leader found every seat current, the groups
 	// as the membership wants them, and every copy whole. It is then the height that
@@ -48,6 +53,7 @@ func (c *Core) Status() *Status {
 	s := &Status{
 		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed() || c.rumoured(),
 		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Membership: c.membership(), Snapshot: c.chain.snapshot,
+		CopyQueue:      c.mempool.Queue(),
 		HealthyThrough: c.report.healthyThrough, Problems: c.report.problems, Peers: c.report.peers,
 		Campaign: c.report.campaign, Recalled: c.report.recalled,
 	}

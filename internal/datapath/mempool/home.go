@@ -235,3 +235,18 @@ func (m *Mempool) sweepHome() {
 	})
 	m.offerAgain(repeatEvery)
 }
+
+// Queue returns how long a pack that was submitted now would wait behind others, before a majority held it.
+func (m *Mempool) Queue() time.Duration {
+	var queues []time.Duration
+	for _, p := range m.holders {
+		if !p.suspect {
+			queues = append(queues, p.queue(m.now))
+		}
+	}
+	slices.Sort(queues)
+	if need := min(m.view.Acceptors.Majority()-1, len(queues)); need > 0 {
+		return queues[need-1]
+	}
+	return 0
+}

@@ -68,6 +68,7 @@ type Gateway struct {
 // A waiting is a submitted pack. It takes room until it is listed or void, even if its streams have closed.
 type waiting struct {
 	number  uint64
+	last    ledger.Height
 	streams []*stream
 	share   room.Share
 	cost    int
@@ -106,6 +107,11 @@ func (g *Gateway) Commit(c paxos.Commit) {
 				tree = ledger.NewPackTree(b.Packs)
 			}
 			g.settle(id, answer{Commit: proof, Placement: tree.Place(j)})
+		}
+	}
+	for id, w := range g.waiting { // the node may have had no room for them
+		if w.last < c.Certificate.Tip.Height {
+			g.settle(id, answer{})
 		}
 	}
 }

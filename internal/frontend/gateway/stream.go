@@ -51,7 +51,7 @@ func (g *Gateway) open(hospital string) *stream {
 // submit takes a pack that has been checked. It waits while the gateway is full.
 func (s *stream) submit(ctx context.Context, p *ledger.Pack) error {
 	g, id, bytes := s.gateway, p.ID(), len(p.Summary)+len(p.Body)
-	w := &waiting{number: p.Number, share: s.share, cost: bytes + packOverheadBytes}
+	w := &waiting{number: p.Number, last: p.Last, share: s.share, cost: bytes + packOverheadBytes}
 	if s.inFlight.Acquire(ctx, 1) != nil || s.share.Take(ctx, w.cost) != nil {
 		return context.Cause(ctx)
 	}
@@ -74,11 +74,15 @@ func (s *stream) submit(ctx context.Context, p *ledger.Pack) error {
 	height := max(g.recent[0][id], g.recent[1][id])
 	g.mu.Unlock()
 
-	if height == 0 {
+	var a answer
+	switch head := g.Head(); {
+	case height > 0:
+		a = g.listedAt(ctx, height, p)
+	case p.Last <= head.Height+ledger.PackWindow && p.Era <= head.Round.Generation.Era():
 		g.config.Submit(p)
 		return nil
+	default: // it is too far ahead of this node, and would keep its room for as long as its signer chose
 	}
-	a := g.listedAt(ctx, height, p)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.settle(id, a)

@@ -8,7 +8,7 @@ const (
 
 	// queueTime is how much longer than the quickest an entry may take before it
 	// counts as having queued.
-	queueTime = 250 * time.Millisecond
+	queueTime = 125 * time.Millisecond
 	// maxQuickest keeps a thin link's own queue from being taken for the log's pace.
 	maxQuickest = 200 * time.Millisecond
 )

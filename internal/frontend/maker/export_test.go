@@ -1,7 +1,7 @@
 package maker
 
 const (
-	PackInterval     = packInterval
+	PackInterval     = minPackInterval
 	MinTimeout       = minTimeout
 	FirstWindowBytes = firstWindowBytes
 	MaxHeldBytes     = maxHeldBytes

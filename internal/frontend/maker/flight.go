@@ -13,9 +13,12 @@ import (
 const (
 	// A pack is cut once it passes packBytes, counted as [cost] does. So it is well within a pack's bounds and a request's.
 	packBytes = 512 << 10
-	// While packs are on their way, the next waits for packInterval unless it is full. Each costs every acceptor a signature check.
-	packInterval = 5 * time.Millisecond
-	packBurst    = 2
+	// While packs are on their way, the next waits its turn unless it is full, for each costs the acceptors a signature check
+	// and some messages. The pace is packsInFlight in the time that an answer usually takes, within bounds.
+	packsInFlight   = 8
+	minPackInterval = 5 * time.Millisecond
+	maxPackInterval = 12 * time.Millisecond
+	packBurst       = 2
 	// voidPause keeps a maker whose packs are all void from signing as fast as it can.
 	voidPause = 25 * time.Millisecond
 
@@ -71,7 +74,7 @@ func (m *Maker) nextFlight() (_ *flight, _ ledger.PackHeader, wait time.Duration
 	if wait := m.nextPack.Sub(m.now); wait > 0 && (len(m.flights) > 0 || m.voids > 1) {
 		return nil, ledger.PackHeader{}, wait
 	}
-	f := &flight{signedAt: m.now}
+	f, packInterval := &flight{signedAt: m.now}, min(max(m.usualWait/packsInFlight, minPackInterval), maxPackInterval)
 	limit := min(packBytes, m.window.bytes/2)
 	for len(m.due) > 0 && f.cost < limit {
 		w := m.due[0]
@@ -144,7 +147,7 @@ func (m *Maker) onListed(listed *Listed) {
 	}
 	f := m.land(listed.Pack.Number)
 	m.window.committed(f.cost, m.now.Sub(f.sentAt), m.now)
-	m.voids, m.trouble = 0, nil
+	m.voids, m.trouble, m.usualWait = 0, nil, m.usualWait+(m.now.Sub(f.sentAt)-m.usualWait)/16
 	skips := listed.Pack.Skips
 	for i, e := range f.entries {
 		for len(skips) > 0 && skips[0].Index+skips[0].Count <= uint64(i) {

@@ -94,12 +94,13 @@ type Maker struct {
 	due     []*writer // have entries to sign, and take turns
 	held    []*writer // wait for a missing entry
 
-	head     *ledger.Header // the highest block that is known to be committed; nil until a home has answered
-	number   uint64         // of the latest pack
-	flights  []*flight      // by number
-	nextPack time.Time      // by the pace
-	voids    int            // since a pack was last listed
-	window   congestionWindow
+	head      *ledger.Header // the highest block that is known to be committed; nil until a home has answered
+	number    uint64         // of the latest pack
+	flights   []*flight      // by number
+	nextPack  time.Time      // by the pace
+	usualWait time.Duration  // for a pack to be listed
+	voids     int            // since a pack was last listed
+	window    congestionWindow
 
 	homes     []*home
 	connected chan struct{} // closed once one of them has answered

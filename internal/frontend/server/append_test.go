@@ -104,3 +104,22 @@ func TestAppendBatch(t *testing.T) {
 		}
 	}
 }
+
+// The node would neither list such a pack nor call it void, so a kiosk could fill its hospital's share for good.
+func TestAPackThatIsFarAheadTakesNoRoom(t *testing.T) {
+	c := start(t).grpc()
+	c.post("Log/Head", `{"fresh":true}`, 200)
+	c.losing.Store(true)
+	entry := ledger.Marshal(&ledger.Entry{Origin: "north", System: "pharmacy", Writer: "w", Sequence: 1, Payload: []byte("5 mg")})
+	stream := c.openPacks()
+	for _, header := range []ledger.PackHeader{{Last: 1 << 40}, {Last: 100, Era: 1}} {
+		header.Signer, header.Number = *c.credentials.Signer(), 1
+		p, _, err := pack.Make(c.leader.ID, c.credentials.PrivateKey, header, [][]byte{entry}, nil)
+		c.must(err)
+		c.must(stream.Send(&api.PackStreamRequest{Header: ledger.Marshal(&p.PackHeader), Summary: p.Summary, Body: p.Body}))
+		for res := new(api.PackStreamResponse); len(res.GetVoid()) == 0; {
+			res, err = stream.Receive()
+			c.must(err)
+		}
+	}
+}

@@ -18,7 +18,13 @@ import (
 // about half of a 180 MB/s link each. The leader's link is for proposals, but on a quiet log it is the quickest home.
 const (
 	homeCapacity   = 24 << 20
-	leaderCapacity = 1 << 20
+	leaderCapacity = 256 << 10
+)
+
+// A home with a thin link or slow holders has less: half as much for each queueStep that its copies wait, up to maxHalvings.
+const (
+	queueStep   = 15 * time.Millisecond
+	maxHalvings = 3
 )
 
 // isHome reports whether the node is an acceptor, is to be one, or has just been one.
@@ -39,13 +45,16 @@ func (s *server) host() gateway.Host {
 // capacity is 0 unless the node can get a pack listed now, and will be able to for a while.
 func (s *server) capacity() uint64 {
 	status := s.node.Status()
+	halvings := min(max(0, status.CopyQueue/queueStep), maxHalvings)
 	switch seat, _ := status.Charter.Acceptors.SeatOf(status.Seat.Node); {
 	case seat != status.Seat || status.Leader == (ledger.Seat{}):
 		return 0
 	case status.Leads():
-		return leaderCapacity
+		return leaderCapacity >> halvings
+	case status.IsLeaver(): // its own copy does not count, so it sends one more
+		return homeCapacity * 3 / 4 >> halvings
 	}
-	return homeCapacity
+	return homeCapacity >> halvings
 }
 
 func (s *server) PackStream(ctx context.Context, client *connect.BidiStream[api.PackStreamRequest, api.PackStreamResponse]) error {
