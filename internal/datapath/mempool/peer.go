@@ -22,7 +22,7 @@ const (
 	// Copies that make up for overdue ones are rationed to one part in extraShare of those
 	// that are answered. The burst is enough for three holders that fail at the peak.
 	extraShare      = 10
-	extraBurstBytes = 8 << 20
+	extraBurstBytes = 4 << 20
 
 	// maxCopyBytes bounds what is on its way to one holder.
 	maxCopyBytes = 4 << 20
