@@ -10,7 +10,7 @@ const (
 	// counts as having queued.
 	queueTime = 125 * time.Millisecond
 	// maxQuickest keeps a thin link's own queue from being taken for the log's pace.
-	maxQuickest = 200 * time.Millisecond
+	maxQuickest = 275 * time.Millisecond
 )
 
 // A congestionWindow bounds the entries that are on their way, by what the log has lately
