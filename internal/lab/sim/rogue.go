@@ -28,8 +28,8 @@ const (
 type rogue struct {
 	*World
 	*garbler
-	rng  *rand.Rand
-	self *Machine
+	rng         *rand.Rand
+	self, spare *Machine
 
 	victim    *Machine // of most tricks
 	tricks    []func(*rogue, *Machine)
@@ -58,10 +58,12 @@ func ExploreRogue(o Options) (counts map[string]int, err error) {
 	rng := rand.New(rand.NewPCG(o.Seed, 3))
 	o.Acceptors = []int{3, 3, 3, 5, 5, 7}[rng.IntN(6)]
 	w := New(o)
-	if !w.Await(healWithin, w.Healthy) {
+	spare := w.AddSpare()
+	if !w.Await(healWithin, func() bool { return w.Healthy() && w.membership.Member(spare.Key()) != nil }) {
 		return w.Counts, fmt.Errorf("it never became healthy: %w", w.err)
 	}
 	r := newRogue(w, rng)
+	r.spare = spare
 	for end := w.now + rogueLasts; w.now < end; w.Run(w.upTo(200 * time.Millisecond)) {
 		r.routine()
 	}
@@ -81,7 +83,7 @@ func ExploreRogue(o Options) (counts map[string]int, err error) {
 func newRogue(w *World, rng *rand.Rand) *rogue {
 	r := &rogue{World: w, garbler: newGarbler(rng), rng: rng, self: w.Leader(), habits: map[reflect.Type]habit{}, rate: max(0, 0.6*rng.Float64()-0.3)}
 	if rng.IntN(3) == 0 {
-		r.self = w.machines[rng.IntN(len(w.machines))]
+		r.self = w.machines[rng.IntN(w.Acceptors)]
 	}
 	w.liars[r.self.Key()], w.forked, w.Intercept = true, true, r.intercept
 	r.victim = r.anyHonest()
@@ -122,18 +124,22 @@ func (r *rogue) routine() {
 	}
 }
 
-// outlast switches the rogue off and replaces it, and then restarts every member in turn.
+// outlast replaces the rogue while it goes on lying, and then restarts every member in turn.
 func (r *rogue) outlast() error {
-	r.self.Destroy()
-	r.Intercept = nil
 	r.keepVouching()
-	r.Append(healWithin)
-	r.Replace(r.self)
+	r.Insist(ledger.Replacing(r.self.Name + "=" + r.spare.Name))
 	ousted := func() bool {
+		if len(r.proofs) > 0 {
+			r.self.Destroy() // the fork detector would bar it
+		}
 		return !slices.Contains(r.charter.Acceptors.Nodes(), r.self.Key()) && !slices.Contains(r.charter.Matchmakers().Nodes(), r.self.Key())
 	}
-	if !r.Await(oustWithin, ousted) {
-		return fmt.Errorf("%s keeps a seat %v after the operator's request\n%s", r.self.Name, oustWithin, r.describe())
+	limit := oustWithin
+	if r.needsVouch() {
+		limit = healWithin
+	}
+	if !r.Await(limit, ousted) {
+		return fmt.Errorf("%s keeps a seat %v after the operator's request\n%s", r.self.Name, limit, r.describe())
 	}
 	for _, m := range append(r.Members(), nil) {
 		if !r.Await(healWithin, r.Healthy) || !r.Append(healWithin) {
@@ -163,6 +169,14 @@ func (r *rogue) mayHaveForked() bool {
 		}
 	}
 	return slices.ContainsFunc(slices.Collect(maps.Values(voters)), func(seats map[ledger.Seat]bool) bool { return len(seats) >= r.Acceptors/2 })
+}
+
+// needsVouch reports whether the honest nodes can make no quorum without an operator's word for their disks.
+func (r *rogue) needsVouch() bool {
+	restarted := slices.ContainsFunc(r.Members(), func(m *Machine) bool {
+		return m != r.self && (!r.charter.Acceptors.Has(m.Status().Seat) || !r.charter.Matchmakers().Has(m.Status().Seat))
+	})
+	return restarted && r.Acceptors == 3
 }
 
 // keepVouching is the operator's part when the honest nodes are a bare majority, and some have restarted.
