@@ -88,6 +88,9 @@ func (c *Core) pursueCampaign() {
 	needless := b.book == nil && !b.planned() && c.spokenFor()
 	late := b.planned() && c.now > max(b.startedAt, b.answerAt)+planTimeout
 	unwanted := b.charter == nil && !c.membership().Allows(b.nodes, c.chain.charter().Acceptors, state.IsAcceptor) // no matchmaker would book it
+	if late && b.book == nil && c.lead != nil && slices.Equal(b.nodes, c.chain.charter().Acceptors.Nodes()) {
+		c.lead.snubs++
+	}
 	if outranked || outdated || unwanted || needless || late && b.book == nil {
 		c.campaign = nil
 		c.postponeElection(retryEvery)

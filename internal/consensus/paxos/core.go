@@ -100,7 +100,7 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 	c.mempool = mempool.New(c.seat, c.Lineage, c.InlineBytes)
 	c.mempool.Commit(c.chain.state, c.chain.committed.Height, nil)
 	c.watches, c.suspicion.outgoingSince = map[ledger.Key]*watch{}, map[ledger.Key]time.Duration{}
-	c.rationing, c.openings = newRationing(c.chain.charter().Round, c.signer.Highest()), map[ledger.Round]ledger.Proposal{}
+	c.rationing, c.openings = rationing{spent: map[ledger.Key]float64{}}, map[ledger.Round]ledger.Proposal{}
 	c.trustRound(c.signer.Highest())
 	c.postponeElection(electionTimeout)
 	return c

@@ -32,7 +32,7 @@ func (c *Core) heartbeat() {
 	switch {
 	case c.lead != nil:
 		c.heartbeatAsLeader()
-	case !c.leaderAlive() && (c.following() || c.membership().Member(c.seat.Node) == nil || v.heartbeats%slowHeartbeats == 1):
+	case !c.trustedLeaderAlive() && (c.following() || c.membership().Member(c.seat.Node) == nil || v.heartbeats%slowHeartbeats == 1):
 		c.send(c.ownHeartbeat(), c.searchParty()...)
 	}
 }

@@ -48,7 +48,7 @@ func newLeader(now time.Duration) *leader {
 
 func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
 	l.charter, l.hash, l.movedAt = charter, charter.Hash(), now
-	l.beganAt, l.succession, l.transfer, l.petitions = now, nil, nil, nil
+	l.beganAt, l.succession, l.transfer, l.petitions, l.snubs = now, nil, nil, nil, 0
 }
 
 // stepDown gives up the lead, with any changes that were waiting for a block.

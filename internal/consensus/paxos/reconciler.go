@@ -12,6 +12,10 @@ import (
 const (
 	stallTimeout    = 3 * grace // a leader that commits nothing for this long makes way
 	transferTimeout = 2 * planTimeout
+
+	// A leader whose acceptors will not back its next round makes way too. Those that
+	// still trust it would otherwise keep those that do not from electing another.
+	maxSnubs = 2
 )
 
 // reconciler is the leader's work on the members. None of it is durable: the
@@ -23,6 +27,7 @@ type reconciler struct {
 	transfer   *transfer
 	transfers  int           // counts attempts, so that each asks another node
 	askAt      time.Duration // when to repeat the pre-vote or the leadership transfer
+	snubs      int           // its pre-votes in this round that its own acceptors have not answered
 	trimAt     time.Duration
 	trimTo     ledger.Height // the last trim that it sought
 	petitions  []*petition
@@ -80,7 +85,7 @@ func (c *Core) reconcile() {
 	}
 }
 
-// fitToLead reports whether the leader hears a majority and gets its blocks committed.
+// fitToLead reports whether the leader hears a majority, has their backing and gets its blocks committed.
 func (c *Core) fitToLead() bool {
 	l := c.lead
 	if c.signer.Proposed().Height <= c.chain.committed.Height && !c.hasWork() && !c.signer.Yielded(l.charter.Round) {
@@ -92,7 +97,7 @@ func (c *Core) fitToLead() bool {
 			heard++
 		}
 	}
-	return c.now < l.movedAt+stallTimeout && (heard >= l.charter.Acceptors.Majority() || c.now < l.since+planTimeout)
+	return l.snubs < maxSnubs && c.now < l.movedAt+stallTimeout && (heard >= l.charter.Acceptors.Majority() || c.now < l.since+planTimeout)
 }
 
 // proposedMembership returns the membership as of the leader's last proposal.

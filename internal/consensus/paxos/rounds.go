@@ -1,20 +1,21 @@
 package paxos
 
 import (
+	"slices"
 	"time"
 
 	"example.com/kestrel/ledger"
 )
 
 // Round numbers, bookings and charters are permanent, so one seat must not be able to use them up or pile them up.
-// Each is bounded from the last certified round. A fixed bound would not do: a liar could go right up to it, and
-// leave honest nodes no room to outrank that. So each bound also moves, slowly, while no round is certified.
+// Each is bounded in rate. A fixed bound would not do: a liar could go right up to it, and leave
+// honest nodes no room to outrank that.
 
 const (
-	// A node believes in round numbers up to maxRoundJump above the certified one, and in one more for each numberEvery
-	// that it has been waiting for a new round. At that rate the numbers last for millions of years.
+	// On one node's word, the highest known round number rises by at most maxRoundJump in each heartbeat,
+	// so the numbers last for millions of years. On the word of two it may leap, which is how a node catches up.
 	maxRoundJump = 1024
-	numberEvery  = time.Millisecond
+	maxRoundLeap = 1 << 32
 
 	// A matchmaker takes bookingBurst bookings from one candidate at once, and after that one in each bookingEvery.
 	// In a long wait for a round it takes only outageShares in as long again, so that the lists stay short.
@@ -24,17 +25,15 @@ const (
 	bookingBytes = 16 << 10
 )
 
-// A rationing is what a node has counted since the last certified round.
+// A rationing is a node's count of what the others have used.
 type rationing struct {
+	maxNumber uint64 // the highest round number that it takes another node's word for
+	raiseAt   time.Duration
+
 	certified ledger.Round
-	trusted   uint64        // the highest number that it believes in without waiting
-	waited    time.Duration // for a new round, while there were nodes enough to open one
+	waited    time.Duration // for a round after the certified one
 	countedAt time.Duration
 	spent     map[ledger.Key]float64 // of each candidate's burst of bookings
-}
-
-func newRationing(certified, onDisk ledger.Round) rationing {
-	return rationing{certified: certified, trusted: max(certified.Number+maxRoundJump, onDisk.Number), spent: map[ledger.Key]float64{}}
 }
 
 // ration moves the bounds on, at each chore and each commit.
@@ -43,10 +42,10 @@ func (c *Core) ration() {
 	elapsed := c.now - r.countedAt
 	r.countedAt = c.now
 	if r.certified != certified.Round {
-		r.certified, r.trusted, r.waited = certified.Round, certified.Round.Number+maxRoundJump, 0
+		r.certified, r.waited = certified.Round, 0
 		r.spent[certified.Round.Leader.Node] += float64(ledger.Size(certified) / bookingBytes)
 	}
-	if c.awaitsRound() {
+	if certified.Round.Less(c.view.highest) {
 		r.waited += elapsed
 	}
 	refund := float64(elapsed) / float64(max(bookingEvery, r.waited/outageShares))
@@ -55,28 +54,32 @@ func (c *Core) ration() {
 			delete(r.spent, node)
 		}
 	}
+	if c.now >= r.raiseAt {
+		r.raiseAt = c.now + heartbeatEvery
+		c.raiseMaxNumber()
+	}
 }
 
-// awaitsRound reports whether a new round is due, and could be opened. Time without a majority does not
-// count, or a liar could use a long outage to lead the survivors far beyond what the others would believe on their return.
-func (c *Core) awaitsRound() bool {
-	certified := c.chain.charter()
-	if c.leaderAlive() {
-		return certified.Round.Less(c.view.highest)
-	}
-	alive := 0
-	for _, seat := range certified.Acceptors {
-		if c.alive(seat.Node) {
-			alive++
+// raiseMaxNumber does nothing while there is no majority. A liar could otherwise use
+// a long outage to lead a lone survivor far beyond what the others would believe on their return.
+func (c *Core) raiseMaxNumber() {
+	acceptors, own := c.chain.charter().Acceptors, c.view.highest.Number
+	var claims []uint64
+	for _, node := range acceptors.Nodes() {
+		if p := c.peer(node); p != nil {
+			claims = append(claims, p.Highest.Number)
 		}
 	}
-	return alive >= certified.Acceptors.Majority()
+	if slices.Sort(claims); len(claims) >= 2 {
+		own = min(max(own, claims[len(claims)-2]), own+maxRoundLeap)
+	}
+	if c.leaderAlive() || len(claims) >= acceptors.Majority() {
+		c.rationing.maxNumber = own + maxRoundJump
+	}
 }
 
-// maxNumber is the highest round number that this node takes another node's word for.
 func (c *Core) maxNumber() uint64 {
-	r := &c.rationing
-	return r.trusted + uint64(r.waited/numberEvery)
+	return max(c.rationing.maxNumber, c.chain.charter().Round.Number+maxRoundJump)
 }
 
 // wild reports whether a round is too far ahead to be believed on another node's word. Either that node lies or this one is behind.

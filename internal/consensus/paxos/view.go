@@ -104,12 +104,13 @@ func (c *Core) hearLeader(round ledger.Round, isLearner bool) bool {
 	if round != v.leader {
 		v.healthyThrough, v.problems = 0, nil
 	}
-	v.leader, v.leaderUntil, v.backoff = round, c.now+aliveFor*slowHeartbeats, firstBackoff
+	v.leader, v.leaderUntil = round, c.now+aliveFor*slowHeartbeats
 	if isLearner {
 		v.leaderUntil, c.follow.fedUntil = c.now+aliveFor, c.now+aliveFor
 		c.Wake()
 	}
 	if !c.suspects(round.Leader.Node) {
+		v.backoff = firstBackoff
 		c.postponeElection(electionTimeout)
 	}
 	return true

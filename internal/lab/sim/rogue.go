@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -41,6 +41,7 @@ type rogue struct {
 	asked     ledger.Round     // the last that another node has campaigned for
 	answers   []ledger.Statement
 	certified ledger.Generation // the last that it has seen begin
+	ousting   string            // how long that took, for the counts
 	hushUntil time.Duration     // until then it leaves the campaigning to others
 }
 
@@ -69,6 +70,7 @@ func ExploreRogue(o Options) (counts map[string]int, err error) {
 	}
 	outcome := r.outlast()
 	counts, err = (&fork{worlds: [2]*World{w, w}, rng: rng}).judge()
+	counts[cmp.Or(r.ousting, "not ousted")] = 1
 	counts["trick"], counts["proof"] = w.Counts["trick"], min(len(w.proofs), 1)
 	switch {
 	case err != nil, outcome == nil, w.diverged:
@@ -127,20 +129,24 @@ func (r *rogue) routine() {
 // outlast replaces the rogue while it goes on lying, and then restarts every member in turn.
 func (r *rogue) outlast() error {
 	r.keepVouching()
-	r.Insist(ledger.Replacing(r.self.Name + "=" + r.spare.Name))
+	r.keepAsking()
 	ousted := func() bool {
-		if len(r.proofs) > 0 {
+		if len(r.proofs) > 0 && !r.self.destroyed {
 			r.self.Destroy() // the fork detector would bar it
 		}
 		return !slices.Contains(r.charter.Acceptors.Nodes(), r.self.Key()) && !slices.Contains(r.charter.Matchmakers().Nodes(), r.self.Key())
 	}
-	limit := oustWithin
-	if r.needsVouch() {
-		limit = healWithin
+	limit, began := oustWithin, r.now
+	if r.anyRestarted() {
+		limit = healWithin // their answers count only after a grace, in each of several rounds
+		if r.Acceptors == 3 {
+			r.self.Destroy() // they count only with a vouch, which the rogue could outrun, so the operator shuts it out
+		}
 	}
 	if !r.Await(limit, ousted) {
 		return fmt.Errorf("%s keeps a seat %v after the operator's request\n%s", r.self.Name, limit, r.describe())
 	}
+	r.ousting = fmt.Sprintf("ousted in under %2d s, of %v allowed", 2+(r.now-began)/(2*time.Second)*2, limit)
 	for _, m := range append(r.Members(), nil) {
 		if !r.Await(healWithin, r.Healthy) || !r.Append(healWithin) {
 			return fmt.Errorf("no progress, though %s has been replaced\n%s", r.self.Name, r.describe())
@@ -152,31 +158,33 @@ func (r *rogue) outlast() error {
 	return nil
 }
 
-// mayHaveForked reports whether the rogue's own vote would certify a block that outranks the log's block of that
-// height. No honest node can tell that from a fork, so the log may have to halt.
+// mayHaveForked reports whether enough honest nodes hold a block that outranks the log's, and is not on it, for the
+// rogue's vote to certify it. No honest node can tell that from a fork, so the log may have to halt.
 func (r *rogue) mayHaveForked() bool {
-	voters := map[ledger.Tip]map[ledger.Seat]bool{}
+	end, holders := r.log[len(r.log)-1].Tip(), map[ledger.Key]bool{}
 	for seat, statements := range r.said {
 		for _, s := range statements {
-			if tip := s.Tip; s.Kind == ledger.KindVote && int(tip.Height) <= len(r.log) && tip.Height > 0 {
-				if logged := r.log[tip.Height-1].Tip(); logged != tip && !tip.Round.Less(logged.Round) {
-					if voters[tip] == nil {
-						voters[tip] = map[ledger.Seat]bool{}
-					}
-					voters[tip][seat] = true
-				}
+			if s.Kind == ledger.KindPromise && end.Round.Less(s.Tip.Round) {
+				holders[seat.Node] = true
 			}
 		}
 	}
-	return slices.ContainsFunc(slices.Collect(maps.Values(voters)), func(seats map[ledger.Seat]bool) bool { return len(seats) >= r.Acceptors/2 })
+	return len(holders) >= r.Acceptors/2
 }
 
-// needsVouch reports whether the honest nodes can make no quorum without an operator's word for their disks.
-func (r *rogue) needsVouch() bool {
-	restarted := slices.ContainsFunc(r.Members(), func(m *Machine) bool {
+// anyRestarted reports whether an honest member has restarted, and has yet to get its seats back.
+func (r *rogue) anyRestarted() bool {
+	return slices.ContainsFunc(r.Members(), func(m *Machine) bool {
 		return m != r.self && (!r.charter.Acceptors.Has(m.Status().Seat) || !r.charter.Matchmakers().Has(m.Status().Seat))
 	})
-	return restarted && r.Acceptors == 3
+}
+
+// keepAsking is an operator who wants the rogue replaced, and does not give up.
+func (r *rogue) keepAsking() {
+	if member := r.membership.Member(r.self.Key()); member != nil && member.HasRole() {
+		r.Command(ledger.Replacing(r.self.Name + "=" + r.spare.Name))
+		r.after(time.Second, r.keepAsking)
+	}
 }
 
 // keepVouching is the operator's part when the honest nodes are a bare majority, and some have restarted.
