@@ -240,7 +240,11 @@ func (n *node) send(e paxos.Envelope) (own bool) {
 		if frame == nil {
 			frame = paxos.Encode(e.Message)
 		}
-		n.network.Send(to, laneOf(e.Message), frame)
+		if lane := laneOf(e.Message); lane == peer.Fetched {
+			n.sendFetched(to, lane, frame)
+		} else {
+			n.network.Send(to, lane, frame)
+		}
 	}
 	return own
 }
@@ -270,6 +274,7 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 	case n.barred(from, ""): // the network asked before the disk had been read
 		return nil
 	case lane == peer.History:
+		n.holdBack(from)
 		return n.history.Receive(from, frame)
 	case lane == peer.Custody && n.keeper == nil:
 		return nil
@@ -284,6 +289,7 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 	case isGatherLane(lane):
 		return n.gather.Receive(from, frame)
 	}
+	n.holdBack(from)
 	m, err := paxos.Decode(frame)
 	if err != nil {
 		return err
@@ -316,6 +322,9 @@ func (n *node) serveFetches(ctx context.Context) {
 	for {
 		select {
 		case fetch := <-n.fetches:
+			if n.overdrawn(fetch.To()) {
+				continue
+			}
 			if reply := fetch.Complete(read); !n.crosses(fetch, reply) {
 				n.send(reply)
 			}

@@ -64,6 +64,7 @@ type node struct {
 	forkDetector *forkdetector.Detector
 	relay        *relay.Relay
 	gather       *gather.Gatherer
+	guests       guestBudgets
 	loop
 
 	status   atomic.Pointer[paxos.Status]
@@ -99,7 +100,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	n := &node{
 		machine: m, config: c, log: log, lineage: ledger.NewLineage(c.Genesis),
 		seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: enrol.NewIncarnation()},
-		loop: newLoop(), started: make(chan struct{}), done: ctx.Done(),
+		loop: newLoop(), guests: newGuestBudgets(), started: make(chan struct{}), done: ctx.Done(),
 	}
 
 	if err := c.Credentials.Teach(n.lineage); err != nil {
@@ -200,7 +201,7 @@ func (n *node) begin(durable *paxos.Disk) (err error) {
 
 	past := history.Config{
 		Store: n.store, Packs: n.packs, Lineage: n.lineage, Self: n.seat.Node, Status: n.status.Load, Parents: n.relay.Parents, Logger: n.log,
-		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.History, frame) },
+		Send: func(to ledger.Key, frame []byte) { n.sendFetched(to, peer.History, frame) },
 		Fill: func(ctx context.Context, blocks []*ledger.Block) ([]*ledger.Block, error) {
 			return n.gather.Fill(ctx, blocks)
 		},

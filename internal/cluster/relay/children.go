@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/cluster/budget"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
@@ -24,7 +25,6 @@ const (
 	// Each key has a budget: several times the outlines of the peak, and about a thousand answers a second.
 	askerBytesPerSecond = 24 << 20
 	leastAnswerBytes    = 24 << 10
-	burstTime           = 250 * time.Millisecond
 	maxAsks             = 4 // in progress
 
 	// Every node copies the membership for each block that changes it, so newcomers go in together.
@@ -35,6 +35,7 @@ const (
 type feeder struct {
 	reading chan struct{} // a token for each read in progress
 	answers sync.WaitGroup
+	budget  *budget.Accounts
 
 	feeding   sync.Mutex
 	closed    bool
@@ -43,27 +44,17 @@ type feeder struct {
 	nodeInfos map[ledger.Key]state.NodeInfo // to be admitted
 }
 
-// An asker is a node's account. Its asks are answered one at a time.
+// An asker has asks in progress. They are answered one at a time.
 type asker struct {
-	key    ledger.Key
-	asks   int // in progress
-	seenAt time.Time
-
-	turn   chan struct{}
-	paidAt time.Time // it is sent nothing before then
-}
-
-func (a *asker) charge(bytes int) {
-	if earliest := time.Now().Add(-burstTime); a.paidAt.Before(earliest) {
-		a.paidAt = earliest
-	}
-	a.paidAt = a.paidAt.Add(time.Duration(max(bytes, leastAnswerBytes)) * time.Second / askerBytesPerSecond)
+	key  ledger.Key
+	asks int
+	turn chan struct{}
 }
 
 func newFeeder() feeder {
 	return feeder{
-		reading: make(chan struct{}, MaxChildren),
-		feeds:   map[ledger.Key]time.Time{}, askers: map[ledger.Key]*asker{}, nodeInfos: map[ledger.Key]state.NodeInfo{},
+		reading: make(chan struct{}, MaxChildren), budget: budget.New(askerBytesPerSecond),
+		feeds: map[ledger.Key]time.Time{}, askers: map[ledger.Key]*asker{}, nodeInfos: map[ledger.Key]state.NodeInfo{},
 	}
 }
 
@@ -127,7 +118,6 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 	}
 	by := r.askers[from]
 	if by == nil {
-		maps.DeleteFunc(r.askers, func(_ ledger.Key, a *asker) bool { return a.asks == 0 && time.Since(a.seenAt) > shunFor })
 		by = &asker{key: from, turn: make(chan struct{}, 1)}
 	}
 	if a.ID == 0 || r.closed || by.asks >= maxAsks {
@@ -138,12 +128,14 @@ func (r *Relay) onAsk(from ledger.Key, a *ask) error {
 	if !refused {
 		r.config.Wake()
 	}
-	r.askers[from], by.asks, by.seenAt = by, by.asks+1, time.Now()
+	r.askers[from], by.asks = by, by.asks+1
 	r.answers.Go(func() {
 		r.answer(by, a, refused)
 		r.feeding.Lock()
 		defer r.feeding.Unlock()
-		by.asks--
+		if by.asks--; by.asks == 0 {
+			delete(r.askers, from)
+		}
 	})
 	return nil
 }

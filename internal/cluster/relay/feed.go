@@ -24,12 +24,8 @@ func (r *Relay) answer(to *asker, a *ask, refused bool) {
 	waited := !refused && a.From > 0 && r.await(a.From)
 	to.turn <- struct{}{}
 	defer func() { <-to.turn }()
-	if debt := time.Until(to.paidAt); debt > 0 {
-		select {
-		case <-time.After(debt):
-		case <-r.stopped:
-			return
-		}
+	if !r.budget.Await(to.key, r.stopped) {
+		return
 	}
 	status := r.status.Load() // first, so that a span that stops short of its height was cut short
 	if waited {
@@ -43,7 +39,7 @@ func (r *Relay) answer(to *asker, a *ask, refused bool) {
 		p.Admitted = status.Membership.Has(*a.NodeInfo)
 	}
 	frame := p.frame()
-	to.charge(len(frame))
+	r.budget.Charge(to.key, max(len(frame), leastAnswerBytes))
 	r.config.Send(to.key, frame)
 }
 

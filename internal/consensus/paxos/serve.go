@@ -84,6 +84,9 @@ type Serve struct {
 // Asker returns the asker's committed block.
 func (s Serve) Asker() (ledger.Height, ledger.Hash) { return s.from - 1, s.after }
 
+// To returns the node that asked.
+func (s Serve) To() ledger.Key { return s.to }
+
 // Complete finishes the reply, given a way to read about FetchBytes of the
 // committed log. It does not touch the core, so it may run beside it.
 func (s Serve) Complete(read func(from ledger.Height) (*ledger.Span, error)) Envelope {

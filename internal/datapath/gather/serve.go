@@ -6,8 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"example.com/kestrel/internal/cluster/budget"
 	"example.com/kestrel/internal/storage/packstore"
 	"example.com/kestrel/ledger"
 )
@@ -36,6 +35,7 @@ const (
 type server struct {
 	*Gatherer
 	workers sync.WaitGroup
+	costs   *budget.Accounts
 
 	mu      sync.Mutex
 	closed  bool
@@ -45,8 +45,6 @@ type server struct {
 
 // An asker is another node's account.
 type asker struct {
-	node   ledger.Key
-	cost   *rate.Limiter
 	seenAt time.Time
 	queues [classes]queue
 }
@@ -74,7 +72,7 @@ type job struct {
 }
 
 func newServer(g *Gatherer) *server {
-	return &server{Gatherer: g, askers: map[ledger.Key]*asker{}, holding: map[*queue]struct{}{}}
+	return &server{Gatherer: g, costs: budget.New(costPerSecond), askers: map[ledger.Key]*asker{}, holding: map[*queue]struct{}{}}
 }
 
 func (s *server) stop() {
@@ -89,7 +87,7 @@ func (s *server) asker(node ledger.Key) *asker {
 	a := s.askers[node]
 	if a == nil {
 		maps.DeleteFunc(s.askers, func(_ ledger.Key, a *asker) bool { return time.Since(a.seenAt) > forgetAfter })
-		a = &asker{node: node, cost: rate.NewLimiter(costPerSecond, maxQueuedRefs)}
+		a = new(asker)
 		for c := range classes {
 			a.queues[c] = queue{node: node, class: c, wake: newSignal(), held: map[ledger.Hash]job{}, credit: creditBytes}
 		}
@@ -101,18 +99,8 @@ func (s *server) asker(node ledger.Key) *asker {
 
 // holdBack charges a node for a frame, and waits while the node is over its budget.
 func (s *server) holdBack(node ledger.Key, cost int) {
-	s.mu.Lock()
-	limiter := s.asker(node).cost
-	s.mu.Unlock()
-	for ; cost > 0; cost -= limiter.Burst() {
-		if wait := limiter.ReserveN(time.Now(), min(cost, limiter.Burst())).Delay(); wait > 0 {
-			select {
-			case <-time.After(wait):
-			case <-s.stopped:
-				return
-			}
-		}
-	}
+	s.costs.Charge(node, cost)
+	s.costs.Await(node, s.stopped)
 }
 
 func (s *server) onAsk(from ledger.Key, m *ask) {
