@@ -156,13 +156,13 @@ func TestOldDiskWithinTheMarginIsNotNamed(t *testing.T) {
 	wantNothing(t, l, a.Report())
 }
 
-func TestVouchedDiskIsPutOnTheOperatorAlone(t *testing.T) {
+func TestVouchedDiskIsPutOnItsNodeAndTheOperator(t *testing.T) {
 	attack := attack("lost-votes")
 	l, c := attack.Right, *attack.Right.Charter()
 	c.Vouches = []ledger.Vouch{l.Vouch(l.Seat(0), c.Round)}
 	a := auditor(l, attack.Receipts[0])
 	a.AddCharter(&c)
-	if named := culprits(t, l, a.Report()); !slices.Equal(named, []string{"operator: wrong vouch"}) {
+	if named := culprits(t, l, a.Report()); !slices.Equal(named, []string{"n1: wrong vouch", "operator: wrong vouch"}) {
 		t.Errorf("named %q", named)
 	}
 }

@@ -13,7 +13,7 @@ type inquiry struct {
 	*Auditor
 	proofs  ledger.Verdict
 	charged map[charge]bool
-	excused map[ledger.Key]bool // nodes for whose disk an operator answers
+	excused map[ledger.Key]bool // nodes that are named for a wrong vouch
 }
 
 // A charge is one offence of one key. One proof of each is enough.
@@ -46,7 +46,7 @@ func (q *inquiry) try(a, b *statement) {
 	switch {
 	case offence == "":
 	case a.Recalled || b.Recalled:
-		if p := ledger.ProveWrongVouch(a.Statement, b.Statement, slices.Concat(a.vouches, b.vouches)); p != nil {
+		if p := ledger.ProveWrongVouch(ledger.Enrolment{Key: a.By.Node}, a.Statement, b.Statement, slices.Concat(a.vouches, b.vouches)); p != nil {
 			q.excused[a.By.Node] = true
 			q.keep(p)
 		}
@@ -71,7 +71,7 @@ func (q *inquiry) keep(p *ledger.Proof) {
 func (q *inquiry) holdsUnder(r *ledger.Recovery, p *ledger.Proof) bool {
 	p.Recovery = r
 	for i, accused := range p.Accused {
-		if e, ok := q.enrolments[enrolled{q.rootUnder(r), accused.Key}]; ok && p.Offence != ledger.WrongVouch {
+		if e, ok := q.enrolments[enrolled{q.rootUnder(r), accused.Key}]; ok && (i == 0 || p.Offence != ledger.WrongVouch) {
 			p.Accused[i] = e
 		}
 	}

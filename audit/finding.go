@@ -23,7 +23,7 @@ func Findings(v ledger.Verdict) []Finding {
 	findings := []Finding{}
 	for _, p := range v {
 		for _, e := range p.Accused {
-			sentence := fmt.Sprintf("%s of %s %s.", e.Name, e.Hospital, accusation(p))
+			sentence := fmt.Sprintf("%s of %s %s.", e.Name, e.Hospital, accusation(p, &e))
 			findings = append(findings, Finding{e.Name, e.Role, e.Hospital, e.Key, p.Offence, sentence})
 		}
 	}
@@ -34,7 +34,7 @@ func Findings(v ledger.Verdict) []Finding {
 }
 
 // accusation says what the accused did, as the rest of a sentence that begins with their name.
-func accusation(p *ledger.Proof) string {
+func accusation(p *ledger.Proof, accused *ledger.Enrolment) string {
 	a, b := &p.Pair[0], &p.Pair[1]
 	switch p.Offence {
 	case ledger.DoubleProposal:
@@ -51,10 +51,14 @@ func accusation(p *ledger.Proof) string {
 	case ledger.DoubleSuccession:
 		return fmt.Sprintf("handed generation %d of the matchmakers over to two different groups", a.Round.Generation)
 	case ledger.WrongVouch:
-		if len(p.Accused) > 1 {
-			return fmt.Sprintf("is one of two operators who vouched for the disk of node %v, and at least one was wrong", a.By.Node)
+		switch node := p.Accused[0].Name; {
+		case accused.Role == ledger.RoleNode:
+			return "gave a false account of its own past, on an operator's word that its disk was sound: it lied, ran twice, or ran from an old disk"
+		case len(p.Accused) > 2:
+			return fmt.Sprintf("is one of two operators who vouched for the disk of %s, and at least one was wrong", node)
+		default:
+			return fmt.Sprintf("vouched for the disk of %s, which then gave a false account of its past", node)
 		}
-		return fmt.Sprintf("vouched for the disk of node %v, which then gave a false account of its past", a.By.Node)
 	default:
 		return "gave a false account of its own past after a restart: it lied or ran from an old disk, and nothing can tell which"
 	}

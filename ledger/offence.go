@@ -14,7 +14,8 @@ const (
 	HiddenRound      Offence = "hidden round"
 	DoubleSuccession Offence = "double succession"
 
-	// WrongVouch is such a pair in which whatever is recalled was vouched for.
+	// WrongVouch is such a pair in which whatever is recalled was vouched for. It names the node
+	// and the operator: the node lied or ran from an old disk, and the operator gave their word that the disk was sound.
 	WrongVouch Offence = "wrong vouch"
 	// LostState is two quorums whose common members all contradict themselves,
 	// none firmly. Each lied or ran from an old disk; nothing can tell which.

@@ -30,11 +30,10 @@ func ProveLie(node Enrolment, a, b *Statement) *Proof {
 	return p
 }
 
-// ProveWrongVouch returns the proof against whoever vouched for the recalled
-// statements among a and b, which must be a Contradiction. It returns nil if
-// one of them was not vouched for.
-func ProveWrongVouch(a, b *Statement, vouches []Vouch) *Proof {
-	p := ProveLie(Enrolment{}, a, b)
+// ProveWrongVouch returns the proof against the node that signed a and b, which must be a Contradiction,
+// and against whoever vouched for those that are recalled. It returns nil if one of those was not vouched for.
+func ProveWrongVouch(node Enrolment, a, b *Statement, vouches []Vouch) *Proof {
+	p := ProveLie(node, a, b)
 	for _, s := range p.recalled() {
 		i := slices.IndexFunc(vouches, func(v Vouch) bool { return v.covers(s) })
 		if i < 0 {
@@ -42,7 +41,7 @@ func ProveWrongVouch(a, b *Statement, vouches []Vouch) *Proof {
 		}
 		p.Vouches = append(p.Vouches, vouches[i])
 	}
-	p.Offence, p.Accused = WrongVouch, p.operators()
+	p.Offence, p.Accused = WrongVouch, append(p.Accused, p.operators()...)
 	return p
 }
 
@@ -96,10 +95,10 @@ func (l *Lineage) checkProof(p *Proof) error {
 		return err
 	case p.Offence == WrongVouch:
 		covers := func(v Vouch, s *Statement) bool { return v.covers(s) }
-		if len(recalled) == 0 || !slices.EqualFunc(p.Vouches, recalled, covers) || !slices.Equal(p.Accused, p.operators()) {
+		if len(recalled) == 0 || !slices.EqualFunc(p.Vouches, recalled, covers) || !slices.Equal(p.Accused[min(1, len(p.Accused)):], p.operators()) {
 			return errors.New("the accused did not vouch for each recalled statement")
 		}
-		return nil
+		return l.checkAccused(&Proof{Accused: p.Accused[:1], Recovery: p.Recovery}, []Key{p.Pair[0].By.Node})
 	case p.Offence != shown:
 		return fmt.Errorf("the statements show %q", shown)
 	case len(recalled) > 0 || len(p.Vouches) > 0:

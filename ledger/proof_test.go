@@ -175,20 +175,22 @@ func (c court) framingCases() (cases []proofCase) {
 
 	sound = func() *ledger.Proof {
 		a, b := c.signed(vote(c.tip(5, 7, 1)), recalled(c.promise(6, c.tip(5, 6, 1))))
-		return ledger.ProveWrongVouch(a, b, []ledger.Vouch{c.Vouch(c.Seat(1), b.Round)})
+		return ledger.ProveWrongVouch(c.Nodes[1].Enrolment, a, b, []ledger.Vouch{c.Vouch(c.Seat(1), b.Round)})
 	}
 	const unvouched = "did not vouch"
 	add("wrong-vouch", "", func(*ledger.Proof) {})
 	add("wrong-vouch-for-other-round", unvouched, func(p *ledger.Proof) { p.Vouches[0] = c.Vouch(c.Seat(1), c.round(0, 7)) })
 	add("wrong-vouch-for-other-seat", unvouched, func(p *ledger.Proof) { p.Vouches[0] = c.Vouch(c.Seat(0), c.round(0, 6)) })
-	add("wrong-vouch-accuses-node", unvouched, func(p *ledger.Proof) { p.Accused[0] = c.Nodes[1].Enrolment })
+	add("wrong-vouch-accuses-node", unvouched, func(p *ledger.Proof) { p.Accused = p.Accused[:1] })
+	add("wrong-vouch-spares-node", unvouched, func(p *ledger.Proof) { p.Accused = p.Accused[1:] })
+	add("wrong-vouch-accuses-other-node", "not those who signed", func(p *ledger.Proof) { p.Accused[0] = c.Nodes[0].Enrolment })
 	add("wrong-vouch-forged", "bad signature", func(p *ledger.Proof) { p.Vouches[0].Signature[0] ^= 1 })
 	add("wrong-vouch-of-firm-pair", unvouched, func(p *ledger.Proof) {
 		p.Pair, p.Vouches, p.Accused = doubleVote(c.Log).Pair, nil, []ledger.Enrolment{}
 	})
 	add("wrong-vouch-in-a-stop", "", func(p *ledger.Proof) {
 		a, b := c.signed(c.match(5, 0), recalled(c.stop(0, 1)))
-		*p = *ledger.ProveWrongVouch(a, b, []ledger.Vouch{c.Vouch(c.Seat(1), c.round(1, 6))})
+		*p = *ledger.ProveWrongVouch(c.Nodes[1].Enrolment, a, b, []ledger.Vouch{c.Vouch(c.Seat(1), c.round(1, 6))})
 	})
 	add("wrong-vouch-of-one-in-two", unvouched, func(p *ledger.Proof) {
 		p.Pair, p.Gap = c.accuse(ledger.HiddenRound, recalled(c.match(5, 0)), recalled(c.match(6, 0))).Pair, &ledger.Gap{}

@@ -7,7 +7,7 @@ import (
 
 // A Vouch is an operator's word that the disk behind a seat is not an old one.
 // It makes the seat's recalled statements count as firm in opening one round.
-// If it was wrong the operator, not the node, answers for it.
+// If it was wrong the operator answers for it, beside the node.
 type Vouch struct {
 	Operator  Enrolment
 	Seat      Seat

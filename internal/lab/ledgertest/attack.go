@@ -55,7 +55,7 @@ func Attacks(seed uint64) []Attack {
 		c := r.election(1, 1, 2)
 		c.Vouches = []ledger.Vouch{r.Vouch(r.Seat(1), c.Round)}
 		r.Open(c)
-	}, "operator: wrong vouch")
+	}, "n2: wrong vouch", "operator: wrong vouch")
 	return attacks
 }
 

@@ -91,14 +91,14 @@ func (f *fork) attribute(dispute [2]sighting) (ledger.Verdict, error) {
 	return report.Verdict, f.checkNamed(report.Verdict)
 }
 
-// checkNamed allows only liars, old disks for lost state, and an operator who vouched for a liar.
+// checkNamed allows only liars, old disks for lost state or a wrong vouch, and an operator who vouched.
 func (f *fork) checkNamed(verdict ledger.Verdict) error {
 	r := f.worlds[0].record
 	for _, found := range audit.Findings(verdict) {
 		switch {
 		case r.liars[found.Key]:
-		case r.oldDisks[found.Key] && found.Offence == ledger.LostState:
-		case f.vouches && found.Offence == ledger.WrongVouch:
+		case r.oldDisks[found.Key] && !found.Offence.Lie():
+		case f.vouches && found.Offence == ledger.WrongVouch && found.Role == ledger.RoleOperator:
 		default:
 			return fmt.Errorf("an honest node is named for %s: %s", found.Offence, found.Sentence)
 		}

@@ -22,7 +22,7 @@ func (s story) addReplica() *Machine {
 			return
 		}
 		if leader != nil && !status.Membership.Has(m.nodeInfo) {
-			leader.act(func() { _ = leader.core.Admit(m.nodeInfo) }) // it is asked again
+			leader.act(func() { _ = leader.core.Admit(m.core.NodeInfo) }) // it is asked again
 		}
 		fetch := &paxos.Fetch{From: status.Committed.Height + 1, After: status.Committed.Hash(), Known: status.Committed.Round}
 		s.send(m, paxos.Envelope{To: []ledger.Key{s.machines[s.rng.IntN(len(s.machines))].Key()}, Message: fetch})
