@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -28,6 +30,8 @@ const (
 	headBytes       = len(BundleMarker) + 4
 	maxBodyBytes    = 16 << 20
 	maxRecordBlocks = 4096
+	// maxWastedBytes bounds the checksums of false records, beyond one pass over the input.
+	maxWastedBytes = 64 * maxBodyBytes
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -55,53 +59,89 @@ func AppendRecord(bundle []byte, r Record) []byte {
 	return binary.BigEndian.AppendUint32(bundle, crc32.Checksum(bundle[start:], castagnoli))
 }
 
-// ReadBundle calls each for every whole record, and counts the bytes that it
-// passed over. It checks no signature.
+// errJunk reports input that was made to be slow to read.
+var errJunk = errors.New("it is full of false records, and is no evidence bundle")
+
+// ReadBundle calls each for every whole record, and counts the bytes that it passed over. It checks
+// no signature. It gives up on input that has far more false records than any damage could leave.
 func ReadBundle(bundle io.Reader, each func(Record)) (skipped int64, err error) {
-	scanner := bufio.NewScanner(bundle)
+	scanner, patience := bufio.NewScanner(bundle), int64(maxWastedBytes)
 	scanner.Buffer(make([]byte, 64<<10), headBytes+maxBodyBytes+crc32.Size)
 	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
-		at, size := findRecord(data, atEOF)
-		skipped += int64(at)
-		if size == 0 {
-			return at, nil, nil
+		at, size := findRecord(data, atEOF, &patience)
+		skipped, patience = skipped+int64(at), patience+int64(at+size)
+		switch {
+		case size > 0:
+			return at + size, data[at : at+size], nil
+		case patience < 0:
+			return 0, nil, errJunk
 		}
-		return at + size, data[at : at+size], nil
+		return at, nil, nil
 	})
 	for scanner.Scan() {
-		var r Record
-		record := scanner.Bytes()
-		if ledger.Unmarshal(slices.Clone(record[headBytes:len(record)-crc32.Size]), &r) != nil {
-			skipped += int64(len(record))
-			continue
+		if r, err := decodeRecord(scanner.Bytes()); err != nil {
+			skipped += int64(len(scanner.Bytes()))
+		} else {
+			each(r)
 		}
-		each(r)
 	}
 	return skipped, scanner.Err()
 }
 
-// findRecord returns the offset and size of the first whole record. With a
-// size of 0, no record begins before the offset, and more data is needed.
-func findRecord(data []byte, atEOF bool) (at, size int) {
-	for ; at < len(data); at++ {
+func decodeRecord(record []byte) (r Record, _ error) {
+	err := ledger.Unmarshal(slices.Clone(record[headBytes:len(record)-crc32.Size]), &r)
+	return r, err
+}
+
+// findRecord returns the offset and size of the first whole record. With a size of 0, no record begins
+// before the offset, and more data is needed, or the bytes checksummed in vain have used up the patience.
+func findRecord(data []byte, atEOF bool, patience *int64) (at, size int) {
+	for ; at < len(data) && *patience+int64(at) >= 0; at++ {
 		rest := data[at:]
-		if len(rest) < headBytes && !atEOF {
+		switch size := claimedSize(rest); {
+		case (len(rest) < headBytes || size > len(rest)) && !atEOF:
 			return at, 0
-		}
-		if len(rest) < headBytes || !bytes.HasPrefix(rest, []byte(BundleMarker)) {
-			continue
-		}
-		length := binary.BigEndian.Uint32(rest[len(BundleMarker):])
-		end := headBytes + int(length)
-		switch whole := end+crc32.Size <= len(rest); {
-		case length > maxBodyBytes:
-		case !whole && !atEOF:
-			return at, 0
-		case whole && crc32.Checksum(rest[headBytes:end], castagnoli) == binary.BigEndian.Uint32(rest[end:]):
-			return at, end + crc32.Size
+		case size == 0 || size > len(rest):
+		case isIntact(rest[:size]):
+			return at, size
+		default:
+			*patience -= int64(size)
 		}
 	}
 	return at, 0
+}
+
+// claimedSize returns that of the record which data seems to begin with, or 0.
+func claimedSize(data []byte) int {
+	if len(data) < headBytes || !bytes.HasPrefix(data, []byte(BundleMarker)) {
+		return 0
+	}
+	if length := binary.BigEndian.Uint32(data[len(BundleMarker):]); length <= maxBodyBytes {
+		return headBytes + int(length) + crc32.Size
+	}
+	return 0
+}
+
+func isIntact(record []byte) bool {
+	end := len(record) - crc32.Size
+	return crc32.Checksum(record[headBytes:end], castagnoli) == binary.BigEndian.Uint32(record[end:])
+}
+
+// readExactly is ReadBundle for what a peer has sent, which has no excuse for damage.
+func readExactly(bundle []byte, each func(Record)) error {
+	for len(bundle) > 0 {
+		size := claimedSize(bundle)
+		if size == 0 || size > len(bundle) || !isIntact(bundle[:size]) {
+			return fmt.Errorf("%w: a damaged record", ledger.ErrMalformed)
+		}
+		r, err := decodeRecord(bundle[:size])
+		if err != nil {
+			return err
+		}
+		each(r)
+		bundle = bundle[size:]
+	}
+	return nil
 }
 
 // The kinds of record. The numbers are part of the format.

@@ -184,3 +184,15 @@ func TestAnExhibitAddsOnlyTheChartersOfItsCommits(t *testing.T) {
 		t.Error("the variant was kept")
 	}
 }
+
+// Each eight bytes of junk claim a record of 8 MiB, so to try them all would be to checksum 8 TB.
+func TestJunkIsGivenUpOn(t *testing.T) {
+	junk := bytes.Repeat([]byte(audit.BundleMarker+"\x00\x80\x00\x00"), 2<<20)
+	if _, err := audit.ReadBundle(bytes.NewReader(junk), func(audit.Record) {}); err == nil {
+		t.Error("it was read as a bundle")
+	}
+	l := ledgertest.New(1, 3, 0)
+	if _, err := audit.ReadExhibit(l.Lineage, append([]byte{0}, audit.Exhibit(l.Lineage, l.Commit(1, 1))...)); err == nil {
+		t.Error("an exhibit with a stray byte was taken")
+	}
+}

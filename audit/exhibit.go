@@ -1,7 +1,7 @@
 package audit
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -61,7 +61,7 @@ func ReadExhibit(lineage *ledger.Lineage, bundle []byte) ([]*ledger.Commit, erro
 	var commits []*ledger.Commit
 	var proposals []*ledger.Proposal
 	var bad error
-	_, err := ReadBundle(bytes.NewReader(bundle), func(r Record) {
+	err := readExactly(bundle, func(r Record) {
 		switch {
 		case r.Charter != nil:
 			charters = append(charters, r.Charter)
@@ -74,14 +74,14 @@ func ReadExhibit(lineage *ledger.Lineage, bundle []byte) ([]*ledger.Commit, erro
 			}
 		}
 	})
-	if bad == nil {
+	if bad = cmp.Or(err, bad); bad == nil {
 		bad = lineage.Add(lineage.Named(charters, proposals...)...)
 	}
 	for i := 0; i < len(commits) && bad == nil; i++ {
 		bad = lineage.CheckCommit(commits[i])
 	}
-	if err := errors.Join(err, bad); err != nil {
-		return nil, fmt.Errorf("exhibit: %w", err)
+	if bad != nil {
+		return nil, fmt.Errorf("exhibit: %w", bad)
 	}
 	return commits, nil
 }

@@ -74,23 +74,27 @@ func (a *Alarm) add(proofs ledger.Verdict) {
 	}
 }
 
-// Report takes evidence from anyone, and raises the alarm if it holds. Either
-// part may be empty. An error means that it was forged or malformed.
+// Report takes evidence from anyone, and raises the alarm if it holds. Either part may be empty. An error means
+// that it was forged or malformed. It is verified before the lock is taken, so no sender can make another wait for long.
 func (w *Detector) Report(exhibit []byte, proofs ledger.Verdict) error {
-	w.judging.Lock()
-	defer w.judging.Unlock()
-	old := w.Alarm()
-	next := *old
+	var fresh ledger.Verdict
 	for _, p := range proofs {
-		if err := w.lineage.CheckProof(p); err != nil {
+		if w.Alarm().Verdict.Covers(p) || fresh.Covers(p) {
+			continue
+		} else if err := w.lineage.CheckProof(p); err != nil {
 			return err
 		}
+		fresh = append(fresh, p)
 	}
-	next.add(proofs)
 	theirs, err := audit.ReadExhibit(w.lineage, exhibit)
 	if err != nil {
 		return err
 	}
+	w.judging.Lock()
+	defer w.judging.Unlock()
+	old := w.Alarm()
+	next := *old
+	next.add(fresh)
 	next.heardEra = max(next.heardEra, audit.Era(theirs...))
 	if next.Fork == nil {
 		w.halt(&next, w.findConflict(theirs, next.heardEra))

@@ -43,11 +43,11 @@ func (w *Detector) Compare(theirs []ledger.Header) []byte {
 
 // Differs reports whether the node has committed another block at the given height.
 func (w *Detector) Differs(height ledger.Height, hash ledger.Hash) bool {
-	if !w.config.Store.Inventory().Proven.Has(height) {
+	if inventory := w.config.Store.Inventory(); !inventory.Proven.Has(height) && height <= inventory.Top.Height {
 		return false
 	}
-	own, err := w.config.Store.Proposal(height)
-	return err == nil && own.Hash() != hash
+	own := w.header(height)
+	return own != nil && own.Hash() != hash
 }
 
 // rivals returns the node's own commits at the heights where it has other blocks.

@@ -133,6 +133,8 @@ func (w *Detector) header(height ledger.Height) *ledger.Header {
 	if height > s.Inventory().Top.Height { // it is not synced yet, and so is in memory
 		if b, err := s.ReadBlock(height); err == nil {
 			return &b.Header
+		} else if height > s.Inventory().Top.Height {
+			return nil
 		}
 	}
 	if p, err := s.Proposal(height); err == nil {

@@ -31,6 +31,11 @@ const (
 
 	// showEvery bounds how often one node can make another send it an exhibit.
 	showEvery = time.Second
+
+	// One sender's frames may take one part in workShare of a processor, and maxCharge at once.
+	// No frame is charged more, so a pause of this process silences no one.
+	workShare = 10
+	maxCharge = time.Second
 )
 
 // Config is what a Detector needs of its node.
@@ -59,7 +64,7 @@ type Detector struct {
 	alarm  atomic.Pointer[Alarm]
 	news   chan struct{} // the alarm has changed
 
-	judging sync.Mutex // held while evidence is judged and the alarm changed
+	judging sync.Mutex // held while verified evidence is judged and the alarm changed
 	// lineage holds the charters of every branch. They must stay out of the node's own
 	// lineage, because the core assumes that any charter in that one is on its disk.
 	lineage *ledger.Lineage
@@ -72,7 +77,10 @@ type Detector struct {
 }
 
 // A caller is a node that has been heard from.
-type caller struct{ heardAt, shownAt time.Time }
+type caller struct {
+	heardAt, shownAt time.Time
+	paidAt           time.Time // when the work on its frames so far will have been earned
+}
 
 // New raises again any alarm that the data folder holds.
 func New(c Config) (*Detector, error) {
@@ -131,6 +139,11 @@ func (w *Detector) era() uint64 { return w.config.Status().Membership.Generation
 
 // Receive handles a frame from another node's watch.
 func (w *Detector) Receive(from ledger.Key, frame []byte) error {
+	began := time.Now()
+	if !w.charge(from, 0) {
+		return nil // its gossip, or another's, will draw out again whatever it had to show
+	}
+	defer func() { w.charge(from, time.Since(began)) }()
 	var m message
 	if err := ledger.Unmarshal(frame, &m); err != nil {
 		return err
@@ -170,15 +183,27 @@ func (w *Detector) answer(b *Gossip) *message {
 	return m
 }
 
+// charge counts work against a sender, and reports whether it may cause more.
+func (w *Detector) charge(from ledger.Key, work time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c, now := w.callers[from], time.Now()
+	if c == nil {
+		c = new(caller) // only the root key makes nodes, which bounds these
+		w.callers[from] = c
+	}
+	if c.paidAt.Before(now) {
+		c.paidAt = now
+	}
+	c.paidAt = c.paidAt.Add(min(work, maxCharge) * workShare)
+	return c.paidAt.Sub(now) <= maxCharge*workShare
+}
+
 // hear notes a caller, and reports whether it may be shown something.
 func (w *Detector) hear(from ledger.Key) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	c := w.callers[from]
-	if c == nil {
-		c = new(caller) // only the root key makes nodes, which bounds these
-		w.callers[from] = c
-	}
 	c.heardAt = time.Now()
 	return time.Since(c.shownAt) >= showEvery
 }
