@@ -191,6 +191,20 @@ func (k *kept) near(commit *ledger.Commit) (near []*ledger.Commit) {
 	return slices.DeleteFunc(append(near, k.highest, k.confirmed), func(c *ledger.Commit) bool { return c == nil })
 }
 
+// rivalry returns two commits of one height that other processes have kept, the earlier era's first, or nils.
+func (k *kept) rivalry() (a, b *ledger.Commit) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.rivals) == 0 || k.waiting[tipOf(k.rivals[0]).Height] == nil {
+		return nil, nil
+	}
+	a, b = lastOf(k.waiting[tipOf(k.rivals[0]).Height].Commit), k.rivals[0]
+	if audit.Era(b) < audit.Era(a) {
+		return b, a
+	}
+	return a, b
+}
+
 // A sample is what a node is asked about.
 type sample struct {
 	highest *ledger.Commit

@@ -58,6 +58,9 @@ func (v *verifier) verify(ctx context.Context, from link, commit *ledger.Commit)
 	if err := v.lineage.CheckCommit(commit); err != nil {
 		return fmt.Errorf("it sent a bad proof: %w", err)
 	}
+	if a, b := v.kept.rivalry(); a != nil {
+		return v.compare(a, b)
+	}
 	for _, kept := range v.kept.near(commit) {
 		if err := v.compare(kept, commit); err != nil {
 			return err
@@ -68,6 +71,7 @@ func (v *verifier) verify(ctx context.Context, from link, commit *ledger.Commit)
 
 // accept keeps a verified commit, and makes its last block the head if it is higher.
 func (v *verifier) accept(commit *ledger.Commit) error {
+	commit = new(*commit) // so as not to keep whatever it is a part of
 	v.saved.add(v.lineage, commit)
 	if err := v.kept.add(v.lineage, commit); err != nil {
 		return err

@@ -167,7 +167,11 @@ func (s *Scene) audit() error {
 	s.mu.Lock()
 	report := s.auditor.Report()
 	s.mu.Unlock()
-	for _, found := range audit.Findings(report.Verdict) {
+	findings := audit.Findings(report.Verdict)
+	if s.Forker != "" && (report.Fork == nil || !slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Node == s.Forker })) {
+		s.Harm("the log has forked, and the audit does not lay that at the door of %s", s.Forker)
+	}
+	for _, found := range findings {
 		s.Say("the audit says: %s", found.Sentence)
 		if slices.ContainsFunc(nodes, func(node dev.Node) bool { return node.Name == found.Node }) {
 			s.Harm("the honest node %s is named for %s", found.Node, found.Offence)

@@ -25,6 +25,8 @@ type Scene struct {
 
 	// ExpectHalt is for an attack that forks the log in the open, after which no append need succeed.
 	ExpectHalt bool
+	// Forker is the node that has forked the log, if one has. The final audit must then find the fork, and name that node.
+	Forker string
 
 	corrupt  []string // nodes that evidence may name
 	stopped  []string // nodes that need not be running at the end

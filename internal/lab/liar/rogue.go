@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/ledger"
@@ -131,4 +132,20 @@ func (r *Rogue) Send(m paxos.Message, to ...ledger.Key) {
 func (r *Rogue) Sign(s ledger.Statement) ledger.Statement {
 	s.By = r.Seat
 	return s.Sign(r.Config.Genesis.ID(), r.Config.Credentials.PrivateKey)
+}
+
+// State returns a copy of the replicated state, and the committed block that it follows. It needs the log from its start.
+func (r *Rogue) State() (s *state.State, last ledger.Header, err error) {
+	r.Do(func(core *paxos.Core) {
+		s, last = state.New(core.Lineage), core.Status().Committed
+		for height := ledger.Height(1); height <= last.Height && err == nil; height++ {
+			commit, held := r.liar.faces[0].commits[height]
+			if !held {
+				err = fmt.Errorf("the rogue has skipped block %d", height)
+				return
+			}
+			err = s.Reapply(commit.Blocks[height-commit.Blocks[0].Height])
+		}
+	})
+	return s, last, err
 }

@@ -1,0 +1,172 @@
+package abuse
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/liar"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+const ghostHospital = "hospital-05" // the rogue's
+
+// A haunting is a leading rogue that has a block certified behind its own core's back. That block is the ghost.
+type haunting struct {
+	*liar.Rogue
+	voters []ledger.Key // the honest acceptors that are sent the ghost
+
+	// The tricks share the rest.
+	frozen     bool // the core is given nothing to order
+	shunning   bool // it says nothing to the voters
+	last       ledger.Proposal
+	proposedAt time.Time
+	ghost      ledger.Certificate
+	prepare    *paxos.Prepare // the core's, which is held back while it is frozen
+	promises   []ledger.Statement
+}
+
+// newHaunting corrupts n5, and makes it lead. The ghost's voters are the last of n1 to n4.
+func newHaunting(ctx context.Context, s *Scene, voters int) (*haunting, error) {
+	rogue, err := s.Corrupt(ctx, "n5")
+	if err != nil {
+		return nil, err
+	}
+	h := &haunting{Rogue: rogue}
+	for _, name := range []string{"n4", "n3", "n2", "n1"}[:voters] {
+		h.voters = append(h.voters, rogue.Status().Membership.Named(name).Key())
+	}
+	rogue.Play(liar.Tricks{Hear: h.hear, Say: h.say})
+	return h, rogue.Lead(ctx)
+}
+
+func (h *haunting) hear(_ ledger.Key, message paxos.Message) bool {
+	switch m := message.(type) {
+	case *paxos.Vote:
+		if m.Tip == h.ghost.Tip && !slices.Contains(h.ghost.Votes, m.Vote) {
+			h.ghost.Votes = append(h.ghost.Votes, m.Vote)
+		}
+	case *paxos.Answer:
+		if m.Statement.Kind == ledger.KindPromise && h.prepare != nil {
+			h.promises = append(h.promises, m.Statement)
+		}
+	case *paxos.Heartbeat, *paxos.Fetch, *paxos.Blocks, *paxos.PreVote, *paxos.Book, *paxos.Prepare:
+	default:
+		return !h.frozen
+	}
+	return true
+}
+
+func (h *haunting) say(e *paxos.Envelope) bool {
+	switch m := e.Message.(type) {
+	case *paxos.Propose:
+		h.last, h.proposedAt = m.Proposal, time.Now()
+	case *paxos.Prepare:
+		if h.frozen {
+			h.prepare = m
+			return false
+		}
+	}
+	e.To = slices.DeleteFunc(slices.Clone(e.To), func(node ledger.Key) bool { return h.shunning && slices.Contains(h.voters, node) })
+	return true
+}
+
+// certifyGhost stops the log, and gathers votes for a block with an order that the core knows nothing of.
+func (h *haunting) certifyGhost(ctx context.Context) (*ledger.Span, error) {
+	h.Do(func(*paxos.Core) { h.frozen, h.proposedAt = true, time.Now() })
+	err := h.Await(ctx, "the log stands still", func(s *paxos.Status) bool {
+		return s.Committed.Tip() == h.last.Tip() && time.Since(h.proposedAt) > settleFor
+	})
+	if err != nil {
+		return nil, err
+	}
+	b, err := h.makeGhost()
+	if err != nil {
+		return nil, err
+	}
+	own := h.Sign(ledger.Statement{Kind: ledger.KindVote, Tip: b.Tip()})
+	h.Do(func(*paxos.Core) {
+		h.ghost = ledger.Certificate{Tip: b.Tip(), Votes: []ledger.Vote{{By: h.Seat, Signature: own.Signature}}}
+	})
+	h.Send(&paxos.Propose{Block: b}, h.voters...)
+	span := &ledger.Span{Blocks: []*ledger.Block{b.Block}}
+	return span, h.Await(ctx, "the ghost is certified", func(*paxos.Status) bool {
+		span.Certificate = h.ghost
+		return len(h.ghost.Votes) > len(h.voters)
+	})
+}
+
+func (h *haunting) makeGhost() (*state.Block, error) {
+	c, parent := h.Config.Credentials, h.Status().Committed
+	entry := ledger.Entry{Origin: c.Hospital, System: "cpoe", Writer: "ghost", Sequence: 1, Key: "patient 7", Payload: []byte(forgedOrder)}
+	header := ledger.PackHeader{Signer: *c.Enrolment, Run: 1, Number: 1, Last: parent.Height + 1}
+	p, _, err := pack.Make(h.Config.Genesis.ID(), c.PrivateKey, header, [][]byte{ledger.Marshal(&entry)}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return h.makeBlock(parent.Round, parent.Charter, p)
+}
+
+// makeBlock signs a child of the committed block, which lists the pack unless that is nil.
+func (h *haunting) makeBlock(round ledger.Round, charter ledger.Hash, p *ledger.Pack) (*state.Block, error) {
+	s, parent, err := h.State()
+	if err != nil {
+		return nil, err
+	}
+	b := &state.Block{Block: new(ledger.Block)}
+	b.Header = ledger.Header{Round: round, Charter: charter, Height: parent.Height + 1, Parent: parent.Hash(), First: parent.End(), Time: parent.Time}
+	if p != nil {
+		summary, err := pack.ParseSummary(p)
+		if err != nil {
+			return nil, err
+		} else if err := s.List(b, p, summary); err != nil {
+			return nil, err
+		}
+	}
+	err = s.Seal(b)
+	b.Signature = h.Sign(b.Statement()).Signature
+	return b, err
+}
+
+// goOn lets the core put another block where the ghost is.
+func (h *haunting) goOn() { h.Do(func(*paxos.Core) { h.frozen = false }) }
+
+// hide opens a round on the promises of those who did not vote for the ghost, and on its own, which leaves the ghost out.
+// The rogue then falls silent, and the others go on from that round.
+func (h *haunting) hide(ctx context.Context) error {
+	status := h.Status()
+	acceptors := status.Charter.Acceptors
+	h.Do(func(core *paxos.Core) {
+		h.prepare = nil
+		_ = core.Step(h.Seat.Node, &paxos.Transfer{Certified: status.Committed.Charter, Generation: status.Membership.Generation, Acceptors: acceptors.Nodes()})
+	})
+	var prepare paxos.Prepare
+	if err := h.Await(ctx, "a round is booked", func(*paxos.Status) bool { prepare = *cmp.Or(h.prepare, &prepare); return h.prepare != nil }); err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(slices.Clone(acceptors), func(s ledger.Seat) bool { return s == h.Seat || slices.Contains(h.voters, s.Node) })
+	prepare.Yield, prepare.Promise = nil, others
+	h.Send(&prepare, others.Nodes()...)
+	charter := &ledger.Charter{Round: prepare.Booking.Round, Acceptors: acceptors, Matches: prepare.Matches}
+	err := h.Await(ctx, "the others have promised", func(*paxos.Status) bool {
+		own := h.Sign(ledger.Statement{Kind: ledger.KindPromise, Round: charter.Round, Tip: h.last.Tip()})
+		charter.Base, charter.Promises = h.last, []ledger.Quorum{{Of: acceptors, Statements: append(slices.Clone(h.promises), own)}}
+		return len(h.promises) == len(others)
+	})
+	if err != nil {
+		return err
+	}
+	for _, node := range charter.Nodes() {
+		charter.Enrolments = append(charter.Enrolments, status.Membership.Member(node).Enrolment)
+	}
+	opening, err := h.makeBlock(charter.Round, charter.Hash(), nil)
+	if err == nil {
+		h.Play(liar.Tricks{Say: func(*paxos.Envelope) bool { return false }})
+		h.Send(&paxos.Propose{Block: opening, Charter: charter}, acceptors.Nodes()...)
+	}
+	return err
+}
