@@ -3,8 +3,10 @@ package paxos
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -19,7 +21,7 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 	if m.Charter != nil {
 		charters = append(charters, m.Charter)
 	}
-	if err := c.learn(charters, &m.Proposal); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
+	if err := c.chain.Learn(charters, &m.Proposal); err != nil && !errors.Is(err, ledger.ErrUnknownCharter) {
 		return err
 	}
 	if m.Charter != nil && !c.wild(m.Round) {
@@ -30,7 +32,7 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 		return nil // it catches up when the disk has
 	}
 	switch err := c.accept(m.Block); {
-	case errors.Is(err, errEarly):
+	case errors.Is(err, chain.ErrEarly):
 		c.follow.keepEarly(m.Block)
 		return nil
 	case err != nil:
@@ -41,13 +43,10 @@ func (c *Core) onPropose(from ledger.Key, m *Propose) error {
 
 // accept adds a block to the chain, and votes for it if it may.
 func (c *Core) accept(b *state.Block) error {
-	if c.chain.overflows(b) {
-		return fmt.Errorf("block %d: too many blocks await a certificate", b.Height)
-	}
 	if err := c.checkClock(&b.Header); err != nil {
 		return err
 	}
-	added, err := c.chain.add(b)
+	added, err := c.chain.Add(b)
 	if added {
 		c.follow.grewAt = c.now
 		c.holdAvailable()
@@ -70,11 +69,11 @@ func (c *Core) sendVote() {
 
 // onCertificate commits a block, now or when it arrives.
 func (c *Core) onCertificate(certificate *ledger.Certificate) error {
-	if certificate.Tip.Height <= c.chain.committed.Height {
+	if certificate.Tip.Height <= c.chain.Height() {
 		return nil
 	}
-	switch err := c.chain.commit(certificate); {
-	case errors.Is(err, errEarly):
+	switch err := c.chain.Commit(certificate); {
+	case errors.Is(err, chain.ErrEarly):
 		c.follow.keepCertificate(certificate)
 	case err != nil:
 		return err
@@ -86,8 +85,10 @@ func (c *Core) onCertificate(certificate *ledger.Certificate) error {
 
 // afterCommit brings the other parts up to date with the chain.
 func (c *Core) afterCommit() {
+	maps.DeleteFunc(c.tallies, func(hash ledger.Hash, _ *tally) bool { return c.chain.Find(hash) == nil })
+	maps.DeleteFunc(c.packWaits, func(hash ledger.Hash, _ *availability) bool { return c.chain.Find(hash) == nil })
 	c.ration()
-	c.noteOpened(c.chain.committed.Round)
+	c.noteOpened(c.chain.Committed().Round)
 	c.follow.grewAt, c.follow.committedAt = c.now, c.now
 	if c.lead != nil {
 		c.lead.movedAt = c.now
@@ -102,7 +103,7 @@ func (c *Core) onPreVote(from ledger.Key, m *PreVote) {
 	c.Wake()
 	self := c.membership().Member(c.seat.Node)
 	switch {
-	case m.Certified != c.chain.committed.Charter, m.Round.Less(c.view.highest), !m.Planned && c.wild(m.Round) && from != c.seat.Node:
+	case m.Certified != c.chain.Committed().Charter, m.Round.Less(c.view.highest), !m.Planned && c.wild(m.Round) && from != c.seat.Node:
 		c.sendHeartbeat(from, false) // one of the two is behind, and learns so
 	case self == nil || self.Standing == state.Released:
 	case c.farAhead(m.Clock): // its blocks would be refused

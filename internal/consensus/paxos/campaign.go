@@ -67,7 +67,7 @@ func (c *Core) startCampaign(nodes []ledger.Key, consenting ledger.Seat) {
 func (c *Core) campaignFor(round ledger.Round, nodes []ledger.Key, consenting ledger.Seat) {
 	c.campaign = &campaign{
 		preVote:   preVote{round: round, nodes: nodes, startedAt: c.now},
-		certified: c.chain.committed.Charter, consenting: consenting,
+		certified: c.chain.Committed().Charter, consenting: consenting,
 		groups: map[ledger.Hash]ledger.Group{},
 	}
 	c.pursueCampaign()
@@ -84,11 +84,11 @@ func (c *Core) pursueCampaign() {
 		return
 	}
 	outranked := b.round.Less(c.view.highest)
-	outdated := b.certified != c.chain.committed.Charter || b.round.Generation != c.membership().Generation
+	outdated := b.certified != c.chain.Committed().Charter || b.round.Generation != c.membership().Generation
 	needless := b.book == nil && !b.planned() && c.spokenFor()
 	late := b.planned() && c.now > max(b.startedAt, b.answerAt)+planTimeout
-	unwanted := b.charter == nil && !c.membership().Allows(b.nodes, c.chain.charter().Acceptors, state.IsAcceptor) // no matchmaker would book it
-	if late && b.book == nil && c.lead != nil && slices.Equal(b.nodes, c.chain.charter().Acceptors.Nodes()) {
+	unwanted := b.charter == nil && !c.membership().Allows(b.nodes, c.chain.Charter().Acceptors, state.IsAcceptor) // no matchmaker would book it
+	if late && b.book == nil && c.lead != nil && slices.Equal(b.nodes, c.chain.Charter().Acceptors.Nodes()) {
 		c.lead.snubs++
 	}
 	if outranked || outdated || unwanted || needless || late && b.book == nil {
@@ -112,7 +112,7 @@ func (c *Core) preVoted() bool {
 	if b.book != nil {
 		return true
 	}
-	acceptors := b.group(c.chain.charter().Acceptors)
+	acceptors := b.group(c.chain.Charter().Acceptors)
 	if acceptors == nil || b.planned() && c.awaited(&b.preVote) {
 		if c.due(&b.askAt) {
 			c.send(&PreVote{Round: b.round, Certified: b.certified, Planned: b.planned(), Clock: c.clock()}, b.silent()...)
@@ -129,7 +129,7 @@ func (c *Core) preVoted() bool {
 // round, and otherwise asks again. The first round of a generation also needs a quorum
 // of the old matchmakers to stop.
 func (c *Core) booked() bool {
-	b, certified := c.campaign, c.chain.charter()
+	b, certified := c.campaign, c.chain.Charter()
 	if b.charter != nil {
 		return true
 	}
@@ -169,7 +169,7 @@ func (c *Core) onAnswer(m *Answer) error {
 	case ledger.KindReady:
 		b.add(s)
 	case ledger.KindMatch, ledger.KindStop:
-		if c.chain.committed.Round.Less(s.Floor) {
+		if c.chain.Committed().Round.Less(s.Floor) {
 			return nil // the matchmaker has seen a later certificate, which this node must fetch first
 		}
 		if err := c.checkList(m); err != nil {

@@ -70,7 +70,7 @@ func (c *Core) onRequest(from ledger.Key, m *Request) error {
 	}
 	if !c.seated(c.seat.Node) {
 		if from == c.seat.Node {
-			c.send(m, c.others(c.chain.charter().Acceptors.Nodes())...)
+			c.send(m, c.others(c.chain.Charter().Acceptors.Nodes())...)
 		}
 		return nil
 	}
@@ -134,7 +134,7 @@ func (c *Core) queued(kind state.ChangeKind) bool {
 
 // place stands for the block after the committed one, in the certified round.
 func (c *Core) place() state.Place {
-	return state.Place{Lineage: c.Lineage, Charter: c.chain.charter(), Height: c.chain.committed.Height + 1}
+	return state.Place{Lineage: c.Lineage, Charter: c.chain.Charter(), Height: c.chain.Height() + 1}
 }
 
 // nextPlace is the leader's next block.

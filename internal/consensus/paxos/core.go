@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/datapath/mempool"
@@ -58,11 +59,10 @@ type Core struct {
 	retiring   bool // the process is stopping
 	complaints []string
 
-	signer   *safety.Signer
-	chain    chain
-	recovery *Recovery                        // after a fork, until a start finds that the new era has a commit
-	openings map[ledger.Round]ledger.Proposal // one from each round above the certified one whose charter it has kept
-	accused  ledger.Seat                      // the last leader that it has reported
+	signer    *safety.Signer
+	chain     *chain.Chain
+	tallies   map[ledger.Hash]*tally        // of this seat's own pending blocks
+	packWaits map[ledger.Hash]*availability // of the unwritten blocks
 
 	mempool   *mempool.Mempool
 	shown     outlook // to the mempool
@@ -86,21 +86,15 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 		config.CheckpointBytes = maxCheckpointBytes
 	}
 	c := &Core{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Incarnation: config.Incarnation}, wall: now}
-	c.signer = safety.Open(c.Lineage.Start(), c.Key, c.Incarnation, disk.signed(), func(hardState []byte) {
-		c.out.Write = append(c.out.Write, Write{HardState: hardState})
-	})
-	if r := new(Recovery); ledger.Unmarshal(c.signer.Recovery(), r) == nil {
-		c.recovery = r
-	}
-	c.chain = newChain(c.Lineage, c.signer, &c.out)
-	c.chain.replay(disk, c.recovery)
-	c.signer.Begin(c.chain.charter(), c.chain.committed.Round)
-	c.signNodeInfo()
+	c.chain, c.signer = chain.Open(c.Lineage, c.Key, c.Incarnation, disk)
+	c.tallies, c.packWaits = map[ledger.Hash]*tally{}, map[ledger.Hash]*availability{}
 	c.view = newView()
 	c.mempool = mempool.New(c.seat, c.Lineage, c.InlineBytes)
-	c.mempool.Commit(c.chain.state, c.chain.committed.Height, nil)
+	c.mempool.Commit(c.chain.State(), c.chain.Height(), nil)
 	c.watches, c.suspicion.outgoingSince = map[ledger.Key]*watch{}, map[ledger.Key]time.Duration{}
-	c.rationing, c.openings = rationing{spent: map[ledger.Key]float64{}}, map[ledger.Round]ledger.Proposal{}
+	c.rationing.spent = map[ledger.Key]float64{}
+	c.signNodeInfo()
+	c.Key = nil // from here on only the signer has it
 	c.trustRound(c.signer.Highest())
 	c.postponeElection(electionTimeout)
 	return c
@@ -202,18 +196,26 @@ func (c *Core) Observe(holding Holding, backlogBytes int) {
 // Effects hands over the work so far. A leader makes its next block here, so
 // that one block takes in everything that was stepped since the last call.
 func (c *Core) Effects() Effects {
-	waiting := len(c.chain.unwritten)
-	if c.holdAvailable(); len(c.chain.unwritten) < waiting {
+	waiting := len(c.chain.Unwritten())
+	if c.holdAvailable(); len(c.chain.Unwritten()) < waiting {
 		c.pursueCampaign() // it may have been waiting for its base
 	}
+	c.drainChain()
 	c.driveMempool()
 	for c.lead != nil && c.now >= c.lead.proposeAt && c.canPropose() {
 		c.propose()
 	}
+	c.drainChain()
 	c.takeMempoolEffects()
 	out := c.out
 	c.out = Effects{}
 	return out
+}
+
+func (c *Core) drainChain() {
+	out := c.chain.Drain()
+	c.out.Write, c.out.Commits = append(c.out.Write, out.Writes...), append(c.out.Commits, out.Commits...)
+	c.out.Proofs = append(c.out.Proofs, out.Proofs...)
 }
 
 // Leader returns the leader of the highest round known to be open. Requests go there.
@@ -234,4 +236,4 @@ func (c *Core) afterSync(pledge safety.Pledge, answer Answer, to ...ledger.Key) 
 }
 
 // membership returns the committed membership.
-func (c *Core) membership() *state.Membership { return c.chain.state.Membership }
+func (c *Core) membership() *state.Membership { return c.chain.State().Membership }

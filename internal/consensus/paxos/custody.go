@@ -23,7 +23,7 @@ const (
 // release seeks witnesses for the release of each leaver that is in no certified group. While leavers
 // still send packs it waits, for at most drainFor, since a released key's are not taken.
 func (c *Core) release() {
-	certified, membership := c.chain.charter(), c.proposedMembership()
+	certified, membership := c.chain.Charter(), c.proposedMembership()
 	leavers := slices.DeleteFunc(membership.Keys((*state.Member).IsLeaver), func(node ledger.Key) bool {
 		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
 	})
@@ -56,15 +56,15 @@ func (c *Core) stays(node ledger.Key) bool {
 // takesOver reports whether this acceptor stays, and has on its own disk all that is to be kept of the
 // earlier rounds. Those are the only rounds in which a leaver that may be released had a seat.
 func (c *Core) takesOver() bool {
-	last := c.chain.charter().Base.Height
+	last := c.chain.Charter().Base.Height
 	return c.stays(c.seat.Node) && c.holding.synced() > last && c.holding.Covers(c.membership(), last)
 }
 
 // clears reports whether this matchmaker lists no booking of a leaver, and will make none. mayBook takes only
 // the certified or the wanted acceptors, so it is enough to have synced the blocks by which the leaver is neither.
 func (c *Core) clears(leaver ledger.Key) bool {
-	c.signer.RaiseFloor(c.chain.committed.Round)
-	synced := c.holding.synced() >= max(c.chain.charter().Base.Height+1, c.membership().Member(leaver).Changed)
+	c.signer.RaiseFloor(c.chain.Committed().Round)
+	synced := c.holding.synced() >= max(c.chain.Charter().Base.Height+1, c.membership().Member(leaver).Changed)
 	return synced && !slices.ContainsFunc(c.signer.Bookings(), func(b safety.Booking) bool {
 		return slices.Contains(b.Acceptors.Nodes(), leaver)
 	})
@@ -81,7 +81,7 @@ func (c *Core) trim() {
 	deed, markers := state.Deed{Kind: state.Trim}, map[ledger.Hash]int{}
 	for _, seat := range l.charter.Acceptors {
 		if p := c.peer(seat.Node); p != nil && p.Seat() == seat {
-			heights = append(heights, min(p.Holding.Dispensable, c.chain.committed.Height))
+			heights = append(heights, min(p.Holding.Dispensable, c.chain.Height()))
 			if markers[p.Holding.Archive]++; markers[p.Holding.Archive] >= l.charter.Acceptors.Majority() && c.proposedMembership().Archive == (ledger.Hash{}) {
 				deed.Archive = p.Holding.Archive
 			}

@@ -25,11 +25,11 @@
 // # Invariants
 //
 //  1. A committed block is never abandoned. The chain takes only blocks that descend
-//     from the committed one, and whose charter package ledger has found valid (chain.go).
+//     from the committed one, and whose charter package ledger has found valid (package chain).
 //     A snapshot install does not see the blocks between, so in a log that liars have forked it may
 //     land on another branch.
 //  2. A node never contradicts itself. Only package safety signs statements, and it
-//     refuses any that would. The core tells it of every block that it writes (chain.go).
+//     refuses any that would. The chain tells it of every block that is written.
 //  3. A vote, promise, match or stop is signed only after the disk bears it out.
 //     Until then it is a [Pledge], which has no signature to leak.
 //  4. A leader releases a leaver, or lets entries go, only when a majority of the
@@ -47,8 +47,6 @@
 //
 // Safety:
 //
-//	chain.go       the committed block, and the pending blocks above it
-//	proof.go       lies that a node happens to be shown
 //	acceptor.go    when to vote, promise and yield
 //	matchmaker.go  when to book a round, and to end a generation
 //	leader.go      making blocks and counting votes
@@ -76,5 +74,4 @@
 // The rest:
 //
 //	status.go      what a node tells its operators; review.go works it out
-//	recovery.go    going on after a fork
 package paxos

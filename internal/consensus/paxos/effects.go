@@ -3,8 +3,8 @@ package paxos
 import (
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/safety"
-
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -41,63 +41,13 @@ func (p Pledge) Sign() Envelope {
 	return Envelope{p.to, &answer}
 }
 
-// A Write is one step of the node's durable state. Exactly one field is set.
-// A crash must keep a prefix of the writes.
-type Write struct {
-	// HardState replaces the last one. It is the node's incarnations, promise and bookings.
-	HardState []byte
-	// Charter joins the lineage, which is kept for ever.
-	Charter *ledger.Charter
-	// Block is not yet known to be committed, and may never be. Its parent was
-	// written before it, unless it begins a snapshot install.
-	Block *ledger.Block
-	// Commit is blocks written before, perhaps in an earlier incarnation. They follow
-	// the last commit, unless they begin a snapshot install.
-	Commit *ledger.Span
-	// Snapshot is where the next start may begin. It comes after the commit that
-	// holds its checkpoint. If that commit skipped heights, the snapshot is all
-	// that makes it usable, and must be as durable as any other write; if not,
-	// it only shortens the next start and may be written at leisure.
-	Snapshot *state.Snapshot
-}
-
-// Disk is what a node finds of its writes when it starts.
-type Disk struct {
-	// HardState is nil on an empty disk. It is also nil if the disk is known to have
-	// lost a synced hard state or a synced block above its last certificate, for
-	// then the node must not speak for its old seats.
-	HardState []byte
-	// The charters on the Shelf were verified before they were written, and are read only when they are used.
-	Shelf    ledger.Shelf
-	Shelved  []ledger.Link
-	Charters []*ledger.Charter // any others, in the order written
-	Snapshot *state.Snapshot   // nil means genesis
-	// Committed runs from the snapshot's checkpoint, or height 1, as far as it
-	// can be read without a gap. Its first span may start at the checkpoint.
-	Committed []ledger.Span
-	// Pending is every readable block above Committed, in the order written.
-	Pending []*ledger.Block
-}
-
-func (d *Disk) signed() safety.Disk {
-	return safety.Disk{HardState: d.HardState, Committed: d.Committed, Pending: d.Pending}
-}
-
-// A Commit tells the node's gateway and readers of newly committed blocks.
-type Commit struct {
-	Skipped     bool // the blocks do not follow the last commit, after a start or the install of a snapshot
-	Blocks      []*state.Block
-	Certificate ledger.Certificate
-}
-
-// Span returns the blocks and their certificate.
-func (c *Commit) Span() *ledger.Span {
-	span := &ledger.Span{Certificate: c.Certificate}
-	for _, b := range c.Blocks {
-		span.Blocks = append(span.Blocks, b.Block)
-	}
-	return span
-}
+// These are package chain's.
+type (
+	Write    = chain.Write
+	Disk     = chain.Disk
+	Commit   = chain.Commit
+	Recovery = chain.Recovery
+)
 
 // Holding is a node's word on what its disk holds, for deciding custody.
 type Holding struct {

@@ -24,7 +24,7 @@ const (
 // runForLeader stands for election when its time has come. Only the certified acceptors do, and
 // they campaign for the same nodes, since only a leader changes the members.
 func (c *Core) runForLeader() {
-	nodes := c.chain.charter().Acceptors.Nodes()
+	nodes := c.chain.Charter().Acceptors.Nodes()
 	fit := !c.retiring && !c.congested && !c.dismissed() && slices.Contains(nodes, c.seat.Node)
 	if fit && c.campaign == nil && c.now >= c.view.electAt && !c.spokenFor() {
 		c.startCampaign(nodes, ledger.Seat{})
@@ -38,7 +38,7 @@ func (c *Core) spokenFor() bool {
 
 // postponeElection puts this node's next campaign off, and further by its rank among the acceptors.
 func (c *Core) postponeElection(by time.Duration) {
-	rank := slices.Index(c.chain.charter().Acceptors.Nodes(), c.seat.Node)
+	rank := slices.Index(c.chain.Charter().Acceptors.Nodes(), c.seat.Node)
 	c.view.electAt = c.now + by + time.Duration(max(rank, 0))*electionStagger
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -101,10 +102,10 @@ func (c *Core) retryEarly() error {
 	f.early, f.earlyBytes, f.certificates = nil, 0, nil
 	slices.SortStableFunc(blocks, func(a, b *state.Block) int { return int(a.Height) - int(b.Height) })
 	for _, b := range blocks {
-		if b.Round.Less(c.chain.committed.Round) {
+		if b.Round.Less(c.chain.Committed().Round) {
 			continue // superseded
 		}
-		if err := c.accept(b); errors.Is(err, errEarly) {
+		if err := c.accept(b); errors.Is(err, chain.ErrEarly) {
 			f.keepEarly(b)
 		} else {
 			errs = append(errs, err)
@@ -133,8 +134,8 @@ func (c *Core) fetch() {
 	if c.now < f.askAt || c.congested || !c.following() || c.relayed() {
 		return
 	}
-	m := &Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: ledger.MaxRound(f.known, c.chain.committed.Round)}
-	if tip := new(c.signer.Tip()).Hash(); c.chain.holds(tip) {
+	m := &Fetch{From: c.chain.Height() + 1, After: c.chain.Hash(), Known: ledger.MaxRound(f.known, c.chain.Committed().Round)}
+	if tip := new(c.signer.Tip()).Hash(); c.chain.Holds(tip) {
 		m.Have = tip
 	}
 	if source := c.chooseSource(m); source == c.seat.Node {
@@ -158,7 +159,7 @@ func (c *Core) missingBase() (base ledger.Hash, holder ledger.Key, missing bool)
 		return base, holder, false
 	}
 	best, holder := c.bestTip()
-	return best.Hash(), holder, !c.chain.holds(best.Hash())
+	return best.Hash(), holder, !c.chain.Holds(best.Hash())
 }
 
 // fetchFailed gives up on the present source.
@@ -172,7 +173,7 @@ func (c *Core) fetchFailed() {
 
 // chooseSource completes the fetch and says whom to send it to, if anyone.
 func (c *Core) chooseSource(m *Fetch) ledger.Key {
-	f, committed := &c.follow, c.chain.committed.Height
+	f, committed := &c.follow, c.chain.Height()
 	if base, holder, missing := c.missingBase(); missing {
 		m.Want = base
 		return holder
@@ -194,8 +195,8 @@ func (c *Core) chooseSource(m *Fetch) ledger.Key {
 	}
 	// Ask another acceptor, to save the leader the work. But if the round has changed,
 	// the acceptors that this node knows of may be long gone.
-	acceptors := slices.DeleteFunc(c.others(c.chain.charter().Acceptors.Nodes()), func(node ledger.Key) bool { return node == leading })
-	if len(acceptors) == 0 || leader.Leading.Tip.Round != c.chain.committed.Round {
+	acceptors := slices.DeleteFunc(c.others(c.chain.Charter().Acceptors.Nodes()), func(node ledger.Key) bool { return node == leading })
+	if len(acceptors) == 0 || leader.Leading.Tip.Round != c.chain.Committed().Round {
 		return leading
 	}
 	return c.inTurn(acceptors)
@@ -205,7 +206,7 @@ func (c *Core) chooseSource(m *Fetch) ledger.Key {
 func (c *Core) ahead() []ledger.Key {
 	var nodes []ledger.Key
 	for node, p := range c.view.peers {
-		if c.now < p.aliveUntil && p.Committed > c.chain.committed.Height {
+		if c.now < p.aliveUntil && p.Committed > c.chain.Height() {
 			nodes = append(nodes, node)
 		}
 	}
@@ -222,26 +223,26 @@ func (c *Core) inTurn(nodes []ledger.Key) ledger.Key {
 
 // reached reports whether this node has all that the leader had at its last heartbeat.
 func (c *Core) reached(leader *Heartbeat) bool {
-	tip, committed := leader.Leading.Tip, c.chain.committed.Height
-	return committed >= leader.Committed && (committed >= tip.Height || c.chain.holds(tip.Hash))
+	tip, committed := leader.Leading.Tip, c.chain.Height()
+	return committed >= leader.Committed && (committed >= tip.Height || c.chain.Holds(tip.Hash))
 }
 
 // onBlocks takes the reply to a fetch. It asks the same source for more if the reply
 // helped, and another if it did not.
 func (c *Core) onBlocks(from ledger.Key, m *Blocks) error {
 	f := &c.follow
-	heightBefore, pendingBefore := c.chain.committed.Height, len(c.chain.pending)
+	heightBefore, pendingBefore := c.chain.Height(), c.chain.Len()
 	err := c.takeBlocks(m)
 	if err != nil {
 		f.known = ledger.Round{} // the charters so far may have been of another line
 	}
-	if errors.Is(err, errEarly) || errors.Is(err, ledger.ErrUnknownCharter) {
+	if errors.Is(err, chain.ErrEarly) || errors.Is(err, ledger.ErrUnknownCharter) {
 		err = nil // it answers an earlier fetch
 	}
-	if c.chain.committed.Height > heightBefore {
+	if c.chain.Height() > heightBefore {
 		c.afterCommit()
 	}
-	helped := c.chain.committed.Height > heightBefore || len(c.chain.pending) > pendingBefore
+	helped := c.chain.Height() > heightBefore || c.chain.Len() > pendingBefore
 	if known, ok := m.Paged(c.Lineage); ok && f.known.Less(known) {
 		f.known, helped = known, true
 	}
@@ -265,7 +266,7 @@ func (c *Core) Learn(charters []*ledger.Charter, proposals []ledger.Proposal) er
 	for i := range proposals {
 		named = append(named, &proposals[i])
 	}
-	return c.learn(charters, named...)
+	return c.chain.Learn(charters, named...)
 }
 
 // takeBlocks adds the charters, then the committed blocks, then the pending ones.
@@ -274,10 +275,10 @@ func (c *Core) takeBlocks(m *Blocks) error {
 	for _, b := range slices.Concat(m.Committed, m.Pending) {
 		proposals = append(proposals, &b.Proposal)
 	}
-	if err := c.learn(m.Charters, proposals...); err != nil {
+	if err := c.chain.Learn(m.Charters, proposals...); err != nil {
 		return err
 	}
-	if err := c.chain.take(m.Snapshot, m.Committed, &m.Certificate); err != nil {
+	if err := c.chain.Take(m.Snapshot, m.Committed, &m.Certificate); err != nil {
 		return err
 	}
 	for _, b := range m.Pending {

@@ -38,7 +38,7 @@ func TestANodeWithASlowClockFollowsCommits(t *testing.T) {
 	v.wall = time.Unix(0, 0)
 	l.Append("order")
 	v.mustHear(committed(l, 2))
-	if v.chain.committed != l.Head() {
+	if *v.chain.Committed() != l.Head() {
 		t.Error("it did not commit")
 	}
 }

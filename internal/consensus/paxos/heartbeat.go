@@ -25,7 +25,7 @@ func (c *Core) heartbeat() {
 		return
 	}
 	v.heartbeatAt, v.heartbeats = c.now+heartbeatEvery, v.heartbeats+1
-	v.recent = [...]ledger.Height{v.recent[1], v.recent[2], c.chain.committed.Height}
+	v.recent = [...]ledger.Height{v.recent[1], v.recent[2], c.chain.Height()}
 	c.keepWatch()
 	c.timeRequests()
 	c.review()
@@ -53,7 +53,7 @@ func (c *Core) heartbeatAsLeader() {
 
 // searchParty lists the nodes most likely to know who leads, and a few others in turn.
 func (c *Core) searchParty() []ledger.Key {
-	certified, membership := c.chain.charter(), c.membership()
+	certified, membership := c.chain.Charter(), c.membership()
 	far := c.others(c.view.contacts, membership.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !m.Relayed() }))
 	var some []ledger.Key
 	for i := range min(searchContacts, len(far)) {
@@ -68,13 +68,13 @@ func (c *Core) searchParty() []ledger.Key {
 func (c *Core) ownHeartbeat() *Heartbeat {
 	p := &Heartbeat{
 		NodeInfo: c.NodeInfo, Incarnation: c.seat.Incarnation, Highest: c.view.highest,
-		Committed: c.chain.committed.Height, Holding: c.holding, Unfit: c.congested || c.retiring, Problems: c.complaints,
+		Committed: c.chain.Height(), Holding: c.holding, Unfit: c.congested || c.retiring, Problems: c.complaints,
 	}
 	if c.campaign != nil && c.campaign.book != nil {
 		p.Campaigning = c.campaign.round
 	}
 	if c.lead != nil {
-		p.Leading = &Leading{c.signer.Proposed().Tip(), c.chain.certificate, c.view.pace, c.report.healthyThrough, c.report.problems}
+		p.Leading = &Leading{c.signer.Proposed().Tip(), c.chain.Certificate(), c.view.pace, c.report.healthyThrough, c.report.problems}
 	} else if leader := c.membership().Member(c.view.leader.Leader.Node); leader != nil && c.leaderAlive() {
 		p.Leader, p.LeaderAddress = leader.Key(), leader.PeerAddress
 	}

@@ -23,7 +23,7 @@ func (c *Core) seated(node ledger.Key) bool {
 	if m := c.membership().Member(node); m != nil && m.Seated() {
 		return true
 	}
-	certified := c.chain.charter() // a recovery's seats are not in the membership yet
+	certified := c.chain.Charter() // a recovery's seats are not in the membership yet
 	return slices.Contains(certified.Acceptors.Nodes(), node)
 }
 
@@ -73,9 +73,9 @@ func (c *Core) rumoured() bool {
 // one that it believes. That one may be a released key, which an old membership still seats.
 func (c *Core) askRival(node ledger.Key) {
 	p := c.view.peers[node]
-	if p != nil && c.view.leader != (ledger.Round{}) && node != c.view.leader.Leader.Node && p.Committed > c.chain.committed.Height && c.now >= p.askAt {
+	if p != nil && c.view.leader != (ledger.Round{}) && node != c.view.leader.Leader.Node && p.Committed > c.chain.Height() && c.now >= p.askAt {
 		p.askAt = c.now + fetchTimeout
-		c.send(&Fetch{From: c.chain.committed.Height + 1, After: c.chain.hash, Known: ledger.MaxRound(c.follow.known, c.chain.committed.Round)}, node)
+		c.send(&Fetch{From: c.chain.Height() + 1, After: c.chain.Hash(), Known: ledger.MaxRound(c.follow.known, c.chain.Committed().Round)}, node)
 	}
 }
 

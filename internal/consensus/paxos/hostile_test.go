@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -197,7 +198,7 @@ func TestATrimOfBlocksToComeGetsNoVote(t *testing.T) {
 func TestUncertifiedBlocksAreBounded(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	v := newVictim(t, l)
-	for range maxPendingBlocks {
+	for range chain.MaxPendingBlocks {
 		l.Add(state.Controls{})
 	}
 	over := l.Fork()
@@ -213,7 +214,7 @@ func TestUncertifiedBlocksAreBounded(t *testing.T) {
 func TestALongSpanOfSmallBlocksIsTaken(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	v := newVictim(t, l)
-	for range maxPendingBlocks + 1 {
+	for range chain.MaxPendingBlocks + 1 {
 		l.Append("a")
 	}
 	v.mustHear(committed(l, 2))
@@ -266,8 +267,8 @@ func TestALongLineageComesInPages(t *testing.T) {
 	if rest.Committed = committed(l, 2).Committed; pages < 2 {
 		t.Errorf("the lineage took %d pages", pages)
 	}
-	if v.mustHear(rest); v.chain.committed != l.Head() {
-		t.Errorf("it stopped at block %d", v.chain.committed.Height)
+	if v.mustHear(rest); *v.chain.Committed() != l.Head() {
+		t.Errorf("it stopped at block %d", v.chain.Height())
 	}
 }
 
@@ -293,8 +294,8 @@ func TestNoChangeIsMadeOnTheLeadersWord(t *testing.T) {
 
 // witnesses reports whether the victim signs for a deed when its leader asks.
 func (v *victim) witnesses(deed state.Deed) bool {
-	deed.Last = v.chain.committed.Height + state.DeedBlocks
-	round := v.chain.committed.Round
+	deed.Last = v.chain.Height() + state.DeedBlocks
+	round := v.chain.Committed().Round
 	if err := v.Step(round.Leader.Node, &Petition{Round: round, Deed: deed}); err != nil {
 		v.t.Fatal(err)
 	}
@@ -343,7 +344,7 @@ func TestAMatchmakerClearsOnlyALeaverThatItHasNotBookedAndWillNot(t *testing.T) 
 		return v.signer.LastBooking().Round == m.Round
 	}
 	clears := func() bool {
-		v.mustHear(committed(l, v.chain.committed.Height+1))
+		v.mustHear(committed(l, v.chain.Height()+1))
 		v.Observe(Holding{Through: l.Head().Height}, 0)
 		return v.witnesses(state.Deed{Kind: state.Release, Node: l.Seat(3).Node, Clearance: true})
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -13,8 +14,8 @@ const (
 	maxQueueChanges = 64
 
 	// How much the leader may propose ahead of the last certificate.
-	maxUncertifiedBlocks = 64
-	maxUncertifiedBytes  = 32 << 20
+	maxUncertifiedBlocks = chain.MaxPendingBlocks / 16
+	maxUncertifiedBytes  = chain.MaxPendingBytes / 16
 
 	// Checkpoints bound what a newcomer must fetch, and a start must replay.
 	maxCheckpointBlocks = 1024
@@ -66,10 +67,10 @@ func (c *Core) canPropose() bool {
 	if l == nil || c.signer.Yielded(l.charter.Round) || c.congested || !c.hasWork() {
 		return false
 	}
-	uncertified, ok := c.chain.path(c.signer.Proposed().Hash())
+	uncertified, ok := c.chain.Path(c.signer.Proposed().Hash())
 	bytes := 0
 	for _, block := range uncertified {
-		bytes += block.bytes
+		bytes += block.Size
 	}
 	return ok && len(uncertified) < maxUncertifiedBlocks && bytes < maxUncertifiedBytes
 }
@@ -77,7 +78,7 @@ func (c *Core) canPropose() bool {
 // hasWork reports whether something waits for the leader's next block.
 func (c *Core) hasWork() bool {
 	last := c.signer.Proposed().Hash()
-	return len(c.lead.changes)+len(c.lead.barriers) > 0 || !c.lead.pushingBack && c.chain.holds(last) && c.mempool.Waiting(c.chain.stateAfter(last))
+	return len(c.lead.changes)+len(c.lead.barriers) > 0 || !c.lead.pushingBack && c.chain.Holds(last) && c.mempool.Waiting(c.chain.StateAfter(last))
 }
 
 // draft returns an empty block of the leader's round, to follow parent.
@@ -93,12 +94,12 @@ func (c *Core) draft(parent *ledger.Header) *state.Block {
 // propose orders what is waiting into the next block.
 func (c *Core) propose() {
 	l, b := c.lead, c.draft(new(c.signer.Proposed().Header))
-	s := c.chain.stateAfter(b.Parent)
+	s := c.chain.StateAfter(b.Parent)
 
 	// A checkpoint at each replacement leaves its newcomers little to fetch.
 	var snapshot *state.Snapshot
 	replacing := slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Seats() })
-	if replacing || l.sinceCheckpoint >= c.CheckpointBytes || b.Height >= max(l.checkpoint, c.chain.checkpoint())+maxCheckpointBlocks {
+	if replacing || l.sinceCheckpoint >= c.CheckpointBytes || b.Height >= max(l.checkpoint, c.chain.Checkpoint())+maxCheckpointBlocks {
 		snapshot = s.Snapshot(b.Height)
 		b.Checkpoint = new(snapshot.Hash())
 	}
@@ -126,17 +127,13 @@ func (c *Core) propose() {
 // extend signs and proposes a block whose packs have been applied to the working state.
 // The proposal goes out while this node's own disk is still writing the block.
 func (c *Core) extend(b *state.Block, snapshot *state.Snapshot, opening *ledger.Charter) {
-	if err := c.chain.stateAfter(b.Parent).Seal(b); err != nil {
-		panic(fmt.Sprintf("paxos: the leader's own block does not apply: %v", err))
-	}
-	var err error
-	if b.Proposal, err = c.signer.Propose(b.Header); err != nil {
-		c.chain.workingAt = ledger.Hash{} // the working state has the draft in it
+	pending, err := c.chain.Propose(b, snapshot)
+	if err != nil {
 		c.stepDown()
 		return
 	}
-	pending := c.chain.extend(b, snapshot)
-	pending.available, pending.proposedAt = len(b.Packs), c.now // the mempool gives only packs that are available
+	c.tallies[pending.ID] = &tally{proposedAt: c.now}
+	c.packWaits[pending.ID] = &availability{known: len(b.Packs)} // the mempool gives only packs that are available
 	c.send(&Propose{Block: b, Charter: opening}, c.learners(c.lead.charter)...)
 	c.holdAvailable()
 }
@@ -156,13 +153,19 @@ func (c *Core) others(lists ...[]ledger.Key) []ledger.Key {
 	return slices.DeleteFunc(slices.Compact(nodes), func(node ledger.Key) bool { return node == c.seat.Node })
 }
 
+// A tally is the votes for one of this seat's blocks.
+type tally struct {
+	votes      []ledger.Vote
+	proposedAt time.Duration
+}
+
 // onVote counts a vote. A leader that has yielded still finishes its blocks.
 func (c *Core) onVote(m *Vote) error {
-	block := c.chain.pending[m.Tip.Hash]
-	if block == nil || block.Round.Leader != c.seat {
+	block, tally := c.chain.Find(m.Tip.Hash), c.tallies[m.Tip.Hash]
+	if block == nil || tally == nil {
 		return nil
 	}
-	if slices.ContainsFunc(block.votes, func(v ledger.Vote) bool { return v.By == m.Vote.By }) {
+	if slices.ContainsFunc(tally.votes, func(v ledger.Vote) bool { return v.By == m.Vote.By }) {
 		return nil
 	}
 	charter := c.Lineage.Charter(block.Charter)
@@ -173,12 +176,12 @@ func (c *Core) onVote(m *Vote) error {
 	if err := vote.Verify(c.Lineage.ID()); err != nil {
 		return err
 	}
-	block.votes = append(block.votes, m.Vote)
-	if len(block.votes) != charter.Acceptors.Majority() {
+	tally.votes = append(tally.votes, m.Vote)
+	if len(tally.votes) != charter.Acceptors.Majority() {
 		return nil
 	}
-	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(block.votes)}}
+	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(tally.votes)}}
 	c.send(certify, c.learners(charter)...)
-	c.adjustPace(c.now - block.proposedAt)
+	c.adjustPace(c.now - tally.proposedAt)
 	return c.onCertificate(&certify.Certificate)
 }

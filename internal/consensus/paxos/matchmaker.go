@@ -18,7 +18,7 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 	if from != m.Round.Leader.Node {
 		return fmt.Errorf("round %v is not the sender's", m.Round)
 	}
-	c.signer.RaiseFloor(c.chain.committed.Round)
+	c.signer.RaiseFloor(c.chain.Committed().Round)
 	if m.Round.Generation != c.membership().Generation || !c.signer.Bookable(m.Round) || c.wild(m.Round) {
 		c.sendHeartbeat(from, false) // one of the two is behind, and learns so
 		return nil
@@ -53,19 +53,19 @@ func (c *Core) mayBook(m *Book) (bool, error) {
 	if err != nil {
 		return false, fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
-	certified := c.chain.charter().Acceptors
+	certified := c.chain.Charter().Acceptors
 	return c.membership().Allows(m.Acceptors.Nodes(), certified, state.IsAcceptor) && state.IsReady(m.Acceptors, ready, certified), nil
 }
 
 // onStop ends a generation whose successor the log has decided on.
 func (c *Core) onStop(from ledger.Key, m *Stop) {
 	c.Wake()
-	certified, membership := c.chain.charter(), c.membership()
+	certified, membership := c.chain.Charter(), c.membership()
 	if m.Round.Generation != membership.Generation || certified.Round.Generation+1 != membership.Generation {
 		c.sendHeartbeat(from, false)
 		return
 	}
-	c.signer.RaiseFloor(c.chain.committed.Round)
+	c.signer.RaiseFloor(c.chain.Committed().Round)
 	if stop, err := c.signer.Stop(certified.Matchmakers(), membership.Generation, membership.Matchmakers.Hash()); err == nil {
 		c.afterSync(stop.Pledge, Answer{Round: m.Round, Groups: stop.Groups}, from)
 	}

@@ -3,6 +3,7 @@ package paxos
 import (
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
@@ -45,54 +46,60 @@ func (c *Core) Synced(h *ledger.PackHeader) { c.mempool.Synced(h) }
 
 // Session returns how far a writer has got in the committed log.
 func (c *Core) Session(w state.Writer) (state.Session, error) {
-	return c.chain.state.Sessions.Lookup(w)
+	return c.chain.State().Sessions.Lookup(w)
 }
 
 // holdAvailable writes, and votes for, each pending block whose packs have become available.
 func (c *Core) holdAvailable() {
-	c.chain.hold(c.available, func(l *link) { c.vote(&l.Proposal) })
+	c.chain.Hold(c.available, func(l *chain.Pending) { c.vote(&l.Proposal) })
 }
 
-func (c *Core) available(l *link) bool {
-	acceptors := c.Lineage.Charter(l.Charter).Acceptors
-	for l.available < len(l.Packs) && c.mempool.Available(&l.Packs[l.available].Pack, acceptors) {
-		l.available++
+// An availability is what the node knows of the packs of one pending block.
+type availability struct {
+	known  int           // how many of its first packs are available
+	wantAt time.Duration // when to fetch the rest
+}
+
+func (c *Core) availabilityOf(l *chain.Pending) *availability {
+	if c.packWaits[l.ID] == nil {
+		c.packWaits[l.ID] = new(availability)
 	}
-	return l.available == len(l.Packs)
+	return c.packWaits[l.ID]
+}
+
+func (c *Core) available(l *chain.Pending) bool {
+	a, acceptors := c.availabilityOf(l), c.Lineage.Charter(l.Charter).Acceptors
+	for a.known < len(l.Packs) && c.mempool.Available(&l.Packs[a.known].Pack, acceptors) {
+		a.known++
+	}
+	return a.known == len(l.Packs)
 }
 
 // wantPacks asks for the packs that keep this node from voting, if the log seems to be waiting for that.
 func (c *Core) wantPacks() {
-	if _, seated := c.newestCharter().Acceptors.SeatOf(c.seat.Node); !seated || c.congested {
+	if _, seated := c.chain.NewestCharter().Acceptors.SeatOf(c.seat.Node); !seated || c.congested {
 		return
 	}
-	for _, l := range c.chain.unwritten {
-		if l.wantAt == 0 {
-			l.wantAt = c.now + wantAfter
+	for _, l := range c.chain.Unwritten() {
+		a := c.availabilityOf(l)
+		if a.wantAt == 0 {
+			a.wantAt = c.now + wantAfter
 		}
-		if c.now < max(l.wantAt, c.follow.committedAt+wantAfter) || !c.chain.holds(l.hash) {
+		if c.now < max(a.wantAt, c.follow.committedAt+wantAfter) || !c.chain.Holds(l.ID) {
 			continue
 		}
-		l.wantAt = c.now + wantEvery
+		a.wantAt = c.now + wantEvery
 		acceptors := c.Lineage.Charter(l.Charter).Acceptors
-		for i := l.available; i < len(l.Packs); i++ {
+		for i := a.known; i < len(l.Packs); i++ {
 			if p := &l.Packs[i].Pack; !c.mempool.Available(p, acceptors) {
-				c.out.Want = append(c.out.Want, Want{p, c.others(acceptors.Nodes(), c.newestCharter().Acceptors.Nodes())})
+				c.out.Want = append(c.out.Want, Want{p, c.others(acceptors.Nodes(), c.chain.NewestCharter().Acceptors.Nodes())})
 			}
 		}
 	}
 }
 
-// newestCharter returns the charter of the highest round that this node has a block of.
-func (c *Core) newestCharter() *ledger.Charter {
-	if certified := c.chain.charter(); c.chain.newest == nil || !certified.Round.Less(c.chain.newest.Round) {
-		return certified
-	}
-	return c.chain.newest
-}
-
 func (c *Core) currentOutlook() outlook {
-	o := outlook{opened: c.view.opened, charter: c.newestCharter()}
+	o := outlook{opened: c.view.opened, charter: c.chain.NewestCharter()}
 	if c.campaign != nil && c.campaign.book != nil {
 		o.candidate = c.campaign.round
 	} else if o.opened.Less(c.view.candidate) && c.now < c.view.candidateUntil {
@@ -118,11 +125,11 @@ func (c *Core) showMempool() {
 // driveMempool tells the mempool what has happened in this turn, and lets it send.
 func (c *Core) driveMempool() {
 	if c.relayed() {
-		c.mempool.Commit(c.chain.state, c.chain.committed.Height, nil)
+		c.mempool.Commit(c.chain.State(), c.chain.Height(), nil)
 		return
 	}
 	for _, commit := range c.out.Commits {
-		c.mempool.Commit(c.chain.state, c.chain.committed.Height, commit.Blocks)
+		c.mempool.Commit(c.chain.State(), c.chain.Height(), commit.Blocks)
 	}
 	if c.shown != c.currentOutlook() {
 		c.showMempool()

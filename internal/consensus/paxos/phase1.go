@@ -13,12 +13,12 @@ func (c *Core) settled() bool {
 	b := c.campaign
 	charter := *b.charter
 	charter.Base, _ = c.bestTip()
-	if c.chain.founding != nil && charter.Base == c.chain.committed { // the first round after a fork
-		charter.Recovery = &c.recovery.Signed
+	if r := c.chain.Founding(); r != nil && charter.Base == *c.chain.Committed() { // the first round of an era
+		charter.Recovery = &r.Signed
 	}
 	charter.Vouches = slices.Clone(b.vouches)
 	base := c.Lineage.Charter(charter.Base.Charter)
-	if base == nil || !c.chain.holds(charter.Base.Hash()) {
+	if base == nil || !c.chain.Holds(charter.Base.Hash()) {
 		c.fetch()
 		if base == nil {
 			return false
@@ -33,7 +33,7 @@ func (c *Core) settled() bool {
 	b.groups[base.Acceptors.Hash()] = base.Acceptors
 
 	prepare := &Prepare{Booking: charter.Booking(), Matches: charter.Matches, Vouches: charter.Vouches}
-	done := c.chain.stores(charter.Base.Hash())
+	done := c.chain.Stores(charter.Base.Hash())
 	for _, prior := range charter.Prior(base) {
 		done = c.settle(prior, &charter, prepare) && done
 	}
@@ -50,10 +50,10 @@ func (c *Core) settled() bool {
 // baseIsUnavailable gives up on a base whose packs cannot be had, as on one that cannot be fetched.
 func (c *Core) baseIsUnavailable(base *ledger.Proposal) bool {
 	b, hash := c.campaign, base.Hash()
-	if b.awaited != hash || !c.chain.holds(hash) {
+	if b.awaited != hash || !c.chain.Holds(hash) {
 		b.awaited, b.awaitedAt = hash, c.now
 	}
-	if c.chain.stores(hash) || c.now < b.awaitedAt+fetchTimeout {
+	if c.chain.Stores(hash) || c.now < b.awaitedAt+fetchTimeout {
 		return false
 	}
 	_, holder := c.bestTip()
@@ -100,7 +100,7 @@ func addSeats(to []ledger.Seat, seats ...ledger.Seat) []ledger.Seat {
 // bestTip returns the highest block that any answer names, and who named it.
 // Rounds below it need no settling, so a high tip spares asking their acceptors.
 func (c *Core) bestTip() (best ledger.Proposal, holder ledger.Key) {
-	best, holder = c.chain.committed, c.seat.Node
+	best, holder = *c.chain.Committed(), c.seat.Node
 	for _, a := range c.campaign.answers {
 		if a.Tip.Above(&best.Header) {
 			best, holder = a.Tip, a.Statement.By.Node
@@ -113,7 +113,7 @@ func (c *Core) bestTip() (best ledger.Proposal, holder ledger.Key) {
 // Other promises then settle its rounds, or another holder of that tip is asked.
 func (c *Core) dropHolder(node ledger.Key) {
 	b := c.campaign
-	if best, holder := c.bestTip(); holder != node || c.chain.stores(best.Hash()) {
+	if best, holder := c.bestTip(); holder != node || c.chain.Stores(best.Hash()) {
 		return
 	}
 	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return a.Statement.By.Node == node && a.Tip.Height > 0 })
@@ -127,7 +127,7 @@ func (c *Core) dropHolder(node ledger.Key) {
 
 // open completes the charter and proposes the round's first block.
 func (c *Core) open(charter *ledger.Charter) {
-	membership := c.chain.stateAfter(charter.Base.Hash()).Membership
+	membership := c.chain.StateAfter(charter.Base.Hash()).Membership
 	for _, node := range charter.Nodes() {
 		if member := membership.Member(node); member != nil {
 			charter.Enrolments = append(charter.Enrolments, member.Enrolment)
@@ -135,7 +135,7 @@ func (c *Core) open(charter *ledger.Charter) {
 	}
 	// Answers are checked one by one as they come, so only a liar's can fail
 	// here. The campaign ends, and another follows.
-	if c.signer.Yielded(charter.Round) || c.chain.learn(charter) != nil {
+	if c.signer.Yielded(charter.Round) || c.chain.Keep(charter) != nil {
 		c.postponeElection(electionTimeout)
 		return
 	}
@@ -146,7 +146,7 @@ func (c *Core) open(charter *ledger.Charter) {
 	c.noteOpened(charter.Round)
 	first := c.draft(&charter.Base.Header)
 	if charter.Recovery != nil {
-		first.Changes = c.recovery.Changes
+		first.Changes = c.chain.Founding().Changes
 	}
 	c.extend(first, nil, charter)
 }

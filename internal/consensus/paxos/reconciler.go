@@ -51,7 +51,7 @@ func (c *Core) reconcile() {
 	if l == nil || c.campaign != nil || c.handingOver() {
 		return
 	}
-	certified, membership := c.chain.charter(), c.membership()
+	certified, membership := c.chain.Charter(), c.membership()
 	if l.charter.Round.Less(c.view.highest) || c.restarted(l.charter.Acceptors) {
 		// A rival has booked a higher round, or an acceptor needs a new seat. The log may be
 		// stalled until there is a new round, so this one keeps the same nodes and waits for none.
@@ -88,7 +88,7 @@ func (c *Core) reconcile() {
 // fitToLead reports whether the leader hears a majority, has their backing and gets its blocks committed.
 func (c *Core) fitToLead() bool {
 	l := c.lead
-	if c.signer.Proposed().Height <= c.chain.committed.Height && !c.hasWork() && !c.signer.Yielded(l.charter.Round) {
+	if c.signer.Proposed().Height <= c.chain.Height() && !c.hasWork() && !c.signer.Yielded(l.charter.Round) {
 		l.movedAt = c.now
 	}
 	heard := 0
@@ -102,10 +102,10 @@ func (c *Core) fitToLead() bool {
 
 // proposedMembership returns the membership as of the leader's last proposal.
 func (c *Core) proposedMembership() *state.Membership {
-	if !c.chain.holds(c.signer.Proposed().Hash()) {
+	if !c.chain.Holds(c.signer.Proposed().Hash()) {
 		return c.membership()
 	}
-	return c.chain.stateAfter(c.signer.Proposed().Hash()).Membership
+	return c.chain.StateAfter(c.signer.Proposed().Hash()).Membership
 }
 
 // restarted reports whether a node with a seat in the group has since restarted, and has caught
@@ -113,19 +113,19 @@ func (c *Core) proposedMembership() *state.Membership {
 func (c *Core) restarted(group ledger.Group) bool {
 	return slices.ContainsFunc(group, func(seat ledger.Seat) bool {
 		p := c.peer(seat.Node)
-		return p != nil && p.Incarnation != seat.Incarnation && !c.suspects(seat.Node) && c.caughtUp(seat.Node, c.chain.charter().Base.Height+1)
+		return p != nil && p.Incarnation != seat.Incarnation && !c.suspects(seat.Node) && c.caughtUp(seat.Node, c.chain.Charter().Base.Height+1)
 	})
 }
 
 // caughtUp reports whether a node is alive, and has committed the given height or else all that this one has.
 func (c *Core) caughtUp(node ledger.Key, height ledger.Height) bool {
 	p := c.peer(node)
-	return p != nil && p.Committed >= min(height, c.chain.committed.Height)
+	return p != nil && p.Committed >= min(height, c.chain.Height())
 }
 
 // keepsUp reports whether a node is alive and no more than a few heartbeats behind.
 func (c *Core) keepsUp(node ledger.Key) bool {
-	return c.caughtUp(node, max(c.view.recent[0], c.chain.charter().Base.Height+1)) && !c.peer(node).Unfit
+	return c.caughtUp(node, max(c.view.recent[0], c.chain.Charter().Base.Height+1)) && !c.peer(node).Unfit
 }
 
 // seatable returns the nodes that the membership wants, once they are ready. Until then it returns the present ones.
@@ -134,7 +134,7 @@ func (c *Core) seatable() (acceptors, matchmakers []ledger.Key) {
 	if c.wantedAreReady() {
 		return membership.Keys(state.IsAcceptor), membership.Keys(state.IsMatchmaker)
 	}
-	return c.chain.charter().Acceptors.Nodes(), membership.Matchmakers.Nodes()
+	return c.chain.Charter().Acceptors.Nodes(), membership.Matchmakers.Nodes()
 }
 
 // wantedAreReady reports whether, in each group that the membership wants, every newcomer keeps up and a majority is alive.
@@ -151,7 +151,7 @@ func (c *Core) wantedAreReady() bool {
 		}
 		return alive > len(nodes)/2
 	}
-	return ready(membership.Keys(state.IsAcceptor), c.chain.charter().Acceptors) && ready(membership.Keys(state.IsMatchmaker), membership.Matchmakers)
+	return ready(membership.Keys(state.IsAcceptor), c.chain.Charter().Acceptors) && ready(membership.Keys(state.IsMatchmaker), membership.Matchmakers)
 }
 
 // succeed finds the next matchmakers' seats, and proposes them: always, or only if they differ from the present ones.
@@ -209,8 +209,8 @@ func (c *Core) handingOver() bool {
 
 // onTransfer campaigns for the next round, if the present leader asks and both have committed the same round.
 func (c *Core) onTransfer(from ledger.Key, m *Transfer) {
-	round := c.chain.committed.Round
-	current := m.Certified == c.chain.committed.Charter && m.Generation == c.membership().Generation && round == c.view.opened
+	round := c.chain.Committed().Round
+	current := m.Certified == c.chain.Committed().Charter && m.Generation == c.membership().Generation && round == c.view.opened
 	if current && from == round.Leader.Node && c.campaign == nil && !c.retiring && len(m.Acceptors) <= ledger.MaxGroupSeats {
 		c.startCampaign(m.Acceptors, round.Leader)
 	}

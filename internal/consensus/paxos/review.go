@@ -62,8 +62,8 @@ func (r *report) say(format string, args ...any) {
 // reviewMembers is the leader's verdict: what is wrong with each member, or else the
 // height through which all of them have synced.
 func (c *Core) reviewMembers(r *report) {
-	certified, membership := c.chain.charter(), c.membership()
-	through := c.chain.committed.Height
+	certified, membership := c.chain.Charter(), c.membership()
+	through := c.chain.Height()
 	for i := range membership.Members {
 		m := &membership.Members[i]
 		if !m.HasRole() {

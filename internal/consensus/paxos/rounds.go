@@ -38,7 +38,7 @@ type rationing struct {
 
 // ration moves the bounds on, at each chore and each commit.
 func (c *Core) ration() {
-	r, certified := &c.rationing, c.chain.charter()
+	r, certified := &c.rationing, c.chain.Charter()
 	elapsed := c.now - r.countedAt
 	r.countedAt = c.now
 	if r.certified != certified.Round {
@@ -63,7 +63,7 @@ func (c *Core) ration() {
 // raiseMaxNumber does nothing while there is no majority. A liar could otherwise use
 // a long outage to lead a lone survivor far beyond what the others would believe on their return.
 func (c *Core) raiseMaxNumber() {
-	acceptors, own := c.chain.charter().Acceptors, c.view.highest.Number
+	acceptors, own := c.chain.Charter().Acceptors, c.view.highest.Number
 	var claims []uint64
 	for _, node := range acceptors.Nodes() {
 		if p := c.peer(node); p != nil {
@@ -79,7 +79,7 @@ func (c *Core) raiseMaxNumber() {
 }
 
 func (c *Core) maxNumber() uint64 {
-	return max(c.rationing.maxNumber, c.chain.charter().Round.Number+maxRoundJump)
+	return max(c.rationing.maxNumber, c.chain.Charter().Round.Number+maxRoundJump)
 }
 
 // wild reports whether a round is too far ahead to be believed on another node's word. Either that node lies or this one is behind.

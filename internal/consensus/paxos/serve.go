@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -29,7 +30,7 @@ type poll struct {
 func (c *Core) onFetch(from ledger.Key, m *Fetch) {
 	f := &c.follow
 	f.polls = slices.DeleteFunc(f.polls, func(p poll) bool { return p.from == from })
-	if m.Poll && m.From > c.chain.committed.Height && len(f.polls) < maxPolls {
+	if m.Poll && m.From > c.chain.Height() && len(f.polls) < maxPolls {
 		f.polls = append(f.polls, poll{from, m, c.now + pollFor})
 		return
 	}
@@ -39,7 +40,7 @@ func (c *Core) onFetch(from ledger.Key, m *Fetch) {
 // answerPolls replies to the polls that have a commit to hear of, or have waited long enough.
 func (c *Core) answerPolls() {
 	c.follow.polls = slices.DeleteFunc(c.follow.polls, func(p poll) bool {
-		due := p.fetch.From <= c.chain.committed.Height || c.now >= p.until
+		due := p.fetch.From <= c.chain.Height() || c.now >= p.until
 		if due {
 			c.serve(p.from, p.fetch)
 		}
@@ -50,19 +51,19 @@ func (c *Core) answerPolls() {
 // serve replies with committed blocks if the asker lacks any, and otherwise
 // with the pending ones up to the block that it wants.
 func (c *Core) serve(to ledger.Key, m *Fetch) {
-	ch := &c.chain
-	if m.From <= ch.committed.Height {
+	ch := c.chain
+	if m.From <= ch.Height() {
 		c.out.Serve = append(c.out.Serve, Serve{
-			to: to, from: m.From, after: m.After, far: m.From < ch.installBelow, snapshot: ch.snapshot, lineage: c.Lineage, known: m.Known,
+			to: to, from: m.From, after: m.After, far: ch.FarBehind(m.From), snapshot: ch.Snapshot(), lineage: c.Lineage, known: m.Known,
 		})
 		return
 	}
 	reply := new(Blocks)
-	pending, _ := ch.path(m.Want)
+	pending, _ := ch.Path(m.Want)
 	if len(pending) > 0 {
-		reply.Charters = c.Lineage.Path(pending[len(pending)-1].Charter, ch.committed.Round)
+		reply.Charters = c.Lineage.Path(pending[len(pending)-1].Charter, ch.Committed().Round)
 	}
-	held := slices.IndexFunc(pending, func(l *link) bool { return l.hash == m.Have })
+	held := slices.IndexFunc(pending, func(l *chain.Pending) bool { return l.ID == m.Have })
 	for _, l := range pending[held+1:] {
 		reply.Pending = append(reply.Pending, l.Block)
 	}

@@ -52,7 +52,7 @@ type PeerStatus struct {
 func (c *Core) Status() *Status {
 	s := &Status{
 		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed() || c.rumoured(),
-		Committed: c.chain.committed.Header, Charter: c.chain.charter(), Membership: c.membership(), Snapshot: c.chain.snapshot,
+		Committed: c.chain.Committed().Header, Charter: c.chain.Charter(), Membership: c.membership(), Snapshot: c.chain.Snapshot(),
 		CopyQueue:      c.mempool.Queue(),
 		HealthyThrough: c.report.healthyThrough, Problems: c.report.problems, Peers: c.report.peers,
 		Campaign: c.report.campaign, Recalled: c.report.recalled,

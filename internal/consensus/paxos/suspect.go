@@ -85,7 +85,7 @@ func (c *Core) timeRequests() {
 }
 
 func (c *Core) timeOutgoing() {
-	s, nodes, acceptors := &c.suspicion, outgoing(c.membership()), c.chain.charter().Acceptors
+	s, nodes, acceptors := &c.suspicion, outgoing(c.membership()), c.chain.Charter().Acceptors
 	for _, h := range c.held {
 		nodes = append(nodes, h.outgoing...)
 	}
@@ -120,7 +120,7 @@ func (c *Core) timeLeader() {
 // noteDecided is called when the oldest held request is done with. A leader that was merely slow is trusted again.
 func (c *Core) noteDecided() {
 	s := &c.suspicion
-	if s.requestSince = c.now; s.forRequest && s.distrusted == c.chain.committed.Round.Leader.Node {
+	if s.requestSince = c.now; s.forRequest && s.distrusted == c.chain.Committed().Round.Leader.Node {
 		s.distrustUntil, s.readyPause = 0, 0
 	}
 }
@@ -128,7 +128,7 @@ func (c *Core) noteDecided() {
 // probeNewcomers reports whether the wanted groups are not the certified ones, though this acceptor finds them ready.
 // It asks them itself, and asks them to follow the log, since a corrupt leader would not.
 func (c *Core) probeNewcomers() bool {
-	certified, membership := c.chain.charter(), c.membership()
+	certified, membership := c.chain.Charter(), c.membership()
 	settled := slices.Equal(membership.Keys(state.IsAcceptor), certified.Acceptors.Nodes()) &&
 		slices.Equal(membership.Keys(state.IsMatchmaker), certified.Matchmakers().Nodes())
 	if settled || !certified.Acceptors.Has(c.seat) {
@@ -151,7 +151,7 @@ func (c *Core) heedsSuspect(message Message) bool {
 	case *PreVote, *Book, *Stop, *Prepare, *Transfer:
 		return false
 	case *Propose:
-		return m.Round == c.chain.committed.Round
+		return m.Round == c.chain.Committed().Round
 	case *Answer:
 		// The other nodes have had their chance to make a quorum without it.
 		b := c.campaign
@@ -168,11 +168,11 @@ func (c *Core) heedsSuspect(message Message) bool {
 func (c *Core) discount(m *Heartbeat) *Heartbeat {
 	p := *m
 	p.Highest, p.Campaigning = ledger.Round{}, ledger.Round{}
-	if p.Leading != nil && p.Leading.Tip.Round != c.chain.committed.Round {
+	if p.Leading != nil && p.Leading.Tip.Round != c.chain.Committed().Round {
 		p.Leading = nil
 	}
 	if c.lead != nil {
-		p.Committed = min(p.Committed, c.chain.committed.Height)
+		p.Committed = min(p.Committed, c.chain.Height())
 	}
 	return &p
 }

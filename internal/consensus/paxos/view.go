@@ -89,7 +89,7 @@ func (c *Core) noteOpened(round ledger.Round) {
 func (c *Core) hearLeader(round ledger.Round, isLearner bool) bool {
 	v := &c.view
 	switch {
-	case round.Less(c.chain.charter().Round):
+	case round.Less(c.chain.Charter().Round):
 		return false
 	case round == v.leader || !c.leaderAlive():
 	case c.wild(round): // a node that is far behind believes it only for want of any other leader
@@ -119,7 +119,7 @@ func (c *Core) hearLeader(round ledger.Round, isLearner bool) bool {
 // promptFirst moves to the front the nodes whose votes came in time for the last certificate.
 func (c *Core) promptFirst(nodes []ledger.Key) {
 	place := func(node ledger.Key) int {
-		if last := c.chain.certificate; last != nil && slices.ContainsFunc(last.Votes, func(v ledger.Vote) bool { return v.By.Node == node }) {
+		if last := c.chain.Certificate(); last != nil && slices.ContainsFunc(last.Votes, func(v ledger.Vote) bool { return v.By.Node == node }) {
 			return 0
 		}
 		return 1

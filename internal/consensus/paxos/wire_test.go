@@ -17,7 +17,7 @@ func FuzzStep(f *testing.F) {
 	log := ledgertest.New(1, 3, 0)
 	log.Append("order")
 	charter := log.Charters[0]
-	blocks := openAll(log.Span(1, 2).Blocks)
+	blocks := log.Blocks
 	certificate := log.Span(1, 2).Certificate
 	for _, m := range []Message{
 		&Propose{Block: blocks[0], Charter: charter},

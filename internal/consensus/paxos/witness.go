@@ -30,7 +30,7 @@ func (c *Core) seek(deed state.Deed) *petition {
 			return p
 		}
 	}
-	deed.Last = c.chain.committed.Height + state.DeedBlocks
+	deed.Last = c.chain.Height() + state.DeedBlocks
 	p := &petition{change: deed.Change(), since: c.now}
 	l.petitions = append(l.petitions, p)
 	c.ask(p)
@@ -70,7 +70,7 @@ func hasSigned(witnesses []ledger.Witness, seat ledger.Seat) bool {
 
 // onPetition witnesses a deed for the leader of the certified round, if this seat finds its grounds true.
 func (c *Core) onPetition(from ledger.Key, m *Petition) {
-	certified, deed := c.chain.charter(), m.Deed
+	certified, deed := c.chain.Charter(), m.Deed
 	group := certified.Acceptors
 	if deed.Clearance {
 		group = certified.Matchmakers()
@@ -82,7 +82,7 @@ func (c *Core) onPetition(from ledger.Key, m *Petition) {
 		c.watch(deed.Node, deed.Spare)
 	}
 	if c.membership().CheckDeed(deed, c.place()) == nil && c.findsTrue(deed) {
-		witness := deed.Testimony(m.Round).Sign(c.Lineage.ID(), c.seat, c.Key)
+		witness := c.signer.Witness(deed.Testimony(m.Round))
 		c.send(&Witnessed{Round: m.Round, Deed: deed, Witness: witness}, from)
 	}
 }

@@ -90,6 +90,9 @@ func (s *Signer) Ready(round ledger.Round) ledger.Statement {
 	return s.sign(ledger.Statement{Kind: ledger.KindReady, Round: round})
 }
 
+// Witness signs a testimony for the present seat. It is no statement, and so no part of any offence.
+func (s *Signer) Witness(t ledger.Testimony) ledger.Witness { return t.Sign(s.log, s.seat, s.key) }
+
 // Propose signs the next header of this seat's round, or the first of a later one (Paxos Phase 2a).
 func (s *Signer) Propose(h ledger.Header) (ledger.Proposal, error) {
 	last := &s.proposed.Header

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
@@ -136,7 +137,7 @@ func (p *Plan) Check(genesis *ledger.Genesis) (*ledger.Lineage, error) {
 	if err := errors.Join(lineage.CheckRecovery(&p.Recovery.Signed), lineage.Add(p.Charters...)); err != nil {
 		return nil, err
 	}
-	replay := paxos.NewReplay(lineage, p.Snapshot)
+	replay := chain.NewReplay(lineage, p.Snapshot)
 	for i := range p.Spans {
 		if err := errors.Join(lineage.CheckSpan(&p.Spans[i]), replay.Take(&p.Spans[i])); err != nil {
 			return nil, err

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
@@ -214,7 +214,7 @@ func (s *Survivors) replay(ctx context.Context, from start) (*base, error) {
 	if err != nil {
 		return &base{}, ctx.Err() // an older one may do
 	}
-	replay := paxos.NewReplay(s.lineage, snapshot)
+	replay := chain.NewReplay(s.lineage, snapshot)
 	for next := from.height; ; {
 		span, err := s.next(ctx, next, false, replay.Take)
 		if err = cmp.Or(err, ctx.Err()); span == nil || err != nil {

@@ -39,7 +39,7 @@ var bugs = []Bug{
 					return incarnation
 				}
 				func (d Disk) read(`},
-			{"internal/consensus/paxos/effects.go", "func (d *Disk) signed(", "func (d *Disk) Signed() safety.Disk { return d.signed() }\nfunc (d *Disk) signed("},
+			{"internal/consensus/chain/disk.go", "func (d *Disk) signed(", "func (d *Disk) Signed() safety.Disk { return d.signed() }\nfunc (d *Disk) signed("},
 			{"internal/node/node.go", "c := n.config\n", "c := n.config; n.seat.Incarnation = durable.Signed().LastIncarnation(n.seat.Incarnation)\n"},
 		},
 	},
@@ -83,7 +83,7 @@ var bugs = []Bug{
 		Name:     "no-election",
 		Breaks:   "appends never go on after healing",
 		Exposure: "kill the leader",
-		edits:    []Edit{{"internal/consensus/paxos/election.go", "c.now >= c.view.electAt", "c.now >= c.view.electAt && c.chain.committed.Height == 0"}},
+		edits:    []Edit{{"internal/consensus/paxos/election.go", "c.now >= c.view.electAt", "c.now >= c.view.electAt && c.chain.Height() == 0"}},
 	},
 	{
 		Name:     "no-quorum-is-final",

@@ -1,9 +1,8 @@
-package paxos
+package chain
 
 import (
 	"crypto/ed25519"
 	"errors"
-	"time"
 
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
@@ -57,7 +56,8 @@ func (r *Recovery) Membership(membership *state.Membership, lineage *ledger.Line
 }
 
 // beginEra puts the chain in the new era, if it stands at the base.
-func (ch *chain) beginEra(r *Recovery) {
+func (ch *Chain) beginEra() {
+	r := ch.recovery
 	if r == nil || ch.hash != r.Signed.Base.Hash || ch.lineage.AddRecovery(&r.Signed) != nil {
 		return
 	}
@@ -66,8 +66,16 @@ func (ch *chain) beginEra(r *Recovery) {
 	}
 }
 
+// Founding returns the recovery, if the next round must begin its era, and otherwise nil.
+func (ch *Chain) Founding() *Recovery {
+	if ch.founding == nil {
+		return nil
+	}
+	return ch.recovery
+}
+
 // writtenOff reports whether a round is of an era that the chain has left.
-func (ch *chain) writtenOff(round ledger.Round) bool {
+func (ch *Chain) writtenOff(round ledger.Round) bool {
 	return round.Generation.Era() < ch.state.Membership.Generation.Era()
 }
 
@@ -78,14 +86,14 @@ func (r *Recovery) Code(c *ledger.Codec) {
 
 // A Replay gives committed blocks all the checks of a start, with no node. It is how a recovery finds the state at its base.
 type Replay struct {
-	chain chain
+	chain *Chain
 	from  *state.Snapshot
 }
 
 // NewReplay starts from a snapshot, or from genesis if that is nil.
 func NewReplay(lineage *ledger.Lineage, from *state.Snapshot) *Replay {
-	core := New(Config{Lineage: lineage, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}, &Disk{}, time.Time{})
-	return &Replay{core.chain, from}
+	chain, _ := Open(lineage, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), 0, &Disk{})
+	return &Replay{chain, from}
 }
 
 // Take applies the next span. The first must begin at the snapshot's checkpoint.
@@ -94,8 +102,8 @@ func (r *Replay) Take(span *ledger.Span) error {
 	if len(blocks) == 0 || len(blocks) < len(span.Blocks) {
 		return errors.New("a block is damaged")
 	}
-	r.chain.out = new(Effects) // nothing is written or sent
-	return r.chain.take(r.from, blocks, &span.Certificate)
+	r.chain.Drain() // nothing is written or sent
+	return r.chain.Take(r.from, blocks, &span.Certificate)
 }
 
 // At returns the last block taken, the membership after it, and the snapshot of the last checkpoint, if there was one.

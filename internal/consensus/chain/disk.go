@@ -1,0 +1,103 @@
+package chain
+
+import (
+	"crypto/ed25519"
+
+	"example.com/kestrel/internal/consensus/safety"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// A Write is one step of the node's durable state. Exactly one field is set.
+// A crash must keep a prefix of the writes.
+type Write struct {
+	// HardState replaces the last one. It is the node's incarnations, promise and bookings.
+	HardState []byte
+	// Charter joins the lineage, which is kept for ever.
+	Charter *ledger.Charter
+	// Block is not yet known to be committed, and may never be. Its parent was
+	// written before it, unless it begins a snapshot install.
+	Block *ledger.Block
+	// Commit is blocks written before, perhaps in an earlier incarnation. They follow
+	// the last commit, unless they begin a snapshot install.
+	Commit *ledger.Span
+	// Snapshot is where the next start may begin. It comes after the commit that
+	// holds its checkpoint. If that commit skipped heights, the snapshot is all
+	// that makes it usable, and must be as durable as any other write; if not,
+	// it only shortens the next start and may be written at leisure.
+	Snapshot *state.Snapshot
+}
+
+// Disk is what a node finds of its writes when it starts.
+type Disk struct {
+	// HardState is nil on an empty disk. It is also nil if the disk is known to have
+	// lost a synced hard state or a synced block above its last certificate, for
+	// then the node must not speak for its old seats.
+	HardState []byte
+	// The charters on the Shelf were verified before they were written, and are read only when they are used.
+	Shelf    ledger.Shelf
+	Shelved  []ledger.Link
+	Charters []*ledger.Charter // any others, in the order written
+	Snapshot *state.Snapshot   // nil means genesis
+	// Committed runs from the snapshot's checkpoint, or height 1, as far as it
+	// can be read without a gap. Its first span may start at the checkpoint.
+	Committed []ledger.Span
+	// Pending is every readable block above Committed, in the order written.
+	Pending []*ledger.Block
+}
+
+func (d *Disk) signed() safety.Disk {
+	return safety.Disk{HardState: d.HardState, Committed: d.Committed, Pending: d.Pending}
+}
+
+// Open starts an incarnation's chain and signer from what the disk holds. The first
+// output records the new seat, and must be durable before the node does anything else.
+func Open(lineage *ledger.Lineage, key ed25519.PrivateKey, incarnation ledger.Incarnation, disk *Disk) (*Chain, *safety.Signer) {
+	start := lineage.Start()
+	ch := &Chain{
+		lineage: lineage, committed: start, hash: start.Hash(), state: state.New(lineage),
+		pending: map[ledger.Hash]*Pending{}, openings: map[ledger.Round]ledger.Proposal{},
+	}
+	ch.signer = safety.Open(start, key, incarnation, disk.signed(), func(hardState []byte) {
+		ch.out.Writes = append(ch.out.Writes, Write{HardState: hardState})
+	})
+	if r := new(Recovery); ledger.Unmarshal(ch.signer.Recovery(), r) == nil {
+		ch.recovery = r
+	}
+	ch.replay(disk)
+	ch.signer.Begin(ch.Charter(), ch.committed.Round)
+	return ch, ch.signer
+}
+
+// replay rebuilds the chain from the disk, with the checks that a peer's blocks
+// get. What fails them is left out, and is fetched again like anything missing.
+func (ch *Chain) replay(disk *Disk) {
+	if disk.Shelf != nil {
+		ch.lineage.Recall(disk.Shelf, disk.Shelved...)
+	}
+	for _, charter := range disk.Charters {
+		_ = ch.Keep(charter)
+	}
+	for _, span := range disk.Committed {
+		if ch.Take(disk.Snapshot, openAll(span.Blocks), &span.Certificate) != nil {
+			break
+		}
+	}
+	ch.beginEra()
+	for _, b := range openAll(disk.Pending) {
+		_, _ = ch.add(b)
+	}
+	ch.Hold(func(*Pending) bool { return true }, func(*Pending) {}) // their packs were available when they were written
+	ch.out.Writes = nil                                             // it came from the disk
+}
+
+// openAll decodes the blocks, and leaves out any that are damaged.
+func openAll(blocks []*ledger.Block) []*state.Block {
+	var opened []*state.Block
+	for _, b := range blocks {
+		if b, err := state.Open(b); err == nil {
+			opened = append(opened, b)
+		}
+	}
+	return opened
+}

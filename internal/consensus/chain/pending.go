@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// These bound what a corrupt leader can make a node hold. An honest one stays below a sixteenth of each.
+const (
+	MaxPendingBlocks = 1024
+	MaxPendingBytes  = 512 << 20
+)
+
+// ErrEarly reports a block that may be sound, but whose parent or charter has not come.
+var ErrEarly = errors.New("the block's parent or charter has not arrived")
+
+// A Pending is a block that has passed every check, and is not yet committed.
+type Pending struct {
+	*state.Block
+	ID   ledger.Hash // its hash
+	Size int         // in bytes, with its packs' bodies
+
+	snapshot *state.Snapshot // if it is a checkpoint
+	written  bool
+}
+
+// Add checks a block that has no certificate yet, and makes it pending. It reports whether the block was new.
+func (ch *Chain) Add(b *state.Block) (bool, error) {
+	if ch.overflows(b) {
+		return false, fmt.Errorf("block %d: too many blocks await a certificate", b.Height)
+	}
+	return ch.add(b)
+}
+
+// overflows reports whether b would be one pending block too many. There is always room
+// for the first block of a round, because its certificate is what clears the others.
+func (ch *Chain) overflows(b *state.Block) bool {
+	bytes, begun := 0, false
+	for _, l := range ch.pending {
+		bytes, begun = bytes+l.Size, begun || l.Round == b.Round
+	}
+	full := len(ch.pending) >= MaxPendingBlocks || bytes >= MaxPendingBytes
+	return full && begun && b.Height > ch.committed.Height && ch.pending[b.Hash()] == nil
+}
+
+func (ch *Chain) add(b *state.Block) (bool, error) {
+	hash := b.Hash()
+	if b.Height <= ch.committed.Height || ch.pending[hash] != nil || ch.writtenOff(b.Round) {
+		return false, nil
+	}
+	if !ch.Holds(b.Parent) || ch.lineage.Charter(b.Charter) == nil {
+		return false, ErrEarly
+	}
+	parent := &ch.committed.Header
+	if b.Parent != ch.hash {
+		parent = &ch.pending[b.Parent].Header
+	}
+	if err := errors.Join(ch.lineage.CheckProposal(&b.Proposal), ch.lineage.CheckLink(parent, &b.Header)); err != nil {
+		return false, err
+	}
+	if b.Time < parent.Time {
+		return false, fmt.Errorf("block %d is dated before its parent", b.Height)
+	}
+	snapshot, err := ch.apply(ch.StateAfter(b.Parent), b)
+	if err != nil {
+		ch.workingAt = ledger.Hash{} // the working state is half changed
+		return false, err
+	}
+	ch.extend(b, snapshot)
+	return true, nil
+}
+
+// apply checks b's control records, and moves s past them. It returns the snapshot if b
+// is a checkpoint.
+func (ch *Chain) apply(s *state.State, b *state.Block) (snapshot *state.Snapshot, err error) {
+	if b.Checkpoint != nil {
+		snapshot = s.Snapshot(b.Height)
+		if snapshot.Hash() != *b.Checkpoint {
+			return nil, fmt.Errorf("block %d: its checkpoint names another state", b.Height)
+		}
+	}
+	return snapshot, s.Apply(b)
+}
+
+// Propose seals and signs the leader's own block, and makes it pending. The block's packs have been
+// listed on the state that [Chain.StateAfter] gave for its parent. The snapshot is for a checkpoint.
+func (ch *Chain) Propose(b *state.Block, snapshot *state.Snapshot) (_ *Pending, err error) {
+	if err := ch.StateAfter(b.Parent).Seal(b); err != nil {
+		panic(fmt.Sprintf("chain: the leader's own block does not apply: %v", err))
+	}
+	if b.Proposal, err = ch.signer.Propose(b.Header); err != nil {
+		ch.workingAt = ledger.Hash{} // the working state has the block in it
+		return nil, err
+	}
+	return ch.extend(b, snapshot), nil
+}
+
+// extend makes pending a block that has been applied to the working state.
+func (ch *Chain) extend(b *state.Block, snapshot *state.Snapshot) *Pending {
+	l := &Pending{Block: b, ID: b.Hash(), Size: max(ledger.Size(b), b.Bytes()), snapshot: snapshot}
+	ch.workingAt, ch.pending[l.ID], ch.unwritten = l.ID, l, append(ch.unwritten, l)
+	if ch.newest == nil || ch.newest.Round.Less(b.Round) {
+		ch.newest = ch.lineage.Charter(b.Charter)
+	}
+	return l
+}
+
+// Hold writes the pending blocks whose parents are written and whose packs are available, and calls held for each.
+// Only such a block may get a vote, or be named in a promise.
+func (ch *Chain) Hold(available func(*Pending) bool, held func(*Pending)) {
+	ch.unwritten = slices.DeleteFunc(ch.unwritten, func(l *Pending) bool {
+		if parent := ch.pending[l.Parent]; (l.Parent == ch.hash || parent != nil && parent.written) && available(l) {
+			ch.write(l)
+			held(l)
+		}
+		return l.written
+	})
+}
+
+func (ch *Chain) write(l *Pending) {
+	if !l.written {
+		l.written, ch.out.Writes = true, append(ch.out.Writes, Write{Block: l.Block.Block})
+		ch.signer.Hold(&l.Proposal)
+	}
+}
