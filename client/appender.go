@@ -30,6 +30,7 @@ type appender struct {
 	stream *stream    // nil between streams; set only by run
 	next   *stream    // is to take over once stream has answered what it was sent; set only by run
 	closed error
+	route  Route
 
 	// Only run uses the rest.
 	move       *move
@@ -156,6 +157,12 @@ func (a *appender) use(s *stream) {
 			if !p.answered && !p.held {
 				unsent = append(unsent, p)
 			}
+		}
+	}
+	if s != nil {
+		a.route.Node, a.route.Streams = "", a.route.Streams+1
+		if s.node != nil {
+			a.route.Node = s.node.name()
 		}
 	}
 	a.stream, a.next, a.unsent, a.sent, a.base = s, nil, unsent, nil, 0

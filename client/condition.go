@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/ledger"
@@ -72,4 +73,20 @@ func (c *Client) RefusalWithLineage(refusal *ledger.Refusal) *ledger.Refusal {
 	whole := *refusal
 	whole.Listing = *c.WithLineage(&refusal.Listing)
 	return &whole
+}
+
+// Winner reads the entry that a refusal names, and requires that it does fail the condition. That takes a reader's right.
+func (c *Client) Winner(ctx context.Context, refused *ConditionError) (Entry, error) {
+	position, ok := refused.Winner()
+	if !ok {
+		return Entry{}, fmt.Errorf("%w: no entry won: %s", ErrInvalid, refused.Error())
+	}
+	loser := &refused.Refusal.Listing.Entry
+	for e, err := range c.Read(ctx, Query{From: position, Limit: 1}) {
+		if err != nil || e.Key == loser.Key && position >= loser.Condition.Position {
+			return e, err
+		}
+	}
+	return Entry{}, fmt.Errorf("the entry at position %d does not fail the condition: %s, which signed the pack, has a bad index or lies",
+		position, refused.Refusal.Listing.Pack.Signer.Name)
 }

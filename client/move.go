@@ -165,3 +165,17 @@ func (a *appender) watchStream() {
 		a.seek(errSlow, true)
 	}
 }
+
+// A Route says how a client's entries have been reaching the log.
+type Route struct {
+	Node    string // the node that last signed them, or empty if the client did, or none was sent
+	Streams uint64 // how many it has opened; each after the first is a move
+	Resent  uint64 // how often an entry was sent again on another stream
+}
+
+// Route is for monitoring.
+func (c *Client) Route() Route {
+	c.appender.mu.Lock()
+	defer c.appender.mu.Unlock()
+	return c.appender.route
+}

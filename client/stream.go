@@ -81,6 +81,7 @@ func (a *appender) take(s *stream, batch [][]byte) [][]byte {
 		p := a.unsent[0]
 		a.unsent[0], a.unsent = nil, a.unsent[1:]
 		if !p.answered { // or its writer has stopped
+			a.route.Resent += uint64(min(p.sends, 1))
 			p.sends, p.sentAt = p.sends+1, now
 			a.sent, batch, size = append(a.sent, p), append(batch, p.encoded), size+len(p.encoded)
 		}

@@ -154,6 +154,9 @@ func TestWriterSignsForItselfUntilItsHospitalHasANode(t *testing.T) {
 		t.Errorf("the pack is signed by %s", results[0].receipt.Pack.Signer.Name)
 	}
 	f.untilAtNode(w, f.addNodeOf("hospital-n1"))
+	if route := c.Route(); route.Node != "n3" || route.Streams < 2 {
+		t.Errorf("the route is %+v", route)
+	}
 }
 
 // Only a node of the client's own hospital is believed when it refuses an entry.
@@ -365,9 +368,17 @@ func TestNothingIsSentBehindAnUnansweredCondition(t *testing.T) {
 	if winner, ok := refused.Winner(); winner != 0 || !ok || errors.As(results[1].err, &refused) {
 		t.Errorf("the winner is %d, and the entry behind got %v", winner, results[1].err)
 	}
+	winner, err := c.Winner(deadline(t), refused)
+	if check(t, err); string(winner.Payload) != "order" {
+		t.Errorf("the winner is %q", winner.Payload)
+	}
+	refused.Refusal.Detail++
+	if _, err := c.Winner(deadline(t), refused); err == nil {
+		t.Error("an entry with another key passes for the winner")
+	}
 	check(t, w.Resume(deadline(t), nil))
 
-	_, err := w.AppendIf(deadline(t), "patient 7", ledger.Mark{}, []byte("order"))
+	_, err = w.AppendIf(deadline(t), "patient 7", ledger.Mark{}, []byte("order"))
 	wantError(t, err, client.ErrConditionFailed, false, false)
 	f.wantReceipts(c, send(t, w, "the writer goes on")(), 2, []string{"the writer goes on"})
 

@@ -49,6 +49,9 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 	s <- prometheus.MustNewConstHistogram(describe("append_wait_seconds", "From an entry's arrival at this node until its receipt was ready."),
 		waits.Receipts, waits.Seconds, waits.Buckets())
 	s.counter("append_refusals_total", "Entries that this node answered without a receipt, malformed ones aside.", waits.Refusals)
+	s.counter("packs_signed_total", "Packs that this node has signed for its hospital.", waits.Packs)
+	s.counter("packs_resent_total", "Times that it has sent one of those to another home.", waits.Resent)
+	s.counter("packs_void_total", "Those that were void, so that their entries were signed again.", waits.Void)
 	s.gauge("next_position", "Entries that this node knows to be committed.", float64(status.Committed.End()))
 	s.gauge("committed_height", "Blocks that this node knows to be committed.", float64(status.Committed.Height))
 	s.gauge("lag_blocks", "How far this node is behind the leader. 0 while it idles as a spare.", float64(lag(status)))

@@ -101,6 +101,7 @@ func (m *Maker) nextFlight() (_ *flight, _ ledger.PackHeader, wait time.Duration
 	}
 	m.window.send(f.cost, m.now)
 	m.number++
+	m.meter.packs.Add(1)
 	return f, ledger.PackHeader{
 		Signer: m.config.Signer, Era: m.head.Round.Generation.Era(), Run: m.run, Number: m.number, Last: m.head.Height + packLife,
 	}, 0
@@ -188,6 +189,7 @@ func (m *Maker) onVoid(from *home, number uint64) {
 	}
 	f := m.land(number)
 	m.window.used -= f.cost
+	m.meter.void.Add(1)
 	if f.Last > m.head.Height {
 		m.blame(from, errVoid)
 	}

@@ -16,7 +16,8 @@ import (
 
 const (
 	relistEvery = 50 * time.Millisecond
-	pingEvery   = time.Second
+	// The pause after a ping grows by pingStep each time.
+	pingStep = time.Second
 	// Round trips that differ by less than nearEnough count as equal, so that makers spread over a site.
 	nearEnough = 4 * time.Millisecond
 
@@ -228,7 +229,7 @@ func (m *Maker) check(ctx context.Context, conn Conn, commit *ledger.Commit) err
 
 func (m *Maker) pingHomes() {
 	for _, h := range m.homes {
-		if s := h.session; s != nil && !h.Local && s.said.GetPing() == s.ping && m.now.Sub(s.pingedAt) > pingEvery {
+		if s := h.session; s != nil && !h.Local && s.said.GetPing() == s.ping && m.now.Sub(s.pingedAt) > time.Duration(s.ping)*pingStep {
 			s.ping, s.pingedAt = s.ping+1, m.now
 			s.post(&api.PackStreamRequest{Ping: s.ping})
 		}
@@ -243,6 +244,9 @@ func (m *Maker) dispatch() {
 		}
 		if f.home = m.choose(); f.home == nil {
 			return
+		}
+		if !f.sentAt.IsZero() {
+			m.meter.resent.Add(1)
 		}
 		f.sentAt = m.now
 		f.home.session.sent += uint64(len(f.Summary) + len(f.Body))

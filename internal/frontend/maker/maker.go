@@ -32,7 +32,8 @@ import (
 
 const (
 	// tickInterval is how often a maker with work looks for silence, and for changes of the homes.
-	tickInterval = 10 * time.Millisecond
+	tickInterval     = 10 * time.Millisecond
+	idleTickInterval = 250 * time.Millisecond
 	// lingerFor is how long a maker with no streams and no work stays connected.
 	lingerFor = 30 * time.Second
 )
@@ -81,13 +82,15 @@ type Maker struct {
 	room    *room.Room
 	meter   *Meter
 	work    chan struct{} // there may be a pack to make
-	wanted  chan struct{} // a stream was opened
+	wanted  chan struct{} // a stream was opened, or an idle maker has entries
 	stopped chan struct{} // closed when Run is about to return
 	tasks   sync.WaitGroup
 
 	mu       sync.Mutex
 	now      time.Time // when the lock was taken
 	streams  int       // that are open
+	stirred  bool      // entries have come since the last tick
+	ticking  bool      // often
 	answered []*Stream // have answers to hand over when the lock is released
 
 	writers map[writerID]*writer
@@ -107,8 +110,9 @@ type Maker struct {
 	silence   silence
 	trouble   error // why a home last failed, unless a pack has been listed since
 
-	untraced []*entry
-	tracers  int
+	untraced     []*entry
+	tracers      int
+	traceTimeout time.Duration
 }
 
 // New returns a maker, which does nothing until it runs and has a stream.
@@ -143,21 +147,25 @@ func (m *Maker) serve(ctx context.Context) {
 	defer packing.Wait()
 	defer end()
 	packing.Go(func() { m.makePacks(ctx) })
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
 	var listedAt time.Time
 	for usedAt := time.Now(); time.Since(usedAt) < lingerFor; {
 		if time.Since(listedAt) > relistEvery {
 			listedAt = time.Now()
 			m.setHomes(ctx, m.config.Homes())
 		}
-		if m.tick() {
+		used, busy := m.tick()
+		if used {
 			usedAt = time.Now()
+		}
+		next, woken := time.After(tickInterval), (<-chan struct{})(nil)
+		if !busy {
+			next, woken = time.After(idleTickInterval), m.wanted
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-next:
+		case <-woken:
 		}
 	}
 	m.setHomes(ctx, nil)
@@ -166,15 +174,16 @@ func (m *Maker) serve(ctx context.Context) {
 	m.connected = make(chan struct{})
 }
 
-// tick reports whether the maker is in use.
-func (m *Maker) tick() bool {
+// tick reports whether the maker is in use, and whether it has had entries since the last tick.
+func (m *Maker) tick() (used, busy bool) {
 	m.lock()
 	defer m.unlock()
 	m.window.review(m.now)
 	m.reviewHeld()
 	m.watchSilence()
 	m.pingHomes()
-	return m.streams+len(m.writers)+len(m.untraced)+m.tracers > 0
+	m.ticking, m.stirred = m.stirred || len(m.writers)+len(m.untraced)+m.tracers > 0, false
+	return m.ticking || m.streams > 0, m.ticking
 }
 
 func (m *Maker) lock() {

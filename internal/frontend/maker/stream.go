@@ -143,6 +143,9 @@ func (s *Stream) admit(ctx context.Context, encoded [][]byte) error {
 	m := s.maker
 	m.lock()
 	defer m.unlock()
+	if m.stirred = true; !m.ticking {
+		poke(m.wanted)
+	}
 	var decoded ledger.Entry
 	entries := make([]entry, len(encoded))
 	for i := range entries {

@@ -16,9 +16,10 @@ import (
 
 const (
 	maxTracers = 4
-	// A trace may walk back through many blocks, and fetch their packs.
-	traceTimeout = 10 * time.Second
-	tracePause   = 25 * time.Millisecond // after one that settled nothing
+	// A trace may walk back through many blocks, and fetch their packs. So its timeout doubles each time that it runs out.
+	minTraceTimeout = 1500 * time.Millisecond
+	maxTraceTimeout = 30 * time.Second
+	tracePause      = 25 * time.Millisecond // after one that settled nothing
 )
 
 // startTraces runs under the lock.
@@ -29,9 +30,9 @@ func (m *Maker) startTraces() {
 			return
 		}
 		n := min(len(m.untraced), api.MaxResponseAnswers)
-		entries, s := slices.Clone(m.untraced[:n]), h.session
+		entries, s, timeout := slices.Clone(m.untraced[:n]), h.session, max(m.traceTimeout, minTraceTimeout)
 		m.untraced, m.tracers = slices.Delete(m.untraced, 0, n), m.tracers+1
-		m.tasks.Go(func() { m.trace(h, s, entries) })
+		m.tasks.Go(func() { m.trace(h, s, entries, timeout) })
 	}
 }
 
@@ -48,7 +49,7 @@ func (m *Maker) tracerFor(e *entry) (best *home) {
 	return best
 }
 
-func (m *Maker) trace(h *home, s *session, entries []*entry) {
+func (m *Maker) trace(h *home, s *session, entries []*entry, timeout time.Duration) {
 	request := new(api.TraceRequest)
 	for _, e := range entries {
 		leaf := ledger.LeafHash(e.encoded)
@@ -56,7 +57,7 @@ func (m *Maker) trace(h *home, s *session, entries []*entry) {
 			System: e.writer.id.system, Writer: e.writer.id.id, Sequence: e.sequence, Leaf: leaf[:], Height: uint64(e.height),
 		})
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, traceTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	var answers map[uint64]Answer
 	response, err := s.conn.Trace(ctx, request)
@@ -74,6 +75,11 @@ func (m *Maker) trace(h *home, s *session, entries []*entry) {
 	m.tracers--
 	if err != nil {
 		m.blame(h, err)
+	}
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		m.traceTimeout = min(2*timeout, maxTraceTimeout)
+	} else if err == nil && m.tracers+len(m.untraced) == 0 {
+		m.traceTimeout = 0
 	}
 	for i, e := range entries {
 		switch a, ok := answers[uint64(i)]; {

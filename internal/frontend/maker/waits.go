@@ -3,16 +3,18 @@ package maker
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // waitBounds are the upper ends of the buckets, in seconds.
 var waitBounds = [...]float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .05, .075, .1, .25, .5, 1, 2.5, 5, 10}
 
-// Waits counts the maker's answers, and how long each receipt took from its entry's arrival.
+// Waits counts the maker's packs and answers, and how long each receipt took from its entry's arrival.
 type Waits struct {
-	Receipts, Refusals uint64
-	Seconds            float64 // of all receipts together
+	Receipts, Refusals  uint64
+	Packs, Resent, Void uint64  // packs that were signed; sent again to another home; said to be void
+	Seconds             float64 // of all receipts together
 
 	counts [len(waitBounds) + 1]uint64
 }
@@ -29,6 +31,8 @@ func (w *Waits) Buckets() map[float64]uint64 {
 
 // A Meter keeps Waits for one maker. It takes receipts in runs that arrived together, so that it costs an entry only a comparison.
 type Meter struct {
+	packs, resent, void atomic.Uint64
+
 	mu    sync.Mutex
 	total Waits
 
@@ -67,5 +71,7 @@ func (m *Meter) flush(now time.Time) {
 func (m *Meter) Waits() Waits {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.total
+	total := m.total
+	total.Packs, total.Resent, total.Void = m.packs.Load(), m.resent.Load(), m.void.Load()
+	return total
 }
