@@ -8,39 +8,65 @@ import (
 )
 
 // advise says what an operator can do about a status. docs/runbook.md has the whole procedures.
-func advise(s *Status, campaign *api.Campaign) []string {
+// It also reports whether all that is unhealthy is work that the cluster is getting on with.
+func advise(s *Status, view *api.StatusResponse) (advice []string, working bool) {
+	campaign := view.GetCampaign()
 	if s.Fork {
-		return []string{`Erase nothing, and follow "A fork" in docs/runbook.md.`}
+		return []string{`Erase nothing, and follow "A fork" in docs/runbook.md.`}, false
 	}
 	if !s.Fresh {
-		return append([]string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}, adviseVouch(campaign)...)
+		advice = []string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}
+		return append(advice, adviseVouch(campaign)...), false
 	}
-	advice := []string{}
+	advice = []string{}
 	for _, name := range s.Convicted {
 		advice = append(advice, fmt.Sprintf("Replace %s if it has roles, and never start it again: kestrel revoke %[1]s", name))
 	}
 	if s.Healthy || s.Leader != s.Node { // only the leader knows who is down
-		return advice
+		return advice, false
 	}
-	var down, spares []string
+	advice = slices.Concat(advice, adviseMembers(s), adviseVouch(campaign))
+	if len(advice) > 0 {
+		return advice, false
+	} else if !view.GetRoutine() {
+		return []string{"See to the problems above: docs/runbook.md has the procedures. Stop no node until the cluster is healthy."}, false
+	}
+	return []string{"Wait: every member that is needed is up, and is getting on. Stop no node until the cluster is healthy."}, true
+}
+
+// adviseMembers has a cure for each member that should have a role, and is down, barred or stuck.
+func adviseMembers(s *Status) (advice []string) {
+	var spares []string
 	for _, m := range s.Members {
-		switch alive := m.Heartbeat != nil && m.Heartbeat.Alive; {
-		case alive && slices.Contains(s.Spares, m.Name):
+		if m.Heartbeat != nil && m.Heartbeat.Alive && slices.Contains(s.Spares, m.Name) {
 			spares = append(spares, m.Name)
-		case !alive && m.Standing == "serving" && (slices.Contains(s.Acceptors, m.Name) || slices.Contains(s.Matchmakers, m.Name)):
-			down = append(down, m.Name)
 		}
 	}
-	for i, name := range down {
-		if i < len(spares) {
-			advice = append(advice, fmt.Sprintf("Start %s, or replace it: kestrel member replace %[1]s=%s", name, spares[i]))
+	for _, m := range s.Members {
+		var cure string
+		switch {
+		case !m.Acceptor && !m.Matchmaker:
+			continue
+		case m.Barred:
+			cure = fmt.Sprintf("The key of %s is barred, so ", m.Name)
+		case m.Heartbeat == nil || !m.Heartbeat.Alive:
+			cure = fmt.Sprintf("Start %s, or ", m.Name)
+		case m.Heartbeat.Stuck:
+			cure = fmt.Sprintf("Look at the log, the disk and the link of %s, or ", m.Name)
+		default:
+			continue
+		}
+		if len(spares) > 0 {
+			cure, spares = cure+fmt.Sprintf("replace it: kestrel member replace %s=%s", m.Name, spares[0]), spares[1:]
 		} else {
-			advice = append(advice, fmt.Sprintf("Start %s, or enrol and start a spare to replace it.", name))
+			cure += "enrol and start a spare to replace it."
 		}
-	}
-	advice = append(advice, adviseVouch(campaign)...)
-	if len(advice) == 0 {
-		advice = append(advice, "Wait: the cluster is putting this right by itself. Stop no other node until it is healthy.")
+		advice = append(advice, cure)
+		for _, old := range s.Members {
+			if old.Successor == m.Name && old.Standing == "leaving" && !old.Barred && old.Heartbeat != nil && old.Heartbeat.Alive {
+				advice = append(advice, fmt.Sprintf("Or keep %s, which cannot finish leaving without %s: kestrel member cancel %[1]s", old.Name, m.Name))
+			}
+		}
 	}
 	return advice
 }
@@ -49,6 +75,5 @@ func adviseVouch(campaign *api.Campaign) []string {
 	if len(campaign.GetRecalled()) == 0 {
 		return nil
 	}
-	name := campaign.GetRecalled()[0].GetName()
-	return []string{fmt.Sprintf("If no more can be started, and the disk of %s has surely not been restored: kestrel vouch %[1]s", name)}
+	return []string{"If no more can be started, and none of these disks can have been restored: " + vouchCommand(campaign)}
 }

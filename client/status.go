@@ -23,6 +23,7 @@ type Status struct {
 	// matchmakers is certified, and every copy is whole. Problems says why not,
 	// and adds members' own troubles. Advice says what an operator can do.
 	Healthy  bool     `json:"healthy"`
+	Working  bool     `json:"working"` // it is not healthy only because of routine work that is getting on, such as copying history
 	Problems []string `json:"problems"`
 	Advice   []string `json:"advice"`
 	// Tolerates is how many more acceptors or matchmakers may fail without
@@ -53,6 +54,8 @@ type Member struct {
 	Hospital    string     `json:"hospital"`
 	Site        string     `json:"site,omitempty"`
 	Address     string     `json:"address"`
+	Acceptor    bool       `json:"acceptor"` // these are the roles that it should have, which it may not have yet
+	Matchmaker  bool       `json:"matchmaker"`
 	Replica     bool       `json:"replica"`
 	GatewayOnly bool       `json:"gateway_only"`
 	Barred      bool       `json:"barred"`              // its key is revoked or convicted
@@ -65,6 +68,7 @@ type Member struct {
 type Heartbeat struct {
 	Alive   bool   `json:"alive"`
 	Current bool   `json:"current"` // it has not restarted since it got its seats
+	Stuck   bool   `json:"stuck"`   // it has had catching up or copying to do for a while, and has not gained
 	Lag     uint64 `json:"lag"`     // in blocks
 
 	// The heights of the blocks on its disk, and whether those are all that it should hold.
@@ -160,14 +164,14 @@ func newStatus(s *api.StatusResponse) *Status {
 	}
 	for _, p := range s.GetPeers() {
 		heartbeats[p.GetName()] = &Heartbeat{
-			Alive: p.GetAlive(), Current: p.GetCurrent(), Lag: top - min(top, p.GetCommitted()),
+			Alive: p.GetAlive(), Current: p.GetCurrent(), Stuck: p.GetStuck(), Lag: top - min(top, p.GetCommitted()),
 			HoldsFrom: p.GetHoldsFrom(), HoldsThrough: p.GetHoldsThrough(), Whole: p.GetWhole(),
 		}
 	}
 	for _, m := range s.GetMembers() {
 		status.Members = append(status.Members, Member{
 			Name: m.GetName(), Hospital: m.GetHospital(), Address: m.GetClientAddress(), Replica: m.GetReplica(), Barred: m.GetBarred(),
-			Site: m.GetSite(), GatewayOnly: m.GetGatewayOnly(),
+			Site: m.GetSite(), Acceptor: m.GetAcceptor(), Matchmaker: m.GetMatchmaker(), GatewayOnly: m.GetGatewayOnly(),
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
 		})
@@ -175,6 +179,6 @@ func newStatus(s *api.StatusResponse) *Status {
 	if s.Tolerates != nil {
 		status.Tolerates = int(s.GetTolerates())
 	}
-	status.Advice = advise(status, s.GetCampaign())
+	status.Advice, status.Working = advise(status, s)
 	return status
 }

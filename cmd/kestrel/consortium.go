@@ -49,6 +49,7 @@ func foundCommand(dir *string) *cobra.Command {
 func enrolCommand(dir *string) *cobra.Command {
 	var hospital string
 	var rights []string
+	var newHospital bool
 	cmd := &cobra.Command{
 		Use:   "enrol --dir DIR --hospital NAME --rights RIGHTS REQUEST",
 		Short: "Grant a node's or a client's request, or renew its certificate",
@@ -60,6 +61,9 @@ func enrolCommand(dir *string) *cobra.Command {
 			}
 			request, err := setup.ReadRequest(args[0])
 			if err != nil {
+				return setupError(err)
+			}
+			if err := c.CheckSpelling(hospital); err != nil && !newHospital {
 				return setupError(err)
 			}
 			if err := c.Enrol(request, hospital, rights); err != nil {
@@ -86,6 +90,7 @@ func enrolCommand(dir *string) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&hospital, "hospital", "", "the hospital that answers for the key")
 	cmd.Flags().StringSliceVar(&rights, "rights", nil, "node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader and operator")
+	cmd.Flags().BoolVar(&newHospital, "new-hospital", false, "the hospital is a new one, though its name is close to another's")
 	cli.Require(cmd, "hospital", "rights")
 	return cmd
 }

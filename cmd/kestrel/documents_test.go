@@ -59,7 +59,7 @@ func TestCurlExamples(t *testing.T) {
 }
 
 func TestRunbook(t *testing.T) {
-	runDocument(t, "docs/runbook.md", "drill", "kestrel member replace n1=n", "kestrel vouch n", "Vouched for the disk of n2", "\nfirst\nsecond\nthird\n")
+	runDocument(t, "docs/runbook.md", "drill", "kestrel member replace n1=n", "kestrel vouch n2 n3 n4 n5", "Vouched for n2, n3, n4, n5.", "\nfirst\nsecond\nthird\n")
 }
 
 func TestCompletion(t *testing.T) {

@@ -27,7 +27,7 @@ func (c cluster) signal(name string, signal syscall.Signal) {
 
 func (c cluster) status() (status client.Status) {
 	c.t.Helper()
-	c.run("", "status --json").decode(&status)
+	c.run("", "status --json").decodeStatus(&status)
 	return status
 }
 
@@ -136,6 +136,7 @@ func TestWithoutAQuorumStatusAnswersAndAppendsAreNotRefused(t *testing.T) {
 	if s := c.status(); s.Healthy || s.Fresh || len(s.Problems) == 0 {
 		t.Errorf("without a quorum, the status is %+v", s)
 	}
+	c.run("", "status").exits(cli.ExitLater, "no quorum")
 	c.run("a\n", "append --writer w --timeout 2s").exits(cli.ExitLater).prints("")
 	c.signal("n2", syscall.SIGCONT)
 	c.run("a\nb\n", "append --writer w").exits(0).prints("0\n1\n")
@@ -145,13 +146,13 @@ func TestVouchLetsABareMajorityGoOn(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	c.run("a\n", "append").exits(0)
-	c.run("", "vouch n1 --json").exits(0).prints(`{"node":"n1","vouched":false}` + "\n")
+	c.run("", "vouch n1 --json").exits(0).prints(`{"nodes":["n1"],"vouched":false}` + "\n")
 	for _, name := range []string{"n3", "n2"} {
 		check(t, c.Kill(name))
 	}
 	check(t, c.Start(deadline(t), "n2"))
 	c.run("", "read --fresh --timeout 2s").exits(cli.ExitLater)
-	c.run("", "vouch n2 --json").exits(0).prints(`{"node":"n2","vouched":true}` + "\n")
+	c.run("", "vouch n2 --json").exits(0).prints(`{"nodes":["n2"],"vouched":true}` + "\n")
 	c.run("b\n", "append").exits(0).prints("1\n")
 }
 

@@ -47,6 +47,11 @@ func nodeInitCommand() *cobra.Command {
 	flags.BoolVar(&f.Replica, "replica", false, "follow and serve the log, instead of waiting as a spare")
 	flags.BoolVar(&f.GatewayOnly, "gateway-only", false, "hold no log: only pass clients' calls on to an acceptor")
 	flags.StringVar(&f.Site, "site", "", "where the node runs; replicas prefer parents of their own site (default: its hospital)")
+	flags.Var(&f.History.RetainBytes, "retain", "how much of the log to keep on this disk, such as 2TB (default all)")
+	flags.Var(&f.History.RetainAge, "retain-age", "for how long to keep entries on this disk, such as 30d (default for ever)")
+	flags.StringVar(&f.History.Archive, "archive", "", "where older entries go: file:///PATH or s3://BUCKET/PREFIX; the same on every node")
+	flags.BoolVar(&f.History.Discard, "discard", false, "let older entries be lost for good, if a majority of the acceptors do")
+	flags.DurationVar(&f.ReplaceAfter, "replace-after", f.ReplaceAfter, "agree to give a spare the roles of a member that is dead for this long; 0 is never")
 	cli.Require(cmd, "dir", "name", "peer", "client")
 	return cmd
 }

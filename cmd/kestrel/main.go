@@ -13,7 +13,7 @@ import (
 func main() { os.Exit(cli.Main(rootCommand())) }
 
 func rootCommand() *cobra.Command {
-	return cli.Root("kestrel", "A replicated order log that keeps going while its members are replaced",
+	root := cli.Root("kestrel", "A replicated order log that keeps going while its members are replaced",
 		// Trying it out.
 		demoCommand(), devCommand(), benchCommand(),
 		// Setting up.
@@ -29,4 +29,7 @@ func rootCommand() *cobra.Command {
 		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),
 		versionCommand(),
 	)
+	root.Version = describeVersion()
+	root.SetVersionTemplate("kestrel {{.Version}}\n")
+	return root
 }

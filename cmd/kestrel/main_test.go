@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/attack"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
@@ -68,6 +69,17 @@ func (o outcome) prints(want string) {
 func (o outcome) decode(into any) {
 	o.t.Helper()
 	check(o.t, json.Unmarshal([]byte(o.exits(cli.ExitDone).stdout), into))
+}
+
+// decodeStatus requires a status on standard output, and the exit code that goes with it.
+func (o outcome) decodeStatus(status *client.Status) {
+	o.t.Helper()
+	*status = client.Status{}
+	if json.Unmarshal([]byte(o.stdout), status) != nil || status.Fresh {
+		o.exits(cli.ExitDone)
+	} else {
+		o.exits(cli.ExitLater)
+	}
 }
 
 // A cluster is real node processes that end with their test.

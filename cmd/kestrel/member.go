@@ -12,7 +12,7 @@ import (
 )
 
 func memberCommand() *cobra.Command {
-	return cli.Group("member", "Change the cluster's members", replaceCommand(), cancelCommand())
+	return cli.Group("member", "Change the cluster's members", replaceCommand(), cancelCommand(), addCommand(), removeCommand())
 }
 
 func replaceCommand() *cobra.Command {
@@ -23,6 +23,7 @@ func replaceCommand() *cobra.Command {
 		Long: `Give every part of some members to others, in one change, while appends go on.
 The command returns when the old machines may be switched off.
 
+A newcomer that has only just been started is waited for, up to --timeout.
 The cluster finishes the change even if this command is interrupted. Run it
 again to go on watching.`,
 		Example: "  kestrel member replace n1=n8 n2=n9",
@@ -38,12 +39,62 @@ again to go on watching.`,
 			return nil
 		},
 	}
-	return withClient(cmd, func(c *client.Client, _ []string) error { return replace(cmd, c, swaps) })
+	return withClient(cmd, func(c *client.Client, _ []string) error {
+		var old []string
+		for _, s := range swaps {
+			old = append(old, s.Old)
+		}
+		done, err := c.Replace(cmd.Context(), swaps, showProgress(cmd))
+		if err != nil {
+			return err
+		}
+		return printReleased(cmd, done, old)
+	})
 }
 
-func replace(cmd *cobra.Command, c *client.Client, swaps []client.Swap) error {
+func addCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NEW...",
+		Short: "Make spares acceptors besides the present ones, while appends go on",
+		Long: `Make spares acceptors, in one change, while appends go on. They become matchmakers
+too, unless those are a group apart. The command returns when they vote. They then
+copy history: wait until the status is healthy before you count on them.
+
+Keep the number odd. Four acceptors survive no more failures than three do.`,
+		Example: "  kestrel member add n4 n5 n6 n7",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	return withClient(cmd, func(c *client.Client, names []string) error {
+		done, err := c.Add(cmd.Context(), names, showProgress(cmd))
+		if err != nil {
+			return err
+		}
+		switched := inMilliseconds(done.Switched)
+		return cli.Print(cmd, map[string]any{"switched_ms": switched, "added": names}, "Added %s after %.1f ms.", strings.Join(names, ", "), switched)
+	})
+}
+
+func removeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove OLD...",
+		Short: "Take members' roles away, with no successors, while appends go on",
+		Long: `Take members' roles away, in one change, while appends go on. The command returns
+when their machines may be switched off. Genesis says how few may be left.`,
+		Example: "  kestrel member remove n4 n5 n6 n7",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	return withClient(cmd, func(c *client.Client, names []string) error {
+		done, err := c.Remove(cmd.Context(), names, showProgress(cmd))
+		if err != nil {
+			return err
+		}
+		return printReleased(cmd, done, names)
+	})
+}
+
+func showProgress(cmd *cobra.Command) func(client.Progress) {
 	var shown client.Progress
-	done, err := c.Replace(cmd.Context(), swaps, func(p client.Progress) {
+	return func(p client.Progress) {
 		if p.Switched != shown.Switched {
 			cli.Progress(cmd, "The new members took over after %.1f ms.", inMilliseconds(p.Switched))
 		}
@@ -51,20 +102,17 @@ func replace(cmd *cobra.Command, c *client.Client, swaps []client.Swap) error {
 			cli.Progress(cmd, "%s", p.Waiting)
 		}
 		shown = p
-	})
-	if err != nil {
-		return err
 	}
+}
+
+func printReleased(cmd *cobra.Command, done client.Progress, old []string) error {
 	result := struct {
 		Switched float64  `json:"switched_ms"`
 		Released float64  `json:"released_ms"`
 		Nodes    []string `json:"released"`
-	}{Switched: inMilliseconds(done.Switched), Released: inMilliseconds(done.Released)}
-	for _, s := range swaps {
-		result.Nodes = append(result.Nodes, s.Old)
-	}
+	}{inMilliseconds(done.Switched), inMilliseconds(done.Released), old}
 	return cli.Print(cmd, result, "Switched after %.1f ms, released after %.1f ms. You may switch off %s.",
-		result.Switched, result.Released, strings.Join(result.Nodes, ", "))
+		result.Switched, result.Released, strings.Join(old, ", "))
 }
 
 func inMilliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

@@ -76,7 +76,8 @@ func (o *operation) statusUntil(what string, want func(*client.Status) bool) (s 
 	o.t.Helper()
 	o.until(what, func() bool {
 		out := o.run("", "status --json")
-		out.decode(&s)
+		s = new(client.Status)
+		out.decodeStatus(s)
 		o.said = append(o.said, out.stdout)
 		return want(s)
 	})

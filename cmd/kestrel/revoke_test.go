@@ -63,7 +63,7 @@ func TestRevokedClientGetsNothing(t *testing.T) {
 func TestRevokedLeaderIsCutOffAndReplaced(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	var before, after client.Status
-	c.run("", "status --json").decode(&before)
+	c.run("", "status --json").decodeStatus(&before)
 	for _, by := range [][2]string{{"east", "Not yet revoked: the key of "}, {"west", "Revoked the key of "}} {
 		if said := c.runAs(by[0], "revoke "+before.Leader).exits(cli.ExitDone).stdout; !strings.HasPrefix(said, by[1]+before.Leader+" at ") {
 			t.Errorf("the operator of %s is told: %s", by[0], said)
@@ -77,7 +77,7 @@ func TestRevokedLeaderIsCutOffAndReplaced(t *testing.T) {
 	c.run("", "member replace "+before.Leader+"=n4").exits(cli.ExitDone)
 	c.run("", "member replace n4="+before.Leader).exits(cli.ExitUsage, "revoked")
 	check(t, c.WaitHealthy(deadline(t)))
-	c.run("", "status --json").decode(&after)
+	c.run("", "status --json").decodeStatus(&after)
 	if slices.Contains(after.Acceptors, before.Leader) || after.NextPosition != 1 {
 		t.Errorf("the status is %+v", after)
 	}
@@ -94,7 +94,7 @@ func TestRevokedLeaderIsCutOffAndReplaced(t *testing.T) {
 func TestLieWithoutAForkCutsOffTheLiarAndStopsNothing(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	var status client.Status
-	c.run("", "status --json").decode(&status)
+	c.run("", "status --json").decodeStatus(&status)
 	liar := status.Leader
 	node, err := c.Node(liar)
 	check(t, err)
@@ -111,7 +111,7 @@ func TestLieWithoutAForkCutsOffTheLiarAndStopsNothing(t *testing.T) {
 
 	c.run("", "evidence report "+path).exits(cli.ExitDone)
 	await(t, "another node leads", func() bool {
-		c.run("", "status --json").decode(&status)
+		c.run("", "status --json").decodeStatus(&status)
 		return status.Fresh && status.Leader != liar
 	})
 	if status.Fork || !slices.Equal(status.Convicted, []string{liar}) {

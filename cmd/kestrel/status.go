@@ -23,7 +23,9 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say whether the cluster is healthy, and who its members are",
-		Args:  cobra.NoArgs,
+		Long: `Say whether the cluster is healthy, what to do if not, and who its members are.
+It exits with 0 while a quorum answers, with 75 if none does, and with 3 after a fork.`,
+		Args: cobra.NoArgs,
 	}
 	return withClient(cmd, func(c *client.Client, _ []string) error {
 		status, err := c.Status(cmd.Context())
@@ -31,10 +33,15 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		err = cli.Print(cmd, status, "%s\n%s", describeHealth(status), describeMembers(status))
-		if err == nil && status.Fork {
+		switch {
+		case err != nil:
+			return err
+		case status.Fork:
 			return client.ErrForked
+		case !status.Fresh:
+			return fmt.Errorf("%w: no quorum answered", client.ErrUnavailable)
 		}
-		return err
+		return nil
 	})
 }
 
@@ -42,6 +49,8 @@ func describeHealth(s *client.Status) string {
 	text := "NOT HEALTHY."
 	if s.Healthy {
 		text = "Healthy."
+	} else if s.Working {
+		text = "Busy with routine work."
 	}
 	switch {
 	case s.Fork:
@@ -128,8 +137,8 @@ func describeRoles(s *client.Status, m client.Member) string {
 	add("replica", m.Replica)
 	add("gateway only", m.GatewayOnly)
 	add("spare", slices.Contains(s.Spares, m.Name))
-	add(m.Standing+" for "+m.Successor, m.Standing != "serving")
-	add("joining", len(roles) == 0)
+	add(strings.TrimSuffix(m.Standing+" for "+m.Successor, " for "), m.Standing != "serving")
+	add("joining", len(roles) == 0 && (m.Acceptor || m.Matchmaker))
 	return strings.Join(roles, ", ")
 }
 
@@ -141,10 +150,14 @@ func describeLag(s *client.Status, m client.Member) string {
 		return "following"
 	case m.Heartbeat == nil:
 		return "-"
+	case !m.Heartbeat.Alive && m.Barred:
+		return "cut off"
 	case !m.Heartbeat.Alive:
 		return "DOWN"
 	case slices.Contains(s.Spares, m.Name):
 		return "idle"
+	case m.Heartbeat.Stuck:
+		return fmt.Sprint(m.Heartbeat.Lag, " (STUCK)")
 	case !m.Heartbeat.Current:
 		return fmt.Sprint(m.Heartbeat.Lag, " (restarted, and cannot vote yet)")
 	}

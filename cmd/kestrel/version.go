@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/debug"
 
@@ -16,12 +17,19 @@ func versionCommand() *cobra.Command {
 		Short: "Print this program's version",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			version := "(unknown)"
-			if build, ok := debug.ReadBuildInfo(); ok {
-				version = build.Main.Version
-			}
-			result := map[string]any{"version": version, "wire_version": peer.WireVersion, "go": runtime.Version()}
-			return cli.Print(cmd, result, "kestrel %s, wire version %d, built with %s", version, peer.WireVersion, runtime.Version())
+			result := map[string]any{"version": version(), "wire_version": peer.WireVersion, "go": runtime.Version()}
+			return cli.Print(cmd, result, "kestrel %s", describeVersion())
 		},
 	}
+}
+
+func version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "(unknown)"
+}
+
+func describeVersion() string {
+	return fmt.Sprintf("%s, wire version %d, built with %s", version(), peer.WireVersion, runtime.Version())
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
@@ -9,26 +11,27 @@ import (
 
 func vouchCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "vouch NODE",
-		Short: "Swear that a node's disk is not an old one, so that a bare majority can go on",
+		Use:   "vouch NODE...",
+		Short: "Swear that nodes' disks are not old ones, so that a bare majority can go on",
 		Long: `After most acceptors have restarted, the log waits for one more than a majority
 of them, because any one might have been started from a backup. If no more can be
-started, an operator may vouch for one node's disk instead.
+started, an operator may vouch for the disks of those that have restarted. Name
+them all in one command: ` + "`kestrel status`" + ` gives it.
 
-Do so only if you know that the disk has not been restored or rolled back. If it
+Do so only if you know that none has been restored or rolled back. If one
 has, acknowledged appends can be lost. Your signature stays in the lineage, and
 you, not the node, answer for it.`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 	}
 	return withClient(cmd, func(c *client.Client, args []string) error {
-		vouched, err := c.Vouch(cmd.Context(), args[0])
+		vouched, err := c.Vouch(cmd.Context(), args...)
 		if err != nil {
 			return err
 		}
-		result := map[string]any{"node": args[0], "vouched": vouched}
+		result, names := map[string]any{"nodes": args, "vouched": vouched}, strings.Join(args, ", ")
 		if !vouched {
-			return cli.Print(cmd, result, "The log is going on, and needed no vouch for %s.", args[0])
+			return cli.Print(cmd, result, "The log is going on, and needed no vouch for %s.", names)
 		}
-		return cli.Print(cmd, result, "Vouched for the disk of %s. The log is going on.", args[0])
+		return cli.Print(cmd, result, "Vouched for %s. The log is going on.", names)
 	})
 }

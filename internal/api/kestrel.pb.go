@@ -2899,6 +2899,8 @@ type StatusResponse struct {
 	// What stands in the way, in sentences, and then members' own problems, such as
 	// a disk that is nearly full. A leader or a candidate knows the most.
 	Problems []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	// All that stands in the way is routine work that is getting on. Set only by a leader.
+	Routine bool `protobuf:"varint,25,opt,name=routine,proto3" json:"routine,omitempty"`
 	// How many more members may fail without stopping the log. Only seats that can
 	// vote now are counted. Set only by a leader with a quorum.
 	Tolerates *uint32 `protobuf:"varint,16,opt,name=tolerates,proto3,oneof" json:"tolerates,omitempty"`
@@ -2987,6 +2989,13 @@ func (x *StatusResponse) GetProblems() []string {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetRoutine() bool {
+	if x != nil {
+		return x.Routine
+	}
+	return false
 }
 
 func (x *StatusResponse) GetTolerates() uint32 {
@@ -3105,7 +3114,9 @@ type Peer struct {
 	// It is alive, and has not restarted since it got its seats, so its votes count.
 	Current bool `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
 	// Its disk, with the archive, holds all that it should.
-	Whole         bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The leader has seen it make no headway, for half a minute, with catching up or with copying history.
+	Stuck         bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3185,6 +3196,13 @@ func (x *Peer) GetCurrent() bool {
 func (x *Peer) GetWhole() bool {
 	if x != nil {
 		return x.Whole
+	}
+	return false
+}
+
+func (x *Peer) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
 	}
 	return false
 }
@@ -3874,12 +3892,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04site\x18\x0e \x01(\tR\x04site\x12\x1b\n" +
 	"\tnode_info\x18\x0f \x01(\fR\bnodeInfo\x12\x16\n" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\"\x0f\n" +
-	"\rStatusRequest\"\xdf\x04\n" +
+	"\rStatusRequest\"\xf9\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
 	"\ahealthy\x18\x03 \x01(\bR\ahealthy\x12\x1a\n" +
-	"\bproblems\x18\x04 \x03(\tR\bproblems\x12!\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\x12\x18\n" +
+	"\aroutine\x18\x19 \x01(\bR\aroutine\x12!\n" +
 	"\ttolerates\x18\x10 \x01(\rH\x00R\ttolerates\x88\x01\x01\x12\x12\n" +
 	"\x04fork\x18\x11 \x01(\bR\x04fork\x12\x1c\n" +
 	"\tconvicted\x18\x12 \x03(\tR\tconvicted\x12'\n" +
@@ -3897,7 +3916,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bcampaign\x18\x0e \x01(\v2\x14.kestrel.v1.CampaignR\bcampaign\x12\x16\n" +
 	"\x06commit\x18\x0f \x01(\fR\x06commitB\f\n" +
 	"\n" +
-	"_tolerates\"\xc2\x01\n" +
+	"_tolerates\"\xd8\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12\x1c\n" +
@@ -3906,7 +3925,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"holds_from\x18\x04 \x01(\x04R\tholdsFrom\x12#\n" +
 	"\rholds_through\x18\x05 \x01(\x04R\fholdsThrough\x12\x18\n" +
 	"\acurrent\x18\x06 \x01(\bR\acurrent\x12\x14\n" +
-	"\x05whole\x18\a \x01(\bR\x05whole\"N\n" +
+	"\x05whole\x18\a \x01(\bR\x05whole\x12\x14\n" +
+	"\x05stuck\x18\b \x01(\bR\x05stuck\"N\n" +
 	"\bCampaign\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12,\n" +
 	"\brecalled\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\brecalled\".\n" +

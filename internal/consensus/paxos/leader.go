@@ -44,7 +44,7 @@ type leader struct {
 }
 
 func newLeader(now time.Duration) *leader {
-	return &leader{reconciler: reconciler{since: now, soundAt: map[ledger.Key]time.Duration{}}}
+	return &leader{reconciler: reconciler{since: now, headway: map[ledger.Key]headway{}, soundAt: map[ledger.Key]time.Duration{}}}
 }
 
 func (l *leader) begin(charter *ledger.Charter, now time.Duration) {

@@ -32,6 +32,7 @@ type reconciler struct {
 	trimTo     ledger.Height // the last trim that it sought
 	petitions  []*petition
 
+	headway map[ledger.Key]headway       // for the status
 	soundAt map[ledger.Key]time.Duration // when each member was last seen fit for its roles
 }
 

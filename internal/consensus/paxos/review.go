@@ -13,10 +13,14 @@ import (
 // maxProblems bounds the sentences in one status.
 const maxProblems = 16
 
+// stuckFor is how long a member may make no headway before the status stops telling operators to wait for it.
+const stuckFor = 30 * time.Second
+
 // A report is the part of the status that is worked out once a heartbeat, not at each call.
 type report struct {
 	healthyThrough ledger.Height
 	problems       []string
+	troubled       bool
 	peers          map[ledger.Key]PeerStatus
 	campaign       ledger.Round
 	recalled       []ledger.Seat
@@ -30,9 +34,10 @@ func (c *Core) review() {
 		return m.Standing != state.Released && !m.Relayed() || m.Key() == c.seat.Node
 	}) {
 		if p := c.peer(node); p != nil {
-			r.peers[node] = PeerStatus{true, p.Seat(), p.Committed, p.Holding, p.Problems}
-		} else if p := c.view.peers[node]; p != nil {
-			r.peers[node] = PeerStatus{false, p.Seat(), p.Committed, p.Holding, nil}
+			r.peers[node] = PeerStatus{Alive: true, Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding, Problems: p.Problems}
+		} else if p := c.view.peers[node]; p != nil && (c.lead != nil || !c.leaderAlive() && c.seated(node)) {
+			// Under a leader the others do not speak to each other, so their silence says nothing.
+			r.peers[node] = PeerStatus{Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding}
 		}
 	}
 	switch {
@@ -49,8 +54,14 @@ func (c *Core) review() {
 	c.report = r
 }
 
-// say adds a problem, once. A cluster with any problem is not healthy.
+// say adds a problem that the cluster may not get over by itself.
 func (r *report) say(format string, args ...any) {
+	r.note(format, args...)
+	r.troubled = true
+}
+
+// note adds a problem, once. A cluster with any problem is not healthy, even if that is only routine work.
+func (r *report) note(format string, args ...any) {
 	problem := fmt.Sprintf(format, args...)
 	problem = strings.ToValidUTF8(problem[:min(len(problem), ledger.MaxStringBytes)], "")
 	r.healthyThrough = 0
@@ -68,17 +79,24 @@ func (c *Core) reviewMembers(r *report) {
 		m := &membership.Members[i]
 		if !m.HasRole() {
 			if m.IsLeaver() {
-				r.say("%s is leaving, and is not yet released", m.Name())
+				r.note("%s is leaving, and is not yet released", m.Name())
 			}
 			continue
 		}
 		switch p := c.peer(m.Key()); {
+		case membership.IsRevoked(m.Key()):
+			r.say("the key of %s is revoked, and it still has roles", m.Name())
 		case p == nil:
 			r.say("%s is not answering", m.Name())
 		case m.Acceptor && !certified.Acceptors.Has(p.Seat()), m.Matchmaker && !certified.Matchmakers().Has(p.Seat()):
-			r.say("%s is catching up, and waits for its seat", m.Name())
+			if c.keepsUp(m.Key()) {
+				r.note("%s has caught up, and waits for its seat", m.Name())
+			} else {
+				c.reviewWork(r, m, "catching up", uint64(c.chain.committed.Height-min(p.Committed, c.chain.committed.Height)), "")
+			}
 		case m.Acceptor && !p.Holding.Current(membership, certified):
-			r.say("%s is copying history%s", m.Name(), timeLeft(p.Holding.CopyTime))
+			h, due := p.Holding, max(p.Holding.Due, certified.Base.Height)
+			c.reviewWork(r, m, "copying history", uint64(h.From-min(h.From, membership.KeepFrom)+due-min(due, h.Through)), timeLeft(h.CopyTime))
 		case m.Acceptor && p.Holding.ArchiveFault:
 			r.say("the archive needs attention")
 		case m.Acceptor:
@@ -97,11 +115,36 @@ func (c *Core) reviewMembers(r *report) {
 		r.say("appends are being slowed, since most acceptors are seconds behind in copying them: see to their links and disks, or to the archive")
 	}
 	if certified.Round != c.view.highest || certified.Round.Generation != membership.Generation {
-		r.say("a new round is being opened")
+		r.note("a new round is being opened")
 	}
 	if len(r.problems) == 0 {
 		r.healthyThrough = through
 	}
+}
+
+// A headway is the least that a member has had left to do, of one kind of work, and when that was.
+type headway struct {
+	work          string
+	left          uint64
+	since, seenAt time.Duration
+}
+
+// reviewWork says what a member is busy with, and whether it has stopped getting any nearer the end.
+func (c *Core) reviewWork(r *report, m *state.Member, work string, blocksLeft uint64, estimate string) {
+	h := c.lead.headway[m.Key()]
+	if h.work != work || blocksLeft < h.left || c.now > h.seenAt+time.Second {
+		h = headway{work: work, left: blocksLeft, since: c.now}
+	}
+	h.seenAt = c.now
+	c.lead.headway[m.Key()] = h
+	if c.now < h.since+stuckFor {
+		r.note("%s is %s%s", m.Name(), work, estimate)
+		return
+	}
+	r.say("%s is stuck: it has made no headway with %s for over %v", m.Name(), work, stuckFor)
+	p := r.peers[m.Key()]
+	p.Stuck = true
+	r.peers[m.Key()] = p
 }
 
 // timeLeft rounds an estimate coarsely, so that the sentence does not change at every heartbeat.
@@ -129,8 +172,17 @@ func (c *Core) reviewCampaign(r *report) {
 		slices.Sort(names)
 		return strings.Join(names, ", ")
 	}
+	// lacks tells the nodes that are down from those that are up, and cannot help yet.
+	lacks := func(what string, nodes []ledger.Key, whyNot string) {
+		if down := slices.DeleteFunc(slices.Clone(nodes), c.alive); len(down) > 0 {
+			r.say("%s: no answer from %s", what, names(down))
+		}
+		if up := slices.DeleteFunc(nodes, func(node ledger.Key) bool { return !c.alive(node) }); len(up) > 0 && c.now > b.startedAt+planTimeout {
+			r.say("these are up, but %s: %s", whyNot, names(up))
+		}
+	}
 	if b.book == nil {
-		r.say("too few acceptors are ready for an election: waiting for %s", names(b.silent()))
+		lacks("too few acceptors are ready for an election", b.silent(), "are catching up, or wait for another candidate")
 	}
 	for _, q := range b.short {
 		silent, recalled := slices.Clone(q.Of), ledger.Group{}
@@ -140,9 +192,9 @@ func (c *Core) reviewCampaign(r *report) {
 				recalled = append(recalled, s.By)
 			}
 		}
-		r.say("round %v is short of a quorum: no answer from %s", b.round, names(silent.Nodes()))
+		lacks(fmt.Sprintf("round %v is short of a quorum", b.round), silent.Nodes(), "are behind, or have lost the disks of their old seats")
 		if len(recalled) > 0 {
-			r.say("these have restarted, and their disks could be old: %s; start another node, or vouch for a disk", names(recalled.Nodes()))
+			r.say("these have restarted, and their disks could be old: %s; start another node, or vouch for their disks", names(recalled.Nodes()))
 			r.campaign, r.recalled = b.round, addSeats(r.recalled, recalled...)
 		}
 	}

@@ -29,6 +29,7 @@ type Status struct {
 	// Problems says, in sentences, what stands in the way. The leader or a candidate
 	// works that out, and other nodes repeat the leader's.
 	Problems []string
+	Routine  bool // at the leader: they are all work that is getting on
 	// Peers is what members last said of themselves. Replicas and gateway-only nodes
 	// are left out, and only the leader hears from all the rest.
 	Peers map[ledger.Key]PeerStatus
@@ -46,6 +47,7 @@ type PeerStatus struct {
 	Committed ledger.Height
 	Holding   Holding
 	Problems  []string // its own
+	Stuck     bool     // the leader has seen it make no headway with catching up or copying history
 }
 
 // Status returns the node's view of the cluster.
@@ -58,7 +60,7 @@ func (c *Core) Status() *Status {
 		Campaign: c.report.campaign, Recalled: c.report.recalled,
 	}
 	if c.lead != nil {
-		s.Leader = c.seat
+		s.Leader, s.Routine = c.seat, !c.report.troubled
 	} else if c.leaderAlive() {
 		s.Leader = c.view.leader.Leader
 	}

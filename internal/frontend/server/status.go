@@ -91,7 +91,7 @@ func (s *server) verdict(ctx context.Context) (status *paxos.Status, fresh, heal
 func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 	membership, charter, head := status.Membership, status.Charter, s.gateway.Head()
 	res := &api.StatusResponse{
-		Node: s.credentials.Name, Problems: slices.Clone(status.Problems), Leader: s.leaderName(status),
+		Node: s.credentials.Name, Problems: slices.Clone(status.Problems), Routine: status.Routine, Leader: s.leaderName(status),
 		Acceptors:   names(membership, charter.Acceptors.Nodes()),
 		Matchmakers: names(membership, charter.Matchmakers().Nodes()),
 		Spares:      names(membership, membership.Keys((*state.Member).Spare)),
@@ -108,7 +108,7 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 			res.Peers = append(res.Peers, &api.Peer{
 				Name: m.Name(), Alive: p.Alive, Committed: uint64(p.Committed),
 				HoldsFrom: uint64(p.Holding.From), HoldsThrough: uint64(p.Holding.Through),
-				Current: status.Current(m.Key()), Whole: status.Whole(m.Key()),
+				Current: status.Current(m.Key()), Whole: status.Whole(m.Key()), Stuck: p.Stuck,
 			})
 		}
 	}

@@ -249,3 +249,16 @@ func TestAnAcceptorThatOverstatesWhatItCanDropDoesNotStopTrims(t *testing.T) {
 	s.censor(liar, func(_ *Machine, m paxos.Message) bool { return is[*paxos.Witnessed](m) })
 	s.await("trimmed", func() bool { return s.membership.KeepFrom == 5 })
 }
+
+func TestTheStatusSaysWhenANewcomerIsStuck(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	old, spare := s.followers()[0], s.readySpare()
+	s.censor(spare, func(_ *Machine, m paxos.Message) bool { return is[*paxos.Blocks](m) })
+	s.Insist(ledger.Replacing(old.Name + "=" + spare.Name))
+	stuck := func() bool { return s.Leader() != nil && s.Leader().Status().Peers[spare.Key()].Stuck }
+	if s.Await(20*time.Second, stuck) || !s.Await(20*time.Second, stuck) {
+		t.Fatalf("it is called stuck too soon, or never\n%s", s.describe())
+	}
+	s.Intercept = nil
+	s.awaitHealth()
+}

@@ -87,7 +87,7 @@ func (f *File) load(dir string) (*Node, error) {
 		ClientListen: f.Client.Listen, ClientAdvertise: f.Client.Advertise,
 		MetricsListen: f.Metrics.Listen, Seeds: f.Peer.Seeds,
 		Replica: f.Replica, GatewayOnly: f.GatewayOnly, Site: f.Site, ReplaceAfter: f.ReplaceAfter,
-		RetainBytes: int64(f.History.RetainBytes), RetainAge: f.History.RetainAge,
+		RetainBytes: int64(f.History.RetainBytes), RetainAge: time.Duration(f.History.RetainAge),
 		Discard: f.History.Discard, Archive: f.History.Archive,
 	}, nil
 }

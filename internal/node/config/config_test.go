@@ -19,7 +19,7 @@ func TestEverySettingSurvivesTheFile(t *testing.T) {
 	f.Genesis, f.Root, f.Certificate, f.Key, f.Enrolment, f.DataDir = "g", "r", "c", "k", "e", "/odd \"name\"\\\n"
 	f.Replica, f.ReplaceAfter = true, 0
 	f.Peer.Seeds, f.Metrics.Listen = []string{"a:1", "[::1]:2"}, "127.0.0.1:7402"
-	f.History.RetainBytes, f.History.RetainAge = 3<<30+1, 72*time.Hour
+	f.History.RetainBytes, f.History.RetainAge = 3<<30+1, Age(72*time.Hour)
 	f.History.Archive, f.History.Discard = "s3://bucket/log", true
 	if got, err := parse(f.Encode()); err != nil || !reflect.DeepEqual(got, f) {
 		t.Errorf("read back %+v, %v\nwant %+v", got, err, f)
@@ -36,6 +36,7 @@ func TestAMistakeIsNamedWithItsCure(t *testing.T) {
 		{`seeds = []`, `seeds = ["log2"]`, "peer.seeds"},
 		{`listen = ""`, `listen = ":7402"`, "not on loopback"},
 		{`"5m0s"`, `300`, "give a unit"},
+		{`retain_age = "0s"`, `retain_age = "30 days"`, "as in 30d"},
 		{`retain_bytes = "0"`, `retain_bytes = "lots"`, "such as 256MiB"},
 		{`archive = ""`, `archive = "/mnt/archive"`, "file:///PATH"},
 		{`discard = false`, `discard = true`, "set retain_bytes"},

@@ -48,10 +48,10 @@ type File struct {
 		Listen string `toml:"listen"`
 	} `toml:"metrics"`
 	History struct {
-		RetainBytes Size          `toml:"retain_bytes"`
-		RetainAge   time.Duration `toml:"retain_age"`
-		Archive     string        `toml:"archive"`
-		Discard     bool          `toml:"discard"`
+		RetainBytes Size   `toml:"retain_bytes"`
+		RetainAge   Age    `toml:"retain_age"`
+		Archive     string `toml:"archive"`
+		Discard     bool   `toml:"discard"`
 	} `toml:"history"`
 }
 
@@ -114,7 +114,7 @@ func (f *File) Check() error {
 		report("site", fmt.Errorf("it may have %d bytes", ledger.MaxStringBytes))
 	}
 	report("replace_after", checkDuration(f.ReplaceAfter))
-	report("history.retain_age", checkDuration(f.History.RetainAge))
+	report("history.retain_age", checkDuration(time.Duration(f.History.RetainAge)))
 	report("history.archive", checkArchive(f.History.Archive))
 	if f.History.Discard && f.History.RetainBytes == 0 && f.History.RetainAge == 0 {
 		report("history.discard", errors.New("nothing says when to discard: set retain_bytes or retain_age, or turn it off"))

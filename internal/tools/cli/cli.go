@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -46,6 +47,7 @@ func Usagef(format string, args ...any) error { return Exit(ExitUsage, fmt.Error
 func Root(name, short string, commands ...*cobra.Command) *cobra.Command {
 	root := Group(name, short, commands...)
 	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetFlagErrorFunc(explainFlag)
 	root.PersistentFlags().Bool(jsonFlag, false, "print JSON, one object a line")
 	return root
 }
@@ -55,11 +57,35 @@ func Group(name, short string, commands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{
 		Use:   name,
 		Short: short,
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		Args:  noSuchCommand,
+
+		SuggestionsMinimumDistance: 2,
+		RunE:                       func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	group.AddCommand(commands...)
 	return group
+}
+
+// noSuchCommand refuses a word after a group that names none of its commands.
+func noSuchCommand(group *cobra.Command, args []string) error {
+	if len(args) == 0 {
+		return nil
+	}
+	if near := group.SuggestionsFor(args[0]); len(near) > 0 {
+		return fmt.Errorf("there is no command %q: did you mean %q?", args[0], near[0])
+	}
+	return fmt.Errorf("there is no command %q", args[0])
+}
+
+// explainFlag looks behind an error in the flags. After a mistyped command, all of that command's flags are unknown.
+func explainFlag(cmd *cobra.Command, err error) error {
+	switch {
+	case cmd.HasSubCommands() && cmd.Flags().NArg() > 0:
+		return noSuchCommand(cmd, cmd.Flags().Args())
+	case strings.Contains(err.Error(), `unknown unit "d"`):
+		return fmt.Errorf("%w: write days as hours, such as 720h for 30 days", err)
+	}
+	return err
 }
 
 // Require marks flags that cmd cannot run without.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
@@ -119,6 +120,33 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 		return err
 	}
 	return c.complete(id, genesis)
+}
+
+// CheckSpelling refuses a hospital that has no key yet, if its name is one slip from that of a hospital that has.
+// A misspelt name would count as a hospital of its own, for good, wherever a rule takes two hospitals.
+func (c *Consortium) CheckSpelling(hospital string) error {
+	holders, err := c.holders()
+	if errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(holders, func(h holder) bool { return h.Hospital == hospital }) {
+		return nil
+	}
+	for _, h := range holders {
+		if oneSlipApart(h.Hospital, hospital) {
+			return inputf("no key is enrolled for %q: did you mean %q? If not, add --new-hospital", hospital, h.Hospital)
+		}
+	}
+	return err
+}
+
+// oneSlipApart reports whether two names differ by one letter, or by two that are swapped. Names that differ in a number do not.
+func oneSlipApart(a, b string) bool {
+	for a != "" && b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for a != "" && b != "" && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	swapped := len(a) == 2 && len(b) == 2 && a[0] == b[1] && a[1] == b[0]
+	return (len(a) <= 1 && len(b) <= 1 || swapped) && !strings.ContainsAny(a+b, "0123456789")
 }
 
 // checkUnclaimed keeps a name with one key and hospital for good, because

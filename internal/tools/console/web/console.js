@@ -21,7 +21,7 @@ function verdict(s) {
     : s.tolerates === 0 ? "One more failure may stop the log." : "";
   if (s.fork) return ["bad", "The log has forked.", "Nodes that know of it serve no appends or reads."];
   if (!s.fresh) return ["bad", "No quorum.", "Appends are waiting."];
-  if (!s.healthy) return ["warn", "Not healthy.", slack];
+  if (!s.healthy) return ["warn", s.working ? "Busy with routine work." : "Not healthy.", slack];
   return [s.problems.length > 0 ? "warn" : "good", "Healthy.", slack];
 }
 
@@ -48,13 +48,14 @@ function rolesOf(s, m) {
 }
 
 function condition(s, m) {
-  if (m.standing === "released") return ["", `replaced by ${m.successor}`];
+  if (m.standing === "released") return ["", m.successor ? `replaced by ${m.successor}` : "gone"];
   if (s.fresh && m.replica && !s.acceptors.includes(m.name) && !s.matchmakers.includes(m.name)) {
     return s.silent_replicas.includes(m.name) ? ["bad", "not following"] : ["good", "following"];
   }
   if (!m.heartbeat && (s.node !== s.leader || m.gateway_only || m.replica)) return ["", "unknown"];
   if (!m.heartbeat?.alive) return ["bad", "down"];
   if (s.spares.includes(m.name)) return ["good", "idle"];
+  if (m.heartbeat.stuck) return ["bad", "stuck"];
   if (!m.heartbeat.current) return ["warn", "restarted"];
   return m.heartbeat.lag > inStepBlocks ? ["warn", some(m.heartbeat.lag, "block")] : ["good", "in step"];
 }
@@ -65,7 +66,7 @@ function showMembers(s) {
   const sites = Map.groupBy(s.members.filter((m) => m.standing !== "released").concat(released), (m) => m.site || m.hospital);
   const rows = [...sites].flatMap(([site, members]) => members.map((m, i) => {
     const [tone, lag] = condition(s, m);
-    return h("tr", "", h("td", "faint", i === 0 && site), h("td", `name ${tone}`, m.name), h("td", "", rolesOf(s, m)),
+    return h("tr", "", h("td", "faint", i === 0 && site), h("td", `name ${tone}`, m.name), h("td", "roles", rolesOf(s, m)),
       h("td", tone === "good" ? "" : tone, lag));
   }));
   $("members").replaceChildren(table(["Site", "Node", "Roles", "Lag"], rows));
