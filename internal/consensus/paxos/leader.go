@@ -20,6 +20,9 @@ const (
 	// Checkpoints bound what a newcomer must fetch, and a start must replay.
 	maxCheckpointBlocks = 1024
 	maxCheckpointBytes  = 512 << 20 // of entries, whose outlines are about a twentieth of that
+
+	// earlyCheckpointEvery bounds the snapshots that an operator can cause.
+	earlyCheckpointEvery = time.Second
 )
 
 // A leader is the state of a node that owns a round. It lasts through the
@@ -35,9 +38,10 @@ type leader struct {
 	// pushingBack holds packs back while most acceptors are seconds behind in gathering committed ones.
 	pushingBack bool
 
-	proposeAt       time.Duration
-	checkpoint      ledger.Height // the last one proposed
-	sinceCheckpoint int           // bytes
+	proposeAt         time.Duration
+	checkpoint        ledger.Height // the last one proposed
+	earlyCheckpointAt time.Duration // no replacement brings one before this
+	sinceCheckpoint   int           // bytes
 
 	movedAt time.Duration // when it last committed, or had nothing to commit
 	reconciler
@@ -98,7 +102,10 @@ func (c *Core) propose() {
 
 	// A checkpoint at each replacement leaves its newcomers little to fetch.
 	var snapshot *state.Snapshot
-	replacing := slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Seats() })
+	replacing := c.now >= l.earlyCheckpointAt && slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Seats() })
+	if replacing {
+		l.earlyCheckpointAt = c.now + earlyCheckpointEvery
+	}
 	if replacing || l.sinceCheckpoint >= c.CheckpointBytes || b.Height >= max(l.checkpoint, c.chain.Checkpoint())+maxCheckpointBlocks {
 		snapshot = s.Snapshot(b.Height)
 		b.Checkpoint = new(snapshot.Hash())

@@ -21,9 +21,13 @@ const (
 // copied only when a member is admitted.
 type retired []byte
 
-func (s retired) find(key ledger.Key) (hash []byte, offset int, found bool) {
+func retiredHash(key ledger.Key) []byte {
 	sum := sha256.Sum256(key[:])
-	hash = sum[:retiredHashBytes]
+	return sum[:retiredHashBytes]
+}
+
+func (s retired) find(key ledger.Key) (hash []byte, offset int, found bool) {
+	hash = retiredHash(key)
 	i, found := sort.Find(len(s)/retiredHashBytes, func(i int) int {
 		return bytes.Compare(hash, s[i*retiredHashBytes:][:retiredHashBytes])
 	})
@@ -45,6 +49,17 @@ func (s retired) with(key ledger.Key) retired {
 
 // Retired counts the released members that have shrunk to a hash.
 func (r *Membership) Retired() int { return len(r.retired) / retiredHashBytes }
+
+// WithRetired returns the membership as it would be if the keys had been members long ago. It is for the lab, to age a log.
+func (r *Membership) WithRetired(keys []ledger.Key) *Membership {
+	next, hashes := *r, slices.Collect(slices.Chunk([]byte(r.retired), retiredHashBytes))
+	for _, key := range keys {
+		hashes = append(hashes, retiredHash(key))
+	}
+	slices.SortFunc(hashes, bytes.Compare)
+	next.retired = slices.Concat(hashes...)
+	return &next
+}
 
 // enter adds a member. If enough are released, the one that left first is retired and the newcomer takes
 // its place. So no other member's place changes, and the list stays as short as the cluster is large.

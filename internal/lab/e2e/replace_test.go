@@ -5,9 +5,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/tools/dev"
 )
 
 func TestReplaceWithADeadLeaverAndRepeatTheRequest(t *testing.T) {
@@ -104,5 +106,39 @@ func TestTheLogOutlivesEveryOriginalNode(t *testing.T) {
 	}
 	s.wantHealthy()
 	s.kill(s.acceptors()[:3]...)
+	s.end("")
+}
+
+func TestThreeAcceptorsGrowToSevenAndBack(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 3, Spares: 4}, 300)
+	_, err := s.cluster.Operator.Add(s.ctx, []string{"n4", "n5", "n6", "n7"}, nil)
+	s.must(err)
+	s.awaitStatus(func(status *client.Status) bool { return status.Healthy && status.Tolerates == 3 })
+	old := s.acceptors()[:4]
+	s.kill(old[1:]...)
+	s.wantAppends()
+	_, err = s.cluster.Operator.Remove(s.ctx, old, nil)
+	s.must(err)
+	s.erase(old...)
+	s.awaitStatus(func(status *client.Status) bool { return status.Healthy && len(status.Matchmakers) == 3 })
+	s.end("")
+}
+
+// Replicas may be thousands, and all overloaded. Here they are frozen, and the operator's hospital has only a replica.
+func TestAnOperatorsCommandNeedsNoReplica(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 3, Spares: 1, Replicas: 2}, 100)
+	path, err := s.cluster.OperatorFor("hospital-05")
+	s.must(err)
+	profile, err := client.LoadProfile(path)
+	s.must(err)
+	operator, err := client.Dial(s.ctx, profile, client.Options{})
+	s.must(err)
+	defer operator.Close()
+	for _, name := range []string{"n5", "n6"} {
+		s.must(syscall.Kill(s.node(name).PID, syscall.SIGSTOP))
+	}
+	_, err = operator.Replace(s.ctx, swaps(s.acceptors(), "n4"), nil)
+	s.must(err)
+	s.kill("n5", "n6")
 	s.end("")
 }

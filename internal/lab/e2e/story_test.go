@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -55,7 +56,7 @@ func beginWith(t *testing.T, options dev.Options, rate float64) *story {
 	t.Cleanup(cancel)
 	s := &story{T: t, ctx: ctx, down: map[string]bool{}}
 	var err error
-	options.Acceptors = 7
+	options.Acceptors = cmp.Or(options.Acceptors, 7)
 	s.cluster, err = scratch.Start(ctx, options)
 	s.must(err)
 	t.Cleanup(s.cleanUp)
