@@ -68,7 +68,7 @@ func TestCompletion(t *testing.T) {
 			t.Errorf("the script for %s is %.200q", shell, out)
 		}
 	}
-	if out := kestrel(t, "", "__complete", "member", "re").exits(0).stdout; !strings.HasPrefix(out, "replace\t") {
-		t.Errorf("`member re` completes to %q", out)
+	if out := kestrel(t, "", "__complete", "member", "rep").exits(0).stdout; !strings.HasPrefix(out, "replace\t") {
+		t.Errorf("`member rep` completes to %q", out)
 	}
 }

@@ -20,6 +20,7 @@ const petitionFor = 2 * time.Second
 type petition struct {
 	change       state.Change
 	since, askAt time.Duration
+	completeAt   time.Duration // when it had enough witnesses, or 0
 }
 
 // seek starts a petition for the deed, unless there is one, and returns it.
@@ -40,6 +41,7 @@ func (c *Core) seek(deed state.Deed) *petition {
 // pursuePetitions drops the petitions that are old or overtaken, and asks again for the others.
 func (c *Core) pursuePetitions() {
 	l := c.lead
+	c.queueWitnessed()
 	l.petitions = slices.DeleteFunc(l.petitions, func(p *petition) bool {
 		return c.now > p.since+petitionFor || c.membership().CheckDeed(p.change.Deed(), c.place()) != nil && p.change.Kind != state.Heal
 	})
@@ -50,7 +52,7 @@ func (c *Core) pursuePetitions() {
 
 // ask asks the seats that have not signed, if it is time to.
 func (c *Core) ask(p *petition) {
-	if !c.due(&p.askAt) {
+	if p.completeAt > 0 || !c.due(&p.askAt) {
 		return
 	}
 	unsigned := func(group ledger.Group, signed []ledger.Witness) []ledger.Key {
@@ -128,9 +130,23 @@ func (c *Core) onWitnessed(m *Witnessed) error {
 		return err
 	}
 	*list = append(*list, m.Witness)
-	if len(change.Witnesses) >= l.charter.Acceptors.Majority() && c.mayPropose(change) == nil {
-		c.change(*change)
-		l.petitions = slices.Delete(l.petitions, i, i+1)
+	if p := l.petitions[i]; p.completeAt == 0 && len(change.Witnesses) >= l.charter.Acceptors.Majority() && c.mayPropose(change) == nil {
+		p.completeAt = c.now
+		c.queueWitnessed()
 	}
 	return nil
+}
+
+// queueWitnessed queues the changes that have their witnesses. Releases wait a moment for each other, so that they
+// share a block: a released node hears no more of the log, and may be reporting on the whole replacement.
+func (c *Core) queueWitnessed() {
+	l := c.lead
+	more := slices.ContainsFunc(l.petitions, func(p *petition) bool { return p.change.Kind == state.Release && p.completeAt == 0 })
+	l.petitions = slices.DeleteFunc(l.petitions, func(p *petition) bool {
+		due := p.completeAt > 0 && (p.change.Kind != state.Release || !more || c.now > p.completeAt+aliveFor)
+		if due {
+			c.change(p.change)
+		}
+		return due
+	})
 }

@@ -262,3 +262,15 @@ func TestTheStatusSaysWhenANewcomerIsStuck(t *testing.T) {
 	s.Intercept = nil
 	s.awaitHealth()
 }
+
+func TestTheLeaversOfOneReplacementAreReleasedInOneBlock(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	for range 10 {
+		old := s.Members()[:3]
+		s.Replace(old...)
+		s.await("released", func() bool { return slices.ContainsFunc(old, s.Released) })
+		if slices.ContainsFunc(old, func(m *Machine) bool { return !s.Released(m) }) {
+			t.Fatal("a leaver was released before the others")
+		}
+	}
+}
