@@ -97,9 +97,7 @@ func (c *Core) onHeartbeat(from ledger.Key, m *Heartbeat) error {
 	if from != m.NodeInfo.Enrolment.Key || m.Leading != nil && m.Leading.Tip.Round.Leader != m.Seat() {
 		return fmt.Errorf("the heartbeat of %v speaks for another", from)
 	}
-	if c.suspects(from) {
-		m = c.discount(m)
-	}
+	m = c.discount(from, m)
 	if v.peers[from] != nil || len(v.peers) < maxPeers {
 		lasts := aliveFor
 		if member := c.membership().Member(from); member == nil || !member.HasRole() && !member.IsLeaver() {

@@ -92,7 +92,7 @@ func (c *Core) reviewMembers(r *report) {
 			if c.keepsUp(m.Key()) {
 				r.note("%s has caught up, and waits for its seat", m.Name())
 			} else {
-				c.reviewWork(r, m, "catching up", uint64(c.chain.committed.Height-min(p.Committed, c.chain.committed.Height)), "")
+				c.reviewWork(r, m, "catching up", uint64(c.chain.Committed().Height-min(p.Committed, c.chain.Committed().Height)), "")
 			}
 		case m.Acceptor && !p.Holding.Current(membership, certified):
 			h, due := p.Holding, max(p.Holding.Due, certified.Base.Height)

@@ -165,9 +165,18 @@ func (c *Core) heedsSuspect(message Message) bool {
 }
 
 // discount returns a suspect's heartbeat without its claims about rounds, and about blocks that this leader lacks.
-func (c *Core) discount(m *Heartbeat) *Heartbeat {
+// A newcomer hears of a request later than the acceptors do. It doubts a leaver's rounds at once, or
+// it would pass them on as its own word after the acceptors had stopped listening.
+func (c *Core) discount(from ledger.Key, m *Heartbeat) *Heartbeat {
+	suspect := c.suspects(from)
+	if !suspect && (!c.outgoingFor(from, 0) || c.chain.Charter().Acceptors.Has(c.seat)) {
+		return m
+	}
 	p := *m
 	p.Highest, p.Campaigning = ledger.Round{}, ledger.Round{}
+	if !suspect {
+		return &p
+	}
 	if p.Leading != nil && p.Leading.Tip.Round != c.chain.Committed().Round {
 		p.Leading = nil
 	}

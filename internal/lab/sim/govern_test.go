@@ -71,7 +71,8 @@ var sitsOnIt = map[string]func(s story, liar, spare *Machine){
 
 // clings are the other ways in which a seated node can try to stay.
 var clings = map[string]func(s story, liar, spare *Machine){
-	"restarts without end": func(s story, liar, _ *Machine) { s.every(150*time.Millisecond, liar.restart) },
+	"claims rounds, the lead and false tips": func(s story, liar, _ *Machine) { s.usurp(liar) },
+	"restarts without end":                   func(s story, liar, _ *Machine) { s.every(150*time.Millisecond, liar.restart) },
 	"takes the lead back, and keeps the request out": func(s story, liar, _ *Machine) {
 		s.censor(liar, func(_ *Machine, m paxos.Message) bool { return is[*paxos.Request](m) || is[*paxos.Transfer](m) })
 		s.every(20*time.Millisecond, func() {
