@@ -85,7 +85,7 @@ func (c *Core) ownHeartbeat() *Heartbeat {
 func (c *Core) sendHeartbeat(to ledger.Key, reply bool) {
 	if to != c.seat.Node {
 		p := c.ownHeartbeat()
-		p.Reply, p.Dismissed = reply, c.lead != nil && c.released(to)
+		p.Reply, p.Dismissed = reply, c.released(to)
 		p.IsLearner = c.lead != nil && slices.Contains(c.learners(c.lead.charter), to)
 		c.send(p, to)
 	}
@@ -139,6 +139,9 @@ func (c *Core) onHeartbeat(from ledger.Key, m *Heartbeat) error {
 	if m.Leading != nil {
 		c.askRival(from)
 	}
+	if m.Dismissed {
+		c.hearDismissal(from)
+	}
 	if !m.Reply {
 		c.sendHeartbeat(from, true)
 	}
@@ -154,9 +157,8 @@ func (c *Core) onLeading(m *Heartbeat) error {
 	}
 	c.view.healthyThrough, c.view.problems = leading.HealthyThrough, leading.Problems
 	c.setPace(leading.Pace)
-	c.view.dismissedUntil = 0
-	if m.Dismissed {
-		c.view.dismissedUntil = c.now + dismissedFor
+	if !m.Dismissed {
+		c.view.dismissedUntil = 0
 	}
 	if self := c.membership().Member(c.seat.Node); self != nil && self.Matchmaker {
 		c.view.leaderUntil = c.now + aliveFor

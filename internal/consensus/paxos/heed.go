@@ -14,7 +14,7 @@ import (
 // committed. If that is too old to seat a true leader or candidate, their heartbeats show
 // that they are ahead, and it fetches the blocks that say so.
 
-// dismissedFor is how long a node believes the leader that it is released. The belief
+// dismissedFor is how long a node believes others that it is released. The belief
 // lapses because the node may be given roles again.
 const dismissedFor = 5 * time.Second
 
@@ -79,5 +79,17 @@ func (c *Core) askRival(node ledger.Key) {
 	}
 }
 
-// dismissed reports whether the leader says that this node is released.
+// hearDismissal believes that this node is released once two nodes say so, of which one is seated. On one node's word,
+// a corrupt leader could send every acceptor away, and with them all who could take the request for its replacement.
+func (c *Core) hearDismissal(from ledger.Key) {
+	believed := len(c.chain.Charter().Acceptors) < 3 && c.seated(from) // there may be no other to say so
+	for node, p := range c.view.peers {
+		believed = believed || node != from && p.Dismissed && c.now < p.aliveUntil && (c.seated(from) || c.seated(node))
+	}
+	if believed {
+		c.view.dismissedUntil = c.now + dismissedFor
+	}
+}
+
+// dismissed reports whether other nodes say that this one is released.
 func (c *Core) dismissed() bool { return c.now < c.view.dismissedUntil }

@@ -38,7 +38,7 @@ type Heartbeat struct {
 
 	Leading       *Leading   // from the leader
 	IsLearner     bool       // from the leader: the receiver is one of its learners; from an acceptor: it should follow the log
-	Dismissed     bool       // from the leader: the receiver has been released
+	Dismissed     bool       // the receiver has been released
 	Leader        ledger.Key // from others: who leads, and where
 	LeaderAddress string
 

@@ -12,7 +12,7 @@ type Status struct {
 	Seat       ledger.Seat
 	Following  bool              // false while it idles as a spare or a released node
 	Relayed    bool              // it gets blocks and news of the leader from the relay, not from the acceptors
-	Dismissed  bool              // the leader says that it is released, though its membership may not
+	Dismissed  bool              // others say that it is released, though its membership may not
 	Leader     ledger.Seat       // zero if none has been heard lately
 	Committed  ledger.Header     // the last committed block
 	Charter    *ledger.Charter   // that block's: the certified acceptors and matchmakers

@@ -112,7 +112,7 @@ func (w *World) Command(command ledger.Command) *ledger.AdminRequest {
 
 func (w *World) hand(request *ledger.AdminRequest) {
 	for _, m := range w.Members() {
-		if !w.liars[m.Key()] || w.forked { // the liars of a fork are honest with each side
+		if status := m.Status(); status != nil && !status.Released() && (!w.liars[m.Key()] || w.forked) { // the liars of a fork are honest with each side
 			m.step(m, &paxos.Request{AdminRequest: *request})
 		}
 	}

@@ -54,6 +54,17 @@ var sitsOnIt = map[string]func(s story, liar, spare *Machine){
 			return to == spare || is[*paxos.PreVote](m) || is[*paxos.Transfer](m)
 		})
 	},
+	"tells every node that it is released": func(s story, liar, _ *Machine) {
+		s.Intercept = func(from, to *Machine, m paxos.Message) bool {
+			heartbeat, ok := m.(*paxos.Heartbeat)
+			if ok && from == liar && to != liar {
+				dismissal := *heartbeat
+				dismissal.Dismissed = true
+				s.after(0, func() { to.step(liar, &dismissal) })
+			}
+			return (from != liar || !ok) && (to != liar || !is[*paxos.Request](m))
+		}
+	},
 	"commits nothing, and goes on sending heartbeats": func(s story, liar, _ *Machine) {
 		var last *paxos.Heartbeat
 		s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
