@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -25,6 +27,8 @@ type Options struct {
 	Timeout time.Duration
 	// DialContext, if set, makes the client's TCP connections, such as through a proxy. The client adds TLS.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Logger, if set, is told which node each read uses, and of each node that fails. For appends, see [Client.Route].
+	Logger *slog.Logger
 	// Evidence, if set, receives an evidence bundle of every charter and commit
 	// that the client verifies, before it acts on them: some 10 GB a day at the peak, with no
 	// patient data. An audit does not need it, given [Profile.KeptDir]. If a
@@ -41,6 +45,7 @@ type Options struct {
 // A Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
 	options     Options
+	log         *slog.Logger
 	credentials *enrol.Credentials
 	tls         *tls.Config
 	verifier    *verifier
@@ -76,6 +81,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 	}
 	c := &Client{
 		options:     options,
+		log:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		credentials: credentials,
 		tls:         credentials.ClientTLS(),
 		verifier:    newVerifier(profile.Genesis),

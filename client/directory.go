@@ -191,6 +191,7 @@ func (d *directory) noteDistance(address string, roundTrip time.Duration) {
 
 // blame notes that a node failed, and returns err with the node's name.
 func (d *directory) blame(n *node, err error) error {
+	d.client.log.Warn("node failed", "node", n.name(), "err", err)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	n.failures++

@@ -26,5 +26,11 @@
 // # Reading
 //
 // [Client.Read] yields entries in order and with no gaps, even when the node
-// that serves them changes half way.
+// that serves them changes half way. A fresh read is proved fresh by the client's own nonce.
+//
+// # If a node lies
+//
+// A corrupt leader can show one client a block that the log then goes on without. So a client keeps each
+// commit that it verifies, in [Profile.KeptDir], until nodes of two hospitals have signed that they have
+// it too. If they have another, every call ends with a [*ForkError]. Check the error of [Client.Close].
 package client

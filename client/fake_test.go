@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,6 +63,7 @@ type fakeNode struct {
 	frozen     bool            // its append streams give no sign of life
 	packs      int             // from clients that sign
 	lags       bool            // once it has been sent entries, it answers them one by one, and no barrier
+	hangs      atomic.Bool     // it answers only for the members and the lineage
 	heads      int             // calls
 	stale      bool            // it commits no nonce
 	secretive  bool            // it shows no exhibit
@@ -107,7 +109,15 @@ func (f *fakeCluster) addNodeOf(hospital string) *fakeNode {
 		Acceptor: true, Standing: api.Standing_STANDING_SERVING,
 	}}
 	mux := http.NewServeMux()
-	mux.Handle(api.NewLogHandler(n))
+	_, handler := api.NewLogHandler(n)
+	mux.Handle(api.LogMembersProcedure, handler)
+	mux.Handle(api.LogLineageProcedure, handler)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if n.hangs.Load() {
+			<-r.Context().Done()
+		}
+		handler.ServeHTTP(w, r)
+	})
 	n.key = f.log.Nodes[len(f.nodes)].Private
 	id := enrol.Identity{Name: name, Hospital: n.member.GetHospital(), Key: ledger.KeyOf(n.key), Node: true}
 	n.sign(func(info *ledger.NodeInfo) {

@@ -44,6 +44,7 @@ type feed struct {
 func (c *Client) openFeed(ctx context.Context, n *node, asked pageRequest, waiting int) *feed {
 	f := &feed{node: n, pages: make(chan answer[*page], waiting), opened: time.Now(), start: asked.from, stop: asked.stop}
 	ctx, f.close = context.WithCancel(context.WithValue(ctx, countKey{}, &f.received))
+	c.log.Debug("reading", "node", n.name(), "from", asked.from)
 	checking := make(chan chan answer[*page], maxChecking-1)
 	go c.receivePages(ctx, n.link(), asked, checking)
 	go func() {
@@ -77,6 +78,9 @@ func (c *Client) receivePages(ctx context.Context, from link, asked pageRequest,
 	if asked.stop != noStop {
 		request.Limit = uint64(asked.stop - asked.from)
 		request.Selections = request.Limit <= maxSelected
+	}
+	if asked.whole {
+		request.Origin, request.Key, request.Selections = "", "", false
 	}
 	call, err := from.Read(ctx, request)
 	if err == nil {

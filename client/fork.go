@@ -120,9 +120,7 @@ func (c *Client) onFork(e *ForkError) {
 			c.keeper.abandoned.Store(e.Abandoned)
 		}
 	}
-	ctx, cancel := context.WithTimeout(c.sockets, tellTimeout)
-	defer cancel()
-	_ = c.tell(ctx, &api.ReportRequest{Exhibit: e.conflict.Brief(c.verifier.lineage)}) // the caller has the evidence either way
+	_ = c.tell(c.sockets, &api.ReportRequest{Exhibit: e.conflict.Brief(c.verifier.lineage)}) // the caller has the evidence either way
 }
 
 func writeSynced(path string, data []byte) error {
@@ -136,6 +134,8 @@ func writeSynced(path string, data []byte) error {
 
 // tell hands a report to several nodes, since any one may be the liar. It fails only if none takes it.
 func (c *Client) tell(ctx context.Context, report *api.ReportRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, min(tellTimeout, cmp.Or(c.options.Timeout, tellTimeout)))
+	defer cancel()
 	nodes := c.nodes.best(anyNode)
 	errs := make([]error, min(len(nodes), maxTold))
 	var calls sync.WaitGroup
@@ -164,8 +164,6 @@ func (c *Client) Report(ctx context.Context, proofs ledger.Verdict) error {
 	for _, p := range proofs {
 		report.Proofs = append(report.Proofs, ledger.Marshal(p))
 	}
-	ctx, cancel := context.WithTimeout(ctx, tellTimeout)
-	defer cancel()
 	return c.tell(ctx, report)
 }
 

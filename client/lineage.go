@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -240,7 +241,7 @@ func (c *Client) WithLineage(receipt *ledger.Receipt) *ledger.Receipt {
 }
 
 func (c *Client) refetch(missing ledger.Link) error {
-	ctx, _, cancel := c.watch(c.ctx, pageTimeout)
+	ctx, _, cancel := c.watch(c.ctx, min(pageTimeout, cmp.Or(c.options.Timeout, pageTimeout)))
 	defer cancel()
 	return pick(ctx, c.nodes, anyNode, func(ctx context.Context, n *node) (struct{}, error) {
 		return struct{}{}, c.verifier.fetcher.fetch(ctx, n.link(), missing.Parent, missing.Round)
@@ -277,8 +278,6 @@ func (c *Client) Anchor(ctx context.Context, anchored *ledger.Charter) error {
 	} else if err := c.verifier.lineage.Add(anchored); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, tellTimeout)
-	defer cancel()
 	return c.tell(ctx, &api.ReportRequest{Anchor: ledger.Marshal(anchored)})
 }
 

@@ -35,6 +35,13 @@ func (p *page) last() *ledger.Header {
 type pageRequest struct {
 	from, stop  ledger.Position
 	origin, key string
+
+	// whole has the node send every entry, and the client apply the filter, so that none can be left out.
+	whole bool
+}
+
+func (r pageRequest) selects(e *ledger.Entry) bool {
+	return cmp.Or(r.origin, e.Origin) == e.Origin && cmp.Or(r.key, e.Key) == e.Key
 }
 
 // checkPage verifies a response, fetching from its sender whatever that takes.
@@ -43,6 +50,8 @@ func (v *verifier) checkPage(ctx context.Context, from link, asked pageRequest, 
 	span, selection := new(ledger.Span), response.GetSelection()
 	var err error
 	switch {
+	case selection != nil && asked.whole:
+		err = errors.New("it sent a selection in place of whole blocks")
 	case selection != nil:
 		err = ledger.Unmarshal(selection.GetCommit(), &p.commit)
 	case p.bytes > 0:
@@ -61,8 +70,8 @@ func (v *verifier) checkPage(ctx context.Context, from link, asked pageRequest, 
 	for _, selected := range selection.GetPacks() {
 		err = cmp.Or(err, p.addSelected(asked, selected))
 	}
-	for _, b := range span.Blocks {
-		err = cmp.Or(err, p.addBlock(asked, b))
+	for i, b := range span.Blocks {
+		err = cmp.Or(err, p.addBlock(asked, b, ledger.Commit{Proposals: p.commit.Proposals[i:], Certificate: p.commit.Certificate}))
 	}
 	if err == nil && asked.origin+asked.key == "" && asked.from+ledger.Position(len(p.entries)) < asked.stop {
 		err = errors.New("entries are left out")
@@ -74,7 +83,7 @@ func (v *verifier) checkPage(ctx context.Context, from link, asked pageRequest, 
 }
 
 // addBlock opens the packs that hold the positions asked for. Acceptors have checked the packs' signatures.
-func (p *page) addBlock(asked pageRequest, b *ledger.Block) error {
+func (p *page) addBlock(asked pageRequest, b *ledger.Block, commit ledger.Commit) error {
 	// A body that is opened is checked against its root, so there is no need to hash it twice.
 	if err := b.Outline().CheckBody(); err != nil {
 		return err
@@ -88,13 +97,20 @@ func (p *page) addBlock(asked pageRequest, b *ledger.Block) error {
 			}
 			continue
 		}
-		entries, _, err := pack.Open(&l.Pack)
+		entries, tree, err := pack.Open(&l.Pack)
 		if err != nil {
 			return err
 		}
 		for e.Position = max(first, asked.from); e.Position < min(end, asked.stop); e.Position++ {
-			if err := e.Decode(entries[l.Skips.Index(uint64(e.Position-first))]); err != nil {
+			index := l.Skips.Index(uint64(e.Position - first))
+			if err := e.Decode(entries[index]); err != nil {
 				return fmt.Errorf("position %d: %w", e.Position, err)
+			}
+			if asked.whole && !asked.selects(&e.Entry) {
+				continue
+			} else if asked.whole {
+				placement := ledger.NewPackTree(b.Packs).Place(i)
+				e.Receipt = &ledger.Receipt{Position: e.Position, Entry: e.Entry, Index: index, Path: tree.Path(int(index)), Pack: placement, Commit: commit}
 			}
 			if err := p.add(asked, &l.PackHeader, &e); err != nil {
 				return err
@@ -142,7 +158,7 @@ func (p *page) add(asked pageRequest, signed *ledger.PackHeader, e *Entry) error
 		asked.from = p.entries[n-1].Position + 1
 	}
 	switch {
-	case e.Position < asked.from || e.Position >= asked.stop || cmp.Or(asked.origin, e.Origin) != e.Origin || cmp.Or(asked.key, e.Key) != e.Key:
+	case e.Position < asked.from || e.Position >= asked.stop || !asked.selects(&e.Entry):
 		return fmt.Errorf("position %d is out of order, or was not asked for", e.Position)
 	case !signed.SpeaksFor(&e.Entry):
 		return fmt.Errorf("%s may not sign for the entry at position %d", signed.Signer.Name, e.Position)

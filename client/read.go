@@ -31,9 +31,10 @@ type Query struct {
 
 	// Origin and Key, if set, have the node send only the entries from one hospital
 	// or with one key. Each comes with its receipt, so none can be made up, altered,
-	// moved or repeated. But a node could leave some out, and nothing would show it:
-	// only a read of every entry proves that there are no others. Last still counts
-	// every entry, and Limit those that are yielded.
+	// moved or repeated. But the node could leave some out. So a Fresh read that does not
+	// Follow takes that on trust only from a node of the client's own hospital, or the one
+	// in [Options.Node]; from any other it fetches every entry, and filters them itself.
+	// Last still counts every entry, and Limit those that are yielded.
 	Origin, Key string
 }
 
@@ -196,7 +197,9 @@ func (r *reader) open(ctx context.Context, n *node, from, stop ledger.Position) 
 	if r.anchor != nil || from > r.next {
 		from-- // to see that this node's chain goes through the anchor
 	}
-	return r.client.openFeed(ctx, n, pageRequest{from, stop, r.query.Origin, r.query.Key}, waiting)
+	c, q := r.client, &r.query
+	trusted := c.options.Node != "" || n.info.Enrolment.Hospital == c.credentials.Hospital
+	return c.openFeed(ctx, n, pageRequest{from, stop, q.Origin, q.Key, q.filtered() && q.Fresh && !q.Follow && !trusted}, waiting)
 }
 
 // take yields the entries of a page that are next. If the caller stops, so does the read.

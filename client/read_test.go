@@ -285,3 +285,21 @@ func TestAReadThatMeetsAnUnreadableBlockTimesOut(t *testing.T) {
 		t.Errorf("read %q", letters)
 	}
 }
+
+func TestAFreshFilteredReadTakesNoOtherHospitalsWordThatItIsComplete(t *testing.T) {
+	t.Parallel()
+	f := newLetters(t, 1).elsewhere()
+	f.do(func() {
+		f.log.Add(state.Controls{}, ledger.Entry{Origin: "elsewhere", System: "s", Writer: "w", Sequence: 1, Payload: []byte("i")})
+		f.nodes[0].onSelection = func(s *api.Selection) { s.Packs = nil }
+	})
+	c, got := f.dial(client.Options{}), ""
+	for entry, err := range c.Read(deadline(t), client.Query{Origin: ledgertest.Writer.Origin, Fresh: true}) {
+		check(t, err)
+		check(t, ledger.NewLineage(c.Genesis()).CheckReceipt(c.WithLineage(entry.Receipt)))
+		got += string(entry.Payload)
+	}
+	if got != "abcdefgh" {
+		t.Errorf("read %q", got)
+	}
+}

@@ -26,7 +26,7 @@ import (
 )
 
 const sourcesHelp = `A SOURCE is any of:
-  a receipt, or an evidence bundle
+  a receipt, an evidence bundle, or a client's PROFILE.kept folder
   a node's data folder, which may be in use
   an archive: its folder, file:///PATH or s3://BUCKET/PREFIX
   a folder that holds any of those, at any depth
