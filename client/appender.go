@@ -262,8 +262,8 @@ func (a *appender) drained() bool {
 }
 
 func (a *appender) onTick() error {
-	if fork := a.client.verifier.fork.Load(); fork != nil {
-		return fork
+	if err := a.client.verifier.ended(); err != nil {
+		return err
 	}
 	a.mu.Lock()
 	idle := len(a.sent)+len(a.unsent) == 0

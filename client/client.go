@@ -95,6 +95,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 		return nil, fmt.Errorf("%w: profile: %w", ErrInvalid, err)
 	}
 	c.keeper = openKeeper(c.verifier.kept, profile.KeptDir, c.verifier.lineage.ID())
+	c.verifier.keptDir = c.keeper.dir
 	if options.Seen != nil {
 		if err := c.verifier.startFrom(options.Seen); err != nil {
 			return nil, err
@@ -105,7 +106,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 	c.nodes, c.appender, c.maker = newDirectory(c, profile), newAppender(c), c.newMaker()
 	c.running.Go(c.verifier.fetcher.run)
 	c.verifier.nodes, c.close = c.nodes, sync.OnceValue(c.shutDown)
-	if err := c.discover(ctx); err != nil {
+	if err := cmp.Or(c.discover(ctx), c.verifier.followEras()); err != nil {
 		c.hangUp()
 		return nil, err
 	}

@@ -42,8 +42,8 @@ func (v *verifier) end(ctx context.Context, from link, fresh bool) (ledger.Posit
 // ask returns a node's head, which is verified and not yet accepted. If the head is above the client's highest
 // commit, it is proved to descend from that. If it is to be fresh, it is proved to be made after the call began.
 func (v *verifier) ask(ctx context.Context, from link, q question) (*ledger.Commit, error) {
-	if fork := v.fork.Load(); fork != nil {
-		return nil, fork
+	if err := v.ended(); err != nil {
+		return nil, err
 	}
 	seen := v.kept.sample(q.confirm != api.Confirm_CONFIRM_UNSPECIFIED)
 	request := &api.HeadRequest{Seen: v.headersOf(seen.commits), Confirm: q.confirm}
@@ -153,7 +153,7 @@ func (c *Client) confirmAt(n *node, q question) {
 // confirmRest tries, for a short time, to leave none of this process's commits unconfirmed.
 func (c *Client) confirmRest() {
 	done := func() bool { own, _ := c.verifier.kept.backlog(); return own == 0 }
-	if done() || c.verifier.fork.Load() != nil {
+	if done() || c.verifier.ended() != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(c.sockets, min(confirmTimeout, cmp.Or(c.options.Timeout, confirmTimeout)))

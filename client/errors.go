@@ -60,7 +60,7 @@ func Retryable(err error) bool {
 // final reports whether asking another node is of no use.
 func final(err error) bool {
 	_, gone := errors.AsType[*GoneError](err)
-	return gone || isAny(err, ErrInvalid, ErrConflict, ErrUntraceable, ErrConditionFailed, ErrExpired, ErrDenied, ErrForked, ErrEvidence)
+	return gone || isAny(err, ErrInvalid, ErrConflict, ErrUntraceable, ErrConditionFailed, ErrExpired, ErrDenied, ErrForked, ErrNewEra, ErrEvidence)
 }
 
 func isAny(err error, targets ...error) bool {

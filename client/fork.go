@@ -42,8 +42,8 @@ func (e *ForkError) Unwrap() error { return ErrForked }
 func (e *ForkError) Error() string {
 	text := fmt.Sprintf("%v: %v; call an operator", ErrForked, e.conflict)
 	if e.Abandoned {
-		text = fmt.Sprintf("%v, and was recovered without a branch that this client saw: %v; "+
-			"have an operator list the orphaned appends before you start afresh", ErrForked, e.conflict)
+		text = fmt.Sprintf("%v, and was recovered without a branch that this client saw, in era %d: %v; "+
+			"have an operator list the orphaned appends before you start afresh", ErrForked, audit.Era(e.conflict[:]...), e.conflict)
 	}
 	if e.File != "" {
 		text += "; the evidence is in " + e.File
@@ -88,6 +88,10 @@ func (v *verifier) judge(exhibit []byte, ours []*ledger.Commit) error {
 	if err != nil {
 		return fmt.Errorf("it sent a bad proof: %w", err)
 	}
+	if err := v.followEras(); err != nil {
+		return err
+	}
+	ours = slices.DeleteFunc(slices.Clone(ours), v.isForgotten)
 	v.kept.teach(v.lineage)
 	era := audit.Era(ours...)
 	conflict := cmp.Or(audit.FindConflict(v.lineage, ours, theirs, era), audit.FindConflict(v.lineage, theirs, theirs, era))

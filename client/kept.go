@@ -303,7 +303,17 @@ func (k *kept) takeRecords(all bool) (records []audit.Record, bytes int) {
 	if !all {
 		return records, k.bytes
 	}
-	records = nil
+	return k.records(), k.bytes
+}
+
+// all returns all that is kept.
+func (k *kept) all() []audit.Record {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.records()
+}
+
+func (k *kept) records() (records []audit.Record) {
 	for _, c := range k.sortedCharters() {
 		records = append(records, audit.Record{Charter: c})
 	}
@@ -315,7 +325,7 @@ func (k *kept) takeRecords(all bool) (records []audit.Record, bytes int) {
 	for _, height := range slices.Sorted(maps.Keys(k.waiting)) {
 		records = append(records, audit.Record{Commit: k.waiting[height].Commit})
 	}
-	return records, k.bytes
+	return records
 }
 
 func (k *kept) sortedCharters() []*ledger.Charter {

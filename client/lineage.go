@@ -24,6 +24,8 @@ const (
 	pageTimeout         = 20 * time.Second
 	leastBytesPerSecond = 8 << 10
 
+	anchorPoll, anchorTimeout = time.Minute, 500 * time.Millisecond
+
 	maxStepsBack = 8  // from the highest charter known, to find where a node's line leaves the client's
 	saveEvery    = 16 // charters; fewer cost the next client less to fetch than to save
 )
@@ -36,10 +38,11 @@ type lineageFetcher struct {
 	dir     string       // or empty
 	shelf   *shelf.Shelf // or nil
 
-	jobs       chan *lineageJob
-	saves      chan ledger.Hash
-	unsaved    atomic.Int64
-	progressAt atomic.Int64 // when a job last took a page, in Unix nanoseconds
+	jobs          chan *lineageJob
+	saves         chan ledger.Hash
+	unsaved       atomic.Int64
+	progressAt    atomic.Int64 // when a job last took a page, in Unix nanoseconds
+	anchorAskedAt atomic.Int64 // likewise
 
 	mu  sync.Mutex
 	job *lineageJob // in progress, or nil
@@ -116,11 +119,11 @@ func (f *lineageFetcher) page(ctx context.Context, from link, to ledger.Hash, af
 	if err == nil {
 		err = f.lineage.Add(charters...)
 	}
-	if err != nil || len(charters) == 0 {
-		return after, 0, false, err
-	}
 	if anchor := new(ledger.Charter); ledger.Unmarshal(page.GetAnchor(), anchor) == nil && anchor.Anchor != nil {
 		_ = f.lineage.Add(anchor) // it would only have shortened receipts
+	}
+	if err != nil || len(charters) == 0 {
+		return after, 0, false, err
 	}
 	for _, encoded := range page.GetCharters() {
 		bytes += len(encoded)
@@ -230,6 +233,7 @@ func (f *lineageFetcher) save(charter ledger.Hash) {
 // charters since the latest anchor, which are large, and the same for many receipts, so they are left out until asked for.
 func (c *Client) WithLineage(receipt *ledger.Receipt) *ledger.Receipt {
 	lineage, whole := c.verifier.lineage, *receipt
+	c.lookForAnchor(receipt.Commit.Proposals[0].Charter)
 	for range maxStepsBack { // charters that the disk has lost are fetched again
 		whole.Lineage = lineage.For(&receipt.Commit)
 		missing, lost := lineage.Unanchored(receipt.Commit.Proposals[0].Charter)
@@ -238,6 +242,23 @@ func (c *Client) WithLineage(receipt *ledger.Receipt) *ledger.Receipt {
 		}
 	}
 	return &whole
+}
+
+// lookForAnchor asks a node, now and then, whether a charter that the client has already has since been anchored.
+func (c *Client) lookForAnchor(charter ledger.Hash) {
+	f, top := c.verifier.fetcher, c.verifier.lineage.Highest()
+	if c := f.lineage.Charter(charter); c == nil || c.Anchor != nil || c.Base.Height == 0 {
+		return
+	}
+	if asked := f.anchorAskedAt.Load(); time.Since(time.Unix(0, asked)) < anchorPoll || !f.anchorAskedAt.CompareAndSwap(asked, time.Now().UnixNano()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, anchorTimeout)
+	defer cancel()
+	pick(ctx, c.nodes, anyNode, func(ctx context.Context, n *node) (struct{}, error) {
+		_, _, _, err := f.page(ctx, n.link(), top.Hash, top.Round, firstPageBytes)
+		return struct{}{}, err
+	})
 }
 
 func (c *Client) refetch(missing ledger.Link) error {

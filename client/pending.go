@@ -67,7 +67,7 @@ func (p *pending) prove(a *maker.Answer) {
 // abandon gives up waiting for an answer.
 func (p *pending) abandon(why error) {
 	p.answered, p.err = true, why
-	if p.sends > 0 && errors.Is(why, ErrForked) {
+	if p.sends > 0 && isAny(why, ErrForked, ErrNewEra) {
 		p.err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, why)
 	} else if p.sends > 0 {
 		p.err = noting(ErrOutcomeUnknown, why)

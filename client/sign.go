@@ -18,7 +18,7 @@ func (c *Client) newMaker() *maker.Maker {
 		return nil
 	}
 	return maker.New(maker.Config{
-		Log: c.verifier.lineage.ID(), Signer: *signer, Key: c.credentials.PrivateKey, Homes: c.homes,
+		Log: c.verifier.lineage.ID(), Signer: *signer, Key: c.credentials.PrivateKey, Homes: c.homes, Recovery: c.verifier.lineage.Recovery,
 		Dial: func(ctx context.Context, home maker.Contact) maker.Conn {
 			return homeLink{c.newLink(ctx, home.Address, c.options.Node), c}
 		},

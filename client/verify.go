@@ -22,10 +22,15 @@ type verifier struct {
 	onFork  func(*ForkError)
 	forking sync.Once
 	fork    atomic.Pointer[ForkError]
+	newEra  atomic.Pointer[EraError]
+	keptDir string
 
 	mu         sync.Mutex
 	head       ledger.Header  // the highest block that this process has verified
 	headCommit *ledger.Commit // of that block alone, or nil at genesis
+	era        uint64         // the latest that the client has followed the log into
+	used       bool           // this process has accepted a commit
+	overridden *EraError
 }
 
 func newVerifier(genesis *ledger.Genesis) *verifier {
@@ -43,8 +48,8 @@ func (v *verifier) check(ctx context.Context, from link, commit *ledger.Commit) 
 
 // verify requires a valid commit that contradicts none that is kept, as far as the two alone can show.
 func (v *verifier) verify(ctx context.Context, from link, commit *ledger.Commit) error {
-	if fork := v.fork.Load(); fork != nil {
-		return fork
+	if err := v.ended(); err != nil {
+		return err
 	}
 	if len(commit.Proposals) == 0 {
 		return errors.New("it sent a commit with no block")
@@ -57,6 +62,12 @@ func (v *verifier) verify(ctx context.Context, from link, commit *ledger.Commit)
 	}
 	if err := v.lineage.CheckCommit(commit); err != nil {
 		return fmt.Errorf("it sent a bad proof: %w", err)
+	}
+	if err := v.followEras(); err != nil {
+		return err
+	}
+	if v.isOverridden(commit) {
+		return errStale
 	}
 	if a, b := v.kept.rivalry(); a != nil {
 		return v.compare(a, b)
@@ -79,6 +90,7 @@ func (v *verifier) accept(commit *ledger.Commit) error {
 	h := &commit.Proposals[len(commit.Proposals)-1].Header
 	v.mu.Lock()
 	old := v.head
+	v.used = true
 	if h.Height > old.Height {
 		v.head, v.headCommit = *h, lastOf(commit)
 	}

@@ -70,6 +70,9 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) er
 		if closing := c.Close(); err == nil || errors.Is(closing, client.ErrForked) && !errors.Is(err, client.ErrForked) {
 			err = errors.Join(closing, err)
 		}
+		if lost := c.Overridden(); lost != nil && !errors.Is(err, client.ErrNewEra) {
+			cli.Progress(cmd, "warning: %v", lost)
+		}
 		if commits, file := c.Unconfirmed(); commits > 0 && file != "" && !errors.Is(err, client.ErrForked) {
 			cli.Progress(cmd, "two hospitals have not yet confirmed what this command verified; the evidence is kept in %s", file)
 		}

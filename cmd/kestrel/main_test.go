@@ -90,7 +90,12 @@ type cluster struct {
 
 func startCluster(t *testing.T, acceptors, spares int) cluster {
 	t.Helper()
-	c, err := dev.Up(deadline(t), dev.Options{Dir: t.TempDir(), Acceptors: acceptors, Spares: spares, DieWithParent: true})
+	return startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: acceptors, Spares: spares, DieWithParent: true})
+}
+
+func startClusterWith(t *testing.T, options dev.Options) cluster {
+	t.Helper()
+	c, err := dev.Up(deadline(t), options)
 	check(t, err)
 	t.Cleanup(func() {
 		nodes, _ := c.Nodes()

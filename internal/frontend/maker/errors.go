@@ -27,11 +27,24 @@ var ErrStopped = errors.New("the node or the client is stopping")
 
 // A GapError reports an entry that a block has skipped, because earlier entries of its writer are not in the log.
 type GapError struct {
-	Next uint64 // the first sequence number that is missing
+	Next uint64           // the first sequence number that is missing
+	Era  *ledger.Recovery // that began the present era, or nil
 }
 
 func (e *GapError) Error() string {
-	return fmt.Sprintf("the writer's entry %d is missing: send it, and those after it, in order", e.Next)
+	text := fmt.Sprintf("the writer's entry %d is missing: send it, and those after it, in order", e.Next)
+	if e.Era != nil {
+		text += fmt.Sprintf("; if it was acknowledged at position %d or later, before era %d began there, that era gave it up", e.Era.End, e.Era.Era())
+	}
+	return text
+}
+
+func (m *Maker) gap(next uint64) *GapError {
+	e := &GapError{Next: next}
+	if m.config.Recovery != nil && m.head != nil {
+		e.Era = m.config.Recovery(m.head.Round.Generation.Era())
+	}
+	return e
 }
 
 // Failure returns what the API says of an answer's error. Whatever is not known to be a refusal is an unknown outcome.

@@ -45,9 +45,10 @@ type Config struct {
 	Key    ed25519.PrivateKey
 
 	// These may be nil.
-	Advance pack.Advance
-	Made    func(*ledger.Pack) // is shown each pack, and must not block
-	Meter   *Meter
+	Advance  pack.Advance
+	Made     func(*ledger.Pack) // is shown each pack, and must not block
+	Meter    *Meter
+	Recovery func(era uint64) *ledger.Recovery // so that a gap can name the era that may have caused it
 
 	// Homes lists the nodes to connect to: the acceptors, with leavers and newcomers.
 	Homes func() []Contact

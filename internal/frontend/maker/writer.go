@@ -66,7 +66,7 @@ func (m *Maker) review(w *writer) {
 		if e := w.pop(); e.stream.closed {
 			m.answer(e, Answer{Err: ErrStopped})
 		} else {
-			m.answer(e, Answer{Err: &GapError{Next: e.gap}})
+			m.answer(e, Answer{Err: m.gap(e.gap)})
 		}
 	}
 	switch {

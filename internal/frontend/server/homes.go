@@ -27,6 +27,7 @@ func (s *server) newMaker(config *Config) *maker.Maker {
 		}
 		return remoteHome{s, dialHome(ctx, config, home.Address)}
 	}
+	c.Recovery = s.lineage.Recovery
 	return maker.New(c)
 }
 

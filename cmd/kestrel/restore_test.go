@@ -1,0 +1,265 @@
+package main
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/recovery"
+	"example.com/kestrel/internal/tools/setup"
+	"example.com/kestrel/ledger"
+)
+
+// A disaster is a cluster that is about to lose its quorum for good.
+type disaster struct {
+	cluster
+	options dev.Options
+}
+
+func newDisaster(t *testing.T, acceptors int, archived bool) disaster {
+	t.Parallel()
+	o := dev.Options{Dir: t.TempDir(), Acceptors: acceptors, Spares: 1, DieWithParent: true}
+	if archived {
+		o.Archive = "file://" + t.TempDir()
+	}
+	return disaster{startClusterWith(t, o), o}
+}
+
+func (d disaster) node(name string) dev.Node {
+	node, err := d.Node(name)
+	check(d.t, err)
+	return node
+}
+
+// strike kills every node, and erases the disks of all but the given ones.
+func (d disaster) strike(spared ...string) {
+	nodes, err := d.Nodes()
+	check(d.t, err)
+	var names []string
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	check(d.t, d.Kill(names...))
+	for _, n := range nodes {
+		if !slices.Contains(spared, n.Name) {
+			check(d.t, os.RemoveAll(n.DataDir))
+		}
+	}
+}
+
+type restored struct {
+	Recovery string
+	Era      uint64
+	Next     int `json:"next_position"`
+}
+
+func (d disaster) restore() (r restored) {
+	d.t.Helper()
+	kestrel(d.t, "", "dev", "restore", "--json", "--dir", d.options.Dir).decode(&r)
+	d.up()
+	return r
+}
+
+func (d disaster) up() {
+	d.t.Helper()
+	_, err := dev.Up(deadline(d.t), d.options)
+	check(d.t, err)
+}
+
+func (d disaster) consortium(command string, args ...string) outcome {
+	return kestrel(d.t, "", append([]string{"consortium", command, "--dir", filepath.Join(d.options.Dir, "consortium")}, args...)...)
+}
+
+func (d disaster) verify(args ...string) outcome {
+	return kestrel(d.t, "", append([]string{"verify", "--genesis", d.GenesisPath()}, args...)...)
+}
+
+func (d disaster) dial() *client.Client {
+	profile, err := client.LoadProfile(d.ProfilePath())
+	check(d.t, err)
+	c, err := client.Dial(deadline(d.t), profile, client.Options{})
+	check(d.t, err)
+	d.t.Cleanup(func() { _ = c.Close() }) // the test has seen how it ended
+	return c
+}
+
+func TestAnOldBackupBeginsANewEra(t *testing.T) {
+	d, receipts := newDisaster(t, 3, false), t.TempDir()
+	d.run("kept\n", "append --writer ward --first-seq 1 --receipts "+receipts).exits(cli.ExitDone)
+	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
+	d.consortium("recover", "--keep", t.TempDir(), "--nodes", "n1,n2,n3").exits(cli.ExitUsage, "not a node's data folder")
+	check(t, d.Stop("n2"))
+	d.consortium("recover", "--keep", d.node("n2").DataDir, "--nodes", "n1,n2,n3").exits(cli.ExitFailed, "it has just committed a block")
+	kestrel(t, "", "dev", "restore", "--dir", d.options.Dir).exits(cli.ExitFailed, "is running")
+
+	d.run("lost\n", "append --writer ward --first-seq 2 --receipts "+receipts).exits(cli.ExitDone)
+	running := d.dial()
+	w, err := running.NewWriter(deadline(t))
+	check(t, err)
+	check(t, d.Kill("n1"))
+	d.consortium("recover", "--keep", d.node("n2").DataDir, "--nodes", "n1,n2,n3").exits(cli.ExitFailed, "n3 may hold more")
+	d.strike("n2")
+	check(t, os.RemoveAll(filepath.Dir(d.node("n1").Config))) // its key too
+	r := d.restore()
+	if r.Next != 1 || r.Era != 1 {
+		t.Fatalf("restored %+v", r)
+	}
+
+	_, err = w.Append(deadline(t), "", []byte("old writer"))
+	if era, ok := errors.AsType[*client.EraError](err); !ok || era.Era != 1 || era.From != 1 || !era.Lost {
+		t.Errorf("a writer of the old era: %v", err)
+	}
+	d.run("", "read --raw --fresh --limit 1").exits(cli.ExitDone, "era 1 goes on from position 1").prints("kept\n")
+	d.run("gap\n", "append --writer ward --first-seq 3").exits(cli.ExitLater, "before era 1 began")
+	after := t.TempDir()
+	d.run("again\n", "append --writer ward --first-seq 2 --receipts "+after).exits(cli.ExitDone)
+	later, _ := filepath.Glob(filepath.Join(after, "*.json"))
+	d.verify(later[0]).exits(cli.ExitDone)
+	d.verify(filepath.Join(receipts, "1.json")).exits(cli.ExitDone)
+	for _, era := range []string{r.Recovery, later[0]} {
+		d.verify("--era", era, filepath.Join(receipts, "0.json")).exits(cli.ExitDone)
+		d.verify("--era", era, filepath.Join(receipts, "1.json")).exits(cli.ExitFailed, "overridden")
+	}
+}
+
+// TestOneDiskOrTheArchiveIsEnough strikes under load, so that the last disk lacks the bodies of some committed packs.
+func TestOneDiskOrTheArchiveIsEnough(t *testing.T) {
+	for name, c := range map[string]struct {
+		archived bool
+		spared   []string
+	}{"one disk": {false, []string{"n5"}}, "one disk and the archive": {true, []string{"n5"}}, "the archive alone": {true, nil}} {
+		t.Run(name, func(t *testing.T) {
+			d := newDisaster(t, 7, c.archived)
+			acked := d.load(c.archived)
+			d.strike(c.spared...)
+			r, all := d.restore(), acked()
+			var got int
+			for entry, err := range d.dial().Read(deadline(t), client.Query{Fresh: true}) {
+				check(t, err)
+				if want, ok := all[entry.Position]; ok && want != string(entry.Payload) || int(entry.Position) != got {
+					t.Fatalf("position %d is not what was acknowledged", got)
+				}
+				got++
+			}
+			if t.Logf("%d entries are kept, of %d acknowledged", got, len(all)); got != r.Next || got < leastKept {
+				t.Errorf("read %d entries, and the era began at %d", got, r.Next)
+			}
+			d.run("after\n", "append").exits(cli.ExitDone).prints(fmt.Sprintln(r.Next))
+		})
+	}
+}
+
+const leastKept, mostSent = 500, 20_000
+
+// load appends until the first entries are sure to survive, and goes on. The result ends that, and says what was acknowledged.
+func (d disaster) load(archived bool) func() map[ledger.Position]string {
+	c, acked, done := d.dial(), map[ledger.Position]string{}, make(chan struct{})
+	ctx := deadline(d.t)
+	w, err := c.NewWriter(ctx)
+	check(d.t, err)
+	go func() {
+		defer close(done)
+		for sent, err := 0, error(nil); err == nil && sent < mostSent; sent += 20 {
+			time.Sleep(5 * time.Millisecond)
+			for range 20 {
+				payload := make([]byte, 4<<10)
+				rand.Read(payload)
+				err = w.Send(ctx, "", payload, func(r *ledger.Receipt, err error) {
+					if err == nil {
+						acked[r.Position] = string(payload)
+					}
+				})
+			}
+		}
+	}()
+	await(d.t, "the first entries are safe", func() bool {
+		if archived {
+			survivors, err := recovery.Open(deadline(d.t), c.Genesis(), nil, d.options.Archive)
+			if err != nil {
+				return false // it has no marker yet
+			}
+			draft, err := survivors.Draft(deadline(d.t))
+			return err == nil && draft.Base().End() >= leastKept
+		}
+		status, err := c.Status(deadline(d.t))
+		return err == nil && status.NextPosition > 10*leastKept
+	})
+	return func() map[ledger.Position]string {
+		_ = c.Close() // its cluster has gone
+		<-done
+		return acked
+	}
+}
+
+func TestANewEraReplacesAStolenRoot(t *testing.T) {
+	d, receipts := newDisaster(t, 3, false), t.TempDir()
+	d.run("before\n", "append --receipts "+receipts).exits(cli.ExitDone)
+	d.consortium("anchor").exits(cli.ExitDone)
+	thief, err := d.Consortium().Reader()
+	check(t, err)
+	check(t, d.Down())
+
+	var r restored
+	nodes := []string{"n1", "n2", "n3", "n4"}
+	keep := strings.Join([]string{d.node("n1").DataDir, d.node("n2").DataDir, d.node("n3").DataDir}, ",")
+	d.consortium("recover", "--keep", keep, "--nodes", "n1,n2,n3", "--key", filepath.Join(d.options.Dir, "consortium", "root-key.pem")).
+		exits(cli.ExitUsage, "not the recovery key")
+	d.consortium("recover", "--json", "--keep", keep, "--nodes", "n1,n2,n3", "--new-root").decode(&r)
+	for _, name := range nodes {
+		check(t, setup.Deliver(d.Consortium().Issued(name), filepath.Dir(d.node(name).Config)))
+		kestrel(t, "", "node", "recover", "--config", d.node(name).Config, r.Recovery).exits(cli.ExitDone)
+	}
+	check(t, setup.Deliver(d.Consortium().Issued("dev"), d.options.Dir))
+	d.up()
+
+	if c, err := client.Dial(deadline(t), thief, client.Options{Timeout: time.Second}); err == nil {
+		t.Errorf("a key that the old root enrolled is still served (%v)", c.Close())
+	}
+	var added struct{ Name string }
+	kestrel(t, "", "dev", "add", "--json", "--dir", d.options.Dir).decode(&added)
+	d.run("", "member replace n1=n4 n2="+added.Name).exits(cli.ExitDone)
+	d.run("after\n", "append --receipts "+receipts).exits(cli.ExitDone)
+	d.consortium("anchor").exits(cli.ExitDone)
+	d.run("anchored\n", "append --receipts "+receipts).exits(cli.ExitDone)
+	d.run("", "read --raw --fresh --node "+added.Name).exits(cli.ExitDone).prints("before\nafter\nanchored\n")
+	for i := range 3 {
+		d.verify("--era", r.Recovery, filepath.Join(receipts, fmt.Sprintf("%d.json", i))).exits(cli.ExitDone)
+	}
+	var last ledger.Receipt
+	data, err := os.ReadFile(filepath.Join(receipts, "2.json"))
+	if check(t, errors.Join(err, json.Unmarshal(data, &last))); last.Lineage[0].Anchor == nil || last.Lineage[0].Round.Generation.Era() != 1 {
+		t.Errorf("the last receipt's %d charters do not begin at the new era's anchor", len(last.Lineage))
+	}
+}
+
+func TestANodeTakesItsSeatInAnEraOnlyOnce(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	d.run("first\n", "append").exits(cli.ExitDone)
+	d.strike("n1", "n2", "n3")
+	var r restored
+	d.consortium("recover", "--json", "--keep", d.node("n1").DataDir, "--nodes", "n1,n2,n4").decode(&r)
+	for _, want := range []bool{true, false} {
+		var outcome struct{ Seated bool }
+		kestrel(t, "", "node", "recover", "--json", "--config", d.node("n4").Config, r.Recovery).decode(&outcome)
+		if check(t, os.RemoveAll(d.node("n4").DataDir)); outcome.Seated != want {
+			t.Errorf("seated is %v", outcome.Seated)
+		}
+	}
+	var plan recovery.Plan
+	data, err := os.ReadFile(r.Recovery)
+	check(t, errors.Join(err, ledger.Unmarshal(data, &plan)))
+	plan.Recovery.Changes = append(plan.Recovery.Changes, state.Change{Kind: state.Revoke, Node: ledger.Key{1}})
+	check(t, os.WriteFile(r.Recovery, ledger.Marshal(&plan), 0o600))
+	kestrel(t, "", "node", "recover", "--config", d.node("n2").Config, r.Recovery).exits(cli.ExitFailed, "not those that the recovery key signed")
+}
