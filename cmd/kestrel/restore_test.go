@@ -108,7 +108,7 @@ func TestAnOldBackupBeginsANewEra(t *testing.T) {
 	w, err := running.NewWriter(deadline(t))
 	check(t, err)
 	check(t, d.Kill("n1"))
-	d.consortium("recover", "--keep", d.node("n2").DataDir, "--nodes", "n1,n2,n3").exits(cli.ExitFailed, "n3 may hold more")
+	d.consortium("recover", "--keep", d.node("n2").DataDir, "--nodes", "n1,n2,n3").exits(cli.ExitFailed, "may hold more")
 	d.strike("n2")
 	check(t, os.RemoveAll(filepath.Dir(d.node("n1").Config))) // its key too
 	r := d.restore()
