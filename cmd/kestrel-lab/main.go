@@ -32,6 +32,7 @@ func rootCommand() *cobra.Command {
 		swapCommand(),
 		ageCommand(),
 		scaleCommand(),
+		rehearseCommand(),
 		plotCommand(),
 		chartCommand(),
 		chaosCommand(),

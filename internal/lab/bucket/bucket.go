@@ -14,8 +14,10 @@ import (
 	"os/exec"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
@@ -84,18 +86,42 @@ func Divert() {
 	if !slices.Equal(os.Args[1:], []string{argument}) {
 		return
 	}
-	debug.SetGCPercent(gcPercent)
 	const firstExtraFile = 3
 	listener, err := net.FileListener(os.NewFile(firstExtraFile, "listener"))
-	backend := s3mem.New()
-	if err := errors.Join(err, backend.CreateBucket(name)); err != nil {
+	if err != nil {
 		log.Fatal(err)
 	}
-	// Every node that is killed in a download would make the server log a line.
-	server := &http.Server{Handler: bounded(gofakes3.New(backend).Server(), maxBytes), ErrorLog: log.New(io.Discard, "", 0)}
-	go func() { log.Fatal(server.Serve(listener)) }()
+	go func() { log.Fatal(Serve(listener, 0)) }()
 	_, _ = io.Copy(io.Discard, os.Stdin) // an error also means that the parent has gone
 	os.Exit(0)
+}
+
+// Serve runs the server in this process. If expire is not 0, outlines and bodies are deleted at that age, and their total is not bounded.
+func Serve(listener net.Listener, expire time.Duration) error {
+	debug.SetGCPercent(gcPercent)
+	backend := s3mem.New()
+	if err := backend.CreateBucket(name); err != nil {
+		return err
+	}
+	handler := gofakes3.New(backend).Server()
+	if expire == 0 {
+		handler = bounded(handler, maxBytes)
+	} else {
+		handler = expiring(handler, backend, expire)
+	}
+	// Every node that is killed in a download would make the server log a line.
+	return (&http.Server{Handler: handler, ErrorLog: log.New(io.Discard, "", 0)}).Serve(listener)
+}
+
+// expiring deletes each of the large objects some time after it was uploaded.
+func expiring(next http.Handler, backend gofakes3.Backend, after time.Duration) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r)
+		object := strings.TrimPrefix(r.URL.Path, "/"+name+"/")
+		if r.Method == http.MethodPut && (strings.Contains(object, "/bodies/") || strings.Contains(object, "/outlines/")) {
+			time.AfterFunc(after, func() { _, _ = backend.DeleteObject(name, object) }) // it may have been put twice
+		}
+	})
 }
 
 // bounded refuses uploads once they come to more than limit bytes in all.

@@ -28,6 +28,8 @@ type checker struct {
 	seed   maphash.Seed
 	tracks map[writerName]*track // fixed once the load begins
 
+	filtered bool // the reader is given only its own hospital's entries
+
 	next  mark          // the reader has seen everything from its start up to here
 	acked mark          // after the highest acknowledged position
 	read  atomic.Uint64 // how many of the run's appends the reader has seen
@@ -110,7 +112,7 @@ func (c *checker) ack(t *track, sequence uint64, at ledger.Position) {
 
 // see takes the reader's next entry, which may be anyone's.
 func (c *checker) see(e *client.Entry) {
-	if next := c.next.get(); e.Position != next {
+	if next := c.next.get(); e.Position < next || e.Position > next && !c.filtered {
 		c.find(&c.verdict.Wrong, "the reader was given position %d in place of %d", e.Position, next)
 	}
 	c.next.raise(e.Position + 1)

@@ -44,6 +44,9 @@ type Config struct {
 	// ReadLater leaves the checking reader until the load is over, for a machine whose link cannot carry both.
 	ReadLater bool
 
+	// Share, if set, makes this run one hospital's part of a load that comes from many machines.
+	Share *Share
+
 	History  io.Writer    // if set, gets the record that docs/bench.md specifies
 	OnSecond func(Second) // if set, hears of each second soon after it ends
 

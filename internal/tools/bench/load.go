@@ -37,7 +37,8 @@ type Load struct {
 
 	mu         sync.Mutex
 	freshWaits histogram
-	failure    error // the first that an append or a read met
+	markWaits  []histogram // with a Share: of delivery, for each second
+	failure    error       // the first that an append or a read met
 
 	done   chan struct{}
 	result *Result
@@ -73,6 +74,10 @@ func start(ctx context.Context, config Config, connections []connection, log led
 	}
 	ballast := steadyHeap(config.Rate)
 	l.start = time.Now()
+	if config.Share != nil {
+		l.start = l.start.Add(time.Until(config.Share.Start))
+		l.checker.filtered = true
+	}
 	l.end.Store(int64(config.Duration))
 	l.history = newHistory(config.History, log, from, l.start)
 	go func() {
@@ -126,6 +131,9 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 	for i := range l.config.Watch {
 		watchers.Go(func() { l.watch(reading, i, from) })
 	}
+	if l.config.Share != nil {
+		watchers.Go(func() { l.timeMarks(reading, from) })
+	}
 	l.write(ctx, lanes)
 	close(written)
 	whole := l.catchUp(ctx, followed)
@@ -147,6 +155,10 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 	r := &Result{Verdict: l.checker.finish(whole), failure: l.failure}
 	r.Figures, r.Series = l.meter.figures(l.duration(), l.deadline())
 	r.FreshReads, r.FreshP99MS = l.freshWaits.count, Milliseconds(l.freshWaits.percentile(99))
+	if l.config.Share != nil {
+		r.Tally = l.tally(r)
+		return r
+	}
 	l.delivery.report(r, l.Elapsed())
 	return r
 }

@@ -23,7 +23,11 @@ const (
 func (l *Load) follow(ctx context.Context, from ledger.Position) {
 	reader := l.connections[l.config.Clients]
 	cause := errors.New("the read ended")
-	for e, err := range reader.Read(ctx, client.Query{From: from, Follow: true}) {
+	query := client.Query{From: from, Follow: true}
+	if share := l.config.Share; share != nil {
+		query.Origin = HospitalName(share.Hospital)
+	}
+	for e, err := range reader.Read(ctx, query) {
 		if err != nil {
 			cause = err
 			break
@@ -48,6 +52,9 @@ func (l *Load) probe(ctx context.Context) {
 	interval := freshInterval
 	if l.config.Rate > 0 { // each makes a block, so they must not outnumber the appends
 		interval = max(interval, time.Duration(float64(time.Second)/l.config.Rate))
+	}
+	if l.config.Share != nil {
+		interval = max(interval, shareFreshInterval)
 	}
 	for n := 0; l.awaitDue(ctx, time.Duration(n)*interval); n++ {
 		if lag := l.unread(); lag > maxUnread {
@@ -104,6 +111,9 @@ func (l *Load) catchUp(ctx context.Context, followed <-chan struct{}) bool {
 	if err != nil {
 		l.fail(fmt.Errorf("the last fresh read failed: %w", err))
 		return false
+	}
+	if l.checker.filtered {
+		end = l.checker.acked.get()
 	}
 	for reached, since := ledger.Position(0), time.Now(); ; {
 		switch read := l.checker.next.get(); {

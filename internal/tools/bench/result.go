@@ -18,6 +18,8 @@ type Result struct {
 	DeliveryMaxMS float64  `json:"delivery_max_ms"`
 	Series        []Second `json:"series"`
 
+	Tally *Tally `json:"tally,omitempty"` // with a Share
+
 	failure error
 }
 

@@ -22,11 +22,11 @@ func schedule(random *rand.Rand, rate float64, duration time.Duration) iter.Seq[
 	return func(yield func(time.Duration) bool) {
 		total := math.Round(rate * duration.Seconds())
 		periods := max(1, math.Round(float64(duration)/float64(burstPeriod)))
-		current, burstAt := -1.0, 0.0
+		current, burstAt, bursts := -1.0, 0.0, rand.New(rand.NewPCG(random.Uint64(), 0))
 		for i := 0.0; i < total; i++ {
 			period, share := math.Modf((i + random.Float64()) / total * periods)
 			if period != current {
-				current, burstAt = period, random.Float64()*(1-burstShare)
+				current, burstAt = period, bursts.Float64()*(1-burstShare)
 			}
 			due := time.Duration((period + warp(share, burstAt)) / periods * float64(duration))
 			if !yield(min(due, duration-1)) {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -72,7 +73,11 @@ func pickWriter(random *rand.Rand, hospital, writers int) int {
 // it had not reached is still offered, and goes unacknowledged.
 func (l *Load) pace(ctx context.Context, lanes []*lane) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	times := schedule(random, l.config.Rate, l.config.Duration)
+	timing := random
+	if share := l.config.Share; share != nil { // all hospitals have their bursts at the same moments
+		timing = rand.New(rand.NewPCG(uint64(share.Start.Unix()), 0))
+	}
+	times := schedule(timing, l.config.Rate, l.config.Duration)
 	if l.config.Rate == 0 {
 		times = func(yield func(time.Duration) bool) {
 			for l.awaitRoom(ctx) && yield(l.Elapsed()) {
@@ -87,7 +92,11 @@ func (l *Load) pace(ctx context.Context, lanes []*lane) {
 		l.offered.Add(1)
 		hospital := pickHospital(random)
 		w := pickWriter(random, hospital, l.config.Writers)
-		lanes[laneOf(w, len(lanes))].jobs <- job{due, hospital, w, l.delivery.marks(due)}
+		marked := l.delivery.marks(due)
+		if share := l.config.Share; share != nil {
+			hospital, w, marked = share.Hospital, random.IntN(l.config.Writers), share.marks(due)
+		}
+		lanes[laneOf(w, len(lanes))].jobs <- job{due, hospital, w, marked}
 	}
 	for _, lane := range lanes {
 		close(lane.jobs)
@@ -135,7 +144,7 @@ func (l *Load) send(ctx context.Context, lane *lane) {
 		w := lane.writers[j.writer]
 		key, payload = source.next(payload[:0], j.hospital, l.start.Add(j.due))
 		if j.marked {
-			key = markKey
+			key, payload = markKey, binary.BigEndian.AppendUint64(payload, uint64(l.start.Add(j.due).UnixNano()))
 		}
 		sequence := l.checker.sending(w.track, key, payload)
 		line := l.history.sending(w.writerName, sequence, key, payload, j.due)

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/lab/rehearsal"
+	"example.com/kestrel/internal/tools/cli"
+)
+
+func rehearseCommand() *cobra.Command {
+	var dir string
+	cmd := cli.Group("rehearse", "Run a consortium's day on separate machines: hospitals, an archive, and replacements",
+		planCommand(&dir), playCommand(&dir), reportCommand(&dir))
+	cmd.PersistentFlags().StringVar(&dir, "plan", "rehearsal", "the `folder` with the plan and all its keys")
+	return cmd
+}
+
+func planCommand(dir *string) *cobra.Command {
+	p := rehearsal.Plan{Retain: 1 << 30}
+	cmd := &cobra.Command{
+		Use: "plan", Short: "Write the plan, which is then copied to every machine", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return p.Write(*dir) },
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&p.Seats, "seats", nil, "nine machines, as `HOST@SITE`, for the acceptors and the spares")
+	flags.StringSliceVar(&p.Hospitals, "hospitals", nil, "up to sixty, the busiest first, each for a hospital's node and its load")
+	flags.StringSliceVar(&p.Replicas, "replicas", nil, "a machine for each further replica")
+	flags.StringVar(&p.Desk, "desk", "", "the machine for the archive and the operator")
+	flags.Float64Var(&p.Rate, "rate", 120_000, "mean appends a second, in all")
+	flags.IntVar(&p.Writers, "writers", 10_000, "ordered sequences of appends, in all")
+	flags.DurationVar(&p.Duration, "duration", 10*time.Minute, "how long to offer load")
+	flags.DurationVar(&p.ReplaceEvery, "replace-every", time.Minute, "replace the leader and one more acceptor this often; 0 is never")
+	flags.DurationVar(&p.RestartEvery, "restart-every", 2*time.Minute, "kill and restart one hospital's node this often, the busiest first; 0 is never")
+	flags.Var(&p.Retain, "retain", "how much of the log each node keeps")
+	flags.DurationVar(&p.Expire, "expire", time.Minute, "how long the archive, which is in memory, keeps entries")
+	flags.IntVar(&p.Port, "port", 7400, "the first node's port; the bucket takes the one before")
+	return cmd
+}
+
+func playCommand(dir *string) *cobra.Command {
+	var m rehearsal.Machine
+	var start int64
+	cmd := &cobra.Command{
+		Use: "play", Short: "Play one machine's roles, until the rehearsal is over", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			m.Dir, m.Start = *dir, time.Unix(start, 0)
+			if m.Plan, err = rehearsal.Read(*dir); err != nil {
+				return err
+			}
+			return m.Run(cmd.Context())
+		},
+	}
+	cmd.Flags().StringVar(&m.Host, "host", "", "this machine, as the plan names it")
+	cmd.Flags().Int64Var(&start, "start", 0, "when the load begins, in Unix `seconds`: the same on every machine, and half a minute ahead")
+	cmd.Flags().StringVar(&m.Data, "data", "", "a `folder` for the nodes")
+	cmd.Flags().StringVar(&m.Out, "out", "", "a `folder` for logs and results")
+	cli.Require(cmd, "host", "start", "data", "out")
+	return cmd
+}
+
+func reportCommand(dir *string) *cobra.Command {
+	return &cobra.Command{
+		Use: "report FOLDER", Short: "Add up the results of all the machines", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			p, err := rehearsal.Read(*dir)
+			if err != nil {
+				return err
+			}
+			report, err := p.Gather(args[0])
+			if err != nil {
+				return err
+			}
+			cli.Progress(cmd, "%v", &report.Result)
+			return conclude(cmd, report, report.Err())
+		},
+	}
+}

@@ -1,0 +1,238 @@
+package rehearsal
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/bucket"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/setup"
+)
+
+const (
+	// Clients connect this long before the load, and all that runs ends this long after it.
+	connectBefore = 12 * time.Second
+	drainFor      = 20 * time.Second
+	lingerFor     = 2 * drainFor
+
+	releasedLine = "released: this machine may be switched off"
+	deskFile     = "desk.json"
+)
+
+// A Machine plays one host's roles. After a power loss it is simply run again.
+type Machine struct {
+	*Plan
+	Host  string
+	Start time.Time // of the load
+	Dir   string    // the plan's folder, which is only read
+	Data  string    // for nodes' and clients' folders
+	Out   string    // for logs and results
+}
+
+// Run returns when the rehearsal is over.
+func (m *Machine) Run(ctx context.Context) error {
+	ctx, cancel := context.WithDeadline(ctx, m.Start.Add(m.Duration+lingerFor))
+	defer cancel()
+	var roles errgroup.Group
+	for i, machine := range m.Seats {
+		if hostOf(machine) == m.Host {
+			roles.Go(func() error { return m.keepSeat(ctx, i) })
+		}
+	}
+	for i, n := range m.replicas() {
+		if hostOf(n.machine) == m.Host {
+			roles.Go(func() error { return m.keepReplica(ctx, i, n) })
+		}
+		if hostOf(n.machine) == m.Host && i < len(m.Hospitals) {
+			roles.Go(func() error { return m.offerLoad(ctx, i) })
+		}
+	}
+	if hostOf(m.Desk) == m.Host {
+		listener, err := net.Listen("tcp", ":"+m.bucketPort())
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		go bucket.Serve(listener, m.Expire) //nolint:errcheck // the nodes report a bucket that has failed
+		roles.Go(func() error { return m.operate(ctx) })
+	}
+	return roles.Wait()
+}
+
+// install copies a folder of the plan to the data folder, unless it is there, and returns where it is.
+func (m *Machine) install(name string) (string, error) {
+	dir := filepath.Join(m.Data, name)
+	if _, err := os.Stat(dir); err == nil {
+		return dir, nil
+	}
+	err := errors.Join(os.CopyFS(dir, os.DirFS(filepath.Join(m.Dir, name))), os.Chmod(filepath.Join(dir, "key.pem"), 0o600))
+	syscall.Sync() // a power loss must not take the key
+	return dir, err
+}
+
+// runNode runs a node until ctx ends, or until the node says that it has been released.
+func (m *Machine) runNode(ctx context.Context, name string) (released bool, _ error) {
+	dir, err := m.install(name)
+	self, unknown := os.Executable()
+	log, unopened := os.OpenFile(filepath.Join(m.Out, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err := errors.Join(err, unknown, unopened); err != nil {
+		return false, err
+	}
+	defer log.Close()
+	cmd := exec.CommandContext(ctx, self, "node", "run", "--config", filepath.Join(dir, setup.ConfigFile))
+	cmd.Env = append(os.Environ(), bucket.Environment()...)
+	stderr, err := cmd.StderrPipe()
+	if err := errors.Join(err, cmd.Start()); err != nil {
+		return false, err
+	}
+	for lines := bufio.NewScanner(stderr); lines.Scan(); {
+		if fmt.Fprintln(log, lines.Text()); strings.Contains(lines.Text(), releasedLine) {
+			released = cmd.Process.Kill() == nil
+		}
+	}
+	if err := cmd.Wait(); !released && ctx.Err() == nil {
+		return false, fmt.Errorf("%s ended by itself: %w", name, err)
+	}
+	return released, nil
+}
+
+// keepSeat runs one node after another. Each is erased the moment that it is released.
+func (m *Machine) keepSeat(ctx context.Context, machine int) error {
+	for nth := range m.nodesPerSeat() {
+		name := m.seat(machine, nth).name
+		erased := filepath.Join(m.Data, name+".erased")
+		if _, err := os.Stat(erased); err == nil {
+			continue
+		}
+		if released, err := m.runNode(ctx, name); !released {
+			return err
+		}
+		if err := errors.Join(setup.WriteFile(erased, nil), os.RemoveAll(filepath.Join(m.Data, name))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepReplica runs a replica. If its turn comes, it is killed and started again.
+func (m *Machine) keepReplica(ctx context.Context, i int, n node) error {
+	if at := m.RestartEvery*time.Duration(i) + m.RestartEvery/4; m.RestartEvery > 0 && i < len(m.Hospitals) && at < m.Duration && time.Since(m.Start) < at {
+		before, cancel := context.WithDeadline(ctx, m.Start.Add(at))
+		defer cancel()
+		if _, err := m.runNode(before, n.name); err != nil {
+			return err
+		}
+	}
+	_, err := m.runNode(ctx, n.name)
+	return err
+}
+
+func (m *Machine) profile(name string) (*client.Profile, error) {
+	dir, err := m.install(name)
+	if err != nil {
+		return nil, err
+	}
+	return client.LoadProfile(filepath.Join(dir, setup.ProfileFile))
+}
+
+func (m *Machine) sleepUntil(ctx context.Context, elapsed time.Duration) {
+	select {
+	case <-time.After(time.Until(m.Start.Add(elapsed))):
+	case <-ctx.Done():
+	}
+}
+
+func (m *Machine) offerLoad(ctx context.Context, hospital int) error {
+	share, name := bench.ShareOf(hospital, len(m.Hospitals)), bench.HospitalName(hospital)
+	config := bench.Defaults()
+	config.Rate, config.Writers, config.Duration = share*m.Rate, max(1, int(share*float64(m.Writers))), m.Duration
+	config.Payload, config.Clients, config.Drain, config.Share = bench.Random, 1, drainFor, &bench.Share{Hospital: hospital, Start: m.Start}
+	config.Profile = func(string) (*client.Profile, error) { return m.profile(name) }
+	m.sleepUntil(ctx, -connectBefore)
+	load, err := bench.Start(ctx, config)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return m.save(name+".json", load.Wait())
+}
+
+func (m *Machine) save(name string, v any) error {
+	data, err := json.Marshal(v)
+	return errors.Join(err, setup.WriteFile(filepath.Join(m.Out, name), data))
+}
+
+// A Desk is what the operator did and saw.
+type Desk struct {
+	Replacements []Replacement  `json:"replacements"`
+	Last         *client.Status `json:"last_status"`
+}
+
+// A Replacement is one of the operator's requests, and what writers felt from then until just after the release.
+type Replacement struct {
+	AtS        float64       `json:"at_s"`
+	Swaps      []client.Swap `json:"swaps"`
+	SwitchedMS float64       `json:"switched_ms"`
+	ReleasedMS float64       `json:"released_ms"`
+	Failure    string        `json:"failure,omitempty"`
+
+	WorstSecondP99MS float64 `json:"worst_second_p99_ms"`
+	WorstWindowRatio float64 `json:"worst_window_ratio"`
+}
+
+func (m *Machine) operate(ctx context.Context) error {
+	m.sleepUntil(ctx, -connectBefore)
+	profile, err := m.profile(operator)
+	if err != nil {
+		return err
+	}
+	c, err := client.Dial(ctx, profile, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	var desk Desk
+	for at := m.ReplaceEvery / 2; m.ReplaceEvery > 0 && at < m.Duration && ctx.Err() == nil; at += m.ReplaceEvery {
+		m.sleepUntil(ctx, at)
+		desk.Replacements = append(desk.Replacements, m.replace(ctx, c, len(desk.Replacements)))
+	}
+	m.sleepUntil(ctx, m.Duration+drainFor/2)
+	desk.Last, err = c.Status(ctx)
+	err = errors.Join(err, m.save(deskFile, &desk))
+	<-ctx.Done() // the bucket is needed to the end
+	return err
+}
+
+// replace replaces the leader, and another acceptor in turn, by the two spares.
+func (m *Machine) replace(ctx context.Context, c *client.Client, turn int) (r Replacement) {
+	ctx, cancel := context.WithTimeout(ctx, m.ReplaceEvery)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if r.AtS = time.Since(m.Start).Seconds(); err == nil && (len(status.Spares) < 2 || status.Leader == "") {
+		err = fmt.Errorf("the spares are %v, and the leader is %q", status.Spares, status.Leader)
+	}
+	if err == nil {
+		others := slices.DeleteFunc(status.Acceptors, func(name string) bool { return name == status.Leader })
+		r.Swaps = []client.Swap{{Old: status.Leader, New: status.Spares[0]}, {Old: others[turn%len(others)], New: status.Spares[1]}}
+		var progress client.Progress
+		progress, err = c.Replace(ctx, r.Swaps, nil)
+		r.SwitchedMS, r.ReleasedMS = bench.Milliseconds(progress.Switched), bench.Milliseconds(progress.Released)
+	}
+	if err != nil {
+		r.Failure = err.Error()
+	}
+	return r
+}

@@ -1,0 +1,151 @@
+// Package rehearsal runs Kestrel as a consortium would, on separate machines: acceptors that are
+// replaced all day, a node and a load in every hospital, and an archive. docs/bench.md has the commands.
+//
+// One machine writes a [Plan], with every key that the run needs. Each machine then plays its own
+// role from a copy of that folder, by the clock, and takes no orders from any other.
+package rehearsal
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/lab/bucket"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/setup"
+)
+
+const (
+	acceptors = 7
+	planFile  = "plan.json"
+	operator  = "operator"
+)
+
+// A Plan says which machine does what. A machine is given as HOST, or as HOST@SITE.
+type Plan struct {
+	Seats     []string // seven acceptors, and then the spares
+	Hospitals []string // the busiest first; each runs a replica and offers its share of the load
+	Replicas  []string // further replicas, which offer none; a machine may be given more than once
+	Desk      string   // runs the archive's bucket, and the operator
+
+	Rate     float64
+	Writers  int // in all
+	Duration time.Duration
+
+	ReplaceEvery time.Duration // the leader and one more; 0 is never
+	RestartEvery time.Duration // one hospital's node, each in turn; 0 is never
+	Retain       config.Size   `json:"-"` // the nodes' settings have it
+	Expire       time.Duration // of the archive's entries
+	Port         int           // the first of those used
+}
+
+func hostOf(machine string) string { return strings.Split(machine, "@")[0] }
+
+// A node is one key, and where it runs.
+type node struct {
+	name, hospital, machine string
+	port                    int
+	seatable                bool
+}
+
+// seat returns a seat machine's nth node. A machine whose node has been released starts again as a new spare.
+func (p *Plan) seat(machine, nth int) node {
+	return node{fmt.Sprintf("a%d-%d", machine+1, nth+1), fmt.Sprintf("host-%d", machine+1), p.Seats[machine], p.Port + 2*machine, true}
+}
+
+func (p *Plan) nodesPerSeat() int {
+	if p.ReplaceEvery == 0 {
+		return 1
+	}
+	return int(p.Duration/p.ReplaceEvery) + 1
+}
+
+// replicas lists the hospitals' nodes, and then the others.
+func (p *Plan) replicas() (nodes []node) {
+	used := map[string]int{}
+	for i, machine := range append(p.Hospitals[:len(p.Hospitals):len(p.Hospitals)], p.Replicas...) {
+		n := node{fmt.Sprintf("r%d", i+1), fmt.Sprintf("clinic-%d", i+1), machine, p.Port + 2*(len(p.Seats)+used[hostOf(machine)]), false}
+		if used[hostOf(machine)]++; i < len(p.Hospitals) {
+			n.hospital = bench.HospitalName(i)
+		}
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+func (n node) address(offset int) string {
+	return net.JoinHostPort(hostOf(n.machine), fmt.Sprint(n.port+offset))
+}
+
+func (p *Plan) bucketPort() string { return fmt.Sprint(p.Port - 1) }
+
+func (p *Plan) settings(n node) *config.File {
+	f := config.Defaults()
+	_, f.Site, _ = strings.Cut(n.machine, "@")
+	f.Replica, f.History.RetainBytes = !n.seatable, p.Retain
+	f.History.Archive = fmt.Sprintf("%s&expire=%v", bucket.URL(net.JoinHostPort(hostOf(p.Desk), p.bucketPort())), p.Expire)
+	f.Peer.Advertise, f.Peer.Listen = n.address(0), fmt.Sprint(":", n.port)
+	f.Client.Advertise, f.Client.Listen = n.address(1), fmt.Sprint(":", n.port+1)
+	for i := range p.Seats {
+		f.Peer.Seeds = append(f.Peer.Seeds, p.seat(i, 0).address(0))
+	}
+	return f
+}
+
+// Write founds a consortium in a new folder, and makes a folder there for every node and client.
+func (p *Plan) Write(dir string) error {
+	if len(p.Seats) < acceptors+2 || len(p.Hospitals) == 0 || len(p.Hospitals) > bench.Hospitals || p.Desk == "" {
+		return fmt.Errorf("%w: a rehearsal needs %d seats or more, 1 to %d hospitals, and a desk", setup.ErrInput, acceptors+2, bench.Hospitals)
+	}
+	consortium, err := setup.Found(filepath.Join(dir, "consortium"), "Rehearsal")
+	if err != nil {
+		return err
+	}
+	var names []string
+	enrol := func(name, hospital string, made error, rights ...string) {
+		request, unread := setup.ReadRequest(filepath.Join(dir, name, setup.RequestFile))
+		if err = errors.Join(err, made, unread); err == nil {
+			names, err = append(names, name), consortium.Enrol(request, hospital, rights)
+		}
+	}
+	for nth := range p.nodesPerSeat() {
+		for i := range p.Seats {
+			n := p.seat(i, nth)
+			enrol(n.name, n.hospital, setup.InitNode(filepath.Join(dir, n.name), n.name, p.settings(n)), "node", "seat")
+		}
+	}
+	for i, n := range p.replicas() {
+		enrol(n.name, n.hospital, setup.InitNode(filepath.Join(dir, n.name), n.name, p.settings(n)), "node")
+		if i < len(p.Hospitals) {
+			enrol(n.hospital, n.hospital, setup.InitClient(filepath.Join(dir, n.hospital), n.hospital), "writer", "reader")
+		}
+	}
+	enrol(operator, "exchange", setup.InitClient(filepath.Join(dir, operator), operator), "operator")
+	if err != nil {
+		return err
+	}
+	if _, err := consortium.WriteGenesis(setup.Founders{Acceptors: names[:acceptors], Spares: names[acceptors:len(p.Seats)]}); err != nil {
+		return err
+	}
+	for _, name := range names {
+		err = errors.Join(err, setup.Deliver(consortium.Issued(name), filepath.Join(dir, name)))
+	}
+	data, _ := json.MarshalIndent(p, "", "  ") // it has only plain values
+	return errors.Join(err, setup.WriteFile(filepath.Join(dir, planFile), data))
+}
+
+// Read reads the plan in a folder.
+func Read(dir string) (*Plan, error) {
+	data, err := os.ReadFile(filepath.Join(dir, planFile))
+	if err != nil {
+		return nil, err
+	}
+	p := new(Plan)
+	return p, json.Unmarshal(data, p)
+}
