@@ -22,7 +22,7 @@ const (
 	// isolatedVariable holds the process id of the parent that called Isolate.
 	isolatedVariable = "KESTREL_LAB_ISOLATED_BY"
 
-	hubAddress = "10.77.0.1"
+	hubAddress = "10.88.0.1"
 	maxLinks   = 250
 	// Jumbo frames keep the packets' headers under 1% of a link's bytes.
 	mtu = 9000
@@ -128,7 +128,7 @@ func (k *kernel) addNamespace(node string) (namespace *os.File, host string, err
 		return nil, "", fmt.Errorf("making a network namespace for %s: %w", node, err)
 	}
 	k.namespaces[node] = namespace
-	return namespace, fmt.Sprint("10.77.1.", len(k.namespaces)), nil
+	return namespace, fmt.Sprint("10.88.1.", len(k.namespaces)), nil
 }
 
 func (k *kernel) namespaceOf(node string) *os.File {
