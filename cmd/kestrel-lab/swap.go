@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -40,7 +41,8 @@ type swap struct {
 	slowOther, thinOther            bool
 	thinNewcomer, stallLeader       bool
 	stall, pauseFor                 time.Duration
-	dead                            int
+	dead, readers                   int
+	source                          string
 	site                            site
 	aged                            bool
 	age                             age.Options
@@ -65,6 +67,7 @@ type swapResult struct {
 	FloodPerS     float64 `json:"flood_acked_per_s,omitempty"`
 	ResidentMiB   []int64 `json:"resident_mib,omitempty"` // of the largest node, each second
 
+	readersResult
 	siteResult
 	recoveryResult
 	agedResult
@@ -95,12 +98,15 @@ func swapCommand() *cobra.Command {
 	flags.BoolVar(&s.stallLeader, "stall-leader", false, "make the leader one of those that --stall freezes")
 	flags.DurationVar(&s.pauseFor, "pause", 0, "freeze an acceptor that does not lead for this long, instead of replacing anything")
 	flags.IntVar(&s.dead, "dead", 0, "kill this many acceptors before the load, instead of replacing anything")
+	flags.IntVar(&s.readers, "readers", 0, "have this many readers ask one acceptor as fast as they can, instead of replacing anything")
+	flags.StringVar(&s.source, "source", "", "kill, pause or thin the checking reader's node, instead of replacing anything")
 	flags.BoolVar(&s.aged, "aged", false, "use a log that is eleven years old: 40,000 charters, as many released members and a million writers")
 	flags.IntVar(&s.age.Charters, "aged-charters", s.age.Charters, "the charters, and released members, of --aged")
 	flags.IntVar(&s.age.Writers, "aged-writers", s.age.Writers, "the writers of --aged")
 	s.site.addFlags(flags)
 	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver", "kill-other", "pause-other", "flood", "slow-other", "thin-other",
-		"thin-newcomer", "stall", "pause", "dead")
+		"thin-newcomer", "stall", "pause", "dead", "readers", "source")
+	cmd.MarkFlagsMutuallyExclusive("source", "replicas")
 	for _, flag := range []string{"link", "replicas", "archive", "aged"} { // the simulated machines have none of these
 		cmd.MarkFlagsMutuallyExclusive(flag, "slow-other", "thin-other")
 	}
@@ -117,6 +123,8 @@ func (s *swap) check() error {
 		return errors.New("--stall-leader needs --stall")
 	case s.thinNewcomer && s.site.linkMB == 0:
 		return errors.New("--thin-newcomer needs --link")
+	case s.readers < 0 || !slices.Contains([]string{"", "kill", "pause", "thin"}, s.source) || s.source == "thin" && s.site.linkMB == 0:
+		return errors.New("--readers must be above 0, and --source kill, pause or, with --link, thin")
 	case s.dead < 0 || s.dead > swapAcceptors/2:
 		return fmt.Errorf("--dead is %d, and must be 0 to %d", s.dead, swapAcceptors/2)
 	}
@@ -242,6 +250,10 @@ func (s *swap) disturb(ctx context.Context) error {
 		return s.stallMajority(ctx)
 	case s.pauseFor > 0:
 		return s.pauseVoter(ctx, other.Old)
+	case s.readers > 0:
+		return s.floodReads(ctx, other.Old)
+	case s.source != "":
+		return s.failSource(ctx)
 	case s.flooded:
 		return s.flood(ctx)
 	case s.slowOther:

@@ -49,7 +49,7 @@ func classify(err error) *api.Failure {
 		f.Reason = api.Reason_REASON_INVALID
 	case isGone:
 		f.Reason, f.FirstPosition = api.Reason_REASON_GONE, uint64(gone.First)
-	case errors.Is(err, errBusy), errors.Is(err, barrier.ErrFull):
+	case errors.Is(err, errBusy), errors.Is(err, errReadsWait), errors.Is(err, barrier.ErrFull):
 		f.Reason = api.Reason_REASON_BUSY
 	case errors.Is(err, errForked):
 		f.Reason = api.Reason_REASON_FORKED

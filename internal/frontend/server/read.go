@@ -176,7 +176,10 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 	default:
 		res.Span = ledger.Marshal(want.trimmed(span))
 	}
-	return res, err
+	if err != nil {
+		return nil, err
+	}
+	return res, c.server.pay(ctx, span)
 }
 
 type pageOrError struct {
@@ -232,7 +235,7 @@ func (c *cursor) follow(ctx context.Context, interval time.Duration, send func(*
 }
 
 func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
-	return s.use(ctx, func(ctx context.Context) error {
+	return s.reading(ctx, func(ctx context.Context) error {
 		c, err := s.openCursor(ctx, req)
 		if err != nil {
 			return err
@@ -249,7 +252,7 @@ func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect
 }
 
 func (s *server) ReadPage(request context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
-	err = s.use(request, func(ctx context.Context) error {
+	err = s.reading(request, func(ctx context.Context) error {
 		c, err := s.openCursor(ctx, req)
 		if err != nil {
 			return err
@@ -281,7 +284,7 @@ func (s *server) ReadPage(request context.Context, req *api.ReadRequest) (res *a
 
 func (s *server) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.ReceiptResponse, error) {
 	res, position := new(api.ReceiptResponse), ledger.Position(req.Position)
-	return res, s.use(ctx, func(ctx context.Context) error {
+	return res, s.reading(ctx, func(ctx context.Context) error {
 		// Only a fresh head can show that a position is not there yet.
 		head, err := s.head(ctx, position >= s.gateway.Head().End())
 		if err != nil {
@@ -310,6 +313,9 @@ func (s *server) receiptAt(ctx context.Context, position ledger.Position) (*ledg
 	}
 	span, err := s.blocks.ReadSome(ctx, height, 1, choice{from: position, stop: position + 1}.needs)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.pay(ctx, span); err != nil {
 		return nil, err
 	}
 	b := span.Blocks[0]

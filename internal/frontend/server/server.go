@@ -56,6 +56,7 @@ type Config struct {
 	Lineage      *ledger.Lineage
 	Gateway      *gateway.Gateway
 	Log          Log
+	Spare        func(bytes int) time.Duration // claims what appends leave of the link, and says how long to wait for it
 	Barriers     *barrier.Queue
 	Node         Node
 	ForkDetector ForkDetector
@@ -90,6 +91,7 @@ type server struct {
 	addAnchor    func(*ledger.Charter) error
 	gateway      *gateway.Gateway
 	blocks       Log
+	reads        *readQueue
 	barriers     *barrier.Queue
 	maker        *maker.Maker
 	node         Node
@@ -114,7 +116,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
 		credentials: config.Credentials, lineage: config.Lineage, addAnchor: config.AddAnchor, gateway: config.Gateway, barriers: config.Barriers,
-		blocks: config.Log, node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
+		blocks: config.Log, reads: newReadQueue(config.Spare), node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
 		upstream: newUpstream(&config), gatewayOnly: config.GatewayOnly,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}

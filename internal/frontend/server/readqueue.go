@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// A node that votes refuses reads beyond these, whoever asks.
+	maxOpenReads    = 512
+	maxWaitingPages = 64
+
+	// readTurns is how many pages may have a claim on the spare rate at once. The copying of
+	// history claims it too, and so gets a fair part however many readers there are.
+	readTurns = 2
+
+	// pageCost stands for the work of one call or page, in bytes.
+	pageCost = 32 << 10
+)
+
+var errReadsWait = errors.New("this acceptor has more readers than its appends leave room for: try again shortly, or use your hospital's own node")
+
+// A readQueue lets the readers of a node that votes have only what its appends leave
+// spare. A replica's readers are its purpose, and do not pass through it.
+type readQueue struct {
+	spare         func(bytes int) time.Duration // claims bytes, and says how long to wait for them
+	turns         chan struct{}
+	open, waiting atomic.Int64
+}
+
+func newReadQueue(spare func(bytes int) time.Duration) *readQueue {
+	return &readQueue{spare: spare, turns: make(chan struct{}, readTurns)}
+}
+
+// reading runs a call that reads the log, unless there are too many.
+func (s *server) reading(ctx context.Context, call func(context.Context) error) error {
+	return s.use(ctx, func(ctx context.Context) error {
+		q := s.reads
+		defer q.open.Add(-1)
+		if open := q.open.Add(1); s.votes() && (open > maxOpenReads || q.waiting.Load() >= maxWaitingPages) {
+			return errReadsWait
+		}
+		return call(ctx)
+	})
+}
+
+func (s *server) votes() bool { return !s.node.Status().Relayed }
+
+// pay waits until the node can spare the outlines and bodies that it has read for a page. The page is sent only then,
+// so its reader asks for the next no sooner.
+func (s *server) pay(ctx context.Context, span *ledger.Span) error {
+	q := s.reads
+	if !s.votes() || q.spare == nil {
+		return nil
+	}
+	defer q.waiting.Add(-1)
+	if q.waiting.Add(1) > 2*maxWaitingPages {
+		return errReadsWait
+	}
+	select {
+	case q.turns <- struct{}{}:
+		defer func() { <-q.turns }()
+	case <-ctx.Done():
+		return errReadsWait
+	}
+	if wait := q.spare(pageCost + ledger.Size(span)); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return errReadsWait
+		}
+	}
+	return nil
+}
