@@ -213,7 +213,8 @@ func (c *cursor) follow(ctx context.Context, interval time.Duration, send func(*
 			}
 		}
 	}()
-	for err := error(nil); ; {
+	for {
+		var err error
 		beat.Reset(interval)
 		select {
 		case next, open := <-pages:
