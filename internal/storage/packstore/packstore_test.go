@@ -3,6 +3,9 @@ package packstore
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -337,4 +340,34 @@ func BenchmarkPut(b *testing.B) {
 			b.ReportMetric(float64(copied.Load()*bodyBytes)/1e6/time.Since(began).Seconds(), "history-MB/s")
 		})
 	}
+}
+
+// BenchmarkOpen starts a store whose catalog has six hours of the peak: 44,000 segments, of 260 million packs.
+// The files are empty, since a start reads none of them.
+func BenchmarkOpen(b *testing.B) {
+	const segments, blocksPerSegment = 44_000, 250
+	dir := b.TempDir()
+	f, c := disk.Folder{FS: vfs.OS{}, Dir: filepath.Join(dir, Dir)}, &catalog{Numbers: [disk.Journals]uint64{segments}}
+	check(b, f.FS.MkdirAll(f.Path(disk.SegmentsDir)))
+	for n := range uint64(segments) {
+		first := bucketOf(ledger.Height(n * blocksPerSegment))
+		e := entry{ID: disk.SegmentID{Number: n + 1}, Packs: 6000, Buckets: []bucket{first, first + 1}, Filed: true}
+		c.Entries = append(c.Entries, e)
+		check(b, os.WriteFile(f.Path(e.ID.File()), nil, 0o600))
+	}
+	check(b, disk.ReplaceItems(f, catalogFile, c))
+	var before, after runtime.MemStats
+	for b.Loop() {
+		b.StopTimer()
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		b.StartTimer()
+		s := must(Open(dir, Options{}))
+		b.StopTimer()
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		check(b, s.Close())
+		b.StartTimer()
+	}
+	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/1e6, "heap-MB")
 }
