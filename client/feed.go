@@ -30,6 +30,7 @@ type feed struct {
 	close  context.CancelFunc
 	opened time.Time
 
+	checking chan chan answer[*page]
 	received atomic.Int64 // bytes, whether or not they make a whole response yet
 	took     atomic.Int64 // to verify all that it was asked for; 0 until then
 
@@ -45,10 +46,10 @@ func (c *Client) openFeed(ctx context.Context, n *node, asked pageRequest, waiti
 	f := &feed{node: n, pages: make(chan answer[*page], waiting), opened: time.Now(), start: asked.from, stop: asked.stop}
 	ctx, f.close = context.WithCancel(context.WithValue(ctx, countKey{}, &f.received))
 	c.log.Debug("reading", "node", n.name(), "from", asked.from)
-	checking := make(chan chan answer[*page], maxChecking-1)
-	go c.receivePages(ctx, n.link(), asked, checking)
+	f.checking = make(chan chan answer[*page], maxChecking-1)
+	go c.receivePages(ctx, n.link(), asked, f.checking)
 	go func() {
-		for checked := range checking {
+		for checked := range f.checking {
 			p := <-checked
 			if p.err == nil && p.value.last() != nil && p.value.last().End() >= asked.stop {
 				f.took.CompareAndSwap(0, int64(time.Since(f.opened))+1)
@@ -61,6 +62,9 @@ func (c *Client) openFeed(ctx context.Context, n *node, asked pageRequest, waiti
 	}()
 	return f
 }
+
+// backedUp reports whether the feed waits for this client's cores, and not for its node.
+func (f *feed) backedUp() bool { return len(f.checking) == cap(f.checking) }
 
 // receivePages verifies several responses at once, yet keeps their order: for each it
 // sends a channel, on which the page comes once it is verified.

@@ -79,13 +79,17 @@ func (s *sources) progress(p *page) {
 func (r *reader) review(ctx context.Context) error {
 	f := r.feeds[0]
 	r.count(f)
-	r.probe(ctx, f)
+	if !f.backedUp() {
+		r.probe(ctx, f)
+	}
 	standby, ahead := r.standby.node, r.finishedAhead()
 	switch {
 	case max(r.silent, min(r.quiet, r.late)) >= r.giveUp:
 		err := stalled(time.Duration(r.giveUp) * tickInterval)
 		r.giveUp = min(2*r.giveUp, maxGiveUpTicks)
 		return err
+	case f.backedUp():
+		r.silent, r.overtaken = 0, 0
 	case standby != nil && r.silent >= r.timeout:
 		r.lastFailure = r.client.nodes.blame(f.node, errSilent)
 		r.move(ctx, standby)
