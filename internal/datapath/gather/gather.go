@@ -230,9 +230,6 @@ func (g *Gatherer) Whole() (from, through ledger.Height) {
 	return best.Low, best.High
 }
 
-// Spare claims bytes of what the live log leaves of this node's link, outward, and returns how long to wait for them.
-func (g *Gatherer) Spare(bytes int) time.Duration { return g.gauge.reserve(outward, bytes) }
-
 // Receive takes a frame from another node's Gatherer, and keeps it. It hashes bodies, and holds
 // back a node that sends too much, so it should run on the connection's goroutine.
 func (g *Gatherer) Receive(from ledger.Key, frame []byte) error {

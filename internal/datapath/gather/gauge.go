@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ const (
 	// The least round trip to a node is that of the last one or two such periods, since routes change.
 	basePeriod = time.Minute
 
-	// The gauge rests this long after anything last had to wait.
+	// The gauge rests this long after anything last had to wait, or took much.
 	restAfter = time.Second
 
 	// With an archive, an acceptor pings the others at least this often. One that has
@@ -61,6 +62,8 @@ type spare struct {
 	rate   float64   // bytes a second
 	freeAt time.Time // when all that has been reserved is paid for
 	waited bool      // since the last adjustment
+	lately float64   // bytes reserved, fading over about a second
+	usedAt time.Time
 }
 
 // A path is the echoes from one node.
@@ -90,8 +93,11 @@ func (g *gauge) reserve(d direction, bytes int) time.Duration {
 		s.freeAt = earliest
 	}
 	s.freeAt = s.freeAt.Add(time.Duration(float64(bytes) / s.rate * float64(time.Second)))
-	if s.freeAt.After(now) {
-		s.waited, g.waitedAt = true, now
+	// A steady caller that the present rate suits keeps the gauge awake, or the rate would be forgotten under it.
+	s.lately = s.lately*math.Exp(-now.Sub(s.usedAt).Seconds()) + float64(bytes)
+	s.waited, s.usedAt = s.waited || s.freeAt.After(now), now
+	if s.freeAt.After(now) || s.lately > firstSpare/2 {
+		g.waitedAt = now
 		g.wanted.raise()
 	}
 	return s.freeAt.Sub(now)
