@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/tools/historyfile"
 	"example.com/kestrel/ledger"
@@ -86,6 +87,31 @@ func (t *traffic) poll(r *rand.Rand, node string) {
 		if node != "" && r.IntN(3) == 0 {
 			sleep(t.ctx, upTo(r, 15*time.Second))
 		}
+	}
+}
+
+// pollPlainly makes fresh reads through the bare API, on the node's word. The Go client
+// proves its reads fresh, so it would turn a stale answer into a delay, and hide the node's fault.
+func (t *traffic) pollPlainly(r *rand.Rand, node string) {
+	for t.rest(r, 8) && t.hasNode(node) {
+		log, err := t.bare(node, t.profiles[hospitals[0]])
+		if err != nil {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(t.ctx, timeout)
+		line := check.Line{Op: "range", Node: node, Fresh: true, Start: t.history.Now()}
+		page, err := log.ReadPage(ctx, &api.ReadRequest{Last: 1, Fresh: true})
+		if cancel(); err != nil {
+			continue // the other readers show whether errors are as they should be
+		}
+		line.From, line.Next, line.End = page.GetFrom(), page.GetFrom(), t.history.Now()
+		for _, e := range page.GetEntries() {
+			name := historyfile.Name(&ledger.Entry{
+				Origin: e.GetOrigin(), System: e.GetSystem(), Writer: e.GetWriter(), Sequence: e.GetSequence(), Key: e.GetKey(), Payload: e.GetPayload(),
+			})
+			line.Sum, line.Next, line.Last = line.Sum+check.Term(name, e.GetPosition()), line.Next+1, &name
+		}
+		t.history.Write(line)
 	}
 }
 

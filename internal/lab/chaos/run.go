@@ -187,7 +187,7 @@ func (r *run) record(ctx context.Context) error {
 
 // connect starts the load, the live reader and the operator's watch.
 func (r *run) connect(ctx context.Context) error {
-	r.traffic = &traffic{history: r.history, profiles: map[string]*client.Profile{}, dir: filepath.Join(r.dir, "receipts"), seed: r.Seed}
+	r.traffic = &traffic{bare: r.cluster.Stranger, history: r.history, profiles: map[string]*client.Profile{}, dir: filepath.Join(r.dir, "receipts"), seed: r.Seed}
 	profile, err := r.cluster.Operator()
 	if err != nil {
 		return err

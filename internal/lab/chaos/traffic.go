@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/tools/historyfile"
 )
 
@@ -30,6 +31,7 @@ var hospitals = []string{"hospital-01", "hospital-02", "st-luke"}
 type traffic struct {
 	history  *historyfile.Recorder
 	profiles map[string]*client.Profile
+	bare     func(node string, as *client.Profile) (api.LogClient, error)
 	dir      string // for the receipts that the audit gets
 	seed     uint64
 	streams  atomic.Uint64 // of random numbers, handed out so far
@@ -65,6 +67,7 @@ func (t *traffic) addNode(name string) {
 	defer t.mu.Unlock()
 	t.nodes = append(t.nodes, name)
 	t.spawn(func(r *rand.Rand) { t.poll(r, name) })
+	t.clients.Go(func() { t.pollPlainly(rand.New(rand.NewPCG(t.seed, 0)), name) })
 }
 
 // dropNode gives up on a node that is gone for good.
