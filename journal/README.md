@@ -12,6 +12,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [busy-links.md](busy-links.md): writers follow the newcomer, detours round a busy link, a second connection, and racing a slow gateway.
 - [nearly-idle.md](nearly-idle.md): two hops fewer for a quiet log, and what did and did not save CPU.
 - [roster-and-bids.md](roster-and-bids.md): a replacement is a wish in the log, which any leader works towards.
+- [witnesses-and-requests.md](witnesses-and-requests.md): no change on the leader's word, a liar that cannot stay, and the stale booking.
 - [sessions.md](sessions.md): exactly once, with a bounded table that keeps no positions.
 
 ## Clients and the network

@@ -36,10 +36,10 @@ type front struct {
 }
 
 func (f *front) Acceptors() []relay.Contact {
-	return []relay.Contact{{Key: f.key(0), ClientAddress: strings.TrimPrefix(f.url, "https://")}}
+	return []relay.Contact{{Key: f.key(), ClientAddress: strings.TrimPrefix(f.url, "https://")}}
 }
 
-func (f *front) Barred(key ledger.Key) bool { return key == f.key(0) && f.convicted.Load() }
+func (f *front) Barred(key ledger.Key) bool { return key == f.key() && f.convicted.Load() }
 
 func (n *node) front() *front {
 	credentials := enroltest.Credentials(n, n.authority, enrol.Identity{Name: "front", Hospital: "north", Node: true})

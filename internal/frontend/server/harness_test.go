@@ -141,7 +141,7 @@ func (n *node) change(change state.Change) {
 	}
 }
 
-func (n *node) key(i int) ledger.Key       { return n.leader.Seat(i).Node }
+func (n *node) key() ledger.Key            { return n.leader.Seat(0).Node }
 func (n *node) Heard() func(int) bool      { return func(int) bool { return false } }
 func (n *node) Acceptors() []relay.Contact { return nil }
 

@@ -296,7 +296,7 @@ func TestReplacedNodeFinishesItsReplacementAndSendsClientsAway(t *testing.T) {
 
 	c.lead((*gatewaytest.Leader).Reconcile)
 	c.wantStage(first, api.Stage_STAGE_SWITCHED)
-	c.lead(func(l *gatewaytest.Leader) { l.Release(c.key(0)) })
+	c.lead(func(l *gatewaytest.Leader) { l.Release(c.key()) })
 	c.wantStage(first, api.Stage_STAGE_DONE)
 	c.wantStage(repeated, api.Stage_STAGE_DONE)
 
@@ -386,7 +386,7 @@ func TestAReleasedNodeStopsReportingAnotherReplacement(t *testing.T) {
 	c.wantStage(c.replace("n1", "n4"), api.Stage_STAGE_COMMITTED)
 	other := c.replace("n2", "n5")
 	c.wantStage(other, api.Stage_STAGE_COMMITTED)
-	c.lead(func(l *gatewaytest.Leader) { l.Release(c.key(0)) })
+	c.lead(func(l *gatewaytest.Leader) { l.Release(c.key()) })
 	for beats := 0; other.Receive(); beats++ {
 		if beats == 3 {
 			t.Fatal("it reports on, though it will never hear how that replacement ends")

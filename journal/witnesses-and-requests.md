@@ -1,0 +1,88 @@
+# No change on the leader's word, and a liar that cannot stay
+
+**Problem.** Independent checks with one corrupt key showed how much was taken on trust. One trim record erased 12,933 entries under
+keep-everything settings. Four revocations during a pending replacement ended the log, because only the API server looked at the certified
+group. One operator revoked another hospital's keys. A replica called itself a spare and was seated. And the request to replace a corrupt
+leader went to that leader. Each is now an attack in `kestrel-lab abuse` (`trim`, `brick`, `purge`, `takeover`, `cling`), and `--without-fix` shows its harm.
+
+## Who checks a trim, a release or a self-healing
+
+| Option | Against | |
+|---|---|---|
+| An acceptor refuses to vote for a block whose deed it disagrees with | a vote covers every ancestor, so one doubtful record blocks all appends behind it; a follower cannot check it; acceptors with different settings stall the log | reasoned |
+| Each heartbeat carries a signed statement of what its sender can drop | 140 signatures a second, for a few trims; it does not name the exact deed | reasoned |
+| **The leader asks, acceptors sign, and the record carries the signatures** | one more round trip before a release | built |
+
+A trim costs each node four signature checks and about 450 bytes. Only the last trim is kept among the actions.
+
+Acceptors do not hear from each other, so for self-healing each must look for itself. Our first idea was to probe the member whenever the leader asked.
+A leader that asked every five seconds would then always find the last answer expired, and could heal away anyone. Each acceptor now probes
+on its own clock. The price is that `replace_after` counts from the leader's first question, and must be set on a majority.
+
+A liar can also say that it could drop more than it will sign for, so that the leader asks for a trim that too few can witness. After a trim
+that fails, the leader asks for the next lower height.
+
+## The stale booking
+
+A matchmaker that is cut off can hold a booking of the old acceptors. Once they are erased, no election that needs this matchmaker can
+settle it. We had the leader open a round 1,000 numbers higher before a release, and noted that no seed had beaten that. A staged
+story did, three times of three: one heartbeat leaks the new number, and the other side books above it.
+
+| Option | Against | |
+|---|---|---|
+| A majority of the matchmakers sign that they have no such booking | **This was the plan, and it does not work.** The booking never had a quorum, but the one matchmaker must still list it, and the charter must still settle what is listed | failed 3 of 3 in the same story |
+| Let a charter settle a booking by that majority's word | a false word would then allow a fork, so it would have to be a new offence, in every verifier | reasoned |
+| Wait for every matchmaker | one dead matchmaker blocks every release | reasoned |
+| **Every matchmaker, or else a majority after a new generation** | a second change of round, when one is silent | passes 3 of 3 |
+
+A round number can be overheard, but a generation cannot be used until the block that decides it has been committed, and that block
+already says that the leaver has gone. This also needed matchmakers to book only the certified or the wanted acceptors, and never a mixture.
+
+## Revocations that race
+
+Checking the wanted group and the certified one is still not enough: a group that was wanted for a moment may have been booked, and an election
+must settle it. Every such group is made of members that have the role or are leavers. So the rule counts the revoked among all of those. It is stricter
+than before: a revoked leaver counts until its release. `TestNoCommandsLeaveAGroupWithoutAQuorum` tries 3,600 random commands.
+
+A refusal is part of the replicated state, so it is a number and a name. Had it been the sentence, rewording an error would have changed checkpoint hashes.
+
+## Getting rid of a liar
+
+The plan was to depose a leader that sits on a request. Listing what else a seated node can do showed that this is too little. It can
+restart without end, claim higher rounds, take the lead back, list false bookings or promise a tip that does not exist, and each keeps an honest leader busy.
+The log already survives a dead minority. So the nodes that are asked to go are treated as dead once that is overdue, whatever they are doing.
+
+Seconds from the request until the member has no seat, in the simulator, with 3, 5 and 7 acceptors and five seeds:
+
+| The leader | is to be replaced | sits on another's replacement |
+|---|---|---|
+| keeps the request out | 2.4 | 2.4 |
+| commits it, and opens no round | 2.5 to 2.6 | 3.0 to 3.1 |
+| hides the log from the newcomer | 2.4 to 3.4 | 2.9 to 3.9 |
+| commits nothing, and sends heartbeats | 3.1 to 6.2 | 3.6 to 6.7 |
+| tells every node that it is released | 2.4 to 2.5 | 2.4 to 2.5 |
+| takes the lead back | 2.4 | |
+| opens round after round | 4.3 to 4.4 | |
+| restarts without end | 0.2 to 5.3 | |
+| claims rounds, the lead and false tips | 2.7 to 2.9 | |
+
+On real processes `cling` took 3.1 s, and the others' worst second had a p99 of 23 ms, because a suspect's blocks still count (one run, one 32-core machine, shared with other work).
+
+Two holes turned up only in these stories. The newcomer learnt of the request last, went on believing the liar's round numbers, and passed them on as its
+own. And a node believed the leader that it was released, and then neither stood for election nor took an operator's call, so one leader could send all the acceptors away. That now takes two nodes' word.
+
+An honest replacement can be slow too, and an election would cost the dip that we promise to avoid. So an honest leader that is leaving hands over
+after 2.5 s, ready or not, and a leader that stays is blamed only for newcomers that the acceptors have themselves found ready.
+
+## Forty thousand released members
+
+They raised the median append from 14 to 53 ms, since every list of members was a scan. All but the last 64 now shrink to 16 bytes in a sorted set, and a
+newcomer takes the place that is freed, so no member's place moves. We kept those 64 whole because a patched machine often comes back under its own name.
+
+| `BenchmarkAgedMembership`, µs (one 32-core machine, shared with other work) | none | 40,000 |
+|---|---|---|
+| listing the acceptors | 1.2 | 1.4 |
+| asking whether a stranger is released | 0.02 | 0.3 |
+| a trim | 19 | 19 |
+| a replacement | 24 | 33 |
+| encoding, at each checkpoint | 7 | 530 |
