@@ -36,7 +36,8 @@ type move struct {
 	cause  error // errSilent or errSlow, if the present stream is at fault
 }
 
-// ownNode reports whether a node is one to sign the client's entries. Like every filter, it needs the directory's lock.
+// ownNode reports whether a node is one to sign the client's entries. Such a node is believed when it refuses an
+// entry, and its hospital is known from its enrolment. Like every filter, this needs the directory's lock.
 func (c *Client) ownNode(n *node) bool {
 	if c.options.Node != "" {
 		return n.view.Load().GetHospital() == c.credentials.Hospital

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -129,10 +128,6 @@ func (c *Client) openStream(ctx context.Context, n *node) (*stream, error) {
 	l := c.nodes.linkTo(ctx, n)
 	if _, err := c.verifier.end(ctx, l, true); err != nil {
 		return nil, err
-	}
-	// A node is believed when it refuses an entry, so its hospital must come from its certificate and not from a list.
-	if l.peer.Load().Hospital != c.credentials.Hospital {
-		return nil, errors.New("it is another hospital's")
 	}
 	call, err := l.AppendStream(ctx)
 	if err != nil {

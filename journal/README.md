@@ -19,6 +19,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 
 - [signing-blocks.md](signing-blocks.md): a signature for each block, and how many blocks a second.
 - [compression.md](compression.md): where batches are compressed, and with what.
+- [maker.md](maker.md): who signs a pack, which acceptor it goes to, and when it goes again. It replaces the next two pages.
 - [gateway.md](gateway.md): a gateway learns outcomes only from the log; when it resends, and what it costs.
 - [client-changing-nodes.md](client-changing-nodes.md): when a client leaves its gateway, without causing a storm.
 - [peer-transport.md](peer-transport.md): a connection for each lane and direction, and noticing dead ones.

@@ -1,6 +1,7 @@
 package maker_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -147,7 +148,9 @@ func TestEntriesBehindAVoidPackAreSignedAgainInOrder(t *testing.T) {
 			return len(sent) > i
 		})
 	}
-	c.leader.Order(sent[1], sent[2], sent[0]) // the leader gave up waiting for the first
+	c.leader.Order(sent[1], sent[0])    // the leader gave up waiting for the first
+	time.Sleep(10 * maker.PackInterval) // in which nothing may be signed, since the third is not back
+	c.leader.Order(sent[2])
 	c.do(func() { c.stalled = false })
 	b.wantPositions(0, 1, 2)
 	c.do(func() {
@@ -230,6 +233,32 @@ func TestAFalseTraceIsNotBelieved(t *testing.T) {
 	}
 }
 
+// Both proofs are true ones, of something else.
+func TestOnlyTheListingThatUsedTheNumberIsAnAnswer(t *testing.T) {
+	c := newCluster(t, 2)
+	first, second, liar := c.newMaker(), c.newMaker(), c.homes[0]
+	var last *api.Listed
+	c.do(func() {
+		liar.onResponse = func(r *api.PackStreamResponse) error {
+			for _, l := range r.GetListed() {
+				r.Listed, last = append([]*api.Listed{cmp.Or(last, l)}, r.Listed...), l // the earlier one has the same number
+			}
+			return nil
+		}
+	})
+	c.send(first, c.entry("w", 1, "one")).wantPositions(0)
+	c.send(second, c.entry("w", 2, "two")).wantPositions(1)
+
+	c.do(func() {
+		liar.onTrace = func(r *api.TraceResponse) { // it shows the block that skipped the entry
+			r.Others, r.Acknowledgements = nil, []*api.Acknowledgement{{
+				Commit: last.Commit, Placement: last.Placements[0], Indexes: []uint64{0}, PackIndexes: []uint64{0}, Paths: [][]byte{nil},
+			}}
+		}
+	})
+	c.send(second, c.entry("w", 1, "not one")).wantError(maker.ErrConflict)
+}
+
 func TestGaps(t *testing.T) {
 	c := newCluster(t, 1)
 	m := c.newMaker()
@@ -247,14 +276,27 @@ func TestGaps(t *testing.T) {
 
 func TestExpiredWriter(t *testing.T) {
 	c := newCluster(t, 1)
-	m := c.newMaker()
-	c.send(m, c.entry("old@0", 1, "x")).positions()
-	var others []*ledger.Entry
+	m, h := c.newMaker(), c.homes[0]
+	c.do(func() { h.onResponse = func(r *api.PackStreamResponse) error { r.Listed = nil; return nil } })
+	unanswered := c.send(m, c.entry("old@0", 1, "x"))
+	c.waitFor("the entry", func() bool { return c.end() == 1 })
+	var others []ledger.Entry
 	for i := range state.MaxSessions {
-		others = append(others, c.entry(fmt.Sprint(i, "@1"), 1, "x"))
+		others = append(others, *c.entry(fmt.Sprint(i, "@1"), 1, "x"))
 	}
-	c.send(m, others...).answers()
-	c.send(m, c.entry("old@0", 1, "x")).wantError(maker.ErrExpired)
+	c.do(func() {
+		c.leader.Lock()
+		defer c.leader.Unlock()
+		c.leader.Add(state.Controls{}, others...)
+		h.onResponse = func(r *api.PackStreamResponse) error {
+			if r.Void = append(r.Void, 1); len(c.signed) == 1 {
+				r.Listed = nil
+			}
+			return nil
+		}
+	})
+	unanswered.wantError(maker.ErrUntraceable) // it is in the log, so it must not be refused
+	c.send(m, c.entry("old@0", 2, "x")).wantError(maker.ErrExpired)
 }
 
 func TestAMakerKeepsToOneHomeUntilThatIsFullOrLeaves(t *testing.T) {

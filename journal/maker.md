@@ -1,0 +1,69 @@
+# Who signs a pack, where it goes, and when it goes again
+
+An independent check of the first design found three wrong answers and one collapse on the way in.
+
+- A member forged an order as another hospital, because batches were not signed. A kiosk could write as its hospital's pharmacy.
+- A new order under a sequence number from over 16,384 back was reported as "in the log before".
+- On capped links, resends fed the queues that had caused them. One hospital's clients all used one acceptor, which was full at 105,000 a second.
+
+The code is `internal/frontend/maker`. Figures are from one 32-core machine, shared with other work unless it says otherwise.
+
+## Who signs
+
+| Option | For | Against |
+|---|---|---|
+| Each client, always | no node is trusted at all | a signature check takes 55 µs, and a thousand workstations at 200 packs a second would be eleven cores at each acceptor. JSON callers cannot sign |
+| The hospital's node, always | sixty makers at most, and the node has the index that conditions need | a hospital stops while its node is swapped |
+| **The node, and the client while it has no node** | both | two ways in |
+
+These were reasoned about. The two ways cost little, since they are one library: to the client's appender, its own maker is
+one more stream. Delegations, the append proxy and the client's hedging went, and so did the gateway's session table.
+
+A writer's enrolment is inside its X.509 certificate. A further file would have changed every profile, and an operator that also writes needs two enrolments.
+
+## Which home
+
+| Option | Against |
+|---|---|
+| Deal makers out to acceptors | hospitals' shares are uneven, and one hospital cannot send the peak |
+| Send each pack to the home that answers soonest | the leader takes a maker's packs in order, so one slow home makes all of them look slow. And every maker would feel every home's failure |
+| **Keep to the nearest home until it says that it is full** | it rests on a hint |
+
+A home reports its intake and its capacity. The leader reports a tiny capacity, and a leaver or a newcomer that does not vote reports none, so
+the maker has one rule and no cases. A home halves its capacity for each 15 ms that its copies queue, which is how a thin link sheds load.
+A home that lies about either number attracts packs, and then loses them by the next rule.
+
+## When a pack goes again
+
+A late pack does not show whether its home or the whole cluster is at fault. A timeout alone resends everything in a stall, when the links can least bear it.
+So after 50 ms the maker asks every home for a barrier. While none passes, nothing is resent. Once one has, a home that does not
+reach that height has lost touch. A home that keeps up has a second, since it is more likely busy than lying.
+
+The *same* pack is sent again, and homes remember where recent packs were listed. So a failover usually signs nothing, and searches nothing.
+
+When a pack is void, its writers' later entries are skipped too. Signing again at once, piece by piece, would put each piece behind a new gap.
+A writer instead waits until all its entries are back, and starts from the lowest.
+
+## Resends
+
+The first design bounded the search by sequence numbers, and beyond the bound said "already applied". That was true of the number and false of the entry.
+Now the search is bounded by blocks read. It reads outlines, and fetches only the pack that it needs. The home proves what it finds, the other entry of a conflict
+included, so it need not be believed. If it finds nothing, a second home is asked, and then the answer is "unknown".
+
+## A nearly idle append
+
+One append at a time, medians of 229, in µs:
+
+| Client to its node | Signing | To the leader | Leader to the home's commit | Back to the client | The client's checks |
+|--:|--:|--:|--:|--:|--:|
+| 276 | 106 | 176 | 2,102 | 265 | 446 |
+
+That made 3.6 ms, against 2.9 for the first design in the same minutes.
+
+## Wrong guesses
+
+- We took the hand-offs between goroutines for the cost of an idle append. Those that the maker adds come to under 0.1 ms.
+- Checking a certificate's four signatures on four cores should have saved 0.15 ms. In three runs it saved nothing that could be measured, and was taken out.
+- A client first judged its node by how long *sent* entries waited. A node with a full link pushed back, kept that wait under a second, and held one
+  client to 45,000 a second while 3 s of entries queued in the client. The wait now counts from when an entry was accepted.
+- A new client first gave its own node 300 ms before signing for itself. On a busy machine it often lost that race, and with it the node's index. It now gives a second.
