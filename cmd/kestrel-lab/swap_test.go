@@ -90,3 +90,10 @@ func TestSwapRejectsBadFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestSwapOfAnAgedLog(t *testing.T) {
+	last := swapWith(t, "--aged --aged-charters 600 --aged-writers 5000", "receipt_bytes", "first_append_ms", "released_ms")
+	if size, _ := last["receipt_bytes"].(float64); size > 1e6 {
+		t.Errorf("a receipt has %v bytes", size)
+	}
+}

@@ -251,7 +251,7 @@ func (p *past) sessions() *state.Sessions {
 func (p *past) membership(founding *state.Membership, last *ledger.Charter, checkpoint ledger.Height) (*state.Membership, error) {
 	m := founding
 	for i, e := range p.released {
-		info := state.NodeInfo{Enrolment: e, PeerAddress: "127.0.0.1:9", ClientAddress: "127.0.0.1:9"}
+		info := state.NodeInfo{Enrolment: e, Serial: 1, PeerAddress: "127.0.0.1:9", ClientAddress: "127.0.0.1:9"}.Sign(p.lineage.ID(), p.keys[e.Key])
 		next, err := m.With(&state.Change{Kind: state.Admit, NodeInfo: info}, state.Place{Lineage: p.lineage, Charter: last})
 		if err != nil {
 			return nil, err
