@@ -38,6 +38,7 @@ func rootCommand() *cobra.Command {
 		chaosCommand(),
 		forkCommand(),
 		abuseCommand(),
+		mutateCommand(),
 		checkCommand(),
 	)
 }

@@ -64,6 +64,11 @@ func Go(ctx context.Context, edits []Edit, subcommand string, args ...string) er
 	return err
 }
 
+// Root returns the folder of the source tree.
+func Root(ctx context.Context) (string, error) {
+	return goCommand(ctx, "list", "-m", "-f", "{{.Dir}}", Module)
+}
+
 // Applies returns an error if the source has changed so that an edit can no longer be made.
 func Applies(ctx context.Context, edits []Edit) error {
 	_, err := editedSources(ctx, edits)
@@ -92,7 +97,7 @@ func writeOverlay(ctx context.Context, edits []Edit, dir string) (path string, e
 
 // editedSources returns the edited text of each file, by path.
 func editedSources(ctx context.Context, edits []Edit) (map[string]string, error) {
-	root, err := goCommand(ctx, "list", "-m", "-f", "{{.Dir}}", Module)
+	root, err := Root(ctx)
 	if err != nil {
 		return nil, err
 	}

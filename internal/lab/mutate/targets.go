@@ -1,0 +1,32 @@
+package mutate
+
+import "strings"
+
+func in(packages ...string) (paths []string) {
+	for _, p := range packages {
+		paths = append(paths, "example.com/kestrel/internal/"+p)
+	}
+	return paths
+}
+
+// Targets lists what is mutated. The signer and the chain must be caught by their own tests, and not by the simulator's luck.
+var Targets = []Target{
+	{Name: "signer", files: []string{"internal/consensus/safety/*.go"}, kind: everything, tests: in("consensus/safety")},
+	{Name: "chain", files: []string{"internal/consensus/chain/*.go"}, kind: everything, tests: in("consensus/chain")},
+	{
+		Name: "store", kind: syncs, tests: in("storage/disk/...", "storage/shelf", "storage/packstore", "storage/archive", "storage/store"),
+		files: []string{"internal/storage/*/*.go", "internal/storage/disk/vfs/*.go"},
+	},
+}
+
+// excuses lists the mutants that no test can notice: the function, how the removed text begins, and why.
+var excuses = [][3]string{}
+
+func excuseFor(function, removed string) string {
+	for _, e := range excuses {
+		if e[0] == function && strings.HasPrefix(removed, e[1]) {
+			return e[2]
+		}
+	}
+	return ""
+}
