@@ -13,17 +13,17 @@ import (
 const maxClockLead = 24 * time.Hour
 
 // clock returns the node's time as headers give it.
-func (c *Core) clock() uint64 { return uint64(max(0, c.wall.UnixMilli())) }
+func (e *env) clock() uint64 { return uint64(max(0, e.wall.UnixMilli())) }
 
 // farAhead reports whether a time would move the log's on, to far beyond this node's clock.
-func (c *Core) farAhead(millis uint64) bool {
-	return millis > max(c.chain.Committed().Time, c.clock()+uint64(maxClockLead.Milliseconds()))
+func (e *env) farAhead(millis uint64) bool {
+	return millis > max(e.chain.Committed().Time, e.clock()+uint64(maxClockLead.Milliseconds()))
 }
 
 // checkClock keeps a node from holding an uncertified block that is far ahead. To hold the block and
 // not vote would not do: the node's promise would name it, and the next leader would have to build on it.
-func (c *Core) checkClock(h *ledger.Header) error {
-	if h.Height > c.chain.Height() && c.farAhead(h.Time) {
+func (e *env) checkClock(h *ledger.Header) error {
+	if h.Height > e.chain.Height() && e.farAhead(h.Time) {
 		return fmt.Errorf("block %d is dated over %v ahead of this node's clock: its leader's clock is wrong, or this one is", h.Height, maxClockLead)
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/chain"
-	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
@@ -43,40 +42,28 @@ type Config struct {
 	ReplaceAfter time.Duration
 }
 
-// A Core is one node's consensus state. It is not safe for concurrent use.
+// A Core is one node's consensus. It only routes messages and time to its parts. Each part names, as
+// fields, the parts that it uses, and uses only those listed above it here. It is not safe for concurrent use.
 type Core struct {
-	Config
-	seat ledger.Seat
-	out  Effects
+	*env
+	rounds *rounds
+	view   *view
 
-	wall     time.Time     // the caller's clock at the last tick
-	now      time.Duration // since the start, less any pauses
+	// Only these three, and the chain for a proposal, can have the signer sign.
+	acceptor   *acceptor
+	matchmaker *matchmaker
+	witness    *witness
+
+	follower   *follower
+	supplier   *supplier
+	candidate  *candidate
+	leader     *leader
+	reconciler *reconciler
+	requests   *requests
+	reviewer   *reviewer
+
 	choresAt time.Duration
-
-	// What the caller has said of the node.
-	holding    Holding
-	congested  bool // the disk lags, so the node takes no blocks for now
-	retiring   bool // the process is stopping
-	complaints []string
-
-	signer    *safety.Signer
-	chain     *chain.Chain
-	tallies   map[ledger.Hash]*tally        // of this seat's own pending blocks
-	packWaits map[ledger.Hash]*availability // of the unwritten blocks
-
-	mempool   *mempool.Mempool
-	shown     outlook // to the mempool
-	view      view
-	rationing rationing
-	follow    follower
-	campaign  *campaign // while it tries to open a round
-	lead      *leader   // while it owns one
-	report    report
-
-	held      []*held       // operators' requests, oldest first
-	passAt    time.Duration // when to pass the oldest on again
-	watches   map[ledger.Key]*watch
-	suspicion suspicion
+	shown    outlook // to the mempool
 }
 
 // New starts an incarnation from what the disk holds. The caller must make the first
@@ -85,27 +72,46 @@ func New(config Config, disk *Disk, now time.Time) *Core {
 	if config.CheckpointBytes <= 0 || config.CheckpointBytes > maxCheckpointBytes {
 		config.CheckpointBytes = maxCheckpointBytes
 	}
-	c := &Core{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Incarnation: config.Incarnation}, wall: now}
-	c.chain, c.signer = chain.Open(c.Lineage, c.Key, c.Incarnation, disk)
-	c.tallies, c.packWaits = map[ledger.Hash]*tally{}, map[ledger.Hash]*availability{}
-	c.view = newView()
-	c.mempool = mempool.New(c.seat, c.Lineage, c.InlineBytes)
-	c.mempool.Commit(c.chain.State(), c.chain.Height(), nil)
-	c.watches, c.suspicion.outgoingSince = map[ledger.Key]*watch{}, map[ledger.Key]time.Duration{}
-	c.rationing.spent = map[ledger.Key]float64{}
-	c.signNodeInfo()
-	c.Key = nil // from here on only the signer has it
-	c.trustRound(c.signer.Highest())
-	c.postponeElection(electionTimeout)
+	e := &env{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Incarnation: config.Incarnation}, wall: now}
+	ch, signer := chain.Open(e.Lineage, e.Key, e.Incarnation, disk)
+	e.chain, e.signed, e.mempool = ch, signer, mempool.New(e.seat, e.Lineage, e.InlineBytes)
+	e.mempool.Commit(ch.State(), ch.Height(), nil)
+	e.signNodeInfo()
+	e.Key = nil // from here on only the signer has it
+
+	r := &rounds{env: e}
+	v := newView(e, r)
+	c := &Core{env: e, rounds: r, view: v, supplier: &supplier{env: e}}
+	c.acceptor = &acceptor{env: e, signer: signer, rounds: r, view: v, packWaits: map[ledger.Hash]*availability{}}
+	c.matchmaker = &matchmaker{env: e, signer: signer, rounds: r, view: v, spent: map[ledger.Key]float64{}}
+	c.witness = &witness{env: e, signer: signer, view: v, matchmaker: c.matchmaker, watches: map[ledger.Key]*watch{}}
+	c.follower = &follower{env: e, rounds: r, view: v, acceptor: c.acceptor}
+	c.candidate = &candidate{env: e, rounds: r, view: v}
+	c.leader = &leader{env: e, view: v, acceptor: c.acceptor, follower: c.follower, tallies: map[ledger.Hash]*tally{}}
+	c.reconciler = &reconciler{env: e, rounds: r, view: v, leader: c.leader, candidate: c.candidate}
+	c.requests = &requests{env: e, view: v, leader: c.leader}
+	c.reviewer = &reviewer{env: e, rounds: r, view: v, candidate: c.candidate, headway: map[ledger.Key]headway{}}
+	r.trustRound(signer.Highest())
+	v.postponeElection(electionTimeout)
 	return c
 }
 
 // Step handles a message from an authenticated node. An error means that the
 // message was wrong, not merely late, and changed nothing that matters.
 func (c *Core) Step(from ledger.Key, message Message) error {
-	if !c.heeds(from, message) {
+	if !c.view.heeds(from, message) {
 		return nil
 	}
+	height := c.chain.Height()
+	err := c.route(from, message)
+	if c.chain.Height() > height {
+		c.matchmaker.ration()
+		c.supplier.answerPolls()
+	}
+	return err
+}
+
+func (c *Core) route(from ledger.Key, message Message) error {
 	switch m := message.(type) {
 	case *mempool.Copy:
 		return c.mempool.OnCopy(m)
@@ -114,41 +120,106 @@ func (c *Core) Step(from ledger.Key, message Message) error {
 	case *mempool.Offer:
 		return c.mempool.OnOffer(from, m)
 	case *Propose:
-		return c.onPropose(from, m)
+		defer c.pursueCampaign() // it may have been waiting for its base
+		return c.follower.onPropose(from, m)
 	case *Vote:
-		return c.onVote(m)
+		return c.leader.onVote(m)
 	case *Certify:
-		return c.onCertificate(&m.Certificate)
+		return c.follower.onCertificate(&m.Certificate)
 	case *Heartbeat:
-		return c.onHeartbeat(from, m)
+		return c.routeHeartbeat(from, m)
 	case *Fetch:
-		c.onFetch(from, m)
+		c.supplier.onFetch(from, m)
 	case *Blocks:
-		return c.onBlocks(from, m)
+		return c.routeBlocks(from, m)
 	case *Request:
-		return c.onRequest(from, m)
+		return c.requests.onRequest(from, m)
 	case *Petition:
-		c.onPetition(from, m)
+		c.witness.onPetition(from, m)
 	case *Witnessed:
-		return c.onWitnessed(m)
+		return c.reconciler.onWitnessed(m)
 	case *Barrier:
-		return c.onBarrier(from, m)
+		return c.leader.onBarrier(from, m)
 	case *Transfer:
-		c.onTransfer(from, m)
+		c.candidate.onTransfer(from, m)
 	case *PreVote:
-		c.onPreVote(from, m)
+		c.acceptor.onPreVote(from, m)
 	case *Book:
-		return c.onBook(from, m)
+		return c.matchmaker.onBook(from, m)
 	case *Stop:
-		c.onStop(from, m)
+		c.matchmaker.onStop(from, m)
 	case *Prepare:
-		return c.onPrepare(from, m)
+		return c.acceptor.onPrepare(from, m)
 	case *Answer:
-		return c.onAnswer(m)
+		return c.routeAnswer(from, m)
 	default:
 		panic(fmt.Sprintf("paxos: unknown message %T", message))
 	}
 	return nil
+}
+
+// routeHeartbeat gives the view a heartbeat. The leader's also makes up for a lost vote or
+// certificate. At the leader, any other admits a sender that is not yet a member.
+func (c *Core) routeHeartbeat(from ledger.Key, m *Heartbeat) (err error) {
+	if from != m.NodeInfo.Enrolment.Key || m.Leading != nil && m.Leading.Tip.Round.Leader != m.Seat() {
+		return fmt.Errorf("the heartbeat of %v speaks for another", from)
+	}
+	m = c.view.discount(from, m)
+	if c.view.hear(from, m) {
+		c.acceptor.revote(m)
+		if m.Leading.Certificate != nil && c.view.following() {
+			err = c.follower.onCertificate(m.Leading.Certificate)
+		}
+	}
+	if m.Leading != nil {
+		c.follower.askRival(from)
+	} else {
+		err = c.leader.admit(m.NodeInfo)
+	}
+	if !m.Reply {
+		c.view.sendHeartbeat(from, true)
+	}
+	return err
+}
+
+func (c *Core) routeBlocks(from ledger.Key, m *Blocks) error {
+	failed, err := c.follower.onBlocks(from, m)
+	c.candidate.dropHolder(failed)
+	c.pursueCampaign()
+	c.catchUp()
+	return err
+}
+
+func (c *Core) routeAnswer(from ledger.Key, m *Answer) error {
+	if err := m.Statement.Verify(c.Lineage.ID()); err != nil {
+		return err
+	}
+	if m.Statement.Kind == ledger.KindReady {
+		c.reconciler.onReady(&m.Statement)
+	}
+	defer c.pursueCampaign()
+	return c.candidate.onAnswer(from, m)
+}
+
+// pursueCampaign hands a finished campaign's charter to the leader, and an unfinished one's need to the follower.
+func (c *Core) pursueCampaign() {
+	first := !c.view.leads()
+	if charter := c.candidate.pursue(); charter != nil && c.leader.open(charter) {
+		c.candidate.snubs = 0
+		c.reconciler.begin(first)
+	} else if c.candidate.missingBase() != (need{}) {
+		c.catchUp()
+	}
+}
+
+// catchUp has the follower fetch, and tells the candidate of a holder that has failed.
+func (c *Core) catchUp() {
+	c.candidate.dropHolder(c.follower.giveUp(c.candidate.missingBase()))
+	if base := c.candidate.missingBase(); base.holder == c.seat.Node {
+		c.candidate.dropHolder(base.holder) // its own tip did not survive on its disk
+	} else {
+		c.follower.fetch(base)
+	}
 }
 
 // Tick tells the core the time. Call it before each batch of steps, and at Deadline.
@@ -160,30 +231,45 @@ func (c *Core) Tick(now time.Time) {
 		return
 	}
 	c.choresAt = c.now + choreEvery
-	if c.relayed() {
-		c.review()
+	if c.view.relayed() {
+		c.reviewer.review()
 		return
 	}
-	c.ration()
-	c.heartbeat()
-	c.passOnRequest()
-	c.reconcile()
-	c.runForLeader()
+	c.matchmaker.ration()
+	if c.view.beat() {
+		c.heartbeat()
+	}
+	c.requests.passOnRequest()
+	c.reconciler.reconcile()
+	c.candidate.runForLeader()
 	c.pursueCampaign()
 	c.showMempool()
-	c.wantPacks()
-	c.answerPolls()
-	c.fetch()
+	c.acceptor.wantPacks()
+	c.supplier.answerPolls()
+	c.catchUp()
+}
+
+// heartbeat does the chores that need doing only once a heartbeat.
+func (c *Core) heartbeat() {
+	c.witness.keepWatch()
+	c.requests.timeRequests()
+	c.candidate.dropSuspects()
+	c.reviewer.review()
+	if c.view.leads() {
+		c.leader.pushingBack = c.view.mostBehind()
+		_ = c.leader.admit(c.NodeInfo) // as it does for those who answer; an error would not change
+	}
+	c.view.sendHeartbeats()
 }
 
 // Deadline returns how soon after the last tick the core wants another.
 func (c *Core) Deadline() time.Duration {
-	if c.relayed() {
+	if c.view.relayed() {
 		return restFor
 	}
 	at := c.mempool.Deadline(c.choresAt)
-	if c.canPropose() {
-		at = min(at, c.lead.proposeAt)
+	if c.leader.canPropose() {
+		at = min(at, c.leader.proposeAt)
 	}
 	return at - c.now
 }
@@ -197,13 +283,13 @@ func (c *Core) Observe(holding Holding, backlogBytes int) {
 // that one block takes in everything that was stepped since the last call.
 func (c *Core) Effects() Effects {
 	waiting := len(c.chain.Unwritten())
-	if c.holdAvailable(); len(c.chain.Unwritten()) < waiting {
+	if c.acceptor.holdAvailable(); len(c.chain.Unwritten()) < waiting {
 		c.pursueCampaign() // it may have been waiting for its base
 	}
 	c.drainChain()
 	c.driveMempool()
-	for c.lead != nil && c.now >= c.lead.proposeAt && c.canPropose() {
-		c.propose()
+	for c.view.leads() && c.now >= c.leader.proposeAt && c.leader.canPropose() {
+		c.leader.propose()
 	}
 	c.drainChain()
 	c.takeMempoolEffects()
@@ -221,19 +307,29 @@ func (c *Core) drainChain() {
 // Leader returns the leader of the highest round known to be open. Requests go there.
 func (c *Core) Leader() ledger.Seat { return c.view.opened.Leader }
 
+// Wake makes the node follow the log for a while, even if it has no role.
+func (c *Core) Wake() { c.view.wake() }
+
+// Introduce names a node that may know who leads, in case the membership here is out of date.
+func (c *Core) Introduce(node ledger.Key) { c.view.introduce(node) }
+
+// NoteEnded tells the core that a node's process seems to have ended, because its machine refuses connections.
+func (c *Core) NoteEnded(node ledger.Key) { c.view.noteEnded(node) }
+
+// Admit asks for a node to be made a member, given node info that it has shown. It does nothing unless this node leads.
+func (c *Core) Admit(nodeInfo state.NodeInfo) error { return c.leader.admit(nodeInfo) }
+
+// Vouch gives the node's campaign an operator's word for a seat's disk.
+func (c *Core) Vouch(v ledger.Vouch) error { return c.candidate.vouch(v) }
+
 // Retire asks the core to hand over the lead, and not to take it again.
 func (c *Core) Retire() { c.retiring = true }
 
-func (c *Core) send(m Message, to ...ledger.Key) {
-	if len(to) > 0 {
-		c.out.Send = append(c.out.Send, Envelope{to, m})
+// Learn adds the charters that the proposals lead to, so that a relay can check blocks before it has them all.
+func (c *Core) Learn(charters []*ledger.Charter, proposals []ledger.Proposal) error {
+	var named []*ledger.Proposal
+	for i := range proposals {
+		named = append(named, &proposals[i])
 	}
+	return c.chain.Learn(charters, named...)
 }
-
-// afterSync has the pledge signed and sent, in the answer, once the writes so far are synced.
-func (c *Core) afterSync(pledge safety.Pledge, answer Answer, to ...ledger.Key) {
-	c.out.AfterSync = append(c.out.AfterSync, Pledge{to, answer, pledge})
-}
-
-// membership returns the committed membership.
-func (c *Core) membership() *state.Membership { return c.chain.State().Membership }

@@ -37,41 +37,42 @@
 //
 // None of these depends on a timer.
 //
-// # Reading order
+// # The parts
 //
-// The frame:
+// The [Core] only routes (core.go). effects.go is what it asks of its caller, and message.go what
+// nodes say to each other. Each part is a type, which names the parts that it uses.
 //
-//	core.go        the Core, and the calls that drive it
-//	effects.go     what it asks of its caller, and what it expects of a disk
-//	message.go     what nodes say to each other; wire.go has the encoding
+// To check safety, read packages safety and chain, and ledger's rules for a charter. Nothing here can
+// make a node contradict itself or commit without a certificate. These parts choose what is asked of the signer:
 //
-// Safety:
+//	acceptor    acceptor.go, availability.go   when to vote, promise and yield
+//	matchmaker  matchmaker.go                  when to book a round, and to end a generation
+//	witness     witness.go                     when to agree that a copy of the log may go
 //
-//	acceptor.go    when to vote, promise and yield
-//	matchmaker.go  when to book a round, and to end a generation
-//	leader.go      making blocks and counting votes
-//	campaign.go         opening a round: prevote.go is its first step, and phase1.go its last
+// The rest have no signer. The leader has its blocks signed by way of the chain.
 //
-// Changing the members:
+//	view        view.go, heartbeat.go,         the failure detector: who is alive, leads or campaigns,
+//	            election.go, heed.go,          who has a say, and who is keeping an operator waiting
+//	            suspect.go
+//	rounds      rounds.go                      the highest round, and which numbers are believed
+//	follower    follower.go, catchup.go        taking blocks and certificates, and fetching what is missing
+//	supplier    supplier.go                    answering other nodes' fetches
+//	candidate   campaign.go, prevote.go,       opening a round, for an election or a reconfiguration
+//	            answers.go, phase1.go
+//	leader      leader.go, queue.go, pace.go   making blocks and counting votes
+//	reconciler  reconciler.go, petition.go,    making the groups match the membership; self-healing,
+//	            heal.go, custody.go            releases and trims
+//	requests    requests.go                    seeing that operators' requests are decided
+//	reviewer    review.go, status.go           what a node tells its operators
 //
-//	changes.go     how a change gets into the membership
-//	reconciler.go     how the leader makes the groups match the membership
-//	witness.go     how acceptors check what the leader suggests
-//	suspect.go     what happens when an operator's request is overdue
-//	heal.go        replacing a dead member without an operator
-//	custody.go     when a copy of the log may go
-//	heed.go        who has a say, and what becomes of a released node
+// # Sources
 //
-// Progress. The files on safety check every block that these hand them:
+// Rounds, matchmakers, their garbage collection and their own reconfiguration are from Whittaker et al.,
+// "Matchmaker Paxos: A Reconfigurable Consensus Protocol" (JSys 2021). Kestrel departs from it in three ways. The log
+// is a chain, so Phase 1 finds one highest block and not a value for each slot. The log itself chooses the next
+// matchmakers. And the Phase 1 bypass is a signed yield, which works between two leaders as well.
 //
-//	packs.go       when a block's packs are available; package mempool moves them
-//	pace.go        how often blocks are made
-//	heartbeat.go       heartbeats; view.go is what a node concludes from them
-//	election.go    when to campaign for the lead
-//	rounds.go      bounds on round numbers, bookings and charters
-//	follow.go      fetching the blocks that a node lacks; serve.go answers
-//
-// The rest:
-//
-//	status.go      what a node tells its operators; review.go works it out
+// Signed blocks, commit certificates and a proof of each leader's election are from Tang et al., "CFT-Forensics:
+// High-Performance Byzantine Accountability for Crash Fault Tolerant Protocols" (AFT 2024). It has fixed members
+// and disks that never go back. Kestrel adds charters, which carry that proof across reconfigurations, and seats.
 package paxos

@@ -59,7 +59,7 @@ func TestEachNodeHasOnePlaceForItsOwnBarrier(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	v := newVictim(t, l)
 	v.mustRefuse(&Barrier{state.Barrier{Gateway: l.Seat(2)}}, "barrier")
-	v.lead = newLeader(0)
+	v.view.led = l.Charter()
 	send := func(from ledger.Seat, root byte) {
 		_ = v.Step(from.Node, &Barrier{state.Barrier{Gateway: from, Root: ledger.Hash{root}}})
 	}
@@ -68,7 +68,7 @@ func TestEachNodeHasOnePlaceForItsOwnBarrier(t *testing.T) {
 	}
 	send(l.Seat(2), 1)
 	send(l.Seat(2), 2)
-	if queued := v.lead.barriers; len(queued) != maxQueueBarriers+1 || queued[maxQueueBarriers].Root[0] != 2 {
+	if queued := v.leader.barriers; len(queued) != maxQueueBarriers+1 || queued[maxQueueBarriers].Root[0] != 2 {
 		t.Errorf("%d barriers are queued, the last with root %v", len(queued), queued[len(queued)-1].Root)
 	}
 }

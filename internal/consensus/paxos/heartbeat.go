@@ -2,7 +2,6 @@ package paxos
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,157 +16,137 @@ const (
 	searchContacts = 3                     // nodes outside the groups to try with each heartbeat
 )
 
-// heartbeat is how a leader shows that it lives, and how other nodes look for one. Each heartbeat is
-// answered with one, which is how the leader hears from the members.
-func (c *Core) heartbeat() {
-	v := &c.view
-	if c.now < v.heartbeatAt {
-		return
+// beat reports whether a heartbeat is due, and if so counts it.
+func (v *view) beat() bool {
+	if v.now < v.heartbeatAt {
+		return false
 	}
-	v.heartbeatAt, v.heartbeats = c.now+heartbeatEvery, v.heartbeats+1
-	v.recent = [...]ledger.Height{v.recent[1], v.recent[2], c.chain.Height()}
-	c.keepWatch()
-	c.timeRequests()
-	c.review()
+	v.heartbeatAt, v.heartbeats = v.now+heartbeatEvery, v.heartbeats+1
+	v.recent = [...]ledger.Height{v.recent[1], v.recent[2], v.chain.Height()}
+	var claims []uint64
+	for _, seat := range v.chain.Charter().Acceptors {
+		if p := v.peer(seat.Node); p != nil {
+			claims = append(claims, p.Highest.Number)
+		}
+	}
+	v.rounds.raiseLimit(claims, v.leaderAlive())
+	return true
+}
+
+// sendHeartbeats is how a leader shows that it lives, and how other nodes look for one. Each heartbeat is
+// answered with one, which is how the leader hears from the members.
+func (v *view) sendHeartbeats() {
 	switch {
-	case c.lead != nil:
-		c.heartbeatAsLeader()
-	case !c.trustedLeaderAlive() && (c.following() || c.membership().Member(c.seat.Node) == nil || v.heartbeats%slowHeartbeats == 1):
-		c.send(c.ownHeartbeat(), c.searchParty()...)
+	case v.leads():
+		v.heartbeatAsLeader()
+	case !v.trustedLeaderAlive() && (v.following() || v.membership().Member(v.seat.Node) == nil || v.heartbeats%slowHeartbeats == 1):
+		v.send(v.ownHeartbeat(), v.searchParty()...)
 	}
 }
 
 // heartbeatAsLeader sends heartbeats to the learners, the other matchmakers, and now and then the spares.
-func (c *Core) heartbeatAsLeader() {
-	_ = c.admit(c.NodeInfo) // as it does for those who answer; an error would not change
-	learners := c.learners(c.lead.charter)
-	toLearners := c.ownHeartbeat()
+func (v *view) heartbeatAsLeader() {
+	learners := v.learners(v.led)
+	toLearners := v.ownHeartbeat()
 	toLearners.IsLearner = true
-	c.send(toLearners, learners...)
+	v.send(toLearners, learners...)
 
-	rest := c.others(c.membership().Keys(func(m *state.Member) bool {
-		return m.Matchmaker || m.Spare() && c.view.heartbeats%slowHeartbeats == 0
+	rest := v.others(v.membership().Keys(func(m *state.Member) bool {
+		return m.Matchmaker || m.Spare() && v.heartbeats%slowHeartbeats == 0
 	}))
-	c.send(c.ownHeartbeat(), slices.DeleteFunc(rest, func(node ledger.Key) bool { return slices.Contains(learners, node) })...)
+	v.send(v.ownHeartbeat(), slices.DeleteFunc(rest, func(node ledger.Key) bool { return slices.Contains(learners, node) })...)
 }
 
 // searchParty lists the nodes most likely to know who leads, and a few others in turn.
-func (c *Core) searchParty() []ledger.Key {
-	certified, membership := c.chain.Charter(), c.membership()
-	far := c.others(c.view.contacts, membership.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !m.Relayed() }))
+func (v *view) searchParty() []ledger.Key {
+	certified, membership := v.chain.Charter(), v.membership()
+	far := v.others(v.contacts, membership.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !m.Relayed() }))
 	var some []ledger.Key
 	for i := range min(searchContacts, len(far)) {
-		some = append(some, far[(c.view.heartbeats*searchContacts+i)%len(far)])
+		some = append(some, far[(v.heartbeats*searchContacts+i)%len(far)])
 	}
-	if c.view.hint != (ledger.Key{}) {
-		some = append(some, c.view.hint)
+	if v.hint != (ledger.Key{}) {
+		some = append(some, v.hint)
 	}
-	return c.others(certified.Acceptors.Nodes(), certified.Matchmakers().Nodes(), membership.Keys((*state.Member).HasRole), some)
+	return v.others(certified.Acceptors.Nodes(), certified.Matchmakers().Nodes(), membership.Keys((*state.Member).HasRole), some)
 }
 
-func (c *Core) ownHeartbeat() *Heartbeat {
+func (v *view) ownHeartbeat() *Heartbeat {
 	p := &Heartbeat{
-		NodeInfo: c.NodeInfo, Incarnation: c.seat.Incarnation, Highest: c.view.highest,
-		Committed: c.chain.Height(), Holding: c.holding, Unfit: c.congested || c.retiring, Problems: c.complaints,
+		NodeInfo: v.NodeInfo, Incarnation: v.seat.Incarnation, Highest: v.rounds.highest, Campaigning: v.campaigning,
+		Committed: v.chain.Height(), Holding: v.holding, Unfit: v.congested || v.retiring, Problems: v.complaints,
 	}
-	if c.campaign != nil && c.campaign.book != nil {
-		p.Campaigning = c.campaign.round
-	}
-	if c.lead != nil {
-		p.Leading = &Leading{c.signer.Proposed().Tip(), c.chain.Certificate(), c.view.pace, c.report.healthyThrough, c.report.problems}
-	} else if leader := c.membership().Member(c.view.leader.Leader.Node); leader != nil && c.leaderAlive() {
+	if v.leads() {
+		p.Leading = &Leading{v.signed.Proposed().Tip(), v.chain.Certificate(), v.pace, v.healthyThrough, v.problems}
+	} else if leader := v.membership().Member(v.leader.Leader.Node); leader != nil && v.leaderAlive() {
 		p.Leader, p.LeaderAddress = leader.Key(), leader.PeerAddress
 	}
 	return p
 }
 
 // sendHeartbeat sends a heartbeat to one node. Unless it is a reply, that node answers with its own.
-func (c *Core) sendHeartbeat(to ledger.Key, reply bool) {
-	if to != c.seat.Node {
-		p := c.ownHeartbeat()
-		p.Reply, p.Dismissed = reply, c.released(to)
-		p.IsLearner = c.lead != nil && slices.Contains(c.learners(c.lead.charter), to)
-		c.send(p, to)
+func (v *view) sendHeartbeat(to ledger.Key, reply bool) {
+	if to != v.seat.Node {
+		p := v.ownHeartbeat()
+		p.Reply, p.Dismissed = reply, v.released(to)
+		p.IsLearner = v.leads() && slices.Contains(v.learners(v.led), to)
+		v.send(p, to)
 	}
 }
 
-// onHeartbeat updates the view. At the leader it also admits a sender that is not yet a member.
-func (c *Core) onHeartbeat(from ledger.Key, m *Heartbeat) error {
-	v := &c.view
-	if from != m.NodeInfo.Enrolment.Key || m.Leading != nil && m.Leading.Tip.Round.Leader != m.Seat() {
-		return fmt.Errorf("the heartbeat of %v speaks for another", from)
-	}
-	m = c.discount(from, m)
+// hear takes in a heartbeat. It reports whether that is from the leader which this node now believes.
+func (v *view) hear(from ledger.Key, m *Heartbeat) bool {
 	if v.peers[from] != nil || len(v.peers) < maxPeers {
 		lasts := aliveFor
-		if member := c.membership().Member(from); member == nil || !member.HasRole() && !member.IsLeaver() {
+		if member := v.membership().Member(from); member == nil || !member.HasRole() && !member.IsLeaver() {
 			lasts *= slowHeartbeats
 		}
 		p := cmp.Or(v.peers[from], new(peer))
-		v.peers[from], p.Heartbeat, p.aliveUntil = p, m, c.now+lasts
+		v.peers[from], p.Heartbeat, p.aliveUntil = p, m, v.now+lasts
 	}
-	if member := c.membership().Member(from); member == nil {
-		c.Introduce(from)
+	if member := v.membership().Member(from); member == nil {
+		v.introduce(from)
 	}
 	if m.Leader != (ledger.Key{}) {
 		v.hint = m.Leader
 	}
-	seated := c.seated(from)
+	seated := v.seated(from)
 	if seated && m.IsLearner {
-		c.Wake()
+		v.wake()
 	}
 	if seated {
-		c.noteRound(m.Highest)
+		v.rounds.noteRound(m.Highest)
 	}
 	if seated && m.Campaigning.Leader == m.Seat() {
-		c.hearCandidate(m.Campaigning)
+		v.hearCandidate(m.Campaigning)
 	}
 	// If an acceptor has committed more than this leader has proposed, another leader has
 	// come, and perhaps gone. An idle leader would otherwise never find that out.
-	if c.lead != nil && m.Committed > c.signer.Proposed().Height && slices.Contains(c.lead.charter.Acceptors.Nodes(), from) {
-		c.stepDown()
+	if v.leads() && m.Committed > v.signed.Proposed().Height && slices.Contains(v.led.Acceptors.Nodes(), from) {
+		v.stepDown()
 	}
-	var err error
-	switch {
-	case m.Leading != nil && seated:
-		err = c.onLeading(m)
-	case m.Leading != nil:
-		c.doubt(m)
-	case c.lead != nil:
-		err = c.admit(m.NodeInfo)
+	if m.Leading != nil && !seated {
+		v.doubt(m)
 	}
-	if m.Leading != nil {
-		c.askRival(from)
-	}
+	believed := m.Leading != nil && seated && v.hearLeading(m)
 	if m.Dismissed {
-		c.hearDismissal(from)
+		v.hearDismissal(from)
 	}
-	if !m.Reply {
-		c.sendHeartbeat(from, true)
-	}
-	return err
+	return believed
 }
 
-// onLeading takes the leader's heartbeat, which makes up for a lost certificate or a lost vote.
-// Lost blocks are fetched.
-func (c *Core) onLeading(m *Heartbeat) error {
+func (v *view) hearLeading(m *Heartbeat) bool {
 	leading := m.Leading
-	if !c.hearLeader(leading.Tip.Round, m.IsLearner) {
-		return nil
+	if !v.hearLeader(leading.Tip.Round, m.IsLearner) {
+		return false
 	}
-	c.view.healthyThrough, c.view.problems = leading.HealthyThrough, leading.Problems
-	c.setPace(leading.Pace)
+	v.healthyThrough, v.problems = leading.HealthyThrough, leading.Problems
+	v.setPace(leading.Pace)
 	if !m.Dismissed {
-		c.view.dismissedUntil = 0
+		v.dismissedUntil = 0
 	}
-	if self := c.membership().Member(c.seat.Node); self != nil && self.Matchmaker {
-		c.view.leaderUntil = c.now + aliveFor
+	if self := v.membership().Member(v.seat.Node); self != nil && self.Matchmaker {
+		v.leaderUntil = v.now + aliveFor
 	}
-	if c.signer.Voted() == leading.Tip && m.Committed < leading.Tip.Height {
-		c.sendVote()
-	}
-	if leading.Certificate == nil || !c.following() {
-		return nil
-	}
-	return c.onCertificate(leading.Certificate)
+	return true
 }

@@ -226,7 +226,7 @@ func TestAWeekWithoutAQuorumLeavesFewBookings(t *testing.T) {
 	v, round := newVictim(t, l), l.Head().Round
 	for ; v.now < 7*24*time.Hour; v.now = v.view.backoffUntil {
 		round.Number++
-		v.hearCandidate(round)
+		v.view.hearCandidate(round)
 	}
 	if round.Number > 200 {
 		t.Errorf("it made way for %d candidates", round.Number)
@@ -258,7 +258,7 @@ func TestALongLineageComesInPages(t *testing.T) {
 	}
 	pages, span := 0, l.Span(2, l.Head().Height)
 	rest := NewBlocks(l.Lineage, l.Charters[0].Round, nil, span)
-	for ; len(rest.Committed) == 0; rest = NewBlocks(l.Lineage, v.follow.known, nil, span) {
+	for ; len(rest.Committed) == 0; rest = NewBlocks(l.Lineage, v.follower.known, nil, span) {
 		if v.mustHear(rest); ledger.Size(rest) > 2*CharterBytes || pages > 10 {
 			t.Fatalf("page %d has %d bytes", pages, ledger.Size(rest))
 		}
@@ -341,7 +341,7 @@ func TestAMatchmakerClearsOnlyALeaverThatItHasNotBookedAndWillNot(t *testing.T) 
 			m.Ready = append(m.Ready, l.Sign(seat, ledger.Statement{Kind: ledger.KindReady, Round: m.Round}))
 		}
 		v.mustHear(m)
-		return v.signer.LastBooking().Round == m.Round
+		return v.matchmaker.signer.LastBooking().Round == m.Round
 	}
 	clears := func() bool {
 		v.mustHear(committed(l, v.chain.Height()+1))
@@ -383,7 +383,7 @@ func TestALeaderCannotPickItsOwnGroups(t *testing.T) {
 		}
 		v.mustHear(m)
 	}
-	if book(8, own); len(v.signer.Bookings()) > 0 {
+	if book(8, own); len(v.matchmaker.signer.Bookings()) > 0 {
 		t.Error("spares were booked as acceptors")
 	}
 	book(9, l.Group(0, 1, 2))
@@ -396,14 +396,14 @@ func TestALeaderCannotPickItsOwnGroups(t *testing.T) {
 func TestAnAnswerThatWasNotAskedForIsNoBase(t *testing.T) {
 	l := ledgertest.New(1, 3, 1)
 	v, spare := newVictim(t, l), l.Seat(3)
-	v.startCampaign(l.Group(0, 1, 2).Nodes(), ledger.Seat{})
-	answer := &Answer{Round: v.campaign.round, Tip: l.Head()}
+	v.candidate.startCampaign(l.Group(0, 1, 2).Nodes(), ledger.Seat{})
+	answer := &Answer{Round: v.candidate.campaign.round, Tip: l.Head()}
 	answer.Tip.Height = math.MaxUint32
 	answer.Statement = l.Sign(spare, ledger.Statement{Kind: ledger.KindPromise, Round: answer.Round, Tip: answer.Tip.Tip()})
 	if err := v.Step(spare.Node, answer); err != nil {
 		t.Fatal(err)
 	}
-	if _, holder := v.bestTip(); holder == spare.Node {
+	if _, holder := v.candidate.bestTip(); holder == spare.Node {
 		t.Error("the campaign builds on a spare's word")
 	}
 }

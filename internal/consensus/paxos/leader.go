@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,11 +26,20 @@ const (
 	earlyCheckpointEvery = time.Second
 )
 
-// A leader is the state of a node that owns a round. It lasts through the
-// rounds that the node opens one after another, so nothing queued is lost.
+// A leader makes blocks and counts their votes (Paxos Phase 2a), while the view says that the node leads.
 type leader struct {
-	charter *ledger.Charter
-	hash    ledger.Hash // of charter
+	*env
+	view     *view
+	acceptor *acceptor
+	follower *follower
+
+	tallies map[ledger.Hash]*tally // of its pending blocks, which it finishes even after it has stepped down
+	term
+}
+
+// A term lasts through the rounds that the node opens one after another, so nothing queued is lost between them.
+type term struct {
+	hash ledger.Hash // of the charter of its round
 
 	// These wait for a block.
 	changes  []state.Change
@@ -42,36 +52,35 @@ type leader struct {
 	checkpoint        ledger.Height // the last one proposed
 	earlyCheckpointAt time.Duration // no replacement brings one before this
 	sinceCheckpoint   int           // bytes
-
-	movedAt time.Duration // when it last committed, or had nothing to commit
-	reconciler
 }
 
-func newLeader(now time.Duration) *leader {
-	return &leader{reconciler: reconciler{since: now, headway: map[ledger.Key]headway{}, soundAt: map[ledger.Key]time.Duration{}}}
-}
-
-func (l *leader) begin(charter *ledger.Charter, now time.Duration) {
-	l.charter, l.hash, l.movedAt = charter, charter.Hash(), now
-	l.beganAt, l.succession, l.transfer, l.petitions, l.snubs = now, nil, nil, nil, 0
-}
-
-// stepDown gives up the lead, with any changes that were waiting for a block.
-func (c *Core) stepDown() {
-	if c.lead != nil {
-		c.lead, c.view.leaderUntil = nil, max(c.view.leaderUntil, c.now)
-		c.postponeElection(electionTimeout)
+// open proposes the first block of a round. Answers are checked one by one as they come, so
+// only a liar's can spoil the charter. Then the node campaigns again.
+func (l *leader) open(charter *ledger.Charter) bool {
+	if l.signed.Yielded(charter.Round) || l.chain.Keep(charter) != nil {
+		l.view.postponeElection(electionTimeout)
+		return false
 	}
+	if !l.view.leads() {
+		l.term = term{}
+	}
+	l.view.led, l.hash = charter, charter.Hash()
+	l.view.noteOpened(charter.Round)
+	first := l.draft(&charter.Base.Header)
+	if charter.Recovery != nil {
+		first.Changes = l.chain.Founding().Changes
+	}
+	l.extend(first, nil, charter)
+	return true
 }
 
 // canPropose reports whether the node leads, has something to order, and may run further ahead
 // of its certificates.
-func (c *Core) canPropose() bool {
-	l := c.lead
-	if l == nil || c.signer.Yielded(l.charter.Round) || c.congested || !c.hasWork() {
+func (l *leader) canPropose() bool {
+	if !l.view.leads() || l.signed.Yielded(l.view.led.Round) || l.congested || !l.hasWork() {
 		return false
 	}
-	uncertified, ok := c.chain.Path(c.signer.Proposed().Hash())
+	uncertified, ok := l.chain.Path(l.signed.Proposed().Hash())
 	bytes := 0
 	for _, block := range uncertified {
 		bytes += block.Size
@@ -80,42 +89,42 @@ func (c *Core) canPropose() bool {
 }
 
 // hasWork reports whether something waits for the leader's next block.
-func (c *Core) hasWork() bool {
-	last := c.signer.Proposed().Hash()
-	return len(c.lead.changes)+len(c.lead.barriers) > 0 || !c.lead.pushingBack && c.chain.Holds(last) && c.mempool.Waiting(c.chain.StateAfter(last))
+func (l *leader) hasWork() bool {
+	last := l.signed.Proposed().Hash()
+	return len(l.changes)+len(l.barriers) > 0 || !l.pushingBack && l.chain.Holds(last) && l.mempool.Waiting(l.chain.StateAfter(last))
 }
 
 // draft returns an empty block of the leader's round, to follow parent.
-func (c *Core) draft(parent *ledger.Header) *state.Block {
+func (l *leader) draft(parent *ledger.Header) *state.Block {
 	b := &state.Block{Block: new(ledger.Block)}
 	b.Header = ledger.Header{
-		Round: c.lead.charter.Round, Charter: c.lead.hash, Height: parent.Height + 1, Parent: parent.Hash(),
-		First: parent.End(), Time: max(parent.Time, c.clock()),
+		Round: l.view.led.Round, Charter: l.hash, Height: parent.Height + 1, Parent: parent.Hash(),
+		First: parent.End(), Time: max(parent.Time, l.clock()),
 	}
 	return b
 }
 
 // propose orders what is waiting into the next block.
-func (c *Core) propose() {
-	l, b := c.lead, c.draft(new(c.signer.Proposed().Header))
-	s := c.chain.StateAfter(b.Parent)
+func (l *leader) propose() {
+	b := l.draft(new(l.signed.Proposed().Header))
+	s := l.chain.StateAfter(b.Parent)
 
 	// A checkpoint at each replacement leaves its newcomers little to fetch.
 	var snapshot *state.Snapshot
-	replacing := c.now >= l.earlyCheckpointAt && slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Seats() })
+	replacing := l.now >= l.earlyCheckpointAt && slices.ContainsFunc(l.changes, func(change state.Change) bool { return change.Seats() })
 	if replacing {
-		l.earlyCheckpointAt = c.now + earlyCheckpointEvery
+		l.earlyCheckpointAt = l.now + earlyCheckpointEvery
 	}
-	if replacing || l.sinceCheckpoint >= c.CheckpointBytes || b.Height >= max(l.checkpoint, c.chain.Checkpoint())+maxCheckpointBlocks {
+	if replacing || l.sinceCheckpoint >= l.CheckpointBytes || b.Height >= max(l.checkpoint, l.chain.Checkpoint())+maxCheckpointBlocks {
 		snapshot = s.Snapshot(b.Height)
 		b.Checkpoint = new(snapshot.Hash())
 	}
 	if !l.pushingBack {
-		c.mempool.Fill(s, b)
+		l.mempool.Fill(s, b)
 	}
 	membership := s.Membership
 	for _, change := range l.changes {
-		if next, err := membership.With(&change, c.nextPlace()); err == nil {
+		if next, err := membership.With(&change, l.nextPlace()); err == nil {
 			membership, b.Changes = next, append(b.Changes, change)
 		}
 	}
@@ -127,37 +136,23 @@ func (c *Core) propose() {
 	if snapshot != nil {
 		l.checkpoint, l.sinceCheckpoint = b.Height, 0
 	}
-	l.proposeAt = max(l.proposeAt, c.now-burstBlocks*minPace) + c.view.pace
-	c.extend(b, snapshot, nil)
+	l.proposeAt = max(l.proposeAt, l.now-burstBlocks*minPace) + l.view.pace
+	l.extend(b, snapshot, nil)
 }
 
 // extend signs and proposes a block whose packs have been applied to the working state.
 // The proposal goes out while this node's own disk is still writing the block.
-func (c *Core) extend(b *state.Block, snapshot *state.Snapshot, opening *ledger.Charter) {
-	pending, err := c.chain.Propose(b, snapshot)
+func (l *leader) extend(b *state.Block, snapshot *state.Snapshot, opening *ledger.Charter) {
+	pending, err := l.chain.Propose(b, snapshot)
 	if err != nil {
-		c.stepDown()
+		l.view.stepDown()
 		return
 	}
-	c.tallies[pending.ID] = &tally{proposedAt: c.now}
-	c.packWaits[pending.ID] = &availability{known: len(b.Packs)} // the mempool gives only packs that are available
-	c.send(&Propose{Block: b, Charter: opening}, c.learners(c.lead.charter)...)
-	c.holdAvailable()
-}
-
-// isLearner reports whether a member is sent every proposal: it is an acceptor, is about to be, or was until just now.
-func isLearner(m *state.Member) bool { return m.Acceptor || m.IsLeaver() }
-
-// learners lists the other nodes that are sent each proposal of a round.
-func (c *Core) learners(charter *ledger.Charter) []ledger.Key {
-	return c.others(charter.Acceptors.Nodes(), c.membership().Keys(isLearner))
-}
-
-// others merges lists of nodes, leaving out this one.
-func (c *Core) others(lists ...[]ledger.Key) []ledger.Key {
-	nodes := slices.Concat(lists...)
-	slices.SortFunc(nodes, ledger.Key.Compare)
-	return slices.DeleteFunc(slices.Compact(nodes), func(node ledger.Key) bool { return node == c.seat.Node })
+	maps.DeleteFunc(l.tallies, func(hash ledger.Hash, _ *tally) bool { return l.chain.Find(hash) == nil })
+	l.tallies[pending.ID] = &tally{proposedAt: l.now}
+	l.acceptor.packWaits[pending.ID] = &availability{known: len(b.Packs)} // the mempool gives only packs that are available
+	l.send(&Propose{Block: b, Charter: opening}, l.learners(l.view.led)...)
+	l.acceptor.holdAvailable()
 }
 
 // A tally is the votes for one of this seat's blocks.
@@ -167,20 +162,20 @@ type tally struct {
 }
 
 // onVote counts a vote. A leader that has yielded still finishes its blocks.
-func (c *Core) onVote(m *Vote) error {
-	block, tally := c.chain.Find(m.Tip.Hash), c.tallies[m.Tip.Hash]
+func (l *leader) onVote(m *Vote) error {
+	block, tally := l.chain.Find(m.Tip.Hash), l.tallies[m.Tip.Hash]
 	if block == nil || tally == nil {
 		return nil
 	}
 	if slices.ContainsFunc(tally.votes, func(v ledger.Vote) bool { return v.By == m.Vote.By }) {
 		return nil
 	}
-	charter := c.Lineage.Charter(block.Charter)
+	charter := l.Lineage.Charter(block.Charter)
 	if m.Tip != block.Tip() || !charter.Acceptors.Has(m.Vote.By) {
 		return fmt.Errorf("%v may not vote for %v", m.Vote.By, m.Tip)
 	}
 	vote := ledger.Statement{Kind: ledger.KindVote, By: m.Vote.By, Tip: m.Tip, Signature: m.Vote.Signature}
-	if err := vote.Verify(c.Lineage.ID()); err != nil {
+	if err := vote.Verify(l.Lineage.ID()); err != nil {
 		return err
 	}
 	tally.votes = append(tally.votes, m.Vote)
@@ -188,7 +183,7 @@ func (c *Core) onVote(m *Vote) error {
 		return nil
 	}
 	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(tally.votes)}}
-	c.send(certify, c.learners(charter)...)
-	c.adjustPace(c.now - tally.proposedAt)
-	return c.onCertificate(&certify.Certificate)
+	l.send(certify, l.learners(charter)...)
+	l.view.adjustPace(l.now - tally.proposedAt)
+	return l.follower.onCertificate(&certify.Certificate)
 }

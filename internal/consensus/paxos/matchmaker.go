@@ -2,42 +2,65 @@ package paxos
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
-// A matchmaker records which acceptors own each round, so that a later round can find
+const (
+	// A matchmaker takes bookingBurst bookings from one candidate at once, and after that one in each bookingEvery.
+	// In a long wait for a round it takes only outageShares in as long again, so that the lists stay short.
+	bookingBurst = 32
+	bookingEvery = time.Second
+	// A certified charter counts against its leader as one more booking for each bookingBytes.
+	bookingBytes = 16 << 10
+)
+
+// A matchmaker (Matchmaker Paxos, section 3) records which acceptors own each round, so that a later round can find
 // every earlier one that may have committed something. It follows the log like any
 // member. So nobody has to prove to it who is admitted, which generation is next or
 // which round is certified: it waits until it has committed that itself.
+type matchmaker struct {
+	*env
+	signer *safety.Signer
+	rounds *rounds
+	view   *view
+
+	spent     map[ledger.Key]float64 // of each candidate's burst of bookings
+	certified ledger.Round
+	waited    time.Duration // for a round after the certified one
+	countedAt time.Duration
+}
 
 // onBook records a booking, and answers with those before it.
-func (c *Core) onBook(from ledger.Key, m *Book) error {
-	c.Wake()
+func (mm *matchmaker) onBook(from ledger.Key, m *Book) error {
+	mm.view.wake()
 	if from != m.Round.Leader.Node {
 		return fmt.Errorf("round %v is not the sender's", m.Round)
 	}
-	c.signer.RaiseFloor(c.chain.Committed().Round)
-	if m.Round.Generation != c.membership().Generation || !c.signer.Bookable(m.Round) || c.wild(m.Round) {
-		c.sendHeartbeat(from, false) // one of the two is behind, and learns so
+	mm.signer.RaiseFloor(mm.chain.Committed().Round)
+	if m.Round.Generation != mm.membership().Generation || !mm.signer.Bookable(m.Round) || mm.rounds.wild(m.Round) {
+		mm.view.sendHeartbeat(from, false) // one of the two is behind, and learns so
 		return nil
 	}
-	if _, seated := c.signer.SeatIn(c.membership().Matchmakers); !seated {
+	if _, seated := mm.signer.SeatIn(mm.membership().Matchmakers); !seated {
 		return nil
 	}
-	if m.Round != c.signer.LastBooking().Round {
-		if ok, err := c.mayBook(m); !ok || !c.spendBooking(from) {
+	if m.Round != mm.signer.LastBooking().Round {
+		if ok, err := mm.mayBook(m); !ok || !mm.spendBooking(from) {
 			return err
 		}
 	}
-	match, err := c.signer.Match(c.membership().Matchmakers, m.Round, m.Acceptors)
+	match, err := mm.signer.Match(mm.membership().Matchmakers, m.Round, m.Acceptors)
 	if err != nil {
 		return fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
-	c.trustRound(m.Round)
-	c.hearCandidate(m.Round)
-	c.afterSync(match.Pledge, Answer{Round: m.Round, Groups: match.Groups}, from)
+	mm.rounds.trustRound(m.Round)
+	mm.view.hearCandidate(m.Round)
+	mm.afterSync(match.Pledge, Answer{Round: m.Round, Groups: match.Groups}, from)
 	return nil
 }
 
@@ -45,28 +68,66 @@ func (c *Core) onBook(from ledger.Key, m *Book) error {
 // higher round has a certificate, each election will need a quorum of them, so a
 // booking of absent nodes could stall the log for good. They must also be the certified
 // nodes or the wanted ones, which is what lets a leaver be released (custody.go).
-func (c *Core) mayBook(m *Book) (bool, error) {
-	if err := m.Acceptors.Check(c.Lineage.Genesis().Policy.LeastAcceptors); err != nil {
+func (mm *matchmaker) mayBook(m *Book) (bool, error) {
+	if err := m.Acceptors.Check(mm.Lineage.Genesis().Policy.LeastAcceptors); err != nil {
 		return false, err
 	}
-	ready, err := state.ReadySeats(c.Lineage.ID(), m.Ready, func(round ledger.Round) bool { return round == m.Round })
+	ready, err := state.ReadySeats(mm.Lineage.ID(), m.Ready, func(round ledger.Round) bool { return round == m.Round })
 	if err != nil {
 		return false, fmt.Errorf("the booking of round %v: %w", m.Round, err)
 	}
-	certified := c.chain.Charter().Acceptors
-	return c.membership().Allows(m.Acceptors.Nodes(), certified, state.IsAcceptor) && state.IsReady(m.Acceptors, ready, certified), nil
+	certified := mm.chain.Charter().Acceptors
+	return mm.membership().Allows(m.Acceptors.Nodes(), certified, state.IsAcceptor) && state.IsReady(m.Acceptors, ready, certified), nil
 }
 
 // onStop ends a generation whose successor the log has decided on.
-func (c *Core) onStop(from ledger.Key, m *Stop) {
-	c.Wake()
-	certified, membership := c.chain.Charter(), c.membership()
+func (mm *matchmaker) onStop(from ledger.Key, m *Stop) {
+	mm.view.wake()
+	certified, membership := mm.chain.Charter(), mm.membership()
 	if m.Round.Generation != membership.Generation || certified.Round.Generation+1 != membership.Generation {
-		c.sendHeartbeat(from, false)
+		mm.view.sendHeartbeat(from, false)
 		return
 	}
-	c.signer.RaiseFloor(c.chain.Committed().Round)
-	if stop, err := c.signer.Stop(certified.Matchmakers(), membership.Generation, membership.Matchmakers.Hash()); err == nil {
-		c.afterSync(stop.Pledge, Answer{Round: m.Round, Groups: stop.Groups}, from)
+	mm.signer.RaiseFloor(mm.chain.Committed().Round)
+	if stop, err := mm.signer.Stop(certified.Matchmakers(), membership.Generation, membership.Matchmakers.Hash()); err == nil {
+		mm.afterSync(stop.Pledge, Answer{Round: m.Round, Groups: stop.Groups}, from)
+	}
+}
+
+// clears reports whether this matchmaker lists no booking of a leaver, and will make none. mayBook takes only
+// the certified or the wanted acceptors, so it is enough to have synced the blocks by which the leaver is neither.
+func (mm *matchmaker) clears(leaver ledger.Key) bool {
+	mm.signer.RaiseFloor(mm.chain.Committed().Round)
+	synced := mm.holding.synced() >= max(mm.chain.Charter().Base.Height+1, mm.membership().Member(leaver).Changed)
+	return synced && !slices.ContainsFunc(mm.signer.Bookings(), func(b safety.Booking) bool {
+		return slices.Contains(b.Acceptors.Nodes(), leaver)
+	})
+}
+
+// spendBooking reports whether the candidate may book one more round now, and counts that booking.
+func (mm *matchmaker) spendBooking(candidate ledger.Key) bool {
+	if mm.spent[candidate]+1 > bookingBurst {
+		return false
+	}
+	mm.spent[candidate]++
+	return true
+}
+
+// ration charges for a newly certified charter, and gives back what time has earned. It runs at each chore and each commit.
+func (mm *matchmaker) ration() {
+	certified, elapsed := mm.chain.Charter(), mm.now-mm.countedAt
+	mm.countedAt = mm.now
+	if mm.certified != certified.Round {
+		mm.certified, mm.waited = certified.Round, 0
+		mm.spent[certified.Round.Leader.Node] += float64(ledger.Size(certified) / bookingBytes)
+	}
+	if certified.Round.Less(mm.rounds.highest) {
+		mm.waited += elapsed
+	}
+	refund := float64(elapsed) / float64(max(bookingEvery, mm.waited/outageShares))
+	for node := range mm.spent {
+		if mm.spent[node] -= refund; mm.spent[node] <= 0 {
+			delete(mm.spent, node)
+		}
 	}
 }

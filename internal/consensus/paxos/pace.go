@@ -14,8 +14,8 @@ const (
 )
 
 // adjustPace is called when the leader has certified its own block.
-func (c *Core) adjustPace(took time.Duration) {
-	c.setPace(c.view.pace + (took-c.view.pace)/paceBlocks)
+func (v *view) adjustPace(took time.Duration) {
+	v.setPace(v.pace + (took-v.pace)/paceBlocks)
 }
 
-func (c *Core) setPace(pace time.Duration) { c.view.pace = min(max(pace, minPace), maxPace) }
+func (v *view) setPace(pace time.Duration) { v.pace = min(max(pace, minPace), maxPace) }

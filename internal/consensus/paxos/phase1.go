@@ -6,10 +6,10 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// settled is the last step of a campaign. It opens the round once every prior round is settled
-// and the node holds the base, and reports whether the campaign is over. Each call starts
+// settled is the last step of a campaign. It returns the charter once every prior round is
+// settled (Paxos Phase 1) and the node holds the base. Each call starts
 // from the booked charter again, because a new answer may name a higher base.
-func (c *Core) settled() bool {
+func (c *candidate) settled() *ledger.Charter {
 	b := c.campaign
 	charter := *b.charter
 	charter.Base, _ = c.bestTip()
@@ -18,14 +18,8 @@ func (c *Core) settled() bool {
 	}
 	charter.Vouches = slices.Clone(b.vouches)
 	base := c.Lineage.Charter(charter.Base.Charter)
-	if base == nil || !c.chain.Holds(charter.Base.Hash()) {
-		c.fetch()
-		if base == nil {
-			return false
-		}
-	}
-	if c.baseIsUnavailable(&charter.Base) {
-		return false
+	if base == nil || c.baseIsUnavailable(&charter.Base) {
+		return nil
 	}
 	if base.Round.Generation == b.round.Generation {
 		charter.Stops = nil // the base's own lineage holds them
@@ -38,17 +32,18 @@ func (c *Core) settled() bool {
 		done = c.settle(prior, &charter, prepare) && done
 	}
 	if done {
-		c.open(&charter)
-	} else if c.due(&b.askAt) {
+		return c.enrol(&charter)
+	}
+	if c.due(&b.askAt) {
 		seats := ledger.NewGroup(slices.Concat(prepare.Yield, prepare.Promise)...)
 		b.asked = addSeats(b.asked, seats...)
 		c.send(prepare, slices.Compact(seats.Nodes())...)
 	}
-	return done
+	return nil
 }
 
 // baseIsUnavailable gives up on a base whose packs cannot be had, as on one that cannot be fetched.
-func (c *Core) baseIsUnavailable(base *ledger.Proposal) bool {
+func (c *candidate) baseIsUnavailable(base *ledger.Proposal) bool {
 	b, hash := c.campaign, base.Hash()
 	if b.awaited != hash || !c.chain.Holds(hash) {
 		b.awaited, b.awaitedAt = hash, c.now
@@ -64,7 +59,7 @@ func (c *Core) baseIsUnavailable(base *ledger.Proposal) bool {
 
 // settle reports whether one prior round is settled. If it is, the yield or the promises
 // that settle it go into the charter. If not, the seats to ask go into prepare.
-func (c *Core) settle(prior ledger.Booking, charter *ledger.Charter, prepare *Prepare) bool {
+func (c *candidate) settle(prior ledger.Booking, charter *ledger.Charter, prepare *Prepare) bool {
 	b, leader := c.campaign, prior.Round.Leader
 	if yield := b.answer(ledger.KindYield, leader); yield != nil && !yield.Statement.Recalled {
 		if !slices.ContainsFunc(charter.Yields, func(s ledger.Statement) bool { return s.By == leader }) {
@@ -99,7 +94,7 @@ func addSeats(to []ledger.Seat, seats ...ledger.Seat) []ledger.Seat {
 
 // bestTip returns the highest block that any answer names, and who named it.
 // Rounds below it need no settling, so a high tip spares asking their acceptors.
-func (c *Core) bestTip() (best ledger.Proposal, holder ledger.Key) {
+func (c *candidate) bestTip() (best ledger.Proposal, holder ledger.Key) {
 	best, holder = *c.chain.Committed(), c.seat.Node
 	for _, a := range c.campaign.answers {
 		if a.Tip.Above(&best.Header) {
@@ -111,8 +106,11 @@ func (c *Core) bestTip() (best ledger.Proposal, holder ledger.Key) {
 
 // dropHolder forgets the answers of a node whose tip could not be fetched.
 // Other promises then settle its rounds, or another holder of that tip is asked.
-func (c *Core) dropHolder(node ledger.Key) {
+func (c *candidate) dropHolder(node ledger.Key) {
 	b := c.campaign
+	if b == nil {
+		return
+	}
 	if best, holder := c.bestTip(); holder != node || c.chain.Stores(best.Hash()) {
 		return
 	}
@@ -125,28 +123,24 @@ func (c *Core) dropHolder(node ledger.Key) {
 	}
 }
 
-// open completes the charter and proposes the round's first block.
-func (c *Core) open(charter *ledger.Charter) {
+// enrol completes the charter.
+func (c *candidate) enrol(charter *ledger.Charter) *ledger.Charter {
 	membership := c.chain.StateAfter(charter.Base.Hash()).Membership
 	for _, node := range charter.Nodes() {
 		if member := membership.Member(node); member != nil {
 			charter.Enrolments = append(charter.Enrolments, member.Enrolment)
 		}
 	}
-	// Answers are checked one by one as they come, so only a liar's can fail
-	// here. The campaign ends, and another follows.
-	if c.signer.Yielded(charter.Round) || c.chain.Keep(charter) != nil {
-		c.postponeElection(electionTimeout)
-		return
+	return charter
+}
+
+// missingBase returns the block that the campaign must build on, if this node lacks it.
+func (c *candidate) missingBase() need {
+	if c.campaign == nil {
+		return need{}
 	}
-	if c.lead == nil {
-		c.lead = newLeader(c.now)
+	if best, holder := c.bestTip(); !c.chain.Holds(best.Hash()) {
+		return need{best.Hash(), holder}
 	}
-	c.lead.begin(charter, c.now)
-	c.noteOpened(charter.Round)
-	first := c.draft(&charter.Base.Header)
-	if charter.Recovery != nil {
-		first.Changes = c.chain.Founding().Changes
-	}
-	c.extend(first, nil, charter)
+	return need{}
 }

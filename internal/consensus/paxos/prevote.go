@@ -54,6 +54,6 @@ func (v *preVote) group(certified ledger.Group) ledger.Group {
 
 // awaited reports whether a planned change should wait for a live node that has
 // yet to answer, so as not to need a second change for it.
-func (c *Core) awaited(v *preVote) bool {
-	return c.now < v.startedAt+planTimeout/2 && slices.ContainsFunc(v.silent(), c.alive)
+func (v *view) awaited(asked *preVote) bool {
+	return v.now < asked.startedAt+planTimeout/2 && slices.ContainsFunc(asked.silent(), v.alive)
 }

@@ -16,6 +16,17 @@ const maxProblems = 16
 // stuckFor is how long a member may make no headway before the status stops telling operators to wait for it.
 const stuckFor = 30 * time.Second
 
+// A reviewer puts the state of the cluster into sentences for operators. It decides nothing.
+type reviewer struct {
+	*env
+	rounds    *rounds
+	view      *view
+	candidate *candidate
+
+	report  report
+	headway map[ledger.Key]headway
+}
+
 // A report is the part of the status that is worked out once a heartbeat, not at each call.
 type report struct {
 	healthyThrough ledger.Height
@@ -28,30 +39,34 @@ type report struct {
 
 // review works out the report afresh. Only the leader can judge the members, so other
 // nodes repeat its verdict.
-func (c *Core) review() {
+func (rv *reviewer) review() {
 	r := report{peers: map[ledger.Key]PeerStatus{}}
-	for _, node := range c.membership().Keys(func(m *state.Member) bool {
-		return m.Standing != state.Released && !m.Relayed() || m.Key() == c.seat.Node
+	for _, node := range rv.membership().Keys(func(m *state.Member) bool {
+		return m.Standing != state.Released && !m.Relayed() || m.Key() == rv.seat.Node
 	}) {
-		if p := c.peer(node); p != nil {
+		if p := rv.view.peer(node); p != nil {
 			r.peers[node] = PeerStatus{Alive: true, Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding, Problems: p.Problems}
-		} else if p := c.view.peers[node]; p != nil && (c.lead != nil || !c.leaderAlive() && c.seated(node)) {
+		} else if p := rv.view.peers[node]; p != nil && (rv.view.leads() || !rv.view.leaderAlive() && rv.seated(node)) {
 			// Under a leader the others do not speak to each other, so their silence says nothing.
 			r.peers[node] = PeerStatus{Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding}
 		}
 	}
 	switch {
-	case c.lead != nil:
-		c.reviewMembers(&r)
-	case c.leaderAlive():
-		r.healthyThrough, r.problems = c.view.healthyThrough, c.view.problems
+	case rv.view.leads():
+		rv.reviewMembers(&r)
+	case rv.view.leaderAlive():
+		r.healthyThrough, r.problems = rv.view.healthyThrough, rv.view.problems
 	default:
 		r.say("there is no leader")
 	}
-	if c.campaign != nil && (c.lead == nil || c.now > c.campaign.startedAt+planTimeout) {
-		c.reviewCampaign(&r)
+	if rv.candidate.campaign != nil && (!rv.view.leads() || rv.now > rv.candidate.campaign.startedAt+planTimeout) {
+		rv.reviewCampaign(&r)
 	}
-	c.report = r
+	if rv.report = r; rv.view.leads() {
+		rv.view.healthyThrough, rv.view.problems = r.healthyThrough, r.problems
+	} else {
+		clear(rv.headway)
+	}
 }
 
 // say adds a problem that the cluster may not get over by itself.
@@ -72,9 +87,9 @@ func (r *report) note(format string, args ...any) {
 
 // reviewMembers is the leader's verdict: what is wrong with each member, or else the
 // height through which all of them have synced.
-func (c *Core) reviewMembers(r *report) {
-	certified, membership := c.chain.Charter(), c.membership()
-	through := c.chain.Height()
+func (rv *reviewer) reviewMembers(r *report) {
+	certified, membership := rv.chain.Charter(), rv.membership()
+	through := rv.chain.Height()
 	for i := range membership.Members {
 		m := &membership.Members[i]
 		if !m.HasRole() {
@@ -83,20 +98,20 @@ func (c *Core) reviewMembers(r *report) {
 			}
 			continue
 		}
-		switch p := c.peer(m.Key()); {
+		switch p := rv.view.peer(m.Key()); {
 		case membership.IsRevoked(m.Key()):
 			r.say("the key of %s is revoked, and it still has roles", m.Name())
 		case p == nil:
 			r.say("%s is not answering", m.Name())
 		case m.Acceptor && !certified.Acceptors.Has(p.Seat()), m.Matchmaker && !certified.Matchmakers().Has(p.Seat()):
-			if c.keepsUp(m.Key()) {
+			if rv.view.keepsUp(m.Key()) {
 				r.note("%s has caught up, and waits for its seat", m.Name())
 			} else {
-				c.reviewWork(r, m, "catching up", uint64(c.chain.Committed().Height-min(p.Committed, c.chain.Committed().Height)), "")
+				rv.reviewWork(r, m, "catching up", uint64(rv.chain.Committed().Height-min(p.Committed, rv.chain.Committed().Height)), "")
 			}
 		case m.Acceptor && !p.Holding.Current(membership, certified):
 			h, due := p.Holding, max(p.Holding.Due, certified.Base.Height)
-			c.reviewWork(r, m, "copying history", uint64(h.From-min(h.From, membership.KeepFrom)+due-min(due, h.Through)), timeLeft(h.CopyTime))
+			rv.reviewWork(r, m, "copying history", uint64(h.From-min(h.From, membership.KeepFrom)+due-min(due, h.Through)), timeLeft(h.CopyTime))
 		case m.Acceptor && p.Holding.ArchiveFault:
 			r.say("the archive needs attention")
 		case m.Acceptor:
@@ -105,16 +120,10 @@ func (c *Core) reviewMembers(r *report) {
 			through = min(through, p.Committed)
 		}
 	}
-	behind := 0
-	for _, node := range certified.Acceptors.Nodes() {
-		if p := c.peer(node); p != nil && p.Holding.Behind {
-			behind++
-		}
-	}
-	if c.lead.pushingBack = behind >= certified.Acceptors.Majority(); c.lead.pushingBack {
+	if rv.view.mostBehind() {
 		r.say("appends are being slowed, since most acceptors are seconds behind in copying them: see to their links and disks, or to the archive")
 	}
-	if certified.Round != c.view.highest || certified.Round.Generation != membership.Generation {
+	if certified.Round != rv.rounds.highest || certified.Round.Generation != membership.Generation {
 		r.note("a new round is being opened")
 	}
 	if len(r.problems) == 0 {
@@ -130,14 +139,14 @@ type headway struct {
 }
 
 // reviewWork says what a member is busy with, and whether it has stopped getting any nearer the end.
-func (c *Core) reviewWork(r *report, m *state.Member, work string, blocksLeft uint64, estimate string) {
-	h := c.lead.headway[m.Key()]
-	if h.work != work || blocksLeft < h.left || c.now > h.seenAt+time.Second {
-		h = headway{work: work, left: blocksLeft, since: c.now}
+func (rv *reviewer) reviewWork(r *report, m *state.Member, work string, blocksLeft uint64, estimate string) {
+	h := rv.headway[m.Key()]
+	if h.work != work || blocksLeft < h.left || rv.now > h.seenAt+time.Second {
+		h = headway{work: work, left: blocksLeft, since: rv.now}
 	}
-	h.seenAt = c.now
-	c.lead.headway[m.Key()] = h
-	if c.now < h.since+stuckFor {
+	h.seenAt = rv.now
+	rv.headway[m.Key()] = h
+	if rv.now < h.since+stuckFor {
 		r.note("%s is %s%s", m.Name(), work, estimate)
 		return
 	}
@@ -162,22 +171,22 @@ func timeLeft(d time.Duration) string {
 }
 
 // reviewCampaign says whose answers a campaign is waiting for.
-func (c *Core) reviewCampaign(r *report) {
-	b := c.campaign
+func (rv *reviewer) reviewCampaign(r *report) {
+	b := rv.candidate.campaign
 	names := func(nodes []ledger.Key) string {
 		var names []string
 		for _, node := range nodes {
-			names = append(names, c.membership().NameOf(node))
+			names = append(names, rv.membership().NameOf(node))
 		}
 		slices.Sort(names)
 		return strings.Join(names, ", ")
 	}
 	// lacks tells the nodes that are down from those that are up, and cannot help yet.
 	lacks := func(what string, nodes []ledger.Key, whyNot string) {
-		if down := slices.DeleteFunc(slices.Clone(nodes), c.alive); len(down) > 0 {
+		if down := slices.DeleteFunc(slices.Clone(nodes), rv.view.alive); len(down) > 0 {
 			r.say("%s: no answer from %s", what, names(down))
 		}
-		if up := slices.DeleteFunc(nodes, func(node ledger.Key) bool { return !c.alive(node) }); len(up) > 0 && c.now > b.startedAt+planTimeout {
+		if up := slices.DeleteFunc(nodes, func(node ledger.Key) bool { return !rv.view.alive(node) }); len(up) > 0 && rv.now > b.startedAt+planTimeout {
 			r.say("these are up, but %s: %s", whyNot, names(up))
 		}
 	}

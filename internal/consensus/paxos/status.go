@@ -53,15 +53,15 @@ type PeerStatus struct {
 // Status returns the node's view of the cluster.
 func (c *Core) Status() *Status {
 	s := &Status{
-		Seat: c.seat, Following: c.following(), Relayed: c.relayed(), Dismissed: c.dismissed() || c.rumoured(),
+		Seat: c.seat, Following: c.view.following(), Relayed: c.view.relayed(), Dismissed: c.view.dismissed() || c.view.rumoured(),
 		Committed: c.chain.Committed().Header, Charter: c.chain.Charter(), Membership: c.membership(), Snapshot: c.chain.Snapshot(),
 		CopyQueue:      c.mempool.Queue(),
-		HealthyThrough: c.report.healthyThrough, Problems: c.report.problems, Peers: c.report.peers,
-		Campaign: c.report.campaign, Recalled: c.report.recalled,
+		HealthyThrough: c.reviewer.report.healthyThrough, Problems: c.reviewer.report.problems, Peers: c.reviewer.report.peers,
+		Campaign: c.reviewer.report.campaign, Recalled: c.reviewer.report.recalled,
 	}
-	if c.lead != nil {
-		s.Leader, s.Routine = c.seat, !c.report.troubled
-	} else if c.leaderAlive() {
+	if c.view.leads() {
+		s.Leader, s.Routine = c.seat, !c.reviewer.report.troubled
+	} else if c.view.leaderAlive() {
 		s.Leader = c.view.leader.Leader
 	}
 	return s

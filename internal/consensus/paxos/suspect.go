@@ -1,8 +1,6 @@
 package paxos
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
@@ -55,110 +53,30 @@ func outgoing(membership *state.Membership) []ledger.Key {
 }
 
 // suspects reports whether a node is to be treated as dead in elections and campaigns.
-func (c *Core) suspects(node ledger.Key) bool {
-	s := &c.suspicion
-	overdue := c.outgoingFor(node, suspectAfter) || node == s.distrusted && c.now < s.distrustUntil
-	return overdue && node != c.seat.Node && c.now >= s.pardonUntil
+func (v *view) suspects(node ledger.Key) bool {
+	s := &v.suspicion
+	overdue := v.outgoingFor(node, suspectAfter) || node == s.distrusted && v.now < s.distrustUntil
+	return overdue && node != v.seat.Node && v.now >= s.pardonUntil
 }
 
 // outgoingFor reports whether a node has been on its way out for at least d.
-func (c *Core) outgoingFor(node ledger.Key, d time.Duration) bool {
-	since, is := c.suspicion.outgoingSince[node]
-	return is && c.now >= since+d
-}
-
-// timeRequests brings the suspicion up to date, at each heartbeat.
-func (c *Core) timeRequests() {
-	s := &c.suspicion
-	c.timeOutgoing()
-	c.timeLeader()
-	anyone := c.suspects(s.distrusted) || slices.ContainsFunc(slices.Collect(maps.Keys(s.outgoingSince)), c.suspects)
-	if !anyone || c.trustedLeaderAlive() {
-		s.stuckSince = c.now
-	} else if c.now > s.stuckSince+pardonAfter {
-		s.pardonUntil, s.distrustUntil = c.now+pardonAfter, 0
-	}
-	// A campaign may hang on a false list or tip that a suspect gave it earlier.
-	if b := c.campaign; b != nil && !b.heedsSuspects && slices.ContainsFunc(b.answers, func(a *Answer) bool { return c.suspects(a.Statement.By.Node) }) {
-		c.campaign = nil
-	}
-}
-
-func (c *Core) timeOutgoing() {
-	s, nodes, acceptors := &c.suspicion, outgoing(c.membership()), c.chain.Charter().Acceptors
-	for _, h := range c.held {
-		nodes = append(nodes, h.outgoing...)
-	}
-	staying := slices.DeleteFunc(acceptors.Nodes(), func(node ledger.Key) bool { return slices.Contains(nodes, node) })
-	if len(staying) < acceptors.Majority() {
-		nodes = nil
-	}
-	maps.DeleteFunc(s.outgoingSince, func(node ledger.Key, _ time.Duration) bool { return !slices.Contains(nodes, node) })
-	for _, node := range nodes {
-		if _, known := s.outgoingSince[node]; !known {
-			s.outgoingSince[node] = c.now
-		}
-	}
-}
-
-func (c *Core) timeLeader() {
-	s, leader := &c.suspicion, c.view.leader.Leader.Node
-	other := leader != s.leader || c.lead != nil || !c.trustedLeaderAlive() || c.now < s.pardonUntil
-	if other || len(c.held) == 0 {
-		s.requestSince = c.now
-	}
-	if other || !c.probeNewcomers() || c.now < s.readyPause {
-		s.readySince = c.now
-	}
-	s.leader = leader
-	if c.now > min(s.requestSince, s.readySince)+overdueAfter {
-		s.distrusted, s.distrustUntil, s.forRequest = leader, c.now+distrustFor, s.requestSince < s.readySince
-		s.readyPause = c.now + distrustFor
-	}
-}
-
-// noteDecided is called when the oldest held request is done with. A leader that was merely slow is trusted again.
-func (c *Core) noteDecided() {
-	s := &c.suspicion
-	if s.requestSince = c.now; s.forRequest && s.distrusted == c.chain.Committed().Round.Leader.Node {
-		s.distrustUntil, s.readyPause = 0, 0
-	}
-}
-
-// probeNewcomers reports whether the wanted groups are not the certified ones, though this acceptor finds them ready.
-// It asks them itself, and asks them to follow the log, since a corrupt leader would not.
-func (c *Core) probeNewcomers() bool {
-	certified, membership := c.chain.Charter(), c.membership()
-	settled := slices.Equal(membership.Keys(state.IsAcceptor), certified.Acceptors.Nodes()) &&
-		slices.Equal(membership.Keys(state.IsMatchmaker), certified.Matchmakers().Nodes())
-	if settled || !certified.Acceptors.Has(c.seat) {
-		return false
-	}
-	probe := c.ownHeartbeat()
-	probe.IsLearner = true
-	c.send(probe, c.others(membership.Keys((*state.Member).HasRole))...)
-	return c.wantedAreReady()
+func (v *view) outgoingFor(node ledger.Key, d time.Duration) bool {
+	since, is := v.suspicion.outgoingSince[node]
+	return is && v.now >= since+d
 }
 
 // trustedLeaderAlive reports whether a leader has been heard lately, and is no suspect.
-func (c *Core) trustedLeaderAlive() bool {
-	return c.lead != nil || c.leaderAlive() && !c.suspects(c.view.leader.Leader.Node)
+func (v *view) trustedLeaderAlive() bool {
+	return v.leads() || v.leaderAlive() && !v.suspects(v.leader.Leader.Node)
 }
 
 // heedsSuspect reports whether a suspect's message is taken.
-func (c *Core) heedsSuspect(message Message) bool {
+func (v *view) heedsSuspect(message Message) bool {
 	switch m := message.(type) {
 	case *PreVote, *Book, *Stop, *Prepare, *Transfer:
 		return false
 	case *Propose:
-		return m.Round == c.chain.Committed().Round
-	case *Answer:
-		// The other nodes have had their chance to make a quorum without it.
-		b := c.campaign
-		if b != nil && c.now > b.startedAt+2*grace {
-			b.heedsSuspects = true
-		}
-		return m.Statement.Kind == ledger.KindReady || b != nil && b.heedsSuspects
+		return m.Round == v.chain.Committed().Round
 	default:
 		return true
 	}
@@ -167,9 +85,9 @@ func (c *Core) heedsSuspect(message Message) bool {
 // discount returns a suspect's heartbeat without its claims about rounds, and about blocks that this leader lacks.
 // A newcomer hears of a request later than the acceptors do. It doubts a leaver's rounds at once, or
 // it would pass them on as its own word after the acceptors had stopped listening.
-func (c *Core) discount(from ledger.Key, m *Heartbeat) *Heartbeat {
-	suspect := c.suspects(from)
-	if !suspect && (!c.outgoingFor(from, 0) || c.chain.Charter().Acceptors.Has(c.seat)) {
+func (v *view) discount(from ledger.Key, m *Heartbeat) *Heartbeat {
+	suspect := v.suspects(from)
+	if !suspect && (!v.outgoingFor(from, 0) || v.chain.Charter().Acceptors.Has(v.seat)) {
 		return m
 	}
 	p := *m
@@ -177,11 +95,11 @@ func (c *Core) discount(from ledger.Key, m *Heartbeat) *Heartbeat {
 	if !suspect {
 		return &p
 	}
-	if p.Leading != nil && p.Leading.Tip.Round != c.chain.Committed().Round {
+	if p.Leading != nil && p.Leading.Tip.Round != v.chain.Committed().Round {
 		p.Leading = nil
 	}
-	if c.lead != nil {
-		p.Committed = min(p.Committed, c.chain.Height())
+	if v.leads() {
+		p.Committed = min(p.Committed, v.chain.Height())
 	}
 	return &p
 }

@@ -4,19 +4,29 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
 const maxPeers = 4096
 
-// A view is what a node believes about the others. Any of it may be wrong.
+// A view is the failure detector: what a node believes about who is alive, who leads and who
+// campaigns. Any of it may be wrong, which costs time and nothing else. It sends the node's heartbeats.
 type view struct {
-	highest ledger.Round // known to be booked anywhere
-	opened  ledger.Round // the highest known to be open
+	*env
+	rounds *rounds
+
+	led         *ledger.Charter // of the round that this node leads, or nil
+	campaigning ledger.Round    // its own campaign's, once that has asked to be booked
+	opened      ledger.Round    // the highest known to be open
+
+	wantedUntil time.Duration // it follows the log until then, even if it has no role
+	fedUntil    time.Duration // until then it counts on the leader's proposals
+	suspicion   suspicion
 
 	leader         ledger.Round  // the last one heard leading
 	leaderUntil    time.Duration // it is taken to be alive until then
-	healthyThrough ledger.Height // its verdict on the cluster
+	healthyThrough ledger.Height // its verdict on the cluster, or this node's if it leads
 	problems       []string      // and its reasons
 	pace           time.Duration // of its blocks
 	dismissedUntil time.Duration // it has said that this node is released
@@ -45,84 +55,155 @@ type peer struct {
 	askAt      time.Duration // when askRival may next fetch from it
 }
 
-func newView() view {
-	return view{peers: map[ledger.Key]*peer{}, backoff: firstBackoff, pace: minPace}
+func newView(e *env, r *rounds) *view {
+	v := &view{env: e, rounds: r, peers: map[ledger.Key]*peer{}, backoff: firstBackoff, pace: minPace}
+	v.suspicion.outgoingSince = map[ledger.Key]time.Duration{}
+	return v
 }
 
-// Introduce names a node that may know who leads, in case the membership here is out of date.
-func (c *Core) Introduce(node ledger.Key) {
-	if v := &c.view; node != c.seat.Node && len(v.contacts) < maxPeers && !slices.Contains(v.contacts, node) {
+// leads reports whether this node leads a round.
+func (v *view) leads() bool { return v.led != nil }
+
+// introduce names a node that may know who leads, in case the membership here is out of date.
+func (v *view) introduce(node ledger.Key) {
+	if node != v.seat.Node && len(v.contacts) < maxPeers && !slices.Contains(v.contacts, node) {
 		v.contacts = append(v.contacts, node)
 	}
 }
 
 // peer returns what a node last said of itself, or nil if it has been silent.
-func (c *Core) peer(node ledger.Key) *Heartbeat {
-	if node == c.seat.Node {
-		return c.ownHeartbeat()
+func (v *view) peer(node ledger.Key) *Heartbeat {
+	if node == v.seat.Node {
+		return v.ownHeartbeat()
 	}
-	if p := c.view.peers[node]; p != nil && c.now < p.aliveUntil {
+	if p := v.peers[node]; p != nil && v.now < p.aliveUntil {
 		return p.Heartbeat
 	}
 	return nil
 }
 
-func (c *Core) alive(node ledger.Key) bool { return c.peer(node) != nil }
+func (v *view) alive(node ledger.Key) bool { return v.peer(node) != nil }
 
 // leaderAlive reports whether a leader has been heard lately.
-func (c *Core) leaderAlive() bool { return c.lead != nil || c.now < c.view.leaderUntil }
+func (v *view) leaderAlive() bool { return v.leads() || v.now < v.leaderUntil }
 
 // noteOpened notes that a round is open.
-func (c *Core) noteOpened(round ledger.Round) {
-	c.noteRound(round)
+func (v *view) noteOpened(round ledger.Round) {
+	v.rounds.noteRound(round)
 	// A node that was behind may have believed a key that has since lost its seat.
-	if opened := c.view.opened; opened != round && (opened.Less(round) || !c.seated(opened.Leader.Node)) {
-		c.view.opened = round
+	if opened := v.opened; opened != round && (opened.Less(round) || !v.seated(opened.Leader.Node)) {
+		v.opened = round
 	}
-	if c.lead != nil && c.lead.charter.Round.Less(round) {
-		c.stepDown()
+	if v.leads() && v.led.Round.Less(round) {
+		v.stepDown()
 	}
 }
 
 // hearLeader notes a live leader, and whether this node is one of its learners.
 // It reports false for one that has been superseded.
-func (c *Core) hearLeader(round ledger.Round, isLearner bool) bool {
-	v := &c.view
+func (v *view) hearLeader(round ledger.Round, isLearner bool) bool {
 	switch {
-	case round.Less(c.chain.Charter().Round):
+	case round.Less(v.chain.Charter().Round):
 		return false
-	case round == v.leader || !c.leaderAlive():
-	case c.wild(round): // a node that is far behind believes it only for want of any other leader
+	case round == v.leader || !v.leaderAlive():
+	case v.rounds.wild(round): // a node that is far behind believes it only for want of any other leader
 		return false
-	case round.Less(v.leader) && c.now < v.leaderUntil && !c.wild(v.leader):
+	case round.Less(v.leader) && v.now < v.leaderUntil && !v.rounds.wild(v.leader):
 		return false
 	}
-	if c.lead == nil && v.opened == v.leader && round.Less(v.leader) {
+	if !v.leads() && v.opened == v.leader && round.Less(v.leader) {
 		v.opened = ledger.Round{} // the last leader may have made its round up
 	}
-	c.noteOpened(round)
+	v.noteOpened(round)
 	if round != v.leader {
 		v.healthyThrough, v.problems = 0, nil
 	}
-	v.leader, v.leaderUntil = round, c.now+aliveFor*slowHeartbeats
+	v.leader, v.leaderUntil = round, v.now+aliveFor*slowHeartbeats
 	if isLearner {
-		v.leaderUntil, c.follow.fedUntil = c.now+aliveFor, c.now+aliveFor
-		c.Wake()
+		v.leaderUntil, v.fedUntil = v.now+aliveFor, v.now+aliveFor
+		v.wake()
 	}
-	if !c.suspects(round.Leader.Node) {
+	if !v.suspects(round.Leader.Node) {
 		v.backoff = firstBackoff
-		c.postponeElection(electionTimeout)
+		v.postponeElection(electionTimeout)
 	}
 	return true
 }
 
 // promptFirst moves to the front the nodes whose votes came in time for the last certificate.
-func (c *Core) promptFirst(nodes []ledger.Key) {
+func (v *view) promptFirst(nodes []ledger.Key) {
 	place := func(node ledger.Key) int {
-		if last := c.chain.Certificate(); last != nil && slices.ContainsFunc(last.Votes, func(v ledger.Vote) bool { return v.By.Node == node }) {
+		if last := v.chain.Certificate(); last != nil && slices.ContainsFunc(last.Votes, func(v ledger.Vote) bool { return v.By.Node == node }) {
 			return 0
 		}
 		return 1
 	}
 	slices.SortStableFunc(nodes, func(a, b ledger.Key) int { return place(a) - place(b) })
+}
+
+// stepDown gives up the lead.
+func (v *view) stepDown() {
+	if v.leads() {
+		v.led, v.leaderUntil, v.healthyThrough, v.problems = nil, max(v.leaderUntil, v.now), 0, nil
+		v.postponeElection(electionTimeout)
+	}
+}
+
+// mostBehind reports whether most acceptors are seconds behind in gathering committed packs.
+func (v *view) mostBehind() bool {
+	acceptors, behind := v.chain.Charter().Acceptors, 0
+	for _, seat := range acceptors {
+		if p := v.peer(seat.Node); p != nil && p.Holding.Behind {
+			behind++
+		}
+	}
+	return behind >= acceptors.Majority()
+}
+
+// restarted reports whether a node with a seat in the group has since restarted, and has caught
+// up enough to be given a new one.
+func (v *view) restarted(group ledger.Group) bool {
+	return slices.ContainsFunc(group, func(seat ledger.Seat) bool {
+		p := v.peer(seat.Node)
+		return p != nil && p.Incarnation != seat.Incarnation && !v.suspects(seat.Node) && v.caughtUp(seat.Node, v.chain.Charter().Base.Height+1)
+	})
+}
+
+// caughtUp reports whether a node is alive, and has committed the given height or else all that this one has.
+func (v *view) caughtUp(node ledger.Key, height ledger.Height) bool {
+	p := v.peer(node)
+	return p != nil && p.Committed >= min(height, v.chain.Height())
+}
+
+// keepsUp reports whether a node is alive and no more than a few heartbeats behind.
+func (v *view) keepsUp(node ledger.Key) bool {
+	return v.caughtUp(node, max(v.recent[0], v.chain.Charter().Base.Height+1)) && !v.peer(node).Unfit
+}
+
+// wantedAreReady reports whether, in each group that the membership wants, every newcomer keeps up and a majority is alive.
+func (v *view) wantedAreReady() bool {
+	membership := v.membership()
+	ready := func(nodes []ledger.Key, present ledger.Group) bool {
+		alive := 0
+		for _, node := range nodes {
+			if _, seated := present.SeatOf(node); !seated && !v.keepsUp(node) {
+				return false
+			} else if v.alive(node) {
+				alive++
+			}
+		}
+		return alive > len(nodes)/2
+	}
+	return ready(membership.Keys(state.IsAcceptor), v.chain.Charter().Acceptors) && ready(membership.Keys(state.IsMatchmaker), membership.Matchmakers)
+}
+
+// ahead lists the live nodes that have committed more than this one.
+func (v *view) ahead() []ledger.Key {
+	var nodes []ledger.Key
+	for node, p := range v.peers {
+		if v.now < p.aliveUntil && p.Committed > v.chain.Height() {
+			nodes = append(nodes, node)
+		}
+	}
+	return v.others(nodes)
 }

@@ -2,151 +2,106 @@ package paxos
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
-// The leader only suggests a trim, a release or a self-healing. It asks the seats to witness the deed,
-// each of them checks the grounds for itself, and the control record carries their signatures.
-// Package state has the rules by which every node then checks that record.
+// A witness checks what the leader only suggests: a trim, a release or a self-healing. Each seat checks
+// the grounds for itself, and the control record carries their signatures. Package state has the rules by
+// which every node then checks that record. The leader's side is in petition.go.
+type witness struct {
+	*env
+	signer     *safety.Signer
+	view       *view
+	matchmaker *matchmaker
 
-// petitionFor is how long the leader collects witnesses before it starts afresh, so that none is stale.
-const petitionFor = 2 * time.Second
-
-// A petition is the leader's collection of witnesses for one deed.
-type petition struct {
-	change       state.Change
-	since, askAt time.Duration
-	completeAt   time.Duration // when it had enough witnesses, or 0
-}
-
-// seek starts a petition for the deed, unless there is one, and returns it.
-func (c *Core) seek(deed state.Deed) *petition {
-	l := c.lead
-	for _, p := range l.petitions {
-		if deed.Last = p.change.Last; deed == p.change.Deed() {
-			return p
-		}
-	}
-	deed.Last = c.chain.Height() + state.DeedBlocks
-	p := &petition{change: deed.Change(), since: c.now}
-	l.petitions = append(l.petitions, p)
-	c.ask(p)
-	return p
-}
-
-// pursuePetitions drops the petitions that are old or overtaken, and asks again for the others.
-func (c *Core) pursuePetitions() {
-	l := c.lead
-	c.queueWitnessed()
-	l.petitions = slices.DeleteFunc(l.petitions, func(p *petition) bool {
-		return c.now > p.since+petitionFor || c.membership().CheckDeed(p.change.Deed(), c.place()) != nil && p.change.Kind != state.Heal
-	})
-	for _, p := range l.petitions {
-		c.ask(p)
-	}
-}
-
-// ask asks the seats that have not signed, if it is time to.
-func (c *Core) ask(p *petition) {
-	if p.completeAt > 0 || !c.due(&p.askAt) {
-		return
-	}
-	unsigned := func(group ledger.Group, signed []ledger.Witness) []ledger.Key {
-		return slices.DeleteFunc(slices.Clone(group), func(seat ledger.Seat) bool { return hasSigned(signed, seat) }).Nodes()
-	}
-	charter, deed := c.lead.charter, p.change.Deed()
-	c.send(&Petition{Round: charter.Round, Deed: deed}, unsigned(charter.Acceptors, p.change.Witnesses)...)
-	if deed.Kind == state.Release {
-		deed.Clearance = true
-		c.send(&Petition{Round: charter.Round, Deed: deed}, unsigned(charter.Matchmakers(), p.change.Clearances)...)
-	}
-}
-
-func hasSigned(witnesses []ledger.Witness, seat ledger.Seat) bool {
-	return slices.ContainsFunc(witnesses, func(w ledger.Witness) bool { return w.By == seat })
+	watches map[ledger.Key]*watch
 }
 
 // onPetition witnesses a deed for the leader of the certified round, if this seat finds its grounds true.
-func (c *Core) onPetition(from ledger.Key, m *Petition) {
-	certified, deed := c.chain.Charter(), m.Deed
+func (w *witness) onPetition(from ledger.Key, m *Petition) {
+	certified, deed := w.chain.Charter(), m.Deed
 	group := certified.Acceptors
 	if deed.Clearance {
 		group = certified.Matchmakers()
 	}
-	if m.Round != certified.Round || from != m.Round.Leader.Node || !group.Has(c.seat) {
+	if m.Round != certified.Round || from != m.Round.Leader.Node || !group.Has(w.seat) {
 		return
 	}
 	if deed.Kind == state.Heal {
-		c.watch(deed.Node, deed.Spare)
+		w.watch(deed.Node, deed.Spare)
 	}
-	if c.membership().CheckDeed(deed, c.place()) == nil && c.findsTrue(deed) {
-		witness := c.signer.Witness(deed.Testimony(m.Round))
-		c.send(&Witnessed{Round: m.Round, Deed: deed, Witness: witness}, from)
+	if w.membership().CheckDeed(deed, w.place()) == nil && w.findsTrue(deed) {
+		w.send(&Witnessed{Round: m.Round, Deed: deed, Witness: w.signer.Witness(deed.Testimony(m.Round))}, from)
 	}
 }
 
 // findsTrue reports whether this node has itself seen the grounds for a deed.
-func (c *Core) findsTrue(deed state.Deed) bool {
+func (w *witness) findsTrue(deed state.Deed) bool {
 	switch {
 	case deed.Clearance:
-		return deed.Kind == state.Release && c.clears(deed.Node)
+		return deed.Kind == state.Release && w.matchmaker.clears(deed.Node)
 	case deed.Kind == state.Trim:
 		// What this node's word rests on must be the archive that the log records, by now or by this trim.
-		marker := cmp.Or(c.membership().Archive, deed.Archive)
-		return deed.KeepFrom <= c.holding.Dispensable && (c.holding.Archive == marker || c.holding.Archive == ledger.Hash{} && deed.Archive == ledger.Hash{})
+		marker := cmp.Or(w.membership().Archive, deed.Archive)
+		return deed.KeepFrom <= w.holding.Dispensable && (w.holding.Archive == marker || w.holding.Archive == ledger.Hash{} && deed.Archive == ledger.Hash{})
 	case deed.Kind == state.Release:
-		return c.takesOver()
+		return w.takesOver()
 	default:
-		return c.findsFailed(deed.Node) && c.alive(deed.Spare)
+		return w.findsFailed(deed.Node) && w.view.alive(deed.Spare)
 	}
 }
 
-// onWitnessed adds a witness to its petition, and queues the change once the membership would take it.
-func (c *Core) onWitnessed(m *Witnessed) error {
-	l := c.lead
-	if l == nil || m.Round != l.charter.Round {
-		return nil
-	}
-	deed := m.Deed
-	deed.Clearance = false
-	i := slices.IndexFunc(l.petitions, func(p *petition) bool { return p.change.Deed() == deed })
-	if i < 0 {
-		return nil
-	}
-	change, by := &l.petitions[i].change, m.Witness.By
-	list, counts := &change.Clearances, l.charter.Matchmakers().Has(by) && deed.Kind == state.Release
-	if !m.Deed.Clearance {
-		// One witness that does not count would spoil the list.
-		list, counts = &change.Witnesses, l.charter.Acceptors.Has(by) && (deed.Kind != state.Release || c.stays(by.Node))
-	}
-	if !counts || hasSigned(*list, by) {
-		return nil
-	}
-	if err := m.Deed.Testimony(m.Round).Verify(c.Lineage.ID(), m.Witness); err != nil {
-		return err
-	}
-	*list = append(*list, m.Witness)
-	if p := l.petitions[i]; p.completeAt == 0 && len(change.Witnesses) >= l.charter.Acceptors.Majority() && c.mayPropose(change) == nil {
-		p.completeAt = c.now
-		c.queueWitnessed()
-	}
-	return nil
+// takesOver reports whether this acceptor stays, and has on its own disk all that is to be kept of the
+// earlier rounds. Those are the only rounds in which a leaver that may be released had a seat.
+func (w *witness) takesOver() bool {
+	last := w.chain.Charter().Base.Height
+	return w.stays(w.seat.Node) && w.holding.synced() > last && w.holding.Covers(w.membership(), last)
 }
 
-// queueWitnessed queues the changes that have their witnesses. Releases wait a moment for each other, so that they
-// share a block: a released node hears no more of the log, and may be reporting on the whole replacement.
-func (c *Core) queueWitnessed() {
-	l := c.lead
-	more := slices.ContainsFunc(l.petitions, func(p *petition) bool { return p.change.Kind == state.Release && p.completeAt == 0 })
-	l.petitions = slices.DeleteFunc(l.petitions, func(p *petition) bool {
-		due := p.completeAt > 0 && (p.change.Kind != state.Release || !more || c.now > p.completeAt+aliveFor)
-		if due {
-			c.change(p.change)
+// watchFor is how long an acceptor goes on watching a member after the leader last asked about it.
+const watchFor = 3 * petitionFor
+
+// A watch is one acceptor's own look at a member that the leader takes for failed. Acceptors
+// do not otherwise hear from each other, so it sends heartbeats to that member and to the spare.
+type watch struct {
+	spare          ledger.Key
+	soundAt, until time.Duration
+}
+
+// watch starts or prolongs the watch on a member that has a role.
+func (w *witness) watch(node, spare ledger.Key) {
+	if m := w.membership().Member(node); m != nil && m.HasRole() && w.ReplaceAfter > 0 {
+		watched := cmp.Or(w.watches[node], &watch{soundAt: w.now})
+		w.watches[node], watched.spare, watched.until = watched, spare, w.now+watchFor
+	}
+}
+
+// keepWatch runs at each heartbeat, and so at times that the leader cannot choose.
+func (w *witness) keepWatch() {
+	for _, node := range slices.SortedFunc(maps.Keys(w.watches), ledger.Key.Compare) {
+		watched := w.watches[node]
+		if w.now > watched.until {
+			delete(w.watches, node)
+			continue
 		}
-		return due
-	})
+		if w.view.keepsUp(node) {
+			watched.soundAt = w.now
+		}
+		w.view.sendHeartbeat(node, false)
+		if m := w.membership().Member(watched.spare); m != nil && m.Spare() {
+			w.view.sendHeartbeat(watched.spare, false)
+		}
+	}
+}
+
+// findsFailed reports whether this node has watched the member stay dead or behind for ReplaceAfter.
+func (w *witness) findsFailed(node ledger.Key) bool {
+	watched := w.watches[node]
+	return watched != nil && w.now > watched.soundAt+w.ReplaceAfter
 }

@@ -24,7 +24,7 @@ func init() {
 		Name:       "churn",
 		Story:      "a leader opens one round after another as fast as it can, and each leaves a charter for ever",
 		Play:       playChurn,
-		WithoutFix: []plant.Edit{{File: "internal/consensus/paxos/matchmaker.go", Old: " || !c.spendBooking(from)", New: ""}},
+		WithoutFix: []plant.Edit{{File: "internal/consensus/paxos/matchmaker.go", Old: " || !mm.spendBooking(from)", New: ""}},
 	})
 }
 

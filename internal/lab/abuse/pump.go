@@ -22,10 +22,10 @@ func init() {
 
 // boundFromHighest has a node doubt any round, even its own, that is far above the highest that it has believed so far.
 var boundFromHighest = []plant.Edit{
-	{File: roundsFile, Old: "max(c.rationing.maxNumber, c.chain.charter().Round.Number+maxRoundJump)", New: "c.view.highest.Number + 1<<32"},
-	{File: roundsFile, Old: "round.Number = min(round.Number, c.maxNumber())", New: ""},
-	{File: roundsFile, Old: "if round.Generation <= c.membership().Generation {", New: "if round.Generation <= c.membership().Generation && !c.wild(round) {"},
-	{File: "internal/consensus/paxos/view.go", Old: "; opened != round && ", New: "; opened != round && !c.wild(round) && "},
+	{File: roundsFile, Old: "max(r.limit, r.chain.Charter().Round.Number+maxRoundJump)", New: "r.highest.Number + 1<<32"},
+	{File: roundsFile, Old: "round.Number = min(round.Number, r.maxNumber())", New: ""},
+	{File: roundsFile, Old: "if round.Generation <= r.membership().Generation {", New: "if round.Generation <= r.membership().Generation && !r.wild(round) {"},
+	{File: "internal/consensus/paxos/view.go", Old: "; opened != round && ", New: "; opened != round && !v.rounds.wild(round) && "},
 }
 
 const roundsFile = "internal/consensus/paxos/rounds.go"

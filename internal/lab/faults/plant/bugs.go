@@ -70,7 +70,7 @@ var bugs = []Bug{
 		Breaks: "acknowledged appends can never be read again",
 		Exposure: "with no archive and some seconds of log, slow the disks of as many spares as there are acceptors by 100 ms, " +
 			"replace all the acceptors in one request, and erase them the moment that it returns",
-		edits: []Edit{{"internal/consensus/paxos/custody.go", " && c.holding.Covers(c.membership(), last)", ""}},
+		edits: []Edit{{"internal/consensus/paxos/witness.go", " && w.holding.Covers(w.membership(), last)", ""}},
 	},
 	{
 		Name:     "outage-counts-as-archived",
@@ -83,7 +83,7 @@ var bugs = []Bug{
 		Name:     "no-election",
 		Breaks:   "appends never go on after healing",
 		Exposure: "kill the leader",
-		edits:    []Edit{{"internal/consensus/paxos/election.go", "c.now >= c.view.electAt", "c.now >= c.view.electAt && c.chain.Height() == 0"}},
+		edits:    []Edit{{"internal/consensus/paxos/campaign.go", "c.now >= c.view.electAt", "c.now >= c.view.electAt && c.chain.Height() == 0"}},
 	},
 	{
 		Name:     "no-quorum-is-final",

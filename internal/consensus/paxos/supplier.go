@@ -19,6 +19,12 @@ const (
 	maxPolls = 1024
 )
 
+// A supplier answers other nodes' fetches.
+type supplier struct {
+	*env
+	polls []poll // that wait for a commit
+}
+
 // A poll is another node's fetch, held back until there is something new to send.
 type poll struct {
 	from  ledger.Key
@@ -27,22 +33,21 @@ type poll struct {
 }
 
 // onFetch replies at once, unless it is a poll and there is nothing new. Each node has one poll at most.
-func (c *Core) onFetch(from ledger.Key, m *Fetch) {
-	f := &c.follow
-	f.polls = slices.DeleteFunc(f.polls, func(p poll) bool { return p.from == from })
-	if m.Poll && m.From > c.chain.Height() && len(f.polls) < maxPolls {
-		f.polls = append(f.polls, poll{from, m, c.now + pollFor})
+func (s *supplier) onFetch(from ledger.Key, m *Fetch) {
+	s.polls = slices.DeleteFunc(s.polls, func(p poll) bool { return p.from == from })
+	if m.Poll && m.From > s.chain.Height() && len(s.polls) < maxPolls {
+		s.polls = append(s.polls, poll{from, m, s.now + pollFor})
 		return
 	}
-	c.serve(from, m)
+	s.serve(from, m)
 }
 
 // answerPolls replies to the polls that have a commit to hear of, or have waited long enough.
-func (c *Core) answerPolls() {
-	c.follow.polls = slices.DeleteFunc(c.follow.polls, func(p poll) bool {
-		due := p.fetch.From <= c.chain.Height() || c.now >= p.until
+func (s *supplier) answerPolls() {
+	s.polls = slices.DeleteFunc(s.polls, func(p poll) bool {
+		due := p.fetch.From <= s.chain.Height() || s.now >= p.until
 		if due {
-			c.serve(p.from, p.fetch)
+			s.serve(p.from, p.fetch)
 		}
 		return due
 	})
@@ -50,24 +55,24 @@ func (c *Core) answerPolls() {
 
 // serve replies with committed blocks if the asker lacks any, and otherwise
 // with the pending ones up to the block that it wants.
-func (c *Core) serve(to ledger.Key, m *Fetch) {
-	ch := c.chain
+func (s *supplier) serve(to ledger.Key, m *Fetch) {
+	ch := s.chain
 	if m.From <= ch.Height() {
-		c.out.Serve = append(c.out.Serve, Serve{
-			to: to, from: m.From, after: m.After, far: ch.FarBehind(m.From), snapshot: ch.Snapshot(), lineage: c.Lineage, known: m.Known,
+		s.out.Serve = append(s.out.Serve, Serve{
+			to: to, from: m.From, after: m.After, far: ch.FarBehind(m.From), snapshot: ch.Snapshot(), lineage: s.Lineage, known: m.Known,
 		})
 		return
 	}
 	reply := new(Blocks)
 	pending, _ := ch.Path(m.Want)
 	if len(pending) > 0 {
-		reply.Charters = c.Lineage.Path(pending[len(pending)-1].Charter, ch.Committed().Round)
+		reply.Charters = s.Lineage.Path(pending[len(pending)-1].Charter, ch.Committed().Round)
 	}
 	held := slices.IndexFunc(pending, func(l *chain.Pending) bool { return l.ID == m.Have })
 	for _, l := range pending[held+1:] {
 		reply.Pending = append(reply.Pending, l.Block)
 	}
-	c.send(reply, to)
+	s.send(reply, to)
 }
 
 // A Serve is a reply that still lacks its committed blocks. The core keeps none, so

@@ -1,0 +1,136 @@
+package paxos
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// onAnswer checks a verified answer to any step of the campaign, and keeps it.
+func (c *candidate) onAnswer(from ledger.Key, m *Answer) error {
+	s, b := &m.Statement, c.campaign
+	if b == nil || m.Round != b.round || s.Kind != ledger.KindReady && !slices.Contains(b.asked, s.By) {
+		return nil
+	}
+	if s.Kind != ledger.KindReady && c.view.suspects(from) {
+		if c.now <= b.startedAt+2*grace {
+			return nil // the other nodes have their chance to make a quorum without it
+		}
+		b.heedsSuspects = true
+	}
+	switch s.Kind {
+	case ledger.KindReady:
+		b.add(s)
+	case ledger.KindMatch, ledger.KindStop:
+		if c.chain.Committed().Round.Less(s.Floor) {
+			return nil // the matchmaker has seen a later certificate, which this node must fetch first
+		}
+		if err := c.checkList(m); err != nil {
+			return err
+		}
+		c.keepAnswer(&Answer{Statement: *s}) // without any tip, which its signer has not signed
+	case ledger.KindPromise, ledger.KindYield:
+		if s.Round != b.round || s.Tip != m.Tip.Tip() || !s.Tip.Round.Less(b.round) {
+			return fmt.Errorf("the %v of %v does not fit round %v", s.Kind, s.By, b.round)
+		}
+		c.keepAnswer(m)
+	default:
+		return fmt.Errorf("a %v answers no question", s.Kind)
+	}
+	return nil
+}
+
+// checkList requires a match or a stop that was asked for, and that comes with each
+// group that its list names by hash.
+func (c *candidate) checkList(m *Answer) error {
+	s, b := &m.Statement, c.campaign
+	fits := b.book != nil && s.Round == b.round && s.Group == b.book.Acceptors.Hash()
+	if s.Kind == ledger.KindStop {
+		fits = s.Round.Generation+1 == b.round.Generation && s.Group == c.membership().Matchmakers.Hash()
+	}
+	spelled := func(l ledger.Booking, g ledger.Group) bool { return l.Acceptors == g.Hash() }
+	if !fits || !slices.EqualFunc(s.Listed, m.Groups, spelled) {
+		return fmt.Errorf("the %v of %v does not fit round %v", s.Kind, s.By, b.round)
+	}
+	if b.answer(s.Kind, s.By) == nil { // only a seat's first list is kept
+		for i, listed := range s.Listed {
+			b.groups[listed.Acceptors] = m.Groups[i]
+		}
+	}
+	return nil
+}
+
+// keepAnswer keeps a seat's first answer of each kind.
+func (c *candidate) keepAnswer(m *Answer) {
+	b, by := c.campaign, m.Statement.By
+	if b.answer(m.Statement.Kind, by) != nil || len(b.answers) >= maxAnswers {
+		return
+	}
+	b.answers = append(b.answers, m)
+	if !slices.Contains(b.dropped, by.Node) {
+		b.answerAt = c.now
+	}
+}
+
+func (b *campaign) answer(kind ledger.Kind, by ledger.Seat) *Answer {
+	for _, a := range b.answers {
+		if a.Statement.Kind == kind && a.Statement.By == by {
+			return a
+		}
+	}
+	return nil
+}
+
+// gather returns the group's answers of one kind, and the seats that have given none.
+func (b *campaign) gather(kind ledger.Kind, group ledger.Group) (q ledger.Quorum, silent ledger.Group) {
+	q.Of = group
+	for _, seat := range group {
+		if a := b.answer(kind, seat); a != nil {
+			q.Statements = append(q.Statements, a.Statement)
+		} else {
+			silent = append(silent, seat)
+		}
+	}
+	for i := q.Overlong(); i >= 0; i = q.Overlong() { // no charter may hold it
+		q.Statements = slices.Delete(q.Statements, i, i+1)
+	}
+	return q, silent
+}
+
+// enough reports whether the campaign may go on with q, and notes the shortfall if not. A
+// majority of firm answers is enough at once. Recalled answers count only when every
+// seat has answered, or the grace has passed.
+func (c *candidate) enough(q *ledger.Quorum) bool {
+	b := c.campaign
+	// The widest margin discounts every recalled answer, except in a group too small to have a margin.
+	firm := q.Holds(ledger.MaxGroupSeats, nil) && len(q.Of) > 2
+	waited := len(q.Statements) == len(q.Of) || c.now >= b.answerAt+grace
+	if firm || waited && q.Holds(c.Lineage.Genesis().Policy.Margin, b.vouches) {
+		return true
+	}
+	b.short = append(b.short, q)
+	return false
+}
+
+// vouch gives the campaign an operator's word for a seat's disk.
+func (c *candidate) vouch(v ledger.Vouch) error {
+	if c.campaign == nil {
+		return errors.New("this node is not trying to open a round")
+	}
+	if err := c.Lineage.CheckVouch(&v, c.campaign.round); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(c.campaign.vouches, func(o ledger.Vouch) bool { return o.Seat == v.Seat }) {
+		c.campaign.vouches = append(c.campaign.vouches, v)
+	}
+	return nil
+}
+
+// dropSuspects ends a campaign that may hang on a false list or tip, which a node gave before it was suspected.
+func (c *candidate) dropSuspects() {
+	if b := c.campaign; b != nil && !b.heedsSuspects && slices.ContainsFunc(b.answers, func(a *Answer) bool { return c.view.suspects(a.Statement.By.Node) }) {
+		c.end()
+	}
+}
