@@ -62,6 +62,7 @@ See "The last resort" in docs/runbook.md.`,
 	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
 	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes whose claim to hold more is not believed")
 	flags.DurationVar(&r.GiveUp, "give-up", setup.DefaultGiveUp, "refuse if the survivors show that more than this much of the log would be given up")
+	flags.BoolVar(&r.DeclareLost, "declare-lost", false, "go on from the last block known, and declare lost the entries before it that do not survive")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "say where the log would go on from, and sign nothing")
 	cli.Require(cmd, "nodes")
 	return cmd
@@ -90,6 +91,10 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	if known := r.Top.End() - r.Base.End(); known > 0 {
 		text += fmt.Sprintf("\nAt least %d are: they were committed, and not all of them survive.", known)
 	}
+	if r.Lost.High > 0 {
+		text += fmt.Sprintf("\nENTRIES OF BLOCKS %d TO %d ARE DECLARED LOST. They keep their positions. Copy what is left of those blocks and "+
+			"all earlier ones, for the log no longer answers for them.", r.Lost.Low, r.Lost.High)
+	}
 	if len(r.Answered) == 0 {
 		text += "\nNo node of the old log answered. That is as it should be if they are stopped, and proves nothing if this machine is cut off."
 	} else {
@@ -99,6 +104,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += "\nIt rests on this proof:" + describeFindings(named)
 	}
 	result := map[string]any{"next_position": r.Base.End(), "height": r.Base.Height, "known_lost": r.Top.End() - r.Base.End(), "named": named}
+	result["declared_lost_through_height"] = r.Lost.High
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()
 		if r.Plan.Holder != "" {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -189,7 +190,7 @@ func (d disaster) load(archived bool) func() map[ledger.Position]string {
 			if err != nil {
 				return false // it has no marker yet
 			}
-			draft, err := survivors.Draft(deadline(d.t))
+			draft, err := survivors.Draft(deadline(d.t), false)
 			return err == nil && draft.Base().End() >= leastKept
 		}
 		status, err := c.Status(deadline(d.t))
@@ -262,4 +263,30 @@ func TestANodeTakesItsSeatInAnEraOnlyOnce(t *testing.T) {
 	plan.Recovery.Changes = append(plan.Recovery.Changes, state.Change{Kind: state.Revoke, Node: ledger.Key{1}})
 	check(t, os.WriteFile(r.Recovery, ledger.Marshal(&plan), 0o600))
 	kestrel(t, "", "node", "recover", "--config", d.node("n2").Config, r.Recovery).exits(cli.ExitFailed, "not those that the recovery key signed")
+}
+
+func TestEntriesThatNoDiskHasAreDeclaredLost(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	large := make([]byte, 256<<10) // too large to ride in its block
+	rand.Read(large)
+	d.run("first\n"+hex.EncodeToString(large)+"\n", "append").exits(cli.ExitDone)
+	d.run("", "read --fresh --from 2 --node n2").exits(cli.ExitDone)
+	check(t, d.Down())
+	d.strike("n2")
+	check(t, os.RemoveAll(filepath.Join(d.node("n2").DataDir, "packs")))
+
+	var r restored
+	sign := []string{"--json", "--keep", d.node("n2").DataDir, "--nodes", "n1,n2,n3"}
+	if d.consortium("recover", append(sign, "--dry-run")...).decode(&r); r.Next > 1 {
+		t.Fatalf("a whole log ends at position %d", r.Next)
+	}
+	d.consortium("recover", append(sign, "--give-up", "0")...).exits(cli.ExitFailed, "the log would go back")
+	d.consortium("recover", append(sign, "--declare-lost")...).decode(&r)
+	for _, name := range []string{"n1", "n2", "n3", "n4"} {
+		kestrel(t, "", "node", "recover", "--config", d.node(name).Config, r.Recovery).exits(cli.ExitDone)
+	}
+	d.up()
+	d.run("third\n", "append").exits(cli.ExitDone).prints("2\n")
+	d.run("", "read --from 1").exits(cli.ExitFailed, "before position 2 have been discarded")
+	d.run("", "read --raw --fresh --from 2 --node n1").exits(cli.ExitDone).prints("third\n")
 }

@@ -84,6 +84,13 @@ func (r *Membership) Heals(failed, spare ledger.Key) bool {
 
 // perform makes a change that has witnesses.
 func (r *Membership) perform(change *Change, at Place) error {
+	if change.Kind == Trim && at.beginsEra() { // the recovery key has declared entries lost, so no node or archive owes any before them
+		r.KeepFrom = max(r.KeepFrom, change.KeepFrom)
+		if r.Archive != (ledger.Hash{}) {
+			r.ArchivedFrom = r.KeepFrom
+		}
+		return nil
+	}
 	deed, acceptors := change.Deed(), at.Charter.Acceptors
 	if err := r.CheckDeed(deed, at); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/internal/tools/setup"
 )
 
@@ -45,6 +46,9 @@ func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
 		}
 	}
 	restored, err := c.consortium.Recover(ctx, r)
+	if r.DeclareLost = errors.Is(err, recovery.ErrNoBase); r.DeclareLost {
+		restored, err = c.consortium.Recover(ctx, r)
+	}
 	if err != nil {
 		return nil, err
 	}

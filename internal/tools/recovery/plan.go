@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
 )
 
@@ -27,8 +28,8 @@ type Plan struct {
 	Recovery paxos.Recovery
 	Charters []*ledger.Charter
 	Snapshot *state.Snapshot // nil means genesis
-	Spans    []ledger.Span   // from there to the base, whole
-	Earlier  []ledger.Span   // whole blocks before those, which the holder lacks
+	Spans    []ledger.Span   // from there to the base, with every body that survives
+	Earlier  []ledger.Span   // blocks before those, which the holder lacks
 
 	// Holder is the data folder that has the rest of the history, or empty if only the archive has. It is not encoded.
 	Holder string
@@ -38,11 +39,14 @@ type Plan struct {
 type Draft struct {
 	Plan
 	Membership *state.Membership // at the base
+	Lost       store.Range       // from the first block that is declared lost to the last, or zero
 	lineage    *ledger.Lineage
 }
 
-// Draft finds the base.
-func (s *Survivors) Draft(ctx context.Context) (*Draft, error) {
+// Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
+// their positions, and reading them is an error. The log then answers only for what follows the last of them, as if it had discarded the rest.
+func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error) {
+	s.declaring, s.lost = declareLost, store.Range{}
 	p, base, err := s.salvage(ctx)
 	if err != nil {
 		return nil, err
@@ -50,7 +54,7 @@ func (s *Survivors) Draft(ctx context.Context) (*Draft, error) {
 	if s.Top.Height < base.Height {
 		s.Top = base.Header
 	}
-	return &Draft{*p, base.membership, s.lineage}, nil
+	return &Draft{*p, base.membership, s.lost, s.lineage}, nil
 }
 
 // A Choice is what the consortium has decided.
@@ -81,6 +85,9 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	changes, err := choice.changes(&r, d.Membership)
 	if err != nil {
 		return nil, err
+	}
+	if d.Lost.High >= d.Membership.KeepFrom {
+		changes = append(changes, state.Change{Kind: state.Trim, KeepFrom: d.Lost.High + 1})
 	}
 	r.Changes = state.HashChanges(changes)
 	p.Recovery = paxos.Recovery{Signed: *r.Sign(d.lineage.ID(), key), Changes: changes}

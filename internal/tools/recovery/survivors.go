@@ -22,6 +22,10 @@ type Survivors struct {
 	folders []*folder // the one that has got furthest comes first
 	archive *archived // or nil
 
+	// If declaring is set, a block that does not survive whole is declared lost, and is no obstacle.
+	declaring bool
+	lost      store.Range // from the first such block to the last
+
 	// Top is the highest block that any of them shows to be committed.
 	Top ledger.Header
 }
@@ -110,8 +114,9 @@ func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int,
 }
 
 // next returns a span from a height that passes check and of which every body survives, or nil. If carry
-// is set the span has its bodies, and otherwise they are only known to be there.
+// is set the span has its bodies, and otherwise they are only known to be there. When losses are being declared, the span may lack some.
 func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, check func(*ledger.Span) error) (next *ledger.Span, err error) {
+	partial := false
 	take := func(span *ledger.Span, archived bool) bool {
 		if carry && !archived {
 			span = &ledger.Span{Blocks: slices.Clone(span.Blocks), Certificate: span.Certificate}
@@ -119,7 +124,8 @@ func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, ch
 				span.Blocks[i] = withBodies(b, s.folders...)
 			}
 		}
-		if !slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !b.Whole() && (carry || !s.holdBodies(b)) }) && check(span) == nil {
+		lacking := func(b *ledger.Block) bool { return !b.Whole() && (carry || !s.holdBodies(b)) }
+		if (partial || !slices.ContainsFunc(span.Blocks, lacking)) && check(span) == nil {
 			next = span
 		}
 		return next != nil
@@ -129,7 +135,10 @@ func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, ch
 			return next, err
 		}
 	}
-	return nil, nil
+	if partial = s.declaring; partial {
+		_, err = s.spans(ctx, from, 1, take)
+	}
+	return next, err
 }
 
 func (s *Survivors) holdBodies(b *ledger.Block) bool {
@@ -152,6 +161,9 @@ func (b *base) checkpoint() ledger.Height {
 	return b.snapshot.Height
 }
 
+// ErrNoBase reports that the log can go on only if some entries before its end are declared lost.
+var ErrNoBase = errors.New("there is no whole log to go on from")
+
 // errHole reports entries that must be kept, and that no survivor has.
 type errHole struct{ at ledger.Height }
 
@@ -172,14 +184,18 @@ func (s *Survivors) salvage(ctx context.Context) (*Plan, *base, error) {
 		}
 		if best, err = s.replay(ctx, start); err != nil {
 			return nil, nil, err
-		} else if best.Height == 0 || best.Height >= hole.at {
+		} else if best.Height == 0 && start.height > 1 {
+			why = fmt.Errorf("%w: no survivor has all of block %d, which is a checkpoint, or what it takes to go on from before it", ErrNoBase, start.height)
+		}
+		if best.Height == 0 || best.Height >= hole.at {
 			continue
 		}
 		p, err := s.gather(ctx, best)
 		if !errors.As(err, &hole) {
 			return p, best, err
 		}
-		why = fmt.Errorf("%w, and none has what it takes to go on from before it: add other nodes' data folders, or the archive", hole)
+		why = fmt.Errorf("%w: %w, and none has what it takes to go on from before it. Add other nodes' data folders or the archive, or else declare it lost",
+			ErrNoBase, hole)
 	}
 	return nil, nil, why
 }
@@ -263,8 +279,17 @@ func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 func (s *Survivors) read(ctx context.Context, heights store.Range, room *int) (spans []ledger.Span, _ error) {
 	for heights.Len() > 0 {
 		span, err := s.next(ctx, heights.Low, true, s.lineage.CheckSpan)
-		if err != nil || span == nil {
+		if err = cmp.Or(err, ctx.Err()); err != nil || span == nil && !s.declaring {
 			return nil, cmp.Or(err, error(errHole{heights.Low}))
+		} else if span == nil {
+			s.lose(heights.Low)
+			heights.Low++
+			continue
+		}
+		for _, b := range span.Blocks {
+			if !b.Whole() {
+				s.lose(b.Height)
+			}
 		}
 		if *room -= ledger.Size(span); *room < 0 {
 			return nil, fmt.Errorf("no one folder has all but %d GiB of the entries that must be kept: add the folder of an acceptor of long standing", maxCarriedBytes>>30)
@@ -272,4 +297,8 @@ func (s *Survivors) read(ctx context.Context, heights store.Range, room *int) (s
 		spans, heights.Low = append(spans, *span), span.Certificate.Tip.Height+1
 	}
 	return spans, nil
+}
+
+func (s *Survivors) lose(h ledger.Height) {
+	s.lost = store.Range{Low: min(cmp.Or(s.lost.Low, h), h), High: max(s.lost.High, h)}
 }

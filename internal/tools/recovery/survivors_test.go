@@ -104,7 +104,7 @@ func planFrom(t *testing.T, l *ledgertest.Log, dirs ...string) *Plan {
 	t.Helper()
 	survivors, err := Open(t.Context(), l.Genesis, dirs, "")
 	check(t, err)
-	draft, err := survivors.Draft(t.Context())
+	draft, err := survivors.Draft(t.Context(), false)
 	check(t, err)
 	check(t, survivors.Close())
 	choice := Choice{Root: l.Genesis.Root}
@@ -124,5 +124,17 @@ func TestSurvivorsMustBeOfOneBranch(t *testing.T) {
 	dirs := []string{survivor{top: 11}.write(t, l, snapshot), survivor{top: 11}.write(t, other, snapshot)}
 	if _, err := Open(t.Context(), l.Genesis, dirs, ""); err == nil || !strings.Contains(err.Error(), "different branches") {
 		t.Errorf("opening both: %v", err)
+	}
+}
+
+func TestDeclaringPacksLostKeepsTheRest(t *testing.T) {
+	l, snapshot := sample()
+	survivors, err := Open(t.Context(), l.Genesis, []string{survivor{10, []ledger.Height{3, 8}}.write(t, l, snapshot)}, "")
+	check(t, err)
+	defer survivors.Close()
+	draft, err := survivors.Draft(t.Context(), true)
+	check(t, err)
+	if draft.Base().Height != 10 || draft.Lost != (store.Range{Low: 3, High: 8}) {
+		t.Errorf("the base is block %d, and %v are lost", draft.Base().Height, draft.Lost)
 	}
 }

@@ -50,6 +50,7 @@ func (c *Consortium) Anchor(ctx context.Context, options client.Options) (_ *led
 	if err != nil {
 		return nil, 0, err
 	}
+	profile.LineageDir = filepath.Join(c.dir, "lineage-cache")
 	lineage, dir := ledger.NewLineage(profile.Genesis), filepath.Join(c.dir, lineageDir)
 	published, err := shelf.Open(vfs.OS{}, dir, lineage.ID())
 	if err != nil {
@@ -58,15 +59,15 @@ func (c *Consortium) Anchor(ctx context.Context, options client.Options) (_ *led
 	lineage.Recall(published, published.Links()...)
 	last := lineage.LatestAnchor()
 
+	commit, err := confirmedHead(ctx, profile, options)
+	if err != nil {
+		return nil, 0, err
+	}
 	conn, err := client.Dial(ctx, profile, options)
 	if err != nil {
 		return nil, 0, err
 	}
 	defer conn.Close()
-	commit, err := conn.Head(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
 	head := &commit.Proposals[0].Header
 	err = conn.Charters(ctx, head.Charter, last.Round, func(charters []*ledger.Charter) error {
 		for _, charter := range charters {
@@ -89,6 +90,22 @@ func (c *Consortium) Anchor(ctx context.Context, options client.Options) (_ *led
 		return nil, 0, err
 	}
 	return anchored, added, conn.Anchor(ctx, anchored)
+}
+
+// confirmedHead returns a new commit, which nodes of two hospitals have said is on their disks.
+func confirmedHead(ctx context.Context, profile *client.Profile, options client.Options) (*ledger.Commit, error) {
+	conn, err := client.Dial(ctx, profile, options)
+	if err != nil {
+		return nil, err
+	}
+	commit, err := conn.Head(ctx)
+	if err = errors.Join(err, conn.Close()); err != nil {
+		return nil, err
+	}
+	if unconfirmed, _ := conn.Unconfirmed(); unconfirmed > 0 {
+		return nil, fmt.Errorf("%w: nodes of two hospitals have not confirmed block %d", client.ErrUnavailable, commit.Certificate.Tip.Height)
+	}
+	return commit, nil
 }
 
 // checkAnchorable requires a commit whose line goes back to genesis by way of the last anchor, unless a new era has given that up.

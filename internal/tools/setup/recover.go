@@ -14,6 +14,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
@@ -35,9 +36,10 @@ type Restoration struct {
 	Nodes  []string
 	Choose func(membership *state.Membership, holder string) ([]string, error)
 
-	Verdict ledger.Verdict // after a fork
-	Revoke  []string       // names
-	NewRoot bool
+	Verdict     ledger.Verdict // after a fork
+	Revoke      []string       // names
+	NewRoot     bool
+	DeclareLost bool // see [recovery.Survivors.Draft]
 
 	Profile *client.Profile // with which to ask the old log's nodes; nil means that the root key enrols one
 	Despite []string        // nodes that are not asked
@@ -49,6 +51,7 @@ type Restoration struct {
 type Restored struct {
 	Restoration
 	Base, Top ledger.Header  // the last block kept, and the highest known to have been committed
+	Lost      disk.Range     // the blocks among which entries are declared lost, or zero
 	Answered  []string       // the nodes of the old log that are still running
 	Plan      *recovery.Plan // nil after a dry run
 	File      string
@@ -69,16 +72,16 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err != nil {
 		return nil, inputError{err}
 	}
-	draft, err := survivors.Draft(ctx)
+	draft, err := survivors.Draft(ctx, r.DeclareLost)
 	if err = errors.Join(err, survivors.Close()); err != nil {
 		return nil, err
 	}
-	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top}
+	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Lost: draft.Lost}
 	if restored.Answered, err = c.probe(ctx, r, survivors.Top.Height); err != nil || r.DryRun {
 		return restored, err
 	}
 	if lost := time.Duration(restored.Top.Time-restored.Base.Time) * time.Millisecond; restored.Top.End() > restored.Base.End() && lost > r.GiveUp {
-		return nil, fmt.Errorf("no survivor has all of block %d, so the log would go back by %v, to position %d of %d: add other survivors, or allow that with --give-up",
+		return nil, fmt.Errorf("no survivor has all of block %d, so the log would go back by %v, to position %d of %d: add other survivors, allow that with --give-up, or use --declare-lost",
 			restored.Base.Height+1, lost.Round(time.Second), restored.Base.End(), restored.Top.End())
 	}
 	if len(r.Nodes) == 0 {
