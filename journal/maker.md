@@ -37,7 +37,8 @@ A home that lies about either number attracts packs, and then loses them by the 
 
 A late pack does not show whether its home or the whole cluster is at fault. A timeout alone resends everything in a stall, when the links can least bear it.
 So after 50 ms the maker asks every home for a barrier. While none passes, nothing is resent. Once one has, a home that does not
-reach that height has lost touch. A home that keeps up has a second, since it is more likely busy than lying.
+reach that height has lost touch. A home that keeps up may only be busy. Its packs move at once if another home has room, within a ration of a tenth
+of the bytes listed, and otherwise after a second.
 
 The *same* pack is sent again, and homes remember where recent packs were listed. So a failover usually signs nothing, and searches nothing.
 
@@ -67,3 +68,5 @@ That made 3.6 ms, against 2.9 for the first design in the same minutes.
 - A client first judged its node by how long *sent* entries waited. A node with a full link pushed back, kept that wait under a second, and held one
   client to 45,000 a second while 3 s of entries queued in the client. The wait now counts from when an entry was accepted.
 - A new client first gave its own node 300 ms before signing for itself. On a busy machine it often lost that race, and with it the node's index. It now gives a second.
+- We thought that a home which follows the log is a sound home. One whose disk took 0.5 s to sync followed well, and counted itself among each pack's holders. Its makers stayed,
+  and the worst second's p99 was 4 to 12 s, against 0.24 s in the first design. Now such a home sends one more copy, and a maker may move packs off any late home within a ration. That gave 0.15 s.

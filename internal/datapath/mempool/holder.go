@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ const (
 	// Each pack counts for at least leastPackBytes, which bounds their number too.
 	maxUnlistedBytes = 128 << 20
 	leastPackBytes   = 16 << 10
+
+	// A home whose own sync takes longer than slowSync may do without it.
+	slowSync = 50 * time.Millisecond
 )
 
 var errUnchecked = errors.New("a copy has not been checked")
@@ -23,15 +27,18 @@ type holder struct {
 	unlisted map[ledger.Key]int        // bytes, for each signer
 	listed   recentSet
 
+	timed    *heldPack     // the one whose sync is being timed, if any
+	syncTook time.Duration // for the last one that was
+
 	unsaid Held
 	sayAt  time.Duration
 }
 
 type heldPack struct {
-	header ledger.PackHeader
-	id     ledger.Hash
-	synced bool
-	saidAt time.Duration
+	header         ledger.PackHeader
+	id             ledger.Hash
+	synced         bool
+	keptAt, saidAt time.Duration
 }
 
 func weigh(h *ledger.PackHeader) int { return max(int(h.Bytes), leastPackBytes) }
@@ -59,14 +66,14 @@ func (m *Mempool) hold(p *ledger.Pack, id ledger.Hash) bool {
 	case m.state.CanList(&p.PackHeader, m.height+1) != nil, m.unlisted[p.Signer.Key] >= maxUnlistedBytes:
 		return false
 	default:
-		m.keep(&p.PackHeader, id)
+		m.timed = cmp.Or(m.timed, m.keep(&p.PackHeader, id))
 	}
 	m.out.Store = append(m.out.Store, p)
 	return true
 }
 
 func (m *Mempool) keep(header *ledger.PackHeader, id ledger.Hash) *heldPack {
-	h := &heldPack{header: *header, id: id}
+	h := &heldPack{header: *header, id: id, keptAt: m.now}
 	m.held[id], m.inOrder = h, append(m.inOrder, h)
 	m.unlisted[header.Signer.Key] += weigh(header)
 	return h
@@ -75,12 +82,24 @@ func (m *Mempool) keep(header *ledger.PackHeader, id ledger.Hash) *heldPack {
 // Synced reports that a pack has been checked whole, and is durable here.
 func (m *Mempool) Synced(header *ledger.PackHeader) {
 	id := header.ID()
+	if m.timed != nil && m.timed.id == id {
+		m.timed, m.syncTook = nil, m.now-m.timed.keptAt
+	}
 	h := m.held[id]
 	if h == nil {
 		h = m.keep(header, id) // it was fetched for a pending block, or has been listed and goes at the next sweep
 	}
 	h.synced = true
 	m.say(h)
+}
+
+// diskIsSlow reports whether this node syncs a pack much later than the holders of its copies answer.
+func (m *Mempool) diskIsSlow() bool {
+	took := m.syncTook
+	if m.timed != nil {
+		took = max(took, m.now-m.timed.keptAt)
+	}
+	return took > slowSync && took > 2*m.ofHolders(func(p *peer) time.Duration { return p.queue(m.now) - p.delay(0, 0) })
 }
 
 func (m *Mempool) say(h *heldPack) { h.saidAt, m.unsaid.Packs = m.now, append(m.unsaid.Packs, h.id) }

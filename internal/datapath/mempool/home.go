@@ -90,13 +90,20 @@ func (m *Mempool) rankHolders() {
 			}
 		}
 	}
+	counted := m.countsSelf
 	m.countsSelf = acceptors.Has(m.seat)
 	if m.countsSelf && stays(m.seat.Node) {
 		staying++
 	}
 	if staying >= acceptors.Majority() {
 		m.countsSelf = m.countsSelf && stays(m.seat.Node)
+		m.countsSelf = m.countsSelf && (staying == acceptors.Majority() || !m.diskIsSlow())
 		m.holders = slices.DeleteFunc(m.holders, func(p *peer) bool { return !stays(p.node) })
+	}
+	if counted && !m.countsSelf {
+		for _, o := range m.outgoing {
+			o.spread, m.tend = o.spread && m.holds(m.seat, o.id), true
+		}
 	}
 	if i := slices.IndexFunc(m.holders, func(p *peer) bool { return p.node == m.view.Round.Leader.Node }); i >= 0 {
 		leader := m.holders[i]
@@ -238,10 +245,15 @@ func (m *Mempool) sweepHome() {
 
 // Queue returns how long a pack that was submitted now would wait behind others, before a majority held it.
 func (m *Mempool) Queue() time.Duration {
+	return m.ofHolders(func(p *peer) time.Duration { return p.queue(m.now) })
+}
+
+// ofHolders returns a measure of the last holder that a majority needs, if the best are used.
+func (m *Mempool) ofHolders(measure func(*peer) time.Duration) time.Duration {
 	var queues []time.Duration
 	for _, p := range m.holders {
 		if !p.suspect {
-			queues = append(queues, p.queue(m.now))
+			queues = append(queues, measure(p))
 		}
 	}
 	slices.Sort(queues)

@@ -24,6 +24,7 @@ type rig struct {
 
 	queued  [][]delivery // for each receiver
 	frozen  map[int]bool // these take nothing, and their messages wait
+	stuck   map[int]bool // these sync nothing
 	copies  []int        // received by each
 	listed  []*ledger.Pack
 	void    []ledger.Hash
@@ -101,7 +102,9 @@ func (r *rig) turn(i int, arrived []delivery) {
 	effects := m.Effects()
 	r.void = append(r.void, effects.Void...)
 	for _, p := range effects.Store {
-		m.Synced(&p.PackHeader)
+		if !r.stuck[i] {
+			m.Synced(&p.PackHeader)
+		}
 	}
 	for _, e := range effects.Send {
 		for _, to := range e.To {
@@ -306,5 +309,15 @@ func TestAHolderBoundsWhatOneKeyLeavesUnlisted(t *testing.T) {
 	}
 	if m.OnCopy(&Copy{Pack: *p}) == nil {
 		t.Error("it takes a copy that nobody has checked")
+	}
+}
+
+func TestAHomeDoesWithoutItsOwnSlowDisk(t *testing.T) {
+	r := newRig(t)
+	r.stuck = map[int]bool{origin: true}
+	r.load(3 * slowSync)
+	r.run(3 * slowSync)
+	if len(r.listed) != int(r.written) {
+		t.Errorf("%d of %d packs are listed", len(r.listed), r.written)
 	}
 }

@@ -149,6 +149,7 @@ func (m *Maker) onListed(listed *Listed) {
 	f := m.land(listed.Pack.Number)
 	m.window.committed(f.cost, m.now.Sub(f.sentAt), m.now)
 	m.voids, m.trouble, m.usualWait = 0, nil, m.usualWait+(m.now.Sub(f.sentAt)-m.usualWait)/16
+	m.silence.rationUsed = max(0, m.silence.rationUsed-f.cost/rationShare)
 	skips := listed.Pack.Skips
 	for i, e := range f.entries {
 		for len(skips) > 0 && skips[0].Index+skips[0].Count <= uint64(i) {

@@ -21,7 +21,9 @@ const (
 	// Round trips that differ by less than nearEnough count as equal, so that makers spread over a site.
 	nearEnough = 4 * time.Millisecond
 
-	// A home that fails is dialled again after a backoff, and for shunTimes as long it is used only for want of others.
+	// A home that fails is dialled again after a backoff, and for shunTimes as long it counts as
+	// at least shunLoad times full. It is not ruled out, or a stall that left most homes blamed would crowd the rest.
+	shunLoad   = 3
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = time.Second
 	shunTimes  = 20
@@ -120,8 +122,6 @@ func (m *Maker) blame(h *home, err error) {
 	h.backoff, h.failedAt = min(max(2*h.backoff, minBackoff), maxBackoff), m.now
 	m.trouble = fmt.Errorf("%s: %w", h.Address, err)
 }
-
-func (h *home) shunned(now time.Time) bool { return now.Sub(h.failedAt) < shunTimes*h.backoff }
 
 // receive runs one session, and returns why it ended.
 func (m *Maker) receive(h *home, s *session) error {
@@ -268,21 +268,18 @@ func (m *Maker) choose() (best *home) {
 
 func (m *Maker) compare(a, b *home) int {
 	return cmp.Or(
-		cmp.Compare(a.tier(m.now), b.tier(m.now)),
-		cmp.Compare(max(1, a.session.load(m.now)), max(1, b.session.load(m.now))),
+		cmp.Compare(a.tier(), b.tier()),
+		cmp.Compare(max(1, a.load(m.now)), max(1, b.load(m.now))),
 		cmp.Compare(a.distance(), b.distance()),
 		cmp.Compare(a.order, b.order))
 }
 
-// tier is 0 for a home that is fit for use.
-func (h *home) tier(now time.Time) (tier int) {
+// tier is 0 unless the home says that it should be used only for want of others.
+func (h *home) tier() int {
 	if h.session.said.GetCapacity() == 0 {
-		tier += 2
+		return 1
 	}
-	if h.shunned(now) {
-		tier++
-	}
-	return tier
+	return 0
 }
 
 func (h *home) distance() time.Duration {
@@ -294,8 +291,13 @@ func (h *home) distance() time.Duration {
 
 // load is the home's intake as a share of its capacity. What the home has yet to receive counts too,
 // so that a burst is spread. An old report fades as the intake would if nobody sent more.
-func (s *session) load(now time.Time) float64 {
+func (h *home) load(now time.Time) float64 {
+	s := h.session
 	intake := float64(s.said.GetIntake()) * math.Exp(-float64(now.Sub(s.saidAt))/float64(api.IntakeWindow))
 	unreceived := float64(s.sent-min(s.sent, s.said.GetReceived())) / api.IntakeWindow.Seconds()
-	return (intake + unreceived) / float64(max(s.said.GetCapacity(), 1))
+	load := (intake + unreceived) / float64(max(s.said.GetCapacity(), 1))
+	if now.Sub(h.failedAt) < shunTimes*h.backoff {
+		return (load + 1) * shunLoad
+	}
+	return load
 }

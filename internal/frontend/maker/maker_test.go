@@ -220,7 +220,6 @@ func TestAFalseTraceIsNotBelieved(t *testing.T) {
 			m, lied := c.newMaker(), false
 			c.send(m, c.entry("w", 1, "one"), c.entry("w", 2, "two")).wantPositions(0, 1)
 			c.do(func() {
-				c.homes[1].capacity = 1 // so that the liar is asked first
 				c.homes[0].onTrace = func(r *response) { lie(c, r); lied = true }
 			})
 			answers := c.send(m, c.entry("w", 1, "one"), c.entry("w", 2, "not two")).answers()

@@ -2,6 +2,7 @@ package maker
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/api"
@@ -10,7 +11,8 @@ import (
 // A late pack does not show who is at fault: its home, or the cluster as a whole. So the maker asks every home to
 // have a barrier committed. While none can, nothing is sent again. Once one has, the homes that do not reach
 // that barrier's height soon after are dead, paused or cut off, and their packs go to other homes.
-// A home that keeps up and still does not get the pack listed loses the pack only after much longer.
+// A home that keeps up and still does not get the pack listed may only be busy, like all the others. It loses its
+// packs at once only as far as a ration allows, and otherwise after much longer.
 
 const (
 	// The timeout is how long the oldest pack waits before a probe, and how long the homes then have to keep up.
@@ -20,6 +22,9 @@ const (
 	// A home that keeps up has patienceTimes the timeout, and at least minPatience.
 	patienceTimes = 4
 	minPatience   = time.Second
+	// The ration grows by one byte for each rationShare that are listed.
+	rationShare    = 10
+	maxRationBytes = 4 << 20
 )
 
 var (
@@ -31,6 +36,7 @@ var (
 type silence struct {
 	timeout    time.Duration
 	progressAt time.Time
+	rationUsed int // bytes
 
 	probe    uint64    // counts the probes
 	probedAt time.Time // zero unless the latest probe is for the present wait
@@ -85,6 +91,24 @@ func (m *Maker) probeHomes() {
 	}
 }
 
+// takeRation reports whether a home's packs may be sent again, and there is another home that is fit for them.
+func (m *Maker) takeRation(from *home) bool {
+	used := m.silence.rationUsed
+	for _, f := range m.flights {
+		if f.home == from {
+			used += f.cost
+		}
+	}
+	fit := func(h *home) bool {
+		return h != from && h.session != nil && h.session.said.GetProbe() == m.silence.probe && h.tier() == 0 && h.load(m.now) < 1
+	}
+	if used > maxRationBytes || !slices.ContainsFunc(m.homes, fit) {
+		return false
+	}
+	m.silence.rationUsed = used
+	return true
+}
+
 // judgeHomes runs when the log has gone on, and the oldest pack, which is at suspect, is still not answered.
 func (m *Maker) judgeHomes(suspect *home) {
 	s, resent := &m.silence, false
@@ -96,7 +120,7 @@ func (m *Maker) judgeHomes(suspect *home) {
 		case h.session.said.GetProbe() != s.probe && h.session.said.GetHeight() < s.height:
 			m.disconnect(h, errSilent)
 			resent = true
-		case h == suspect && m.now.Sub(s.stirred) > max(minPatience, patienceTimes*s.timeout):
+		case h == suspect && (m.now.Sub(s.stirred) > max(minPatience, patienceTimes*s.timeout) || m.takeRation(h)):
 			m.disconnect(h, errIgnored)
 			resent = true
 		}
