@@ -43,9 +43,19 @@ type Status struct {
 	// SilentReplicas have not lately been heard of as following the log. Only a fresh status has them.
 	SilentReplicas []string `json:"silent_replicas"`
 
+	// Archive is nil if the log has none, or the node that answered takes no part in filling it.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
+
 	NextPosition ledger.Position `json:"next_position"`
 	Height       ledger.Height   `json:"height"`
 	Round        string          `json:"round"`
+}
+
+// An ArchiveStatus says how the archive keeps up. What is wrong with it is among the Problems.
+type ArchiveStatus struct {
+	LagSeconds float64       `json:"lag_s"`     // the age of the oldest entry that is not yet archived and checked
+	KeepFrom   ledger.Height `json:"keep_from"` // the first block that nodes must still keep
+	Caveats    []string      `json:"caveats"`   // what it does not protect against
 }
 
 // A Member is a node that the log has admitted.
@@ -175,6 +185,9 @@ func newStatus(s *api.StatusResponse) *Status {
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
 		})
+	}
+	if a := s.GetArchive(); a != nil {
+		status.Archive = &ArchiveStatus{float64(a.GetLagMs()) / 1000, ledger.Height(a.GetKeepFromHeight()), list(a.GetCaveats())}
 	}
 	if s.Tolerates != nil {
 		status.Tolerates = int(s.GetTolerates())

@@ -25,7 +25,7 @@ func rootCommand() *cobra.Command {
 		// Operating.
 		statusCommand(), consoleCommand(), memberCommand(), vouchCommand(), revokeCommand(), actionsCommand(),
 		// Checking and blaming.
-		verifyCommand(), auditCommand(), orphansCommand(),
+		verifyCommand(), auditCommand(), archiveCommand(), orphansCommand(),
 		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),
 		versionCommand(),
 	)

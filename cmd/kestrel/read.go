@@ -72,12 +72,7 @@ func parseSince(text string) (time.Time, error) {
 
 // read prints the entries, and saves their receipts in a folder if one is named.
 func read(cmd *cobra.Command, c *client.Client, query client.Query, raw bool, receipts string) error {
-	out, show := newPromptWriter(cmd.OutOrStdout()), showEntry
-	if raw {
-		show = showPayload
-	} else if cli.JSON(cmd) {
-		show = func(w io.Writer, e *client.Entry) error { return json.NewEncoder(w).Encode(e) }
-	}
+	out, show := newPromptWriter(cmd.OutOrStdout()), shower(cmd, raw)
 	if receipts != "" {
 		if err := os.MkdirAll(receipts, 0o700); err != nil {
 			return cli.Exit(cli.ExitUsage, err)
@@ -97,6 +92,16 @@ func read(cmd *cobra.Command, c *client.Client, query client.Query, raw bool, re
 		}
 	}
 	return out.Flush()
+}
+
+// shower returns the way to print an entry that the flags ask for.
+func shower(cmd *cobra.Command, raw bool) func(io.Writer, *client.Entry) error {
+	if raw {
+		return showPayload
+	} else if cli.JSON(cmd) {
+		return func(w io.Writer, e *client.Entry) error { return json.NewEncoder(w).Encode(e) }
+	}
+	return showEntry
 }
 
 // showEntry quotes what writers chose, so that none can send codes to a terminal.

@@ -74,8 +74,22 @@ func describeHealth(s *client.Status) string {
 		}
 		text += "  - " + advice + "\n"
 	}
-	return text + describeReplicas(s) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
+	return text + describeReplicas(s) + describeArchive(s.Archive) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
+}
+
+func describeArchive(a *client.ArchiveStatus) string {
+	if a == nil {
+		return ""
+	}
+	text := "No entry is waiting for the archive.\n"
+	if a.LagSeconds > 0 {
+		text = fmt.Sprintf("The archive is %.1f s behind.\n", a.LagSeconds)
+	}
+	for _, caveat := range a.Caveats {
+		text += "  - note: " + caveat + "\n"
+	}
+	return text
 }
 
 func describeReplicas(s *client.Status) string {

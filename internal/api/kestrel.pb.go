@@ -2928,7 +2928,9 @@ type StatusResponse struct {
 	Campaign *Campaign `protobuf:"bytes,14,opt,name=campaign,proto3" json:"campaign,omitempty"`
 	// An encoded ledger.Commit of one block, which ends at next_position. Empty
 	// if the node has seen no commit since it started.
-	Commit        []byte `protobuf:"bytes,15,opt,name=commit,proto3" json:"commit,omitempty"`
+	Commit []byte `protobuf:"bytes,15,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Set if the node that answered has an archive, and takes part in filling it.
+	Archive       *ArchiveStatus `protobuf:"bytes,32,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3103,6 +3105,76 @@ func (x *StatusResponse) GetCommit() []byte {
 	return nil
 }
 
+func (x *StatusResponse) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type ArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The age of the oldest entry that is not yet archived and checked, or 0 if none is waiting.
+	LagMs uint64 `protobuf:"varint,1,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The first block that nodes must still keep.
+	KeepFromHeight uint64 `protobuf:"varint,2,opt,name=keep_from_height,json=keepFromHeight,proto3" json:"keep_from_height,omitempty"`
+	// What the archive does not protect against, in sentences. None of these makes the cluster unhealthy.
+	Caveats       []string `protobuf:"bytes,3,rep,name=caveats,proto3" json:"caveats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ArchiveStatus) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetKeepFromHeight() uint64 {
+	if x != nil {
+		return x.KeepFromHeight
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetCaveats() []string {
+	if x != nil {
+		return x.Caveats
+	}
+	return nil
+}
+
 type Peer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3123,7 +3195,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3207,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3220,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Peer) GetName() string {
@@ -3220,7 +3292,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3304,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3317,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -3273,7 +3345,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3357,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3370,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Seat) GetName() string {
@@ -3327,7 +3399,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3411,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3424,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -3377,7 +3449,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3461,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3474,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -3436,7 +3508,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3520,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3533,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -3479,7 +3551,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3563,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3576,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 type ActionsRequest struct {
@@ -3517,7 +3589,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3601,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3614,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -3567,7 +3639,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3651,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3664,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -3634,7 +3706,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3718,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3731,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -3892,7 +3964,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04site\x18\x0e \x01(\tR\x04site\x12\x1b\n" +
 	"\tnode_info\x18\x0f \x01(\fR\bnodeInfo\x12\x16\n" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\"\x0f\n" +
-	"\rStatusRequest\"\xf9\x04\n" +
+	"\rStatusRequest\"\xae\x05\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -3914,9 +3986,14 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\amembers\x18\f \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12&\n" +
 	"\x05peers\x18\r \x03(\v2\x10.kestrel.v1.PeerR\x05peers\x120\n" +
 	"\bcampaign\x18\x0e \x01(\v2\x14.kestrel.v1.CampaignR\bcampaign\x12\x16\n" +
-	"\x06commit\x18\x0f \x01(\fR\x06commitB\f\n" +
+	"\x06commit\x18\x0f \x01(\fR\x06commit\x123\n" +
+	"\aarchive\x18  \x01(\v2\x19.kestrel.v1.ArchiveStatusR\aarchiveB\f\n" +
 	"\n" +
-	"_tolerates\"\xd8\x01\n" +
+	"_tolerates\"j\n" +
+	"\rArchiveStatus\x12\x15\n" +
+	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12(\n" +
+	"\x10keep_from_height\x18\x02 \x01(\x04R\x0ekeepFromHeight\x12\x18\n" +
+	"\acaveats\x18\x03 \x03(\tR\acaveats\"\xd8\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12\x1c\n" +
@@ -4024,7 +4101,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Confirm)(0),                 // 1: kestrel.v1.Confirm
@@ -4068,17 +4145,18 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*Member)(nil),               // 39: kestrel.v1.Member
 	(*StatusRequest)(nil),        // 40: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),       // 41: kestrel.v1.StatusResponse
-	(*Peer)(nil),                 // 42: kestrel.v1.Peer
-	(*Campaign)(nil),             // 43: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 44: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 45: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 46: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 47: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 48: kestrel.v1.VouchResponse
-	(*ActionsRequest)(nil),       // 49: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 50: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 51: kestrel.v1.Action
-	nil,                          // 52: kestrel.v1.TraceResponse.OthersEntry
+	(*ArchiveStatus)(nil),        // 42: kestrel.v1.ArchiveStatus
+	(*Peer)(nil),                 // 43: kestrel.v1.Peer
+	(*Campaign)(nil),             // 44: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 45: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 46: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 47: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 48: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 49: kestrel.v1.VouchResponse
+	(*ActionsRequest)(nil),       // 50: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 51: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 52: kestrel.v1.Action
+	nil,                          // 53: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -4091,7 +4169,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	18, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
 	20, // 8: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	12, // 9: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	52, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	53, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	24, // 12: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	25, // 13: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
@@ -4099,52 +4177,53 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	39, // 15: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	2,  // 16: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
 	39, // 17: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	42, // 18: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	43, // 19: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	44, // 20: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	3,  // 21: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	51, // 22: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	5,  // 23: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	7,  // 24: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	10, // 25: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	14, // 26: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	16, // 27: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
-	19, // 28: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	22, // 29: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	22, // 30: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	27, // 31: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	29, // 32: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	31, // 33: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	33, // 34: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	35, // 35: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	37, // 36: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	40, // 37: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	45, // 38: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	47, // 39: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	49, // 40: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	6,  // 41: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	8,  // 42: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	11, // 43: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	15, // 44: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	17, // 45: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
-	21, // 46: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	23, // 47: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	23, // 48: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	28, // 49: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	30, // 50: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	32, // 51: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	34, // 52: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	36, // 53: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	38, // 54: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	41, // 55: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	46, // 56: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	48, // 57: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	50, // 58: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	41, // [41:59] is the sub-list for method output_type
-	23, // [23:41] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	43, // 18: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	44, // 19: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	42, // 20: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	45, // 21: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	3,  // 22: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	52, // 23: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	5,  // 24: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	7,  // 25: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	10, // 26: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	14, // 27: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	16, // 28: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
+	19, // 29: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	22, // 30: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	22, // 31: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	27, // 32: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	29, // 33: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	31, // 34: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	33, // 35: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	35, // 36: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	37, // 37: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	40, // 38: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	46, // 39: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	48, // 40: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	50, // 41: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	6,  // 42: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	8,  // 43: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	11, // 44: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	15, // 45: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	17, // 46: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
+	21, // 47: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	23, // 48: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	23, // 49: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	28, // 50: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	30, // 51: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	32, // 52: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	34, // 53: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	36, // 54: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	38, // 55: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	41, // 56: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	47, // 57: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	49, // 58: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	51, // 59: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	42, // [42:60] is the sub-list for method output_type
+	24, // [24:42] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -4161,7 +4240,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

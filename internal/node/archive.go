@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/storage/archive"
@@ -38,6 +39,15 @@ func (n *node) withCustody(h paxos.Holding) paxos.Holding {
 		h.Dispensable, h.Archive, h.ArchiveFault = max(h.Dispensable, standing.Below), standing.Marker, standing.Faulty
 	}
 	return h
+}
+
+// archiveStatus returns nil unless this node takes part in archiving.
+func (n *node) archiveStatus() *api.ArchiveStatus {
+	if n.keeper == nil || !n.keeper.Standing().InCrew {
+		return nil
+	}
+	lag := uint64(n.keeper.Standing().Lag.Milliseconds()) //nolint:gosec // not negative
+	return &api.ArchiveStatus{LagMs: lag, KeepFromHeight: uint64(n.Status().Membership.KeepFrom), Caveats: n.keeper.Caveats()}
 }
 
 func (n *node) archiveProblems() (problems []string) {

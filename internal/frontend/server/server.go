@@ -62,7 +62,8 @@ type Config struct {
 	ForkDetector ForkDetector
 	Evidence     func(io.Writer) error // writes the disk's evidence as a bundle
 	AddAnchor    func(*ledger.Charter) error
-	Monitor      http.Handler // serves metrics and health checks
+	Archive      func() *api.ArchiveStatus // may be nil, or return nil
+	Monitor      http.Handler              // serves metrics and health checks
 	Logger       *slog.Logger
 
 	Maker maker.Config // of which the node sets only Advance, Made and Meter
@@ -89,6 +90,7 @@ type server struct {
 	credentials  *enrol.Credentials
 	lineage      *ledger.Lineage
 	addAnchor    func(*ledger.Charter) error
+	archive      func() *api.ArchiveStatus
 	gateway      *gateway.Gateway
 	blocks       Log
 	reads        *readQueue
@@ -115,7 +117,7 @@ type server struct {
 // Serve answers clients on listener, which it closes, until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
-		credentials: config.Credentials, lineage: config.Lineage, addAnchor: config.AddAnchor, gateway: config.Gateway, barriers: config.Barriers,
+		credentials: config.Credentials, lineage: config.Lineage, addAnchor: config.AddAnchor, archive: config.Archive, gateway: config.Gateway, barriers: config.Barriers,
 		blocks: config.Log, reads: newReadQueue(config.Spare), node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
 		upstream: newUpstream(&config), gatewayOnly: config.GatewayOnly,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),

@@ -97,6 +97,9 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 		Spares:      names(membership, membership.Keys((*state.Member).Spare)),
 		Members:     s.members(status),
 	}
+	if s.archive != nil {
+		res.Archive = s.archive()
+	}
 	last := status.Committed
 	if head.Height > 0 {
 		last, res.Commit = head.Header, ledger.Marshal(&head.Commit)

@@ -67,8 +67,8 @@ func (a *Archive) Protected(ctx context.Context, marker ledger.Hash) (bool, erro
 		return false, err
 	}
 	// A refusal cannot be told from an outage by its error, so the object itself is the answer.
-	_ = a.bucket.put(ctx, probeName, []byte("It does not.\n"), true, nil)
-	if a.bucket.remove(ctx, probeName) == nil {
+	overwritten := a.bucket.put(ctx, probeName, []byte("It does not.\n"), true, nil) == nil
+	if a.bucket.remove(ctx, probeName) == nil || overwritten {
 		return false, nil
 	}
 	data, err := a.bucket.get(ctx, probeName, maxMarkerBytes, nil)

@@ -89,11 +89,13 @@ type Keeper struct {
 
 // A Standing is what a node knows of the archive's progress.
 type Standing struct {
+	// InCrew says that the node takes part. If it does not, it knows none of the rest.
+	InCrew bool
 	// Below is the end of the unbroken run of checked pieces from KeepFrom, in the archive
 	// with that Marker. Both are zero while this node cannot find the log's archive.
 	Below  ledger.Height
 	Marker ledger.Hash
-	// Lag is the age of the oldest entry that KeepFrom has not passed. Only a node that takes part knows it.
+	// Lag is the age of the oldest entry that KeepFrom has not passed.
 	Lag time.Duration
 	// Faulty says that Problems is not empty.
 	Faulty bool
@@ -173,7 +175,7 @@ func (k *Keeper) tick(ctx context.Context) time.Duration {
 		k.busySince = now
 	}
 
-	standing := &Standing{Lag: k.cut.lag(&status.Committed, now)}
+	standing := &Standing{InCrew: true, Lag: k.cut.lag(&status.Committed, now)}
 	if marker := k.foundMarker(status); marker != k.claimsMarker {
 		k.forget()
 		k.claimsMarker = marker

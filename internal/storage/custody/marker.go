@@ -99,13 +99,14 @@ func (k *Keeper) rest(status *paxos.Status) time.Duration {
 
 // probeStore finds out whether the store itself protects the archive from the nodes.
 func (k *Keeper) probeStore(ctx context.Context) time.Duration {
-	status, ok := k.watching()
-	if !ok {
+	status := k.config.Status()
+	self, marker := status.Membership.Member(k.self), k.foundMarker(status)
+	if self == nil || !self.Acceptor || marker == (ledger.Hash{}) {
 		return k.rest(status)
 	}
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
-	switch protected, err := k.archive.Protected(ctx, status.Membership.Archive); {
+	switch protected, err := k.archive.Protected(ctx, marker); {
 	case err != nil:
 		return markerTimeout
 	case protected:
