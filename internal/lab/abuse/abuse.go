@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -44,6 +45,9 @@ const (
 	defaultRate      = 500
 	honestHospitals  = 3 // the load is from those of n1 to n3, so attacks corrupt n4 and above
 )
+
+// ownArchive, as a cluster's archive, stands for a folder that lasts as long as the attack.
+const ownArchive = "own"
 
 // An Attack is one thing that a corrupt key may try.
 type Attack struct {
@@ -109,6 +113,14 @@ func (a Attack) Run(ctx context.Context, progress func(string)) (_ *Result, err 
 	defer cancel()
 	s := &Scene{progress: progress, result: Result{Attack: a.Name, Harm: []string{}, HonestNamed: []string{}}}
 	a.Cluster.Acceptors = cmp.Or(a.Cluster.Acceptors, defaultAcceptors)
+	if a.Cluster.Archive == ownArchive {
+		dir, err := os.MkdirTemp("", "kestrel-archive-")
+		if err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(dir)
+		a.Cluster.Archive = "file://" + dir
+	}
 	if s.Cluster, err = scratch.Start(ctx, a.Cluster); err != nil {
 		return nil, err
 	}

@@ -226,8 +226,12 @@ func (r *run) archiveOutage(_ context.Context, f *fault) error {
 	if r.Retain == 0 || slices.ContainsFunc(r.active, func(other *fault) bool { return other.kind == f.kind }) {
 		return nil
 	}
-	f.at, f.undo = []string{"outage"}, func() error { return r.cluster.SetArchiveDown(false) }
-	return r.cluster.SetArchiveDown(true)
+	// The outages come in turn. But until the log has recorded a marker, no node can tell another place from its archive.
+	outage := faults.Outages[(r.Seed+uint64(r.result.FaultsByKind[f.kind]))%uint64(len(faults.Outages))] //nolint:gosec // a count
+	if !r.hasArchived() {
+		outage = faults.Failing
+	}
+	return r.takeArchiveAway(f, outage)
 }
 
 // garbage excuses nothing: its target still counts towards the quorum.

@@ -46,6 +46,9 @@ var stories = map[string]story{
 	"replace-all":          {tell: (*run).replaceAll},
 	"rolling-restart":      {tell: (*run).rollingRestart},
 	"long-outage":          {tell: (*run).longOutage, retain: 1 << 20},
+	"archive-unmounted":    {tell: away(faults.Unmounted).tell, retain: 1 << 20},
+	"archive-swapped":      {tell: away(faults.Swapped).tell, retain: 1 << 20},
+	"archive-damaged":      {tell: (*run).archiveDamaged, retain: 32 << 20},
 	"self-healing":         {tell: (*run).selfHealing, replaceAfter: 5 * time.Second},
 
 	// These two go beyond the budget.

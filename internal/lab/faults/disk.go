@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -165,21 +164,6 @@ func damageFiles(seed uint64, dir string, count int, harm func(file *os.File, at
 		}
 	}
 	return damage, nil
-}
-
-// SetArchiveDown begins or ends an outage in which every use of the archive fails.
-func (c *Cluster) SetArchiveDown(down bool) error {
-	target := archiveDir
-	if down {
-		target = filepath.Base(c.GenesisPath()) // not a folder, and cannot be made one
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	next := c.path(archiveLink + ".next")
-	if err := os.Symlink(target, next); err != nil {
-		return err
-	}
-	return os.Rename(next, c.path(archiveLink))
 }
 
 // Heal makes every link perfect and every disk sound, and ends an archive outage.

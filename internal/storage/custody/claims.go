@@ -86,6 +86,7 @@ type claims struct {
 	claimsMarker ledger.Hash // they are all of this archive; zero while this node cannot find one
 	table        map[ledger.Custody]*claim
 	colleagues   map[ledger.Key]*colleague
+	busy         bool // entries are waiting for the archive
 	busySince    time.Time
 	toldAt       time.Time
 }

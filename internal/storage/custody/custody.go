@@ -74,8 +74,8 @@ type Keeper struct {
 	tasks    sync.WaitGroup
 
 	marker   atomic.Pointer[ledger.Hash] // set while the place is known to be the log's archive
+	marked   bool                        // findMarker has found one before
 	standing atomic.Pointer[Standing]
-	busy     atomic.Bool // entries are waiting for the archive
 	scrub    scrub
 	kept     kept
 	reports  reports
@@ -159,7 +159,7 @@ func (k *Keeper) tick(ctx context.Context) time.Duration {
 	}
 	if !status.Following || !k.crew.has(k.self) {
 		k.cut = cutter{}
-		k.busy.Store(false)
+		k.busy = false
 		k.standing.Store(new(Standing))
 		k.report(behind, nil)
 		k.report(failing, nil)
@@ -171,14 +171,15 @@ func (k *Keeper) tick(ctx context.Context) time.Duration {
 	keepFrom := status.Membership.KeepFrom
 	k.cut.advance(keepFrom, status.Committed.Height, k.config.Outline, now)
 	busy := k.cut.waiting()
-	if !k.busy.Swap(busy) {
+	if !k.busy {
 		k.busySince = now
 	}
+	k.busy = busy
 
 	standing := &Standing{InCrew: true, Lag: k.cut.lag(&status.Committed, now)}
 	if marker := k.foundMarker(status); marker != k.claimsMarker {
 		k.forget()
-		k.claimsMarker = marker
+		k.claimsMarker, k.busySince = marker, now
 	}
 	covered := k.review(status)
 	if k.claimsMarker != (ledger.Hash{}) {

@@ -28,15 +28,18 @@ func (k *Keeper) findMarker(ctx context.Context) time.Duration {
 		return k.rest(status)
 	}
 	// A node with a seat has caught up. One with an empty disk would take the log for one that has recorded no marker.
+	// And a node that has once seen a marker knows that a place without one is not new.
 	recorded := status.Membership.Archive
-	if _, err := k.checkMarker(ctx, recorded, recorded == ledger.Hash{} && status.Charter.Acceptors.Has(status.Seat)); err != nil && recorded == (ledger.Hash{}) {
+	unrecorded := recorded == ledger.Hash{}
+	err := k.checkMarker(ctx, recorded, unrecorded && !k.marked && status.Charter.Acceptors.Has(status.Seat))
+	if k.marked = k.marked || err == nil; unrecorded && !k.marked {
 		return markerEvery / 4
 	}
 	return markerEvery
 }
 
 // checkMarker reads the marker, after making one if it may and there is none.
-func (k *Keeper) checkMarker(ctx context.Context, recorded ledger.Hash, mayMark bool) (ledger.Hash, error) {
+func (k *Keeper) checkMarker(ctx context.Context, recorded ledger.Hash, mayMark bool) error {
 	bounded, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
 	marker, err := k.archive.Marker(bounded)
@@ -48,11 +51,11 @@ func (k *Keeper) checkMarker(ctx context.Context, recorded ledger.Hash, mayMark 
 	unrecorded := recorded == ledger.Hash{}
 	switch {
 	case ctx.Err() != nil:
-		return marker, ctx.Err()
+		return ctx.Err()
 	case err == nil && (unrecorded || marker == recorded):
 		k.marker.Store(&marker)
 		k.report(unmarked, nil)
-		return marker, nil
+		return nil
 	case errors.Is(err, archive.ErrNoMarker) && unrecorded: // an acceptor is about to make one
 	case errors.Is(err, archive.ErrNoMarker):
 		// The sentence is short enough for the status to show whole.
@@ -65,7 +68,7 @@ func (k *Keeper) checkMarker(ctx context.Context, recorded ledger.Hash, mayMark 
 	}
 	k.marker.Store(nil)
 	k.poke()
-	return ledger.Hash{}, err
+	return err
 }
 
 // foundMarker returns the marker that this node last found, unless the log has since recorded another. It may be zero.

@@ -24,6 +24,7 @@ const (
 	// Before a drop an acceptor reads back as much of what it will drop as these allow, and lists the rest.
 	guardBytesPerSecond = 4 << 20
 	guardBurstBytes     = 64 << 20
+	guardTime           = 20 * time.Second
 
 	listBlocks          = 1 << 15 // at a time
 	scrubBytesPerSecond = 4 << 20
@@ -82,24 +83,32 @@ func (k *Keeper) Release(ctx context.Context, heights disk.Range) ledger.Height 
 func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, heights disk.Range) error {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	if _, err := k.checkMarker(ctx, status.Membership.Archive, false); err != nil {
+	if err := k.checkMarker(ctx, status.Membership.Archive, false); err != nil {
 		return err
 	}
-	s, self := &k.scrub, status.Membership.Member(k.self)
-	if self == nil || !self.Acceptor {
+	if self := status.Membership.Member(k.self); self == nil || !self.Acceptor {
 		k.setGaps(func(disk.Ranges) disk.Ranges { return nil }) // only acceptors mend, so others go by the listing alone
-	} else {
-		for s.guardNext = max(s.guardNext, heights.Low); s.guardNext <= heights.High && s.budget.Tokens() > 0; {
-			next, bytes, err := k.readAt(ctx, status, s.guardNext)
-			if err != nil {
-				return err
-			}
-			s.guardNext = next
-			s.budget.ReserveN(time.Now(), min(bytes, guardBurstBytes))
-		}
-		s.guardNext = max(s.guardNext, heights.High+1)
+	} else if err := k.readBack(ctx, status, heights); err != nil {
+		return err
 	}
 	return k.list(ctx, status, heights)
+}
+
+// readBack reads as much of the blocks as its budget and its time allow. So false objects cannot hold a drop up by being slow to read.
+func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, heights disk.Range) error {
+	s := &k.scrub
+	ctx, cancel := context.WithTimeout(ctx, guardTime)
+	defer cancel()
+	for s.guardNext = max(s.guardNext, heights.Low); s.guardNext <= heights.High && s.budget.Tokens() > 0 && ctx.Err() == nil; {
+		next, bytes, err := k.readAt(ctx, status, s.guardNext)
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+		s.guardNext = next
+		s.budget.ReserveN(time.Now(), min(bytes, guardBurstBytes))
+	}
+	s.guardNext = max(s.guardNext, heights.High+1)
+	return nil
 }
 
 // owed returns the blocks that the archive must have objects of a kind for.
@@ -160,7 +169,7 @@ func (k *Keeper) depth(status *paxos.Status, h ledger.Height) archive.Depth {
 
 // noteGaps remembers gaps, unless the whole archive is away, which is another problem.
 func (k *Keeper) noteGaps(ctx context.Context, status *paxos.Status, found ...disk.Range) error {
-	if _, err := k.checkMarker(ctx, status.Membership.Archive, false); err != nil {
+	if err := k.checkMarker(ctx, status.Membership.Archive, false); err != nil {
 		return err
 	}
 	k.setGaps(func(gaps disk.Ranges) disk.Ranges {

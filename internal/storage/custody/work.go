@@ -96,13 +96,11 @@ func (k *Keeper) hasTurn(order []ledger.Key, waits int, now time.Time) bool {
 	return false
 }
 
-// able is only a hint. The crew are silent while there is no work, so silence counts from when work began.
+// able is only a hint. The crew are silent while there is no work, and after an outage they
+// find the archive one by one. So all get time to speak, from when this node could begin.
 func (k *Keeper) able(node ledger.Key, now time.Time) bool {
 	c := k.colleague(node)
-	if now.Sub(c.heardAt) < silentAfter {
-		return c.ready && !k.distrusts(node, now)
-	}
-	return now.Sub(k.busySince) < silentAfter
+	return (c.ready && now.Sub(c.heardAt) < silentAfter || now.Sub(k.busySince) < silentAfter) && !k.distrusts(node, now)
 }
 
 func (k *Keeper) distrusts(node ledger.Key, now time.Time) bool {

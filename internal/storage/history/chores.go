@@ -49,6 +49,7 @@ func (h *History) retain(ctx context.Context) time.Duration {
 		below = h.config.Custody.Release(ctx, store.Range{Low: held[0].Low, High: below - 1})
 	}
 	if below > 1 {
+		h.notePeersLack(below)
 		_, _ = h.packs.Drop(below), h.store.Drop(below) // each reports its own failure
 	}
 	return h.unhurried(rest)

@@ -75,9 +75,10 @@ type History struct {
 	lent     *rate.Limiter // bytes, to replicas' backfill
 	problems problems
 
-	checked      atomic.Bool   // the store's files have been found to be there
-	lineageWhole atomic.Bool   // every charter from genesis is here
-	discardable  atomic.Uint64 // the height below which the operator lets entries go
+	checked        atomic.Bool   // the store's files have been found to be there
+	lineageWhole   atomic.Bool   // every charter from genesis is here
+	peersLackBelow atomic.Uint64 // the height below which peers have probably dropped their bodies
+	discardable    atomic.Uint64 // the height below which the operator lets entries go
 }
 
 // New does no I/O.

@@ -44,10 +44,33 @@ func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int
 	if err != nil {
 		return nil, h.explain(ctx, from, err)
 	}
+	// It takes seconds to learn that no peer has a body, so peers come second for what they are likely to have dropped.
+	archiveFirst := h.archive != nil && uint64(from) < h.peersLackBelow.Load() && slices.ContainsFunc(span.Blocks, h.lacksBody)
+	if archiveFirst {
+		archived, err := h.readArchive(ctx, store.AsWhole, from, maxBytes)
+		if err == nil {
+			return archived, nil
+		} else if span, peersErr := h.withBodies(ctx, span, needed); peersErr == nil {
+			return span, nil
+		}
+		return nil, h.explain(ctx, from, err)
+	}
 	if span, err = h.withBodies(ctx, span, needed); err != nil && h.archive != nil && ctx.Err() == nil {
+		h.notePeersLack(min(from+lackMarginBlocks, h.keepFrom()))
 		span, err = h.readArchive(ctx, store.AsWhole, from, maxBytes)
 	}
 	return span, h.explain(ctx, from, err)
+}
+
+// Peers that lack one block's bodies are taken to lack those of this many more.
+const lackMarginBlocks = 1024
+
+func (h *History) notePeersLack(below ledger.Height) {
+	h.peersLackBelow.Store(max(h.peersLackBelow.Load(), uint64(below))) // a hint, so a race does no harm
+}
+
+func (h *History) lacksBody(b *ledger.Block) bool {
+	return slices.ContainsFunc(b.Packs, func(l ledger.Listing) bool { return l.Body == nil && !h.packs.Has(&l.PackHeader) })
 }
 
 // ReadFromNodes is Read, but never from the archive.

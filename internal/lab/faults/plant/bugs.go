@@ -80,6 +80,25 @@ var bugs = []Bug{
 			{"internal/storage/history/chores.go", "h.config.Custody != nil && len(held) > 0", "len(held) < 0"}},
 	},
 	{
+		Name:     "marks-any-place",
+		Breaks:   "entries go into an empty mount point, and are lost when the archive is mounted again",
+		Exposure: "with a small retention, unmount the archive, write several times as much, and mount it again",
+		edits: []Edit{{"internal/storage/custody/marker.go", " && mayMark {", " {"},
+			{"internal/storage/custody/marker.go", "Mark(bounded, ledger.Hash{})", "Mark(bounded, recorded)"}},
+	},
+	{
+		Name:     "any-marker-will-do",
+		Breaks:   "entries go into another archive, and are lost when the log's own is put back",
+		Exposure: "with a small retention, swap the archive for another, write several times as much, and swap it back",
+		edits:    []Edit{{"internal/storage/archive/marker.go", "\treturn marker, nil", "\treturn ledger.Hash{1}, nil"}},
+	},
+	{
+		Name:     "archive-unwatched",
+		Breaks:   "nodes drop entries that the archive has lost",
+		Exposure: "delete, cut and spoil objects whose entries the nodes still hold, and then write more than they retain",
+		edits:    []Edit{{"internal/storage/custody/scrub.go", "if k.config.Discard || membership", "if true || membership"}},
+	},
+	{
 		Name:     "no-election",
 		Breaks:   "appends never go on after healing",
 		Exposure: "kill the leader",

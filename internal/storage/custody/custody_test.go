@@ -1,0 +1,375 @@
+package custody
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/archive"
+	"example.com/kestrel/internal/storage/disk"
+	"example.com/kestrel/ledger"
+)
+
+func TestReplicasOfDifferentHospitalsArchiveEachPieceOnce(t *testing.T) {
+	const pieces = 12
+	simulate(t, 3, 4, func(c *cluster) {
+		signers := map[ledger.Key]bool{}
+		c.route = func(_, _ int, n *notice) bool {
+			for _, claim := range n.Claims {
+				for _, s := range claim.Signatures {
+					signers[s.By] = true
+				}
+			}
+			return true
+		}
+		c.start()
+		c.grow(pieces)
+		c.awaitArchived()
+		if got := len(c.objects(archive.Bodies)); got != pieces+1 {
+			c.Errorf("%d pieces took %d uploads", pieces+1, got)
+		}
+		c.locked(func() {
+			for i := range c.nodes {
+				if signers[c.key(i)] != (i >= c.acceptors) {
+					c.Errorf("node %d signed: %v", i, signers[c.key(i)])
+				}
+			}
+		})
+		if c.await("it says what the store lacks", func() bool { return c.nodes[0].says("does not refuse overwrites") }); len(c.nodes[0].Problems()) > 0 {
+			c.Errorf("problems: %v", c.nodes[0].Problems())
+		}
+	})
+}
+
+func TestStandInsTakeOverFromTheDead(t *testing.T) {
+	for name, running := range map[string][]int{"one replica": {0, 1, 2, 3, 4, 5}, "every replica": {0, 1, 2}, "all but two acceptors": {0, 2}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 4, func(c *cluster) {
+				c.start(running...)
+				c.grow(8)
+				if took := c.awaitArchived(); took > 6*time.Second {
+					c.Errorf("it took %v", took)
+				}
+			})
+		})
+	}
+}
+
+func TestSmallClustersArchiveAndSayWhatTheyLack(t *testing.T) {
+	for name, acceptors := range map[string]int{"one node": 1, "three nodes": 3} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, acceptors, 0, func(c *cluster) {
+				for i := range c.nodes {
+					c.member(i).Enrolment.Hospital = "mercy"
+				}
+				c.start()
+				c.grow(3)
+				if c.awaitArchived(); !c.nodes[0].says("every acceptor is of mercy") {
+					c.Errorf("it says %v", c.nodes[0].Caveats())
+				}
+			})
+		})
+	}
+}
+
+// The honest nodes cannot read the blocks, so only the claims that are made up here could move KeepFrom.
+func TestOnlyAnUnbrokenRunOfTwoHospitalsOnTheOwnChainCounts(t *testing.T) {
+	simulate(t, 3, 4, func(c *cluster) {
+		c.member(4).Enrolment.Hospital = c.member(3).Enrolment.Hospital
+		c.member(6).GatewayOnly = true
+		other := c.log.Fork()
+		c.grow(3)
+		for range 9 {
+			other.Append("another branch")
+		}
+		c.dropped, c.frozen = 100, true
+		c.start(0)
+		marker := c.marker()
+		claim := func(log *ledgertest.Log, first, last ledger.Height) ledger.Custody {
+			return ledger.Custody{Marker: marker, First: first, Tip: log.Block(last).Tip(), Through: last, Object: ledger.Hash{byte(time.Now().Unix())}}
+		}
+		elsewhere, forged := claim(c.log, 1, 4), c.signedBy(claim(c.log, 1, 3), 3, 4)
+		elsewhere.Marker[0]++
+		forged.Signatures[1].By = c.key(5)
+		for name, s := range map[string]signed{
+			"one signature":     c.signedBy(claim(c.log, 1, 4), 3),
+			"one node twice":    c.signedBy(claim(c.log, 1, 5), 3, 3),
+			"one hospital":      c.signedBy(claim(c.log, 1, 6), 3, 4),
+			"not of the crew":   c.signedBy(claim(c.log, 1, 7), 3, 6),
+			"a forgery":         forged,
+			"another archive":   c.signedBy(elsewhere, 3, 5),
+			"another branch":    c.signedBy(claim(other, 1, 4), 3, 5),
+			"beyond a gap":      c.signedBy(claim(c.log, 3, 8), 3, 5),
+			"not yet committed": c.signedBy(ledger.Custody{Marker: marker, First: 1, Tip: ledger.Tip{Height: 50}, Through: 50}, 3, 5),
+		} {
+			c.tell(3, s)
+			if time.Sleep(time.Second); c.nodes[0].Standing().Below != 1 {
+				c.Fatalf("%s: the acceptor can do without the blocks below %d", name, c.nodes[0].Standing().Below)
+			}
+		}
+		c.tell(3, c.signedBy(claim(c.log, 1, 2), 3, 5))
+		c.await("the gap is closed", func() bool { return c.nodes[0].Standing().Below == 9 })
+	})
+}
+
+func TestNoOneKeyStopsTheArchiveOrGetsAFalseClaimChecked(t *testing.T) {
+	const liar = 3
+	// Each lie is told again and again, by a node that always says that it is ready.
+	lies := map[string]func(c *cluster, marker ledger.Hash){
+		"does nothing": func(c *cluster, _ ledger.Hash) { c.tell(liar) },
+		"signs for nothing": func(c *cluster, marker ledger.Hash) {
+			var claims []signed
+			for h := c.keepFrom(); h <= c.top(); h++ {
+				p, _ := c.proposal(h)
+				claims = append(claims, c.signedBy(ledger.Custody{Marker: marker, First: c.keepFrom(), Tip: p.Tip(), Through: h, Bytes: uint64(time.Now().UnixMilli())}, liar))
+			}
+			c.tell(liar, claims...)
+		},
+		"uploads fewer blocks than it signs for": func(c *cluster, marker ledger.Hash) {
+			span, _ := c.read(c.Context(), 1, 0)
+			name, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*span})
+			c.must(err)
+			p, _ := c.proposal(c.top())
+			c.tell(liar, c.signedBy(ledger.Custody{Marker: marker, First: 1, Tip: p.Tip(), Through: p.Height, Bytes: name.Bytes, Object: name.Hash}, liar))
+		},
+		"uploads no bodies": func(c *cluster, marker ledger.Hash) {
+			var span *ledger.Span
+			c.locked(func() { span = c.log.Span(1, c.log.Head().Height) })
+			for i, b := range span.Blocks {
+				span.Blocks[i] = b.Outline()
+			}
+			name, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*span})
+			c.must(err)
+			c.tell(liar, c.signedBy(ledger.Custody{Marker: marker, First: 1, Tip: span.Certificate.Tip, Through: name.High, Bytes: name.Bytes, Object: name.Hash}, liar))
+		},
+	}
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 4, func(c *cluster) {
+				c.start(0, 1, 2, 4, 5, 6)
+				marker := c.marker()
+				c.grow(8)
+				took := c.await("KeepFrom passes the last block", func() bool {
+					lie(c, marker)
+					time.Sleep(tellEvery / 2)
+					return c.keepFrom() > c.top()
+				})
+				if c.awaitArchived(); took > 8*time.Second {
+					c.Errorf("it took %v", took)
+				}
+			})
+		})
+	}
+}
+
+// Those who see the pair do not do the piece again, so they must pass the pair on.
+func TestAPairThatIsKeptFromTheAcceptorsReachesThem(t *testing.T) {
+	simulate(t, 3, 4, func(c *cluster) {
+		const liar = 3
+		c.route = func(from, to int, n *notice) bool {
+			n.Claims = slices.DeleteFunc(n.Claims, func(s signed) bool {
+				return from == liar && len(s.Signatures) == 2 && (to < c.acceptors || s.Signatures[0].By == c.key(to))
+			})
+			return to >= c.acceptors || slices.ContainsFunc(n.Claims, func(s signed) bool { return len(s.Signatures) == 2 }) || from != liar
+		}
+		c.start()
+		c.grow(12)
+		if took := c.awaitArchived(); took > 6*time.Second || len(c.objects(archive.Bodies)) > 13 {
+			c.Errorf("it took %v, and %d uploads", took, len(c.objects(archive.Bodies)))
+		}
+	})
+}
+
+func TestAnArchiveThatIsAwayGetsNothingAndFreesNothing(t *testing.T) {
+	places := map[string]func(c *cluster){
+		"unmounted":    func(c *cluster) { c.must(os.Mkdir(c.dir, 0o700)) },
+		"not a folder": func(c *cluster) { c.must(os.WriteFile(c.dir, nil, 0o600)) },
+		"swapped":      func(c *cluster) { c.must(c.open().Mark(c.Context(), ledger.Hash{})) },
+	}
+	for name, leave := range places {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 4, func(c *cluster) {
+				c.start()
+				c.grow(2)
+				c.awaitArchived()
+				archived := c.top()
+				c.must(os.Rename(c.dir, c.dir+".away"))
+				if leave(c); c.releases(0, archived) || c.releases(3, archived) {
+					c.Error("a node may drop what it cannot find in the archive")
+				}
+				c.grow(12)
+				time.Sleep(behindAfter + 2*time.Second)
+				if n := c.nodes[1]; c.keepFrom() != archived+1 || len(c.objects(archive.Bodies)) > 0 || !n.Standing().Faulty || !n.says("behind the log") || n.Whole() {
+					c.Fatalf("KeepFrom is %d, the place holds %v, and a node says %v", c.keepFrom(), c.objects(archive.Bodies), n.Problems())
+				}
+
+				c.must(errors.Join(os.RemoveAll(c.dir), os.Rename(c.dir+".away", c.dir)))
+				if c.awaitArchived(); len(c.objects(archive.Bodies)) != 15 {
+					c.Errorf("15 pieces took %d uploads", len(c.objects(archive.Bodies)))
+				}
+				c.await("all is well", func() bool {
+					return !c.nodes[1].Standing().Faulty && c.nodes[1].Whole() && c.releases(0, c.top()) && c.releases(3, c.top())
+				})
+			})
+		})
+	}
+}
+
+func TestDamageIsFoundBeforeADropAndMended(t *testing.T) {
+	harms := map[string]func(c *cluster, path string){
+		"deleted":   func(c *cluster, path string) { c.must(os.Remove(path)) },
+		"cut short": func(c *cluster, path string) { c.must(os.Truncate(path, 60)) },
+		"rotten":    (*cluster).flipBit,
+	}
+	for name, harm := range harms {
+		for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
+			t.Run(name+" "+string(kind), func(t *testing.T) {
+				simulate(t, 3, 0, func(c *cluster) {
+					c.start()
+					c.grow(4)
+					c.awaitArchived()
+					harm(c, c.objects(kind)[2])
+					if lost := c.firstLost(1); lost == 0 || c.releases(2, c.top()) || !c.nodes[2].says("the archive has lost") {
+						c.Fatalf("block %d is lost, and the node says %v", lost, c.nodes[2].Problems())
+					}
+					c.await("it is mended", func() bool { return c.releases(2, c.top()) && len(c.nodes[2].Problems()) == 0 })
+					if lost := c.firstLost(1); lost != 0 || len(c.objects(archive.Bodies)) > 7 {
+						c.Errorf("block %d is still lost, after %d uploads", lost, len(c.objects(archive.Bodies)))
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestTheScrubFindsDamageUnaskedAndMendsWhatNodesStillHold(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.start()
+		c.grow(6)
+		c.awaitArchived()
+		c.locked(func() { c.dropped = 11 })
+		old := c.bodiesOf(7)[0]
+		c.must(os.Rename(old, c.dir+"/backup"))
+		c.flipBit(c.bodiesOf(16)[0])
+		c.await("the newer block is mended", func() bool { return c.firstLost(11) == 0 })
+		time.Sleep(time.Minute)
+		for i, n := range c.nodes {
+			if !n.Standing().Faulty || !n.says("the archive has lost") || n.Whole() {
+				c.Errorf("node %d says %v", i, n.Problems())
+			}
+		}
+		c.must(os.Rename(c.dir+"/backup", old))
+		c.await("the backup has mended the older", func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.Standing().Faulty }) })
+	})
+}
+
+func TestALostArchiveIsFilledAgainOnceItIsMarked(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.start()
+		c.grow(4)
+		c.awaitArchived()
+		marker := c.marker()
+		c.must(os.RemoveAll(c.dir))
+		c.await("the status gives the command", func() bool { return c.nodes[0].says("kestrel archive mark") })
+		c.must(c.open().Mark(c.Context(), marker))
+		c.await("it is whole again", func() bool { return c.firstLost(1) == 0 && len(c.nodes[0].Problems()) == 0 })
+	})
+}
+
+func TestWhatMayExpireOrIsWrittenOffIsNotMissed(t *testing.T) {
+	for settings, kinds := range map[string][]archive.Kind{"?expire=1m": {archive.Bodies, archive.Outlines}, "?from=100": {archive.Evidence}} {
+		t.Run(settings[1:], func(t *testing.T) {
+			simulate(t, 3, 0, func(c *cluster) {
+				c.settings = settings
+				c.start()
+				c.grow(3)
+				c.awaitArchived()
+				time.Sleep(time.Minute)
+				c.locked(func() { c.dropped = 100 })
+				for _, kind := range kinds {
+					for _, path := range c.objects(kind) {
+						c.must(os.Remove(path))
+					}
+				}
+				if time.Sleep(10 * time.Second); !c.releases(0, c.top()) || len(c.nodes[0].Problems()) > 0 {
+					c.Errorf("the node says %v", c.nodes[0].Problems())
+				}
+			})
+		})
+	}
+}
+
+func TestOneSoundSnapshotIsArchivedWhateverALiarPuts(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.grow(1)
+		snapshot := c.log.Checkpoint()
+		c.grow(1)
+		c.start()
+		c.awaitArchived()
+		c.must(c.open().PutSnapshot(c.Context(), c.marker(), 0, &state.Snapshot{Height: snapshot.Height, State: []byte("false")}))
+		c.locked(func() { c.snapshot = snapshot })
+		time.Sleep(time.Minute)
+		reader := archive.NewReader(c.open(), c.log.Lineage.Branch())
+		names, err := reader.Snapshots(c.Context())
+		c.must(err)
+		sound := slices.DeleteFunc(names, func(n archive.Name) bool { _, err := reader.Snapshot(c.Context(), n); return err != nil })
+		if len(sound) != 1 {
+			c.Errorf("the archive has %d sound snapshots", len(sound))
+		}
+	})
+}
+
+func TestNodesThatBeginApartCutAlikeFromTheNextSeam(t *testing.T) {
+	const blockMillis, blockBytes = 10, 1 << 20
+	outline := func(h ledger.Height) (*ledger.Block, error) {
+		b := &ledger.Block{Packs: []ledger.Listing{{Pack: ledger.Pack{PackHeader: ledger.PackHeader{Bytes: blockBytes + uint64(h%7)<<16}}}}}
+		b.Height, b.Time = h, uint64(h)*blockMillis
+		return b, nil
+	}
+	type cut struct {
+		disk.Range
+		turn uint64
+	}
+	const seam = pieceMillis / blockMillis
+	cutsAfterSeam := func(from ledger.Height) (cuts []cut) {
+		var c cutter
+		for range 3 {
+			c.advance(from, 2*seam, outline, time.Now())
+		}
+		for _, p := range c.pieces {
+			if p.Low >= seam {
+				cuts = append(cuts, cut{p.Range, p.turn})
+			}
+		}
+		return cuts
+	}
+	want := cutsAfterSeam(1)
+	for from := ledger.Height(2); from <= seam; from += 11 {
+		if got := cutsAfterSeam(from); len(want) < 10 || !slices.Equal(got, want) {
+			t.Fatalf("from block %d the cuts are %v, and from block 1 %v", from, got, want)
+		}
+	}
+}
+
+func TestADeadNodesShareIsSpreadOverTheRest(t *testing.T) {
+	simulate(t, 7, 8, func(c *cluster) {
+		crew, uploads, checks := newCrew(c.status(0)), map[ledger.Key]int{}, map[ledger.Key]int{}
+		alive := func(order []ledger.Key) ledger.Key {
+			return slices.DeleteFunc(order, func(node ledger.Key) bool { return node == c.key(9) })[0]
+		}
+		for turn := range uint64(7 * 8 * 10) {
+			uploader := alive(crew.order(turn))
+			uploads[uploader]++
+			checks[alive(crew.checkers(turn, uploader))]++
+		}
+		for node, n := range uploads {
+			if len(uploads) != 7 || n != 80 || checks[node] > 100 {
+				c.Errorf("of %d nodes, one uploads %d pieces of 560 and checks %d", len(uploads), n, checks[node])
+			}
+		}
+	})
+}
