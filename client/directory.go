@@ -175,6 +175,9 @@ func (d *directory) inTurn(turn int, doubtful bool) *node {
 	} else if !nodes[0].view.Load().GetVoting() && turn%acceptorTurns != 0 && !doubtful {
 		return nodes[0]
 	}
+	if acceptors := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.view.Load().GetVoting() }); len(acceptors) > 0 {
+		nodes = acceptors
+	}
 	return nodes[rand.IntN(len(nodes))] //nolint:gosec // no secret
 }
 

@@ -171,7 +171,14 @@ func (c *Client) learnCharter(ctx context.Context, from link, hash ledger.Hash) 
 			defer func() { <-c.fetching }()
 		case <-time.After(surveyPause):
 		}
-		_ = v.fetcher.fetch(ctx, from, hash, ledger.Round{Generation: math.MaxUint64}) // without it, the list only adds candidates
+		// Page by page, since any node may be asked here, and must not get to hold up the one long fetch.
+		for more := true; more && v.lineage.Charter(hash) == nil; {
+			after := v.lineage.Before(ledger.Round{Generation: math.MaxUint64})
+			_, _, more, _ = v.fetcher.page(ctx, from, hash, after, pageBytes) // without it, the list only adds candidates
+		}
+		if v.lineage.Charter(hash) != nil {
+			v.fetcher.saveSoon(hash)
+		}
 	}
 	c.nodes.seat(c.verifier.lineage.Charter(hash))
 }
@@ -181,7 +188,6 @@ func (c *Client) keepUp() {
 	ticker := time.NewTicker(refreshEvery)
 	defer ticker.Stop()
 	for turn := 1; sleep(c.ctx, refreshPause); turn++ {
-		accused := false
 		select {
 		case <-c.ctx.Done():
 			return
@@ -189,12 +195,14 @@ func (c *Client) keepUp() {
 		case <-c.verifier.newRound:
 			signal(c.appender.reconsider)
 		case <-c.accusation:
-			accused = true
+			for _, n := range c.nodes.best(func(n *node) bool { return n.view.Load().GetVoting() }) {
+				c.running.Go(func() { c.refresh(n) }) // for a second opinion
+			}
 		}
 		if doubted := c.nodes.best(func(n *node) bool { return (c.unheard(n) || n.overtaken.Load()) && !n.shunned() }); len(doubted) > 0 {
 			c.running.Go(func() { c.refresh(doubted[turn%len(doubted)]) })
 		}
-		if (accused || !c.refresh(c.nodes.inTurn(turn, false))) && c.options.Node == "" {
+		if !c.refresh(c.nodes.inTurn(turn, false)) && c.options.Node == "" {
 			_ = c.survey(c.ctx) // calls report the cluster's absence; here it is only waited out
 		}
 		c.nodes.save()

@@ -72,18 +72,15 @@ func TestARevokedNodeIsLeftOnTheWordOfTwoHospitals(t *testing.T) {
 		f.nodes[0].member.Barred = true
 		f.nodes[0].onMembers = func(list *api.MembersResponse) { list.Members[0].Barred = false }
 	})
-	// The client's own node is asked first, until it is left. Then it stays unused for longer than an unlucky one would.
-	for unused, before := time.Now(), -1; time.Since(unused) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
-		_, err := c.End(deadline(t), false)
-		check(t, errors.Join(err, t.Context().Err()))
+	// The client's own node is asked first, until it is left.
+	for ctx, unused, before := deadline(t), 0, -1; unused < 200; time.Sleep(10 * time.Millisecond) {
+		_, err := c.End(ctx, false)
+		check(t, errors.Join(err, ctx.Err()))
 		f.do(func() {
-			if f.nodes[0].heads != before {
-				unused, before = time.Now(), f.nodes[0].heads
+			if unused++; f.nodes[0].heads != before {
+				unused, before = 0, f.nodes[0].heads
 			}
 		})
-		if before > 3000 {
-			t.Fatal("the revoked node is still used")
-		}
 	}
 }
 
@@ -101,4 +98,18 @@ func TestAnotherHospitalsReplicaIsUsedOnlyByName(t *testing.T) {
 	}
 	_, err := f.dial(client.Options{Node: "n5"}).End(deadline(t), false)
 	check(t, err)
+}
+
+func TestOnlyANodeItselfSaysWhereItIs(t *testing.T) {
+	t.Parallel()
+	f := newLetters(t, 3)
+	f.profile.Addresses = f.profile.Addresses[:2]
+	f.do(func() {
+		f.nodes[0].onMembers = capture("n1")
+		f.nodes[1].onMembers = func(*api.MembersResponse) { time.Sleep(50 * time.Millisecond) }
+	})
+	c := f.dial(client.Options{})
+	_, err := c.End(deadline(t), true)
+	check(t, err)
+	f.waitFor("n3 to be asked", func() bool { return f.nodes[2].heads > 0 })
 }

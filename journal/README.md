@@ -37,6 +37,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [auditor.md](auditor.md): auditing a million blocks while checking few signatures.
 - [lists-in-proofs.md](lists-in-proofs.md): keeping a proof small when a liar pads its list.
 - [finding-forks.md](finding-forks.md): comparing heads, why a fork halts the log, and why recovery is offline.
+- [believing-no-node.md](believing-no-node.md): what a client keeps, skip links, nonces, whose word it takes on the members, and an alarm that cannot be jammed.
 - [recovery.md](recovery.md): the rules that keep a recovery from being used twice.
 
 ## Operating
