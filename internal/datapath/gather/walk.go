@@ -15,6 +15,9 @@ import (
 const (
 	// With an archive, an acceptor gathers a block that the archive has not taken within custodyLag.
 	custodyLag = 10 * time.Second
+	// After a change of round it gives the archive this long to take the earlier blocks. Leavers keep their
+	// copies meanwhile, and seven acceptors that copied those blocks would fill the links just when writers are moving.
+	roundGrace = 4 * time.Second
 
 	// A walk pauses while this much that it has asked for is missing, or this many blocks are unfinished.
 	aheadBytes  = 64 << 20
@@ -54,6 +57,8 @@ type walker struct {
 	mu       sync.Mutex
 	marks    []mark
 	lostUpTo ledger.Height
+	base     ledger.Height // of the present round
+	baseAt   time.Time
 	progress Progress
 }
 
@@ -128,6 +133,9 @@ func (w *walker) due(view View, stillKept bool) disk.Range {
 	}
 	if lost {
 		w.lostUpTo = view.Committed
+	}
+	if base := view.Charter.Base.Height; base != w.base {
+		w.base, w.baseAt = base, time.Now()
 	}
 	// A round's blocks are on a majority of its seats. Earlier blocks may have been on seats that have gone.
 	w.progress.Due = max(ledger.Height(w.settled.Load()), w.lostUpTo, view.Charter.Base.Height)
@@ -254,7 +262,11 @@ func (w *walker) holes() disk.Ranges {
 		return nil
 	}
 	if plan.acceptor && w.config.Archived {
-		top = w.Progress().Due
+		w.mu.Lock()
+		if top = max(top, w.lostUpTo); time.Since(w.baseAt) > roundGrace {
+			top = w.progress.Due
+		}
+		w.mu.Unlock()
 	}
 	return w.config.Packs.Whole().Holes(disk.Range{Low: view.Membership.KeepFrom, High: top})
 }
