@@ -14,15 +14,16 @@ import (
 const (
 	tickInterval = 50 * time.Millisecond
 
-	suspectTicks    = 4   // before another node is asked where the log ends
-	minTimeoutTicks = 8   // before a silent or slow node is left for that one
-	maxTimeoutTicks = 64  // timeout doubles with each move, until the read has caught up
+	suspectTicks    = 3   // before another node is asked where the log ends
+	minTimeoutTicks = 8   // before a silent node is left for that one
+	minLateTicks    = 5   // or a slow one, whose slowness took a while to show
+	maxTimeoutTicks = 64  // both double with each move, until the read has caught up
 	minGiveUpTicks  = 50  // before a node is left even if no other has answered
 	maxGiveUpTicks  = 800 // that doubles too, in case it is this client's link that is slow
 	probeEveryTicks = 30  // while the log seems idle, or a better node exists
 
 	busyPages    = 20       // after this many, a pause is suspect
-	flowingBytes = 32 << 10 // within the timeout: a page is on its way
+	flowingBytes = 32 << 10 // since the goal was set: a page is on its way
 	avoidTime    = 5 * time.Second
 	probeTimeout = 2 * time.Second
 
@@ -35,7 +36,7 @@ const (
 // sources is how a reader chooses its nodes. All that it goes by is hints, and can cost only time.
 //
 // The reader sets itself a goal, the end of the log as it knows it, and is late if it has not got
-// there within its timeout. A late reader with much to read spreads it over several nodes. With
+// there in time. A late reader with much to read spreads it over several nodes. With
 // little to read, it moves to a node that has just answered.
 type sources struct {
 	timeout, giveUp int
@@ -83,6 +84,7 @@ func (r *reader) review(ctx context.Context) error {
 		r.probe(ctx, f)
 	}
 	standby, ahead := r.standby.node, r.finishedAhead()
+	late := r.late > 0 && r.late%(r.timeout*minLateTicks/minTimeoutTicks) == 0
 	switch {
 	case max(r.silent, min(r.quiet, r.late)) >= r.giveUp:
 		err := stalled(time.Duration(r.giveUp) * tickInterval)
@@ -97,12 +99,12 @@ func (r *reader) review(ctx context.Context) error {
 		r.move(ctx, ahead.node)
 	case standby != nil && len(r.feeds) == 1 && (f.leaving || r.better(standby, f.node) && r.standby.value >= r.goalFrom):
 		r.move(ctx, standby)
-	case r.late == 0 || r.late%r.timeout != 0 || r.query.filtered() || r.spread(ctx):
+	case !late || r.query.filtered() || r.spread(ctx):
 	case standby != nil && r.standby.value > r.next && r.flowed < flowingBytes:
 		r.timeout = min(2*r.timeout, maxTimeoutTicks)
 		r.move(ctx, standby)
 	}
-	if r.late > 0 && r.late%r.timeout == 0 {
+	if late {
 		r.goal, r.goalFrom, r.flowed = r.knownEnd(), r.next, 0
 	}
 	return nil
