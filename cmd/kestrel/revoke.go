@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +16,7 @@ import (
 )
 
 func revokeCommand() *cobra.Command {
+	var force bool
 	cmd := &cobra.Command{
 		Use:   "revoke NODE|CERTIFICATE|KEY",
 		Short: "Have every node refuse a key, for good",
@@ -27,10 +30,14 @@ refused only once operators of two hospitals have revoked it.`,
 		Example: "  kestrel revoke n3\n  kestrel revoke consortium/issued/pharmacy/certificate.pem",
 		Args:    cobra.ExactArgs(1),
 	}
+	cmd.Flags().BoolVar(&force, "force", false, "revoke a node even though the log can take no more failures")
 	return withClient(cmd, func(c *client.Client, args []string) error {
 		id, err := identify(c, args[0])
 		if err != nil {
 			return err
+		}
+		if !force && lastStraw(cmd.Context(), c, id.Name) {
+			return cli.Usagef("so many members are down that the log would stop without %s: replace it or them first, or add --force", id.Name)
 		}
 		seconded, err := c.Revoke(cmd.Context(), id.Key)
 		if err != nil {
@@ -50,6 +57,16 @@ refused only once operators of two hospitals have revoked it.`,
 		result := map[string]any{"revoked": id.Key, "name": id.Name, "hospital": id.Hospital, "seconded": seconded, "in_force": inForce}
 		return cli.Print(cmd, result, "%s", said)
 	})
+}
+
+// lastStraw reports whether the log needs the named node for its quorum just now. The
+// replicated state counts only revoked members, since no block can show which are down.
+func lastStraw(ctx context.Context, c *client.Client, name string) bool {
+	s, err := c.Status(ctx)
+	if err != nil || s.Tolerates != 0 || !slices.Contains(s.Acceptors, name) && !slices.Contains(s.Matchmakers, name) {
+		return false
+	}
+	return slices.ContainsFunc(s.Members, func(m client.Member) bool { return m.Name == name && m.Heartbeat != nil && m.Heartbeat.Alive })
 }
 
 // identify works out whose key an argument means. The name is empty if only the key is known.

@@ -71,8 +71,10 @@ func TestRevokedLeaderIsCutOffAndReplaced(t *testing.T) {
 	}
 	c.run("secret\n", "append").exits(cli.ExitDone)
 	other := before.Acceptors[(slices.Index(before.Acceptors, before.Leader)+1)%3]
-	c.runAs("east", "revoke "+other).exits(cli.ExitDone)
-	c.runAs("west", "revoke "+other).exits(cli.ExitUsage, "no quorum")
+	await(t, "the new leader has no failure to spare", func() bool { return c.status().Tolerates == 0 })
+	c.runAs("east", "revoke "+other).exits(cli.ExitUsage, "would stop")
+	c.runAs("east", "revoke --force "+other).exits(cli.ExitDone)
+	c.runAs("west", "revoke --force "+other).exits(cli.ExitUsage, "no quorum")
 
 	c.run("", "member replace "+before.Leader+"=n4").exits(cli.ExitDone)
 	c.run("", "member replace n4="+before.Leader).exits(cli.ExitUsage, "revoked")

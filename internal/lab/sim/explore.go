@@ -26,11 +26,18 @@ type explorer struct {
 	lost       []*Machine
 	rolledBack bool
 	writing    bool
+	removal    *ledger.AdminRequest
+	resizing   bool // the operator also adds and removes acceptors
 }
 
 // Explore plays the history that the seed draws: storms of faults, each followed
 // by a calm in which the cluster must become healthy and take every append.
-func Explore(o Options) (counts map[string]int, err error) {
+func Explore(o Options) (counts map[string]int, err error) { return exploreWith(o, false) }
+
+// ExploreResizing is Explore with an operator who also adds and removes acceptors, at any moment.
+func ExploreResizing(o Options) (counts map[string]int, err error) { return exploreWith(o, true) }
+
+func exploreWith(o Options, resizing bool) (counts map[string]int, err error) {
 	shape := rand.New(rand.NewPCG(o.Seed, 1))
 	o.Acceptors = []int{3, 3, 5, 5, 7}[shape.IntN(5)]
 	if shape.IntN(4) == 0 {
@@ -39,7 +46,7 @@ func Explore(o Options) (counts map[string]int, err error) {
 	if shape.IntN(2) == 0 {
 		o.InlineBytes = 1
 	}
-	e := &explorer{World: New(o)}
+	e := &explorer{World: New(o), resizing: resizing}
 	for range 1 + e.rng.IntN(3) {
 		e.keepWriting(e.newWriter())
 	}
@@ -83,6 +90,9 @@ func (e *explorer) storm() {
 		e.Run(e.upTo(gap))
 		e.tidy()
 		e.fault()
+		if e.resizing && e.chance(0.3) {
+			e.resize()
+		}
 	}
 	e.Intercept = nil
 }
@@ -175,6 +185,25 @@ func (e *explorer) replaceSome(first *Machine) {
 	if len(old) > 0 && len(e.machines)+len(old) <= maxMachines {
 		e.Replace(old...)
 	}
+}
+
+// resize adds or removes two acceptors. There are never fewer than at first, for the losses are reckoned from that number.
+func (e *explorer) resize() {
+	members := e.Members()
+	if len(members) > e.Acceptors && !e.shrinking() && e.chance(0.6) {
+		e.rng.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		e.note("remove", members[0])
+		e.removal = e.Command(ledger.Removing(members[0].Name, members[1].Name))
+	} else if len(members) < 9 && len(e.machines)+2 <= maxMachines {
+		first, second := e.AddSpare(), e.AddSpare()
+		e.note("add", first)
+		e.Insist(ledger.Adding(first.Name, second.Name), first, second)
+	}
+}
+
+// shrinking reports whether the last removal may yet be made.
+func (e *explorer) shrinking() bool {
+	return e.removal != nil && e.membership.Actions.Outcome(e.removal) == nil
 }
 
 // tidy erases most machines as soon as they are released, and forgives past losses once all is well.

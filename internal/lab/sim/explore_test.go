@@ -59,6 +59,18 @@ func TestExplore(t *testing.T) {
 	}
 }
 
+func TestExploreResizing(t *testing.T) {
+	total := explore(t, func(o Options) (map[string]int, error) {
+		if *seeds == 100 && o.Seed >= 25 { // enough for every run of the tests
+			return map[string]int{}, nil
+		}
+		return ExploreResizing(o)
+	})
+	if total["add"]*total["remove"] == 0 && *seeds >= 100 {
+		t.Error("no history both added and removed acceptors")
+	}
+}
+
 func TestForks(t *testing.T) {
 	total := explore(t, ExploreFork)
 	if *seeds < 100 {
