@@ -74,3 +74,22 @@ func TestALiarUnderANewRootIsNamed(t *testing.T) {
 		t.Errorf("named %q", named)
 	}
 }
+
+func TestAnExhibitOfAnOldForkIsSmall(t *testing.T) {
+	attack := attack("hidden-vote")
+	l := attack.Right
+	for i := range 700 {
+		if l.Open(l.ByYield(l.Seat(4), l.Group(4))); i == 690 {
+			l.Anchor()
+		}
+	}
+	exhibit := audit.Exhibit(l.Lineage, &attack.Receipts[0].Commit, l.Commit(l.Head().Height, l.Head().Height))
+	stranger := ledger.NewLineage(l.Genesis)
+	commits, err := audit.ReadExhibit(stranger, exhibit)
+	if err != nil || len(exhibit) > 150*ledger.Size(l.Charter()) {
+		t.Fatalf("it has %d bytes: %v", len(exhibit), err)
+	}
+	if !stranger.Has(l.Charters[1].Link()) || len(commits) != 2 {
+		t.Error("it lacks the charter in which the lie was told")
+	}
+}

@@ -15,16 +15,11 @@ const (
 )
 
 // Exhibit returns a bundle of a few commits, each after its lineage. It is how nodes and clients show
-// each other what they hold to be committed. It begins at the latest anchor that the commits share.
+// each other what they hold to be committed. It begins at the latest anchor that the commits share,
+// and holds some hundreds of charters at most.
 func Exhibit(lineage *ledger.Lineage, commits ...*ledger.Commit) []byte {
 	shared := sharedRound(lineage, commits)
-	return exhibit(commits, func(to ledger.Hash) []*ledger.Charter {
-		above := lineage.Path(to, shared)
-		if len(above) > 0 {
-			to = above[0].Base.Charter
-		}
-		return append(lineage.Anchored(to), above...)
-	})
+	return exhibit(commits, func(to ledger.Hash) []*ledger.Charter { return lineage.Abridged(to, shared) })
 }
 
 // sharedRound returns the last round that is in the lineage of every commit, or zero if a gap hides it.
@@ -32,13 +27,13 @@ func sharedRound(lineage *ledger.Lineage, commits []*ledger.Commit) ledger.Round
 	if len(commits) == 0 {
 		return ledger.Round{}
 	}
-	a, shared := &Auditor{lineage: lineage}, &commits[0].Proposals[0].Header
+	shared := commits[0].Proposals[0].Round
 	for _, c := range commits[1:] {
-		if shared, _ = a.lastShared(shared, &c.Proposals[0].Header); shared == nil {
-			return ledger.Round{}
+		if met := lineage.Meet(commits[0].Proposals[0].Charter, c.Proposals[0].Charter); met.Less(shared) {
+			shared = met
 		}
 	}
-	return shared.Round
+	return shared
 }
 
 // exhibit returns the commits, each after the charters that path gives for it.

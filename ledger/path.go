@@ -93,6 +93,48 @@ func (l *Lineage) PageFor(first, last *Header, after Round, maxBytes int) (page 
 	return append(page, rest...), more
 }
 
+// Meet returns the round of the last charter that two lines share, or zero if there is none or a gap hides it.
+func (l *Lineage) Meet(a, b Hash) Round {
+	x, y := l.entry(a), l.entry(b)
+	for x != nil && y != nil && x.Hash != y.Hash {
+		if x.Round.Less(y.Round) {
+			x, y = y, x
+		}
+		x = l.entry(x.Parent)
+	}
+	if x == nil || y == nil {
+		return Round{}
+	}
+	return x.Round
+}
+
+// Abridged is Anchored for one of two lines that part after the round shared. It has the charters in which they part, and
+// leaves out any stretch of more than twice maxReplayedCharters. Whoever is on either line has most of such a stretch.
+func (l *Lineage) Abridged(to Hash, shared Round) []*Charter {
+	const most = 2 * maxReplayedCharters
+	above := slices.Collect(l.ancestry(to, shared))
+	if n := len(above); n > 0 {
+		to = above[n-1].Parent
+	}
+	if n := len(above); n > most {
+		latest := slices.IndexFunc(above[:most], func(e *entry) bool { return e.Anchored })
+		if latest < 0 {
+			latest = most - 1
+		}
+		above = slices.Delete(above, latest+1, max(latest+1, n-maxReplayedCharters))
+	}
+	var below []*entry
+	for e := range l.ancestry(to, Round{}) {
+		if below = append(below, e); e.Anchored {
+			break
+		} else if len(below) > most {
+			below = nil
+			break
+		}
+	}
+	return l.oldestFirst(append(above, below...), unlimited)
+}
+
 // Ancestors returns about maxBytes of the line that ends in the given charter, newest first.
 func (l *Lineage) Ancestors(to Hash, maxBytes int) []*Charter {
 	return l.read(l.ancestry(to, Round{}), maxBytes)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func (c *cluster) start(i int, config Config) *node {
 	c.must(err)
 	config.Fill = n.fill
 	n.committed.CompareAndSwap(nil, &ledger.Header{})
-	config.Store, config.Lineage, config.Self, config.Status, config.Send = disk, c.log.Lineage, n.key, n.status, n.send
+	config.Store, config.Lineage, config.Self, config.Status, config.Send = disk, cmp.Or(config.Lineage, c.log.Lineage), n.key, n.status, n.send
 	n.History = New(config)
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup

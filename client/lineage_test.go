@@ -1,0 +1,44 @@
+package client_test
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/storage/shelf"
+	"example.com/kestrel/ledger"
+)
+
+func TestALongLineageIsFetchedOnceAndMendedIfItRots(t *testing.T) {
+	f := newFakeCluster(t, 2)
+	f.profile.LineageDir = t.TempDir()
+	f.mu.Lock()
+	for range 60 {
+		f.log.Open(f.log.ByYield(f.log.Charter().Round.Leader, f.log.Charter().Acceptors))
+	}
+	f.log.Append("old")
+	receipt := f.log.Receipt(0)
+	f.mu.Unlock()
+
+	// pages returns how many a new client fetched in the background, on its way to a receipt that verifies.
+	pages := func() int64 {
+		var count atomic.Int64
+		c := f.dial(client.Options{OnLineage: func(ledger.Round, int) { count.Add(1) }})
+		_, err := c.End(t.Context(), false)
+		check(t, err)
+		check(t, ledger.NewLineage(f.log.Genesis).CheckReceipt(c.WithLineage(receipt)))
+		check(t, c.Close())
+		return count.Load()
+	}
+	if first, second := pages(), pages(); first == 0 || second > 0 {
+		t.Errorf("the first client fetched %d pages, and the second %d", first, second)
+	}
+	path := filepath.Join(f.profile.LineageDir, shelf.BundleFile)
+	data, err := os.ReadFile(path)
+	check(t, err)
+	data[len(data)/2] ^= 1
+	check(t, os.WriteFile(path, data, 0o600))
+	pages()
+}
