@@ -237,6 +237,9 @@ func TestANewEraReplacesAStolenRoot(t *testing.T) {
 	for i := range 3 {
 		d.verify("--era", r.Recovery, filepath.Join(receipts, fmt.Sprintf("%d.json", i))).exits(cli.ExitDone)
 	}
+	audit := []string{"audit", "--genesis", d.GenesisPath(), filepath.Join(receipts, "0.json"), filepath.Join(receipts, "2.json")}
+	kestrel(t, "", audit...).exits(cli.ExitFailed, "has gaps")
+	kestrel(t, "", append(audit, d.Consortium().LineagePath())...).exits(cli.ExitDone)
 	var last ledger.Receipt
 	data, err := os.ReadFile(filepath.Join(receipts, "2.json"))
 	if check(t, errors.Join(err, json.Unmarshal(data, &last))); last.Lineage[0].Anchor == nil || last.Lineage[0].Round.Generation.Era() != 1 {
