@@ -9,6 +9,7 @@
 //	want.go     keeps each missing body on its way, from one source at a time
 //	source.go   chooses that source, and benches those that lag or fall silent
 //	plan.go     says which replica passes which pack to which
+//	excuse.go   lets the busiest replicas off that work
 //	serve.go    answers other nodes, each within its key's allowance
 //	gauge.go    measures how much of the link the live log leaves spare
 package gather
@@ -89,6 +90,7 @@ type Gatherer struct {
 	server  *server
 	gauge   *gauge
 	walker  *walker
+	excuses excuses
 }
 
 // New returns a Gatherer that takes the blocks committed so far for history.
@@ -139,6 +141,7 @@ func (g *Gatherer) Fill(ctx context.Context, blocks []*ledger.Block) ([]*ledger.
 	var lacking []request
 	view := g.config.View()
 	for i, b := range blocks {
+		g.excuses.note(0, blockBytes(b))
 		if whole[i] = b; b.Whole() {
 			continue
 		}
@@ -251,6 +254,9 @@ func (g *Gatherer) Receive(from ledger.Key, frame []byte) error {
 			g.gauge.onEcho(from, m)
 			g.fetcher.heard(from)
 		} else {
+			if m.Excuse && g.currentPlan(g.config.View()).mate(from) {
+				g.excuses.hear(from)
+			}
 			g.config.Send(from, AskLane, encode(&ping{Echo: true, Stamp: m.Stamp}))
 		}
 	}

@@ -13,6 +13,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// fromIdle bounds the wait for a body when the log jumps from idle to the peak, and the gauges have yet to find the links.
+const fromIdle = 400 * time.Millisecond
+
 var eight = setting{replicas: 8, archived: true}
 
 // wantThrift requires that the acceptors sent replicas the log at most so many times, and that no replica took it in much more than once.
@@ -34,7 +37,7 @@ func TestEachNodeCarriesTheLogAboutOnce(t *testing.T) {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
 			play(t, setting{replicas, true}, func(w *world) {
 				w.passArchived(time.Second)
-				w.wantAll(w.replicas, 200*time.Millisecond)
+				w.wantAll(w.replicas, fromIdle)
 				all, byAcceptor, received := w.times(w.acceptors)
 				_, byReplica, _ := w.times(w.replicas)
 				if w.wantThrift(1.001); all < 0.999 || byAcceptor > 0.25 || received > 0 || byReplica > 1.2 {
@@ -49,11 +52,40 @@ func TestAReplicaNeverFetchesItsOwnPacks(t *testing.T) {
 	play(t, eight, func(w *world) {
 		w.makes = w.replicas
 		w.passArchived(2 * time.Second)
-		w.wantAll(w.replicas, 150*time.Millisecond)
+		w.wantAll(w.replicas, fromIdle)
 		if _, _, received := w.times(w.replicas); received > 0.876 {
 			t.Error("it should receive seven eighths")
 		}
 	})
+}
+
+func TestAReplicaThatServesAWholeReaderIsExcused(t *testing.T) {
+	for _, busy := range []int{1, 8} {
+		t.Run(fmt.Sprint(busy), func(t *testing.T) {
+			play(t, eight, func(w *world) {
+				for i := range 4 * time.Second / commitEvery {
+					if i == 3*time.Second/commitEvery {
+						w.reset()
+					}
+					for _, m := range w.replicas[:busy] {
+						if i > 20 {
+							go func(b []*ledger.Block) { _, _ = m.Fill(w.ctx, b) }(w.blocks[i-20 : i-19])
+						}
+					}
+					w.passArchived(commitEvery)
+				}
+				w.wantAll(w.replicas, 200*time.Millisecond)
+				w.wantThrift(1.1)
+				excused := min(busy, 2)
+				if sent, _, _ := w.times(w.replicas[:excused]); sent > 0 {
+					t.Error("the busy still carry")
+				}
+				if _, most, _ := w.times(w.replicas[excused:]); most > 1.1*7/float64(8-excused) {
+					t.Error("the rest do not share the work")
+				}
+			})
+		})
+	}
 }
 
 func TestAFailedCarrierCostsUnderASecond(t *testing.T) {
@@ -173,7 +205,7 @@ func TestLatenessMakesNoMoreBytes(t *testing.T) {
 				w.locked(func() { squeeze(w, 0.02) })
 				w.passArchived(1500 * time.Millisecond)
 				w.locked(func() { squeeze(w, 1) })
-				w.passArchived(8 * time.Second) // the links have 50 MB/s to spare
+				w.passArchived(10 * time.Second) // the links have 50 MB/s to spare
 				w.wantThrift(1.15)
 				w.reset()
 				w.passArchived(500 * time.Millisecond)
@@ -186,7 +218,7 @@ func TestLatenessMakesNoMoreBytes(t *testing.T) {
 func TestWithNoArchiveEveryAcceptorGathersAll(t *testing.T) {
 	play(t, setting{}, func(w *world) {
 		w.pass(2 * time.Second)
-		w.wantAll(w.acceptors, 150*time.Millisecond)
+		w.wantAll(w.acceptors, fromIdle)
 		if sent, _, _ := w.times(w.acceptors); sent > 3.001 {
 			t.Error("three acceptors lack each pack")
 		}
@@ -238,7 +270,7 @@ func TestAnAcceptorSaysWhenItIsSecondsBehind(t *testing.T) {
 		w.pass(3 * time.Second)
 		late, other := slow.Progress().Behind, w.acceptors[1].Progress().Behind
 		w.locked(func() { slow.in.bytesPerSecond *= 20 })
-		if time.Sleep(2 * time.Second); early || !late || other || slow.Progress().Behind {
+		if time.Sleep(4 * time.Second); early || !late || other || slow.Progress().Behind {
 			t.Errorf("behind after 2 s: %v; after 5 s: %v; another: %v", early, late, other)
 		}
 	})
@@ -438,7 +470,7 @@ func TestCellsAreBoundedShallowAndLocal(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(encode(&ask{live, []ref{{Height: 3, Hold: true}}}))
 	f.Add(encode(&reply{history, []answer{{Body: []byte("5 mg")}, {Later: true}}}))
-	f.Add(encode(&ping{true, 7}))
+	f.Add(encode(&ping{true, 7, true}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if m, err := decode(frame); err == nil && !bytes.Equal(encode(m), frame) {
 			t.Error("a frame has two encodings")

@@ -19,7 +19,7 @@ const (
 	pingEvery   = 20 * time.Millisecond
 	echoLife    = 10 * pingEvery
 	targetDelay = 8 * time.Millisecond
-	speedUp     = 1.1 // at each ping
+	speedUp     = 1.2 // at each ping, when nothing queues
 	slowDown    = 0.8
 
 	// The least round trip to a node is that of the last one or two such periods, since routes change.
@@ -115,16 +115,22 @@ func (g *gauge) run(ctx context.Context) {
 		}
 		view := g.config.View()
 		plan, measuring := g.currentPlan(view), g.adjust()
+		excuse := plan.replica() && g.excuses.asks()
+		if excuse {
+			g.excuses.hear(g.config.Self)
+		}
 		var nodes []ledger.Key
 		wait := idleRest
 		switch wanted = g.wanted; {
 		case measuring:
 			nodes, wait, wanted = plan.neighbours(), pingEvery, nil
+		case excuse:
+			nodes, wait = plan.neighbours(), watchEvery
 		case plan.acceptor && g.config.Archived:
 			nodes, wait = plan.holders, watchEvery
 		}
 		g.notePings(view.Charter.Acceptors, nodes, wait)
-		frame := encode(&ping{Stamp: uint64(time.Since(g.start)) + 1}) //nolint:gosec // not negative
+		frame := encode(&ping{Excuse: excuse, Stamp: uint64(time.Since(g.start)) + 1}) //nolint:gosec // not negative
 		for _, node := range nodes {
 			g.config.Send(node, AskLane, frame)
 		}
@@ -170,7 +176,7 @@ func (g *gauge) adjust() bool {
 		case delay > targetDelay:
 			s.rate = max(s.rate*slowDown, leastSpare)
 		case s.waited || s.freeAt.After(now):
-			s.rate *= speedUp
+			s.rate *= 1 + (speedUp-1)*max(1-float64(delay)/float64(targetDelay), 0.25)
 		}
 		s.waited = false
 	}

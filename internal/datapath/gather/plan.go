@@ -176,9 +176,13 @@ func (c cell) order(s stripe) iter.Seq[ledger.Key] {
 
 // upstream yields the replicas that this node may wait on for a stripe, best first. They are
 // before it in its cell's order, or in a cell above, so no replicas can be waiting for each other.
-func (p *plan) upstream(s stripe) iter.Seq[ledger.Key] {
+// Carriers is its cell without those that are excused.
+func (p *plan) upstream(s stripe, carriers cell) iter.Seq[ledger.Key] {
 	return func(yield func(ledger.Key) bool) {
-		for _, c := range p.cells {
+		for i, c := range p.cells {
+			if i == 0 {
+				c = carriers
+			}
 			for node := range c.order(s) {
 				if node == p.self {
 					break
@@ -191,10 +195,18 @@ func (p *plan) upstream(s stripe) iter.Seq[ledger.Key] {
 	}
 }
 
+// carries reports whether this node takes a stripe from above its cell, for its mates.
+func (p *plan) carries(s stripe, carriers cell) bool {
+	for node := range p.upstream(s, carriers) {
+		return !p.mate(node)
+	}
+	return p.replica()
+}
+
 // neighbours lists a few nodes whose round trips show how busy this node's link is.
 func (p *plan) neighbours() []ledger.Key {
 	if near := p.pools[0]; p.replica() && len(near) > 0 {
-		return near[:min(len(near), cellSize)]
+		return near[:min(len(near), max(len(p.cells[0])-1, cellSize/2))] // all its mates
 	}
 	return p.holders
 }

@@ -21,7 +21,8 @@ const (
 	probeEvery  = 500 * time.Millisecond
 
 	// A source lags if its oldest want is older than leastLag and twice that of a typical source.
-	leastLag = 200 * time.Millisecond
+	leastLag  = 200 * time.Millisecond
+	fadeTicks = 20
 
 	// A source that lags, lies or falls silent is benched: asked only for what no other has.
 	// Each strike doubles the time, until the source has gone without one for as long as the longest.
@@ -32,6 +33,9 @@ const (
 	// lacked one of a signer's packs is asked last for the signer's next.
 	lacksFor      = 2 * time.Second
 	signerBuckets = 256
+
+	// Every append waits for the leader's link, so its load counts this many times.
+	leaderLoad = 2
 
 	forgetAfter = time.Minute
 )
@@ -157,7 +161,7 @@ func (f *fetcher) choose(w *want) (s *source, hold bool) {
 	case w.class == urgent:
 		pools = [2][]ledger.Key{w.from}
 	case w.class == live && f.plan.replica():
-		for node := range f.plan.upstream(w.stripe) {
+		for node := range f.plan.upstream(w.stripe, f.carriers) {
 			if s := f.usable(node, w); s != nil && f.now >= s.benchedTil {
 				return s, true
 			}
@@ -183,15 +187,16 @@ func (f *fetcher) best(pool []ledger.Key, w *want) (best *source) {
 		l, rank := &s.lines[w.class], 0
 		switch {
 		case f.now < s.benchedTil:
-			rank = 4
-		case f.now < s.lackedAt[signerBucket(w)]+lacksFor:
 			rank = 3
-		case f.now < l.fullAt+holdFor:
+		case f.now < s.lackedAt[signerBucket(w)]+lacksFor:
 			rank = 2
-		case node == f.view.Leader: // it holds few packs, and has outlines to send
+		case f.now < l.fullAt+holdFor:
 			rank = 1
 		}
 		load := l.load(w, f.now)
+		if node == f.view.Leader {
+			load *= leaderLoad
+		}
 		if best == nil || rank < bestRank || rank == bestRank && load < bestLoad {
 			best, bestRank, bestLoad = s, rank, load
 		}
@@ -206,8 +211,12 @@ func (f *fetcher) judge() {
 		return f.now > s.usedAt+forgetAfter && !slices.ContainsFunc(s.lines[:], func(l line) bool { return l.queuedBytes+l.owedBytes > 0 })
 	})
 	lags, carriers := f.lags()
+	// Queues drain unevenly after a general slowdown, so its memory fades slowly.
+	if f.generalLag -= f.generalLag / fadeTicks; len(lags) > 2 {
+		f.generalLag = max(f.generalLag, median(slices.Collect(maps.Values(lags))))
+	}
 	for _, s := range f.sources {
-		lagging := lags[s] > leastLag && lags[s] > leastLag+2*f.typicalLag(lags, s)
+		lagging := lags[s] > leastLag+2*f.typicalLag(lags, s)
 		for c := range classes {
 			patience := silentAfter + lateFactor*f.usual[c]
 			if c == live && (lagging || f.now < s.benchedTil) {
@@ -223,7 +232,7 @@ func (f *fetcher) judge() {
 			s.lines[live].fullAt = f.now
 		}
 		// Any holder will do for an acceptor that is only slow, so it just gets less until it has caught up.
-		if lagging && (carriers[s] || s.silent) {
+		if lagging && (s.silent || carriers[s] && lags[s] > leastLag+2*f.generalLag) {
 			f.bench(s, "it lags behind the others")
 		}
 	}

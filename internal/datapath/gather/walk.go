@@ -22,6 +22,8 @@ const (
 	// A walk pauses while this much that it has asked for is missing, or this many blocks are unfinished.
 	aheadBytes  = 64 << 20
 	aheadBlocks = 2048
+	// The live walk may go this many times as fast as the log, however busy the link.
+	assuredRate = 1.03
 	// History also pauses while this much waits for the disk, since appends share that.
 	maxBacklogBytes = 8 << 20
 
@@ -95,7 +97,14 @@ func (g *Gatherer) Progress() Progress {
 func (w *walker) reached() ledger.Height { return ledger.Height(w.cursor.Load()) }
 
 func (w *walker) commit(b *ledger.Block) {
-	now, bytes := time.Now(), w.committedBytes.Add(uint64(blockBytes(b))) //nolint:gosec // not negative
+	all, own := blockBytes(b), 0
+	for i := range b.Packs {
+		if p := &b.Packs[i]; p.Signer.Key == w.config.Self {
+			own += weight(&p.PackHeader)
+		}
+	}
+	w.excuses.note(all, own)
+	now, bytes := time.Now(), w.committedBytes.Add(uint64(all)) //nolint:gosec // not negative
 	w.mu.Lock()
 	if n := len(w.marks); n > 0 && now.Sub(w.marks[n-1].at) < markEvery {
 		w.marks[n-1].height, w.marks[n-1].bytes = b.Height, bytes
@@ -117,7 +126,8 @@ func (w *walker) due(view View, stillKept bool) disk.Range {
 	lost := plan.acceptor && w.config.Archived && w.gauge.lostHolder()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.marks = slices.DeleteFunc(w.marks, func(m mark) bool { return m.height < due.Low })
+	done := max(ledger.Height(w.settled.Load()), view.Membership.KeepFrom-1)
+	w.marks = slices.DeleteFunc(w.marks, func(m mark) bool { return m.height <= done })
 	marks := w.marks
 	switch {
 	case !plan.acceptor && !plan.replica():
@@ -125,7 +135,7 @@ func (w *walker) due(view View, stillKept bool) disk.Range {
 	case plan.acceptor && w.config.Archived:
 		old, _ := slices.BinarySearchFunc(marks, time.Now().Add(-custodyLag), func(m mark, t time.Time) int { return m.at.Compare(t) })
 		if marks, due.High = marks[:old], due.Low-1; old > 0 {
-			due.High = marks[old-1].height
+			due.High = max(due.High, marks[old-1].height)
 		}
 	}
 	if due.Len() > maxBehindBlocks {
@@ -214,8 +224,26 @@ func (k *walk) reap() {
 	}
 }
 
+// A follower is the walk along the end of the log. It may always go as fast as the log has lately grown.
+// It catches up with what the link has to spare, since this node's own appends wait in the same queues.
+type follower struct {
+	walker *walker
+	walk
+
+	paced      []pacedBlock // taken on, and not yet asked for in full
+	pacedBytes int
+	credit     float64 // bytes
+	creditAt   time.Time
+	spareAt    time.Time // when its last use of the spare link is paid for
+}
+
+type pacedBlock struct {
+	requests []request
+	bytes    int
+}
+
 func (w *walker) followLive(ctx context.Context) {
-	k := &walk{Gatherer: w.Gatherer, class: live}
+	f := &follower{walker: w, walk: walk{Gatherer: w.Gatherer, class: live}}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -225,32 +253,66 @@ func (w *walker) followLive(ctx context.Context) {
 		case <-w.commits:
 		case <-timer.C:
 		}
-		view := w.config.View()
-		due := w.due(view, k.failed >= view.Membership.KeepFrom || k.failed == 0)
-		k.failed = 0
-		for room := k.room(); due.Len() > 0 && room > 0 && len(k.steps) < aheadBlocks; due.Low++ {
-			if b, err := w.config.Outline(due.Low); err == nil { // or else a snapshot has passed over it
-				for _, r := range k.add(b) {
-					k.asks, room = append(k.asks, r), room-weight(&r.pack.PackHeader)
-				}
+		timer.Reset(f.step())
+	}
+}
+
+// step does what is due, and says how long it may be until the next.
+func (f *follower) step() time.Duration {
+	view := f.config.View()
+	plan, due := f.currentPlan(view), f.walker.due(view, f.failed >= view.Membership.KeepFrom || f.failed == 0)
+	f.failed = 0
+	carriers, room := f.excuses.carriers(plan), f.room()
+	for ; due.Len() > 0 && room > 0 && f.pacedBytes < behindBytes && len(f.steps) < aheadBlocks; due.Low++ {
+		b, err := f.config.Outline(due.Low)
+		if err != nil { // a snapshot has passed over it
+			continue
+		}
+		paced := pacedBlock{bytes: blockBytes(b)}
+		for _, r := range f.add(b) {
+			if plan.carries(r.stripe, carriers) { // its mates wait for this
+				f.asks, room = append(f.asks, r), room-weight(&r.pack.PackHeader)
+			} else {
+				paced.requests = append(paced.requests, r)
 			}
 		}
-		k.flush()
-		w.cursor.Store(uint64(due.Low))
-		k.reap()
-		settled, rest := due.Low-1, idleRest
-		if len(k.steps) > 0 {
-			settled = k.steps[0].block.Height - 1
+		if len(paced.requests) > 0 {
+			f.paced, f.pacedBytes = append(f.paced, paced), f.pacedBytes+paced.bytes
 		}
-		w.settled.Store(uint64(settled))
-		if due.Len() > 0 {
-			rest = blockedRest
-		} else if plan := w.currentPlan(view); plan.acceptor {
-			rest = busyRest
-		} else if len(k.steps) > 0 {
-			rest = watchEvery
+	}
+	f.release(room)
+	f.flush()
+	f.walker.cursor.Store(uint64(due.Low))
+	f.reap()
+	settled := due.Low - 1
+	if len(f.steps) > 0 {
+		settled = f.steps[0].block.Height - 1
+	}
+	f.walker.settled.Store(uint64(settled))
+	switch {
+	case due.Len() > 0 || len(f.paced) > 0:
+		return blockedRest
+	case plan.acceptor:
+		return busyRest
+	case len(f.steps) > 0:
+		return watchEvery
+	default:
+		return idleRest
+	}
+}
+
+// release asks for the paced blocks that the link has room for.
+func (f *follower) release(room int) {
+	now, rate := time.Now(), assuredRate*f.excuses.note(0, 0)
+	f.credit, f.creditAt = min(f.credit+rate*now.Sub(f.creditAt).Seconds(), rate*burstTime.Seconds()), now
+	for ; len(f.paced) > 0 && room > 0 && (f.credit > 0 || !now.Before(f.spareAt)); f.paced = f.paced[1:] {
+		b := f.paced[0]
+		if f.credit > 0 {
+			f.credit -= float64(b.bytes)
+		} else {
+			f.spareAt = now.Add(f.gauge.reserve(inward, b.bytes))
 		}
-		timer.Reset(rest)
+		f.paced[0], f.asks, f.pacedBytes, room = pacedBlock{}, append(f.asks, b.requests...), f.pacedBytes-b.bytes, room-b.bytes
 	}
 }
 

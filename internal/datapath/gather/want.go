@@ -90,19 +90,21 @@ type fetcher struct {
 	start time.Time
 	busy  signal // there are wants
 
-	mu      sync.Mutex
-	wants   map[ledger.Hash]*want
-	missing [classes]int // bytes
-	sources map[ledger.Key]*source
-	stirred []*line // may have something to ask for
-	count   uint64
-	paused  time.Duration
-	usual   [classes]time.Duration // from an ask to its body
+	mu         sync.Mutex
+	wants      map[ledger.Hash]*want
+	missing    [classes]int // bytes
+	sources    map[ledger.Key]*source
+	stirred    []*line // may have something to ask for
+	count      uint64
+	paused     time.Duration
+	generalLag time.Duration
+	usual      [classes]time.Duration // from an ask to its body
 
 	// As of the last lock.
-	now  time.Duration
-	view View
-	plan *plan
+	now      time.Duration
+	view     View
+	plan     *plan
+	carriers cell
 }
 
 func newFetcher(g *Gatherer) *fetcher {
@@ -113,6 +115,7 @@ func (f *fetcher) lock() {
 	f.mu.Lock()
 	f.now, f.view = time.Since(f.start)-f.paused, f.config.View()
 	f.plan = f.currentPlan(f.view)
+	f.carriers = f.excuses.carriers(f.plan)
 }
 
 // unlock sends the asks that have become possible.

@@ -57,8 +57,9 @@ type answer struct {
 
 // A ping is echoed at once. It measures queueing delay, and shows that a node lives.
 type ping struct {
-	Echo  bool
-	Stamp uint64
+	Echo   bool
+	Stamp  uint64
+	Excuse bool // the sender asks its mates not to use it as a carrier
 }
 
 type message interface {
@@ -118,4 +119,5 @@ func (r *reply) Code(c *ledger.Codec) {
 func (p *ping) Code(c *ledger.Codec) {
 	c.Bool(&p.Echo)
 	ledger.Uint64(c, &p.Stamp)
+	c.Bool(&p.Excuse)
 }

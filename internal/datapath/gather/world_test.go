@@ -170,7 +170,9 @@ func (w *world) commit() {
 		body := binary.BigEndian.AppendUint32(nil, uint32(int(b.Height)*makers+maker))
 		body = append(body, make([]byte, max(0, int(w.rate*commitEvery.Seconds()/makers/scale)-len(body)))...)
 		h := ledger.PackHeader{Run: uint64(maker) * 1001, Number: uint64(b.Height), Last: b.Height + 100, Bytes: uint64(scale * len(body)), BodyHash: sha256.Sum256(body)}
-		h.Signer.Key[0] = byte(maker)
+		if h.Signer.Key[0] = byte(maker); w.makes != nil {
+			h.Signer.Key = w.makes[maker].key
+		}
 		id := h.ID()
 		b.Packs, w.bodies[id] = append(b.Packs, ledger.Listing{Pack: ledger.Pack{PackHeader: h}}), body
 		w.logBytes += float64(h.Bytes)
