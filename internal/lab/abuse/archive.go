@@ -163,6 +163,7 @@ type falseClaim struct {
 func (f *falseClaim) Code(c *ledger.Codec) {
 	one := []byte{0, 0, 0, 1}
 	c.Bool(new(true))
+	c.Fixed(make([]byte, len(one))) // it is at no task
 	c.Fixed(one)
 	f.Custody.Code(c)
 	c.Fixed(one)

@@ -342,6 +342,7 @@ func (r *run) longOutage(ctx context.Context) error {
 		func() error { return r.begin(ctx, "archive") },
 		func() error { return r.hurry(ctx, 12*time.Second) },
 		func() error { return r.demandProgress(ctx, r.history.Now()) },
+		func() error { return errors.Join(r.end(ctx, r.active[0]), r.readAll(ctx)) },
 	)
 }
 

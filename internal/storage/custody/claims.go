@@ -32,7 +32,14 @@ const (
 // A notice is the one message. It says whether its sender can do its share, and passes on signatures.
 type notice struct {
 	Ready  bool
+	Doing  []task // now, so that no other node starts the same
 	Claims []signed
+}
+
+// A task is the upload of the piece that ends at a height, or its check.
+type task struct {
+	Height ledger.Height
+	Check  bool
 }
 
 type signed struct {
@@ -47,6 +54,10 @@ type signature struct {
 
 func (n *notice) Code(c *ledger.Codec) {
 	c.Bool(&n.Ready)
+	ledger.Each(c, &n.Doing, func(t *task) {
+		ledger.Uint64(c, &t.Height)
+		c.Bool(&t.Check)
+	})
 	ledger.Each(c, &n.Claims, func(s *signed) {
 		s.Custody.Code(c)
 		ledger.Each(c, &s.Signatures, func(s *signature) {
@@ -74,11 +85,13 @@ func (c *claim) uploader() ledger.Key { return c.Signatures[0].By }
 
 // A colleague is another of the crew.
 type colleague struct {
-	budget  *rate.Limiter
-	heardAt time.Time
-	ready   bool
-	falseAt time.Time // when a claim of its last failed this node's check
-	checks  int       // of its claims, under way here
+	budget       *rate.Limiter
+	heardAt      time.Time
+	ready        bool
+	doing        []task
+	falseAt      time.Time // when a claim of its last failed this node's check
+	overstayedAt time.Time // when it was last too long at a task
+	checks       int       // of its claims, under way here
 }
 
 // claims is what a Keeper has heard of the pieces from KeepFrom up.
@@ -96,6 +109,7 @@ func (k *Keeper) forget() {
 	k.table = map[ledger.Custody]*claim{}
 	for _, p := range k.cut.pieces {
 		p.dueAt, p.retryAt = time.Time{}, time.Time{}
+		clear(p.takenAt)
 	}
 	for _, c := range k.colleagues {
 		c.falseAt = time.Time{}
@@ -126,7 +140,7 @@ func (k *Keeper) Receive(from ledger.Key, frame []byte) error {
 		return fmt.Errorf("a notice of custody: %w", ledger.ErrMalformed)
 	}
 	sender := k.colleague(from)
-	sender.heardAt, sender.ready = now, n.Ready
+	sender.heardAt, sender.ready, sender.doing = now, n.Ready, n.Doing[:min(len(n.Doing), maxUploads+maxChecks)]
 	for _, s := range n.Claims {
 		if c := &s.Custody; c.Marker != k.claimsMarker || c.Tip.Height < keepFrom || c.First == 0 || c.First > c.Tip.Height || c.Through < c.Tip.Height {
 			continue
@@ -210,7 +224,7 @@ func (k *Keeper) sign(custody ledger.Custody) {
 		return
 	}
 	c := k.add(custody, signature{k.self, custody.Sign(k.config.Lineage.ID(), k.config.Key)}, time.Now())
-	k.send(maps.Keys(k.crew.hospitals), &notice{Ready: true, Claims: []signed{c.signed}})
+	k.send(maps.Keys(k.crew.hospitals), c.signed)
 }
 
 // tell says that this node is ready, or is not, and repeats what may have been lost. The crew hear its own
@@ -220,24 +234,24 @@ func (k *Keeper) tell(below ledger.Height, now time.Time) {
 		return
 	}
 	k.toldAt = now
-	own := notice{Ready: k.claimsMarker != ledger.Hash{} && now.After(k.restUntil)}
-	var slow notice
+	var own, slow []signed
 	for _, c := range slices.SortedFunc(maps.Values(k.table), func(a, b *claim) int { return cmp.Compare(a.Custody.First, b.Custody.First) }) {
 		switch mine := slices.ContainsFunc(c.Signatures, func(s signature) bool { return s.By == k.self }); {
-		case mine && len(own.Claims) < maxNoticeClaims:
-			own.Claims = append(own.Claims, c.signed)
-		case !c.pairedAt.IsZero() && now.Sub(c.pairedAt) > silentAfter && c.Custody.First < below && len(slow.Claims) < maxNoticeClaims:
-			slow.Claims = append(slow.Claims, c.signed)
+		case mine && len(own) < maxNoticeClaims:
+			own = append(own, c.signed)
+		case !c.pairedAt.IsZero() && now.Sub(c.pairedAt) > silentAfter && c.Custody.First < below && len(slow) < maxNoticeClaims:
+			slow = append(slow, c.signed)
 		}
 	}
-	k.send(maps.Keys(k.crew.hospitals), &own)
-	if slow.Ready = own.Ready; len(slow.Claims) > 0 {
-		k.send(slices.Values(k.crew.acceptors), &slow)
+	k.send(maps.Keys(k.crew.hospitals), own...)
+	if len(slow) > 0 {
+		k.send(slices.Values(k.crew.acceptors), slow...)
 	}
 }
 
-func (k *Keeper) send(to iter.Seq[ledger.Key], n *notice) {
-	frame := ledger.Marshal(n)
+func (k *Keeper) send(to iter.Seq[ledger.Key], claims ...signed) {
+	ready := k.claimsMarker != ledger.Hash{} && time.Now().After(k.restUntil)
+	frame := ledger.Marshal(&notice{Ready: ready, Doing: k.doing, Claims: claims})
 	for node := range to {
 		if node != k.self {
 			k.config.Send(node, frame)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
@@ -59,6 +60,35 @@ func TestStandInsTakeOverFromTheDead(t *testing.T) {
 	}
 }
 
+// Fast nodes run ahead and stand in for slow ones, who must then not do the same pieces.
+func TestABacklogOnUnevenNodesMakesNoMoreUploads(t *testing.T) {
+	const pieces = 80
+	simulate(t, 3, 4, func(c *cluster) {
+		c.readTime = func(node int) time.Duration { return time.Duration(node-2) * 300 * time.Millisecond }
+		c.grow(pieces)
+		c.start()
+		if c.awaitArchived(); len(c.objects(archive.Bodies)) > pieces+3 {
+			c.Errorf("%d pieces took %d uploads", pieces+1, len(c.objects(archive.Bodies)))
+		}
+	})
+}
+
+func TestTheAssuredRateHoldsWhileOthersBookTheSpareLink(t *testing.T) {
+	const share, chunk = 16 << 20, 64 << 10
+	for spareWait, want := range map[time.Duration]float64{10 * time.Second: assuredFactor * share, 0: enoughFactor * share} {
+		synctest.Test(t, func(t *testing.T) {
+			p, moved := newPacer(func(int) time.Duration { return spareWait }), 0.0
+			p.set(share, false)
+			for began := time.Now(); time.Since(began) < time.Second; moved += chunk {
+				time.Sleep(p.wait(chunk))
+			}
+			if moved < want || moved > 1.05*want {
+				t.Errorf("with a wait of %v for the spare link it moved %v bytes, not %v", spareWait, moved, want)
+			}
+		})
+	}
+}
+
 func TestSmallClustersArchiveAndSayWhatTheyLack(t *testing.T) {
 	for name, acceptors := range map[string]int{"one node": 1, "three nodes": 3} {
 		t.Run(name, func(t *testing.T) {
@@ -106,35 +136,34 @@ func TestOnlyAnUnbrokenRunOfTwoHospitalsOnTheOwnChainCounts(t *testing.T) {
 			"beyond a gap":      c.signedBy(claim(c.log, 3, 8), 3, 5),
 			"not yet committed": c.signedBy(ledger.Custody{Marker: marker, First: 1, Tip: ledger.Tip{Height: 50}, Through: 50}, 3, 5),
 		} {
-			c.tell(3, s)
+			c.tell(s)
 			if time.Sleep(time.Second); c.nodes[0].Standing().Below != 1 {
 				c.Fatalf("%s: the acceptor can do without the blocks below %d", name, c.nodes[0].Standing().Below)
 			}
 		}
-		c.tell(3, c.signedBy(claim(c.log, 1, 2), 3, 5))
+		c.tell(c.signedBy(claim(c.log, 1, 2), 3, 5))
 		c.await("the gap is closed", func() bool { return c.nodes[0].Standing().Below == 9 })
 	})
 }
 
 func TestNoOneKeyStopsTheArchiveOrGetsAFalseClaimChecked(t *testing.T) {
-	const liar = 3
 	// Each lie is told again and again, by a node that always says that it is ready.
 	lies := map[string]func(c *cluster, marker ledger.Hash){
-		"does nothing": func(c *cluster, _ ledger.Hash) { c.tell(liar) },
+		"does nothing": func(c *cluster, _ ledger.Hash) { c.tell() },
 		"signs for nothing": func(c *cluster, marker ledger.Hash) {
 			var claims []signed
 			for h := c.keepFrom(); h <= c.top(); h++ {
 				p, _ := c.proposal(h)
 				claims = append(claims, c.signedBy(ledger.Custody{Marker: marker, First: c.keepFrom(), Tip: p.Tip(), Through: h, Bytes: uint64(time.Now().UnixMilli())}, liar))
 			}
-			c.tell(liar, claims...)
+			c.tell(claims...)
 		},
 		"uploads fewer blocks than it signs for": func(c *cluster, marker ledger.Hash) {
 			span, _ := c.read(c.Context(), 1, 0)
 			name, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*span})
 			c.must(err)
 			p, _ := c.proposal(c.top())
-			c.tell(liar, c.signedBy(ledger.Custody{Marker: marker, First: 1, Tip: p.Tip(), Through: p.Height, Bytes: name.Bytes, Object: name.Hash}, liar))
+			c.tell(c.signedBy(ledger.Custody{Marker: marker, First: 1, Tip: p.Tip(), Through: p.Height, Bytes: name.Bytes, Object: name.Hash}, liar))
 		},
 		"uploads no bodies": func(c *cluster, marker ledger.Hash) {
 			var span *ledger.Span
@@ -144,7 +173,7 @@ func TestNoOneKeyStopsTheArchiveOrGetsAFalseClaimChecked(t *testing.T) {
 			}
 			name, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*span})
 			c.must(err)
-			c.tell(liar, c.signedBy(ledger.Custody{Marker: marker, First: 1, Tip: span.Certificate.Tip, Through: name.High, Bytes: name.Bytes, Object: name.Hash}, liar))
+			c.tell(c.signedBy(ledger.Custody{Marker: marker, First: 1, Tip: span.Certificate.Tip, Through: name.High, Bytes: name.Bytes, Object: name.Hash}, liar))
 		},
 	}
 	for name, lie := range lies {
@@ -169,7 +198,6 @@ func TestNoOneKeyStopsTheArchiveOrGetsAFalseClaimChecked(t *testing.T) {
 // Those who see the pair do not do the piece again, so they must pass the pair on.
 func TestAPairThatIsKeptFromTheAcceptorsReachesThem(t *testing.T) {
 	simulate(t, 3, 4, func(c *cluster) {
-		const liar = 3
 		c.route = func(from, to int, n *notice) bool {
 			n.Claims = slices.DeleteFunc(n.Claims, func(s signed) bool {
 				return from == liar && len(s.Signatures) == 2 && (to < c.acceptors || s.Signatures[0].By == c.key(to))

@@ -35,9 +35,14 @@ type piece struct {
 	time   uint64    // of its first block with entries, as in a header
 	seenAt time.Time // when this node met that block; zero if there is none
 
-	dueAt     time.Time // since when it has been holding other pieces up; zero if it has not
-	uploading bool
-	retryAt   time.Time // this node does not upload it, or again, before then
+	dueAt   time.Time           // since when it has been holding other pieces up; zero if it has not
+	takenAt map[taker]time.Time // when each other node was first seen to be at it
+	retryAt time.Time           // this node does not upload it, or again, before then
+}
+
+type taker struct {
+	node  ledger.Key
+	check bool
 }
 
 // A cutter cuts the committed log into pieces, as every other node does, with no messages.
@@ -93,7 +98,7 @@ func (c *cutter) add(b *ledger.Block, now time.Time) {
 		if p != nil {
 			p.closed = true
 		}
-		p = &piece{Range: disk.Range{Low: b.Height}, turn: turn}
+		p = &piece{Range: disk.Range{Low: b.Height}, turn: turn, takenAt: map[taker]time.Time{}}
 		c.pieces = append(c.pieces, p)
 	}
 	p.High, p.bytes = b.Height, p.bytes+store.WholeBytes(b.Outline())

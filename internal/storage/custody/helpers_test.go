@@ -38,8 +38,9 @@ type cluster struct {
 	mu         sync.Mutex
 	membership *state.Membership
 	snapshot   *state.Snapshot
-	dropped    ledger.Height // no node has the blocks below
-	frozen     bool          // KeepFrom stays
+	readTime   func(node int) time.Duration // of one span, if it takes any
+	dropped    ledger.Height                // no node has the blocks below
+	frozen     bool                         // KeepFrom stays
 	// route may change a notice on its way, or lose it by returning false.
 	route func(from, to int, n *notice) bool
 }
@@ -112,7 +113,13 @@ func (c *cluster) start(indices ...int) {
 		free := func(int) time.Duration { return 0 }
 		k := New(Config{
 			Archive: c.open(), Lineage: c.log.Lineage, Key: c.log.Nodes[i].Private, Logger: slog.New(slog.DiscardHandler), SpareIn: free, SpareOut: free,
-			Status: func() *paxos.Status { return c.status(i) }, Outline: c.outline, Proposal: c.proposal, Read: c.read,
+			Status: func() *paxos.Status { return c.status(i) }, Outline: c.outline, Proposal: c.proposal,
+			Read: func(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+				if c.readTime != nil {
+					time.Sleep(c.readTime(i))
+				}
+				return c.read(ctx, from, maxBytes)
+			},
 			Send: func(to ledger.Key, frame []byte) { go c.deliver(i, to, frame) },
 		})
 		ctx, cancel := context.WithCancel(c.Context())
@@ -271,10 +278,17 @@ func (c *cluster) signedBy(custody ledger.Custody, by ...int) signed {
 	return s
 }
 
-// tell sends every node a notice in the name of one.
-func (c *cluster) tell(from int, claims ...signed) {
+// liar is the first replica in a cluster of three acceptors.
+const liar = 3
+
+// tell sends every node a notice in the liar's name. It says that it is at every task on the first pieces.
+func (c *cluster) tell(claims ...signed) {
+	n := &notice{Ready: true, Claims: claims}
+	for h := c.keepFrom(); len(n.Doing) < maxUploads+maxChecks; h++ {
+		n.Doing = append(n.Doing, task{h, false}, task{h, true})
+	}
 	for i := range c.nodes {
-		c.deliver(from, c.key(i), ledger.Marshal(&notice{Ready: true, Claims: claims}))
+		c.deliver(liar, c.key(i), ledger.Marshal(n))
 	}
 }
 

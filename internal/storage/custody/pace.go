@@ -1,9 +1,9 @@
 package custody
 
 import (
+	"math"
+	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -16,26 +16,65 @@ const (
 	enoughBytesPerSecond = 32 << 20
 	lateAfter            = 4 * time.Second
 
-	paceBurstBytes = 256 << 10
+	leastBytesPerSecond = 1 << 20
+	// burstTime is how much of a rate may be saved up.
+	burstTime = 20 * time.Millisecond
 )
 
 // A pacer spreads the transfers in one direction over time.
 type pacer struct {
-	assured, enough *rate.Limiter
-	spare           func(bytes int) time.Duration
+	spare func(bytes int) time.Duration
+
+	mu              sync.Mutex
+	assured, enough allowance
+	spareAt         time.Time // when the last use of the spare link is paid for
+}
+
+// An allowance is a rate, and when all that has been taken from it is paid for.
+type allowance struct {
+	bytesPerSecond float64
+	freeAt         time.Time
+}
+
+func (a allowance) after(bytes int, now time.Time) allowance {
+	if earliest := now.Add(-burstTime); a.freeAt.Before(earliest) {
+		a.freeAt = earliest
+	}
+	a.freeAt = a.freeAt.Add(time.Duration(float64(bytes) / a.bytesPerSecond * float64(time.Second)))
+	return a
 }
 
 func newPacer(spare func(int) time.Duration) *pacer {
-	return &pacer{rate.NewLimiter(0, paceBurstBytes), rate.NewLimiter(enoughBytesPerSecond, paceBurstBytes), spare}
+	p := &pacer{spare: spare}
+	p.set(0, false)
+	return p
 }
 
-func (p *pacer) wait(bytes int) time.Duration {
-	now := time.Now()
-	wait := p.enough.ReserveN(now, bytes).DelayFrom(now)
-	if p.assured.AllowN(now, bytes) {
-		return wait
+func (p *pacer) set(share float64, late bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.assured.bytesPerSecond = max(assuredFactor*share, leastBytesPerSecond)
+	if p.enough.bytesPerSecond = max(enoughFactor*share, enoughBytesPerSecond); late {
+		p.enough.bytesPerSecond = math.Inf(1)
 	}
-	return max(wait, p.spare(bytes))
+}
+
+// wait takes bytes from the assured rate, or from the spare link if that is free sooner. Others
+// may book the spare link for seconds, so it never waits longer than the assured rate would have it.
+func (p *pacer) wait(bytes int) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	assured := p.assured.after(bytes, now)
+	wait := assured.freeAt.Sub(now)
+	if wait > 0 && p.spareAt.Before(assured.freeAt) {
+		p.spareAt = now.Add(p.spare(bytes))
+		wait = min(wait, p.spareAt.Sub(now))
+	} else {
+		p.assured = assured
+	}
+	p.enough = p.enough.after(bytes, now)
+	return max(wait, p.enough.freeAt.Sub(now))
 }
 
 // pace works out this node's share from the rate at which the pieces in the window were written.
@@ -53,13 +92,7 @@ func (k *Keeper) pace(lag time.Duration, now time.Time) {
 		bytes += p.bytes
 	}
 	const leastMillis = 250 // a shorter stretch says little
-	share := rate.Limit(1000 * float64(bytes) / float64(able) / float64(max(k.cut.last.Time-from, leastMillis)))
-	enough := max(enoughFactor*share, enoughBytesPerSecond)
-	if lag > lateAfter {
-		enough = rate.Inf
-	}
-	for _, p := range []*pacer{k.up, k.down} {
-		p.assured.SetLimitAt(now, assuredFactor*share)
-		p.enough.SetLimitAt(now, enough)
-	}
+	share := 1000 * float64(bytes) / float64(able) / float64(max(k.cut.last.Time-from, leastMillis))
+	k.up.set(share, lag > lateAfter)
+	k.down.set(share, lag > lateAfter)
 }

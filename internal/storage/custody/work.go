@@ -25,6 +25,8 @@ const (
 	mostPatience  = 15 * time.Second
 	// A piece that has been uploaded gets this many more waits, for its checker and one stand-in.
 	checkWaits = 2
+	// A node that says it is at a task is left alone with it for this many waits. If it takes longer, it is not heeded for a while.
+	takenWaits = 3
 
 	retryAfter = time.Second
 	// A node whose claim proves false is passed over for this long.
@@ -33,6 +35,7 @@ const (
 
 // work is this node's uploads and checks.
 type work struct {
+	doing           []task
 	uploads, checks int
 	uploadTime      time.Duration // a moving average
 	restUntil       time.Time     // after a failure it tells the others to pass it over
@@ -50,7 +53,8 @@ func (k *Keeper) assign(ctx context.Context, keepFrom ledger.Height, covered dis
 	for _, c := range offers {
 		p, uploader := k.cut.at(c.Custody.Tip.Height), c.uploader()
 		free := !c.checking && now.After(c.retryAt) && k.checks < maxChecks && k.colleague(uploader).checks < maxChecksOfUploader
-		if free && p != nil && k.hasTurn(k.crew.checkers(p.turn, uploader), int(now.Sub(c.seenAt)/k.patience()), now) {
+		if free && p != nil && k.hasTurn(k.crew.checkers(p.turn, uploader), int(now.Sub(c.seenAt)/k.patience()), now) &&
+			!k.taken(p, task{c.Custody.Tip.Height, true}, now) {
 			k.startCheck(ctx, c)
 		}
 	}
@@ -78,7 +82,10 @@ func (k *Keeper) assign(ctx context.Context, keepFrom ledger.Height, covered dis
 		if offer >= 0 {
 			waits -= checkWaits
 		}
-		if !p.uploading && now.After(p.retryAt) && k.uploads < maxUploads && k.hasTurn(k.crew.order(p.turn), waits, now) {
+		upload := task{Height: p.High}
+		free := !slices.Contains(k.doing, upload) && now.After(p.retryAt) && k.uploads < maxUploads
+		// No one else has cause to take a piece that is not due, so a liar that says so is not heeded.
+		if free && k.hasTurn(k.crew.order(p.turn), waits, now) && (p.dueAt.IsZero() || !k.taken(p, upload, now)) {
 			k.startUpload(ctx, p, disk.Range{Low: holes[0].Low, High: p.High})
 		}
 	}
@@ -96,6 +103,24 @@ func (k *Keeper) hasTurn(order []ledger.Key, waits int, now time.Time) bool {
 	return false
 }
 
+// taken reports whether another node says that it is at a task, and has not said so for too long. Without
+// this a backlog would have stand-ins and those they stand in for do the same pieces, and so grow.
+func (k *Keeper) taken(p *piece, t task, now time.Time) (taken bool) {
+	for node, c := range k.colleagues {
+		if who := (taker{node, t.Check}); slices.Contains(c.doing, t) && k.able(node, now) && now.Sub(c.overstayedAt) > distrustFor {
+			if p.takenAt[who].IsZero() {
+				p.takenAt[who] = now
+			}
+			if now.Sub(p.takenAt[who]) < takenWaits*k.patience() {
+				taken = true
+			} else {
+				c.overstayedAt = now
+			}
+		}
+	}
+	return taken
+}
+
 // able is only a hint. The crew are silent while there is no work, and after an outage they
 // find the archive one by one. So all get time to speak, from when this node could begin.
 func (k *Keeper) able(node ledger.Key, now time.Time) bool {
@@ -107,14 +132,18 @@ func (k *Keeper) distrusts(node ledger.Key, now time.Time) bool {
 	return now.Sub(k.colleague(node).falseAt) < distrustFor
 }
 
-// start runs slow work on a goroutine of its own, and then done under the lock.
-func (k *Keeper) start(ctx context.Context, slow func(context.Context) error, done func(error)) {
+// start tells the crew of a task. It runs the slow part on a goroutine of its own, and then done under the lock.
+func (k *Keeper) start(ctx context.Context, t task, slow func(context.Context) error, done func(error)) {
+	k.doing = append(k.doing, t)
+	k.send(maps.Keys(k.crew.hospitals))
 	k.tasks.Go(func() {
 		bounded, cancel := context.WithTimeout(ctx, transferTimeout)
 		defer cancel()
 		if err := slow(bounded); ctx.Err() == nil {
 			k.mu.Lock()
 			defer k.mu.Unlock()
+			i := slices.Index(k.doing, t)
+			k.doing = slices.Delete(k.doing, i, i+1)
 			done(err)
 			k.poke()
 		}
@@ -122,14 +151,14 @@ func (k *Keeper) start(ctx context.Context, slow func(context.Context) error, do
 }
 
 func (k *Keeper) startUpload(ctx context.Context, p *piece, heights disk.Range) {
-	p.uploading, k.uploads = true, k.uploads+1
+	k.uploads++
 	began, marker := time.Now(), k.claimsMarker
 	var custody ledger.Custody
-	k.start(ctx, func(ctx context.Context) (err error) {
+	k.start(ctx, task{Height: p.High}, func(ctx context.Context) (err error) {
 		custody, err = k.upload(ctx, marker, heights)
 		return err
 	}, func(err error) {
-		p.uploading, k.uploads = false, k.uploads-1
+		k.uploads--
 		switch {
 		case errors.Is(err, errUnreadable): // history and the gatherer report that
 			p.retryAt = time.Now().Add(retryAfter)
@@ -185,7 +214,7 @@ func (k *Keeper) bytesToRead(heights disk.Range) (bytes int) {
 func (k *Keeper) startCheck(ctx context.Context, c *claim) {
 	uploader := k.colleague(c.uploader())
 	c.checking, k.checks, uploader.checks = true, k.checks+1, uploader.checks+1
-	k.start(ctx, func(ctx context.Context) error { return k.check(ctx, &c.Custody) }, func(err error) {
+	k.start(ctx, task{c.Custody.Tip.Height, true}, func(ctx context.Context) error { return k.check(ctx, &c.Custody) }, func(err error) {
 		c.checking, k.checks, uploader.checks = false, k.checks-1, uploader.checks-1
 		switch {
 		case archive.Lacks(err):
