@@ -41,8 +41,8 @@ type piece struct {
 }
 
 type taker struct {
-	node  ledger.Key
-	check bool
+	node         ledger.Key
+	check, offer bool // neither is an upload
 }
 
 // A cutter cuts the committed log into pieces, as every other node does, with no messages.

@@ -23,9 +23,8 @@ const (
 	// Each stand-in waits this long for the node before it, or twice as long as its own uploads take if that is longer.
 	leastPatience = time.Second
 	mostPatience  = 15 * time.Second
-	// A piece that has been uploaded gets this many more waits, for its checker and one stand-in.
-	checkWaits = 2
 	// A node that says it is at a task is left alone with it for this many waits. If it takes longer, it is not heeded for a while.
+	// An upload then gets as long for its check.
 	takenWaits = 3
 
 	retryAfter = time.Second
@@ -78,14 +77,10 @@ func (k *Keeper) assign(ctx context.Context, keepFrom ledger.Height, covered dis
 		if first = false; !p.dueAt.IsZero() {
 			waits = int(now.Sub(p.dueAt) / k.patience())
 		}
-		offer := slices.IndexFunc(offers, func(c *claim) bool { return c.heights().Has(p.High) })
-		if offer >= 0 {
-			waits -= checkWaits
-		}
 		upload := task{Height: p.High}
 		free := !slices.Contains(k.doing, upload) && now.After(p.retryAt) && k.uploads < maxUploads
 		// No one else has cause to take a piece that is not due, so a liar that says so is not heeded.
-		if free && k.hasTurn(k.crew.order(p.turn), waits, now) && (p.dueAt.IsZero() || !k.taken(p, upload, now)) {
+		if free && k.hasTurn(k.crew.order(p.turn), waits, now) && (p.dueAt.IsZero() || !k.taken(p, upload, now)) && !k.offered(p, offers, now) {
 			k.startUpload(ctx, p, disk.Range{Low: holes[0].Low, High: p.High})
 		}
 	}
@@ -107,7 +102,7 @@ func (k *Keeper) hasTurn(order []ledger.Key, waits int, now time.Time) bool {
 // this a backlog would have stand-ins and those they stand in for do the same pieces, and so grow.
 func (k *Keeper) taken(p *piece, t task, now time.Time) (taken bool) {
 	for node, c := range k.colleagues {
-		if who := (taker{node, t.Check}); slices.Contains(c.doing, t) && k.able(node, now) && now.Sub(c.overstayedAt) > distrustFor {
+		if who := (taker{node: node, check: t.Check}); slices.Contains(c.doing, t) && k.able(node, now) && now.Sub(c.overstayedAt) > distrustFor {
 			if p.takenAt[who].IsZero() {
 				p.takenAt[who] = now
 			}
@@ -119,6 +114,19 @@ func (k *Keeper) taken(p *piece, t task, now time.Time) (taken bool) {
 		}
 	}
 	return taken
+}
+
+// offered reports whether an upload of the piece has lately begun to wait for its check.
+func (k *Keeper) offered(p *piece, offers []*claim, now time.Time) bool {
+	return slices.ContainsFunc(offers, func(c *claim) bool {
+		who := taker{node: c.uploader(), offer: true}
+		if !c.heights().Has(p.High) {
+			return false
+		} else if p.takenAt[who].IsZero() {
+			p.takenAt[who] = c.seenAt
+		}
+		return now.Sub(p.takenAt[who]) < takenWaits*k.patience()
+	})
 }
 
 // able is only a hint. The crew are silent while there is no work, and after an outage they
