@@ -32,7 +32,7 @@ const (
 	// showEvery bounds how often one node can make another send it an exhibit.
 	showEvery = time.Second
 
-	// One sender's frames may take one part in workShare of a processor, and maxCharge at once.
+	// One sender's evidence may take one part in workShare of a processor, and maxCharge at once.
 	// No frame is charged more, so a pause of this process silences no one.
 	workShare = 10
 	maxCharge = time.Second
@@ -79,7 +79,7 @@ type Detector struct {
 // A caller is a node that has been heard from.
 type caller struct {
 	heardAt, shownAt time.Time
-	paidAt           time.Time // when the work on its frames so far will have been earned
+	paidAt           time.Time // when the work on its evidence so far will have been earned
 }
 
 // New raises again any alarm that the data folder holds.
@@ -139,16 +139,15 @@ func (w *Detector) era() uint64 { return w.config.Status().Membership.Generation
 
 // Receive handles a frame from another node's watch.
 func (w *Detector) Receive(from ledger.Key, frame []byte) error {
-	began := time.Now()
-	if !w.charge(from, 0) {
-		return nil // its gossip, or another's, will draw out again whatever it had to show
-	}
-	defer func() { w.charge(from, time.Since(began)) }()
 	var m message
 	if err := ledger.Unmarshal(frame, &m); err != nil {
 		return err
 	}
 	if m.Gossip == nil {
+		if !w.charge(from, 0) {
+			return nil // gossip will draw out again whatever it had to show
+		}
+		defer func(began time.Time) { w.charge(from, time.Since(began)) }(time.Now())
 		return w.Report(m.Exhibit, m.Proofs)
 	}
 	if m.Gossip.Revoked > uint64(len(w.config.Status().Membership.Revoked)) {
@@ -183,15 +182,19 @@ func (w *Detector) answer(b *Gossip) *message {
 	return m
 }
 
+// caller needs the lock. Only the root key makes nodes, which bounds the callers.
+func (w *Detector) caller(node ledger.Key) *caller {
+	if w.callers[node] == nil {
+		w.callers[node] = new(caller)
+	}
+	return w.callers[node]
+}
+
 // charge counts work against a sender, and reports whether it may cause more.
 func (w *Detector) charge(from ledger.Key, work time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	c, now := w.callers[from], time.Now()
-	if c == nil {
-		c = new(caller) // only the root key makes nodes, which bounds these
-		w.callers[from] = c
-	}
+	c, now := w.caller(from), time.Now()
 	if c.paidAt.Before(now) {
 		c.paidAt = now
 	}
@@ -203,7 +206,7 @@ func (w *Detector) charge(from ledger.Key, work time.Duration) bool {
 func (w *Detector) hear(from ledger.Key) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	c := w.callers[from]
+	c := w.caller(from)
 	c.heardAt = time.Now()
 	return time.Since(c.shownAt) >= showEvery
 }

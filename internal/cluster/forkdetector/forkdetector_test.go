@@ -268,3 +268,18 @@ func FuzzEvidence(f *testing.F) {
 		}
 	})
 }
+
+func TestASenderThatHasUsedItsShareHoldsUpNoOther(t *testing.T) {
+	short, long := branches()
+	n, greedy, honest := newNode(t, long), ledger.Key{1}, ledger.Key{2}
+	for range 100 {
+		n.charge(greedy, maxCharge)
+	}
+	frame := ledger.Marshal(&message{Exhibit: audit.Exhibit(short.Lineage, short.Commit(2, 2))})
+	if n.must(n.Receive(greedy, frame)); n.Alarm().Fork != nil {
+		t.Error("its evidence was read")
+	}
+	if n.must(n.Receive(honest, frame)); n.Alarm().Fork == nil {
+		t.Error("the other's was not")
+	}
+}

@@ -30,7 +30,7 @@ type haunting struct {
 	promises   []ledger.Statement
 }
 
-// newHaunting corrupts n5, and makes it lead. The ghost's voters are the last of n1 to n4.
+// newHaunting corrupts n5. The ghost's voters are the last of n1 to n4.
 func newHaunting(ctx context.Context, s *Scene, voters int) (*haunting, error) {
 	rogue, err := s.Corrupt(ctx, "n5")
 	if err != nil {
@@ -41,7 +41,7 @@ func newHaunting(ctx context.Context, s *Scene, voters int) (*haunting, error) {
 		h.voters = append(h.voters, rogue.Status().Membership.Named(name).Key())
 	}
 	rogue.Play(liar.Tricks{Hear: h.hear, Say: h.say})
-	return h, rogue.Lead(ctx)
+	return h, nil
 }
 
 func (h *haunting) hear(_ ledger.Key, message paxos.Message) bool {
@@ -75,13 +75,26 @@ func (h *haunting) say(e *paxos.Envelope) bool {
 	return true
 }
 
+// freeze returns once the rogue leads a log that stands still. On a busy machine it may lose the lead first, and takes it again.
+func (h *haunting) freeze(ctx context.Context) (err error) {
+	for still := false; !still && err == nil; {
+		h.goOn()
+		if err := h.Lead(ctx); err != nil {
+			return err
+		}
+		began := time.Now()
+		h.Do(func(*paxos.Core) { h.frozen, h.proposedAt = true, began })
+		err = h.Await(ctx, "the log stands still", func(s *paxos.Status) bool {
+			still = s.Leads() && s.Committed.Tip() == h.last.Tip() && time.Since(h.proposedAt) > settleFor
+			return still || time.Since(began) > time.Second
+		})
+	}
+	return err
+}
+
 // certifyGhost stops the log, and gathers votes for a block with an order that the core knows nothing of.
 func (h *haunting) certifyGhost(ctx context.Context) (*ledger.Span, error) {
-	h.Do(func(*paxos.Core) { h.frozen, h.proposedAt = true, time.Now() })
-	err := h.Await(ctx, "the log stands still", func(s *paxos.Status) bool {
-		return s.Committed.Tip() == h.last.Tip() && time.Since(h.proposedAt) > settleFor
-	})
-	if err != nil {
+	if err := h.freeze(ctx); err != nil {
 		return nil, err
 	}
 	b, err := h.makeGhost()

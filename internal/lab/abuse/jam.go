@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"example.com/kestrel/audit"
@@ -45,6 +46,12 @@ func playJam(ctx context.Context, s *Scene) error {
 	if err != nil {
 		return err
 	}
+	watchers := map[string]*client.Client{}
+	for _, name := range []string{"n1", "n2", "n3", "n4"} {
+		if watchers[name], err = s.Dial(ctx, "hospital-20", client.Options{Node: name}); err != nil {
+			return err
+		}
+	}
 	frame := junk()
 	for _, node := range h.Status().Charter.Acceptors.Nodes() {
 		if node != h.Seat.Node {
@@ -66,17 +73,20 @@ func playJam(ctx context.Context, s *Scene) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	for _, name := range []string{"n1", "n2", "n3", "n4"} {
-		if !raisesAlarm(ctx, s, name) {
-			s.Harm("%s has not raised the alarm %v after the fork", name, Patience)
-		}
+	var watching sync.WaitGroup
+	for name, c := range watchers {
+		watching.Go(func() {
+			if !raisesAlarm(ctx, c) {
+				s.Harm("%s has not raised the alarm %v after the fork", name, Patience)
+			}
+		})
 	}
+	watching.Wait()
 	return nil
 }
 
-func raisesAlarm(ctx context.Context, s *Scene, name string) bool {
-	c, err := s.Dial(ctx, "hospital-20", client.Options{Node: name})
-	for ; err == nil && ctx.Err() == nil; time.Sleep(settleFor) {
+func raisesAlarm(ctx context.Context, c *client.Client) bool {
+	for ; ctx.Err() == nil; time.Sleep(settleFor) {
 		if status, err := c.Status(ctx); err == nil && status.Fork {
 			return true
 		}
