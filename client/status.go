@@ -141,7 +141,11 @@ func (c *Client) views(ctx context.Context) ([]view, error) {
 		if v.value.GetFresh() && (leads(v.value) || c.options.Node != "") {
 			break
 		}
-		time.AfterFunc(statusGrace, cancel)
+		grace := statusGrace
+		if v.value.GetFork() { // a node that a new era has left behind answers at once, and must not speak for the rest
+			grace *= 4
+		}
+		time.AfterFunc(grace, cancel)
 	}
 	if len(views) == 0 {
 		return nil, err

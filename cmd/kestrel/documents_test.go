@@ -59,7 +59,8 @@ func TestCurlExamples(t *testing.T) {
 }
 
 func TestRunbook(t *testing.T) {
-	runDocument(t, "docs/runbook.md", "drill", "kestrel member replace n1=n", "kestrel vouch n2 n3 n4 n5", "Vouched for n2, n3, n4, n5.", "\nfirst\nsecond\nthird\n")
+	runDocument(t, "docs/runbook.md", "drill", "kestrel member replace n1=n", "kestrel vouch n2 n3 n4 n5", "Vouched for n2, n3, n4, n5.", "\nfirst\nsecond\nthird\n",
+		"FROM POSITION 1 ON MAY BE LOST", "OVERRIDDEN", "\nkept\nsent again\nfrom the archive\n", "Anchored round")
 }
 
 func TestCompletion(t *testing.T) {

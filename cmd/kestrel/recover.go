@@ -107,7 +107,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["declared_lost_through_height"] = r.Lost.High
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()
-		if r.Plan.Holder != "" {
+		if r.Plan.Holder != "" && len(r.Nodes) > 0 {
 			text += fmt.Sprintf("\nThe history is in %s. If its node is not among those named, give one of them that folder with --history.", r.Plan.Holder)
 		}
 		text += fmt.Sprintf("\nWrote %s, which begins era %d and holds patient data. %s", r.File, r.Plan.Era(), next)
