@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -73,14 +74,35 @@ func (m *Mempool) Submit(p *ledger.Pack) {
 // since its link carries the proposals. Leavers are left out while enough acceptors stay, so
 // that a pack that is on its way at the change of round is on a majority of the next one too.
 func (m *Mempool) rankHolders() {
-	acceptors := m.view.Acceptors
+	acceptors, staying := m.view.Acceptors, 0
+	stays := func(node ledger.Key) bool {
+		member := m.state.Membership.Member(node)
+		return member != nil && member.Acceptor
+	}
 	m.holders = m.holders[:0]
 	start := max(0, slices.IndexFunc(acceptors, func(seat ledger.Seat) bool { return seat.Node.Compare(m.seat.Node) > 0 }))
 	for i := range acceptors {
 		if node := acceptors[(start+i)%len(acceptors)].Node; node != m.seat.Node {
 			p := m.peer(node)
 			p.checkLoss(m.now)
-			m.holders = append(m.holders, p)
+			if m.holders = append(m.holders, p); stays(node) && !p.suspect && p.queue(m.now) < lostAfter/4 {
+				staying++
+			}
+		}
+	}
+	counted := m.countsSelf
+	m.countsSelf = acceptors.Has(m.seat)
+	if m.countsSelf && stays(m.seat.Node) {
+		staying++
+	}
+	if staying >= acceptors.Majority() {
+		m.countsSelf = m.countsSelf && stays(m.seat.Node)
+		m.countsSelf = m.countsSelf && (staying == acceptors.Majority() || !m.diskIsSlow())
+		m.holders = slices.DeleteFunc(m.holders, func(p *peer) bool { return !stays(p.node) })
+	}
+	if counted && !m.countsSelf {
+		for _, o := range m.outgoing {
+			o.spread, m.tend = o.spread && m.holds(m.seat, o.id), true
 		}
 	}
 	if i := slices.IndexFunc(m.holders, func(p *peer) bool { return p.node == m.view.Round.Leader.Node }); i >= 0 {
@@ -102,26 +124,49 @@ func (m *Mempool) sendCopies() {
 	}
 }
 
-// copy sends one pack to every acceptor that has room. One that has none is passed by once the
-// pack is listed, and gathers it later. It reports false if a new pack has to wait for a majority to have room.
+// copy sends the copies that one pack needs. It reports false if a new pack has to wait for room.
 func (m *Mempool) copy(o *outgoing) bool {
-	var room []*peer
+	var to []ledger.Key
+	need, overdue, candidates := m.view.Acceptors.Majority(), 0, make([]*peer, 0, ledger.MaxGroupSeats)
+	if m.countsSelf {
+		need--
+	}
+	unheld := need
 	for _, p := range m.holders {
 		seat, _ := m.view.Acceptors.SeatOf(p.node)
-		c := o.lastCopyTo(p)
-		sent := m.holds(seat, o.id) || c != nil && (!c.answered || m.now < c.at+repeatEvery)
-		if !sent && p.bytes < maxCopyBytes && (!p.suspect || len(p.copies) == 0) {
-			room = append(room, p)
+		switch c := o.lastCopyTo(p); {
+		case m.holds(seat, o.id):
+			need, unheld = need-1, unheld-1
+		case p.suspect && len(p.copies) == 0:
+			to = append(to, m.noteCopy(o, p))
+		case p.suspect, c != nil && c.answered && m.now < c.at+repeatEvery:
+		case c != nil && !c.answered && p.delay(c.at, m.now) < m.overdueAfter():
+			need--
+		case c != nil && !c.answered:
+			overdue++
+		case p.bytes < maxCopyBytes:
+			candidates = append(candidates, p)
 		}
 	}
-	if !o.offered && len(room)+1 < m.view.Acceptors.Majority() {
+	o.spread = unheld <= 0
+	slices.SortStableFunc(candidates, func(a, b *peer) int {
+		return cmp.Compare(max(a.queue(m.now), m.lateAfter()), max(b.queue(m.now), m.lateAfter()))
+	})
+	for _, p := range candidates {
+		if need <= overdue {
+			// An overdue copy is made up for only by a prompt holder. If none is, the delay is on this node's own link.
+			if need <= 0 || p.queue(m.now) > m.lateAfter() || m.extraBytes >= extraBurstBytes {
+				break
+			}
+			m.extraBytes += len(o.Body)
+		}
+		to, need = append(to, m.noteCopy(o, p)), need-1
+	}
+	m.send(&Copy{Pack: *o.Pack}, to...)
+	if !o.offered && need > 0 && len(o.copies) == 0 {
 		return false
 	}
-	var to []ledger.Key
-	for _, p := range room {
-		to = append(to, m.noteCopy(o, p))
-	}
-	if m.send(&Copy{Pack: *o.Pack}, to...); !o.offered {
+	if !o.offered {
 		m.offer(o)
 	}
 	return true

@@ -92,14 +92,17 @@ func New(seat ledger.Seat, lineage *ledger.Lineage, inlineBytes int) *Mempool {
 }
 
 // Available reports whether a pack of a pending block is safe enough to vote for, given the
-// acceptors of the block's round. It is if the body rides in the block and is sound, or if it is synced
-// here. So a certificate means that each of its voters holds every pack.
+// acceptors of the block's round. It is if the body rides in the block and is sound, if it is synced
+// here, or if a majority of those seats have said that it is synced there.
+//
+// So a certificate means that a majority of a round's acceptors hold every pack: either one
+// of its voters heard so, or each of its voters holds the pack itself.
 func (m *Mempool) Available(p *ledger.Pack, acceptors ledger.Group) bool {
 	if p.Body != nil && pack.Check(m.lineage, p) == nil {
 		return true
 	}
 	id := p.ID()
-	return m.holds(m.seat, id)
+	return m.holds(m.seat, id) || m.onMajority(id, acceptors)
 }
 
 func (m *Mempool) onMajority(id ledger.Hash, acceptors ledger.Group) bool {

@@ -120,7 +120,7 @@ func (m *Mempool) next(q *queue, s *state.State) *offer {
 		if o.Number <= listed {
 			continue // it is in a pending block
 		}
-		if !o.available && (o.Body != nil || m.holds(m.seat, o.id) && m.onMajority(o.id, m.view.Acceptors)) {
+		if !o.available && (o.Body != nil || m.onMajority(o.id, m.view.Acceptors)) {
 			o.available, o.availableAt = true, m.now
 		}
 		if !o.available {
