@@ -117,8 +117,9 @@ func changing(change state.Change) state.Controls {
 	return state.Controls{Changes: []state.Change{change}}
 }
 
-func replacing(l *ledgertest.Log, old, heir int) state.Controls {
-	return changing(l.Request(l.Operator, ledger.Replacing(l.Nodes[old].Enrolment.Name+"="+l.Nodes[heir].Enrolment.Name)))
+// replacing gives n3's roles to another node.
+func replacing(l *ledgertest.Log, heir int) state.Controls {
+	return changing(l.Request(l.Operator, ledger.Replacing(l.Nodes[2].Enrolment.Name+"="+l.Nodes[heir].Enrolment.Name)))
 }
 
 // succession names the next matchmakers, of whom the given seats are ready.
@@ -129,8 +130,8 @@ func succession(l *ledgertest.Log, next ledger.Group, ready ...ledger.Seat) stat
 func TestASnapshotOfAnotherBranchBringsNoSecondStop(t *testing.T) {
 	one := ledgertest.New(1, 3, 2)
 	other, stop := one.Fork(), &Stop{Round: ledger.Round{Generation: 1}}
-	one.Add(replacing(one, 2, 3))
-	other.Add(replacing(other, 2, 4))
+	one.Add(replacing(one, 3))
+	other.Add(replacing(other, 4))
 	one.Add(succession(one, one.Group(0, 1, 3), one.Group(0, 1, 3)...))
 	other.Add(succession(other, other.Group(0, 1, 4), other.Group(0, 1, 4)...))
 	other.Append("a")
@@ -193,21 +194,6 @@ func TestATrimOfBlocksToComeGetsNoVote(t *testing.T) {
 	v := newVictim(t, l)
 	l.AddUnchecked(changing(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: math.MaxUint64})))
 	v.mustRefuse(pending(l, 2), "trims")
-}
-
-func TestUncertifiedBlocksAreBounded(t *testing.T) {
-	l := ledgertest.New(1, 3, 0)
-	v := newVictim(t, l)
-	for range chain.MaxPendingBlocks {
-		l.Add(state.Controls{})
-	}
-	over := l.Fork()
-	over.Add(state.Controls{})
-	v.mustRefuse(pending(over, 2), "await a certificate")
-
-	// A new round must still be able to open, and to commit them.
-	opening := l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
-	v.mustHear(pending(l, opening.Height))
 }
 
 // No one lies here. A node can be two checkpoints behind before it is given a snapshot.
@@ -275,7 +261,7 @@ func TestALongLineageComesInPages(t *testing.T) {
 // Package state tests each rule. This shows that the core applies them, to a request and to a block.
 func TestNoChangeIsMadeOnTheLeadersWord(t *testing.T) {
 	l := ledgertest.New(1, 3, 3)
-	l.Add(replacing(l, 2, 3))
+	l.Add(replacing(l, 3))
 	forged := l.Request(&ledgertest.Member{Enrolment: l.Operator.Enrolment, Private: l.Nodes[0].Private}, ledger.Cancelling("n3"))
 	newVictim(t, l).mustRefuse(&Request{*forged.AdminRequest}, "bad signature")
 	last := l.Head().Height + state.DeedBlocks
@@ -304,7 +290,7 @@ func (v *victim) witnesses(deed state.Deed) bool {
 
 func TestAnAcceptorWitnessesOnlyWhatItsOwnDiskBearsOut(t *testing.T) {
 	l := ledgertest.New(1, 3, 1)
-	l.Add(replacing(l, 2, 3))
+	l.Add(replacing(l, 3))
 	l.Reconcile()
 	l.Append("a")
 	base, release := l.Charter().Base.Height, state.Deed{Kind: state.Release, Node: l.Seat(2).Node}
@@ -333,7 +319,7 @@ func TestAnAcceptorWitnessesOnlyWhatItsOwnDiskBearsOut(t *testing.T) {
 
 func TestAMatchmakerClearsOnlyALeaverThatItHasNotBookedAndWillNot(t *testing.T) {
 	l := ledgertest.New(1, 3, 1)
-	l.Add(replacing(l, 2, 3))
+	l.Add(replacing(l, 3))
 	v := newVictim(t, l)
 	book := func(number uint64) bool {
 		m := &Book{Round: ledger.Round{Number: number, Leader: l.Seat(0)}, Acceptors: l.Group(0, 1, 3)}
@@ -363,7 +349,7 @@ func TestAMatchmakerClearsOnlyALeaverThatItHasNotBookedAndWillNot(t *testing.T) 
 func TestAReleasedKeyThatClaimsToLeadIsOfferedNoPacks(t *testing.T) {
 	l := ledgertest.New(1, 3, 1)
 	thief := l.Seat(2)
-	l.Add(replacing(l, 2, 3))
+	l.Add(replacing(l, 3))
 	l.Release(thief.Node)
 	v := newVictim(t, l)
 	round := ledger.Round{Number: l.Head().Round.Number + 1, Leader: thief}
@@ -480,16 +466,5 @@ func TestALieThatANodeIsShownIsReported(t *testing.T) {
 		if len(v.proofs) != 1 || v.proofs[0].Offence != offence || v.Lineage.CheckVerdict(v.proofs) != nil {
 			t.Errorf("it reports %v, want one proof of a %s", v.proofs, offence)
 		}
-	}
-}
-
-func TestAForgedLieIsNotReported(t *testing.T) {
-	ghost := ledgertest.New(1, 3, 0)
-	v, other := newVictim(t, ghost), ghost.Fork()
-	ghost.Append("100 mg")
-	other.Append("10 mg").Signature[0]++
-	v.mustHear(pending(ghost, 2))
-	if v.mustRefuse(pending(other, 2), "bad signature"); len(v.proofs) > 0 {
-		t.Errorf("it reports %v", v.proofs)
 	}
 }

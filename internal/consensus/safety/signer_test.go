@@ -22,6 +22,8 @@ type node struct {
 	t     *testing.T
 	disk  Disk
 	group ledger.Group // of its first seat alone
+
+	matchmakers ledger.Group // the certified ones
 }
 
 func newNode(t *testing.T) *node {
@@ -37,7 +39,7 @@ func (n *node) restart() {
 		incarnation += n.seat.Incarnation
 	}
 	n.Signer = Open(start, testKey, incarnation, n.disk, func(hardState []byte) { n.disk.HardState = hardState })
-	n.Begin(&ledger.Charter{Acceptors: n.group}, ledger.Round{})
+	n.Begin(&ledger.Charter{Acceptors: n.group, Matches: ledger.Quorum{Of: n.matchmakers}}, ledger.Round{})
 }
 
 func (n *node) round(generation ledger.Generation, number uint64) ledger.Round {
@@ -225,10 +227,13 @@ func TestAnEmptyDiskSpeaksForNoEarlierSeat(t *testing.T) {
 
 func TestACertifiedSeatOutlastsEndlessRestarts(t *testing.T) {
 	n := newNode(t)
+	n.restart()
+	n.matchmakers = ledger.Group{n.seat}
 	for range maxIncarnations + 5 {
 		n.restart()
 	}
-	if _, ok := n.SeatIn(n.group); !ok || len(n.hard.incarnations) > maxIncarnations {
+	_, matches := n.SeatIn(n.matchmakers)
+	if _, ok := n.SeatIn(n.group); !ok || !matches || len(n.hard.incarnations) > maxIncarnations {
 		t.Errorf("it keeps %d seats; the certified one among them: %v", len(n.hard.incarnations), ok)
 	}
 }
@@ -346,4 +351,53 @@ func (n *node) act(rng *rand.Rand, p *ledger.Proposal) (ledger.Statement, error)
 		n.restart()
 	}
 	return pledge.statement, err
+}
+
+func TestAProposalIsSigned(t *testing.T) {
+	n := newNode(t)
+	p, err := n.Propose(child(&start, n.round(0, 1), 0).Header)
+	if err = errors.Join(err, new(p.Statement()).Verify(start.Charter)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADamagedHardStateIsAnEmptyOne(t *testing.T) {
+	n := newNode(t)
+	n.disk.HardState = n.disk.HardState[:len(n.disk.HardState)-1]
+	n.restart()
+	n.want(ErrNoSeat)(n.Promise(n.group[0], n.round(0, 1)))
+}
+
+func TestAnotherNodesSeatIsNotThisOnes(t *testing.T) {
+	n := newNode(t)
+	n.disk.HardState = NewHardState(0)
+	n.restart()
+	n.want(ErrNoSeat)(n.Promise(ledger.Seat{Node: ledger.Key{1}}, n.round(0, 1)))
+}
+
+func TestCommitsCostNoWriteUnlessTheyDiscardTheTip(t *testing.T) {
+	n, writes := newNode(t), 0
+	n.write = func([]byte) { writes++ }
+	first := child(&start, n.round(0, 1), 0)
+	second := child(first, first.Round, 0)
+	n.commit(first)
+	n.hold(child(second, n.round(0, 2), 0))
+	if n.commit(second); writes > 0 {
+		t.Error("it wrote though the tip is safe")
+	}
+	third := child(second, first.Round, 0)
+	n.commit(third)
+	if n.commit(child(third, first.Round, 0)); writes != 1 {
+		t.Errorf("it wrote %d times", writes)
+	}
+}
+
+// Such a block may come late, from a round that has since been overtaken.
+func TestABlockOfAnotherRoundDoesNotStopTheVotes(t *testing.T) {
+	n := newNode(t)
+	first := child(&start, n.round(0, 2), 0)
+	n.want(nil)(n.vote(first))
+	n.hold(child(first, n.round(0, 1), 0))
+	n.Rejoin(ledger.Tip{Round: n.round(0, 1), Height: 9})
+	n.want(nil)(n.vote(child(first, first.Round, 0)))
 }

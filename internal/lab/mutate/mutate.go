@@ -103,6 +103,7 @@ type mutator struct {
 	path, source, function string
 	positions              *token.FileSet
 	tests                  []string
+	skip                   ast.Node
 	mutants                []Mutant
 }
 
@@ -156,10 +157,13 @@ func (m *mutator) terms(condition ast.Expr, within token.Token) {
 	}
 }
 
-// syncs takes out each call that syncs a file or a folder.
+// syncs takes out each call that syncs a file or a folder, and returns only an error.
 func syncs(m *mutator, node ast.Node) {
-	if call, ok := node.(*ast.CallExpr); ok {
-		if method, ok := call.Fun.(*ast.SelectorExpr); ok && slices.Contains([]string{"Sync", "SyncDir", "Fdatasync"}, method.Sel.Name) {
+	if assignment, ok := node.(*ast.AssignStmt); ok && len(assignment.Lhs) > len(assignment.Rhs) {
+		m.skip = assignment.Rhs[0]
+	}
+	if call, ok := node.(*ast.CallExpr); ok && node != m.skip {
+		if method, ok := call.Fun.(*ast.SelectorExpr); ok && slices.Contains([]string{"Sync", "SyncDir", "Fdatasync", "sync", "syncPath"}, method.Sel.Name) {
 			m.replace(call, "func() error { if false { return %s }; return nil }()")
 		}
 	}

@@ -13,6 +13,7 @@ func in(packages ...string) (paths []string) {
 var Targets = []Target{
 	{Name: "signer", files: []string{"internal/consensus/safety/*.go"}, kind: everything, tests: in("consensus/safety")},
 	{Name: "chain", files: []string{"internal/consensus/chain/*.go"}, kind: everything, tests: in("consensus/chain")},
+	{Name: "old-disks", files: []string{"internal/consensus/paxos/answers.go"}, only: []string{"enough"}, kind: everything, tests: in("consensus/paxos")},
 	{
 		Name: "store", kind: syncs, tests: in("storage/disk/...", "storage/shelf", "storage/packstore", "storage/archive", "storage/store"),
 		files: []string{"internal/storage/*/*.go", "internal/storage/disk/vfs/*.go"},
@@ -20,7 +21,14 @@ var Targets = []Target{
 }
 
 // excuses lists the mutants that no test can notice: the function, how the removed text begins, and why.
-var excuses = [][3]string{}
+var excuses = [][3]string{
+	{"mustApply", "err != nil", "it guards against a bug in the replicated state"},
+	{"mustApply", "panic(", "it guards against a bug in the replicated state"},
+	{"Learn", "!seen", "it only saves checking a signature"},
+	{"compare", "lie == nil", "any of several lies will do"},
+	{"HardState", "ok", "no group has a seat of incarnation 0 that the node did not draw"},
+	{"Take", "r.chain.Drain()", "it only frees memory"},
+}
 
 func excuseFor(function, removed string) string {
 	for _, e := range excuses {

@@ -209,10 +209,19 @@ func TestThreeOldDisksLoseNothingWhenAllAnswer(t *testing.T) {
 		m.Restore(backups[i])
 	}
 	s.Heal()
-	s.weather.delay = 100 * time.Millisecond
+	// The one true disk answers late, but within the grace.
+	var asked time.Duration
+	s.Intercept = func(from, to *Machine, m paxos.Message) bool {
+		if _, prepare := m.(*paxos.Prepare); prepare && asked == 0 {
+			asked = s.now
+		}
+		a, answer := m.(*paxos.Answer)
+		_, campaigns := m.(*paxos.PreVote)
+		_, fetched := m.(*paxos.Blocks)
+		late := (fetched || answer && a.Statement.Kind == ledger.KindPromise) && (asked == 0 || s.now < asked+700*time.Millisecond)
+		return from != leader || !campaigns && !late
+	}
 	s.restart(append(followers, leader)...)
-	s.Run(time.Second)
-	s.weather = fair
 	s.append()
 }
 

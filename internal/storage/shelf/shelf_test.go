@@ -95,3 +95,14 @@ func TestDamageCostsOnlyWhatItTouches(t *testing.T) {
 		}
 	}
 }
+
+func TestChartersOutlastALossOfPower(t *testing.T) {
+	l, files := sample(3), vfs.NewMem()
+	s, err := Open(files, "shelf", l.ID)
+	check(t, err)
+	check(t, s.Put(l.Charters...))
+	s, err = Open(files.Crash(func() bool { return false }), "shelf", l.ID)
+	if check(t, err); len(missing(s, l)) > 0 {
+		t.Errorf("it has lost charters %v", missing(s, l))
+	}
+}

@@ -1,0 +1,88 @@
+package chain
+
+import (
+	"testing"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+// recoveryAt returns a recovery whose base is the log's last block, and which gives the same nodes new seats.
+func recoveryAt(l *ledgertest.Log) *Recovery {
+	seats := l.Group(0, 1, 2)
+	for i := range seats {
+		seats[i].Incarnation = 50
+	}
+	head, changes := l.Head(), []state.Change{{Kind: state.Recover, Matchmakers: seats}}
+	signed := ledger.Recovery{
+		Base: head.Tip(), End: head.End(), Generation: head.Round.Generation.NextEra(), Matchmakers: seats,
+		Root: l.Genesis.Root, Changes: state.HashChanges(changes),
+	}
+	return &Recovery{*signed.Sign(l.ID, l.RecoveryKey), changes}
+}
+
+func (n *node) enter(r *Recovery, seated bool) {
+	disk := n.disk()
+	disk.HardState = r.HardState(n.log.Seat(1).Node, seated)
+	n.open(7, disk)
+}
+
+func TestANewEraWritesOffTheOldOnesBlocks(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	n, r := newNode(t, l), recoveryAt(l)
+	n.add(l.Append("pending"))
+	n.holdAll()
+	if n.Founding() != nil {
+		t.Error("it has a recovery before there is one")
+	}
+	n.enter(r, true)
+	_, seated := n.signer.SeatIn(r.Signed.Matchmakers)
+	if !seated || n.Founding() == nil || n.Len() > 0 || n.Charter().Round.Generation != r.Signed.Generation {
+		t.Errorf("seated: %v; it holds %d blocks, in round %v", seated, n.Len(), n.Charter().Round)
+	}
+	n.ignores(l.Block(2))
+	snapshot := l.Checkpoint()
+	n.mustRefuse(n.take(snapshot, l, snapshot.Height), "leaves the committed log")
+}
+
+func TestOnlyANodeThatIsToldToTakesItsSeatInTheEra(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	n, r := newNode(t, l), recoveryAt(l)
+	n.enter(r, false)
+	if _, seated := n.signer.SeatIn(r.Signed.Matchmakers); seated {
+		t.Error("it has the seat")
+	}
+}
+
+func TestAnEraBeginsOnlyAtItsBaseAndOnlyIfItIsSound(t *testing.T) {
+	for name, spoil := range map[string]func(*node, *Recovery){
+		"another base":  func(n *node, _ *Recovery) { n.log.Append("order"); n.must(n.take(nil, n.log, 2)) },
+		"forged":        func(_ *node, r *Recovery) { r.Signed.Signature[0]++ },
+		"no changes":    func(_ *node, r *Recovery) { r.Changes = nil },
+		"false changes": func(_ *node, r *Recovery) { r.Changes = append(r.Changes, state.Change{Kind: state.Trim}) },
+	} {
+		l := ledgertest.New(1, 3, 0)
+		n, r := newNode(t, l), recoveryAt(l)
+		spoil(n, r)
+		if n.enter(r, true); n.Founding() != nil {
+			t.Errorf("%s: the era has begun", name)
+		}
+	}
+}
+
+func TestAReplayRefusesADamagedBlock(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Append("order")
+	replay, damaged := NewReplay(l.Lineage, nil), l.Span(1, 2)
+	damaged.Blocks = append(damaged.Blocks, &ledger.Block{Records: []byte("damaged")})
+	if replay.Take(damaged) == nil || replay.Take(&ledger.Span{}) == nil {
+		t.Error("it takes a damaged span, or an empty one")
+	}
+	if err := replay.Take(l.Span(1, 2)); err != nil {
+		t.Fatal(err)
+	}
+	if head, _, _ := replay.At(); head != l.Head() {
+		t.Errorf("it is at block %d", head.Height)
+	}
+}
