@@ -82,8 +82,10 @@ newcomer takes the place that is freed, so no member's place moves. We kept thos
 
 | `BenchmarkAgedMembership`, µs (one 32-core machine, shared with other work) | none | 40,000 |
 |---|---|---|
-| listing the acceptors | 1.2 | 1.4 |
-| asking whether a stranger is released | 0.02 | 0.3 |
-| a trim | 19 | 19 |
-| a replacement | 24 | 33 |
-| encoding, at each checkpoint | 7 | 530 |
+| listing the acceptors | 0.6 | 0.7 |
+| asking whether a stranger is released | 0.02 | 0.2 |
+| a trim | 12 | 16 |
+| a replacement | 11 | 20 |
+| a checkpoint | 7 | 8 |
+
+At first the set was encoded with the rest, and cost 530 µs at each checkpoint. It is now a chunk that snapshots share, with its hash. It is still 640 KB in each snapshot on disk.

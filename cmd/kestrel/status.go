@@ -162,6 +162,8 @@ func describeLag(s *client.Status, m client.Member) string {
 		return "NOT FOLLOWING"
 	case m.Heartbeat == nil && m.Replica && s.Fresh:
 		return "following"
+	case m.Heartbeat == nil && (m.Acceptor || m.Matchmaker) && (s.Leader == s.Node || s.Leader == ""): // that node would have heard it
+		return "DOWN"
 	case m.Heartbeat == nil:
 		return "-"
 	case !m.Heartbeat.Alive && m.Barred:

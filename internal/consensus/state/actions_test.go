@@ -61,6 +61,10 @@ func TestOneHospitalRevokesOnlyItsOwnKeys(t *testing.T) {
 	if r := c.membership(); !r.IsRevoked(c.key("n1")) || !r.Released(c.key("n4")) || !r.Revokes(client, "hospital-n1") {
 		t.Errorf("two hospitals have not revoked the keys: %v", r.Revoked)
 	}
+	own := ledger.PackHeader{Signer: ledger.Enrolment{Hospital: "hospital-n2", Key: ledger.Key{2}}, Number: 1, Last: 100}
+	check(t, c.State.CanList(&own, 50))
+	check(t, c.try(c.Request(c.operatorOf("n2"), ledger.Revoking(own.Signer.Key))))
+	c.wantRefused(c.State.CanList(&own, 50), "revoked")
 	c.tell("revoke n5")
 	c.wantRefused(c.do("admit n5"), "is revoked")
 }

@@ -20,6 +20,7 @@ func BenchmarkAgedMembership(b *testing.B) {
 			gone[i] = ledger.Key{byte(i), byte(i >> 8), 1}
 		}
 		r := l.State.Membership.WithRetired(gone)
+		l.State.Membership = r
 		trim, replace := l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 2}), l.Request(l.Operator, ledger.Replacing("n1=n8"))
 		for _, c := range []struct {
 			name string
@@ -29,7 +30,7 @@ func BenchmarkAgedMembership(b *testing.B) {
 			{"is-released", func() { r.Released(ledger.Key{}) }},
 			{"trim", func() { _, _ = r.With(&trim, l.Place()) }},
 			{"replace", func() { _, _ = r.With(&replace, l.Place()) }},
-			{"encode", func() { ledger.Marshal(r) }},
+			{"checkpoint", func() { l.State.Snapshot(1).Hash() }},
 		} {
 			b.Run(fmt.Sprint(c.name, "/", released), func(b *testing.B) {
 				for b.Loop() {

@@ -11,7 +11,7 @@ import (
 // committed gets finished whoever leads.
 type Membership struct {
 	Members []Member // in order of admission, until places are used again
-	retired retired
+	retired retired  // not encoded: a snapshot has it as a chunk
 
 	Generation  ledger.Generation // the newest that the log has decided on
 	Matchmakers ledger.Group      // that generation's
@@ -29,7 +29,7 @@ type Membership struct {
 }
 
 func newMembership(genesis *ledger.Genesis) *Membership {
-	r := &Membership{KeepFrom: 1}
+	r := &Membership{retired: newRetired(nil), KeepFrom: 1}
 	_, r.Matchmakers = genesis.Groups()
 	for i, f := range genesis.Founders {
 		r.Members = append(r.Members, Member{NodeInfo: f.NodeInfo(), Acceptor: f.Acceptor, Matchmaker: f.Matchmaker})
@@ -137,7 +137,6 @@ func (r *Membership) Code(c *ledger.Codec) {
 			m.LeftBy.Code(c)
 		}
 	})
-	c.Bytes((*[]byte)(&r.retired))
 	ledger.Uint64(c, &r.Generation)
 	r.Matchmakers.Code(c)
 	ledger.Uint64(c, &r.KeepFrom)

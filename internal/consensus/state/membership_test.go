@@ -269,8 +269,11 @@ func TestReleasedMembersShrinkAndAreNeverTakenForNew(t *testing.T) {
 		c.tell(fmt.Sprintf("admit m%d, revoke m%[1]d", i))
 	}
 	c.tell("admit n4")
-	var restored state.Membership
-	check(t, ledger.Unmarshal(ledger.Marshal(c.membership()), &restored))
+	var sent state.Snapshot
+	check(t, ledger.Unmarshal(ledger.Marshal(c.Checkpoint()), &sent))
+	s, err := sent.Restore(c.Block(sent.Height), c.Lineage)
+	check(t, err)
+	restored := s.Membership
 	if len(restored.Members) != 4+state.KeptReleased || restored.Retired() != released-state.KeptReleased || restored.Index(c.key("n3")) != 2 {
 		t.Errorf("%d members are whole, and %d retired", len(restored.Members), restored.Retired())
 	}

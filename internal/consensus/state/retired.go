@@ -16,50 +16,41 @@ const (
 	retiredHashBytes = 16
 )
 
-// retired is the members that were released long ago, each shrunk to a hash of its key. It is one sorted
-// run of bytes, which memberships share. It is searched only for a key that is no member's, and
-// copied only when a member is admitted.
-type retired []byte
+// retired is the members that were released long ago, each shrunk to a hash of its key. It is one sorted run of bytes,
+// which memberships and snapshots share. It is searched only for a key that is no member's, and is copied
+// and hashed only when a member is admitted.
+type retired Chunk
+
+func newRetired(hashes []byte) retired { return retired{hashes, sha256.Sum256(hashes)} }
 
 func retiredHash(key ledger.Key) []byte {
 	sum := sha256.Sum256(key[:])
 	return sum[:retiredHashBytes]
 }
 
-func (s retired) find(key ledger.Key) (hash []byte, offset int, found bool) {
-	hash = retiredHash(key)
-	i, found := sort.Find(len(s)/retiredHashBytes, func(i int) int {
-		return bytes.Compare(hash, s[i*retiredHashBytes:][:retiredHashBytes])
+func (s retired) find(hash []byte) (offset int, found bool) {
+	i, found := sort.Find(len(s.Data)/retiredHashBytes, func(i int) int {
+		return bytes.Compare(hash, s.Data[i*retiredHashBytes:][:retiredHashBytes])
 	})
-	return hash, i * retiredHashBytes, found
+	return i * retiredHashBytes, found
 }
 
 func (s retired) has(key ledger.Key) bool {
-	if len(s) == 0 {
+	if len(s.Data) == 0 {
 		return false
 	}
-	_, _, found := s.find(key)
+	_, found := s.find(retiredHash(key))
 	return found
 }
 
 func (s retired) with(key ledger.Key) retired {
-	hash, offset, _ := s.find(key)
-	return slices.Concat(s[:offset], hash, s[offset:])
+	hash := retiredHash(key)
+	offset, _ := s.find(hash)
+	return newRetired(slices.Concat(s.Data[:offset], hash, s.Data[offset:]))
 }
 
 // Retired counts the released members that have shrunk to a hash.
-func (r *Membership) Retired() int { return len(r.retired) / retiredHashBytes }
-
-// WithRetired returns the membership as it would be if the keys had been members long ago. It is for the lab, to age a log.
-func (r *Membership) WithRetired(keys []ledger.Key) *Membership {
-	next, hashes := *r, slices.Collect(slices.Chunk([]byte(r.retired), retiredHashBytes))
-	for _, key := range keys {
-		hashes = append(hashes, retiredHash(key))
-	}
-	slices.SortFunc(hashes, bytes.Compare)
-	next.retired = slices.Concat(hashes...)
-	return &next
-}
+func (r *Membership) Retired() int { return len(r.retired.Data) / retiredHashBytes }
 
 // enter adds a member. If enough are released, the one that left first is retired and the newcomer takes
 // its place. So no other member's place changes, and the list stays as short as the cluster is large.

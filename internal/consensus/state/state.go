@@ -95,7 +95,7 @@ func (s *State) Code(c *ledger.Codec) {
 type Snapshot struct {
 	Height ledger.Height // the checkpoint's
 	State  []byte
-	Chunks []Chunk
+	Chunks []Chunk // the retired members, and then the full pages of keys
 }
 
 // A Chunk is a part of the state that does not change, so that snapshots share it and its hash.
@@ -106,7 +106,7 @@ type Chunk struct {
 
 // Snapshot returns the state as the snapshot for a checkpoint at height.
 func (s *State) Snapshot(height ledger.Height) *Snapshot {
-	snapshot := &Snapshot{Height: height, State: ledger.Marshal(s)}
+	snapshot := &Snapshot{Height: height, State: ledger.Marshal(s), Chunks: []Chunk{Chunk(s.Membership.retired)}}
 	for _, page := range s.Keys.full {
 		snapshot.Chunks = append(snapshot.Chunks, Chunk{page.records, page.hash})
 	}
@@ -132,7 +132,11 @@ func (s *Snapshot) Restore(checkpoint *Block, lineage *ledger.Lineage) (*State, 
 	if err := ledger.Unmarshal(s.State, state); err != nil {
 		return nil, err
 	}
-	return state, state.Keys.restore(s.Chunks)
+	if len(s.Chunks) == 0 {
+		return nil, errors.New("the snapshot lacks its retired members")
+	}
+	state.Membership.retired = retired(s.Chunks[0])
+	return state, state.Keys.restore(s.Chunks[1:])
 }
 
 func (s *Snapshot) Code(c *ledger.Codec) {
@@ -140,7 +144,7 @@ func (s *Snapshot) Code(c *ledger.Codec) {
 	c.Bytes(&s.State)
 	ledger.Each(c, &s.Chunks, func(chunk *Chunk) {
 		if c.Bytes(&chunk.Data); c.Decoding() {
-			if len(s.Chunks) > windowPages {
+			if len(s.Chunks) > 1+windowPages {
 				c.Reject("too many chunks")
 			}
 			chunk.Hash = sha256.Sum256(chunk.Data)
