@@ -6,7 +6,7 @@ the busiest sent six times what the least busy did. After a replacement the leav
 These figures are computed, not measured: the medians of 5,000 orders of admission, for 60 replicas and 7 acceptors. Each cell has the busiest
 acceptor's load over the least busy one's, and then over the mean.
 
-| | Equal hospitals | Three groups of 20, as in [the runs](../docs/scale.md#sixty-hospitals) | Hospital n is 1/n as busy as the first |
+| | Equal hospitals | Three groups of 20, as in [the runs](relay.md#the-last-figures-of-this-relay) | Hospital n is 1/n as busy as the first |
 |---|--:|--:|--:|
 | At random | 2.6, 1.52 | 3.8, 1.67 | 7.3, 2.22 |
 | **Dealt out in order of admission** | 1.1, 1.05 | 2.4, 1.49 | 5.1, 2.13 |

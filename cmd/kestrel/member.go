@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -48,6 +49,7 @@ again to go on watching.`,
 		if err != nil {
 			return err
 		}
+		showCopying(cmd, c)
 		return printReleased(cmd, done, old)
 	})
 }
@@ -102,6 +104,21 @@ func showProgress(cmd *cobra.Command) func(client.Progress) {
 			cli.Progress(cmd, "%s", p.Waiting)
 		}
 		shown = p
+	}
+}
+
+// showCopying says who is still copying history, and for how long. It does not hold up the result.
+func showCopying(cmd *cobra.Command, c *client.Client) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), time.Second)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return
+	}
+	for _, problem := range status.Problems {
+		if strings.Contains(problem, "is copying history") {
+			cli.Progress(cmd, "%s. Wait for a healthy status before the next change.", problem)
+		}
 	}
 }
 

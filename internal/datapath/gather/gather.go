@@ -218,14 +218,14 @@ func (g *Gatherer) await(ctx context.Context, requests []request) error {
 	return nil
 }
 
-// Whole returns an unbroken run of blocks whose outlines and bodies are all synced here: the run that
-// has KeepFrom, or else the highest. If there is none, from is above through. It is cheap.
+// Whole returns an unbroken run of blocks whose outlines and bodies are all synced here: the run
+// that covers all that is due, or else the highest. If there is none, from is above through. It is cheap.
 func (g *Gatherer) Whole() (from, through ledger.Height) {
 	keepFrom, held := g.config.View().Membership.KeepFrom, g.config.Held()
-	best := disk.Range{Low: keepFrom, High: keepFrom - 1}
+	best, due := disk.Range{Low: keepFrom, High: keepFrom - 1}, g.Progress().Due
 	for _, bodies := range g.config.Packs.Whole() {
 		for _, outlines := range held {
-			if run := bodies.Overlap(outlines); run.Len() > 0 && !best.Has(keepFrom) {
+			if run := bodies.Overlap(outlines); run.Len() > 0 && (!best.Has(keepFrom) || best.High < due) {
 				best = run
 			}
 		}

@@ -33,7 +33,8 @@ type cell []ledger.Key
 // plans differ for a moment are only slower for it.
 type plan struct {
 	members []state.Member
-	charter *ledger.Charter
+	revoked int
+	round   ledger.Round
 
 	self     ledger.Key
 	acceptor bool
@@ -47,12 +48,12 @@ type plan struct {
 
 func (p *plan) suits(view View) bool {
 	members := view.Membership.Members // it keeps its list while only retention moves
-	return p.charter == view.Charter && len(p.members) == len(members) && &p.members[0] == &members[0]
+	return p.round == view.Charter.Round && p.revoked == len(view.Membership.Revoked) && len(p.members) == len(members) && &p.members[0] == &members[0]
 }
 
 func newPlan(self ledger.Key, view View) *plan {
 	membership := view.Membership
-	p := &plan{members: membership.Members, charter: view.Charter, self: self, shares: map[ledger.Key]float64{}}
+	p := &plan{members: membership.Members, revoked: len(membership.Revoked), round: view.Charter.Round, self: self, shares: map[ledger.Key]float64{}}
 	seated := view.Charter.Acceptors.Nodes()
 	for _, node := range membership.Keys(func(m *state.Member) bool { return m.Acceptor || m.IsLeaver() || slices.Contains(seated, m.Key()) }) {
 		if node == self {

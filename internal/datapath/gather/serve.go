@@ -248,8 +248,8 @@ func (s *server) putBack(q *queue, rest, held []job) {
 // hasRoom reports whether the queue may send a reply now.
 func (s *server) hasRoom(q *queue) bool {
 	share := 0.0
-	if q.class != history {
-		share = s.currentPlan(s.config.View()).shares[q.node]
+	if plan := s.currentPlan(s.config.View()); q.class == live || q.class == urgent && slices.Contains(plan.holders, q.node) {
+		share = plan.shares[q.node]
 	}
 	committed := s.walker.committedBytes.Load()
 	q.credit, q.creditsAt = min(q.credit+share*float64(committed-q.creditsAt), share*creditBytes), committed

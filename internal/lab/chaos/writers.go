@@ -26,7 +26,7 @@ const (
 	maxRewind = 200
 
 	maxShortBytes = 200
-	stripedBytes  = 160 << 10
+	gatheredBytes = 160 << 10
 	motifBytes    = 8
 )
 
@@ -34,7 +34,7 @@ const (
 type script struct {
 	*traffic
 	hospital, id string
-	striped      bool          // some entries are too long for a span to be relayed whole
+	gathered     bool          // some entries are too long to ride in a proposal, so replicas must gather them
 	sent, acked  atomic.Uint64 // the highest sequence numbers
 	receipt      atomic.Pointer[ledger.Receipt]
 }
@@ -51,8 +51,8 @@ func (s *script) entry(sequence uint64) *ledger.Entry {
 	switch n := r.IntN(100_000); {
 	case n == 0:
 		size = ledger.MaxPayloadBytes
-	case s.striped && n < 60:
-		size = stripedBytes
+	case s.gathered && n < 60:
+		size = gatheredBytes
 	case n < 3000:
 		size = 1 + r.IntN(4000)
 	}
