@@ -41,6 +41,8 @@ type home struct {
 	cutOff    bool // it neither reaches the leader nor hears of blocks
 	ignoring  bool // it follows the log, and offers no pack
 	connected bool
+	unready   bool // it refuses streams
+	dials     int
 	packs     int
 	bytes     int
 
@@ -160,6 +162,10 @@ func (c conn) Trace(ctx context.Context, request *api.TraceRequest) (*api.TraceR
 }
 
 func (c conn) Open(ctx context.Context) (maker.PackStream, error) {
+	var unready bool
+	if c.home.do(func() { c.home.dials, unready = c.home.dials+1, c.home.unready }); unready {
+		return nil, errors.New("not yet")
+	}
 	s, err := c.Conn.Open(ctx)
 	return &packStream{PackStream: s, home: c.home}, err
 }

@@ -21,17 +21,22 @@ const (
 	// Round trips that differ by less than nearEnough count as equal, so that makers spread over a site.
 	nearEnough = 4 * time.Millisecond
 
-	// A home that fails is dialled again after a backoff, and for shunTimes as long it counts as
-	// at least shunLoad times full. It is not ruled out, or a stall that left most homes blamed would crowd the rest.
-	shunLoad   = 3
+	// A home is dialled again after a backoff.
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = time.Second
-	shunTimes  = 20
+	// A home that fails a pack or a trace is shunned, for twice as long each time: it counts as at least shunLoad
+	// times full. It is not ruled out, or a stall that left most homes blamed would crowd the rest.
+	minShun  = 500 * time.Millisecond
+	maxShun  = 8 * time.Second
+	shunLoad = 3
 	// openTimeout ends an attempt to connect.
 	openTimeout = 10 * time.Second
 )
 
-var errVoid = errors.New("a pack that it was given is void")
+var (
+	errVoid     = errors.New("a pack that it was given is void")
+	errUnlisted = errors.New("it is no longer an acceptor")
+)
 
 // A home is an acceptor, as one maker sees it. Its fields are guarded by the maker's lock.
 type home struct {
@@ -40,8 +45,9 @@ type home struct {
 	end     context.CancelFunc
 	session *session // nil unless it has answered on its present connection
 
-	backoff  time.Duration
-	failedAt time.Time
+	shunFor      time.Duration
+	shunnedUntil time.Time
+	owes         uint64 // a height that the log had passed when the home had not; it is shunned until it gets there
 }
 
 // A session is one pack stream.
@@ -69,7 +75,7 @@ func (m *Maker) setHomes(ctx context.Context, contacts []Contact) {
 			return false
 		}
 		h.end()
-		m.disconnect(h, context.Canceled)
+		m.disconnect(h, errUnlisted)
 		return true
 	})
 	for _, contact := range contacts {
@@ -91,19 +97,25 @@ func (m *Maker) stayConnected(ctx context.Context, h *home) {
 		s := &session{work: make(chan struct{}, 1), roundTrip: math.MaxInt64}
 		s.ctx, s.end = context.WithCancelCause(ctx)
 		s.conn = m.config.Dial(s.ctx, h.Contact)
+		began := time.Now()
 		s.end(m.receive(h, s))
+		if backoff = min(max(2*backoff, minBackoff), maxBackoff); time.Since(began) > maxBackoff {
+			backoff = minBackoff
+		}
 		m.lock()
 		if ctx.Err() == nil {
-			m.disconnect(h, nil)
-			m.blame(h, context.Cause(s.ctx))
+			m.disconnect(h, context.Cause(s.ctx))
 		}
-		backoff = h.backoff
 		m.unlock()
 	}
 }
 
 // disconnect ends a home's stream, with whatever is still queued for it. Its packs go to other homes.
+// A home that has no packs is not blamed: a newcomer may well be dialled before it is ready.
 func (m *Maker) disconnect(h *home, why error) {
+	if m.trouble = fmt.Errorf("%s: %w", h.Address, why); m.carries(h) {
+		m.blame(h, why)
+	}
 	if h.session != nil {
 		h.session.end(why)
 		h.session = nil
@@ -116,10 +128,13 @@ func (m *Maker) disconnect(h *home, why error) {
 }
 
 func (m *Maker) blame(h *home, err error) {
-	if m.now.Sub(h.failedAt) > 2*shunTimes*h.backoff {
-		h.backoff = 0
+	if m.now.Sub(h.shunnedUntil) > h.shunFor {
+		h.shunFor = 0
 	}
-	h.backoff, h.failedAt = min(max(2*h.backoff, minBackoff), maxBackoff), m.now
+	if m.now.After(h.shunnedUntil) {
+		h.shunFor = min(max(2*h.shunFor, minShun), maxShun)
+	}
+	h.shunnedUntil = m.now.Add(h.shunFor)
 	m.trouble = fmt.Errorf("%s: %w", h.Address, err)
 }
 
@@ -296,7 +311,7 @@ func (h *home) load(now time.Time) float64 {
 	intake := float64(s.said.GetIntake()) * math.Exp(-float64(now.Sub(s.saidAt))/float64(api.IntakeWindow))
 	unreceived := float64(s.sent-min(s.sent, s.said.GetReceived())) / api.IntakeWindow.Seconds()
 	load := (intake + unreceived) / float64(max(s.said.GetCapacity(), 1))
-	if now.Sub(h.failedAt) < shunTimes*h.backoff {
+	if now.Before(h.shunnedUntil) || s.said.GetHeight() < h.owes {
 		return (load + 1) * shunLoad
 	}
 	return load

@@ -324,6 +324,24 @@ func TestAMakerKeepsToOneHomeUntilThatIsFullOrLeaves(t *testing.T) {
 	until("went from the leaver to the newcomer", func(b [3]int) bool { return b[0]+b[1] == 0 })
 }
 
+func TestANewcomerThatWasDialledTooSoonIsUsedAtOnce(t *testing.T) {
+	c := newCluster(t, 2)
+	m, newcomer := c.newMaker(), c.homes[0]
+	c.do(func() {
+		newcomer.unready, newcomer.connected = true, false
+		newcomer.onResponse = func(*api.PackStreamResponse) error { return errors.New("restarting") }
+	})
+	c.waitFor("some dials", func() bool { return newcomer.dials > 5 })
+	c.do(func() { newcomer.unready, newcomer.connected, newcomer.onResponse = false, false, nil })
+	c.waitFor("the newcomer", func() bool { return newcomer.connected })
+	c.send(m, c.entry("w", 1, "one")).positions()
+	c.do(func() {
+		if newcomer.packs == 0 {
+			t.Error("it is shunned")
+		}
+	})
+}
+
 func TestAFloodLeavesRoomForOtherSystemsAndGivesItsOwnBack(t *testing.T) {
 	c := newCluster(t, 1)
 	m := c.newMaker()

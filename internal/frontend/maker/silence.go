@@ -115,11 +115,12 @@ func (m *Maker) judgeHomes(suspect *home) {
 	for _, h := range m.homes {
 		switch {
 		case h.session == nil:
-		case h.session.said.GetProbe() != s.probe && h.session.said.GetHeight() < s.height && !m.carries(h):
-			m.blame(h, errSilent)
 		case h.session.said.GetProbe() != s.probe && h.session.said.GetHeight() < s.height:
-			m.disconnect(h, errSilent)
-			resent = true
+			// The height is a hint, so no home is held to one that is not proved.
+			if h.owes = min(s.height, uint64(m.head.Height)+1); m.carries(h) {
+				m.disconnect(h, errSilent)
+				resent = true
+			}
 		case h == suspect && (m.now.Sub(s.stirred) > max(minPatience, patienceTimes*s.timeout) || m.takeRation(h)):
 			m.disconnect(h, errIgnored)
 			resent = true

@@ -59,7 +59,8 @@ func (s *server) capacity() uint64 {
 
 func (s *server) PackStream(ctx context.Context, client *connect.BidiStream[api.PackStreamRequest, api.PackStreamResponse]) error {
 	return s.use(ctx, func(ctx context.Context) error {
-		if !s.isHome() {
+		// A node's maker may know that this spare is a newcomer before the spare does.
+		if !s.isHome() && (!callOf(ctx).sender.Node || s.relayed()) {
 			return s.passPacks(ctx, client)
 		}
 		return s.gateway.Serve(ctx, client, s.host(), callOf(ctx).sender.Hospital, func(signer *ledger.Enrolment) error {
