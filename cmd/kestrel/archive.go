@@ -180,7 +180,7 @@ func (r *archiveRead) sequel(ctx context.Context, height ledger.Height) string {
 func (r *archiveRead) print(span *ledger.Span) error {
 	for _, b := range span.Blocks {
 		if r.last != nil && r.lineage.CheckLink(r.last, &b.Header) != nil {
-			return fmt.Errorf("%w: the archive's certified block %d does not follow its block %d; run an audit", client.ErrForked, b.Height, r.last.Height)
+			return cli.Exit(cli.ExitFork, fmt.Errorf("the log has forked: the archive's certified block %d does not follow the one before it; run an audit", b.Height))
 		}
 		r.last = &b.Header
 		entries, err := pack.Entries(b)

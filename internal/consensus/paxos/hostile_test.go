@@ -305,6 +305,11 @@ func TestAnAcceptorWitnessesOnlyWhatItsOwnDiskBearsOut(t *testing.T) {
 	want(false, state.Deed{Kind: state.Trim, KeepFrom: 2}, whole)
 	want(false, state.Deed{Kind: state.Trim, KeepFrom: 3}, Holding{Dispensable: 2})
 	want(true, state.Deed{Kind: state.Trim, KeepFrom: 2}, Holding{Dispensable: 2})
+	marker, another := ledger.Hash{1}, ledger.Hash{2}
+	want(true, state.Deed{Kind: state.Trim, KeepFrom: 2, Archive: marker}, Holding{Dispensable: 2, Archive: marker})
+	want(false, state.Deed{Kind: state.Trim, KeepFrom: 2, Archive: another}, Holding{Dispensable: 2, Archive: marker})
+	want(false, state.Deed{Kind: state.Trim, KeepFrom: 2}, Holding{Dispensable: 2, Archive: marker})
+	want(false, state.Deed{Kind: state.Trim, KeepFrom: 2, Archive: marker}, Holding{Dispensable: 2})
 	want(true, release, whole)
 	want(false, release, Holding{From: 2, Through: base + 1, Evidence: true})
 	want(false, release, Holding{From: 1, Through: base, Evidence: true})
@@ -313,8 +318,10 @@ func TestAnAcceptorWitnessesOnlyWhatItsOwnDiskBearsOut(t *testing.T) {
 	want(false, clearance, Holding{Through: base}) // after a crash it would book the old group
 	want(false, state.Deed{Kind: state.Heal, Node: l.Seat(0).Node}, whole)
 
-	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: base + 1}))
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: base + 1, Archive: marker}))
 	want(true, release, Holding{From: base + 3, Through: base + 3, Evidence: true})
+	want(true, state.Deed{Kind: state.Trim, KeepFrom: base + 2}, Holding{Dispensable: base + 2, Archive: marker})
+	want(false, state.Deed{Kind: state.Trim, KeepFrom: base + 2}, Holding{Dispensable: base + 2, Archive: another})
 }
 
 func TestAMatchmakerClearsOnlyALeaverThatItHasNotBookedAndWillNot(t *testing.T) {

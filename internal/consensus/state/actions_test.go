@@ -188,6 +188,22 @@ func TestAReleaseNeedsEveryMatchmakerUnlessTheGenerationIsNewer(t *testing.T) {
 	check(t, releaseBy(3))
 }
 
+func TestTheLogRecordsOneArchiveAndWhereItBegins(t *testing.T) {
+	c := newClerk(t, 3, 1)
+	trim := func(marker ledger.Hash) error {
+		c.Append("order")
+		return c.try(c.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: c.Head().Height, Archive: marker}))
+	}
+	check(t, trim(ledger.Hash{}))
+	discarded := c.membership().KeepFrom
+	check(t, trim(ledger.Hash{1}))
+	check(t, trim(ledger.Hash{}))
+	c.wantRefused(trim(ledger.Hash{2}), "only one trim")
+	if m := c.membership(); m.Archive != (ledger.Hash{1}) || m.ArchivedFrom != discarded {
+		t.Errorf("the archive is %v, from block %d", m.Archive, m.ArchivedFrom)
+	}
+}
+
 func TestTrimsTakeNoRoomAmongTheActions(t *testing.T) {
 	c := newClerk(t, 3, 1)
 	c.tell("replace n1=n4")

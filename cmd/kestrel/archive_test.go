@@ -1,0 +1,71 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/storage/archive"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/ledger"
+)
+
+func TestAnArchiveIsReadWithNoClusterAndNeverPastDamage(t *testing.T) {
+	l, dir, marker := ledgertest.New(1, 3, 0), t.TempDir(), ledger.Hash{9}
+	address, genesis := "file://"+dir+"/mount", saveJSON(t, dir+"/genesis.json", l.Genesis)
+	run := func(verb string, flags ...string) outcome {
+		return kestrel(t, "", append([]string{"archive", verb, "--genesis", genesis, address}, flags...)...)
+	}
+	run("read").exits(cli.ExitFailed, "holds nothing")
+	run("mark", "--id", fmt.Sprintf("%x", marker[:])).exits(cli.ExitDone)
+	run("mark", "--id", strings.Repeat("1", 64)).exits(cli.ExitFailed, "another archive")
+
+	a, err := archive.Open(address, l.ID)
+	check(t, err)
+	put := func(l *ledgertest.Log, low, high ledger.Height) {
+		_, err := a.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(low, high)})
+		check(t, err)
+	}
+	l.Append("a", "b")
+	other := l.Fork()
+	l.Append("c")
+	l.Append("d", "e")
+	l.Open(l.ByYield(l.Seat(1), l.Group(0, 1, 2)))
+	l.Append("f")
+	put(l, 1, 2)
+	put(l, 2, 3)
+	put(l, 4, 4)
+	put(l, 5, 6)
+	run("read", "--raw").exits(cli.ExitDone).prints("a\nb\nc\nd\ne\nf\n")
+	run("read", "--raw", "--from", "1", "--limit", "3").exits(cli.ExitDone).prints("b\nc\nd\n")
+	run("read", "--raw", "--from", "6").exits(cli.ExitDone).prints("")
+	var entry client.Entry
+	if check(t, json.Unmarshal([]byte(run("read", "--json", "--from", "5").exits(cli.ExitDone).stdout), &entry)); entry.Position != 5 || string(entry.Payload) != "f" {
+		t.Errorf("it printed %+v", entry)
+	}
+
+	objects := func(kind, high string) []string {
+		paths, err := filepath.Glob(dir + "/mount/*/" + kind + "/*/*/*/" + high + "-*")
+		check(t, err)
+		return paths
+	}
+	last := objects("evidence", "006")[0]
+	sound, err := os.ReadFile(last)
+	check(t, err)
+	check(t, os.WriteFile(last, make([]byte, len(sound)), 0o600))
+	run("read", "--raw").exits(cli.ExitFailed, "damaged").prints("a\nb\nc\nd\ne\n")
+	check(t, os.WriteFile(last, sound, 0o600))
+
+	check(t, os.Remove(objects("bodies", "004")[0]))
+	run("read", "--raw").exits(cli.ExitFailed, "goes on from position 5").prints("a\nb\nc\n")
+
+	other.Append("C")
+	other.Append("D")
+	put(other, 4, 4)
+	run("read", "--raw").exits(cli.ExitFork, "run an audit").prints("a\nb\nc\n")
+}
