@@ -172,7 +172,7 @@ func (c *Client) learnCharter(ctx context.Context, from link, hash ledger.Hash) 
 		case <-time.After(surveyPause):
 		}
 		// Page by page, since any node may be asked here, and must not get to hold up the one long fetch.
-		for more := true; more && v.lineage.Charter(hash) == nil; {
+		for more := true; more && v.lineage.Charter(hash) == nil && !v.fetcher.progressedWithin(leastPageTimeout); {
 			after := v.lineage.Before(ledger.Round{Generation: math.MaxUint64})
 			_, _, more, _ = v.fetcher.page(ctx, from, hash, after, pageBytes) // without it, the list only adds candidates
 		}

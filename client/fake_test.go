@@ -37,10 +37,11 @@ type fakeCluster struct {
 
 	leader *gatewaytest.Leader
 
-	mu      sync.Locker // the leader's; guards all below, and the nodes' fields
-	log     *ledgertest.Log
-	nodes   []*fakeNode
-	stalled bool // there is no quorum
+	mu           sync.Locker // the leader's; guards all below, and the nodes' fields
+	log          *ledgertest.Log
+	nodes        []*fakeNode
+	charterPages int  // that any node has been asked for
+	stalled      bool // there is no quorum
 
 	// onlyFirst gives only the first node a quorum, so that a slow answer from it cannot rightly move a writer.
 	onlyFirst bool
@@ -200,6 +201,7 @@ func (n *fakeNode) holdsBack() bool {
 func (n *fakeNode) Lineage(_ context.Context, request *api.LineageRequest) (*api.LineageResponse, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.charterPages++
 	var after ledger.Round
 	check(n.t, ledger.Unmarshal(request.GetAfter(), &after))
 	path := n.readable().Lineage.Path(ledger.Hash(request.GetCharter()), after)

@@ -20,9 +20,10 @@ const (
 	firstPageBytes = 32 << 10
 	pageBytes      = 256 << 10
 
-	// A node is given this long for a page. Each page earns it more, at the slowest rate that is put up with.
-	pageTimeout         = 20 * time.Second
-	leastBytesPerSecond = 8 << 10
+	// A node is given some times as long for a page as the last took, within bounds. Pages grow while they come quickly.
+	leastPageTimeout, pageTimeout = 2 * time.Second, 20 * time.Second
+	pageSlack                     = 4
+	leastBytesPerSecond           = 8 << 10 // over a whole fetch, after the first pageTimeout
 
 	anchorPoll, anchorTimeout = time.Minute, 500 * time.Millisecond
 
@@ -171,6 +172,7 @@ func (f *lineageFetcher) run() {
 		case charter := <-f.saves:
 			f.save(charter)
 		case <-f.client.ctx.Done():
+			f.save(f.lineage.Highest().Hash)
 			return
 		}
 	}
@@ -179,25 +181,31 @@ func (f *lineageFetcher) run() {
 func (f *lineageFetcher) copy(job *lineageJob) error {
 	ctx, cancel := context.WithCancel(f.client.ctx)
 	defer cancel()
-	from, deadline, total := f.client.newLink(ctx, job.address, ""), time.Now().Add(pageTimeout), 0
-	timer := time.AfterFunc(pageTimeout, cancel)
+	from, began, total := f.client.newLink(ctx, job.address, ""), time.Now(), 0
+	timer := time.AfterFunc(leastPageTimeout, cancel)
 	defer timer.Stop()
-	for {
-		after, bytes, more, err := f.page(ctx, from, job.to, job.after, pageBytes)
+	for size := uint64(firstPageBytes); ; {
+		asked := time.Now()
+		after, bytes, more, err := f.page(ctx, from, job.to, job.after, size)
 		if !more {
 			return err
 		}
-		now, earned := time.Now(), time.Duration(bytes)*time.Second/leastBytesPerSecond
-		deadline = now.Add(min(deadline.Sub(now)+earned, pageTimeout))
-		timer.Reset(deadline.Sub(now))
-		f.progressAt.Store(now.UnixNano())
-		job.after, total = after, total+bytes
+		took := time.Since(asked)
+		if took < leastPageTimeout/pageSlack {
+			size = min(2*size, pageBytes)
+		}
+		timer.Stop()
+		f.progressAt.Store(time.Now().UnixNano())
+		if job.after, total = after, total+bytes; time.Since(began) > pageTimeout+time.Duration(total/leastBytesPerSecond)*time.Second {
+			return errors.New("it sends the lineage too slowly")
+		}
 		if last := f.lineage.Highest(); f.unsaved.Load() >= 16*saveEvery {
 			f.save(last.Hash)
 		}
 		if report := f.client.options.OnLineage; report != nil {
 			report(after, total)
 		}
+		timer.Reset(min(max(pageSlack*took, leastPageTimeout), pageTimeout))
 	}
 }
 

@@ -3,7 +3,6 @@ package client_test
 import (
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 
 	"example.com/kestrel/client"
@@ -22,17 +21,20 @@ func TestALongLineageIsFetchedOnceAndMendedIfItRots(t *testing.T) {
 	receipt := f.log.Receipt(0)
 	f.mu.Unlock()
 
-	// pages returns how many a new client fetched in the background, on its way to a receipt that verifies.
-	pages := func() int64 {
-		var count atomic.Int64
-		c := f.dial(client.Options{OnLineage: func(ledger.Round, int) { count.Add(1) }})
+	// pages returns how many a new client asked for, on its way to a receipt that verifies. Each holds one charter.
+	pages := func() int {
+		c := f.dial(client.Options{})
 		_, err := c.End(t.Context(), false)
 		check(t, err)
 		check(t, ledger.NewLineage(f.log.Genesis).CheckReceipt(c.WithLineage(receipt)))
 		check(t, c.Close())
-		return count.Load()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		count := f.charterPages
+		f.charterPages = 0
+		return count
 	}
-	if first, second := pages(), pages(); first == 0 || second > 0 {
+	if first, second := pages(), pages(); first < 60 || second > 5 {
 		t.Errorf("the first client fetched %d pages, and the second %d", first, second)
 	}
 	path := filepath.Join(f.profile.LineageDir, shelf.BundleFile)

@@ -39,6 +39,8 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [finding-forks.md](finding-forks.md): comparing heads, why a fork halts the log, and why recovery is offline.
 - [believing-no-node.md](believing-no-node.md): what a client keeps, skip links, nonces, whose word it takes on the members, and an alarm that cannot be jammed.
 - [recovery.md](recovery.md): the rules that keep a recovery from being used twice.
+- [last-resort.md](last-resort.md): a new era from one disk or the archive, and what to do about packs that survive nowhere.
+- [anchors.md](anchors.md): why an anchor is only a signature, and what 40,000 charters now cost.
 
 ## Operating
 

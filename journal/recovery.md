@@ -14,6 +14,5 @@ header for an event that should never happen. Instead a recovery takes the next 
 generation for each quorum of stops, so it never gets there, and the auditor can tell from a round alone which side of a
 recovery it is on.
 
-**Where proofs are checked.** A charter is valid only if its recovery holds a proof, so the check is in `ledger`, and
-`audit` only searches. The proof shows an offence rather than a fork, because a fork needs two whole lineages. That makes
-the proof a guard against mistakes, not against the root key's holder, who could stage an offence. The threat model says so.
+**Where proofs are checked.** At first a recovery was valid only with a proof of some offence. That guarded against mistakes, not against the
+key's holder, who could stage an offence, and it left no way back from lost disks. The proof is now optional: see [last-resort.md](last-resort.md).

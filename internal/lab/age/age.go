@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -263,11 +264,17 @@ func (p *past) membership(founding *state.Membership, last *ledger.Charter, chec
 	return m, nil
 }
 
-// write gives a node the disk that it would have had. Its hard state stays, and names the seat that it has in the last charter.
+// write gives a node the disk that it would have had. A founder's hard state gains the last booking, or it would hide that.
 func (p *past) write(n *config.Node) error {
-	s, _, err := store.Open(n.DataDir, store.Options{Log: p.lineage.ID(), Logger: slog.New(slog.DiscardHandler), SegmentBytes: disk.SegmentBytesFor(1)})
+	s, found, err := store.Open(n.DataDir, store.Options{Log: p.lineage.ID(), Logger: slog.New(slog.DiscardHandler), SegmentBytes: disk.SegmentBytesFor(1)})
 	if err != nil {
 		return err
+	}
+	last := p.charters[p.Charters-1]
+	if seat, ok := p.founders.SeatOf(n.Credentials.Key); ok {
+		save := func(hardState []byte) { s.Write([]paxos.Write{{HardState: hardState}}, nil) }
+		signer := safety.Open(p.lineage.Start(), n.Credentials.PrivateKey, seat.Incarnation, safety.Disk{HardState: found.HardState}, save)
+		_, err = signer.Match(p.founders, last.Round, last.Acceptors)
 	}
 	for charters := range slices.Chunk(p.charters, 4096) {
 		err = errors.Join(err, s.FillCharters(charters...))
