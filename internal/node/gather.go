@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"net"
 	"slices"
 
 	"example.com/kestrel/internal/cluster/peer"
@@ -48,4 +49,29 @@ func (n *node) gatherProblems() []string {
 		return []string{fmt.Sprintf("%s: %v", n.config.Name, err)}
 	}
 	return nil
+}
+
+// A meteredListener reports what is written to its connections.
+type meteredListener struct {
+	net.Listener
+	sent func(bytes int)
+}
+
+type meteredConn struct {
+	net.Conn
+	sent func(bytes int)
+}
+
+func (l meteredListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &meteredConn{c, l.sent}, nil
+}
+
+func (c *meteredConn) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	c.sent(n)
+	return n, err
 }

@@ -165,7 +165,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	monitor := n.monitor()
 	tasks.Go(func() error { return n.serveLoopback(ctx, monitor) })
 	tasks.Go(func() error {
-		return server.Serve(ctx, clients, server.Config{
+		return server.Serve(ctx, meteredListener{clients, n.gather.Served}, server.Config{
 			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Log: n.history, Spare: n.gather.SpareOut, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
 			GatewayOnly: c.GatewayOnly, Dial: m.Dial, AddAnchor: n.history.AddAnchor, Archive: n.archiveStatus, Maker: n.makerConfig(),
 			Evidence: func(w io.Writer) error {

@@ -114,6 +114,9 @@ func (g *Gatherer) Run(ctx context.Context) {
 // Commit tells of a newly committed block, which View and Outline must already show. It never blocks.
 func (g *Gatherer) Commit(b *ledger.Block) { g.walker.commit(b) }
 
+// Served tells of bytes that this node has sent to its clients, for which it may be excused from carrying.
+func (g *Gatherer) Served(bytes int) { g.excuses.note(0, bytes) }
+
 // Want gets the body of a pack that an uncertified block waits for, from this disk or one of the given
 // nodes, ahead of all else. It checks the pack whole, and calls done once the body is synced here.
 // If it cannot within some seconds it gives up, and does not call done. It never blocks.
@@ -141,7 +144,6 @@ func (g *Gatherer) Fill(ctx context.Context, blocks []*ledger.Block) ([]*ledger.
 	var lacking []request
 	view := g.config.View()
 	for i, b := range blocks {
-		g.excuses.note(0, blockBytes(b))
 		if whole[i] = b; b.Whole() {
 			continue
 		}

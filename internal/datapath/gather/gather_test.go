@@ -68,9 +68,7 @@ func TestAReplicaThatServesAWholeReaderIsExcused(t *testing.T) {
 						w.reset()
 					}
 					for _, m := range w.replicas[:busy] {
-						if i > 20 {
-							go func(b []*ledger.Block) { _, _ = m.Fill(w.ctx, b) }(w.blocks[i-20 : i-19])
-						}
+						m.Served(int(peak * commitEvery.Seconds()))
 					}
 					w.passArchived(commitEvery)
 				}
