@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -10,9 +9,16 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// MaxSessions bounds one system's dated writers, and separately its undated
-// ones. Past it, the least recently used eighth expire.
-const MaxSessions = 1 << 14
+const (
+	// MaxSessions bounds one system's dated writers, and separately its undated
+	// ones. Past it, the least recently used eighth expire.
+	MaxSessions = 1 << 17
+
+	// A node may sign for any number of systems, so a hospital has bounds too. Its further
+	// systems share one cohort of each kind, and past its bound its largest cohort loses an eighth.
+	maxHospitalCohorts  = 1 << 10
+	maxHospitalSessions = 3 * MaxSessions
+)
 
 // ErrExpired reports a writer whose session may have been forgotten, so that
 // a resend could not be told from a new append.
@@ -35,115 +41,114 @@ type Session struct {
 
 // Sessions is the session table. Its zero value is empty.
 type Sessions struct {
-	cohorts []*cohort // in order of first use, so that encoding needs no sort
-	index   map[cohortID]int
+	cohorts   []*cohort // in order of first use, so that encoding needs no sort
+	index     map[cohortID]int
+	hospitals map[string]usage
 }
 
-type cohortID struct {
-	origin, system string
-	dated          bool
-}
+// A usage is how much of the table one hospital takes.
+type usage struct{ cohorts, sessions int }
 
-// A cohort is one system's dated writers, or its undated ones. Writers expire within their
-// cohort, so that no system can expire another's.
-type cohort struct {
-	cohortID
-	horizon uint64 // an unknown writer dated below this may have expired
-	rows    []row
-	index   map[pack.WriterID]int
+// locate returns the writer's cohort, which may not exist yet, and the writer's id within it.
+func (s *Sessions) locate(w Writer) (cohortID, *cohort, pack.WriterID) {
+	id := cohortID{w.Origin, w.System, w.ID.Date > 0}
+	i, ok := s.index[id]
+	if !ok && s.hospitals[w.Origin].cohorts >= maxHospitalCohorts {
+		id.system, w.ID.Hash = "", pack.HashKey(string(w.ID.Hash[:])+w.System)
+		i, ok = s.index[id]
+	}
+	if !ok {
+		return id, nil, w.ID
+	}
+	return id, s.cohorts[i], w.ID
 }
-
-type row struct {
-	id pack.WriterID
-	Session
-}
-
-func (w *Writer) cohort() cohortID { return cohortID{w.Origin, w.System, w.ID.Date > 0} }
 
 // Lookup returns the writer's session, which for a new writer starts at 1.
 func (s *Sessions) Lookup(w Writer) (Session, error) {
-	if i, ok := s.index[w.cohort()]; ok {
-		co := s.cohorts[i]
-		if j, ok := co.index[w.ID]; ok {
-			return co.rows[j].Session, nil
+	if _, co, id := s.locate(w); co != nil {
+		if session, ok := co.lookup(id); ok {
+			return session, nil
 		}
-		if w.ID.Date < co.horizon {
+		if id.Date < co.horizon {
 			return Session{}, ErrExpired
 		}
 	}
 	return Session{Next: 1}, nil
 }
 
-func (s *Sessions) put(w Writer, session Session) { s.cohort(w.cohort()).put(row{w.ID, session}) }
-
-func (s *Sessions) cohort(id cohortID) *cohort {
-	if i, ok := s.index[id]; ok {
-		return s.cohorts[i]
+func (s *Sessions) put(w Writer, session Session) {
+	cohortID, co, id := s.locate(w)
+	if co == nil {
+		co = &cohort{cohortID: cohortID, index: map[pack.WriterID]int{}}
+		s.add(co)
 	}
-	if s.index == nil {
-		s.index = map[cohortID]int{}
-	}
-	co := &cohort{cohortID: id, index: map[pack.WriterID]int{}}
-	s.index[id], s.cohorts = len(s.cohorts), append(s.cohorts, co)
-	return co
-}
-
-func (co *cohort) put(r row) {
-	if i, ok := co.index[r.id]; ok {
-		co.rows[i].Session = r.Session
+	if !co.put(row{id, session}) {
 		return
 	}
-	if len(co.rows) >= MaxSessions {
-		co.expire(MaxSessions / 8)
+	used := s.hospitals[w.Origin]
+	switch used.sessions++; {
+	case co.size > MaxSessions:
+		used.sessions -= co.expire()
+	case used.sessions > maxHospitalSessions:
+		for _, other := range s.cohorts {
+			if other.origin == w.Origin && other.size > co.size {
+				co = other
+			}
+		}
+		used.sessions -= co.expire()
 	}
-	co.index[r.id], co.rows = len(co.rows), append(co.rows, r)
+	s.hospitals[w.Origin] = used
 }
 
-func (co *cohort) expire(n int) {
-	slices.SortStableFunc(co.rows, func(a, b row) int { return cmp.Compare(a.Last, b.Last) })
-	for _, r := range co.rows[:n] {
-		co.horizon = max(co.horizon, r.id.Date+1)
+func (s *Sessions) add(co *cohort) {
+	if s.index == nil {
+		s.index, s.hospitals = map[cohortID]int{}, map[string]usage{}
 	}
-	co.rows = slices.Delete(co.rows, 0, n)
-	co.reindex()
+	used := s.hospitals[co.origin]
+	s.hospitals[co.origin] = usage{used.cohorts + 1, used.sessions + co.size}
+	s.index[co.cohortID], s.cohorts = len(s.cohorts), append(s.cohorts, co)
 }
 
-func (co *cohort) reindex() {
-	co.index = make(map[pack.WriterID]int, len(co.rows))
-	for i, r := range co.rows {
-		co.index[r.id] = i
-	}
-}
-
-// Clone returns a copy that can be applied to separately.
+// Clone returns a copy that can be applied to separately. It shares the settled rows.
 func (s *Sessions) Clone() *Sessions {
-	clone := &Sessions{index: maps.Clone(s.index)}
+	clone := &Sessions{index: maps.Clone(s.index), hospitals: maps.Clone(s.hospitals)}
 	for _, co := range s.cohorts {
-		clone.cohorts = append(clone.cohorts, &cohort{co.cohortID, co.horizon, slices.Clone(co.rows), maps.Clone(co.index)})
+		copied := *co
+		copied.recent, copied.index = slices.Clone(co.recent), maps.Clone(co.index)
+		clone.cohorts = append(clone.cohorts, &copied)
 	}
 	return clone
 }
 
-func (s *Sessions) Code(c *ledger.Codec) {
-	ledger.Pointers(c, &s.cohorts)
-	if !c.Decoding() {
-		return
+// chunks returns the settled rows, which Code leaves out.
+func (s *Sessions) chunks() (chunks []Chunk) {
+	for _, co := range s.cohorts {
+		if co.settled.Hash != (ledger.Hash{}) {
+			chunks = append(chunks, co.settled)
+		}
 	}
-	s.index = map[cohortID]int{}
-	for i, co := range s.cohorts {
-		s.index[co.cohortID] = i
-		co.reindex()
-	}
+	return chunks
 }
 
-func (co *cohort) Code(c *ledger.Codec) {
-	c.String(&co.origin)
-	c.String(&co.system)
-	c.Bool(&co.dated)
-	ledger.Uint64(c, &co.horizon)
-	ledger.Each(c, &co.rows, func(r *row) {
-		r.id.Code(c)
-		ledger.Varint(c, &r.Next)
-		ledger.Varint(c, &r.Last)
-	})
+// restore takes the settled rows from the front of a snapshot's chunks, and returns the other chunks.
+func (s *Sessions) restore(chunks []Chunk) ([]Chunk, error) {
+	for _, co := range s.cohorts {
+		if co.settled.Hash == (ledger.Hash{}) {
+			continue
+		}
+		if len(chunks) == 0 || chunks[0].Hash != co.settled.Hash || len(chunks[0].Data)%rowBytes != 0 {
+			return nil, errors.New("a chunk of sessions is missing or malformed")
+		}
+		co.settled, chunks = chunks[0], chunks[1:]
+	}
+	return chunks, nil
+}
+
+func (s *Sessions) Code(c *ledger.Codec) {
+	cohorts := s.cohorts
+	if ledger.Pointers(c, &cohorts); c.Decoding() {
+		for _, co := range cohorts {
+			s.add(co)
+		}
+	}
 }

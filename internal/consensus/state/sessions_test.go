@@ -57,6 +57,14 @@ func writer(origin, id string) state.Writer {
 
 func (t *table) dated() state.Writer { return writer("north", fmt.Sprintf("w@%d", t.next.First)) }
 
+func throughSnapshot(t *testing.T, s *state.State) *state.State {
+	var sent state.Snapshot
+	check(t, ledger.Unmarshal(ledger.Marshal(s.Snapshot(0)), &sent))
+	restored, err := sent.Restore(&state.Block{Block: new(ledger.Block), Controls: state.Controls{Checkpoint: new(s.Snapshot(0).Hash())}}, nil)
+	check(t, err)
+	return restored
+}
+
 func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -155,8 +163,7 @@ func TestCopiesOfTheTableStayEqualThroughExpiry(t *testing.T) {
 	}
 	fill(original, state.MaxSessions+10)
 	encoded := ledger.Marshal(original.Sessions)
-	cloned, restored := &table{original.Clone(), original.next}, &table{new(state.State), original.next}
-	check(t, ledger.Unmarshal(ledger.Marshal(original.State), restored.State))
+	cloned, restored := &table{original.Clone(), original.next}, &table{throughSnapshot(t, original.State), original.next}
 	fill(cloned, state.MaxSessions/4)
 	if !bytes.Equal(ledger.Marshal(original.Sessions), encoded) {
 		t.Fatal("changing the clone changed the original")
@@ -166,4 +173,61 @@ func TestCopiesOfTheTableStayEqualThroughExpiry(t *testing.T) {
 			t.Error("the tables differ")
 		}
 	}
+}
+
+// A corrupt node can sign for any number of systems of its own hospital.
+func TestOneHospitalsShareOfTheTableIsBounded(t *testing.T) {
+	table, neighbour := newTable(), writer("south", "a")
+	check(t, table.write(neighbour, 1))
+	for i := range 5 * state.MaxSessions {
+		w := table.dated()
+		w.System = fmt.Sprint(i % 2000)
+		check(t, table.write(w, 1))
+		if session, err := table.Lookup(w); err != nil || session.Next != 2 {
+			t.Fatalf("writer %d: %+v, %v", i, session, err)
+		}
+	}
+	if size := ledger.Size(table.Snapshot(0)); size > 16<<20 {
+		t.Errorf("the snapshot has %d bytes", size)
+	}
+	check(t, table.write(neighbour, 1))
+}
+
+func TestSystemsThatShareACohortKeepTheirOwnSessions(t *testing.T) {
+	table, w := newTable(), writer("north", "a")
+	for i := range 3000 {
+		w.System = fmt.Sprint(i)
+		if skips := table.list(w, 1, 1); skips != nil {
+			t.Fatalf("system %d: %v", i, skips)
+		}
+	}
+}
+
+// aged has a million writers in sixty hospitals, and a full window of keys.
+func aged(t testing.TB) *table {
+	table := newTable()
+	for i := range 1_000_000 {
+		table.list(writer(fmt.Sprint(i%60), fmt.Sprint(i, "@0")), 1, 1, keyed("p"))
+	}
+	return table
+}
+
+func TestACheckpointOfAMillionWritersEncodesFewOfThem(t *testing.T) {
+	if snapshot := aged(t).Snapshot(0); len(snapshot.State) > 5<<20 {
+		t.Errorf("it encodes and hashes %d bytes", len(snapshot.State))
+	}
+}
+
+func BenchmarkAgedState(b *testing.B) {
+	table := aged(b)
+	b.Run("checkpoint", func(b *testing.B) {
+		for b.Loop() {
+			table.Snapshot(0).Hash()
+		}
+	})
+	b.Run("clone", func(b *testing.B) {
+		for b.Loop() {
+			table.Clone()
+		}
+	})
 }

@@ -2,7 +2,7 @@
 // the log's blocks, and what a newcomer needs in place of history. It never reads a payload.
 //
 //	listing.go     which entries of a pack take a position
-//	sessions.go    the session table, which makes appends exactly-once
+//	sessions.go    the session table, which makes appends exactly-once; cohort.go keeps its rows
 //	makers.go      which packs may still be listed
 //	keys.go        the window of keys against which conditions are judged
 //	membership.go  the members and their roles; change.go alters them
@@ -106,7 +106,8 @@ type Chunk struct {
 
 // Snapshot returns the state as the snapshot for a checkpoint at height.
 func (s *State) Snapshot(height ledger.Height) *Snapshot {
-	snapshot := &Snapshot{Height: height, State: ledger.Marshal(s), Chunks: []Chunk{Chunk(s.Membership.retired)}}
+	snapshot := &Snapshot{Height: height, State: ledger.Marshal(s)}
+	snapshot.Chunks = append([]Chunk{Chunk(s.Membership.retired)}, s.Sessions.chunks()...)
 	for _, page := range s.Keys.full {
 		snapshot.Chunks = append(snapshot.Chunks, Chunk{page.records, page.hash})
 	}
@@ -136,7 +137,11 @@ func (s *Snapshot) Restore(checkpoint *Block, lineage *ledger.Lineage) (*State, 
 		return nil, errors.New("the snapshot lacks its retired members")
 	}
 	state.Membership.retired = retired(s.Chunks[0])
-	return state, state.Keys.restore(s.Chunks[1:])
+	pages, err := state.Sessions.restore(s.Chunks[1:])
+	if err != nil {
+		return nil, err
+	}
+	return state, state.Keys.restore(pages)
 }
 
 func (s *Snapshot) Code(c *ledger.Codec) {
@@ -144,8 +149,9 @@ func (s *Snapshot) Code(c *ledger.Codec) {
 	c.Bytes(&s.State)
 	ledger.Each(c, &s.Chunks, func(chunk *Chunk) {
 		if c.Bytes(&chunk.Data); c.Decoding() {
-			if len(s.Chunks) > 1+windowPages {
-				c.Reject("too many chunks")
+			// Only the first may be empty, or four bytes of a frame could take sixty of memory.
+			if len(s.Chunks) > 1 && len(chunk.Data) < rowBytes {
+				c.Reject("a chunk is too short")
 			}
 			chunk.Hash = sha256.Sum256(chunk.Data)
 		}
