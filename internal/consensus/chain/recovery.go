@@ -58,7 +58,7 @@ func (r *Recovery) Membership(membership *state.Membership, lineage *ledger.Line
 // beginEra puts the chain in the new era, if it stands at the base.
 func (ch *Chain) beginEra() {
 	r := ch.recovery
-	if r == nil || ch.hash != r.Signed.Base.Hash || ch.lineage.AddRecovery(&r.Signed) != nil {
+	if r == nil || ch.hash != r.Signed.Base.Hash || state.HashChanges(r.Changes) != r.Signed.Changes || ch.lineage.AddRecovery(&r.Signed) != nil {
 		return
 	}
 	if membership, err := r.Membership(ch.state.Membership, ch.lineage); err == nil {
