@@ -34,7 +34,12 @@ func TestOnlyPlainFilesOfTheRightSizeAreRead(t *testing.T) {
 		"a link to the file": func(path string) error { return os.Symlink(filepath.Base(path)+".true", path) },
 		"a pipe":             func(path string) error { return syscall.Mkfifo(path, 0o600) },
 		"a folder":           func(path string) error { return os.Mkdir(path, 0o700) },
-		"a huge file":        func(path string) error { return errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, 1<<30)) },
+		"other bytes": func(path string) error {
+			data, err := os.ReadFile(path + ".true")
+			data[50] ^= 0x80 // in an object, one of the random bytes
+			return errors.Join(err, os.WriteFile(path, data, 0o600))
+		},
+		"a huge file": func(path string) error { return errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, 1<<30)) },
 	}
 	s := newSample(t, "file://"+t.TempDir()).fill(5)
 	p, err := s.reader().Find(t.Context(), 3, EvidenceOnly)

@@ -198,9 +198,20 @@ func TestNoOneKeyStopsTheArchiveOrGetsAFalseClaimChecked(t *testing.T) {
 	}
 }
 
+func TestACheckerRefusesSoundBlocksThatAreNotThoseSignedFor(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.start(0)
+		custody, err := c.nodes[0].upload(c.Context(), c.marker(), disk.Range{Low: 1, High: 1})
+		c.must(errors.Join(err, c.nodes[0].check(c.Context(), &custody)))
+		if custody.Tip.Hash[0]++; !archive.Lacks(c.nodes[0].check(c.Context(), &custody)) {
+			c.Error("it vouches for a block that the piece does not have")
+		}
+	})
+}
+
 // Those who see the pair do not do the piece again, so they must pass the pair on.
 func TestAPairThatIsKeptFromTheAcceptorsReachesThem(t *testing.T) {
-	simulate(t, 3, 4, func(c *cluster) {
+	simulate(t, 3, 12, func(c *cluster) {
 		c.route = func(from, to int, n *notice) bool {
 			n.Claims = slices.DeleteFunc(n.Claims, func(s signed) bool {
 				return from == liar && len(s.Signatures) == 2 && (to < c.acceptors || s.Signatures[0].By == c.key(to))
@@ -208,8 +219,8 @@ func TestAPairThatIsKeptFromTheAcceptorsReachesThem(t *testing.T) {
 			return to >= c.acceptors || slices.ContainsFunc(n.Claims, func(s signed) bool { return len(s.Signatures) == 2 }) || from != liar
 		}
 		c.start()
-		c.grow(12)
-		if took := c.awaitArchived(); took > 6*time.Second || len(c.objects(archive.Bodies)) > 13 {
+		c.grow(24)
+		if took := c.awaitArchived(); took > 6*time.Second || len(c.objects(archive.Bodies)) > 25 {
 			c.Errorf("it took %v, and %d uploads", took, len(c.objects(archive.Bodies)))
 		}
 	})
