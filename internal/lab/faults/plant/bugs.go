@@ -76,7 +76,8 @@ var bugs = []Bug{
 		Name:     "outage-counts-as-archived",
 		Breaks:   "acknowledged appends can never be read again",
 		Exposure: "with an archive and a small retention, write several times as much during an outage of the archive",
-		edits: []Edit{{"internal/node/archive.go", "max(h.Dispensable, standing.Below)", "h.Through"},
+		edits: []Edit{{"internal/node/archive.go", "standing := n.keeper.Standing()\n",
+			"standing := n.keeper.Standing(); if standing.Faulty { standing.Below = h.Through }\n"},
 			{"internal/storage/history/chores.go", "h.config.Custody != nil && len(held) > 0", "len(held) < 0"}},
 	},
 	{
