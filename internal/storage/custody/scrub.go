@@ -46,7 +46,8 @@ type scrub struct {
 	refusing atomic.Bool   // the last drop was refused
 
 	// Each of these belongs to one goroutine.
-	cleared              disk.Range    // Release's last answer
+	cleared              ledger.Height // the last block that Release last let go
+	refusedAt            time.Time
 	guardNext            ledger.Height // Release has read, or had no budget for, the blocks below
 	listNext, readNext   ledger.Height // zero between passes
 	readBegan, gapsSince time.Time
@@ -60,23 +61,27 @@ type scrub struct {
 func (k *Keeper) Release(ctx context.Context, heights disk.Range) ledger.Height {
 	status, s := k.config.Status(), &k.scrub
 	owed := k.owed(status, archive.Evidence).Overlap(heights)
-	if owed.Len() == 0 || heights.High == s.cleared.High && len(k.Problems()) == 0 {
+	switch {
+	case owed.Len() == 0, heights.High == s.cleared && len(k.Problems()) == 0:
 		s.refusing.Store(false)
 		return heights.High + 1
-	}
-	if !status.Relayed || !s.refusing.Load() || s.budget.AllowN(time.Now(), guardBytesPerSecond) { // a replica asks about once a second
-		s.refusing.Store(k.inspect(ctx, status, owed) != nil)
-	}
-	if s.cleared = (disk.Range{}); s.refusing.Load() {
+	case time.Since(s.refusedAt) < retryAfter:
 		return 0
+	}
+	below := heights.High + 1
+	if k.inspect(ctx, status, owed) != nil {
+		below = 0
 	}
 	for _, gap := range k.gaps(status) {
 		if lacking := gap.Overlap(owed); lacking.Len() > 0 {
-			return lacking.Low
+			below = min(below, lacking.Low)
 		}
 	}
-	s.cleared = heights
-	return heights.High + 1
+	s.cleared = heights.High
+	if s.refusing.Store(below <= heights.High); below <= heights.High {
+		s.cleared, s.refusedAt = 0, time.Now()
+	}
+	return below
 }
 
 // inspect looks for gaps among blocks that are about to be dropped. An error means that it could not tell.
@@ -265,16 +270,16 @@ func (k *Keeper) mend(ctx context.Context) time.Duration {
 		return max(k.rest(status), mendEvery)
 	}
 	gaps := k.gaps(status)
-	if len(gaps) == 0 || s.gapsSince.IsZero() {
-		if s.gapsSince = (time.Time{}); len(gaps) > 0 {
-			s.gapsSince = time.Now()
-		}
+	if len(gaps) == 0 {
+		s.gapsSince = time.Time{}
 		return mendEvery / 4
+	} else if s.gapsSince.IsZero() {
+		s.gapsSince = time.Now()
 	}
 	k.mu.Lock()
 	place := slices.Index(k.crew.acceptors, k.self)
 	k.mu.Unlock()
-	mayUpload := time.Since(s.gapsSince) > time.Duration(place)*mendEvery
+	mayUpload := time.Since(s.gapsSince) >= time.Duration(place)*mendEvery
 	for _, gap := range slices.Backward(gaps) {
 		// The newest blocks are the likeliest to be on nodes, so it goes down until it meets one that is not.
 		for gap.Len() > 0 && ctx.Err() == nil {
