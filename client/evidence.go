@@ -18,6 +18,7 @@ type savedEvidence struct {
 	mu       sync.Mutex
 	to       io.Writer
 	charters map[ledger.Hash]bool // written already
+	began    ledger.Round         // of the first commit
 	err      error
 }
 
@@ -29,7 +30,7 @@ func (s *savedEvidence) add(lineage *ledger.Lineage, commit *ledger.Commit) {
 		return
 	}
 	if s.charters == nil {
-		s.charters = map[ledger.Hash]bool{lineage.ID(): true}
+		s.charters, s.began = map[ledger.Hash]bool{lineage.ID(): true}, commit.Proposals[0].Round
 	}
 	records := []audit.Record{{Commit: commit}}
 	for hash := commit.Proposals[len(commit.Proposals)-1].Charter; !s.charters[hash]; {
@@ -39,6 +40,9 @@ func (s *savedEvidence) add(lineage *ledger.Lineage, commit *ledger.Commit) {
 		}
 		records = append(records, audit.Record{Charter: c})
 		s.charters[hash], hash = true, c.Base.Charter
+		if c.Anchor != nil && !s.began.Less(c.Round) && !commit.Proposals[0].Round.Less(c.Round) {
+			break // a later anchor would leave a gap in the bundle
+		}
 	}
 	var bundle []byte
 	for _, r := range slices.Backward(records) {

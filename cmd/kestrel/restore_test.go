@@ -128,6 +128,11 @@ func TestAnOldBackupBeginsANewEra(t *testing.T) {
 	later, _ := filepath.Glob(filepath.Join(after, "*.json"))
 	d.verify(later[0]).exits(cli.ExitDone)
 	d.verify(filepath.Join(receipts, "1.json")).exits(cli.ExitDone)
+	orphans := filepath.Join(t.TempDir(), "orphans")
+	d.run("", "orphans --out "+orphans+" "+receipts).exits(cli.ExitDone)
+	if listed, _ := os.ReadFile(filepath.Join(orphans, "hospital-01.jsonl")); strings.Count(string(listed), "\n") != 1 || !strings.Contains(string(listed), `"orphaned"`) {
+		t.Errorf("the orphans are %s", listed)
+	}
 	for _, era := range []string{r.Recovery, later[0]} {
 		d.verify("--era", era, filepath.Join(receipts, "0.json")).exits(cli.ExitDone)
 		d.verify("--era", era, filepath.Join(receipts, "1.json")).exits(cli.ExitFailed, "overridden")
