@@ -67,6 +67,9 @@ That made 3.6 ms, against 2.9 for the first design in the same minutes.
 - Checking a certificate's four signatures on four cores should have saved 0.15 ms. In three runs it saved nothing that could be measured, and was taken out.
 - A client first judged its node by how long *sent* entries waited. A node with a full link pushed back, kept that wait under a second, and held one
   client to 45,000 a second while 3 s of entries queued in the client. The wait now counts from when an entry was accepted.
+- A client that is tied to another hospital's replica has that replica as its only home, and so can never show that the log goes on without its packs. A fault run left
+  one waiting for 45 s behind an acceptor that heard its peers and was not heard. The replica now changes acceptors when 2.5 s pass with no pack listed.
+- A newcomer refused makers until it knew of its role, and each refusal doubled the time for which they shunned it. On separate machines four homes then carried the peak for 5 s.
 - A new client first gave its own node 300 ms before signing for itself. On a busy machine it often lost that race, and with it the node's index. It now gives a second.
 - We thought that a home which follows the log is a sound home. One whose disk took 0.5 s to sync followed well, and counted itself among each pack's holders. Its makers stayed,
   and the worst second's p99 was 4 to 12 s, against 0.24 s in the first design. Now such a home sends one more copy, and a maker may move packs off any late home within a ration. That gave 0.15 s.

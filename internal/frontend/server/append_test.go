@@ -123,3 +123,16 @@ func TestAPackThatIsFarAheadTakesNoRoom(t *testing.T) {
 		}
 	}
 }
+
+// The acceptor hears the leader, so it claims capacity, but the leader does not hear it.
+func TestPacksAreNotPassedOnForEverToAnAcceptorThatListsNone(t *testing.T) {
+	f := start(t).front()
+	c, _ := f.client("south")
+	stream := c.openPacks()
+	f.losing.Store(true)
+	err := stream.Send(f.pack(c.credentials, 1, ledger.Entry{Origin: "south", System: "system", Writer: "w", Sequence: 1, Payload: []byte("5 mg")}))
+	for err == nil {
+		_, err = stream.Receive()
+	}
+	f.wantReason(err, api.Reason_REASON_OUTCOME_UNKNOWN)
+}

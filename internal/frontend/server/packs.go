@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -72,8 +73,9 @@ func (s *server) PackStream(ctx context.Context, client *connect.BidiStream[api.
 	})
 }
 
-// passPacks joins a client's stream to one at the upstream. It ends when that acceptor falls silent or
-// has had no capacity for a while, or this node becomes a home. The maker then opens another.
+// passPacks joins a client's stream to one at the upstream. The client's maker has no other home to go to, so it falls to this
+// node to leave an acceptor that is silent, has no capacity or gets no pack listed. That ends the stream, as does this
+// node's becoming a home. The maker then opens another.
 func (s *server) passPacks(ctx context.Context, client gateway.PackStream) error {
 	if callOf(ctx).sender.Node {
 		return errors.New("this node is no acceptor, as far as it knows")
@@ -97,19 +99,17 @@ func (s *server) passPacks(ctx context.Context, client gateway.PackStream) error
 	if err != nil {
 		return err
 	}
-	go func() { // it ends with the call, which closes the request's body
-		req, err := client.Receive()
-		for ; err == nil && call.Send(req) == nil; req, err = client.Receive() {
-		}
-		if err != nil {
-			end(err)
-		}
-	}()
-	useless := time.AfterFunc(2*heartbeatInterval, func() { s.upstream.leave(to); end(errNoCapacity) })
+	var unanswered atomic.Int64
+	go func() { end(passRequests(client, call, &unanswered)) }() // it ends with the call, which closes the request's body
+	useless := time.AfterFunc(uselessAfter, func() { s.upstream.leave(to); end(errNoCapacity) })
 	defer useless.Stop()
 	for ; err == nil && !s.isHome(); res, err = call.Receive() {
-		if res.Capacity > 0 {
-			useless.Reset(2 * heartbeatInterval)
+		answers := len(res.Void)
+		for _, listed := range res.Listed {
+			answers += len(listed.GetPlacements())
+		}
+		if idle := unanswered.Add(-int64(answers)) == 0 && answers == 0; res.Capacity > 0 && (idle || len(res.Listed) > 0) {
+			useless.Reset(uselessAfter)
 		}
 		res.Capacity = 0 // any true home is better
 		if err := client.Send(res); err != nil {
@@ -122,6 +122,23 @@ func (s *server) passPacks(ctx context.Context, client gateway.PackStream) error
 	err, _ = s.upstream.judge(to, err)
 	return err
 }
+
+// passRequests counts the packs that it passes on. If the upstream fails, it leaves that for the responses to tell.
+func passRequests(client gateway.PackStream, upstream maker.PackStream, packs *atomic.Int64) error {
+	for {
+		req, err := client.Receive()
+		if err != nil {
+			return err
+		}
+		if len(req.Header) > 0 {
+			packs.Add(1)
+		}
+		_ = upstream.Send(req)
+	}
+}
+
+// uselessAfter is well over an idle stream's heartbeat.
+const uselessAfter = 2500 * time.Millisecond
 
 var errNoCapacity = errors.New("the acceptor cannot take packs now")
 
