@@ -18,6 +18,11 @@ const (
 	// history claims it too, and so gets a fair part however many readers there are.
 	readTurns = 2
 
+	// A crowd would fill the link to the brim, and makers would then take their packs to other acceptors. So while
+	// the log is growing and more than crowdPages are waiting, all the readers together get at most crowdBytesPerSecond.
+	crowdPages          = 8
+	crowdBytesPerSecond = 24 << 20
+
 	// pageCost stands for the work of one call or page, in bytes.
 	pageCost = 32 << 10
 )
@@ -57,6 +62,7 @@ func (s *server) pay(ctx context.Context, span *ledger.Span) error {
 	if !s.votes() || q.spare == nil {
 		return nil
 	}
+	end := s.gateway.Head().End()
 	defer q.waiting.Add(-1)
 	if q.waiting.Add(1) > 2*maxWaitingPages {
 		return errReadsWait
@@ -67,7 +73,12 @@ func (s *server) pay(ctx context.Context, span *ledger.Span) error {
 	case <-ctx.Done():
 		return errReadsWait
 	}
-	if wait := q.spare(pageCost + ledger.Size(span)); wait > 0 {
+	cost := pageCost + ledger.Size(span)
+	wait := q.spare(cost)
+	if growing := s.gateway.Head().End() > end; q.waiting.Load() > crowdPages && growing {
+		wait = max(wait, time.Duration(cost)*readTurns*time.Second/crowdBytesPerSecond)
+	}
+	if wait > 0 {
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
