@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/frontend/gateway/gatewaytest"
 	"example.com/kestrel/internal/frontend/server"
 	"example.com/kestrel/internal/storage/history"
 	"example.com/kestrel/ledger"
@@ -137,4 +138,11 @@ func TestAnAcceptorsReadersWaitForWhatAppendsLeaveAndAreThenRefused(t *testing.T
 		_, err := n.grpc().log.ReadPage(t.Context(), &api.ReadRequest{Last: 1})
 		served = err == nil
 	}
+}
+
+func TestALeaverTellsItsReaders(t *testing.T) {
+	c := start(t).curl()
+	c.post("Log/ReadPage", `{}`, 200, `"leaving":false`)
+	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n1=n4")) })
+	c.post("Log/ReadPage", `{}`, 200, `"leaving":true`)
 }
