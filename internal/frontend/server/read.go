@@ -122,7 +122,7 @@ func (c *cursor) ready(head *gateway.Head) bool {
 // emptyPage returns a response that delivers nothing.
 func (s *server) emptyPage(at ledger.Position) *api.ReadResponse {
 	status := s.node.Status()
-	self := status.Membership.Member(s.credentials.Key)
+	self := status.Membership.Member(status.Seat.Node)
 	return &api.ReadResponse{From: uint64(at), Next: uint64(at), End: uint64(s.gateway.Head().End()), Leaving: self != nil && self.IsLeaver()}
 }
 
