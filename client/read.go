@@ -198,8 +198,7 @@ func (r *reader) open(ctx context.Context, n *node, from, stop ledger.Position) 
 		from-- // to see that this node's chain goes through the anchor
 	}
 	c, q := r.client, &r.query
-	trusted := c.options.Node != "" || n.info.Enrolment.Hospital == c.credentials.Hospital
-	return c.openFeed(ctx, n, pageRequest{from, stop, q.Origin, q.Key, q.filtered() && q.Fresh && !q.Follow && !trusted}, waiting)
+	return c.openFeed(ctx, n, pageRequest{from, stop, q.Origin, q.Key, q.filtered() && q.Fresh && !q.Follow && !c.trusts(n)}, waiting)
 }
 
 // take yields the entries of a page that are next. If the caller stops, so does the read.

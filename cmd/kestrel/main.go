@@ -21,7 +21,7 @@ func rootCommand() *cobra.Command {
 		cli.Group("node", "Set up and run a node", nodeInitCommand(), noderun.Command(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
-		appendCommand(), readCommand(),
+		appendCommand(), readCommand(), lookupCommand(),
 		// Operating.
 		statusCommand(), consoleCommand(), memberCommand(), vouchCommand(), revokeCommand(), actionsCommand(),
 		// Checking and blaming.

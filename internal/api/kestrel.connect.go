@@ -56,6 +56,8 @@ const (
 	LogReadProcedure = "/kestrel.v1.Log/Read"
 	// LogReadPageProcedure is the fully-qualified name of the Log's ReadPage RPC.
 	LogReadPageProcedure = "/kestrel.v1.Log/ReadPage"
+	// LogLookupProcedure is the fully-qualified name of the Log's Lookup RPC.
+	LogLookupProcedure = "/kestrel.v1.Log/Lookup"
 	// LogReceiptProcedure is the fully-qualified name of the Log's Receipt RPC.
 	LogReceiptProcedure = "/kestrel.v1.Log/Receipt"
 	// LogHeadProcedure is the fully-qualified name of the Log's Head RPC.
@@ -110,6 +112,9 @@ type LogClient interface {
 	// ReadPage returns the start of a range. With follow, it waits up to
 	// 20 seconds for the first entry. Reader.
 	ReadPage(context.Context, *ReadRequest) (*ReadResponse, error)
+	// Lookup returns one key's entries from the node's index, and the mark to append with. It fails,
+	// and may be tried again, while the index is behind or is being built. Reader.
+	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
@@ -190,6 +195,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("ReadPage")),
 			connect.WithClientOptions(opts...),
 		),
+		lookup: connect.NewClient[LookupRequest, LookupResponse](
+			httpClient,
+			baseURL+LogLookupProcedure,
+			connect.WithSchema(logMethods.ByName("Lookup")),
+			connect.WithClientOptions(opts...),
+		),
 		receipt: connect.NewClient[ReceiptRequest, ReceiptResponse](
 			httpClient,
 			baseURL+LogReceiptProcedure,
@@ -245,6 +256,7 @@ type logClient struct {
 	trace        *connect.Client[TraceRequest, TraceResponse]
 	read         *connect.Client[ReadRequest, ReadResponse]
 	readPage     *connect.Client[ReadRequest, ReadResponse]
+	lookup       *connect.Client[LookupRequest, LookupResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
 	head         *connect.Client[HeadRequest, HeadResponse]
 	report       *connect.Client[ReportRequest, ReportResponse]
@@ -308,6 +320,15 @@ func (c *logClient) Read(ctx context.Context, req *ReadRequest) (*connect.Server
 // ReadPage calls kestrel.v1.Log.ReadPage.
 func (c *logClient) ReadPage(ctx context.Context, req *ReadRequest) (*ReadResponse, error) {
 	response, err := c.readPage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Lookup calls kestrel.v1.Log.Lookup.
+func (c *logClient) Lookup(ctx context.Context, req *LookupRequest) (*LookupResponse, error) {
+	response, err := c.lookup.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -405,6 +426,9 @@ type LogHandler interface {
 	// ReadPage returns the start of a range. With follow, it waits up to
 	// 20 seconds for the first entry. Reader.
 	ReadPage(context.Context, *ReadRequest) (*ReadResponse, error)
+	// Lookup returns one key's entries from the node's index, and the mark to append with. It fails,
+	// and may be tried again, while the index is behind or is being built. Reader.
+	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
@@ -481,6 +505,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("ReadPage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logLookupHandler := connect.NewUnaryHandlerSimple(
+		LogLookupProcedure,
+		svc.Lookup,
+		connect.WithSchema(logMethods.ByName("Lookup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logReceiptHandler := connect.NewUnaryHandlerSimple(
 		LogReceiptProcedure,
 		svc.Receipt,
@@ -541,6 +571,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logReadHandler.ServeHTTP(w, r)
 		case LogReadPageProcedure:
 			logReadPageHandler.ServeHTTP(w, r)
+		case LogLookupProcedure:
+			logLookupHandler.ServeHTTP(w, r)
 		case LogReceiptProcedure:
 			logReceiptHandler.ServeHTTP(w, r)
 		case LogHeadProcedure:
@@ -594,6 +626,10 @@ func (UnimplementedLogHandler) Read(context.Context, *ReadRequest, *connect.Serv
 
 func (UnimplementedLogHandler) ReadPage(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.ReadPage is not implemented"))
+}
+
+func (UnimplementedLogHandler) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Lookup is not implemented"))
 }
 
 func (UnimplementedLogHandler) Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error) {

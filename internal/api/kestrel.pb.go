@@ -1977,6 +1977,195 @@ func (x *Entry) GetUnixMs() uint64 {
 	return 0
 }
 
+type LookupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// As in ReadRequest.
+	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// Leave out the entries before this position.
+	From uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Answer as of this mark, in place of the end of the log.
+	AsOf string `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// Send selections, which the client can verify, in place of decoded entries.
+	Selections bool `protobuf:"varint,5,opt,name=selections,proto3" json:"selections,omitempty"`
+	// Give each entry's receipt too.
+	WithReceipts  bool `protobuf:"varint,6,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupRequest) Reset() {
+	*x = LookupRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupRequest) ProtoMessage() {}
+
+func (x *LookupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
+func (*LookupRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *LookupRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
+}
+
+func (x *LookupRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetAsOf() string {
+	if x != nil {
+		return x.AsOf
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetSelections() bool {
+	if x != nil {
+		return x.Selections
+	}
+	return false
+}
+
+func (x *LookupRequest) GetWithReceipts() bool {
+	if x != nil {
+		return x.WithReceipts
+	}
+	return false
+}
+
+// A LookupResponse has every entry of the key from complete_from up to, but not, next.
+// That none is left out is the node's word.
+type LookupResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The mark to give as unchanged_since. It is empty unless this is the last page.
+	AsOf string `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// Later than the request's from if the index does not reach so far back, or an entry has been discarded.
+	CompleteFrom uint64 `protobuf:"varint,3,opt,name=complete_from,json=completeFrom,proto3" json:"complete_from,omitempty"`
+	// Unless this is the last page, ask again from here.
+	Next uint64 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	// The node whose index answered.
+	Node string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	// One for each block that has any of the entries.
+	Selections []*Selection `protobuf:"bytes,6,rep,name=selections,proto3" json:"selections,omitempty"`
+	// For each entry, the JSON document that `kestrel verify` reads, without the lineage.
+	Receipts      []string `protobuf:"bytes,7,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupResponse) Reset() {
+	*x = LookupResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupResponse) ProtoMessage() {}
+
+func (x *LookupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
+func (*LookupResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LookupResponse) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetAsOf() string {
+	if x != nil {
+		return x.AsOf
+	}
+	return ""
+}
+
+func (x *LookupResponse) GetCompleteFrom() uint64 {
+	if x != nil {
+		return x.CompleteFrom
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LookupResponse) GetSelections() []*Selection {
+	if x != nil {
+		return x.Selections
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetReceipts() []string {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 type ReceiptRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1988,7 +2177,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2189,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2202,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -2040,7 +2229,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2241,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2254,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -2090,7 +2279,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2291,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2304,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -2168,7 +2357,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2369,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2382,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -2252,7 +2441,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2453,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2466,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -2309,7 +2498,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2510,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2523,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 type LineageRequest struct {
@@ -2353,7 +2542,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2554,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2567,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -2423,7 +2612,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2624,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2637,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -2480,7 +2669,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2681,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2694,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 type EvidenceResponse struct {
@@ -2518,7 +2707,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2719,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2732,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -2565,7 +2754,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2766,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2779,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -2626,7 +2815,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2827,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2840,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -2726,7 +2915,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2927,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2940,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Member) GetName() string {
@@ -2860,7 +3049,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3061,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3074,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 type StatusResponse struct {
@@ -2937,7 +3126,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3138,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3151,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -3126,7 +3315,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3327,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3340,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -3195,7 +3384,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3396,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3409,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Peer) GetName() string {
@@ -3292,7 +3481,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3493,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3506,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -3345,7 +3534,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3546,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3559,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Seat) GetName() string {
@@ -3399,7 +3588,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3600,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3613,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -3449,7 +3638,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3650,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3663,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -3508,7 +3697,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3709,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3722,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -3551,7 +3740,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3752,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3765,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 type ActionsRequest struct {
@@ -3589,7 +3778,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3790,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3803,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -3639,7 +3828,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3840,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3853,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -3706,7 +3895,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +3907,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +3920,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -3901,7 +4090,26 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"O\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xa5\x01\n" +
+	"\rLookupRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x13\n" +
+	"\x05as_of\x18\x04 \x01(\tR\x04asOf\x12\x1e\n" +
+	"\n" +
+	"selections\x18\x05 \x01(\bR\n" +
+	"selections\x12#\n" +
+	"\rwith_receipts\x18\x06 \x01(\bR\fwithReceipts\"\xf2\x01\n" +
+	"\x0eLookupResponse\x12+\n" +
+	"\aentries\x18\x01 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\tR\x04asOf\x12#\n" +
+	"\rcomplete_from\x18\x03 \x01(\x04R\fcompleteFrom\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x12\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\x125\n" +
+	"\n" +
+	"selections\x18\x06 \x03(\v2\x15.kestrel.v1.SelectionR\n" +
+	"selections\x12\x1a\n" +
+	"\breceipts\x18\a \x03(\tR\breceipts\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
@@ -4065,7 +4273,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\x9d\b\n" +
+	"STAGE_DONE\x10\x052\xde\b\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -4075,7 +4283,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"PackStream\x12\x1d.kestrel.v1.PackStreamRequest\x1a\x1e.kestrel.v1.PackStreamResponse(\x010\x01\x12<\n" +
 	"\x05Trace\x12\x18.kestrel.v1.TraceRequest\x1a\x19.kestrel.v1.TraceResponse\x12;\n" +
 	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse0\x01\x12=\n" +
-	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12B\n" +
+	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
+	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
 	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12?\n" +
 	"\x06Report\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse\x12B\n" +
@@ -4101,7 +4310,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Confirm)(0),                 // 1: kestrel.v1.Confirm
@@ -4130,33 +4339,35 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*Selection)(nil),            // 24: kestrel.v1.Selection
 	(*SelectedPack)(nil),         // 25: kestrel.v1.SelectedPack
 	(*Entry)(nil),                // 26: kestrel.v1.Entry
-	(*ReceiptRequest)(nil),       // 27: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 28: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 29: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 30: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 31: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 32: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 33: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 34: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 35: kestrel.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),     // 36: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 37: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 38: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 39: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 40: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 41: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 42: kestrel.v1.ArchiveStatus
-	(*Peer)(nil),                 // 43: kestrel.v1.Peer
-	(*Campaign)(nil),             // 44: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 45: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 46: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 47: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 48: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 49: kestrel.v1.VouchResponse
-	(*ActionsRequest)(nil),       // 50: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 51: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 52: kestrel.v1.Action
-	nil,                          // 53: kestrel.v1.TraceResponse.OthersEntry
+	(*LookupRequest)(nil),        // 27: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),       // 28: kestrel.v1.LookupResponse
+	(*ReceiptRequest)(nil),       // 29: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 30: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 31: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 32: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 33: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 34: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 35: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 36: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 37: kestrel.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 38: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 39: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 40: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 41: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 42: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 43: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 44: kestrel.v1.ArchiveStatus
+	(*Peer)(nil),                 // 45: kestrel.v1.Peer
+	(*Campaign)(nil),             // 46: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 47: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 48: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 49: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 50: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 51: kestrel.v1.VouchResponse
+	(*ActionsRequest)(nil),       // 52: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 53: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 54: kestrel.v1.Action
+	nil,                          // 55: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -4169,61 +4380,65 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	18, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
 	20, // 8: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	12, // 9: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	53, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	55, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	24, // 12: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	25, // 13: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	1,  // 14: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	39, // 15: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	2,  // 16: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	39, // 17: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	43, // 18: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	44, // 19: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	42, // 20: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	45, // 21: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	3,  // 22: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	52, // 23: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	5,  // 24: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	7,  // 25: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	10, // 26: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	14, // 27: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	16, // 28: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
-	19, // 29: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	22, // 30: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	22, // 31: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	27, // 32: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	29, // 33: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	31, // 34: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	33, // 35: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	35, // 36: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	37, // 37: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	40, // 38: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	46, // 39: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	48, // 40: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	50, // 41: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	6,  // 42: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	8,  // 43: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	11, // 44: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	15, // 45: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	17, // 46: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
-	21, // 47: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	23, // 48: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	23, // 49: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	28, // 50: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	30, // 51: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	32, // 52: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	34, // 53: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	36, // 54: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	38, // 55: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	41, // 56: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	47, // 57: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	49, // 58: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	51, // 59: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	42, // [42:60] is the sub-list for method output_type
-	24, // [24:42] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	26, // 14: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	24, // 15: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	1,  // 16: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	41, // 17: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	2,  // 18: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	41, // 19: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	45, // 20: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	46, // 21: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	44, // 22: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	47, // 23: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	3,  // 24: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	54, // 25: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	5,  // 26: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	7,  // 27: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	10, // 28: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	14, // 29: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	16, // 30: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
+	19, // 31: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	22, // 32: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	22, // 33: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	27, // 34: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	29, // 35: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	31, // 36: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	33, // 37: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	35, // 38: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	37, // 39: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	39, // 40: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	42, // 41: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	48, // 42: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	50, // 43: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	52, // 44: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	6,  // 45: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	8,  // 46: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	11, // 47: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	15, // 48: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	17, // 49: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
+	21, // 50: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	23, // 51: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	23, // 52: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	28, // 53: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	30, // 54: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	32, // 55: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	34, // 56: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	36, // 57: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	38, // 58: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	40, // 59: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	43, // 60: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	49, // 61: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	51, // 62: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	53, // 63: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	45, // [45:64] is the sub-list for method output_type
+	26, // [26:45] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -4233,14 +4448,14 @@ func file_kestrel_v1_kestrel_proto_init() {
 	}
 	file_kestrel_v1_kestrel_proto_msgTypes[0].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[37].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -9,7 +9,7 @@ import (
 
 // makerConfig is the node's part of its maker's configuration. The server sets the rest.
 func (n *node) makerConfig() maker.Config {
-	config := maker.Config{Meter: &n.waits}
+	config := maker.Config{Meter: &n.waits, Advance: n.index.Advance}
 	if n.config.Replica { // it would otherwise fetch its own packs back
 		config.Made = func(p *ledger.Pack) { n.packs.Put(p, nil) }
 	}

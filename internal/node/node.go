@@ -31,6 +31,7 @@ import (
 	"example.com/kestrel/internal/storage/custody"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/history"
+	"example.com/kestrel/internal/storage/index"
 	"example.com/kestrel/internal/storage/packstore"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
@@ -57,6 +58,7 @@ type node struct {
 	packs        *packstore.Store
 	network      *peer.Network
 	history      *history.History
+	index        *index.Index
 	keeper       *custody.Keeper // nil if the log has no archive
 	gateway      *gateway.Gateway
 	waits        maker.Meter
@@ -157,6 +159,9 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error { n.gather.Run(ctx); return nil })
 	tasks.Go(func() error { n.shrink(ctx); return nil })
 	tasks.Go(func() error { n.history.Run(ctx); return nil })
+	if !c.GatewayOnly {
+		tasks.Go(func() error { n.index.Run(ctx); return nil })
+	}
 	if n.keeper != nil {
 		tasks.Go(func() error { n.keeper.Run(ctx); return nil })
 	}
@@ -166,7 +171,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error { return n.serveLoopback(ctx, monitor) })
 	tasks.Go(func() error {
 		return server.Serve(ctx, meteredListener{clients, n.gather.Served}, server.Config{
-			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Log: n.history, Spare: n.gather.SpareOut, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
+			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Log: n.history, Index: n.index, Spare: n.gather.SpareOut, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
 			GatewayOnly: c.GatewayOnly, Dial: m.Dial, AddAnchor: n.history.AddAnchor, Archive: n.archiveStatus, Maker: n.makerConfig(),
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.forkDetector.Compare(nil)); err != nil { // the other side of any fork
@@ -216,6 +221,7 @@ func (n *node) begin(durable *paxos.Disk) (err error) {
 	}
 	n.barriers = barrier.New(n.seat, n.sendBarrier)
 	n.gateway = gateway.New(gateway.Config{Lineage: n.lineage, Log: n.history, Submit: n.Submit})
+	n.index = n.newIndex()
 
 	n.act(n.core.Effects())
 	synced := make(chan struct{})

@@ -41,7 +41,7 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return appendCalls, "a writer or a node", id.Writer || id.Node
 	case api.LogLastSequenceProcedure:
 		return appendCalls, "a writer", id.Writer
-	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogReceiptProcedure:
+	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogLookupProcedure, api.LogReceiptProcedure:
 		return readCalls, "a reader", id.Reader
 	case api.LogHeadProcedure, api.LogReportProcedure, api.LogLineageProcedure, api.LogEvidenceProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
 		"/metrics", "/healthz", "/readyz":

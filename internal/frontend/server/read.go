@@ -319,6 +319,11 @@ func (s *server) receiptAt(ctx context.Context, position ledger.Position) (*ledg
 	if err := s.pay(ctx, span); err != nil {
 		return nil, err
 	}
+	return receiptIn(span, position)
+}
+
+// receiptIn proves an entry of a span's first block, which has the body of that entry's pack.
+func receiptIn(span *ledger.Span, position ledger.Position) (*ledger.Receipt, error) {
 	b := span.Blocks[0]
 	listing, index := b.Find(position)
 	entries, tree, err := pack.Open(&b.Packs[listing].Pack)

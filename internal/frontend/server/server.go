@@ -56,6 +56,7 @@ type Config struct {
 	Lineage      *ledger.Lineage
 	Gateway      *gateway.Gateway
 	Log          Log
+	Index        Index
 	Spare        func(bytes int) time.Duration // claims what appends leave of the link, and says how long to wait for it
 	Barriers     *barrier.Queue
 	Node         Node
@@ -93,6 +94,7 @@ type server struct {
 	archive      func() *api.ArchiveStatus
 	gateway      *gateway.Gateway
 	blocks       Log
+	index        Index
 	reads        *readQueue
 	barriers     *barrier.Queue
 	maker        *maker.Maker
@@ -118,7 +120,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
 		credentials: config.Credentials, lineage: config.Lineage, addAnchor: config.AddAnchor, archive: config.Archive, gateway: config.Gateway, barriers: config.Barriers,
-		blocks: config.Log, reads: newReadQueue(config.Spare), node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
+		blocks: config.Log, index: config.Index, reads: newReadQueue(config.Spare), node: config.Node, forkDetector: config.ForkDetector, evidence: config.Evidence,
 		upstream: newUpstream(&config), gatewayOnly: config.GatewayOnly,
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}

@@ -37,6 +37,8 @@ type Node struct {
 	RetainAge   time.Duration // 0 is no limit
 	Discard     bool          // entries beyond retention may be lost for good
 	Archive     string        // a URL, or empty
+
+	IndexEntries uint64 // how many of the latest entries the index of keys covers; 0 is all
 }
 
 // Load reads a configuration file and the files that it names, and checks them all.
@@ -88,7 +90,7 @@ func (f *File) load(dir string) (*Node, error) {
 		MetricsListen: f.Metrics.Listen, Seeds: f.Peer.Seeds,
 		Replica: f.Replica, GatewayOnly: f.GatewayOnly, Site: f.Site, ReplaceAfter: f.ReplaceAfter,
 		RetainBytes: int64(f.History.RetainBytes), RetainAge: time.Duration(f.History.RetainAge),
-		Discard: f.History.Discard, Archive: f.History.Archive,
+		Discard: f.History.Discard, Archive: f.History.Archive, IndexEntries: f.Index.RetainEntries,
 	}, nil
 }
 

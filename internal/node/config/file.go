@@ -53,14 +53,19 @@ type File struct {
 		Archive     string `toml:"archive"`
 		Discard     bool   `toml:"discard"`
 	} `toml:"history"`
+	Index struct {
+		RetainEntries uint64 `toml:"retain_entries"`
+	} `toml:"index"`
 }
 
 // Defaults returns the settings that a file may leave out.
 func Defaults() *File {
-	return &File{
+	f := &File{
 		Genesis: "genesis.json", Root: "root.pem", Certificate: "certificate.pem", Key: "key.pem", Enrolment: "enrolment.json",
 		DataDir: "data", ReplaceAfter: 5 * time.Minute,
 	}
+	f.Index.RetainEntries = 20e9 // two days of an unbroken peak
+	return f
 }
 
 // Read parses and checks a configuration file, without opening the files that it names.

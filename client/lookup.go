@@ -1,0 +1,162 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// lookupHedge is long, because an acceptor that is asked begins to keep an index.
+	lookupHedge = time.Second
+	// After each conflict, Update waits a random time, up to a limit that doubles from the first of these to the second.
+	minUpdateBackoff, maxUpdateBackoff = 2 * time.Millisecond, 500 * time.Millisecond
+)
+
+// ErrIncomplete reports that a key's history is not complete from where the caller asked.
+var ErrIncomplete = errors.New("the key's history is incomplete")
+
+// LookupOptions adjusts a lookup. The zero value asks for all of a key's entries, at least as far as this client has seen the log.
+type LookupOptions struct {
+	Fresh bool            // include every append that was acknowledged before the lookup began
+	From  ledger.Position // leave out earlier entries
+}
+
+// A History is a key's entries from CompleteFrom up to AsOf.
+//
+// Each entry comes with its receipt, so none can be made up, altered, moved or repeated. That none is left out is
+// the word of the Sources: one node of the client's own hospital or the one in [Options.Node], or else two other hospitals' nodes.
+type History struct {
+	Entries []Entry     `json:"entries"` // in order
+	AsOf    ledger.Mark `json:"as_of"`   // for [Writer.AppendIf]
+	// CompleteFrom is later than the position asked for if the index does not reach so far back, or if an entry has been discarded.
+	CompleteFrom ledger.Position `json:"complete_from"`
+	Sources      []string        `json:"sources"`
+}
+
+// Lookup returns a key's verified entries, from a node's index. It waits for an index that is behind, or is being built.
+func (c *Client) Lookup(ctx context.Context, key string, options LookupOptions) (*History, error) {
+	if !c.credentials.Reader {
+		return nil, fmt.Errorf("%w: %s is not enrolled as a reader", ErrDenied, c.credentials.Name)
+	} else if sample := (ledger.Entry{Origin: "-", System: "-", Writer: "-", Sequence: 1, Key: key, Payload: []byte{0}}); key == "" || sample.Check() != nil {
+		return nil, fmt.Errorf("%w: the key must be 1 to %d bytes of UTF-8", ErrInvalid, ledger.MaxStringBytes)
+	}
+	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
+	if err := c.pickByEnd(ctx, anyNode, options.Fresh).err; err != nil {
+		return nil, err
+	}
+	head := c.verifier.latest()
+	h := &History{Entries: []Entry{}, Sources: []string{}, AsOf: ledger.Mark{Era: head.Round.Generation.Era(), Position: head.End()}}
+	h.CompleteFrom = min(options.From, h.AsOf.Position)
+	for from := h.CompleteFrom; from < h.AsOf.Position; dog.feed() {
+		page, err := c.believedPage(ctx, key, from, h.AsOf)
+		if err != nil {
+			return nil, err
+		}
+		if page.CompleteFrom > from {
+			h.CompleteFrom, h.Entries = page.CompleteFrom, h.Entries[:0]
+		}
+		h.Entries, h.Sources, from = append(h.Entries, page.Entries...), append(h.Sources, page.Sources...), page.AsOf.Position
+	}
+	slices.Sort(h.Sources)
+	h.Sources = slices.Compact(h.Sources)
+	return h, nil
+}
+
+// believedPage returns the start of a key's history, on the word of a trusted node or of two hospitals.
+func (c *Client) believedPage(ctx context.Context, key string, from ledger.Position, asOf ledger.Mark) (*History, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ask := func(ctx context.Context, n *node) (*History, error) {
+		return c.verifier.lookupPage(ctx, n, key, from, asOf)
+	}
+	first := pickAfter(ctx, c.nodes, lookupHedge, anyNode, ask)
+	if first.err != nil || c.trusts(first.node) {
+		return first.value, first.err
+	}
+	another := func(n *node) bool {
+		return n.info.Enrolment.Hospital != "" && n.info.Enrolment.Hospital != first.node.info.Enrolment.Hospital
+	}
+	second := pickAfter(ctx, c.nodes, lookupHedge, another, ask)
+	if second.err != nil {
+		return nil, second.err
+	}
+	a, b := first.value, second.value
+	both := &History{AsOf: asOf, CompleteFrom: max(a.CompleteFrom, b.CompleteFrom), Sources: slices.Concat(a.Sources, b.Sources)}
+	both.AsOf.Position = max(min(a.AsOf.Position, b.AsOf.Position), both.CompleteFrom)
+	both.Entries = slices.DeleteFunc(slices.Concat(a.Entries, b.Entries), func(e Entry) bool {
+		return e.Position < both.CompleteFrom || e.Position >= both.AsOf.Position
+	})
+	slices.SortFunc(both.Entries, func(a, b Entry) int { return cmp.Compare(a.Position, b.Position) })
+	both.Entries = slices.CompactFunc(both.Entries, func(a, b Entry) bool { return a.Position == b.Position })
+	return both, nil
+}
+
+// trusts reports whether the node's word is enough to show that no entry is left out.
+func (c *Client) trusts(n *node) bool {
+	return c.options.Node != "" || n.info.Enrolment.Hospital == c.credentials.Hospital
+}
+
+// lookupPage asks one node. The page is as of a position after from, and at most the given mark.
+func (v *verifier) lookupPage(ctx context.Context, n *node, key string, from ledger.Position, asOf ledger.Mark) (*History, error) {
+	res, err := n.link().Lookup(ctx, &api.LookupRequest{Key: key, From: uint64(from), AsOf: asOf.String(), Selections: true})
+	if err != nil {
+		return nil, callError(err)
+	}
+	h := &History{AsOf: asOf, CompleteFrom: ledger.Position(res.GetCompleteFrom()), Sources: []string{n.name()}}
+	h.AsOf.Position = ledger.Position(res.GetNext())
+	if next := h.AsOf.Position; next <= from || next > asOf.Position || h.CompleteFrom < from || h.CompleteFrom > next {
+		return nil, errors.New("it answered for other positions than were asked for")
+	}
+	asked := pageRequest{from: h.CompleteFrom, stop: h.AsOf.Position, key: key}
+	for _, selection := range res.GetSelections() {
+		p, err := v.checkPage(ctx, n.link(), asked, &api.ReadResponse{Selection: selection})
+		if err != nil {
+			return nil, err
+		} else if len(p.entries) == 0 {
+			return nil, errors.New("it sent a proof of no entry")
+		}
+		h.Entries, asked.from = append(h.Entries, p.entries...), p.entries[len(p.entries)-1].Position+1
+	}
+	return h, nil
+}
+
+// Update reads a key's history, has decide choose a payload, and appends that only if the key is still unchanged.
+// If another entry came first, Update reads and decides again. So decide may be called several times, and must
+// have no other effect. If decide returns an error or no payload, nothing is appended and the receipt is nil.
+//
+// Decide sees every entry of the key at or after from. If no index can promise that, Update fails with [ErrIncomplete].
+// After [ErrOutcomeUnknown], settle the entry with [Writer.Resume]: another Update could append it twice.
+// Give each goroutine a writer of its own. This protects a key only if all its writers use conditions.
+func (w *Writer) Update(ctx context.Context, key string, from ledger.Position, decide func(*History) ([]byte, error)) (*ledger.Receipt, error) {
+	for backoff := minUpdateBackoff; ; backoff = min(2*backoff, maxUpdateBackoff) {
+		h, err := w.client.Lookup(ctx, key, LookupOptions{Fresh: true, From: from})
+		if err != nil {
+			return nil, err
+		} else if h.CompleteFrom > from {
+			return nil, fmt.Errorf("%w: it is wanted from position %d, and known only from %d", ErrIncomplete, from, h.CompleteFrom)
+		}
+		asOf := h.AsOf
+		payload, err := decide(h)
+		if err != nil || len(payload) == 0 {
+			return nil, err
+		}
+		receipt, err := w.AppendIf(ctx, key, asOf, payload)
+		if _, refused := errors.AsType[*ConditionError](err); !refused || errors.As(err, new(stopError)) {
+			return receipt, err
+		}
+		select {
+		case <-time.After(rand.N(backoff)): //nolint:gosec // no secret
+		case <-ctx.Done():
+			return nil, noting(ended(ctx, nil), err)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/tools/cli"
+)
+
+func lookupCommand() *cobra.Command {
+	var options client.LookupOptions
+	var receipts string
+	cmd := &cobra.Command{
+		Use:   "lookup KEY",
+		Short: "Print a key's verified entries, and the mark to append with",
+		Long: "Print a key's verified entries, and the mark to give to `kestrel append --unchanged-since`.\n\n" +
+			"Each entry is proved to hold its position. That none is left out is the word of your own hospital's node,\n" +
+			"or else of two other hospitals' nodes. The answer names them, and says from which position it is complete.",
+		Example: "  kestrel lookup patient-17 --fresh\n  kestrel lookup patient-17 --receipts proofs --json",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&options.Fresh, "fresh", false, "include every append acknowledged before now")
+	flags.Uint64Var((*uint64)(&options.From), "from", 0, "leave out the entries before this `POSITION`")
+	flags.StringVar(&receipts, "receipts", "", "save each entry's proof as `DIR`/POSITION.json")
+	return withClient(cmd, func(c *client.Client, args []string) error {
+		if receipts != "" {
+			if err := os.MkdirAll(receipts, 0o700); err != nil {
+				return cli.Exit(cli.ExitUsage, err)
+			}
+		}
+		history, err := c.Lookup(cmd.Context(), args[0], options)
+		for i := 0; err == nil && receipts != "" && i < len(history.Entries); i++ {
+			err = saveReceipt(receipts, c.WithLineage(history.Entries[i].Receipt))
+		}
+		if err != nil {
+			return err
+		}
+		if history.CompleteFrom > options.From {
+			cli.Progress(cmd, "warning: the key may have had entries before position %d, which are discarded or no longer indexed", history.CompleteFrom)
+		}
+		return showHistory(cmd, history)
+	})
+}
+
+func showHistory(cmd *cobra.Command, history *client.History) error {
+	out := cmd.OutOrStdout()
+	if cli.JSON(cmd) {
+		return json.NewEncoder(out).Encode(history)
+	}
+	for i := range history.Entries {
+		if err := showEntry(out, &history.Entries[i]); err != nil {
+			return err
+		}
+	}
+	word := ""
+	if len(history.Sources) > 0 {
+		word = ", on the word of " + strings.Join(history.Sources, " and ")
+	}
+	_, err := fmt.Fprintf(out, "Complete from position %d%s. To append only if nothing has changed: --unchanged-since %v\n", history.CompleteFrom, word, history.AsOf)
+	return err
+}

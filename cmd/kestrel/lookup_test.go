@@ -1,0 +1,145 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
+)
+
+// lookup requires the key's payloads, one a line.
+func (c cluster) lookup(line, want string) client.History {
+	c.t.Helper()
+	var h client.History
+	c.run("", "lookup --json "+line).exits(0).decode(&h)
+	var got strings.Builder
+	for _, e := range h.Entries {
+		fmt.Fprintf(&got, "%s\n", e.Payload)
+	}
+	if got.String() != want {
+		c.t.Fatalf("lookup %s gave %.200q, want %.200q", line, got.String(), want)
+	}
+	return h
+}
+
+func (c cluster) dialAs(hospital string) *client.Client {
+	path, err := c.ProfileFor(hospital)
+	check(c.t, err)
+	profile, err := client.LoadProfile(path)
+	check(c.t, err)
+	hospitalClient, err := client.Dial(deadline(c.t), profile, client.Options{})
+	check(c.t, err)
+	c.t.Cleanup(func() { hospitalClient.Close() })
+	return hospitalClient
+}
+
+func TestLookupGivesTheHistoryAndTheMarkToAppendWith(t *testing.T) {
+	t.Parallel()
+	c, dir := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, Replicas: 1, DieWithParent: true}), t.TempDir()
+	c.lookup("patient-7", "")
+	orders := numbered("order %d", 0, 600) // several pages
+	c.run(orders, "append --key patient-7").exits(0)
+	c.run("aspirin\n", "append --key patient-8").exits(0)
+	for _, node := range []string{"n2", "n4", "n5"} { // an acceptor and a spare, which have kept no index, and a replica
+		if h := c.lookup("patient-7 --fresh --node "+node, orders); h.AsOf.String() != "601" || h.CompleteFrom != 0 || h.Sources[0] != node {
+			t.Errorf("%s answered as of %v, from %d, on the word of %v", node, h.AsOf, h.CompleteFrom, h.Sources)
+		}
+	}
+	c.run("warfarin\n", "append --key patient-7 --unchanged-since 601").exits(0)
+	c.run("heparin\n", "append --key patient-7 --unchanged-since 601").exits(cli.ExitCondition)
+	c.lookup("patient-7 --from 600 --receipts "+dir, "warfarin\n")
+	kestrel(t, "", "verify", "--genesis", c.GenesisPath(), filepath.Join(dir, "601.json")).exits(0)
+	c.run("", "lookup "+strings.Repeat("k", 256)).exits(cli.ExitUsage, "key")
+
+	if h, err := c.dialAs("st-luke").Lookup(deadline(t), "patient-7", client.LookupOptions{}); err != nil || len(h.Entries) != 601 || len(h.Sources) < 2 {
+		t.Errorf("a hospital that has no node got %.200v (%v), want 601 entries on the word of two nodes", h, err)
+	}
+}
+
+// outgrow appends until the nodes have dropped enough.
+func (c cluster) outgrow(dropped func() bool) {
+	for ctx := deadline(c.t); !dropped(); time.Sleep(100 * time.Millisecond) {
+		check(c.t, ctx.Err())
+		c.run("", "bench --rate 4000 --duration 500ms --payload random --clients 1 --writers 1").exits(0)
+	}
+}
+
+func TestLookupReachesTheArchiveWithANewIndex(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Retain: 1 << 20, Archive: "file://" + t.TempDir(), DieWithParent: true})
+	c.run("warfarin\n", "append --key ann").exits(0)
+	nodes, err := c.Nodes()
+	check(t, err)
+	c.outgrow(func() bool {
+		return c.metric(nodes[0], "held_from_height") > 20 && c.metric(nodes[1], "held_from_height") > 20
+	})
+	c.run("stop warfarin\n", "append --key ann").exits(0)
+	c.lookup("ann --node n1", "warfarin\nstop warfarin\n")
+	check(t, c.Kill("n1"))
+	check(t, os.RemoveAll(filepath.Join(nodes[0].DataDir, "index")))
+	kestrel(t, "", "dev", "start", "n1", "--dir", filepath.Dir(c.ProfilePath())).exits(0)
+	if h := c.lookup("ann --node n1", "warfarin\nstop warfarin\n"); h.CompleteFrom != 0 {
+		t.Errorf("it is complete from %d", h.CompleteFrom)
+	}
+}
+
+func (c cluster) metric(node dev.Node, name string) float64 {
+	request, err := http.NewRequestWithContext(deadline(c.t), http.MethodGet, node.MetricsURL, nil)
+	check(c.t, err)
+	response, err := http.DefaultClient.Do(request)
+	check(c.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	check(c.t, err)
+	_, rest, _ := strings.Cut(string(text), "\nkestrel_"+name+" ")
+	number, _, _ := strings.Cut(rest, "\n")
+	value, err := strconv.ParseFloat(number, 64)
+	check(c.t, err)
+	return value
+}
+
+func TestUpdateDecidesAgainAndRefusesAShortHistory(t *testing.T) {
+	t.Parallel()
+	const hospitals, each, indexed = 3, 8, 100
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, DieWithParent: true, Configure: func(_ string, f *config.File) error {
+		f.Index.RetainEntries = indexed
+		return nil
+	}})
+	count := func(h *client.History) ([]byte, error) { return fmt.Append(nil, len(h.Entries)), nil }
+	update := func(ctx context.Context, hospital *client.Client, times int) error {
+		w, err := hospital.NewWriter(ctx)
+		for i := 0; i < times && err == nil; i++ {
+			_, err = w.Update(ctx, "counter", 0, count)
+		}
+		return err
+	}
+	racers, ctx := errgroup.WithContext(deadline(t))
+	for i := range hospitals {
+		hospital := c.dialAs(fmt.Sprintf("hospital-%02d", i+1))
+		racers.Go(func() error { return update(ctx, hospital, each) })
+	}
+	check(t, racers.Wait())
+	c.lookup("counter --fresh", numbered("%d", 0, hospitals*each))
+
+	c.run(numbered("other %d", 0, indexed-4), "append").exits(0)
+	if h := c.lookup("counter --fresh", numbered("%d", hospitals*each-4, hospitals*each)); h.CompleteFrom != hospitals*each-4 {
+		t.Errorf("it is complete from %d", h.CompleteFrom)
+	}
+	if err := update(deadline(t), c.dialAs("hospital-01"), 1); !errors.Is(err, client.ErrIncomplete) {
+		t.Errorf("an update on a short history ended in %v", err)
+	}
+}
