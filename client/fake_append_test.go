@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -54,6 +55,10 @@ func (n *fakeNode) order(ctx context.Context) {
 }
 
 func (n *fakeNode) PackStream(ctx context.Context, stream *connect.BidiStream[api.PackStreamRequest, api.PackStreamResponse]) error {
+	var walled bool
+	if n.do(func() { walled = n.walled }); walled {
+		return errors.New("a firewall is in the way")
+	}
 	return n.follower.Serve(ctx, stream, n.host(), "hospital-n1", func(*ledger.Enrolment) error {
 		n.do(func() { n.packs++ })
 		return nil

@@ -42,6 +42,7 @@ type fakeCluster struct {
 	nodes        []*fakeNode
 	charterPages int  // that any node has been asked for
 	stalled      bool // there is no quorum
+	walled       bool // clients cannot send packs
 
 	// onlyFirst gives only the first node a quorum, so that a slow answer from it cannot rightly move a writer.
 	onlyFirst bool

@@ -58,6 +58,11 @@ func (a *appender) seek(cause error, orSign bool) {
 	}
 	other := func(n *node) bool { return n != present }
 	otherOwn := func(n *node) bool { return other(n) && c.ownNode(n) }
+	began := time.Now()
+	// A node that has failed is better than nothing, if the acceptors are out of the client's reach.
+	anyOwn := func(n *node) bool {
+		return otherOwn(n) || orSign && other(n) && time.Since(began) > patience && c.nodes.rank(n) == rankOwn
+	}
 	start := hedgeDelay
 	if a.heardAt.IsZero() {
 		start = firstStart
@@ -66,9 +71,10 @@ func (a *appender) seek(cause error, orSign bool) {
 	atNode, endAtNode := context.WithCancel(ctx)
 	signing, endSigning := context.WithCancel(ctx)
 	found := make(chan answer[*stream], 2)
-	go func() { found <- pick(atNode, c.nodes, otherOwn, c.openStream) }()
+	go func() { found <- pick(atNode, c.nodes, anyOwn, c.openStream) }()
 	go func() {
-		for began := time.Now(); orSign && time.Since(began) < start && len(c.nodes.best(otherOwn)) > 0 && sleep(signing, minRest); {
+		for orSign && time.Since(began) < start && len(c.nodes.best(otherOwn)) > 0 && sleep(signing, minRest) {
+			continue
 		}
 		if orSign && signing.Err() == nil {
 			found <- c.openOwnStream(signing, other)
@@ -153,6 +159,9 @@ func (a *appender) onMembers() {
 func (a *appender) watchStream() {
 	sent, accepted := a.oldestWait()
 	age, atNode := time.Since(a.stream.since), a.stream.node != nil
+	if !atNode { // a backlog at the client's own maker is the log's, and would be no less at a node
+		accepted = min(accepted, time.Since(a.progressAt))
+	}
 	silent := atNode && min(sent, age, time.Since(a.heardAt)) > a.timeout
 	switch {
 	case a.next != nil:

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/ledger"
@@ -49,7 +48,7 @@ func (h homeLink) Check(ctx context.Context, commit *ledger.Commit) error {
 	return h.client.verifier.check(ctx, h.link, commit)
 }
 
-// openOwnStream succeeds only once a node that suits has shown that the cluster can get something committed.
+// openOwnStream succeeds only once a node that suits has shown that the cluster can get something committed, and a home has answered.
 func (c *Client) openOwnStream(ctx context.Context, suits filter) answer[*stream] {
 	own := c.maker.Open(c.credentials.Name)
 	context.AfterFunc(ctx, own.Close)
@@ -58,8 +57,8 @@ func (c *Client) openOwnStream(ctx context.Context, suits filter) answer[*stream
 	}
 	select {
 	case <-c.maker.Connected():
-	case <-time.After(reserveDelay):
 	case <-ctx.Done():
+		return answer[*stream]{err: ended(ctx, nil)}
 	}
 	return answer[*stream]{value: newStream(ctx, nil, ownCarrier{ctx, own})}
 }

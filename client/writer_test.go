@@ -159,6 +159,19 @@ func TestWriterSignsForItselfUntilItsHospitalHasANode(t *testing.T) {
 	}
 }
 
+func TestAClientThatCannotReachTheAcceptorsGoesBackToANodeThatFailed(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 1)
+	f.do(func() {
+		f.walled = true
+		f.nodes[0].onAnswer = func(*api.AppendStreamResponse) error { f.nodes[0].onAnswer = nil; return errors.New("lost") }
+	})
+	c := f.dial(client.Options{})
+	if f.wantReceipts(c, send(t, resume(t, c, "w", 1), "order")(), 0, []string{"order"}); c.Route().Streams != 2 {
+		t.Errorf("it tried to sign: %+v", c.Route())
+	}
+}
+
 // Only a node of the client's own hospital is believed when it refuses an entry.
 func TestANodeThatIsOnlyListedAsTheHospitalsGetsNoEntries(t *testing.T) {
 	t.Parallel()
