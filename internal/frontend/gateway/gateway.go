@@ -3,7 +3,7 @@
 //
 // A gateway decides nothing and keeps no session table. What each entry's outcome is, the listing
 // itself says. For an entry that was skipped as resent, trace.go finds the block that used its sequence number.
-// On every node, the gateway also has the latest head, for readers (read.go).
+// On every node, the gateway also has the latest head, for readers (head.go).
 package gateway
 
 import (
@@ -41,11 +41,9 @@ type Config struct {
 // A Log reads committed blocks. It must have each block by the time that the
 // gateway is told of it. It reports a discarded one with *history.GoneError.
 type Log interface {
-	Read(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)     // whole blocks
-	Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) // which may lack their bodies
+	Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) // blocks that may lack their bodies
 	// ReadSome is Outlines, with the bodies of the listings that are needed.
 	ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed func(l *ledger.Listing, first ledger.Position) bool) (*ledger.Span, error)
-	Locate(ctx context.Context, position ledger.Position) (ledger.Height, error)
 }
 
 // A Gateway serves one node's makers and readers. It is safe for concurrent use.

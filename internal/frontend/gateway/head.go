@@ -21,6 +21,3 @@ func (g *Gateway) moveHead(commit ledger.Commit) {
 	head := &Head{Header: commit.Proposals[0].Header, Commit: commit, moved: make(chan struct{})}
 	close(g.head.Swap(head).moved)
 }
-
-// Log returns the blocks up to the head.
-func (g *Gateway) Log() Log { return g.config.Log }
