@@ -14,11 +14,10 @@ An acceptor holds about 4/7 of the newest packs, so the last disk usually has ou
 
 The default is the first. Seven acceptors were killed under about 4,000 entries a second of 4 KB, on one shared 32-core machine, and all but the survivors erased:
 
-| Survivors | Acknowledged entries given up, in two or three runs |
+| Survivors | Acknowledged entries given up, over six to eight runs |
 |---|---|
-| one disk, no archive | 0 to 61 |
-| one disk and the archive | 1,100 and 1,350 |
-| the archive alone | 1,240 and 1,480 |
+| one disk, no archive | 0 to 180 |
+| the archive, with or without one disk | 1,100 to 1,700 |
 
 With an archive, acceptors do not gather each other's packs, so one disk adds almost nothing to it. A second or third disk does: the command takes each body from wherever it is.
 

@@ -95,7 +95,7 @@ func (s *Survivors) compare() error {
 // spans calls take with the span from a height that each survivor has, until it returns true.
 func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int, take func(span *ledger.Span, archived bool) bool) (bool, error) {
 	for _, f := range s.folders {
-		if span, err := f.Read(from, maxBytes); err == nil && take(span, false) {
+		if span, err := f.ReadBy(store.AsWhole, from, maxBytes); err == nil && take(span, false) {
 			return true, nil
 		} else if err != nil && !errors.Is(err, store.ErrMissing) {
 			return false, fmt.Errorf("%s: %w", f.dir, err)
@@ -118,14 +118,17 @@ func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int,
 func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, check func(*ledger.Span) error) (next *ledger.Span, err error) {
 	partial := false
 	take := func(span *ledger.Span, archived bool) bool {
+		if !partial && slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !s.holdBodies(b) }) {
+			return false
+		}
 		if carry && !archived {
 			span = &ledger.Span{Blocks: slices.Clone(span.Blocks), Certificate: span.Certificate}
 			for i, b := range span.Blocks {
 				span.Blocks[i] = withBodies(b, s.folders...)
 			}
 		}
-		lacking := func(b *ledger.Block) bool { return !b.Whole() && (carry || !s.holdBodies(b)) }
-		if (partial || !slices.ContainsFunc(span.Blocks, lacking)) && check(span) == nil {
+		damaged := carry && slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !b.Whole() })
+		if (partial || !damaged) && check(span) == nil {
 			next = span
 		}
 		return next != nil
