@@ -7,12 +7,14 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 ## Consensus
 
 - [one-pure-core.md](one-pure-core.md): why catching up and membership are in the core, and why it signs only after the sync.
+- [any-majority.md](any-majority.md): each pack goes to any majority of the acceptors; both designs, measured. It replaces the next four pages.
 - [data-path.md](data-path.md): payloads go straight to the acceptors, and are ordered once a majority has them.
 - [slowest-appends.md](slowest-appends.md): where the slowest appends spent their time, on one machine and across sites.
 - [busy-links.md](busy-links.md): writers follow the newcomer, detours round a busy link, a second connection, and racing a slow gateway.
 - [nearly-idle.md](nearly-idle.md): two hops fewer for a quiet log, and what did and did not save CPU.
 - [roster-and-bids.md](roster-and-bids.md): a replacement is a wish in the log, which any leader works towards.
 - [witnesses-and-requests.md](witnesses-and-requests.md): no change on the leader's word, a liar that cannot stay, and the stale booking.
+- [second-format.md](second-format.md): signed packs, skips, what a review of the draft found, and a million writers.
 - [sessions.md](sessions.md): exactly once, with a bounded table that keeps no positions.
 
 ## Clients and the network
