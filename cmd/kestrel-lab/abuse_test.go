@@ -2,6 +2,7 @@ package main
 
 import (
 	"flag"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/lab/abuse"
@@ -31,5 +32,17 @@ func TestAbuse(t *testing.T) {
 				t.Errorf("it does no harm even without its fix: %v", last)
 			}
 		})
+	}
+}
+
+// About one history in seven hundred finds it, so this takes minutes.
+func TestTheSimulatorsRogueFramesANodeThatLacksTheFix(t *testing.T) {
+	if !*withoutFixes {
+		t.Skip("needs -without-fixes")
+	}
+	frame, _ := abuse.Named("frame")
+	err := plant.Go(t.Context(), frame.WithoutFix, "test", plant.Module+"/internal/lab/sim", "-timeout", "30m", "-run", "TestRogues", "-seeds", "8000")
+	if err == nil || !strings.Contains(err.Error(), "an honest node is named for double proposal") {
+		t.Errorf("no history convicts an honest node: %.2000v", err)
 	}
 }

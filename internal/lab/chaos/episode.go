@@ -191,14 +191,11 @@ func (r *run) vouch(ctx context.Context) (dismiss func()) {
 	r.result.Vouches++
 	ctx, cancel := context.WithCancel(ctx)
 	var operators sync.WaitGroup
-	for _, name := range r.budget.members() {
-		if !r.unsound[name] {
-			operators.Go(func() {
-				if vouched, err := r.operator.Vouch(ctx, name); vouched || err != nil && !errors.Is(err, context.Canceled) {
-					r.note("  vouched for %s: %t, %v", name, vouched, err)
-				}
-			})
+	sound := slices.DeleteFunc(slices.Clone(r.budget.members()), func(name string) bool { return r.unsound[name] })
+	operators.Go(func() { // one command for them all, as the runbook says
+		if vouched, err := r.operator.Vouch(ctx, sound...); vouched || err != nil && !errors.Is(err, context.Canceled) {
+			r.note("  vouched for %v: %t, %v", sound, vouched, err)
 		}
-	}
+	})
 	return func() { cancel(); operators.Wait() }
 }

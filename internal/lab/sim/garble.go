@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -112,6 +114,18 @@ func clone(m paxos.Message) (copied paxos.Message) {
 	defer func() { _ = recover() }() // an encoder may assume what its own node would never send
 	copied, _ = paxos.Decode(paxos.Encode(m))
 	return copied
+}
+
+// reseal makes each block's header fit its garbled contents, so that they get as far as the replicated state.
+func reseal(m paxos.Message) {
+	defer func() { _ = recover() }() // as in clone
+	for _, part := range valuesIn(m) {
+		if b, ok := part.Addr().Interface().(*state.Block); ok && b.Block != nil {
+			root := ledger.NewPackTree(b.Packs).Root()
+			b.Records = ledger.Marshal(&b.Controls)
+			b.Root, b.Count, b.Control, b.Nonces = root.Hash, root.Count, sha256.Sum256(b.Records), b.BarrierTree().Root()
+		}
+	}
 }
 
 // signAgain has the liar sign all that the message says it has signed.

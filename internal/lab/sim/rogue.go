@@ -35,6 +35,7 @@ type rogue struct {
 	tricks    []func(*rogue, *Machine)
 	numbers   [2]uint64 // of rounds: few, so that they recur
 	habits    map[reflect.Type]habit
+	wit       float64          // how often it plays the trick that suits the moment
 	rate      float64          // the share of types of message that it withholds, and that it garbles
 	heartbeat *paxos.Heartbeat // its core's last
 	proposed  ledger.Proposal  // its core's last
@@ -83,7 +84,7 @@ func ExploreRogue(o Options) (counts map[string]int, err error) {
 }
 
 func newRogue(w *World, rng *rand.Rand) *rogue {
-	r := &rogue{World: w, garbler: newGarbler(rng), rng: rng, self: w.Leader(), habits: map[reflect.Type]habit{}, rate: max(0, 0.6*rng.Float64()-0.3)}
+	r := &rogue{World: w, garbler: newGarbler(rng), rng: rng, self: w.Leader(), habits: map[reflect.Type]habit{}, wit: rng.Float64(), rate: max(0, 0.6*rng.Float64()-0.3)}
 	if rng.IntN(3) == 0 {
 		r.self = w.machines[rng.IntN(w.Acceptors)]
 	}
@@ -215,10 +216,15 @@ func (r *rogue) intercept(from, to *Machine, m paxos.Message) bool {
 	if frequent {
 		h.react /= 20
 	}
-	// A generation that is committed and has no round yet is a rare moment, and worth a burst.
-	generation := r.membership.Generation
-	if r.chance(h.react) && to == r.self || generation > r.certified && r.victim.core != nil && r.victim.Status().Membership.Generation == generation {
+	// Two moments are rare, and have a trick that suits them: a generation has no round yet, or a round has no certificate yet.
+	opening, _ := m.(*paxos.Propose)
+	switch generation := r.membership.Generation; {
+	case generation > r.certified && r.victim.core != nil && r.victim.Status().Membership.Generation == generation:
 		r.certified = generation
+		r.seize(r.victim, (*rogue).handOverAndHint)
+	case opening != nil && opening.Charter != nil && to == r.self:
+		r.seize(from, (*rogue).replay)
+	case to == r.self && r.chance(h.react):
 		r.after(r.upTo(time.Millisecond), r.burst)
 	}
 	if _, campaigns := m.(*paxos.PreVote); campaigns && from == r.self && r.now < r.hushUntil {
@@ -263,6 +269,17 @@ func (r *rogue) watch(from *Machine, message paxos.Message) (frequent bool) {
 	return frequent
 }
 
+// seize plays the apt trick, or else a burst of any.
+func (r *rogue) seize(to *Machine, apt func(*rogue, *Machine)) {
+	r.after(r.upTo(2*time.Millisecond), func() {
+		if r.self.core != nil && r.chance(r.wit) {
+			apt(r, to)
+		} else {
+			r.burst()
+		}
+	})
+}
+
 func (r *rogue) burst() {
 	if len(r.tricks) == 0 || len(r.types) == 0 || r.self.core == nil || r.Counts["trick"] > int(r.now/time.Millisecond) {
 		return // the last condition ends an exchange that feeds on itself
@@ -291,6 +308,7 @@ func (r *rogue) sayGarbled(to *Machine, m paxos.Message) {
 		return
 	}
 	r.garble(m)
+	reseal(m)
 	if m = clone(m); m != nil {
 		signAgain(m, r.self)
 		r.say(to, m)
@@ -313,7 +331,7 @@ func (r *rogue) hint(to *Machine, change func(*paxos.Heartbeat)) {
 
 // climb says that a round is booked. It leads up to that round in steps, in case one leap would not be believed.
 func (r *rogue) climb(to *Machine, round ledger.Round) {
-	for _, number := range []uint64{round.Number / 2, round.Number} {
+	for _, number := range []uint64{round.Number / 3, round.Number / 3 * 2, round.Number} {
 		r.hint(to, func(h *paxos.Heartbeat) { h.Highest = ledger.Round{Generation: round.Generation, Number: number} })
 	}
 }
@@ -328,6 +346,18 @@ func (r *rogue) handOver(to *Machine) {
 	s := r.self.Status()
 	r.hushUntil = r.now + r.upTo(500*time.Millisecond)
 	r.say(to, &paxos.Transfer{Certified: s.Committed.Charter, Generation: s.Membership.Generation, Acceptors: s.Charter.Acceptors.Nodes()})
+}
+
+func (r *rogue) handOverAndHint(to *Machine) {
+	r.handOver(to)
+	r.climb(to, r.anyRound())
+}
+
+// replay tries to have the last campaign played again.
+func (r *rogue) replay(to *Machine) {
+	r.climb(to, ledger.Round{Generation: r.asked.Generation, Number: max(r.asked.Number, 1) - 1})
+	r.handOver(to)
+	r.answer(to)
 }
 
 // answer gives the last campaign all that the rogue has seen of it, and a yield.
@@ -358,12 +388,8 @@ var tricks = []func(r *rogue, to *Machine){
 	},
 	(*rogue).handOver,
 	(*rogue).answer,
-	func(r *rogue, to *Machine) { r.handOver(to); r.climb(to, r.anyRound()) },
-	func(r *rogue, to *Machine) { // it tries to have the last campaign played again
-		r.climb(to, ledger.Round{Generation: r.asked.Generation, Number: max(r.asked.Number, 1) - 1})
-		r.handOver(to)
-		r.answer(to)
-	},
+	(*rogue).handOverAndHint,
+	(*rogue).replay,
 	func(r *rogue, _ *Machine) { // it takes the lead, at a round of its choosing
 		if leader := r.Leader(); leader != nil && leader != r.self {
 			r.transferLeadership(leader, r.self)
