@@ -56,6 +56,7 @@ type Chain struct {
 
 	openings map[ledger.Round]ledger.Proposal // one from each round above the committed one whose charter is kept
 	accused  ledger.Seat                      // the last leader that it has reported
+	audited  ledger.Round                     // the last tip's that a commit has left behind
 
 	recovery *Recovery       // until a start finds that its era has a commit
 	founding *ledger.Charter // stands in for committed's charter until the era's first commit

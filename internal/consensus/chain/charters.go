@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/ledger"
 )
 
@@ -104,4 +105,21 @@ func (ch *Chain) accuse(charter *ledger.Charter, a, b *ledger.Statement) {
 		ch.accused = a.By
 		ch.out.Proofs = append(ch.out.Proofs, ledger.ProveLie(charter.Enrolments[i], a, b))
 	}
+}
+
+// auditTip looks for the liar when a commit leaves the node's tip behind on a later round. That round's charter said that
+// nothing more could be committed in the earlier one. The tip may be certified too, so the node cannot go on as if it were not.
+func (ch *Chain) auditTip(commit *Commit) {
+	tip := ch.signer.Tip()
+	later := ch.lineage.Path(tip.Charter, ch.committed.Round)
+	if len(later) == 0 || later[0].Base.Height >= ch.committed.Height || ch.audited == tip.Round {
+		return
+	}
+	ch.audited = tip.Round
+	auditor := audit.New(ch.lineage)
+	auditor.AddCommit(new(commit.Span().Commit(0)))
+	for _, charter := range append(later, ch.Charter()) {
+		auditor.AddCharter(charter)
+	}
+	ch.out.Proofs = append(ch.out.Proofs, auditor.Report().Verdict...)
 }

@@ -153,3 +153,20 @@ func TestALiarWhoseCharterIsLostCannotBeNamed(t *testing.T) {
 	n.must(n.Learn(nil, &other.Append("10 mg").Proposal))
 	n.wantProof("")
 }
+
+func TestACommitThatLeavesTheTipBehindNamesTheLiar(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	n, later := newNode(t, l), l.Fork()
+	charter := later.ByPromises(l.Seat(2), l.Group(0, 1, 2))
+	later.Answer(&charter.Promises[0], 0, l.Seat(1), l.Seat(2))
+	later.Open(charter)
+	n.must(n.show(later))
+	n.add(later.Block(2))
+	n.holdAll()
+	for range 2 {
+		b := l.Append("after n3's promise")
+		n.add(b)
+		n.must(n.Commit(new(l.Certify(b.Tip(), l.Seat(0), l.Seat(2)))))
+		n.wantProof(ledger.HiddenVote)
+	}
+}

@@ -112,6 +112,7 @@ func (ch *Chain) advance(commit Commit, snapshot *state.Snapshot) {
 	maps.DeleteFunc(ch.pending, func(_ ledger.Hash, l *Pending) bool { return l.Height <= ch.committed.Height })
 	ch.unwritten = slices.DeleteFunc(ch.unwritten, func(l *Pending) bool { return l.Height <= ch.committed.Height })
 
+	ch.auditTip(&commit)
 	ch.out.Commits = append(ch.out.Commits, commit)
 	ch.out.Writes = append(ch.out.Writes, Write{Commit: commit.Span()})
 	if snapshot != nil {

@@ -60,7 +60,7 @@ func TestAnEraBeginsOnlyAtItsBaseAndOnlyIfItIsSound(t *testing.T) {
 		"another base":  func(n *node, _ *Recovery) { n.log.Append("order"); n.must(n.take(nil, n.log, 2)) },
 		"forged":        func(_ *node, r *Recovery) { r.Signed.Signature[0]++ },
 		"no changes":    func(_ *node, r *Recovery) { r.Changes = nil },
-		"false changes": func(_ *node, r *Recovery) { r.Changes = append(r.Changes, state.Change{Kind: state.Trim}) },
+		"false changes": func(_ *node, r *Recovery) { r.Changes = append(r.Changes, state.Change{Kind: state.Release}) },
 	} {
 		l := ledgertest.New(1, 3, 0)
 		n, r := newNode(t, l), recoveryAt(l)

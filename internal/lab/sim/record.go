@@ -60,7 +60,8 @@ func (r *record) reported(m *Machine, proofs ledger.Verdict) {
 // checkProofs requires that those proofs hold, and accuse only liars.
 func (r *record) checkProofs(lineage *ledger.Lineage) error {
 	for _, proof := range r.proofs {
-		if err := lineage.CheckProof(proof); err != nil || !r.liars[proof.Accused[0].Key] {
+		// Lost state and a wrong vouch may name an old disk or an operator, as judge allows.
+		if err := lineage.CheckProof(proof); err != nil || proof.Offence.Lie() && !r.liars[proof.Accused[0].Key] {
 			return errors.Join(fmt.Errorf("an honest node reports %s for %s", proof.Accused[0].Name, proof.Offence), err)
 		}
 	}
