@@ -19,6 +19,7 @@ import (
 	"example.com/kestrel/internal/cluster/forkdetector"
 	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/cluster/relay"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/datapath/gather"
@@ -140,7 +141,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 }
 
 // openStores opens both stores, or neither.
-func (n *node) openStores() (durable *paxos.Disk, err error) {
+func (n *node) openStores() (durable *chain.Disk, err error) {
 	o := store.Options{FS: n.machine.FS, Log: n.lineage.ID(), Logger: n.log, SegmentBytes: disk.SegmentBytesFor(n.config.RetainBytes)}
 	if n.store, durable, err = store.Open(n.config.DataDir, o); err != nil {
 		return nil, err
@@ -190,7 +191,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 }
 
 // begin starts the core from the disk, and waits until the disk knows the new seat.
-func (n *node) begin(durable *paxos.Disk) (err error) {
+func (n *node) begin(durable *chain.Disk) (err error) {
 	c := n.config
 	nodeInfo := state.NodeInfo{
 		Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise,

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -59,14 +60,14 @@ func (n *node) must(err error) {
 
 func (n *node) commit(l *ledgertest.Log, from ledger.Height, certificate ledger.Certificate) {
 	n.must(n.config.Lineage.Add(l.Charters...))
-	var writes []paxos.Write
+	var writes []chain.Write
 	through := certificate.Tip.Height
 	span := &ledger.Span{Blocks: l.Span(from, through).Blocks, Certificate: certificate}
 	for _, b := range span.Blocks {
-		writes = append(writes, paxos.Write{Block: b})
+		writes = append(writes, chain.Write{Block: b})
 	}
 	synced := make(chan struct{})
-	n.config.Store.Write(append(writes, paxos.Write{Commit: span}), func() { close(synced) })
+	n.config.Store.Write(append(writes, chain.Write{Commit: span}), func() { close(synced) })
 	<-synced
 	membership := *n.status.Membership
 	membership.Generation = span.Certificate.Tip.Round.Generation

@@ -68,7 +68,7 @@ type Core struct {
 
 // New starts an incarnation from what the disk holds. The caller must make the first
 // Effects durable before it does anything else, for they record the new seat.
-func New(config Config, disk *Disk, now time.Time) *Core {
+func New(config Config, disk *chain.Disk, now time.Time) *Core {
 	if config.CheckpointBytes <= 0 || config.CheckpointBytes > maxCheckpointBytes {
 		config.CheckpointBytes = maxCheckpointBytes
 	}

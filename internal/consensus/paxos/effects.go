@@ -11,11 +11,11 @@ import (
 
 // Effects is the work that the core leaves to its caller.
 type Effects struct {
-	Write     []Write        // to make durable, in order
+	Write     []chain.Write  // to make durable, in order
 	Send      []Envelope     // safe to send at once
 	AfterSync []Pledge       // to sign and send once Write, and every write before it, is durable
 	Serve     []Serve        // replies that need committed blocks from the disk
-	Commits   []Commit       // newly committed blocks, in order
+	Commits   []chain.Commit // newly committed blocks, in order
 	Proofs    ledger.Verdict // of lies that the node has been shown, for the fork detector
 
 	Store []*ledger.Pack // to make durable, apart from Write; each is then reported to Synced
@@ -40,14 +40,6 @@ func (p Pledge) Sign() Envelope {
 	}
 	return Envelope{p.to, &answer}
 }
-
-// These are package chain's.
-type (
-	Write    = chain.Write
-	Disk     = chain.Disk
-	Commit   = chain.Commit
-	Recovery = chain.Recovery
-)
 
 // Holding is a node's word on what its disk holds, for deciding custody.
 type Holding struct {

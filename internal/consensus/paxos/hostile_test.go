@@ -19,7 +19,7 @@ type victim struct {
 	*Core
 	t      *testing.T
 	log    *ledgertest.Log
-	writes []Write
+	writes []chain.Write
 	said   []ledger.Statement
 	proofs ledger.Verdict
 }
@@ -34,7 +34,7 @@ func newVictim(t *testing.T, l *ledgertest.Log) *victim {
 
 // start begins an incarnation from every write so far, of which a disk keeps no block at a decided height.
 func (v *victim) start(incarnation ledger.Incarnation) {
-	disk, top := &Disk{}, ledger.Height(0)
+	disk, top := &chain.Disk{}, ledger.Height(0)
 	for _, w := range v.writes {
 		switch {
 		case w.HardState != nil:
@@ -431,7 +431,7 @@ func TestANodeThatIsBehindFetchesFromARivalLeader(t *testing.T) {
 func TestAReplicaTakesNoUnseatedWordThatItIsReleased(t *testing.T) {
 	l := ledgertest.New(1, 3, 2)
 	self, thief := l.Nodes[3], l.Seat(4)
-	c := New(Config{Lineage: ledger.NewLineage(l.Genesis), Key: self.Private, NodeInfo: state.NodeInfo{Enrolment: self.Enrolment, Replica: true}}, &Disk{}, time.Unix(0, 0))
+	c := New(Config{Lineage: ledger.NewLineage(l.Genesis), Key: self.Private, NodeInfo: state.NodeInfo{Enrolment: self.Enrolment, Replica: true}}, &chain.Disk{}, time.Unix(0, 0))
 	leading := &Leading{Tip: ledger.Tip{Round: ledger.Round{Leader: thief}}}
 	err := c.Step(thief.Node, &Heartbeat{NodeInfo: state.NodeInfo{Enrolment: l.Nodes[4].Enrolment}, Incarnation: thief.Incarnation, Leading: leading, Dismissed: true})
 	if err != nil || c.Status().Released() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -29,7 +30,7 @@ func (v *victim) told(by ledger.Seat, b *state.Block) {
 func (v *victim) wantHeld(b *state.Block, want bool, when string) {
 	v.t.Helper()
 	voted := slices.ContainsFunc(v.said, func(s ledger.Statement) bool { return s.Kind == ledger.KindVote && s.Tip == b.Tip() })
-	written := slices.ContainsFunc(v.writes, func(w Write) bool { return w.Block != nil && w.Block.Header == b.Header })
+	written := slices.ContainsFunc(v.writes, func(w chain.Write) bool { return w.Block != nil && w.Block.Header == b.Header })
 	if voted != want || written != want {
 		v.t.Errorf("%s: block %d is voted for: %v, and written: %v", when, b.Height, voted, written)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/datapath/mempool"
@@ -54,7 +55,7 @@ func FuzzStep(f *testing.F) {
 		founder := log.Genesis.Founders[1]
 		config := Config{Lineage: ledger.NewLineage(log.Genesis), Key: log.Nodes[1].Private, NodeInfo: state.NodeInfo{Enrolment: founder.Enrolment}, Incarnation: 9}
 		now := time.UnixMilli(ledgertest.StartTime)
-		c := New(config, &Disk{HardState: safety.NewHardState(founder.Incarnation)}, now)
+		c := New(config, &chain.Disk{HardState: safety.NewHardState(founder.Incarnation)}, now)
 		for range 8 {
 			_ = c.Step(charter.Round.Leader.Node, m)
 			now = now.Add(maxClockStep)

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
@@ -158,7 +159,7 @@ func (q *Queue) due() (root ledger.Hash, ok bool) {
 }
 
 // Commit tells the queue of newly committed blocks. It does not block.
-func (q *Queue) Commit(c *paxos.Commit) {
+func (q *Queue) Commit(c *chain.Commit) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for i, b := range c.Blocks {

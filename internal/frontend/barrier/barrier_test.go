@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/frontend/barrier"
@@ -70,7 +71,7 @@ func (w *world) commit(barriers []state.Barrier, wantPassed int64) {
 	w.Helper()
 	other := state.Barrier{Gateway: w.log.Seat(1), Root: ledger.Hash{1}}
 	blocks := []*state.Block{w.log.Add(state.Controls{Barriers: []state.Barrier{other, barriers[len(barriers)-1], other}}), w.log.Append("later")}
-	w.Commit(&paxos.Commit{Blocks: blocks, Certificate: w.log.Certificate(w.log.Head().Height)})
+	w.Commit(&chain.Commit{Blocks: blocks, Certificate: w.log.Certificate(w.log.Head().Height)})
 	if synctest.Wait(); w.passed.Load() != wantPassed {
 		w.Fatalf("%d reads have passed, want %d", w.passed.Load(), wantPassed)
 	}

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/frontend/room"
 	"example.com/kestrel/ledger"
 )
@@ -80,7 +80,7 @@ func New(config Config) *Gateway {
 }
 
 // Commit tells the gateway of newly committed blocks. It does not block.
-func (g *Gateway) Commit(c paxos.Commit) {
+func (g *Gateway) Commit(c chain.Commit) {
 	if len(c.Blocks) == 0 {
 		return
 	}

@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
@@ -272,13 +272,13 @@ func (p *past) write(n *config.Node) error {
 	}
 	last := p.charters[p.Charters-1]
 	if seat, ok := p.founders.SeatOf(n.Credentials.Key); ok {
-		save := func(hardState []byte) { s.Write([]paxos.Write{{HardState: hardState}}, nil) }
+		save := func(hardState []byte) { s.Write([]chain.Write{{HardState: hardState}}, nil) }
 		signer := safety.Open(p.lineage.Start(), n.Credentials.PrivateKey, seat.Incarnation, safety.Disk{HardState: found.HardState}, save)
 		_, err = signer.Match(p.founders, last.Round, last.Acceptors)
 	}
 	for charters := range slices.Chunk(p.charters, 4096) {
 		err = errors.Join(err, s.FillCharters(charters...))
 	}
-	s.Write([]paxos.Write{{Block: p.last.Blocks[0]}, {Commit: p.last}, {Snapshot: p.snapshot}}, nil)
+	s.Write([]chain.Write{{Block: p.last.Blocks[0]}, {Commit: p.last}, {Snapshot: p.snapshot}}, nil)
 	return errors.Join(err, s.FillEvidence(&p.evidence), s.Close())
 }

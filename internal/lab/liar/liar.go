@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/datapath/mempool"
@@ -49,7 +50,7 @@ type liar struct {
 type face struct {
 	*paxos.Core
 	index   int
-	commits map[ledger.Height]paxos.Commit // by the height of each of their blocks
+	commits map[ledger.Height]chain.Commit // by the height of each of their blocks
 }
 
 type frame struct {
@@ -65,8 +66,8 @@ func newLiar(c *config.Node, network *peer.Network, incarnation ledger.Incarnati
 		core := paxos.New(paxos.Config{
 			Lineage: ledger.NewLineage(c.Genesis), Key: c.Credentials.PrivateKey, NodeInfo: nodeInfo, Incarnation: incarnation,
 			CheckpointBytes: int(c.RetainBytes / 4),
-		}, &paxos.Disk{}, now)
-		l.faces[i] = &face{Core: core, index: i, commits: map[ledger.Height]paxos.Commit{}}
+		}, &chain.Disk{}, now)
+		l.faces[i] = &face{Core: core, index: i, commits: map[ledger.Height]chain.Commit{}}
 	}
 	return l
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -63,7 +63,7 @@ func (w *World) synced(m *Machine, hash ledger.Hash) {
 }
 
 // observe checks a node's commits against everyone else's.
-func (w *World) observe(m *Machine, commits []paxos.Commit) {
+func (w *World) observe(m *Machine, commits []chain.Commit) {
 	for _, commit := range commits {
 		if commit.Skipped && commit.Blocks[0].Height > 1 && !m.booting {
 			w.Counts["snapshot install"]++

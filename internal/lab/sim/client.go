@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
@@ -87,7 +88,7 @@ func (m *Machine) toLeader(message paxos.Message) {
 }
 
 // observe takes any commit at the gateway as news of the log up to it.
-func (wr *writer) observe(m *Machine, commit paxos.Commit) {
+func (wr *writer) observe(m *Machine, commit chain.Commit) {
 	if m == wr.gateway && int(commit.Certificate.Tip.Height) == len(wr.w.log) && wr.w.next[wr.id] > wr.acked {
 		wr.acked, wr.movedAt = wr.w.next[wr.id], wr.w.now
 	}

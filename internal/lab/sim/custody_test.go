@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
@@ -13,7 +14,7 @@ import (
 // loseBlocks switches the machine off, and takes committed blocks off its disk as rot or retention would.
 func (m *Machine) loseBlocks(lost func(ledger.Height) bool) {
 	m.PowerOff()
-	m.disk = newDisk(slices.DeleteFunc(slices.Clone(m.disk.durable), func(w paxos.Write) bool {
+	m.disk = newDisk(slices.DeleteFunc(slices.Clone(m.disk.durable), func(w chain.Write) bool {
 		if w.Commit != nil {
 			return slices.ContainsFunc(w.Commit.Blocks, func(b *ledger.Block) bool { return lost(b.Height) })
 		}

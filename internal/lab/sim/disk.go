@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/ledger"
 )
 
 // A disk is the list of a node's writes. The rest is worked out from that list.
 type disk struct {
-	durable, unsynced []paxos.Write
+	durable, unsynced []chain.Write
 	idleAt            time.Duration
 
 	blocks map[ledger.Hash]*ledger.Block // durable, committed or not
@@ -26,7 +26,7 @@ type disk struct {
 	certificates map[ledger.Height]ledger.Certificate
 }
 
-func newDisk(writes []paxos.Write) *disk {
+func newDisk(writes []chain.Write) *disk {
 	d := &disk{
 		blocks: map[ledger.Hash]*ledger.Block{}, held: map[ledger.Height]bool{}, from: 1,
 		committed: map[ledger.Height]*ledger.Block{}, certificates: map[ledger.Height]ledger.Certificate{},
@@ -39,7 +39,7 @@ func newDisk(writes []paxos.Write) *disk {
 }
 
 // show makes a write readable.
-func (d *disk) show(write paxos.Write) {
+func (d *disk) show(write chain.Write) {
 	if write.Commit == nil {
 		return
 	}
@@ -52,7 +52,7 @@ func (d *disk) show(write paxos.Write) {
 }
 
 // keep makes a write durable.
-func (d *disk) keep(write paxos.Write) {
+func (d *disk) keep(write chain.Write) {
 	d.durable = append(d.durable, write)
 	if write.Block != nil {
 		d.blocks[write.Block.Hash()] = write.Block
@@ -92,8 +92,8 @@ func (d *disk) read(from ledger.Height) (*ledger.Span, error) {
 }
 
 // open returns what a starting node finds.
-func (d *disk) open() *paxos.Disk {
-	found := &paxos.Disk{}
+func (d *disk) open() *chain.Disk {
+	found := &chain.Disk{}
 	for _, write := range d.durable {
 		switch {
 		case write.HardState != nil:

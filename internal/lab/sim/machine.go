@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
@@ -159,7 +160,7 @@ func (m *Machine) act(f func()) {
 	w.reported(m, effects.Proofs)
 	w.observe(m, effects.Commits)
 	if w.Bug == ForgetHardState {
-		effects.Write = slices.DeleteFunc(effects.Write, func(write paxos.Write) bool { return write.HardState != nil })
+		effects.Write = slices.DeleteFunc(effects.Write, func(write chain.Write) bool { return write.HardState != nil })
 	}
 	if w.Bug == SendBeforeSync {
 		m.sendPledges(effects.AfterSync)
@@ -212,7 +213,7 @@ func (m *Machine) later(d time.Duration, f func()) {
 }
 
 // write hands writes to the disk, which syncs in order and in its own time.
-func (m *Machine) write(writes []paxos.Write, synced func()) {
+func (m *Machine) write(writes []chain.Write, synced func()) {
 	d := m.disk
 	for _, write := range writes {
 		d.unsynced = append(d.unsynced, write)
@@ -261,6 +262,6 @@ func (m *Machine) backfill(core *paxos.Core) {
 		}) || !m.gather(block) {
 			return
 		}
-		m.write([]paxos.Write{{Block: block}, {Commit: &ledger.Span{Blocks: []*ledger.Block{block}}}}, func() {})
+		m.write([]chain.Write{{Block: block}, {Commit: &ledger.Span{Blocks: []*ledger.Block{block}}}}, func() {})
 	}
 }

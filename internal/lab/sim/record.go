@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/ledger"
 )
@@ -24,7 +25,7 @@ type record struct {
 
 // A reading is a commit as a reader could have had it from an honest node.
 type reading struct {
-	paxos.Commit
+	chain.Commit
 	lineage *ledger.Lineage
 }
 
@@ -92,7 +93,7 @@ func (r *record) sent(from *Machine, message paxos.Message) {
 	}
 }
 
-func (r *record) read(m *Machine, commit paxos.Commit) {
+func (r *record) read(m *Machine, commit chain.Commit) {
 	if len(r.liars) > 0 && !r.liars[m.Key()] {
 		r.readings = append(r.readings, reading{commit, m.lineage})
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/ledger"
 )
@@ -293,7 +294,7 @@ func TestAPromiseWhoseBlockIsLostDoesNotHoldUpTheElection(t *testing.T) {
 	leader.Start() // which writes its tip into its hard state
 	s.Run(100 * time.Millisecond)
 	leader.PowerOff()
-	kept := slices.DeleteFunc(slices.Clone(leader.disk.durable), func(w paxos.Write) bool { return w.Block != nil && w.Block.Height > leader.disk.top })
+	kept := slices.DeleteFunc(slices.Clone(leader.disk.durable), func(w chain.Write) bool { return w.Block != nil && w.Block.Height > leader.disk.top })
 	if len(kept) == len(leader.disk.durable) {
 		t.Fatal("the leader had no block of its own to lose")
 	}

@@ -24,6 +24,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/datapath/mempool"
@@ -107,7 +108,7 @@ func New(o Options) *World {
 		m := w.enrol()
 		incarnation := ledger.Incarnation(w.rng.Uint64())
 		m.incarnations = append(m.incarnations, incarnation)
-		m.disk.durable = []paxos.Write{{HardState: safety.NewHardState(incarnation)}}
+		m.disk.durable = []chain.Write{{HardState: safety.NewHardState(incarnation)}}
 		w.genesis.Founders = append(w.genesis.Founders, ledger.Founder{
 			Enrolment: m.nodeInfo.Enrolment, Incarnation: incarnation, Acceptor: true, Matchmaker: true,
 		})

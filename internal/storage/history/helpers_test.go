@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/disk/vfs"
@@ -170,7 +171,7 @@ func (n *node) tamperWith(tamper func(frame []byte) []byte) {
 	n.cluster.tamper[n.key] = tamper
 }
 
-func (n *node) write(writes ...paxos.Write) {
+func (n *node) write(writes ...chain.Write) {
 	synced := make(chan struct{})
 	n.store.Write(writes, func() { close(synced) })
 	<-synced
@@ -183,9 +184,9 @@ func (n *node) follow(low, high ledger.Height) *node {
 	for h := low; h <= high; h += 2 {
 		span := log.Span(h, min(h+1, high))
 		n.vote(h, span.Certificate.Tip.Height)
-		n.write(paxos.Write{Commit: span})
+		n.write(chain.Write{Commit: span})
 	}
-	n.write(paxos.Write{Snapshot: log.State.Snapshot(high)})
+	n.write(chain.Write{Snapshot: log.State.Snapshot(high)})
 	n.committed.Store(&log.Block(high).Header)
 	return n
 }
@@ -200,18 +201,18 @@ func (n *node) followOutlines(low, high ledger.Height, holdsBodies bool) *node {
 		}
 		outline := span.Blocks[0].Outline()
 		span.Blocks[0] = outline
-		n.write(paxos.Write{Block: outline}, paxos.Write{Commit: span})
+		n.write(chain.Write{Block: outline}, chain.Write{Commit: span})
 		n.packs.Listed(outline)
 		n.packs.MarkWhole(outline)
 	}
-	n.write(paxos.Write{Snapshot: log.State.Snapshot(high)})
+	n.write(chain.Write{Snapshot: log.State.Snapshot(high)})
 	n.committed.Store(&log.Block(high).Header)
 	return n
 }
 
 func (n *node) vote(low, high ledger.Height) {
 	for _, b := range n.cluster.log.Span(low, high).Blocks {
-		n.write(paxos.Write{Block: b})
+		n.write(chain.Write{Block: b})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/storage/packstore"
@@ -95,7 +96,7 @@ func TestBackfillTakesNoOtherBranch(t *testing.T) {
 		}
 		other := c.start(0, Config{})
 		for _, b := range branch.Blocks {
-			other.write(paxos.Write{Block: b.Block}, paxos.Write{Commit: branch.Span(b.Height, b.Height)})
+			other.write(chain.Write{Block: b.Block}, chain.Write{Commit: branch.Span(b.Height, b.Height)})
 		}
 		n := c.start(1, Config{}).follow(19, 20)
 		if time.Sleep(timeout); n.store.Inventory().Proven.Has(18) {

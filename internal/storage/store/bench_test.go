@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/disk/vfs"
@@ -39,9 +39,9 @@ func (f *feed) next() {
 	f.height++
 	block := &ledger.Block{Proposal: ledger.Proposal{Header: ledger.Header{Height: f.height}}, Packs: []ledger.Listing{{Pack: ledger.Pack{Body: f.body}}}}
 	certificate := ledger.Certificate{Tip: ledger.Tip{Height: f.height}, Votes: make([]ledger.Vote, 4)}
-	writes := []paxos.Write{{Block: block}, {Commit: &ledger.Span{Blocks: []*ledger.Block{block}, Certificate: certificate}}}
+	writes := []chain.Write{{Block: block}, {Commit: &ledger.Span{Blocks: []*ledger.Block{block}, Certificate: certificate}}}
 	if f.height%feedCheckpointBlocks == 0 {
-		writes = append(writes, paxos.Write{Snapshot: &state.Snapshot{Height: f.height}})
+		writes = append(writes, chain.Write{Snapshot: &state.Snapshot{Height: f.height}})
 	}
 	synced := make(chan struct{})
 	f.Write(writes, func() { close(synced) })

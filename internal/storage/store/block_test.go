@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
@@ -20,7 +20,7 @@ func TestAnOutlineIsReadByItsOwnSizeOrByItsWholeBlocks(t *testing.T) {
 	for h := ledger.Height(1); h <= height; h++ {
 		span := log.Span(h, h)
 		span.Blocks[0] = span.Blocks[0].Outline()
-		r.sync(paxos.Write{Block: span.Blocks[0]}, paxos.Write{Commit: span})
+		r.sync(chain.Write{Block: span.Blocks[0]}, chain.Write{Commit: span})
 	}
 	measure := func(r *rig) {
 		t.Helper()
@@ -39,7 +39,7 @@ func TestAnOutlineDoesNotReplaceACopyWithBodies(t *testing.T) {
 	r := openRig(t, newLog(2), vfs.NewMem())
 	r.commit(1, 1)
 	r.sync(blocks(r.log, 2, 2)...)
-	r.sync(paxos.Write{Block: r.log.Block(2).Outline()})
+	r.sync(chain.Write{Block: r.log.Block(2).Outline()})
 	if r = r.reopen(); !r.durable.Pending[0].Whole() {
 		t.Fatal("the body that a vote rested on is lost")
 	}

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
@@ -17,7 +17,7 @@ import (
 // A story is the history of one node: it follows, has a tail superseded, and installs a snapshot.
 type story struct {
 	log    *ledgertest.Log
-	groups [][]paxos.Write
+	groups [][]chain.Write
 	skip   ledger.Height
 }
 
@@ -31,14 +31,14 @@ func newStory() *story {
 	grow(log, 20)
 	second := log.Checkpoint() // 21
 	grow(log, 26)
-	return &story{log: log, skip: second.Height, groups: [][]paxos.Write{
+	return &story{log: log, skip: second.Height, groups: [][]chain.Write{
 		{hardState("a"), {Charter: log.Charters[0]}},
 		committed(log, 1, 3),
-		slices.Concat(blocks(log, 4, 6), []paxos.Write{hardState("b")}, blocks(log, 7, 8)),
+		slices.Concat(blocks(log, 4, 6), []chain.Write{hardState("b")}, blocks(log, 7, 8)),
 		{{Commit: log.Span(4, 7)}, {Snapshot: first}},
 		slices.Concat(blocks(log, 9, 9), blocks(superseded, 10, 12)),
-		slices.Concat([]paxos.Write{hardState("c"), {Charter: charter}}, blocks(log, 10, 11)),
-		append(blocks(log, 12, 14), paxos.Write{Commit: log.Span(8, 12)}),
+		slices.Concat([]chain.Write{hardState("c"), {Charter: charter}}, blocks(log, 10, 11)),
+		append(blocks(log, 12, 14), chain.Write{Commit: log.Span(8, 12)}),
 		slices.Concat(installSnapshot(log, second), blocks(log, 22, 22)),
 		{{Commit: log.Span(22, 22)}, hardState("d")},
 		committed(log, 23, 24),
@@ -54,7 +54,7 @@ type view struct {
 	committed ledger.Height // the highest that can be replayed
 }
 
-func viewOf(durable *paxos.Disk) view {
+func viewOf(durable *chain.Disk) view {
 	return view{string(durable.HardState), len(durable.Shelved), tipOf(durable), committedHeights(durable).High}
 }
 
@@ -157,7 +157,7 @@ func disksOf(t *testing.T, story *story) map[string]*vfs.Mem {
 		r.sync(group...)
 	}
 	// A bad last write counts as torn, so the last one here says nothing new.
-	r.sync(paxos.Write{Charter: story.log.Charters[0]})
+	r.sync(chain.Write{Charter: story.log.Charters[0]})
 	crashed := r.fs.Crash(keepNone)
 	r.filing.Unlock()
 	check(t, r.Close())

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/internal/storage/shelf"
@@ -35,7 +35,7 @@ func TestWhatRotSilences(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			r := openRig(t, log, vfs.NewMem())
 			r.filing.Lock()
-			r.sync(hardState("first hard state"), paxos.Write{Charter: log.Charters[0]})
+			r.sync(hardState("first hard state"), chain.Write{Charter: log.Charters[0]})
 			r.sync(committed(log, 1, 5)...)
 			r.sync(append(blocks(log, 6, 7), hardState("second hard state"))...)
 			r.sync(blocks(log, 8, 8)...)
@@ -114,7 +114,7 @@ func TestRotBecomesAHoleThatFillMends(t *testing.T) {
 	snapshot := log.Checkpoint()
 	r := openRig(t, log, vfs.NewMem())
 	r.commit(1, 11)
-	r.sync(paxos.Write{Snapshot: snapshot})
+	r.sync(chain.Write{Snapshot: snapshot})
 	r = r.reopen()
 	rotBlock(t, r.fs, 4)
 	rot(t, r.fs, disk.SegmentsDir, log.Certificate(6).Votes[0].Signature[:])
@@ -141,7 +141,7 @@ func TestLostSnapshotLeavesTheTipPending(t *testing.T) {
 	snapshot := log.Checkpoint()
 	grow(log, 8)
 	r := openRig(t, log, vfs.NewMem())
-	r.sync(slices.Concat(committed(log, 1, 2), installSnapshot(log, snapshot), committed(log, 7, 8), []paxos.Write{hardState("seat")})...)
+	r.sync(slices.Concat(committed(log, 1, 2), installSnapshot(log, snapshot), committed(log, 7, 8), []chain.Write{hardState("seat")})...)
 	check(t, r.Close())
 	flipBit(t, r.fs, snapshotFile, disk.LabelBytes+disk.HeadBytes)
 
@@ -150,7 +150,7 @@ func TestLostSnapshotLeavesTheTipPending(t *testing.T) {
 		!slices.Equal(pendingHeights(d), []ledger.Height{6, 7, 8}) {
 		t.Fatalf("found %+v and pending %v", viewOf(d), pendingHeights(d))
 	}
-	r.sync(paxos.Write{Commit: log.Span(6, 8)}, paxos.Write{Snapshot: snapshot})
+	r.sync(chain.Write{Commit: log.Span(6, 8)}, chain.Write{Snapshot: snapshot})
 	if r = openRig(t, log, r.fs.Crash(keepNone)); committedHeights(r.durable) != (Range{Low: 6, High: 8}) {
 		t.Fatalf("after committing again, it starts with %v", committedHeights(r.durable))
 	}
@@ -160,7 +160,7 @@ func TestScrubRewritesSmallFiles(t *testing.T) {
 	log := newLog(2)
 	snapshot := log.Checkpoint()
 	r := openRig(t, log, vfs.NewMem())
-	r.sync(slices.Concat([]paxos.Write{{Charter: log.Charters[0]}}, installSnapshot(log, snapshot))...)
+	r.sync(slices.Concat([]chain.Write{{Charter: log.Charters[0]}}, installSnapshot(log, snapshot))...)
 	r.settle()
 	for _, name := range []string{catalogFile, snapshotFile, evidenceDir + "/" + shelf.BundleFile} {
 		flipBit(t, r.fs, name, disk.LabelBytes+disk.HeadBytes)
@@ -253,7 +253,7 @@ func TestARunOfDamagedProposalsIsFoundAtOnce(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	log := newLog(3)
 	r := openRig(f, log, vfs.NewMem())
-	r.sync(append(committed(log, 1, 2), hardState("seat"), paxos.Write{Charter: log.Charters[0]})...)
+	r.sync(append(committed(log, 1, 2), hardState("seat"), chain.Write{Charter: log.Charters[0]})...)
 	check(f, r.Close())
 	var names []string
 	for name, data := range files(r.fs) {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/disk"
@@ -46,7 +46,7 @@ type rig struct {
 	t       testing.TB
 	log     *ledgertest.Log
 	fs      *vfs.Mem
-	durable *paxos.Disk
+	durable *chain.Disk
 }
 
 // newLog returns a log of the given height, whose blocks have one entry of about 1 KB.
@@ -84,7 +84,7 @@ func (r *rig) reopen() *rig {
 }
 
 // sync writes, and waits until that is durable.
-func (r *rig) sync(writes ...paxos.Write) {
+func (r *rig) sync(writes ...chain.Write) {
 	r.t.Helper()
 	synced := make(chan struct{})
 	r.Write(writes, func() { close(synced) })
@@ -162,23 +162,23 @@ func checkSpan(log *ledgertest.Log, span *ledger.Span, from ledger.Height) error
 
 func sameBlock(a, b *ledger.Block) bool { return bytes.Equal(ledger.Marshal(a), ledger.Marshal(b)) }
 
-func hardState(s string) paxos.Write { return paxos.Write{HardState: []byte(s)} }
+func hardState(s string) chain.Write { return chain.Write{HardState: []byte(s)} }
 
-func blocks(log *ledgertest.Log, low, high ledger.Height) []paxos.Write {
-	var writes []paxos.Write
+func blocks(log *ledgertest.Log, low, high ledger.Height) []chain.Write {
+	var writes []chain.Write
 	for h := low; h <= high; h++ {
-		writes = append(writes, paxos.Write{Block: log.Block(h).Block})
+		writes = append(writes, chain.Write{Block: log.Block(h).Block})
 	}
 	return writes
 }
 
-func committed(log *ledgertest.Log, low, high ledger.Height) []paxos.Write {
-	return append(blocks(log, low, high), paxos.Write{Commit: log.Span(low, high)})
+func committed(log *ledgertest.Log, low, high ledger.Height) []chain.Write {
+	return append(blocks(log, low, high), chain.Write{Commit: log.Span(low, high)})
 }
 
 // installSnapshot begins at the snapshot's checkpoint.
-func installSnapshot(log *ledgertest.Log, snapshot *state.Snapshot) []paxos.Write {
-	return append(committed(log, snapshot.Height, snapshot.Height), paxos.Write{Snapshot: snapshot})
+func installSnapshot(log *ledgertest.Log, snapshot *state.Snapshot) []chain.Write {
+	return append(committed(log, snapshot.Height, snapshot.Height), chain.Write{Snapshot: snapshot})
 }
 
 func chainOf(log *ledgertest.Log, low, high ledger.Height) *Chain {
@@ -234,7 +234,7 @@ func rotBlock(t testing.TB, fs vfs.FS, h ledger.Height) {
 }
 
 // tipOf is the highest block that the core would find.
-func tipOf(durable *paxos.Disk) (tip ledger.Tip) {
+func tipOf(durable *chain.Disk) (tip ledger.Tip) {
 	all := slices.Clone(durable.Pending)
 	for _, span := range durable.Committed {
 		all = append(all, span.Blocks...)
@@ -247,14 +247,14 @@ func tipOf(durable *paxos.Disk) (tip ledger.Tip) {
 	return tip
 }
 
-func committedHeights(durable *paxos.Disk) Range {
+func committedHeights(durable *chain.Disk) Range {
 	if len(durable.Committed) == 0 {
 		return Range{Low: 1, High: 0}
 	}
 	return Range{Low: durable.Committed[0].Blocks[0].Height, High: durable.Committed[len(durable.Committed)-1].Certificate.Tip.Height}
 }
 
-func pendingHeights(durable *paxos.Disk) []ledger.Height {
+func pendingHeights(durable *chain.Disk) []ledger.Height {
 	var heights []ledger.Height
 	for _, b := range durable.Pending {
 		heights = append(heights, b.Height)

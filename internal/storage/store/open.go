@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/disk/vfs"
@@ -48,7 +48,7 @@ func Create(dir string, hardState []byte) error {
 // Open locks a data folder and returns what it holds. A missing or empty folder
 // is an empty disk. Damage does not stop it, and a folder that it refuses with
 // ErrForeign is left untouched.
-func Open(dir string, o Options) (*Store, *paxos.Disk, error) {
+func Open(dir string, o Options) (*Store, *chain.Disk, error) {
 	s := newStore(dir, o)
 	var err error
 	if s.lock, err = s.folder.Lock(); err != nil {
@@ -61,7 +61,7 @@ func Open(dir string, o Options) (*Store, *paxos.Disk, error) {
 	return s, durable, nil
 }
 
-func (s *Store) open() (*paxos.Disk, error) {
+func (s *Store) open() (*chain.Disk, error) {
 	snapshot, err := disk.ReadItem[state.Snapshot](s.folder, snapshotFile)
 	if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func (s *Store) open() (*paxos.Disk, error) {
 			return nil, err
 		}
 	}
-	durable := &paxos.Disk{Snapshot: snapshot}
+	durable := &chain.Disk{Snapshot: snapshot}
 	next, err := s.readCommitted(durable)
 	if err != nil {
 		return nil, err
@@ -120,7 +120,7 @@ func (s *Store) tidy(found *survey) error {
 }
 
 // readCommitted returns the height after the blocks that it read.
-func (s *Store) readCommitted(durable *paxos.Disk) (next ledger.Height, err error) {
+func (s *Store) readCommitted(durable *chain.Disk) (next ledger.Height, err error) {
 	s.start = 1
 	if durable.Snapshot != nil {
 		s.start = durable.Snapshot.Height
@@ -150,7 +150,7 @@ func (s *Store) readCommitted(durable *paxos.Disk) (next ledger.Height, err erro
 // readPending reads the blocks from next up. Unless they are sure to include the highest
 // block that the node may have voted for, it drops the hard state, so that the node signs
 // nothing for its old seats.
-func (s *Store) readPending(durable *paxos.Disk, next, doubt ledger.Height) error {
+func (s *Store) readPending(durable *chain.Disk, next, doubt ledger.Height) error {
 	stranded, err := s.readStranded(next)
 	if err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/disk/vfs"
@@ -25,7 +25,7 @@ func (r *rig) advance(n int) {
 		r.commit(h, h)
 		synctest.Wait() // for the next segment, lest the scheduler decide how large this one gets
 	}
-	r.sync(paxos.Write{Snapshot: snapshot})
+	r.sync(chain.Write{Snapshot: snapshot})
 	r.settle()
 }
 
@@ -40,12 +40,12 @@ func segmentBytes(fs vfs.FS) (total int64) {
 func TestRetentionBoundsTheDiskAndKeepsTheEvidence(t *testing.T) {
 	const retention = 16 * testSegmentBytes
 	r := openRig(t, newLog(1), vfs.NewMem())
-	r.sync(hardState("seat"), paxos.Write{Charter: r.log.Charters[0]})
+	r.sync(hardState("seat"), chain.Write{Charter: r.log.Charters[0]})
 	for range 100 {
 		low := r.Inventory().Top.Height + 1
 		snapshot := grow(r.log, len(r.log.Blocks)+5).Checkpoint()
 		r.commit(low, snapshot.Height)
-		r.sync(paxos.Write{Snapshot: snapshot})
+		r.sync(chain.Write{Snapshot: snapshot})
 		r.settle()
 		check(t, r.Drop(r.RetainFrom(retention, time.Time{})))
 	}
@@ -186,7 +186,7 @@ func TestEvidenceIsReadFromAFolderInUse(t *testing.T) {
 	check(t, err)
 	defer s.Close()
 	r := &rig{Store: s, t: t, log: log}
-	writes := []paxos.Write{{Charter: log.Charters[0]}, {Charter: log.Charters[1]}}
+	writes := []chain.Write{{Charter: log.Charters[0]}, {Charter: log.Charters[1]}}
 	for h := ledger.Height(1); h <= 300; h += 10 {
 		writes = append(writes, committed(log, h, h+9)...)
 	}

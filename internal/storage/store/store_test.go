@@ -13,7 +13,7 @@ import (
 
 	"go.uber.org/goleak"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/ledger"
@@ -135,7 +135,7 @@ func TestVotesWaitForNoOtherFile(t *testing.T) {
 	r.commit(1, 1)
 	stall(t, r.fs, func(name string) bool { return !strings.Contains(name, live[:len("live-")]) })
 	r.commit(2, 31)
-	r.sync(paxos.Write{Snapshot: snapshot}, hardState("promise"), paxos.Write{Charter: log.Charters[0]})
+	r.sync(chain.Write{Snapshot: snapshot}, hardState("promise"), chain.Write{Charter: log.Charters[0]})
 	r.commit(32, 40)
 	r.wantHeld(Range{Low: 1, High: 40})
 }
@@ -152,7 +152,7 @@ func TestBlockIsWrittenOnceAndReadUpToACertificate(t *testing.T) {
 	r := openRig(t, newLog(9), vfs.NewMem())
 	r.sync(blocks(r.log, 1, 9)...)
 	r = r.reopen()
-	r.sync(paxos.Write{Commit: r.log.Span(1, 4)}, paxos.Write{Commit: r.log.Span(5, 6)}, paxos.Write{Commit: r.log.Span(7, 8)})
+	r.sync(chain.Write{Commit: r.log.Span(1, 4)}, chain.Write{Commit: r.log.Span(5, 6)}, chain.Write{Commit: r.log.Span(7, 8)})
 	for range 2 { // from memory, then from the disk
 		for _, c := range []struct {
 			from, want ledger.Height

@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/ledger"
@@ -21,14 +21,14 @@ const (
 
 // A group is the writes that share one sync.
 type group struct {
-	writes []paxos.Write
+	writes []chain.Write
 	synced []func()
 	bytes  int
 }
 
 // Write queues writes and never blocks. If synced is not nil it is called, in
 // order, once these and all earlier writes are durable. It must not wait for the store.
-func (s *Store) Write(writes []paxos.Write, synced func()) {
+func (s *Store) Write(writes []chain.Write, synced func()) {
 	if len(writes) == 0 && synced == nil {
 		return
 	}
@@ -125,7 +125,7 @@ func (s *Store) awaitWrites() (closing bool) {
 	}
 }
 
-func (w *writer) write(writes []paxos.Write) error {
+func (w *writer) write(writes []chain.Write) error {
 	if len(writes) == 0 {
 		return nil
 	}

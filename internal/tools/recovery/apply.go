@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/storage/disk/vfs"
 	"example.com/kestrel/internal/storage/store"
 	"example.com/kestrel/ledger"
@@ -73,7 +73,7 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, 
 	if err := f.packs.Close(); err != nil {
 		return outcome, err
 	}
-	return outcome, errors.Join(f.sync(paxos.Write{HardState: p.Recovery.HardState(node, seated)}), f.Store.Close())
+	return outcome, errors.Join(f.sync(chain.Write{HardState: p.Recovery.HardState(node, seated)}), f.Store.Close())
 }
 
 // names reports whether the plan has the block, or its child.
@@ -105,12 +105,12 @@ func (p *Plan) write(f *folder) error {
 		if span.Blocks = slices.DeleteFunc(outlines, func(b *ledger.Block) bool { return b.Height <= top }); len(span.Blocks) == 0 {
 			continue
 		}
-		var writes []paxos.Write
+		var writes []chain.Write
 		for _, b := range span.Blocks {
-			writes = append(writes, paxos.Write{Block: b})
+			writes = append(writes, chain.Write{Block: b})
 		}
-		if writes = append(writes, paxos.Write{Commit: &span}); p.Snapshot != nil && span.Blocks[0].Height == p.Snapshot.Height {
-			writes = append(writes, paxos.Write{Snapshot: p.Snapshot})
+		if writes = append(writes, chain.Write{Commit: &span}); p.Snapshot != nil && span.Blocks[0].Height == p.Snapshot.Height {
+			writes = append(writes, chain.Write{Snapshot: p.Snapshot})
 		}
 		if err := f.sync(writes...); err != nil {
 			return err

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/storage/disk"
 	"example.com/kestrel/internal/storage/packstore"
 	"example.com/kestrel/internal/storage/store"
@@ -17,7 +17,7 @@ type folder struct {
 	*store.Store
 	dir   string
 	packs *packstore.Store
-	found *paxos.Disk
+	found *chain.Disk
 	era   uint64 // the latest that the node has taken part in
 }
 
@@ -110,7 +110,7 @@ func (f *folder) fill(chain *store.Chain) error {
 }
 
 // sync makes the writes durable.
-func (f *folder) sync(writes ...paxos.Write) error {
+func (f *folder) sync(writes ...chain.Write) error {
 	synced := make(chan struct{})
 	f.Write(writes, func() { close(synced) })
 	select {

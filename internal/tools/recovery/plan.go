@@ -15,7 +15,6 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/chain"
-	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/storage/store"
@@ -25,7 +24,7 @@ import (
 // A Plan is a signed recovery, and all that a node needs to stand at its base.
 // It holds the latest entries, so it is patient data. The recovery's signature covers all of it, directly or by hashes.
 type Plan struct {
-	Recovery paxos.Recovery
+	Recovery chain.Recovery
 	Charters []*ledger.Charter
 	Snapshot *state.Snapshot // nil means genesis
 	Spans    []ledger.Span   // from there to the base, with every body that survives
@@ -90,7 +89,7 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 		changes = append(changes, state.Change{Kind: state.Trim, KeepFrom: d.Lost.High + 1})
 	}
 	r.Changes = state.HashChanges(changes)
-	p.Recovery = paxos.Recovery{Signed: *r.Sign(d.lineage.ID(), key), Changes: changes}
+	p.Recovery = chain.Recovery{Signed: *r.Sign(d.lineage.ID(), key), Changes: changes}
 	return &p, p.checkRecovery(d.lineage.Branch(), d.Membership)
 }
 

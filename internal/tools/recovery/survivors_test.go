@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/storage/store"
@@ -51,9 +51,9 @@ func (s survivor) write(t *testing.T, l *ledgertest.Log, snapshot *state.Snapsho
 		}
 		outlines, err := f.keep([]*ledger.Block{b})
 		check(t, err)
-		check(t, f.sync(paxos.Write{Block: outlines[0]}, paxos.Write{Commit: &ledger.Span{Blocks: outlines, Certificate: l.Certificate(h)}}))
+		check(t, f.sync(chain.Write{Block: outlines[0]}, chain.Write{Commit: &ledger.Span{Blocks: outlines, Certificate: l.Certificate(h)}}))
 		if h == snapshot.Height {
-			check(t, f.sync(paxos.Write{Snapshot: snapshot}))
+			check(t, f.sync(chain.Write{Snapshot: snapshot}))
 		}
 	}
 	check(t, f.Close())

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/frontend/barrier"
@@ -180,7 +181,7 @@ func (f *Follower) Hear() {
 	l.Lock()
 	defer l.Unlock()
 	if head := l.Head().Height; f.heard < head {
-		commit := paxos.Commit{Blocks: slices.Clone(l.Blocks[f.heard:]), Certificate: l.Certificate(head)}
+		commit := chain.Commit{Blocks: slices.Clone(l.Blocks[f.heard:]), Certificate: l.Certificate(head)}
 		f.Commit(commit)
 		f.Barriers.Commit(&commit)
 		f.heard = head
