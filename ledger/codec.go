@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"reflect"
 	"slices"
 )
 
@@ -13,6 +14,9 @@ var ErrMalformed = errors.New("malformed encoding")
 
 // MaxStringBytes bounds every name, because a string's length is one byte.
 const MaxStringBytes = 255
+
+// MaxSwellBytes bounds what decoding may allocate, beyond twice the size of the encoding.
+const MaxSwellBytes = 256 << 20
 
 // trustedLength is how many elements are given room on the strength of a list's length alone.
 const trustedLength = 64
@@ -26,7 +30,7 @@ type Coder interface{ Code(*Codec) }
 // slices and lists have a four-byte length. Each value has exactly one encoding.
 type Codec struct {
 	mode codecMode
-	size int
+	size int    // measured so far, or left to allocate
 	buf  []byte // written so far, or left to read
 	err  error
 }
@@ -60,7 +64,7 @@ func Append(buf []byte, v Coder) []byte {
 
 // Unmarshal fills v, which must be zero, from all of data. Byte slices in v point into data.
 func Unmarshal(data []byte, v Coder) error {
-	c := Codec{mode: decoding, buf: data}
+	c := Codec{mode: decoding, buf: data, size: MaxSwellBytes + 2*len(data)}
 	v.Code(&c)
 	return c.end()
 }
@@ -87,6 +91,17 @@ func (c *Codec) Reject(why string) {
 		c.err = fmt.Errorf("%w: %s", ErrMalformed, why)
 	}
 	c.buf = nil
+}
+
+// Reserve is called before a decoder allocates count values of a size. It rejects
+// an encoding that would swell beyond MaxSwellBytes, and reports whether decoding may go on.
+func (c *Codec) Reserve(count uint64, size uintptr) bool {
+	if high, bytes := bits.Mul64(count, uint64(size)); high > 0 || bytes > uint64(c.size) {
+		c.Reject("it would take too much memory")
+	} else {
+		c.size -= int(bytes)
+	}
+	return c.err == nil
 }
 
 func (c *Codec) take(n int) []byte {
@@ -206,6 +221,9 @@ func Each[T any](c *Codec, list *[]T, code func(*T)) {
 		}
 		return
 	}
+	if !c.Reserve(uint64(n), reflect.TypeFor[T]().Size()) {
+		return
+	}
 	// Beyond a few, the list grows as elements are read, so a false length allocates little.
 	*list = slices.Grow(*list, min(max(n, 0), trustedLength))
 	for i := 0; i != n && c.err == nil; i++ {
@@ -229,6 +247,7 @@ func List[T any, P CoderOf[T]](c *Codec, list *[]T) {
 // Pointer codes a value held by a pointer that is never nil.
 func Pointer[T any, P CoderOf[T]](c *Codec, v **T) {
 	if c.Decoding() {
+		c.Reserve(1, reflect.TypeFor[T]().Size())
 		*v = new(T)
 	}
 	P(*v).Code(c)

@@ -49,7 +49,7 @@ func (e *Entry) Check() error {
 // Decode is [Unmarshal] for an entry. Holders and readers decode every entry, and this way allocates less.
 func (e *Entry) Decode(data []byte) error {
 	*e = Entry{Origin: e.Origin, System: e.System, Writer: e.Writer} // which often stay the same
-	c := Codec{mode: decoding, buf: data}
+	c := Codec{mode: decoding, buf: data, size: MaxSwellBytes}
 	e.Code(&c)
 	return c.end()
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"time"
 
 	"example.com/kestrel/internal/cluster/budget"
@@ -13,18 +14,63 @@ const (
 	guestFramesPerSecond     = 1000
 	guestFetchBytesPerSecond = 32 << 20
 	maxGuestDebt             = 500 * time.Millisecond
+
+	// A guest's frames above smallFrameBytes are read at this rate, unless they are outlines or bodies, which
+	// the relay and the gatherer account for. An honest guest sends them only as history or as evidence.
+	smallFrameBytes          = 16 << 10
+	guestLargeBytesPerSecond = 64 << 20
+
+	// askedFor is how long after a fetch a guest's blocks are decoded.
+	askedFor = time.Minute
 )
 
 // guestBudgets bounds what keys without a seat cost the consensus loop and its link.
-type guestBudgets struct{ frames, fetchBytes *budget.Accounts }
+type guestBudgets struct {
+	frames, fetchBytes, largeBytes *budget.Accounts
+
+	asked *sync.Map // when each node was last sent a fetch
+}
 
 func newGuestBudgets() guestBudgets {
-	return guestBudgets{budget.New(guestFramesPerSecond), budget.New(guestFetchBytesPerSecond)}
+	return guestBudgets{budget.New(guestFramesPerSecond), budget.New(guestFetchBytesPerSecond), budget.New(guestLargeBytesPerSecond), new(sync.Map)}
 }
 
 func (n *node) isGuest(key ledger.Key) bool {
-	m := n.Status().Membership.Member(key)
+	status := n.Status()
+	if _, votes := status.Charter.Acceptors.SeatOf(key); votes {
+		return false // a recovery's seats are not in the membership at first
+	}
+	m := status.Membership.Member(key)
 	return m == nil || !m.Seated()
+}
+
+// expects reports whether a lane's messages are worth decoding. A guest's packs and proposals never are, and its blocks only if asked for.
+func (n *node) expects(from ledger.Key, lane peer.Lane) bool {
+	switch {
+	case lane != peer.Blocks && lane != peer.Copies && lane != peer.Fetched, !n.isGuest(from):
+		return true
+	case lane == peer.Fetched:
+		at, asked := n.guests.asked.Load(from)
+		return asked && time.Since(at.(time.Time)) < askedFor
+	}
+	return false
+}
+
+// wants says whether a frame is worth reading, and holds a guest's large ones to their rate.
+func (n *node) wants(from ledger.Key, lane peer.Lane, bytes int) bool {
+	if bytes <= smallFrameBytes {
+		return true
+	}
+	select {
+	case <-n.started:
+	case <-n.done:
+		return false
+	}
+	if lane != peer.Relay && lane != peer.Bodies && lane != peer.OldBodies && n.isGuest(from) {
+		n.guests.largeBytes.Await(from, n.done)
+		n.guests.largeBytes.Charge(from, bytes)
+	}
+	return n.expects(from, lane)
 }
 
 // holdBack charges a guest for a frame, and holds its connection while it is over its budget.

@@ -240,6 +240,9 @@ func (n *node) send(e paxos.Envelope) (own bool) {
 		if frame == nil {
 			frame = paxos.Encode(e.Message)
 		}
+		if _, ok := e.Message.(*paxos.Fetch); ok {
+			n.guests.asked.Store(to, time.Now())
+		}
 		if lane := laneOf(e.Message); lane == peer.Fetched {
 			n.sendFetched(to, lane, frame)
 		} else {
@@ -290,14 +293,14 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 		return n.gather.Receive(from, frame)
 	}
 	n.holdBack(from)
+	if !n.expects(from, laneOf(paxos.Blank(frame))) { // whichever lane it came on
+		return nil
+	}
 	m, err := paxos.Decode(frame)
 	if err != nil {
 		return err
 	}
 	if c, ok := m.(*mempool.Copy); ok {
-		if sender := n.Status().Membership.Member(from); sender == nil || !sender.Seated() {
-			return nil // nothing is unpacked for it
-		}
 		if err := c.Check(n.lineage); err != nil {
 			return err
 		}

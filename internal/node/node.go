@@ -124,7 +124,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	defer clients.Close()
 	n.network, err = peer.Listen(peer.Config{
 		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: n.lineage.ID(), Logger: log,
-		Receive: n.receive, Dial: m.Dial, Barred: n.barred, Ended: func(node ledger.Key) { n.do(func() { n.core.NoteEnded(node) }) },
+		Wanted: n.wants, Receive: n.receive, Dial: m.Dial, Barred: n.barred, Ended: func(node ledger.Key) { n.do(func() { n.core.NoteEnded(node) }) },
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -139,10 +140,15 @@ func ParseSummary(p *ledger.Pack) (*Summary, error) {
 		sound = sound && r.System < uint64(len(s.Systems)) && r.First > 0 && r.First <= maxSequence && r.Count > 0 && r.Count <= p.Count
 		count += r.Count
 	}
-	if !sound || count != p.Count || uint64(len(s.Keys)) != p.Count {
+	if !sound || count != p.Count || uint64(len(s.Keys)) != p.Count || len(s.Systems) > len(s.Runs) {
 		return nil, fmt.Errorf("the summary of pack %d of %s does not cover its entries", p.Number, p.Signer.Name)
 	}
 	return s, nil
+}
+
+// Reserve is for a decoder that is about to parse a pack's summary, in which one byte can stand for a whole Key.
+func Reserve(c *ledger.Codec, p *ledger.Pack) bool {
+	return c.Reserve(p.Count, reflect.TypeFor[Key]().Size())
 }
 
 func (s *Summary) Code(c *ledger.Codec) {

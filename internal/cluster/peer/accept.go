@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -12,6 +13,8 @@ const (
 	// maxHandshakes bounds the connections that have yet to say who they are. The
 	// others are bounded by enrolment: one for each node and lane.
 	maxHandshakes = 512
+	// A node has one frame above hugeFrameBytes read at a time, whatever the lanes. Only snapshots and evidence are so large.
+	hugeFrameBytes = 16 << 20
 	// acceptRetryWait lets a shortage of file descriptors pass.
 	acceptRetryWait = 50 * time.Millisecond
 )
@@ -55,22 +58,41 @@ func (n *Network) serve(raw net.Conn) {
 	in.replace(c)
 	in.receiving.Lock()
 	defer in.receiving.Unlock()
-	for in.holds(c) {
-		frame, err := readFrame(c.tls, lane.MaxFrameBytes())
-		if n.config.Barred(r.key, c.peer.Hospital) {
-			r.warn("hung up on a peer whose key is revoked or convicted", "name", c.peer.Name)
-			return
-		}
-		if err == nil {
-			err = n.config.Receive(r.key, lane, frame)
-		} else if !errors.Is(err, errFrameTooLarge) {
-			return // the sender notices, and says so if it matters
-		}
-		if err != nil {
-			r.warn("hung up on a peer that sent a bad frame", "name", c.peer.Name, "lane", lane, "error", err)
-			return
-		}
+	for in.holds(c) && n.takeFrame(c, r, lane) {
 	}
+}
+
+// takeFrame reads one frame and hands it over, or skips it. It reports whether the connection may go on.
+func (n *Network) takeFrame(c *conn, r *remote, lane Lane) bool {
+	length, err := readLength(c.tls, lane.MaxFrameBytes())
+	if errors.Is(err, errFrameTooLarge) {
+		r.warn("hung up on a peer that sent a bad frame", "name", c.peer.Name, "lane", lane, "error", err)
+	}
+	if err != nil {
+		return false // the sender notices, and says so if it matters
+	}
+	wanted := n.config.Wanted(r.key, lane, length)
+	var frame []byte
+	if wanted && length > hugeFrameBytes {
+		r.huge.Lock()
+		defer r.huge.Unlock()
+	}
+	if wanted {
+		frame, err = readBody(c.tls, length)
+	} else {
+		_, err = io.CopyN(io.Discard, c.tls, int64(length))
+	}
+	if n.config.Barred(r.key, c.peer.Hospital) {
+		r.warn("hung up on a peer whose key is revoked, convicted or shut out", "name", c.peer.Name)
+		return false
+	}
+	if err != nil || !wanted {
+		return err == nil
+	}
+	if err = n.config.Receive(r.key, lane, frame); err != nil {
+		r.warn("hung up on a peer that sent a bad frame", "name", c.peer.Name, "lane", lane, "error", err)
+	}
+	return err == nil
 }
 
 func (n *Network) warnOfStranger(message string, args ...any) {

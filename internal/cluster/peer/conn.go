@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 
+	"example.com/kestrel/internal/cluster/handshake"
 	"example.com/kestrel/internal/enrol"
 )
 
@@ -31,7 +32,7 @@ type conn struct {
 }
 
 func (n *Network) newConn(raw net.Conn, dialled bool) *conn {
-	c := &conn{socket: &socket{Conn: raw}}
+	c := &conn{socket: &socket{Conn: raw, reads: handshake.Limit(raw)}}
 	if dialled {
 		c.tls = tls.Client(c.socket, n.clientTLS)
 	} else {
@@ -73,17 +74,29 @@ func (c *conn) seal(frames ...waiting) error {
 }
 
 func readFrame(r io.Reader, maxBytes int) ([]byte, error) {
+	length, err := readLength(r, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return readBody(r, length)
+}
+
+func readLength(r io.Reader, maxBytes int) (int, error) {
 	var header [lengthBytes]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return nil, err
+		return 0, err
 	}
 	length := int64(binary.BigEndian.Uint32(header[:]))
 	if length > int64(maxBytes) {
-		return nil, fmt.Errorf("%w: it claims %d bytes, and the limit is %d", errFrameTooLarge, length, maxBytes)
+		return 0, fmt.Errorf("%w: it claims %d bytes, and the limit is %d", errFrameTooLarge, length, maxBytes)
 	}
+	return int(length), nil
+}
+
+func readBody(r io.Reader, length int) ([]byte, error) {
 	var frame []byte
-	for have := 0; have < int(length); have = len(frame) {
-		grown := make([]byte, min(int(length), max(maxUnseenBytes, 4*have)))
+	for have := 0; have < length; have = len(frame) {
+		grown := make([]byte, min(length, max(maxUnseenBytes, 4*have)))
 		copy(grown, frame)
 		frame = grown
 		if _, err := io.ReadFull(r, frame[have:]); err != nil {

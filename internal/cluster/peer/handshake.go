@@ -109,6 +109,7 @@ func (c *conn) swapHellos(ours hello) ([]byte, error) {
 	if c.peer, err = enrol.IdentityOf(c.tls.ConnectionState().PeerCertificates[0]); err != nil {
 		return nil, err
 	}
+	c.socket.reads.Known()
 	if err := c.write([]waiting{{frame: ledger.Marshal(&ours)}}); err != nil {
 		return nil, err
 	}

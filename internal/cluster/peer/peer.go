@@ -111,6 +111,10 @@ type Config struct {
 	// connections, as it does once the node's process has ended. It must not block.
 	Ended func(ledger.Key)
 
+	// Wanted, unless it is nil, is asked about each frame before any room is made for it. A frame
+	// that is not wanted is skipped. Like Receive, Wanted may block.
+	Wanted func(from ledger.Key, lane Lane, bytes int) bool
+
 	// Receive is given each frame, to keep. Calls for one peer and lane never
 	// overlap. It may block, which holds the sender back, but Close waits for it
 	// to return. An error closes the connection.
@@ -148,6 +152,9 @@ func Listen(config Config) (*Network, error) {
 	}
 	if config.Barred == nil {
 		config.Barred = func(ledger.Key, string) bool { return false }
+	}
+	if config.Wanted == nil {
+		config.Wanted = func(ledger.Key, Lane, int) bool { return true }
 	}
 	n := &Network{
 		config:     config,

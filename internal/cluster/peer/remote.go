@@ -23,6 +23,7 @@ type remote struct {
 	key      ledger.Key
 	warnings rate.Sometimes
 	inlets   [laneCount]inlet
+	huge     sync.Mutex // held while a huge frame of the node's is read and handled
 
 	mu        sync.Mutex // guards the addresses and the links
 	addresses [sourceCount]string

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.com/kestrel/internal/cluster/handshake"
 )
 
 const (
@@ -38,6 +40,7 @@ func Dial(ctx context.Context, address string) (net.Conn, error) {
 // One goroutine writes at a time.
 type socket struct {
 	net.Conn
+	reads *handshake.Conn // the same connection
 
 	corked  bool
 	pending *[]byte // nil while it would be empty
@@ -73,6 +76,8 @@ func writeAtOnce(c net.Conn, b []byte) (n int) {
 	}
 	return max(n, 0)
 }
+
+func (s *socket) Read(b []byte) (int, error) { return s.reads.Read(b) }
 
 func (s *socket) Write(b []byte) (int, error) {
 	if s.pending == nil {

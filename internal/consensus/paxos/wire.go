@@ -28,13 +28,21 @@ func Encode(m Message) []byte {
 	panic(fmt.Sprintf("paxos: unknown message %T", m))
 }
 
+// Blank returns an empty message of a frame's type, or nil if it has none. It reads only the first byte.
+func Blank(frame []byte) Message {
+	if len(frame) == 0 || int(frame[0]) >= len(messageTypes) {
+		return nil
+	}
+	return reflect.New(messageTypes[frame[0]]).Interface().(Message)
+}
+
 // Decode returns the message in a frame, which it keeps. It hashes and decodes
 // summaries, so it should run beside the core and not in its way.
 func Decode(frame []byte) (Message, error) {
-	if len(frame) == 0 || int(frame[0]) >= len(messageTypes) {
+	m := Blank(frame)
+	if m == nil {
 		return nil, fmt.Errorf("%w: unknown type of message", ledger.ErrMalformed)
 	}
-	m := reflect.New(messageTypes[frame[0]]).Interface().(Message)
 	if err := ledger.Unmarshal(frame[1:], m); err != nil {
 		return nil, fmt.Errorf("%s message: %w", messageTypes[frame[0]].Name(), err)
 	}

@@ -133,6 +133,11 @@ func (b *Block) Code(c *ledger.Codec) {
 	if !c.Decoding() {
 		return
 	}
+	for i := range b.Packs {
+		if !pack.Reserve(c, &b.Packs[i].Pack) {
+			return
+		}
+	}
 	if opened, err := Open(b.Block); err != nil {
 		c.Reject(err.Error())
 	} else {

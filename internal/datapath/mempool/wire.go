@@ -74,6 +74,11 @@ func (o *Offer) Code(c *ledger.Codec) {
 	if ledger.List(c, &o.Packs); len(o.Packs) > maxOfferPacks {
 		c.Reject("too many packs")
 	} else if c.Decoding() {
+		for i := range o.Packs {
+			if !pack.Reserve(c, &o.Packs[i]) {
+				return
+			}
+		}
 		if err := o.parse(); err != nil {
 			c.Reject(err.Error())
 		}

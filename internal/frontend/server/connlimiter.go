@@ -63,6 +63,7 @@ func (d *connLimiter) admit(conn net.Conn) bool {
 	if !allowed.try(1) {
 		return false
 	}
+	conn.(*tls.Conn).NetConn().(*handshake.Conn).Known()
 	expiry := time.AfterFunc(time.Until(certificate.NotAfter), func() { hangUp(conn) })
 	d.inside[conn] = entrant{id, func() {
 		expiry.Stop()

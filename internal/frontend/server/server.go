@@ -152,7 +152,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	web.TLSConfig.DynamicRecordSizingDisabled = true
 
 	failed := make(chan error, 1)
-	go func() { failed <- web.ServeTLS(listener, "", "") }()
+	go func() { failed <- web.ServeTLS(handshake.Listener{Listener: listener}, "", "") }()
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watcher.Go(func() { s.watch(calls) })
