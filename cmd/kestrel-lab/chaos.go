@@ -26,6 +26,9 @@ type chaosTotals struct {
 	Resends          int            `json:"resends"`
 	FreshReads       int            `json:"fresh_reads"`
 	Ranges           int            `json:"ranges"`
+	Races            int            `json:"races"`
+	Refused          int            `json:"refused"`
+	Lookups          int            `json:"lookups"`
 	Linearized       int            `json:"linearized"`
 	Spells           int            `json:"spells"`
 	Vouches          int            `json:"vouches"`
@@ -134,6 +137,9 @@ func (t *chaosTotals) add(r *chaos.Result) {
 	t.Resends += r.Resends
 	t.FreshReads += r.FreshReads
 	t.Ranges += r.Ranges
+	t.Races += r.Races
+	t.Refused += r.Refused
+	t.Lookups += r.Lookups
 	t.Linearized += r.Linearized
 	t.Spells += r.Spells
 	t.Vouches += r.Vouches

@@ -86,7 +86,7 @@ func (d *demo) run(interrupted context.Context) (err error) {
 
 // tell tells the story, and stops early if the cluster fails.
 func (d *demo) tell(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{d.showMembers, d.oneOrder, d.replaceUnderLoad, d.showMembers} {
+	for _, step := range []func(context.Context) error{d.showMembers, d.oneOrder, d.raceForOnePatient, d.replaceUnderLoad, d.showMembers} {
 		if err := step(ctx); err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ import (
 
 // named turns "a2" into writer a's second entry, and "a2'" into other bytes under that number.
 func named(name string) historyfile.Entry {
-	return historyfile.Entry{Origin: "north", Writer: name[:1], Sequence: uint64(name[1] - '0'), Hash: name}
+	return historyfile.Entry{Origin: "north", Writer: name[:1], Sequence: uint64(name[1] - '0'), Key: keyOf(name), Hash: name}
 }
 
 func acked(name string, start, end int64, position uint64) Line {

@@ -27,11 +27,13 @@ type Line struct {
 
 	historyfile.Entry
 	Position *uint64            `json:"position,omitempty"`
+	Since    *uint64            `json:"since,omitempty"`  // a conditional append's mark
+	Winner   *uint64            `json:"winner,omitempty"` // that its refusal named
 	From     uint64             `json:"from,omitempty"`
 	Next     uint64             `json:"next,omitempty"`
 	Last     *historyfile.Entry `json:"last,omitempty"`
 	Sum      uint64             `json:"sum,omitempty,string"` // of Term over a range
-	Least    uint64             `json:"least,omitempty"`      // the range had to reach this far
+	Least    uint64             `json:"least,omitempty"`      // the range had to reach this far, or the lookup to start here
 	Fresh    bool               `json:"fresh,omitempty"`      // the range had to reach the log's end
 
 	// Times are Unix microseconds.

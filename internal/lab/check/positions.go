@@ -9,11 +9,12 @@ import (
 // A judge holds the one log that the sightings add up to.
 type judge struct {
 	*Record
-	log    []sighting      // ascending; the first word on each position that anyone saw
-	sums   []uint64        // sums[i] is the sum of log[:i]
-	index  map[slot]int    // into log
-	latest []uint64        // each writer's highest sequence number
-	began  map[entry]int64 // of the history being judged: the first attempt that may have added each entry
+	log    []sighting        // ascending; the first word on each position that anyone saw
+	sums   []uint64          // sums[i] is the sum of log[:i]
+	index  map[slot]int      // into log
+	keys   map[keyHash][]int // into log
+	latest []uint64          // each writer's highest sequence number
+	began  map[entry]int64   // of the history being judged: the first attempt that may have added each entry
 }
 
 // Judge checks every rule. It may be called once.
@@ -22,10 +23,13 @@ func (r *Record) Judge() *Report {
 	r.report.Errors = map[string]int{}
 	j.merge()
 	j.checkWriters()
+	j.indexKeys()
+	j.checkConditions()
 	for _, h := range r.histories {
 		j.checkAppends(h)
 		j.checkSent(h)
 		j.checkRanges(h)
+		j.checkLookups(h)
 		j.checkTimes(h)
 		j.checkSpells(h)
 		j.checkLinearizable(h)
@@ -69,7 +73,7 @@ func (j *judge) find(position uint64) int {
 }
 
 // checkWriters requires each writer's entries once each and in order. It may
-// skip a number only where the record skips a position.
+// skip a number only where the record skips a position, or the entry had a condition.
 func (j *judge) checkWriters() {
 	j.index = make(map[slot]int, len(j.log))
 	j.latest = make([]uint64, len(j.names))
@@ -84,7 +88,7 @@ func (j *judge) checkWriters() {
 		if p := previous[s.writer]; p > 0 {
 			unseen -= j.log[p-1].position - uint64(p-1)
 		}
-		if last := j.latest[s.writer]; s.sequence <= last || s.sequence-last-1 > unseen {
+		if last := j.latest[s.writer]; s.sequence <= last || s.sequence-last-1 > unseen+j.mayBeRefused(s.writer, last, s.sequence) {
 			j.report.add(WriterOrder, "%s, at position %d, comes after #%d", j.describe(s.entry), s.position, last)
 		}
 		j.latest[s.writer], previous[s.writer] = max(j.latest[s.writer], s.sequence), i+1
@@ -129,6 +133,8 @@ func (j *judge) explains(h *history, a attempt) bool {
 	switch a.err {
 	case "conflict":
 		return held && j.log[i].digest != a.digest
+	case "condition": // checkConditions looks for its cause
+		return j.conditions[a.slot] != nil
 	}
 	return harmless(a.err)
 }

@@ -22,6 +22,8 @@ type Record struct {
 	writers   map[writerName]writerID
 	names     []writerName // by id
 	report    Report
+
+	conditions map[slot]*condition
 }
 
 type (
@@ -42,6 +44,7 @@ type (
 		entry
 		position uint64
 		read     bool
+		key      keyHash
 	}
 	attempt struct {
 		entry
@@ -65,7 +68,7 @@ type history struct {
 
 	attempts []attempt
 	lengths  []length
-	reads    []*Line // fresh reads and ranges
+	reads    []*Line // fresh reads, ranges and lookups
 	spells   []*Line // of progress or of standstill
 }
 
@@ -122,7 +125,10 @@ func (r *Record) add(h *history, line *Line) error {
 		a := attempt{entry: r.entry(line.Entry), start: line.Start, end: line.End, err: line.Error}
 		if a.err == "" {
 			a.position = *line.Position
-			r.sight(h, sighting{entry: a.entry, position: a.position}, a.end)
+			r.sight(h, sighting{entry: a.entry, position: a.position, key: hashKey(line.Key)}, a.end)
+		}
+		if line.Since != nil {
+			r.addCondition(a.entry, line)
 		}
 		h.attempts = append(h.attempts, a)
 	case "read":
@@ -133,11 +139,11 @@ func (r *Record) add(h *history, line *Line) error {
 			r.report.add(Prefix, "%s: the reader got position %d when %d was next", h.name, *line.Position, h.next)
 		}
 		h.next = *line.Position + 1
-		r.sight(h, sighting{r.entry(line.Entry), *line.Position, true}, line.Time)
-	case "fresh", "range":
+		r.sight(h, sighting{r.entry(line.Entry), *line.Position, true, hashKey(line.Key)}, line.Time)
+	case "fresh", "range", "lookup":
 		line.Fresh = line.Error == "" && (line.Fresh || line.Op == "fresh")
 		if line.Last != nil && line.Next > 0 {
-			r.sight(h, sighting{r.entry(*line.Last), line.Next - 1, true}, line.End)
+			r.sight(h, sighting{r.entry(*line.Last), line.Next - 1, true, hashKey(line.Last.Key)}, line.End)
 		} else if line.Next > line.From {
 			h.lengths = append(h.lengths, length{line.End, line.Next})
 		}

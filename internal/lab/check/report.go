@@ -19,6 +19,9 @@ const (
 	Prefix       Rule = "prefix"       // a read is not an unbroken piece of the one log
 	Fresh        Rule = "fresh"        // a fresh read lacks what was in the log before it began
 	Linearizable Rule = "linearizable" // no serial order explains the appends and fresh reads
+	OneWinner    Rule = "one-winner"   // a conditional entry has a position, though its key was written after its mark
+	Refusal      Rule = "refusal"      // a condition was refused with no cause, or not in the same way each time
+	Lookup       Rule = "lookup"       // a lookup is not all of its key's entries in the range that it states
 	Errors       Rule = "errors"       // a final error had no cause
 	Progress     Rule = "progress"     // the log did not go on although it had a quorum
 	Standstill   Rule = "standstill"   // the log went on without a quorum
@@ -49,6 +52,9 @@ type Report struct {
 	Entries    int            `json:"entries"` // positions whose entry is known
 	FreshReads int            `json:"fresh_reads"`
 	Ranges     int            `json:"ranges"`
+	Races      int            `json:"races"`   // keys and marks from which two or more entries were sent
+	Refused    int            `json:"refused"` // conditional entries
+	Lookups    int            `json:"lookups"`
 	Linearized int            `json:"linearized"` // operations that Porcupine put in order
 	Spells     int            `json:"spells"`     // in which progress was demanded or forbidden
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -143,11 +144,14 @@ func (c *Cluster) Truncate(seed uint64, name string, count int) (damage []string
 }
 
 // damageFiles gives small files as good a chance as large ones, since they matter as much.
+// The index can be built again, so it draws no harm away from the rest: one of its files is harmed as well.
 func damageFiles(seed uint64, dir string, count int, harm func(file *os.File, at int64) error) (damage []string, _ error) {
 	random := newRandom(seed)
-	for range count {
+	for i := range count + 1 {
 		sizes := filesUnder(dir)
-		maps.DeleteFunc(sizes, func(_ string, size int64) bool { return size == 0 })
+		maps.DeleteFunc(sizes, func(path string, size int64) bool {
+			return size == 0 || (filepath.Base(filepath.Dir(path)) == "index") != (i == count)
+		})
 		if len(sizes) == 0 {
 			break
 		}

@@ -15,9 +15,10 @@ const maxFindings = 10
 
 // A Verdict is what reading the log showed of a run.
 type Verdict struct {
-	Wrong      uint64   `json:"wrong"`       // appends that the log does not hold as it should
-	Unchecked  uint64   `json:"unchecked"`   // acknowledged, but the reader never got as far
-	StaleReads uint64   `json:"stale_reads"` // fresh reads that lacked an earlier acknowledgement
+	Wrong      uint64   `json:"wrong"`             // appends that the log does not hold as it should
+	Unchecked  uint64   `json:"unchecked"`         // acknowledged, but the reader never got as far
+	StaleReads uint64   `json:"stale_reads"`       // fresh reads that lacked an earlier acknowledgement
+	Refused    uint64   `json:"refused,omitempty"` // conditional appends that lost, and count as acknowledged
 	Findings   []string `json:"findings,omitempty"`
 }
 
@@ -33,6 +34,9 @@ type checker struct {
 	next  mark          // the reader has seen everything from its start up to here
 	acked mark          // after the highest acknowledged position
 	read  atomic.Uint64 // how many of the run's appends the reader has seen
+
+	losers atomic.Uint64
+	keys   map[uint64]ledger.Position // the end of each key's last entry, by its hash, once the reader has met a condition
 
 	mu      sync.Mutex
 	verdict Verdict
@@ -116,6 +120,7 @@ func (c *checker) see(e *client.Entry) {
 		c.find(&c.verdict.Wrong, "the reader was given position %d in place of %d", e.Position, next)
 	}
 	c.next.raise(e.Position + 1)
+	c.seeKey(e)
 	t := c.tracks[writerName{e.Origin, e.Writer}]
 	if t == nil {
 		return
@@ -176,6 +181,7 @@ func (c *checker) finish(whole bool) Verdict {
 			}
 		}
 	}
+	c.verdict.Refused = c.losers.Load()
 	return c.verdict
 }
 

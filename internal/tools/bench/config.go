@@ -24,7 +24,9 @@ type Config struct {
 	Duration time.Duration
 	Payload  Payload
 	Writers  int
-	Clients  int // among which the hospitals are shared out
+	// Conditional gives half of the appends a condition, and puts a tenth of those on a few keys. A refusal counts as an acknowledgement.
+	Conditional bool
+	Clients     int // among which the hospitals are shared out
 
 	// Drain is how long the last appends may take once the load has ended. It
 	// also bounds connecting, and any pause in the reading that follows.
@@ -66,6 +68,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.Rate, "rate", c.Rate, "mean appends a second; 0 is as fast as it will go")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "how long to offer load")
 	flags.StringVar((*string)(&c.Payload), "payload", string(c.Payload), "orders (JSON) or random (incompressible)")
+	flags.BoolVar(&c.Conditional, "conditional", c.Conditional, "give half of the appends a condition, with a few keys very busy; a refusal counts as an answer")
 	flags.IntVar(&c.Writers, "writers", c.Writers, "ordered sequences of appends, shared out among the hospitals")
 	flags.IntVar(&c.Clients, "clients", c.Clients, "connections to the cluster, among which the hospitals are shared out")
 	flags.BoolVar(&c.ReadLater, "read-later", c.ReadLater, "check the answers after the load instead of during it; the log must keep them all")
@@ -103,6 +106,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("--clients is %d, and must be 1 to %d", c.Clients, Hospitals)
 	case c.ReadLater && (c.Rate == 0 || c.Rate*c.Duration.Seconds() > maxUnread):
 		return fmt.Errorf("--read-later needs a --rate and a --duration that come to at most %d appends", maxUnread)
+	case c.Conditional && (c.History != nil || c.Share != nil):
+		return errors.New("--conditional goes with neither a history nor a share of a load")
 	case c.Drain <= 0:
 		return errors.New("--timeout must be above 0")
 	}

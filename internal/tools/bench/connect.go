@@ -18,8 +18,8 @@ type connection interface {
 	Close() error
 }
 
-// A sendFunc is [client.Writer.Send].
-type sendFunc func(ctx context.Context, key string, payload []byte, done func(*ledger.Receipt, error)) error
+// A sendFunc is [client.Writer.Send], or with a mark [client.Writer.SendIf].
+type sendFunc func(ctx context.Context, key string, since *ledger.Mark, payload []byte, done func(*ledger.Receipt, error)) error
 
 type dialled struct {
 	*client.Client
@@ -31,7 +31,13 @@ func (d dialled) newWriter(ctx context.Context) (writerName, sendFunc, error) {
 	if err != nil {
 		return writerName{}, nil, err
 	}
-	return writerName{d.origin, w.ID()}, w.Send, nil
+	w.GoPastConditions()
+	return writerName{d.origin, w.ID()}, func(ctx context.Context, key string, since *ledger.Mark, payload []byte, done func(*ledger.Receipt, error)) error {
+		if since != nil {
+			return w.SendIf(ctx, key, *since, payload, done)
+		}
+		return w.Send(ctx, key, payload, done)
+	}, nil
 }
 
 // connect dials the writers' clients, the reader's and the watchers'. They have

@@ -35,7 +35,7 @@ func (f *fakeLog) add(e ledger.Entry) *ledger.Receipt {
 func (f *fakeLog) newWriter(context.Context) (writerName, sendFunc, error) {
 	f.writers++
 	name, sequence := writerName{"north", fmt.Sprint("writer-", f.writers)}, uint64(0)
-	return name, func(_ context.Context, key string, payload []byte, done func(*ledger.Receipt, error)) error {
+	return name, func(_ context.Context, key string, _ *ledger.Mark, payload []byte, done func(*ledger.Receipt, error)) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		sequence++

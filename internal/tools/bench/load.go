@@ -23,6 +23,8 @@ const pollInterval = 5 * time.Millisecond
 
 // A Load is a run in progress.
 type Load struct {
+	era atomic.Uint64 // of the latest receipt, plus one
+
 	config      Config
 	connections []connection // the lanes', the reader's, and the watchers'
 	start       time.Time
@@ -195,7 +197,9 @@ func (l *Load) inFlight() uint64 {
 	return l.offered.Load() - answered
 }
 
-func (l *Load) unread() int64 { return int64(l.offered.Load() - l.checker.read.Load()) }
+func (l *Load) unread() int64 {
+	return int64(l.offered.Load() - l.checker.read.Load() - l.checker.losers.Load())
+}
 
 // report tells of each second half a second after it, when its appends have nearly all been answered.
 func (l *Load) report(ctx context.Context) {

@@ -50,6 +50,9 @@ func (r *Result) String() string {
 	w := new(strings.Builder)
 	fmt.Fprintf(w, "\n  appends        %s offered, %s acknowledged (%s a second), %s unacknowledged\n",
 		Count(r.Offered), Count(r.Acked), Count(uint64(r.AckedPerS)), Count(r.Unacked))
+	if r.Refused > 0 {
+		fmt.Fprintf(w, "  conditions     %s of those acknowledged were refusals\n", Count(r.Refused))
+	}
 	fmt.Fprintf(w, "  waits          median %.1f ms, p99 %.1f ms, longest %.1f ms\n", r.P50MS, r.P99MS, r.MaxMS)
 	fmt.Fprintf(w, "  worst second   p99 %.1f ms\n", r.WorstSecondP99MS)
 	fmt.Fprintf(w, "  worst window   %.1f%% of what was offered\n", 100*r.WorstWindowRatio)

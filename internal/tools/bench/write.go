@@ -143,17 +143,28 @@ func (l *Load) send(ctx context.Context, lane *lane) {
 		}
 		w := lane.writers[j.writer]
 		key, payload = source.next(payload[:0], j.hospital, l.start.Add(j.due))
+		var since *ledger.Mark
 		if j.marked {
 			key, payload = markKey, binary.BigEndian.AppendUint64(payload, uint64(l.start.Add(j.due).UnixNano()))
+		} else if l.config.Conditional {
+			key, since = l.condition(source.random, key)
 		}
 		sequence := l.checker.sending(w.track, key, payload)
 		line := l.history.sending(w.writerName, sequence, key, payload, j.due)
-		err := w.send(ctx, key, payload, func(receipt *ledger.Receipt, err error) {
+		err := w.send(ctx, key, since, payload, func(receipt *ledger.Receipt, err error) {
 			at := l.Elapsed()
 			l.history.answered(line, receipt, err)
-			if err != nil {
+			if lost(err) {
+				l.checker.lost(w.track, sequence)
+				l.meter.ack(j.due, at)
+				l.acked.Add(1)
+				return
+			} else if err != nil {
 				l.refused(ctx, err)
 				return
+			}
+			if l.config.Conditional {
+				l.era.Store(receipt.Pack.Era + 1)
 			}
 			l.checker.ack(w.track, sequence, receipt.Position)
 			l.meter.ack(j.due, at)

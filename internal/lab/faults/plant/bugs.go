@@ -66,6 +66,30 @@ var bugs = []Bug{
 		edits:    []Edit{{"internal/consensus/state/listing.go", "case run.First > session.Next:", "case false:"}},
 	},
 	{
+		Name:     "keys-forgotten",
+		Breaks:   "two appends on one key, from one mark, both take a position",
+		Exposure: "race two hospitals",
+		edits:    []Edit{{"internal/consensus/state/listing.go", "if k.Kind != pack.NoKey {", "if k.Kind == pack.Keyed {"}},
+	},
+	{
+		Name:     "mark-ignored",
+		Breaks:   "a condition is refused for an entry before its mark",
+		Exposure: "append twice on one key, each time from a fresh mark",
+		edits:    []Edit{{"internal/consensus/state/listing.go", "l.Keys.find(k.Hash, k.Mark.Position)", "l.Keys.find(k.Hash, 0)"}},
+	},
+	{
+		Name:     "mark-moved-blindly",
+		Breaks:   "an append takes a position, though its key was written after its mark",
+		Exposure: "append at the hospital's own node, from a mark that is older than the key's last entry",
+		edits:    []Edit{{"internal/storage/index/index.go", "case len(hits) > 0:", "case len(hits) < 0:"}},
+	},
+	{
+		Name:     "index-answers-early",
+		Breaks:   "a lookup leaves out entries, and says that it is complete",
+		Exposure: "look a key up just after it was written, or at a node that has only now begun its index",
+		edits:    []Edit{{"internal/storage/index/index.go", " && c.End >= until.Position && c.From <= max(from, p.lowest)", ""}},
+	},
+	{
 		Name:   "early-release",
 		Breaks: "acknowledged appends can never be read again",
 		Exposure: "with no archive and some seconds of log, slow the disks of as many spares as there are acceptors by 100 ms, " +
