@@ -80,6 +80,7 @@ func chaosCommand() *cobra.Command {
 	flags.Var(&retain, "retain", "how much of the log each node keeps, with the rest in an archive (default: by the seed)")
 	flags.StringSliceVar(&options.Only, "only", nil, "draw only these `kinds` of fault")
 	flags.BoolVar(&options.Relay, "relay", false, "have replicas feed each other, each with clients of its own, and aim many faults at them")
+	flags.IntVar(&options.Races, "races", chaos.DefaultRaces, "how many races between hospitals go on at once")
 	flags.StringVar(&options.Story, "story", "", "in place of random faults, one of "+strings.Join(chaos.Stories(), ", "))
 	flags.StringVar(&options.Plant, "plant", "", "build the bug with this `name` into the nodes, to see it caught")
 	return cmd

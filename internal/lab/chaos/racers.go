@@ -12,15 +12,17 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// DefaultRaces is how many races go on at once, unless a run says otherwise.
+const DefaultRaces = 2
+
 const (
-	raceTracks   = 2 // how many races go on at once
 	racesPerKey  = 4
 	lookupLength = 2000 // positions, in a lookup of a busy key
 )
 
 // startRaces has random numbers of its own, so that it does not change what a seed draws for the other clients.
-func (t *traffic) startRaces() {
-	for track := range raceTracks {
+func (t *traffic) startRaces(tracks int) {
+	for track := range tracks {
 		t.clients.Go(func() { t.races(rand.New(rand.NewPCG(^t.seed, uint64(track))), track) })
 	}
 }

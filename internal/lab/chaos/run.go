@@ -7,6 +7,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ type Options struct {
 	Retain    int64         // bytes on each node, with the rest in an archive; 0 leaves it to the seed
 	Only      []string      // if not empty, the only kinds of fault to draw
 	Relay     bool          // have replicas feed each other, each with clients of its own, and aim many faults at them
+	Races     int           // between hospitals, at once; 0 is DefaultRaces
 	Story     string        // if set, one of [Stories], in place of random faults
 	Plant     string        // a bug to build into the nodes
 	OnEvent   func(string)  // if set, hears each line of the timeline
@@ -206,6 +208,7 @@ func (r *run) connect(ctx context.Context) error {
 	r.genesis, r.auditor = profile.Genesis, audit.New(ledger.NewLineage(profile.Genesis))
 	r.history.Begin(r.genesis.ID(), 0, true)
 	r.traffic.start(ctx)
+	r.traffic.startRaces(cmp.Or(r.Races, DefaultRaces))
 	for _, name := range r.cluster.Names() {
 		r.traffic.addNode(name)
 	}

@@ -59,7 +59,6 @@ func (t *traffic) start(ctx context.Context) {
 		t.spawn(role)
 	}
 	t.spawn(func(r *rand.Rand) { t.poll(r, "") })
-	t.startRaces()
 }
 
 // addNode lets clients pin themselves to a node, and gives it a reader of its own.
