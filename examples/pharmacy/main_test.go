@@ -26,7 +26,7 @@ func TestRacingHospitalsKeepTheRules(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer cluster.Remove()
+	defer cluster.Remove() //nolint:errcheck // its nodes end with the test in any case
 	// race has one hospital try each action at once, and returns the one that was recorded.
 	race := func(patient string, actions ...string) (won string) {
 		errs := make([]error, len(actions))

@@ -20,8 +20,9 @@ func since(mark uint64, line Line) Line {
 	return line
 }
 
-func lost(name string, mark, winner uint64) Line {
-	line := since(mark, failed(name, 1, 9, "condition"))
+// lost is a refusal of q1.
+func lost(mark, winner uint64) Line {
+	line := since(mark, failed("q1", 1, 9, "condition"))
 	line.Winner = &winner
 	return line
 }
@@ -43,16 +44,16 @@ func TestConditionsAndLookupsAreJudged(t *testing.T) {
 		history []byte
 		want    []Rule
 	}{
-		"right":                {file("p1 a1 q2", p1, a1, lost("q1", 0, 0), lost("q1", 0, 0), since(1, acked("q2", 1, 9, 2)), lookup(0, 3, map[uint64]string{0: "p1", 2: "q2"})), nil},
+		"right":                {file("p1 a1 q2", p1, a1, lost(0, 0), lost(0, 0), since(1, acked("q2", 1, 9, 2)), lookup(0, 3, map[uint64]string{0: "p1", 2: "q2"})), nil},
 		"two winners":          {file("p1 q1", p1, since(0, acked("q1", 1, 9, 1))), []Rule{OneWinner}},
 		"an unheard winner":    {file("p1 q1", p1, since(0, failed("q1", 1, 9, "unknown"))), []Rule{OneWinner}},
-		"lost to another key":  {file("p1 a1", p1, a1, lost("q1", 0, 1)), []Rule{Refusal}},
-		"lost to an old entry": {file("p1", p1, lost("q1", 1, 0)), []Rule{Refusal}},
-		"lost to nothing":      {file("", lost("q1", 0, 0)), []Rule{Refusal}},
+		"lost to another key":  {file("p1 a1", p1, a1, lost(0, 1)), []Rule{Refusal}},
+		"lost to an old entry": {file("p1", p1, lost(1, 0)), []Rule{Refusal}},
+		"lost to nothing":      {file("", lost(0, 0)), []Rule{Refusal}},
 		"no winner":            {file("p1", p1, since(1, failed("q1", 1, 9, "condition"))), []Rule{Refusal}},
-		"two answers":          {file("p1 p2", p1, acked("p2", 1, 9, 1), lost("q1", 0, 0), lost("q1", 0, 1)), []Rule{Refusal}},
+		"two answers":          {file("p1 p2", p1, acked("p2", 1, 9, 1), lost(0, 0), lost(0, 1)), []Rule{Refusal}},
 		"no condition":         {file("", failed("q1", 1, 9, "condition")), []Rule{Errors}},
-		"a plain one skipped":  {file("q3", lost("q1", 0, 0), failed("q2", 1, 9, "unknown"), acked("q3", 1, 9, 0)), []Rule{WriterOrder}},
+		"a plain one skipped":  {file("q3", lost(0, 0), failed("q2", 1, 9, "unknown"), acked("q3", 1, 9, 0)), []Rule{WriterOrder}},
 		"a short lookup":       {file("p1 a1", p1, a1, lookup(0, 2, nil)), []Rule{Lookup}},
 		"needlessly partial":   {file("p1 a1", p1, a1, lookup(1, 2, nil)), []Rule{Lookup}},
 		"a stale lookup":       {file("p1", p1, stale), []Rule{Fresh, Linearizable}},

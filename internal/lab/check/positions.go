@@ -106,7 +106,7 @@ func (j *judge) checkAppends(h *history) {
 		}
 		if a.err != "" {
 			j.report.Errors[a.err]++
-			if !j.explains(h, a) {
+			if !j.explains(a) {
 				j.report.add(Errors, "%s: %s got %q at %d", h.name, j.describe(a.entry), a.err, a.end)
 			}
 			continue
@@ -128,7 +128,7 @@ func (j *judge) checkAppends(h *history) {
 }
 
 // explains reports whether the log gives cause for an attempt's error.
-func (j *judge) explains(h *history, a attempt) bool {
+func (j *judge) explains(a attempt) bool {
 	i, held := j.index[a.slot]
 	switch a.err {
 	case "conflict":
