@@ -1,4 +1,4 @@
-"""Run from the repository's root: /usr/bin/python3 -m unittest discover -s python"""
+"""The verifier against the test vectors. Run in python/: /usr/bin/python3 -m unittest tests.test_verifier"""
 
 import base64
 import json
@@ -7,10 +7,12 @@ import sys
 import unittest
 from pathlib import Path
 
-import kestrel_verify
-from kestrel_verify import Invalid, Verifier
+from kestrel import Invalid, Refusal, Verifier, structures
+from kestrel.bundles import read_bundle
+from kestrel.encoding import Kind, decode, digest, leaf, message
+from kestrel.lineage import MAX_CHARTER_BYTES, Lineage
 
-VECTORS = Path(__file__).resolve().parent.parent / "testdata" / "vectors"
+VECTORS = Path(__file__).resolve().parents[2] / "testdata" / "vectors"
 CASES = [json.loads(line) for line in (VECTORS / "cases.jsonl").read_text().splitlines()]
 
 # Words of a vector's reason, and the words that this verifier has for the same rule. The first
@@ -18,6 +20,19 @@ CASES = [json.loads(line) for line in (VECTORS / "cases.jsonl").read_text().spli
 REASONS = [
     ("a commit with no block", "R3"),
     ("malformed encoding", "malformed"),
+    ("is not a mark", "malformed: a mark"),
+    ("may not sign for", "does not speak for"),
+    ("of another era than", "R6: the pack is not of"),
+    ("the block skipped", "R8: the block skipped"),
+    ("skips overlap", "R7: the skips"),
+    ("does not list this pack", "R7: the block does not list"),
+    ("does not hold this entry at", "R8: the entry is not at"),
+    ("bad signature", "bad signature"),
+    ("needless", "C7: .* is needless"),
+    ("far longer", "C7: a list"),
+    ("right to a seat", "C6: a node has no right"),
+    ("two root keys", "has two roots"),
+    ("lacks the recovery", "A1|not of its charter's era"),
     ("invalid entry", "R1"),
     ("does not follow", "R4: a block does not follow"),
     ("changes round away", "R4: a block changes round"),
@@ -33,9 +48,9 @@ REASONS = [
     ("says something else", "answers another question|C5: a promise is above"),
     ("not of an earlier round", "C1"),
     ("names another base", "C2: the recovery names"),
-    ("does not begin an era", "C2: the generation"),
+    ("does not begin an era", "does not begin an era"),
     ("the vouch is for round", "C3"),
-    ("lacks the stops", "C4: there is not one quorum of stops"),
+    ("lacks the stops", "C4: there is not one quorum of stops|no recovery of era|not of its charter's era"),
     ("first matchmakers", "C4: the first group"),
     ("the floor of", "C4: a floor"),
     ("is recalled, for another round", "C5: a yield"),
@@ -43,7 +58,8 @@ REASONS = [
     ("its enrolments", "C6"),
     ("an honest node could sign", "do not contradict"),
     ("the statements show", "P1: the statements show"),
-    ("did not vouch", "P2"),
+    ("did not vouch", "P2|the accused are not"),
+    ("the quorums are empty", "P3: the quorums"),
     ("the common members", "P3: the common seats"),
 ]
 
@@ -56,7 +72,8 @@ OTHER_REASONS = {
 
 # Between them these hold every structure.
 FLIPPED = [
-    "receipts/across-rounds.json", "receipts/key-and-signature.json",
+    "receipts/across-rounds.json", "receipts/key-and-condition.json",
+    "receipts/among-packs-and-skips.json", "receipts/era-anchor.json", "refusals/conflict.json",
     "receipts/charter-by-yield.json", "receipts/charter-by-stops.json",
     "receipts/charter-vouched.json", "receipts/charter-recovery.json",
     "proofs/double-proposal-overlap.json", "proofs/hidden-round-middle.json",
@@ -85,7 +102,7 @@ def damaged(value, name=None):
             yield from (value[:i] + [bad] + value[i + 1 :] for bad in damaged(item, name))
     elif isinstance(value, int):
         yield from (value ^ (1 << bit) for bit in range(64))
-    elif name in ("commit", "lineage", "evidence", "payload"):
+    elif name in ("pack", "commit", "lineage", "evidence", "payload"):
         stride = CHARTER_STRIDE if name == "lineage" else 1
         yield from (base64.b64encode(bad).decode() for bad in flips(base64.b64decode(value), stride))
     else:
@@ -102,11 +119,13 @@ class VerifierTest(unittest.TestCase):
             with self.subTest(case["file"]):
                 result = Verifier(read(case["genesis"])).verify(read(case["file"]))
                 if "named" in case:
-                    named = [{"node": accused.name.decode(), "offence": proof.offence.decode()}
+                    named = [{"node": accused.name, "offence": proof.offence}
                              for proof in result for accused in proof.accused]
                     self.assertEqual(named, case["named"])
-                else:
+                elif "position" in case:
                     self.assertEqual(result.position, case["position"])
+                else:
+                    self.assertIsInstance(result, Refusal)
 
     def test_invalid_vectors_fail_for_their_reason(self):
         for case in (case for case in CASES if not case["valid"]):
@@ -131,25 +150,52 @@ class VerifierTest(unittest.TestCase):
             with self.assertRaises(Invalid):
                 Verifier(bad).verify(receipt)
 
-    def test_strings_that_are_not_unicode_fail(self):
-        for text in (b'"\\ud800"', b'"\xff"'):
-            with self.assertRaises(Invalid):
-                kestrel_verify.json_string(kestrel_verify.parse_json(text))
+    def test_a_receipt_says_who_sent_and_who_signed(self):
+        verifier = Verifier(read("genesis.json"))
+        for name, role in [("plain", "node"), ("signed-by-its-system", "writer")]:
+            receipt = verifier.verify(read(f"receipts/{name}.json"))
+            self.assertEqual((receipt.entry.origin, receipt.entry.system), ("hospital-n1", "pharmacy"))
+            self.assertEqual(receipt.placement.pack.signer.role, role)
 
     def test_a_padded_charter_fails(self):  # too large to keep as a vector
         receipt = json.loads(read("receipts/charter-by-yield.json"))
-        charter = kestrel_verify.decode(kestrel_verify.Charter, base64.b64decode(receipt["lineage"][-1]))
-        padded = charter._replace(yields=charter.yields * (kestrel_verify.MAX_CHARTER // 200))
+        charter = decode(structures.Charter, base64.b64decode(receipt["lineage"][-1]))
+        padded = charter._replace(yields=charter.yields * (MAX_CHARTER_BYTES // 200))
         receipt["lineage"].append(base64.b64encode(padded.write()).decode())
-        with self.assertRaisesRegex(Invalid, "C7"):
+        with self.assertRaisesRegex(Invalid, "C7: the charter is too large"):
             Verifier(read("genesis.json")).verify(json.dumps(receipt).encode())
 
+    def test_messages(self):
+        log = Verifier(read("genesis.json")).log
+        want = {name: bytes.fromhex(text) for name, text in json.loads(read("messages.json")).items()}
+        self.assertEqual((log.genesis.write(), log.id), (want["genesis encoded"], want["genesis hash"]))
+        for name, type_, hash_, hash_name in [
+            ("entry", structures.Entry, leaf, "entry leaf hash"),
+            ("group", structures.Group, lambda b: digest(Kind.GROUP, b), "group hash"),
+            ("header", structures.Header, lambda b: digest(Kind.HEADER, b), "header hash"),
+            ("pack header", structures.PackHeader, lambda b: digest(Kind.PACK_ID, b), "pack id"),
+        ]:
+            self.assertEqual(hash_(type_.write(decode(type_, want[f"{name} encoded"]))), want[hash_name])
+        for name in ("proposal", "vote", "promise", "yield", "match", "stop", "ready"):
+            excerpt = structures.excerpt_of(decode(structures.Statement, want[f"{name} encoded"]))
+            self.assertEqual(message(excerpt.kind, log.id + excerpt.body()), want[f"{name} message"])
+
+    def test_the_sample_bundle_verifies_and_outlives_a_torn_write(self):
+        bundle = read("sample.evidence")
+        *charters, commit = read_bundle(bundle[:100] + bundle)
+        lineage = Lineage(Verifier(read("genesis.json")).log)
+        for charter in charters:
+            lineage.add(charter)
+        lineage.check_commit(commit)
+        self.assertEqual(len(charters), 2)
+        self.assertEqual([p.header.height for p in commit.proposals], [1, 2, 3, 4])
+
     def test_exit_codes(self):
-        for name, code in [("receipts/plain.json", 0), ("proofs/two.json", 0),
+        for name, code in [("receipts/plain.json", 0), ("proofs/two.json", 0), ("refusals/conflict.json", 0),
                            ("receipts/vote-forged.json", 1), ("sample.evidence", 1), ("absent", 1)]:
             with self.subTest(name):
                 run = subprocess.run(
-                    [sys.executable, kestrel_verify.__file__, "--genesis", "genesis.json", name],
-                    cwd=VECTORS, capture_output=True, text=True)
+                    [sys.executable, "-m", "kestrel", "--genesis", VECTORS / "genesis.json", VECTORS / name],
+                    cwd=Path(__file__).resolve().parents[1], capture_output=True, text=True)
                 self.assertEqual(run.returncode, code)
                 self.assertNotIn("Traceback", run.stderr)

@@ -13,7 +13,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from kestrel_verify import Invalid, Receipt, Verifier
+from kestrel import Invalid, Receipt, Verifier
 
 ATTEMPTS = 10
 TIMEOUT_SECONDS = 15  # longer than a node waits for a quorum
@@ -42,7 +42,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--dir", required=True, type=Path,
                         help="holds genesis.json, root.pem, certificate.pem and key.pem")
-    parser.add_argument("--url", required=True, help="an acceptor, or a node of your own hospital, as https://HOST:PORT")
+    parser.add_argument("--url", required=True, help="a node of your own hospital, as https://HOST:PORT")
     parser.add_argument("order")
     args = parser.parse_args()
 
@@ -63,7 +63,7 @@ def main():
         sys.exit(f"The receipt is not valid: {error}")
     # A valid receipt for some other entry would say nothing of this order.
     entry = receipt.entry if isinstance(receipt, Receipt) else None
-    if not entry or (entry.writer, entry.sequence, entry.payload) != (writer.encode(), 1, payload):
+    if not entry or (entry.writer, entry.sequence, entry.payload) != (writer, 1, payload):
         sys.exit("The receipt is not for this order.")
     print(f"The order is at position {receipt.position}, and its receipt is valid.")
 
