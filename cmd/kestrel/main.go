@@ -23,7 +23,7 @@ func rootCommand() *cobra.Command {
 		// Using the log.
 		appendCommand(), readCommand(), lookupCommand(),
 		// Operating.
-		statusCommand(), consoleCommand(), memberCommand(), vouchCommand(), revokeCommand(), actionsCommand(),
+		statusCommand(), consoleCommand(), memberCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
 		// Checking and blaming.
 		verifyCommand(), auditCommand(), archiveCommand(), orphansCommand(),
 		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),

@@ -76,6 +76,8 @@ const (
 	AdminSubmitProcedure = "/kestrel.v1.Admin/Submit"
 	// AdminVouchProcedure is the fully-qualified name of the Admin's Vouch RPC.
 	AdminVouchProcedure = "/kestrel.v1.Admin/Vouch"
+	// AdminShutOutProcedure is the fully-qualified name of the Admin's ShutOut RPC.
+	AdminShutOutProcedure = "/kestrel.v1.Admin/ShutOut"
 	// AdminActionsProcedure is the fully-qualified name of the Admin's Actions RPC.
 	AdminActionsProcedure = "/kestrel.v1.Admin/Actions"
 )
@@ -671,6 +673,10 @@ type AdminClient interface {
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	// ShutOut has this node refuse a key for a while, on open connections too. It needs no
+	// quorum, and the node forgets it at a restart. A node obeys its own hospital's operators about
+	// any key, and others about their own hospital's keys. Operators and seated nodes are never shut out.
+	ShutOut(context.Context, *ShutOutRequest) (*ShutOutResponse, error)
 	// Actions lists what operators and the cluster itself have done, as the log records it.
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 }
@@ -698,6 +704,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("Vouch")),
 			connect.WithClientOptions(opts...),
 		),
+		shutOut: connect.NewClient[ShutOutRequest, ShutOutResponse](
+			httpClient,
+			baseURL+AdminShutOutProcedure,
+			connect.WithSchema(adminMethods.ByName("ShutOut")),
+			connect.WithClientOptions(opts...),
+		),
 		actions: connect.NewClient[ActionsRequest, ActionsResponse](
 			httpClient,
 			baseURL+AdminActionsProcedure,
@@ -711,6 +723,7 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 type adminClient struct {
 	submit  *connect.Client[SubmitRequest, SubmitResponse]
 	vouch   *connect.Client[VouchRequest, VouchResponse]
+	shutOut *connect.Client[ShutOutRequest, ShutOutResponse]
 	actions *connect.Client[ActionsRequest, ActionsResponse]
 }
 
@@ -722,6 +735,15 @@ func (c *adminClient) Submit(ctx context.Context, req *SubmitRequest) (*connect.
 // Vouch calls kestrel.v1.Admin.Vouch.
 func (c *adminClient) Vouch(ctx context.Context, req *VouchRequest) (*VouchResponse, error) {
 	response, err := c.vouch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ShutOut calls kestrel.v1.Admin.ShutOut.
+func (c *adminClient) ShutOut(ctx context.Context, req *ShutOutRequest) (*ShutOutResponse, error) {
+	response, err := c.shutOut.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -748,6 +770,10 @@ type AdminHandler interface {
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	// ShutOut has this node refuse a key for a while, on open connections too. It needs no
+	// quorum, and the node forgets it at a restart. A node obeys its own hospital's operators about
+	// any key, and others about their own hospital's keys. Operators and seated nodes are never shut out.
+	ShutOut(context.Context, *ShutOutRequest) (*ShutOutResponse, error)
 	// Actions lists what operators and the cluster itself have done, as the log records it.
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 }
@@ -771,6 +797,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("Vouch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminShutOutHandler := connect.NewUnaryHandlerSimple(
+		AdminShutOutProcedure,
+		svc.ShutOut,
+		connect.WithSchema(adminMethods.ByName("ShutOut")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminActionsHandler := connect.NewUnaryHandlerSimple(
 		AdminActionsProcedure,
 		svc.Actions,
@@ -783,6 +815,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminSubmitHandler.ServeHTTP(w, r)
 		case AdminVouchProcedure:
 			adminVouchHandler.ServeHTTP(w, r)
+		case AdminShutOutProcedure:
+			adminShutOutHandler.ServeHTTP(w, r)
 		case AdminActionsProcedure:
 			adminActionsHandler.ServeHTTP(w, r)
 		default:
@@ -800,6 +834,10 @@ func (UnimplementedAdminHandler) Submit(context.Context, *SubmitRequest, *connec
 
 func (UnimplementedAdminHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Vouch is not implemented"))
+}
+
+func (UnimplementedAdminHandler) ShutOut(context.Context, *ShutOutRequest) (*ShutOutResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.ShutOut is not implemented"))
 }
 
 func (UnimplementedAdminHandler) Actions(context.Context, *ActionsRequest) (*ActionsResponse, error) {

@@ -3768,6 +3768,105 @@ func (*VouchResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
+type ShutOutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The public key's 32 bytes.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// For how long, up to a day. 0 lifts the order of the caller's hospital.
+	Seconds       uint32 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShutOutRequest) Reset() {
+	*x = ShutOutRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShutOutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShutOutRequest) ProtoMessage() {}
+
+func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
+func (*ShutOutRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ShutOutRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ShutOutRequest) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+type ShutOutResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node is of the caller's hospital, so the order holds whichever hospital the key is of.
+	AnyHospital   bool `protobuf:"varint,1,opt,name=any_hospital,json=anyHospital,proto3" json:"any_hospital,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShutOutResponse) Reset() {
+	*x = ShutOutResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShutOutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShutOutResponse) ProtoMessage() {}
+
+func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
+func (*ShutOutResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ShutOutResponse) GetAnyHospital() bool {
+	if x != nil {
+		return x.AnyHospital
+	}
+	return false
+}
+
 type ActionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give only the height, at once, even without a quorum.
@@ -3778,7 +3877,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +3889,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +3902,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -3828,7 +3927,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3939,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3952,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -3895,7 +3994,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4006,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4019,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -4226,7 +4325,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bseconded\x18\x03 \x01(\bR\bseconded\"$\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05vouch\x18\x01 \x01(\fR\x05vouch\"\x0f\n" +
-	"\rVouchResponse\"1\n" +
+	"\rVouchResponse\"<\n" +
+	"\x0eShutOutRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\"4\n" +
+	"\x0fShutOutResponse\x12!\n" +
+	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"1\n" +
 	"\x0eActionsRequest\x12\x1f\n" +
 	"\vonly_height\x18\x01 \x01(\bR\n" +
 	"onlyHeight\"u\n" +
@@ -4291,10 +4395,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xcc\x01\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\x90\x02\n" +
 	"\x05Admin\x12A\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
+	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
 	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
@@ -4310,7 +4415,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Confirm)(0),                 // 1: kestrel.v1.Confirm
@@ -4364,10 +4469,12 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*SubmitResponse)(nil),       // 49: kestrel.v1.SubmitResponse
 	(*VouchRequest)(nil),         // 50: kestrel.v1.VouchRequest
 	(*VouchResponse)(nil),        // 51: kestrel.v1.VouchResponse
-	(*ActionsRequest)(nil),       // 52: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 53: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 54: kestrel.v1.Action
-	nil,                          // 55: kestrel.v1.TraceResponse.OthersEntry
+	(*ShutOutRequest)(nil),       // 52: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 53: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 54: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 55: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 56: kestrel.v1.Action
+	nil,                          // 57: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -4380,7 +4487,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	18, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
 	20, // 8: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	12, // 9: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	55, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	57, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	24, // 12: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	25, // 13: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
@@ -4395,7 +4502,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	44, // 22: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
 	47, // 23: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	3,  // 24: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	54, // 25: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	56, // 25: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
 	5,  // 26: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
 	7,  // 27: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
 	10, // 28: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
@@ -4414,28 +4521,30 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	42, // 41: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
 	48, // 42: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
 	50, // 43: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	52, // 44: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	6,  // 45: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	8,  // 46: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	11, // 47: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	15, // 48: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	17, // 49: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
-	21, // 50: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	23, // 51: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	23, // 52: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	28, // 53: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	30, // 54: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	32, // 55: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	34, // 56: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	36, // 57: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	38, // 58: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	40, // 59: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	43, // 60: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	49, // 61: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	51, // 62: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	53, // 63: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	45, // [45:64] is the sub-list for method output_type
-	26, // [26:45] is the sub-list for method input_type
+	52, // 44: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	54, // 45: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	6,  // 46: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	8,  // 47: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	11, // 48: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	15, // 49: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	17, // 50: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
+	21, // 51: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	23, // 52: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	23, // 53: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	28, // 54: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	30, // 55: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	32, // 56: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	34, // 57: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	36, // 58: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	38, // 59: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	40, // 60: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	43, // 61: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	49, // 62: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	51, // 63: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	53, // 64: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	55, // 65: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	46, // [46:66] is the sub-list for method output_type
+	26, // [26:46] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -4455,7 +4564,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

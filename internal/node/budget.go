@@ -70,7 +70,16 @@ func (n *node) wants(from ledger.Key, lane peer.Lane, bytes int) bool {
 		n.guests.largeBytes.Await(from, n.done)
 		n.guests.largeBytes.Charge(from, bytes)
 	}
-	return n.expects(from, lane)
+	expected := n.expects(from, lane)
+	if !expected && bytes > ledger.MaxPackBytes { // a smaller one may be from a node that is seated before this one knows
+		n.noteNoise(from, "frames that nobody asked for")
+	}
+	return expected
+}
+
+// isShutOut reports whether an operator's order holds against a node. None holds against one with a seat.
+func (n *node) isShutOut(key ledger.Key, hospital string) bool {
+	return n.shutOuts.Has(key, hospital, n.config.Credentials.Hospital) && n.isGuest(key)
 }
 
 // holdBack charges a guest for a frame, and holds its connection while it is over its budget.
@@ -79,15 +88,25 @@ func (n *node) holdBack(from ledger.Key) {
 		return
 	}
 	n.guests.frames.Charge(from, 1)
-	if n.guests.frames.Debt(from) > 0 && n.complaints.Allow() {
-		n.log.Warn("holding back a node that sends too much", "node", n.Status().Membership.NameOf(from), "key", from)
+	if n.guests.frames.Debt(from) > 0 {
+		n.noteNoise(from, "messages a second")
 	}
 	n.guests.frames.Await(from, n.done)
 	n.guests.fetchBytes.Await(from, n.done)
 }
 
 // overdrawn reports whether a guest has asked for so much at once that its next replies are dropped.
-func (n *node) overdrawn(to ledger.Key) bool { return n.guests.fetchBytes.Debt(to) > maxGuestDebt }
+func (n *node) overdrawn(to ledger.Key) bool {
+	over := n.guests.fetchBytes.Debt(to) > maxGuestDebt
+	if over {
+		n.noteNoise(to, "bytes fetched a second")
+	}
+	return over
+}
+
+func (n *node) noteNoise(key ledger.Key, limit string) {
+	n.noisy.Note(key, "the node "+n.Status().Membership.NameOf(key), limit)
+}
 
 // sendFetched sends blocks or history that a node has asked for. A guest is charged even for a reply that is dropped.
 func (n *node) sendFetched(to ledger.Key, lane peer.Lane, frame []byte) {

@@ -91,7 +91,7 @@ func (n *node) checkSelf(ctx context.Context) {
 			}
 		}
 		logged = own
-		if all := slices.Concat(own, n.archiveProblems(), n.history.Problems(), n.gatherProblems()); len(all)+len(told) > 0 {
+		if all := slices.Concat(own, n.archiveProblems(), n.history.Problems(), n.gatherProblems(), n.noisy.Problems()); len(all)+len(told) > 0 {
 			told = all
 			n.problems.Store(int64(len(all)))
 			n.wait(ctx, func() { n.core.Complain(all) })

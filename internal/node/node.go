@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/cluster/budget"
 	"example.com/kestrel/internal/cluster/forkdetector"
 	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/cluster/relay"
@@ -68,6 +69,8 @@ type node struct {
 	relay        *relay.Relay
 	gather       *gather.Gatherer
 	guests       guestBudgets
+	noisy        budget.Noisy
+	shutOuts     budget.ShutOuts
 	loop
 
 	status   atomic.Pointer[paxos.Status]
@@ -103,7 +106,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	n := &node{
 		machine: m, config: c, log: log, lineage: ledger.NewLineage(c.Genesis),
 		seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: enrol.NewIncarnation()},
-		loop: newLoop(), guests: newGuestBudgets(), started: make(chan struct{}), done: ctx.Done(),
+		loop: newLoop(), guests: newGuestBudgets(), noisy: budget.Noisy{Logger: log}, started: make(chan struct{}), done: ctx.Done(),
 	}
 
 	if err := c.Credentials.Teach(n.lineage); err != nil {
@@ -173,6 +176,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error {
 		return server.Serve(ctx, meteredListener{clients, n.gather.Served}, server.Config{
 			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Log: n.history, Index: n.index, Spare: n.gather.SpareOut, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
+			Rates: c.Rates, Noisy: &n.noisy, ShutOuts: &n.shutOuts,
 			GatewayOnly: c.GatewayOnly, Dial: m.Dial, AddAnchor: n.history.AddAnchor, Archive: n.archiveStatus, Maker: n.makerConfig(),
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.forkDetector.Compare(nil)); err != nil { // the other side of any fork

@@ -1,5 +1,6 @@
 // Package budget keeps an account for each node's key, so that what one key asks for is bounded
 // and is paid for by no other. Work is charged when its cost is known, which may be afterwards.
+// It also remembers which keys have gone over a limit (noisy.go), and which are shut out (shutout.go).
 package budget
 
 import (
@@ -12,6 +13,16 @@ import (
 
 // A key that has been idle may spend this much time's worth at once.
 const burstTime = 250 * time.Millisecond
+
+// Rates is what one client's key may ask of one node in a second.
+type Rates struct {
+	AppendBytes int // of entries, unpacked, and a few hundred more for each
+	ReadBytes   int // unpacked
+	Calls       int // other than appends
+}
+
+// DefaultRates let one key send the consortium's whole peak through one node, and follow the log there several times over.
+var DefaultRates = Rates{AppendBytes: 384 << 20, ReadBytes: 1 << 30, Calls: 5000}
 
 // Accounts is safe for concurrent use. It keeps nothing about a key that has long been idle.
 type Accounts struct {
@@ -28,7 +39,10 @@ func New(perSecond int) *Accounts {
 }
 
 // Charge adds to a key's debt.
-func (a *Accounts) Charge(key ledger.Key, cost int) {
+func (a *Accounts) Charge(key ledger.Key, cost int) { a.ChargeFraction(key, float64(cost)) }
+
+// ChargeFraction is Charge for a cost that need not be whole. It returns the debt.
+func (a *Accounts) ChargeFraction(key ledger.Key, cost float64) time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
@@ -40,7 +54,9 @@ func (a *Accounts) Charge(key ledger.Key, cost int) {
 		maps.DeleteFunc(a.paidAt, func(_ ledger.Key, at time.Time) bool { return at.Before(earliest) })
 		a.sweepAt = now.Add(time.Minute)
 	}
-	a.paidAt[key] = paidAt.Add(time.Duration(float64(cost) / a.perSecond * float64(time.Second)))
+	paidAt = paidAt.Add(time.Duration(cost / a.perSecond * float64(time.Second)))
+	a.paidAt[key] = paidAt
+	return max(0, paidAt.Sub(now))
 }
 
 // Debt returns how long until a key has paid for all that it was charged, or 0.

@@ -51,7 +51,8 @@ func (g *Gateway) open(hospital string) *stream {
 // submit takes a pack that has been checked. It waits while the gateway is full.
 func (s *stream) submit(ctx context.Context, p *ledger.Pack) error {
 	g, id, bytes := s.gateway, p.ID(), len(p.Summary)+len(p.Body)
-	w := &waiting{number: p.Number, last: p.Last, share: s.share, cost: bytes + packOverheadBytes}
+	// A pack takes the room of its entries unpacked. That is what it fills of a block, and what every node must hash.
+	w := &waiting{number: p.Number, last: p.Last, share: s.share, cost: len(p.Summary) + int(p.Bytes) + packOverheadBytes}
 	if s.inFlight.Acquire(ctx, 1) != nil || s.share.Take(ctx, w.cost) != nil {
 		return context.Cause(ctx)
 	}

@@ -43,6 +43,8 @@ func (s *server) checkKey(ctx context.Context) error {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
 	} else if c.passedOn() && s.node.Status().Membership.Released(c.sender.Key) {
 		return wire(errReleased)
+	} else if s.isShutOut(c.caller) || c.passedOn() && s.isShutOut(c.sender) {
+		return wire(errShutOut) // no refusal, since another node may serve the key
 	}
 	return nil
 }

@@ -79,7 +79,7 @@ func (s *server) appendAll(ctx context.Context, reqs []*api.AppendRequest, visit
 			}
 			encoded[i] = ledger.Marshal(&entries[i])
 		}
-		if err := s.checkWriter(ctx); err != nil {
+		if err := cmp.Or(s.meters.appendBytes.spend(ctx, entriesCost(encoded)), s.checkWriter(ctx)); err != nil {
 			return err
 		}
 		answers, err := s.maker.Append(ctx, caller(ctx).Name, encoded...)
@@ -212,6 +212,9 @@ func (s *server) receiveEntries(ctx context.Context, client *appendStream, strea
 			return context.Cause(ctx)
 		}
 		if err := cmp.Or(err, s.checkKey(ctx)); err != nil {
+			return err
+		}
+		if err := s.meters.appendBytes.spend(ctx, entriesCost(req.Entries)); err != nil {
 			return err
 		}
 		if err := stream.Send(ctx, req.Entries); err != nil {

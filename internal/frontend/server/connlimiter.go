@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/cluster/budget"
 	"example.com/kestrel/internal/cluster/handshake"
 	"example.com/kestrel/internal/enrol"
 )
@@ -19,6 +20,7 @@ const maxPendingHandshakes = 1 << 11
 type connLimiter struct {
 	usages     *usages
 	barred     func(enrol.Identity) bool
+	noisy      *budget.Noisy
 	handshakes *handshake.Pending
 
 	mu     sync.Mutex
@@ -61,6 +63,9 @@ func (d *connLimiter) admit(conn net.Conn) bool {
 	}
 	allowed := d.usages.allowance(id, connections)
 	if !allowed.try(1) {
+		if allowed.ownIsSpent() {
+			noteNoise(d.noisy, id, "connections")
+		}
 		return false
 	}
 	conn.(*tls.Conn).NetConn().(*handshake.Conn).Known()

@@ -85,6 +85,7 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 			return
 		}
 		defer turn.release(1)
+		_ = s.meters.calls.charge(r.Context(), entrant, 1) // or refusals would be free; if it fails, so will the write
 		_ = w.control.SetWriteDeadline(time.Now().Add(2 * s.stallTimeout))
 		_ = failures.Write(plain, r, wire(err))
 		w.finish(r)
@@ -114,9 +115,20 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 	}
 	limit := s.allowance(ctx, uses)
 	if !limit.try(1) {
+		if !c.passedOn() && limit.ownIsSpent() {
+			noteNoise(s.noisy, c.sender, "calls at once")
+		}
 		return errBusy
 	}
 	defer limit.release(1)
+	if r.URL.Path == api.LogAppendProcedure || r.URL.Path == api.LogAppendBatchProcedure {
+		err = s.meters.appendBytes.spend(ctx, messageCostBytes) // there may be one for each entry
+	} else {
+		err = s.meters.calls.spend(ctx, 1)
+	}
+	if err != nil {
+		return err
+	}
 
 	r = r.WithContext(ctx)
 	if uses == appendStreams {

@@ -27,6 +27,7 @@ const (
 	receipts    // that are being made from a block on disk, or with a whole lineage
 	traces      // that are reading the log
 	exports     // Evidence calls that read the disk, or are about to
+	ownReads    // that an acceptor takes however many other readers it has
 	reports     // that are being judged, or are about to be
 	resources
 )
@@ -41,6 +42,7 @@ var hospitalLimits = [resources]int64{
 	bodyBytes:   64 << 20,
 	answerBytes: 256 << 20,
 	refusals:    1 << 11,
+	ownReads:    16,
 
 	// Each of these can hold some megabytes for as long as its client stalls.
 	appendStreams: 128,
@@ -109,6 +111,15 @@ func (a allowance) try(n int64) bool {
 		return false
 	}
 	return true
+}
+
+// ownIsSpent reports whether it is the client, and not only its hospital, that has nothing left.
+func (a allowance) ownIsSpent() bool {
+	if !a.own.TryAcquire(1) {
+		return true
+	}
+	a.own.Release(1)
+	return false
 }
 
 // await takes one, when there is one.

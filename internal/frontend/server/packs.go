@@ -60,6 +60,7 @@ func (s *server) capacity() uint64 {
 
 func (s *server) PackStream(ctx context.Context, client *connect.BidiStream[api.PackStreamRequest, api.PackStreamResponse]) error {
 	return s.use(ctx, func(ctx context.Context) error {
+		client := meteredPacks{client, func(cost int) error { return s.meters.appendBytes.spend(ctx, cost) }}
 		// A node's maker may know that this spare is a newcomer before the spare does.
 		if !s.isHome() && (!callOf(ctx).sender.Node || s.relayed()) {
 			return s.passPacks(ctx, client)

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A node that votes refuses reads beyond these, whoever asks.
+	// A node that votes refuses reads beyond these, but for a few of each hospital's.
 	maxOpenReads    = 512
 	maxWaitingPages = 64
 
@@ -47,7 +47,11 @@ func (s *server) reading(ctx context.Context, call func(context.Context) error) 
 		q := s.reads
 		defer q.open.Add(-1)
 		if open := q.open.Add(1); s.votes() && (open > maxOpenReads || q.waiting.Load() >= maxWaitingPages) {
-			return errReadsWait
+			own := s.allowance(ctx, ownReads) // so that no one key can use up everyone's
+			if !own.try(1) {
+				return errReadsWait
+			}
+			defer own.release(1)
 		}
 		return call(ctx)
 	})
@@ -58,6 +62,9 @@ func (s *server) votes() bool { return !s.node.Status().Relayed }
 // pay waits until the node can spare the outlines and bodies that it has read for a page. The page is sent only then,
 // so its reader asks for the next no sooner.
 func (s *server) pay(ctx context.Context, span *ledger.Span) error {
+	if s.meters.readBytes.spend(ctx, spanCost(span)) != nil {
+		return errBusy
+	}
 	q := s.reads
 	if !s.votes() || q.spare == nil {
 		return nil

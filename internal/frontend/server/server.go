@@ -4,7 +4,7 @@
 // itself it passes on to an acceptor (forward.go).
 //
 // A connection comes in through connlimiter.go. For each call, origin.go works out whose it is,
-// and guard.go checks its rights and its limits (limits.go). Only then does it reach its
+// and guard.go checks its rights and its limits (limits.go, rates.go). Only then does it reach its
 // handler, in append.go, read.go, status.go, admin.go and their like.
 package server
 
@@ -22,8 +22,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/cluster/budget"
 	"example.com/kestrel/internal/cluster/handshake"
 	"example.com/kestrel/internal/cluster/relay"
 	"example.com/kestrel/internal/consensus/paxos"
@@ -67,6 +69,10 @@ type Config struct {
 	Monitor      http.Handler              // serves metrics and health checks
 	Logger       *slog.Logger
 
+	Rates    budget.Rates     // beyond these a key's calls wait; a zero stands for the default
+	Noisy    *budget.Noisy    // may be nil
+	ShutOuts *budget.ShutOuts // may be nil
+
 	Maker maker.Config // of which the node sets only Advance, Made and Meter
 
 	GatewayOnly bool                                                        // the node holds no log
@@ -106,7 +112,12 @@ type server struct {
 
 	stallTimeout time.Duration
 	usages       usages
-	vetted       sync.Map // certificates that nodes have shown, by their base64
+	meters       meters
+	noisy        *budget.Noisy
+	shutOuts     *budget.ShutOuts
+	logger       *slog.Logger
+	logs         rate.Sometimes // for what a caller can cause
+	vetted       sync.Map       // certificates that nodes have shown, by their base64
 	connLimiter  connLimiter
 
 	exports  chan struct{} // holds one item for each Evidence call that is reading the disk
@@ -125,9 +136,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		used: make(chan struct{}, 1), exports: make(chan struct{}, maxExports),
 	}
 	defer s.upstream.close()
+	s.noisy, s.shutOuts = cmp.Or(config.Noisy, new(budget.Noisy)), cmp.Or(config.ShutOuts, new(budget.ShutOuts))
+	s.meters, s.logger, s.logs = newMeters(config.Rates, s.noisy), config.Logger, rate.Sometimes{First: 100, Interval: time.Second}
 	s.maker = s.newMaker(&config)
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
-	s.connLimiter = connLimiter{usages: &s.usages, barred: s.barred, handshakes: handshake.New(maxPendingHandshakes, hangUp), inside: map[net.Conn]entrant{}}
+	s.connLimiter = connLimiter{usages: &s.usages, barred: s.barred, noisy: s.noisy, handshakes: handshake.New(maxPendingHandshakes, hangUp), inside: map[net.Conn]entrant{}}
 	s.service.Store(newService())
 	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	web := &http.Server{

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/kestrel/internal/cluster/budget"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
@@ -32,6 +33,8 @@ type Node struct {
 	GatewayOnly  bool          // serve clients through the acceptors, and hold no log
 	Site         string        // replicas prefer parents of their own; empty means the hospital
 	ReplaceAfter time.Duration // how long a member may be dead before a spare takes over; 0 is never
+
+	Rates budget.Rates // of each client's key; a zero stands for the default
 
 	RetainBytes int64         // 0 is no limit
 	RetainAge   time.Duration // 0 is no limit
@@ -89,6 +92,7 @@ func (f *File) load(dir string) (*Node, error) {
 		ClientListen: f.Client.Listen, ClientAdvertise: f.Client.Advertise,
 		MetricsListen: f.Metrics.Listen, Seeds: f.Peer.Seeds,
 		Replica: f.Replica, GatewayOnly: f.GatewayOnly, Site: f.Site, ReplaceAfter: f.ReplaceAfter,
+		Rates:       budget.Rates{AppendBytes: int(f.Limits.AppendBytes), ReadBytes: int(f.Limits.ReadBytes), Calls: f.Limits.Calls},
 		RetainBytes: int64(f.History.RetainBytes), RetainAge: time.Duration(f.History.RetainAge),
 		Discard: f.History.Discard, Archive: f.History.Archive, IndexEntries: f.Index.RetainEntries,
 	}, nil

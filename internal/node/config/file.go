@@ -47,6 +47,11 @@ type File struct {
 	Metrics struct {
 		Listen string `toml:"listen"`
 	} `toml:"metrics"`
+	Limits struct {
+		AppendBytes Size `toml:"append_bytes_per_second"`
+		ReadBytes   Size `toml:"read_bytes_per_second"`
+		Calls       int  `toml:"calls_per_second"`
+	} `toml:"limits"`
 	History struct {
 		RetainBytes Size   `toml:"retain_bytes"`
 		RetainAge   Age    `toml:"retain_age"`
@@ -117,6 +122,9 @@ func (f *File) Check() error {
 	}
 	if len(f.Site) > ledger.MaxStringBytes {
 		report("site", fmt.Errorf("it may have %d bytes", ledger.MaxStringBytes))
+	}
+	if f.Limits.Calls < 0 {
+		report("limits.calls_per_second", errors.New("it is negative"))
 	}
 	report("replace_after", checkDuration(f.ReplaceAfter))
 	report("history.retain_age", checkDuration(time.Duration(f.History.RetainAge)))

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+// shutOutTimeout is how long one node has to answer.
+const shutOutTimeout = 5 * time.Second
+
+// A ShutOut says which nodes have taken an order to refuse a key.
+type ShutOut struct {
+	Own     []string // the operator's hospital's nodes, which refuse the key whoever's it is
+	Others  []string // these refuse it only if it is of the operator's hospital
+	Missing []string // these did not take the order
+}
+
+// ShutOut has nodes refuse a key for a while, with no need of a leader or a quorum. No time at all lifts the order, as does a node's
+// restart. It asks the acceptors, the matchmakers and the operator's hospital's nodes, and fails only if none takes the order.
+// An operator's key, or that of a node with a seat, is never refused in this way. It needs an operator's credentials.
+func (c *Client) ShutOut(ctx context.Context, key ledger.Key, lasts time.Duration) (*ShutOut, error) {
+	if err := c.mayOperate(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, shutOutTimeout)
+	defer cancel()
+	var (
+		mu     sync.Mutex
+		asking sync.WaitGroup
+		result ShutOut
+		why    = errors.New("no node is known")
+	)
+	req := &api.ShutOutRequest{Key: key[:], Seconds: uint32(min(max(lasts+time.Second-1, 0)/time.Second, 1<<31))}
+	for _, n := range c.nodes.best(func(n *node) bool { return c.governs(n) || n.view.Load().GetHospital() == c.Hospital() }) {
+		asking.Go(func() {
+			res, err := n.link().admin.ShutOut(ctx, req)
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err != nil:
+				why, result.Missing = callError(err), append(result.Missing, n.name())
+			case res.AnyHospital:
+				result.Own = append(result.Own, n.name())
+			default:
+				result.Others = append(result.Others, n.name())
+			}
+		})
+	}
+	asking.Wait()
+	if len(result.Own)+len(result.Others) == 0 {
+		return nil, fmt.Errorf("no node took the order: %w", why)
+	}
+	slices.Sort(result.Own)
+	slices.Sort(result.Others)
+	slices.Sort(result.Missing)
+	return &result, nil
+}
