@@ -18,7 +18,8 @@ import (
 
 func abuseCommand() *cobra.Command {
 	var name string
-	var list, withoutFix bool
+	var list, withoutFix, defaultLimits bool
+	var rate float64
 	cmd := &cobra.Command{
 		Use:   "abuse --attack NAME",
 		Short: "Set one corrupt key against honest nodes and writers, and see whether any harm lasts",
@@ -34,6 +35,12 @@ func abuseCommand() *cobra.Command {
 			a, err := abuse.Named(name)
 			if err != nil {
 				return cli.Exit(cli.ExitUsage, err)
+			}
+			if rate > 0 {
+				a.Rate = rate
+			}
+			if defaultLimits {
+				a.Cluster.Configure = nil
 			}
 			var result *abuse.Result
 			if withoutFix {
@@ -54,6 +61,10 @@ func abuseCommand() *cobra.Command {
 	cmd.Flags().StringVar(&name, "attack", "", "the `NAME` of the attack")
 	cmd.Flags().BoolVar(&list, "list", false, "print the attacks' names")
 	cmd.Flags().BoolVar(&withoutFix, "without-fix", false, "build nodes and clients that lack the attack's fix; needs Go, and the source tree as the working folder")
+	cmd.Flags().Float64Var(&rate, "rate", 0, "appends a second from the honest hospitals, in place of the attack's own light load")
+	cmd.Flags().BoolVar(&defaultLimits, "default-limits", false, "keep the nodes' default rates, which the floods otherwise lower")
+	cmd.MarkFlagsMutuallyExclusive("without-fix", "rate")
+	cmd.MarkFlagsMutuallyExclusive("without-fix", "default-limits")
 	cmd.MarkFlagsOneRequired("attack", "list")
 	cmd.MarkFlagsMutuallyExclusive("attack", "list")
 	return cmd

@@ -1,0 +1,148 @@
+package abuse
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/frontend/maker"
+	"example.com/kestrel/internal/lab/faults/plant"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+func init() {
+	register(Attack{
+		Name:       "bulk",
+		Story:      "a writer sends every acceptor packs with bodies of under a hundred bytes, each of which unpacks to 3 MiB",
+		Cluster:    lowLimits,
+		Play:       playBulk,
+		WithoutFix: withoutRates,
+	})
+	register(Attack{
+		Name:  "sessions",
+		Story: "a writer sends entries in descending order, and then gives each a new writer id, to push other writers out of the session table",
+		Play:  playSessions,
+		WithoutFix: []plant.Edit{
+			{File: "internal/consensus/state/sessions.go", Old: "cohortID{w.Origin, w.System, w.ID.Date > 0}", New: `cohortID{"", "", w.ID.Date > 0}`},
+		},
+	})
+}
+
+func playBulk(ctx context.Context, s *Scene) error {
+	f, err := newFlooder(s)
+	if err != nil {
+		return err
+	}
+	log, zeros := s.Operator.Genesis().ID(), make([]byte, ledger.MaxPayloadBytes)
+	entries := [][]byte{f.kioskEntry("w", 1, zeros), f.kioskEntry("w", 2, zeros), f.kioskEntry("w", 3, zeros)}
+	p, _, err := pack.Make(log, f.PrivateKey, ledger.PackHeader{Signer: *f.Signer(), Number: 1}, entries, nil)
+	if err != nil {
+		return err
+	}
+	var runs atomic.Uint64
+	var listed atomic.Int64
+	f.storm(ctx, 4, func(ctx context.Context, node api.LogClient) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stream, err := maker.OpenStream(ctx, node)
+		header := p.PackHeader
+		for err == nil {
+			var res *api.PackStreamResponse
+			if res, err = stream.Receive(); err != nil {
+				break
+			}
+			answers := len(res.Void)
+			for _, l := range res.Listed {
+				answers += len(l.Placements)
+				listed.Add(int64(len(l.Placements)) * int64(p.Bytes))
+			}
+			if header.Last == 0 {
+				answers = 8 // in flight from now on
+			}
+			for header.Last = ledger.Height(res.Height) + ledger.PackWindow/2; answers > 0 && err == nil; answers-- {
+				header.Run = runs.Add(1)
+				err = stream.Send(&api.PackStreamRequest{Header: ledger.Marshal(new(header.Sign(log, f.PrivateKey))), Summary: p.Summary, Body: p.Body})
+			}
+		}
+		return err
+	})
+	s.Say("each pack has %d bytes on the wire", len(p.Body))
+	if f.checkRate("bytes", &listed, f.rates.AppendBytes) {
+		f.checkNamed(ctx)
+	}
+	if listed.Load() == 0 {
+		return fmt.Errorf("no pack of %s was listed", f.Name)
+	}
+	s.checkMemory(memoryCeiling)
+	s.EndLoad()
+	return nil
+}
+
+func playSessions(ctx context.Context, s *Scene) error {
+	f, err := newFlooder(s)
+	if err != nil {
+		return err
+	}
+	idle := map[string]*client.Writer{}
+	for _, hospital := range []string{floodHospital, "hospital-05"} {
+		c, err := s.Dial(ctx, hospital, client.Options{})
+		if err == nil {
+			idle[hospital], err = c.NewWriter(ctx)
+		}
+		if err == nil {
+			_, err = idle[hospital].Append(ctx, "", []byte("first"))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var entries [][]byte
+	for sequence := 43_000; sequence > 1; sequence-- {
+		entries = append(entries, f.kioskEntry("w", sequence, []byte{1}))
+	}
+	if err := f.stream(ctx, "in descending order", entries); err != nil {
+		return err
+	}
+	for round := range 4 {
+		head, err := f.nodes[3].Head(ctx, &api.HeadRequest{})
+		if entries = nil; err != nil {
+			return err
+		}
+		for i := range state.MaxSessions / 2 {
+			entries = append(entries, f.kioskEntry(fmt.Sprintf("%d.%d@%d", round, i, head.NextPosition), 1, []byte{1}))
+		}
+		if err := f.stream(ctx, "under new ids", entries); err != nil {
+			return err
+		}
+	}
+	for hospital, w := range idle {
+		if _, err := w.Append(ctx, "", []byte("second")); err != nil {
+			s.Harm("a writer of %s that was idle meanwhile is refused: %v", hospital, err)
+		}
+	}
+	s.checkMemory(memoryCeiling)
+	return nil
+}
+
+// stream sends entries to the flooder's own node, and waits for an answer to each.
+func (f *flooder) stream(ctx context.Context, how string, entries [][]byte) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := f.nodes[3].AppendStream(ctx)
+	if err != nil {
+		return err
+	}
+	defer stream.CloseResponse() //nolint:errcheck // the stream is over
+	began, refused := time.Now(), 0
+	go func() { _, _ = stream.Send(&api.AppendStreamRequest{Entries: entries}), stream.CloseRequest() }() // Receive gives any error
+	for res := new(api.AppendStreamResponse); err == nil; res, err = stream.Receive() {
+		refused += len(res.Refusals)
+	}
+	f.scene.Say("of %d entries %s, n4 refused %d, and after %v said: %v", len(entries), how, refused, time.Since(began).Round(time.Millisecond), err)
+	return nil
+}
