@@ -17,6 +17,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/storage/index"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
 )
@@ -90,10 +91,13 @@ func TestLookupReachesTheArchiveWithANewIndex(t *testing.T) {
 	c.run("stop warfarin\n", "append --key ann").exits(0)
 	c.lookup("ann --node n1", "warfarin\nstop warfarin\n")
 	check(t, c.Kill("n1"))
-	check(t, os.RemoveAll(filepath.Join(nodes[0].DataDir, "index")))
+	check(t, os.RemoveAll(filepath.Join(nodes[0].DataDir, index.Folder)))
 	kestrel(t, "", "dev", "start", "n1", "--dir", filepath.Dir(c.ProfilePath())).exits(0)
 	if h := c.lookup("ann --node n1", "warfarin\nstop warfarin\n"); h.CompleteFrom != 0 {
 		t.Errorf("it is complete from %d", h.CompleteFrom)
+	}
+	if log, err := os.ReadFile(nodes[0].LogFile); err != nil || strings.Contains(string(log), "damage found") {
+		t.Errorf("more than the index was lost with its folder (%v):\n%s", err, log)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 func (n *node) newIndex() *index.Index {
 	return index.New(index.Config{
-		Dir: filepath.Join(n.config.DataDir, "index"), LogID: n.lineage.ID(), Log: n.history, Logger: n.log,
+		Dir: filepath.Join(n.config.DataDir, index.Folder), LogID: n.lineage.ID(), Log: n.history, Logger: n.log,
 		Retain: n.config.IndexEntries, Recent: n.machine.RecentPositions, Wanted: n.wantsIndex,
 		Head: func() (*ledger.Header, <-chan struct{}) {
 			head := n.gateway.Head()

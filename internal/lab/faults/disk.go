@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/lab/faults/machine"
+	"example.com/kestrel/internal/storage/index"
 )
 
 // A Disk is the state of a node's disk. The zero value is sound, and takes 2 ms to sync.
@@ -144,13 +145,13 @@ func (c *Cluster) Truncate(seed uint64, name string, count int) (damage []string
 }
 
 // damageFiles gives small files as good a chance as large ones, since they matter as much.
-// The index can be built again, so it draws no harm away from the rest: one of its files is harmed as well.
+// The index of keys can be built again, so it draws no harm away from the rest: one of its files is harmed as well.
 func damageFiles(seed uint64, dir string, count int, harm func(file *os.File, at int64) error) (damage []string, _ error) {
 	random := newRandom(seed)
 	for i := range count + 1 {
 		sizes := filesUnder(dir)
 		maps.DeleteFunc(sizes, func(path string, size int64) bool {
-			return size == 0 || (filepath.Base(filepath.Dir(path)) == "index") != (i == count)
+			return size == 0 || (filepath.Base(filepath.Dir(path)) == index.Folder) != (i == count)
 		})
 		if len(sizes) == 0 {
 			break

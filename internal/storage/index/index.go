@@ -25,6 +25,9 @@ import (
 // RecentPositions suits [Config.Recent]. It is a fifth of the acceptors' window of keys.
 const RecentPositions = 1 << 18
 
+// Folder is where in a data folder the index is. Nothing else may be in it, since a rebuild deletes it.
+const Folder = "keys"
+
 // ErrNotReady reports that the index does not yet cover what was asked.
 var ErrNotReady = errors.New("this node's index is not ready")
 
