@@ -15,6 +15,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [roster-and-bids.md](roster-and-bids.md): a replacement is a wish in the log, which any leader works towards.
 - [witnesses-and-requests.md](witnesses-and-requests.md): no change on the leader's word, a liar that cannot stay, and the stale booking.
 - [second-format.md](second-format.md): signed packs, skips, what a review of the draft found, and a million writers.
+- [one-signer.md](one-signer.md): a package that alone signs, bounds on rounds and charters, a simulated liar that says anything, and the core in parts.
 - [sessions.md](sessions.md): exactly once, with a bounded table that keeps no positions.
 
 ## Clients and the network
