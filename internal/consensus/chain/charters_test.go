@@ -156,13 +156,16 @@ func TestALiarWhoseCharterIsLostCannotBeNamed(t *testing.T) {
 
 func TestACommitThatLeavesTheTipBehindNamesTheLiar(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
-	n, later := newNode(t, l), l.Fork()
+	n := newNode(t, l)
+	n.add(l.Append("the base"))
+	later := l.Fork()
 	charter := later.ByPromises(l.Seat(2), l.Group(0, 1, 2))
 	later.Answer(&charter.Promises[0], 0, l.Seat(1), l.Seat(2))
 	later.Open(charter)
 	n.must(n.show(later))
-	n.add(later.Block(2))
+	n.add(later.Block(3))
 	n.holdAll()
+	n.must(n.Commit(new(l.Certificate(2)))) // this one leaves nothing behind
 	for range 2 {
 		b := l.Append("after n3's promise")
 		n.add(b)

@@ -22,6 +22,12 @@ func recoveryAt(l *ledgertest.Log) *Recovery {
 	return &Recovery{*signed.Sign(l.ID, l.RecoveryKey), changes}
 }
 
+// resign gives the recovery other changes, which the recovery key signs.
+func resign(l *ledgertest.Log, r *Recovery, changes ...state.Change) {
+	r.Changes, r.Signed.Changes = changes, state.HashChanges(changes)
+	r.Signed = *r.Signed.Sign(l.ID, l.RecoveryKey)
+}
+
 func (n *node) enter(r *Recovery, seated bool) {
 	disk := n.disk()
 	disk.HardState = r.HardState(n.log.Seat(1).Node, seated)
@@ -57,10 +63,13 @@ func TestOnlyANodeThatIsToldToTakesItsSeatInTheEra(t *testing.T) {
 
 func TestAnEraBeginsOnlyAtItsBaseAndOnlyIfItIsSound(t *testing.T) {
 	for name, spoil := range map[string]func(*node, *Recovery){
-		"another base":  func(n *node, _ *Recovery) { n.log.Append("order"); n.must(n.take(nil, n.log, 2)) },
-		"forged":        func(_ *node, r *Recovery) { r.Signed.Signature[0]++ },
-		"no changes":    func(_ *node, r *Recovery) { r.Changes = nil },
-		"false changes": func(_ *node, r *Recovery) { r.Changes = append(r.Changes, state.Change{Kind: state.Release}) },
+		"another base": func(n *node, _ *Recovery) { n.log.Append("order"); n.must(n.take(nil, n.log, 2)) },
+		"forged":       func(_ *node, r *Recovery) { r.Signed.Signature[0]++ },
+		"unsigned changes": func(_ *node, r *Recovery) {
+			r.Changes = append(r.Changes, state.Change{Kind: state.Revoke, Node: ledger.Key{1}})
+		},
+		"no changes":    func(n *node, r *Recovery) { resign(n.log, r) },
+		"false changes": func(n *node, r *Recovery) { resign(n.log, r, r.Changes[0], state.Change{Kind: state.Release}) },
 	} {
 		l := ledgertest.New(1, 3, 0)
 		n, r := newNode(t, l), recoveryAt(l)
