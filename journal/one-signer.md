@@ -75,7 +75,7 @@ and the longest under 18 s. In that case, with only three acceptors, the simulat
 
 Nine safety lines could be removed without a test failing. `kestrel-lab mutate` now takes out each statement and each term of each
 condition in the signer and the chain, and each sync in the storage packages, and runs only those packages' own tests. The first run of
-the signer and the syncs left 15 of 113 unnoticed. MUTANTS
+the signer and the syncs left 15 of 113 unnoticed. There are now 292 mutants: tests notice 286, and six are excused, each with its reason. A whole run takes about three minutes.
 
 `TestForks` required a fork by each of eight offences among 100 random histories, which one change in eleven failed. Each offence
 now has a staged fork, which held for each of 150 seeds. The random test still requires all eight from 1,000 histories up.

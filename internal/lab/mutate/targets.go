@@ -26,7 +26,7 @@ var excuses = [][3]string{
 	{"mustApply", "panic(", "it guards against a bug in the replicated state"},
 	{"Learn", "!seen", "it only saves checking a signature"},
 	{"compare", "lie == nil", "any of several lies will do"},
-	{"HardState", "ok", "no group has a seat of incarnation 0 that the node did not draw"},
+	{"HardState", "ok", "a node that the recovery does not name would get a seat that is in no group"},
 	{"Take", "r.chain.Drain()", "it only frees memory"},
 }
 
