@@ -1,0 +1,77 @@
+# An archive that two hospitals answer for
+
+## The problem
+
+The first archive had one acceptor upload, and all seven read everything back. Independent checks found three faults.
+
+- **It could not keep up.** Checking doubled what each acceptor took in. On links of 180 MB/s it ended a minute of the peak
+  [31 to 44 s behind](honest-benchmark.md). Now that an acceptor holds only some of the packs, it could not even upload without gathering first.
+- **It lost acknowledged entries.** With the archive unmounted, nodes filled the empty mount point and dropped their copies. The
+  status said healthy, and a read of 69,335 entries stopped at 16,000.
+- **A link to `/dev/zero` in its folder killed every acceptor**, at every start.
+
+## Who checks
+
+| Option | Bytes read back | |
+|---|---|---|
+| every acceptor | 7 times the log | measured: see above |
+| a majority of the acceptors | 4 times, on the links that appends need | reasoned: still over the link |
+| no one: trust the store's checksum | none | reasoned: it shows that the store has what was sent, not that a corrupt uploader sent the log |
+| **one node of another hospital** | once, 16 MB/s on each of eight replicas | built |
+
+Two hospitals together can sign for a piece that is not there. That is outside the promise, but it costs little to catch: each node
+looks at the archive itself before it drops anything. `kestrel-lab abuse --attack custody` does harm only with both defences out.
+
+## Who does what, with no coordinator
+
+The leader could have dealt the pieces out, but then one key could stop the archive. So each node works them out from the log.
+
+- Cutting from `KeepFrom` by size seemed obvious, and fails on paper. Two nodes that start at different heights never agree
+  again, and each one's finished pieces move `KeepFrom` off the other's cuts.
+- Cutting at fixed heights gives pieces of 0 to 8 GB, and cutting by time alone gives ten objects a second on a quiet log, or 260 MB ones on a busy log.
+- We cut by size between **seams** that every node sees alike. A disagreement ends at the next seam, and costs a piece or two.
+
+A name holds its object's hash. We first meant every uploader to make the same bytes, so that a repeat would be free. But then a corrupt
+node can take each name first, in just the kind of store that we ask for. So each object holds random bytes.
+
+## Lateness must not make more bytes
+
+A stand-in that goes by a piece's age would repeat every piece after an outage. So a piece is late only when it holds others up.
+That was not enough. In the first run with a stall of 0.5 s at the peak, the archive's lag grew for good. We found two causes by reading, and mended both.
+
+1. Transfers beyond their assured rate queued for the spare link, behind other users who book it for seconds. The assured rate went unused meanwhile.
+2. In a backlog fast nodes run ahead, which makes slow nodes' pieces late. The stand-in and the owner then both did them, and the
+   stand-in fell behind with its own. Now a node says what it is at, and the others leave that alone for a bounded time. On a
+   simulated clock, with nodes that differ fourfold, 81 pieces took 107 uploads without this and 85 at most with it.
+
+The first form of that mend let a liar say that it was at each next piece in turn: 14 s for nine pieces. A node that overstays is now not heeded for 10 s.
+
+Our first pace was a flat 32 MB/s. It is harmless at the peak on 180 MB/s, but most of a link of 45 MB/s, so the pace follows the log's rate and the link's queue.
+
+FIGURES
+
+## Noticing before the drop
+
+A marker tells the archive from its mount point. It has to be in the log: a node with an empty disk has nowhere else to learn it.
+It rides in the first trim, which a majority witnesses, and so needed no record of its own.
+
+`KeepFrom` passes a block within seconds, but nodes keep it for hours. All the damage of those hours can be mended, if it is found in
+time. Reading everything again before the drop would bring back the first design's cost. So every node lists what it is about to
+drop, which finds whatever is missing or has the wrong size, and acceptors read as much as 4 MiB/s allows. **At the peak that is 3%:
+a flipped bit in an object of the right size is then the store's to prevent.**
+
+Each story does its harm with its fix taken out, and `kestrel-lab chaos` then reports acknowledged entries that cannot be read:
+
+```
+kestrel-lab chaos --story archive-unmounted --plant marks-any-place
+kestrel-lab chaos --story archive-swapped --plant any-marker-will-do
+kestrel-lab chaos --story archive-damaged --plant archive-unwatched
+kestrel-lab abuse --attack archive --without-fix      # each acceptor takes 1 to 1.6 GiB
+```
+
+## What is left
+
+- Anyone who can write to the store can fill it with false objects. Readers pass over them, but slowly, and one with a true-looking name hides a gap from a listing.
+  Names that carry their two signatures would end that.
+- A node drops blocks only from the bottom, so a gap that no one can mend stops its drops until an operator writes the gap off.
+- No real bucket has been used. Conditional puts and encryption were checked only as requests to an imitation.
