@@ -48,7 +48,24 @@ The first form of that mend let a liar say that it was at each next piece in tur
 
 Our first pace was a flat 32 MB/s. It is harmless at the peak on 180 MB/s, but most of a link of 45 MB/s, so the pace follows the log's rate and the link's queue.
 
-FIGURES
+## At the peak
+
+`kestrel-lab swap --rate 120000 --payload random --replicas 8 --archive s3` at 3f71cfa, on one 32-core machine that ran nothing else, for 20 to 36 s.
+Each row is one run. Seventeen nodes, the load and the bucket leave that machine no idle core.
+
+| Run | Acknowledged a second | Median wait | Archive lag after the first 3 s | Leavers released |
+|---|---|---|---|---|
+| no cap | 119,687 | 70 ms | 1.3 to 3.5 s | 2.8 s |
+| `--link 180` | 117,848 | 204 ms | 2.8 to 8.5 s, rising | 5.4 s |
+| `--link 180` | 87,289 | 4.1 s | 3.5 to 10.8 s, rising | 7.4 s |
+| `--link 180 --stall 500ms` | 117,530 | 210 ms | 3 to 7.8 s, level | |
+| `--link 180 --control`, the bucket frozen for 5 s | 102,821 | 1.8 s | 10 to 15 s after the freeze, level | |
+
+**On capped links the archive is not the two seconds behind that we wanted, and it did not catch up after the outage.** The lag climbs for
+some seconds and then drops, so single pieces hold it up. We guessed that three uploads at once were too few, and tried six, with an assured
+rate of 1.5 times the share. Three runs were no better (up to 7, 9.5 and 13 s), so that is not kept. Two guesses are untested. A replica that lacks
+a piece's bodies says that it is at the piece, and is left alone for three waits. And a busy processor looks like a full link, so no node takes more than its assured rate.
+These runs do not tell how much of the appends' own waits is the archive's doing.
 
 ## Noticing before the drop
 
