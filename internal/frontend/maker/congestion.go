@@ -8,9 +8,9 @@ const (
 
 	// queueTime is how much longer than the quickest an entry may take before it
 	// counts as having queued.
-	queueTime = 125 * time.Millisecond
+	queueTime = 250 * time.Millisecond
 	// maxQuickest keeps a thin link's own queue from being taken for the log's pace.
-	maxQuickest = 275 * time.Millisecond
+	maxQuickest = 200 * time.Millisecond
 )
 
 // A congestionWindow bounds the entries that are on their way, by what the log has lately
