@@ -71,13 +71,16 @@ func (m *Mempool) Submit(p *ledger.Pack) {
 
 // rankHolders puts the other acceptors in order. Each home starts with those after itself in the
 // order of keys, which spreads the copies evenly and keeps connections warm. The leader comes last,
-// since its link carries the proposals. Leavers are left out while enough acceptors stay, so
-// that a pack that is on its way at the change of round is on a majority of the next one too.
+// since its link carries the proposals.
+//
+// Leavers carry their share until the next matchmakers are committed, which is the last step before the
+// change of round. Then they are left out if enough acceptors stay, so that a pack that is
+// on its way at the change is on a majority of the next round too.
 func (m *Mempool) rankHolders() {
 	acceptors, staying := m.view.Acceptors, 0
 	stays := func(node ledger.Key) bool {
 		member := m.state.Membership.Member(node)
-		return member != nil && member.Acceptor
+		return member != nil && (member.Acceptor || m.state.Membership.Generation <= m.view.Round.Generation)
 	}
 	m.holders = m.holders[:0]
 	start := max(0, slices.IndexFunc(acceptors, func(seat ledger.Seat) bool { return seat.Node.Compare(m.seat.Node) > 0 }))

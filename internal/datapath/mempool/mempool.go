@@ -33,7 +33,7 @@ const (
 	forgetAfter = 2 * time.Second
 
 	// sayEvery is the least time between a busy node's messages of one kind. A quiet one sends at once.
-	sayEvery = 1500 * time.Microsecond
+	sayEvery = 3 * time.Millisecond
 	sayBurst = 4
 
 	sweepEvery = 50 * time.Millisecond

@@ -15,9 +15,9 @@ const (
 	packBytes = 512 << 10
 	// While packs are on their way, the next waits its turn unless it is full, for each costs the acceptors a signature check
 	// and some messages. The pace is packsInFlight in the time that an answer usually takes, within bounds.
-	packsInFlight   = 8
+	packsInFlight   = 4
 	minPackInterval = 5 * time.Millisecond
-	maxPackInterval = 12 * time.Millisecond
+	maxPackInterval = 24 * time.Millisecond
 	packBurst       = 2
 	// voidPause keeps a maker whose packs are all void from signing as fast as it can.
 	voidPause = 25 * time.Millisecond

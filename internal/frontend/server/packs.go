@@ -52,8 +52,6 @@ func (s *server) capacity() uint64 {
 		return 0
 	case status.Leads():
 		return leaderCapacity >> halvings
-	case status.IsLeaver(): // its own copy does not count, so it sends one more
-		return homeCapacity * 3 / 4 >> halvings
 	}
 	return homeCapacity >> halvings
 }
