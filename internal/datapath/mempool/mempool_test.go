@@ -239,7 +239,7 @@ func TestLostCopiesAndOffersAreSentAgain(t *testing.T) {
 	r.settle(3*lostAfter, 6)
 }
 
-func TestLeaversAreNotHoldersWhileAMajorityStays(t *testing.T) {
+func TestLeaversAreHoldersUntilTheNextMatchmakersAreCommitted(t *testing.T) {
 	r := newRig(t)
 	membership := *r.log.State.Membership
 	membership.Members = slices.Clone(membership.Members)
@@ -247,10 +247,14 @@ func TestLeaversAreNotHoldersWhileAMajorityStays(t *testing.T) {
 		membership.Member(r.seats[i].Node).Acceptor = false
 	}
 	r.log.State.Membership = &membership
-	r.run(time.Millisecond)
-	r.load(50 * time.Millisecond)
-	if r.settle(10*time.Millisecond, 4); !slices.Equal(r.copies, []int{0, 50, 50, 0, 0, 50, 50}) {
-		t.Errorf("the copies went to %v", r.copies)
+	for _, want := range [][]int{{0, 0, 0, 0, 50, 50, 50}, {0, 50, 50, 0, 0, 50, 50}} {
+		clear(r.copies)
+		r.run(sweepEvery)
+		r.load(50 * time.Millisecond)
+		if r.settle(10*time.Millisecond, 4); !slices.Equal(r.copies, want) {
+			t.Errorf("in generation %d the copies went to %v", membership.Generation, r.copies)
+		}
+		membership.Generation++
 	}
 }
 
