@@ -74,7 +74,8 @@ type fakeNode struct {
 	// A hook alters a response, withholds it by emptying it, or ends the stream.
 	onAnswer    func(*api.AppendStreamResponse) error
 	onSpan      func(*ledger.Span) error
-	onSelection func(*api.Selection)       // alters that of block 4
+	onSelection func(*api.Selection) // alters that of block 4
+	onLookup    func(*api.LookupResponse)
 	onPage      func(*api.ReadResponse)    // called without the lock
 	onMembers   func(*api.MembersResponse) // called without the lock
 }

@@ -32,6 +32,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 
 ## Storage
 
+- [index.md](index.md): finding a key's entries, and letting a mark from days ago pass; what it costs at the peak.
 - [storage-layout.md](storage-layout.md): one journal, tables by height, direct writes, and telling rot from a torn tail.
 - [pack-store.md](pack-store.md): finding a body among 260 million with no index in memory, and keeping history out of a vote's way.
 - [readers.md](readers.md): short reads, when a reader leaves its node, and what an acceptor's readers may have.

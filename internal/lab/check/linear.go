@@ -55,7 +55,8 @@ func (j *judge) checkLinearizable(h *history) {
 		operations = append(operations, porcupine.Operation{Input: true, Call: j.began[s.entry], Output: rank, Return: acked[s.entry]})
 		positions = append(positions, s.position)
 	}
-	for _, read := range sample(slices.DeleteFunc(slices.Clone(h.reads), func(read *Line) bool { return !read.Fresh })) {
+	// Lookups are left to the direct rule. Many wait out each fault together, and the search would try every subset of them.
+	for _, read := range sample(slices.DeleteFunc(slices.Clone(h.reads), func(read *Line) bool { return !read.Fresh || read.Op == "lookup" })) {
 		rank, _ := slices.BinarySearch(positions, read.Next)
 		operations = append(operations, porcupine.Operation{Input: false, Call: read.Start, Output: rank, Return: read.End})
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// Rows are grouped by stretches of positions, of some 7 GB each. Retention drops a whole stretch, and
+	// Rows are grouped by stretches of positions, of some 6 GB each. Retention drops a whole stretch, and
 	// compaction never rewrites an old one. A lookup seeks once in each.
 	stretchBits = 28
 

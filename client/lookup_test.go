@@ -1,0 +1,68 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+// Lookup scans the log. It takes a block's entries to have one key.
+func (n *fakeNode) Lookup(_ context.Context, request *api.LookupRequest) (*api.LookupResponse, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	asOf, err := ledger.ParseMark(request.GetAsOf())
+	response := &api.LookupResponse{CompleteFrom: request.GetFrom(), Next: uint64(asOf.Position)}
+	for _, b := range n.log.Blocks {
+		if b.Count > 0 && b.First >= ledger.Position(request.GetFrom()) && n.log.Receipt(b.First).Entry.Key == request.GetKey() {
+			response.Selections = append(response.Selections, n.selection(b.Height, 0, asOf.Position))
+		}
+	}
+	if n.onLookup != nil {
+		n.onLookup(response)
+	}
+	return response, err
+}
+
+func TestOneOtherHospitalCannotFalsifyALookup(t *testing.T) {
+	for name, lie := range map[string]func(n *fakeNode, r *api.LookupResponse){
+		"left out":  func(_ *fakeNode, r *api.LookupResponse) { r.Selections = r.Selections[:1] },
+		"repeated":  func(_ *fakeNode, r *api.LookupResponse) { r.Selections = append(r.Selections, r.Selections[1]) },
+		"altered":   func(_ *fakeNode, r *api.LookupResponse) { e := r.Selections[0].Packs[0].Entries[0]; e[len(e)-1] = 'x' },
+		"other key": func(n *fakeNode, r *api.LookupResponse) { r.Selections[0] = n.selection(3, 0, 9) },
+		"no end":    func(_ *fakeNode, r *api.LookupResponse) { r.Selections, r.Next = nil, 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, lied := newFakeCluster(t, 3), false
+			f.do(func() {
+				for i, key := range []string{"ann", "bo", "ann"} {
+					e := ledgertest.Entry(uint64(i+1), string(rune('a'+i)))
+					e.Key = key
+					f.log.Add(state.Controls{}, e)
+				}
+				for _, n := range f.nodes { // whichever is asked first lies
+					n.onLookup = func(r *api.LookupResponse) {
+						if !lied {
+							lied = true
+							lie(n, r)
+						}
+					}
+				}
+			})
+			h, err := f.elsewhere().dial(client.Options{}).Lookup(deadline(t), "ann", client.LookupOptions{})
+			check(t, err)
+			got := ""
+			for _, e := range h.Entries {
+				got += string(e.Payload)
+			}
+			if got != "ac" || h.AsOf.Position != 3 || len(h.Sources) != 2 {
+				t.Errorf("it found %q as of %v, on the word of %v", got, h.AsOf, h.Sources)
+			}
+		})
+	}
+}
