@@ -22,6 +22,8 @@ const (
 	fullBlockBytes  = state.MaxBlockBytes - ledger.MaxPackBytes
 	fullInlineBytes = 256 << 10
 
+	firstShareBytes = 256 << 10
+
 	intakeSweeps = 10 // over about this many, a home's intake is an average
 )
 
@@ -30,6 +32,7 @@ type orderer struct {
 	turn    int
 	offered map[ledger.Hash]*offer
 	homes   map[ledger.Key]*intake
+	pending pendingRuns
 }
 
 // A queue is the offers of one maker's run, by number.
@@ -112,7 +115,7 @@ func (m *Mempool) withdraw(id ledger.Hash) {
 
 // next returns the queue's pack that may be listed now, if there is one, given the state that it would follow.
 func (m *Mempool) next(q *queue, s *state.State) *offer {
-	if len(q.offers) == 0 {
+	if len(q.offers) == 0 || m.pending.full(q.offers[0].Signer.Hospital, m.height, m.now) {
 		return nil
 	}
 	listed, first := s.Makers.Listed(&q.offers[0].PackHeader), true
@@ -141,16 +144,23 @@ func (m *Mempool) Waiting(s *state.State) bool {
 	return slices.ContainsFunc(m.queues, func(q *queue) bool { return m.next(q, s) != nil })
 }
 
-// Fill lists the packs that are waiting in the leader's next block, and moves s past them. Makers take turns.
+// Fill lists the packs that are waiting in the leader's next block, and moves s past them. Each hospital's first
+// firstShareBytes go in first, since one key can be any number of makers. Then the makers take turns.
 func (m *Mempool) Fill(s *state.State, b *state.Block) {
-	bytes, inline := 0, 0
-	for idle := 0; idle < len(m.queues) && bytes < fullBlockBytes && inline < fullInlineBytes && len(b.Packs) < state.MaxBlockPacks; idle++ {
-		m.turn = (m.turn + 1) % len(m.queues)
-		if o := m.next(m.queues[m.turn], s); o != nil {
+	bytes, inline, taken := 0, 0, map[string]uint64{}
+	for _, share := range []uint64{firstShareBytes, state.MaxBlockBytes} {
+		for idle := 0; idle < len(m.queues) && bytes < fullBlockBytes && inline < fullInlineBytes && len(b.Packs) < state.MaxBlockPacks; idle++ {
+			m.turn = (m.turn + 1) % len(m.queues)
+			o := m.next(m.queues[m.turn], s)
+			if o == nil || taken[o.Signer.Hospital]+o.Bytes > share {
+				continue
+			}
 			// If the block is lost, or the pack is too far ahead, its home offers it again.
 			m.withdraw(o.id)
 			if idle = -1; s.List(b, o.Pack, o.summary) == nil {
 				bytes, inline = bytes+int(o.Bytes), inline+len(o.Body)
+				taken[o.Signer.Hospital] += o.Bytes
+				m.pending.add(o.Signer.Hospital, len(o.summary.Runs), b.Height, m.now)
 			}
 		}
 	}
