@@ -127,3 +127,19 @@ func FuzzGenesis(f *testing.F) {
 		}
 	})
 }
+
+type swelling struct{ list [][1 << 20]byte }
+
+func (s *swelling) Code(c *ledger.Codec) {
+	ledger.Each(c, &s.list, func(e *[1 << 20]byte) { c.Fixed(e[:1]) })
+}
+
+func TestAnEncodingThatWouldSwellTooFarIsRefused(t *testing.T) {
+	if err := ledger.Unmarshal([]byte{0, 0, 0, 2, 7, 7}, new(swelling)); err != nil {
+		t.Error(err)
+	}
+	const count = 300 // of a megabyte each
+	if err := ledger.Unmarshal(append([]byte{0, 0, count >> 8, count & 255}, make([]byte, count)...), new(swelling)); err == nil {
+		t.Error("300 bytes decoded to 300 MiB")
+	}
+}

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"crypto/rand"
+	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
 	"testing"
@@ -323,5 +324,57 @@ func TestAHomeDoesWithoutItsOwnSlowDisk(t *testing.T) {
 	r.run(3 * slowSync)
 	if len(r.listed) != int(r.written) {
 		t.Errorf("%d of %d packs are listed", len(r.listed), r.written)
+	}
+}
+
+// offerAvailable gives the leader a pack of its own maker's run, as if a majority held it.
+func (r *rig) offerAvailable(hospital string, run uint64, writers, bytesEach int) {
+	entries := make([]ledger.Entry, writers)
+	for i := range entries {
+		entries[i] = ledger.Entry{Origin: hospital, System: "s", Writer: fmt.Sprint(run, ".", i), Sequence: 1, Payload: make([]byte, bytesEach)}
+	}
+	p := r.log.Pack(entries...)
+	p.Run, p.Number = run, 1
+	summary, err := pack.ParseSummary(p)
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.pools[leader].enqueue(&offer{Pack: p, id: p.ID(), summary: summary, home: new(intake), available: true})
+}
+
+// fill returns how many packs of each hospital the leader puts in a block.
+func (r *rig) fill(height ledger.Height) map[string]int {
+	draft, packs := &state.Block{Block: new(ledger.Block)}, map[string]int{}
+	draft.Height = height
+	r.pools[leader].Fill(r.log.State.Clone(), draft)
+	for i := range draft.Packs {
+		packs[draft.Packs[i].Signer.Hospital]++
+	}
+	return packs
+}
+
+func TestManyMakersOfOneKeyDoNotKeepAnotherHospitalOutOfABlock(t *testing.T) {
+	r := newRig(t)
+	for run := range uint64(20) {
+		r.offerAvailable("flood", run, 1, 1<<20)
+	}
+	r.offerAvailable("quiet", 0, 1, 1000)
+	if packs := r.fill(r.log.Head().Height + 1); packs["quiet"] != 1 || packs["flood"] == 0 {
+		t.Errorf("the block has %v", packs)
+	}
+}
+
+func TestAHospitalWithManyRunsPendingWaitsForACommit(t *testing.T) {
+	r := newRig(t)
+	for run := range uint64(4) {
+		r.offerAvailable("flood", run, maxPendingRuns/2, 1)
+	}
+	next := r.log.Head().Height + 1
+	first := r.fill(next)
+	r.offerAvailable("quiet", 0, 1, 1000)
+	second := r.fill(next + 1)
+	r.pools[leader].Commit(r.log.State, next, nil)
+	if third := r.fill(next + 2); first["flood"] != 2 || second["flood"] != 0 || second["quiet"] != 1 || third["flood"] != 2 {
+		t.Errorf("the blocks have %v, %v, and after a commit %v", first, second, third)
 	}
 }

@@ -63,7 +63,7 @@ func (d *connLimiter) admit(conn net.Conn) bool {
 	}
 	allowed := d.usages.allowance(id, connections)
 	if !allowed.try(1) {
-		if allowed.ownIsSpent() {
+		if allowed.ownLacks(1) {
 			noteNoise(d.noisy, id, "connections")
 		}
 		return false

@@ -115,7 +115,7 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 	}
 	limit := s.allowance(ctx, uses)
 	if !limit.try(1) {
-		if !c.passedOn() && limit.ownIsSpent() {
+		if !c.passedOn() && limit.ownLacks(1) {
 			noteNoise(s.noisy, c.sender, "calls at once")
 		}
 		return errBusy

@@ -113,12 +113,12 @@ func (a allowance) try(n int64) bool {
 	return true
 }
 
-// ownIsSpent reports whether it is the client, and not only its hospital, that has nothing left.
-func (a allowance) ownIsSpent() bool {
-	if !a.own.TryAcquire(1) {
+// ownLacks reports whether the client itself, whatever its hospital has, has less than n left.
+func (a allowance) ownLacks(n int64) bool {
+	if !a.own.TryAcquire(n) {
 		return true
 	}
-	a.own.Release(1)
+	a.own.Release(n)
 	return false
 }
 

@@ -46,7 +46,11 @@ func (s *server) reading(ctx context.Context, call func(context.Context) error) 
 	return s.use(ctx, func(ctx context.Context) error {
 		q := s.reads
 		defer q.open.Add(-1)
-		if open := q.open.Add(1); s.votes() && (open > maxOpenReads || q.waiting.Load() >= maxWaitingPages) {
+		open := q.open.Add(1)
+		if c := callOf(ctx); open > maxOpenReads/2 && s.votes() && !c.passedOn() && s.allowance(ctx, readCalls).ownLacks(maxOpenReads/2) {
+			noteNoise(s.noisy, c.sender, "open reads") // it has over half of everyone's
+		}
+		if s.votes() && (open > maxOpenReads || q.waiting.Load() >= maxWaitingPages) {
 			own := s.allowance(ctx, ownReads) // so that no one key can use up everyone's
 			if !own.try(1) {
 				return errReadsWait

@@ -263,6 +263,7 @@ func playHoard(ctx context.Context, s *Scene) error {
 			s.Harm("another hospital cannot read at %s: %v", name, err)
 		}
 	}
+	f.checkNamed(ctx)
 	s.checkMemory(memoryCeiling)
 	return nil
 }
