@@ -28,6 +28,7 @@ const (
 	traces      // that are reading the log
 	exports     // Evidence calls that read the disk, or are about to
 	ownReads    // that an acceptor takes however many other readers it has
+	pageTurns   // pages in the queue for an acceptor's spare link, so that keys take turns there
 	reports     // that are being judged, or are about to be
 	resources
 )
@@ -51,8 +52,9 @@ var hospitalLimits = [resources]int64{
 	receipts:      32,
 
 	// Each of these takes a turn at something that the whole node shares.
-	exports: 2,
-	reports: 2,
+	exports:   2,
+	reports:   2,
+	pageTurns: 2 * readTurns,
 }
 
 // relayShares is how many hospitals' limits one node may use for the calls that it passes on.

@@ -78,6 +78,11 @@ func (s *server) pay(ctx context.Context, span *ledger.Span) error {
 	if q.waiting.Add(1) > 2*maxWaitingPages {
 		return errReadsWait
 	}
+	own := s.allowance(ctx, pageTurns)
+	if own.await(ctx) != nil {
+		return errReadsWait
+	}
+	defer own.release(1)
 	select {
 	case q.turns <- struct{}{}:
 		defer func() { <-q.turns }()

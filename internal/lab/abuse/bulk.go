@@ -3,6 +3,7 @@ package abuse
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,15 @@ func init() {
 		Cluster:    lowLimits,
 		Play:       playBulk,
 		WithoutFix: withoutRates,
+	})
+	register(Attack{
+		Name:    "streams",
+		Story:   "a writer opens hundreds of streams to one acceptor, each on its own connection, and stuffs each with the largest messages",
+		Cluster: lowLimits,
+		Play:    playStreams,
+		WithoutFix: []plant.Edit{
+			{File: "internal/frontend/server/limits.go", Old: "appendStreams: 128,", New: "appendStreams: 1024,"},
+		},
 	})
 	register(Attack{
 		Name:  "sessions",
@@ -80,6 +90,41 @@ func playBulk(ctx context.Context, s *Scene) error {
 	}
 	s.checkMemory(memoryCeiling)
 	s.EndLoad()
+	return nil
+}
+
+func playStreams(ctx context.Context, s *Scene) error {
+	f, err := newFlooder(s)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	var sent atomic.Int64
+	message := &api.PackStreamRequest{Body: make([]byte, api.MaxRequestBytes-1<<10)}
+	for range 300 {
+		node, err := s.rawAPI("n1", f.ClientTLS(), nil)
+		if err != nil {
+			return err
+		}
+		running.Go(func() {
+			stream, err := maker.OpenStream(ctx, node)
+			if err == nil {
+				_, err = stream.Receive()
+			}
+			for ; err == nil; err = stream.Send(message) {
+				sent.Add(1)
+			}
+		})
+	}
+	// It goes on until the node takes no more.
+	for last := int64(-1); sent.Load() > last+8; time.Sleep(floodFor / 2) {
+		last = sent.Load()
+	}
+	f.checkNamed(ctx)
+	s.checkMemory(memoryCeiling)
 	return nil
 }
 

@@ -259,9 +259,11 @@ func playHoard(ctx context.Context, s *Scene) error {
 		if err != nil {
 			return err
 		}
+		began := time.Now()
 		if _, err := node.ReadPage(ctx, &api.ReadRequest{From: uint64(v.order.Position), Limit: 1, Fresh: true}); err != nil {
 			s.Harm("another hospital cannot read at %s: %v", name, err)
 		}
+		s.Say("another hospital's read at %s took %v", name, time.Since(began).Round(time.Millisecond))
 	}
 	f.checkNamed(ctx)
 	s.checkMemory(memoryCeiling)
