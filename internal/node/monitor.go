@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/kestrel/internal/cluster/handshake"
 	"example.com/kestrel/ledger"
 )
 
@@ -20,6 +21,8 @@ const (
 
 	// A node is not ready while it is further behind the leader than this: some seconds at full rate.
 	readyLagBlocks = 2000
+
+	maxLoopbackConnections = 64
 
 	lowDiskBytes  = 1 << 30
 	expiryWarning = 30 * 24 * time.Hour
@@ -53,7 +56,15 @@ func (n *node) serveLoopback(ctx context.Context, monitor http.Handler) error {
 		return errors.Join(fmt.Errorf("metrics.listen leads to %v, which is not on loopback: use 127.0.0.1:PORT", listener.Addr()), listener.Close())
 	}
 	// Figures are wanted most from an overloaded machine, where either end may stand still for seconds.
-	server := &http.Server{Handler: monitor, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: monitor, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
+	strangers := handshake.New(maxLoopbackConnections, func(conn net.Conn) { _ = conn.Close() }) // none here ever says who it is
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			strangers.Enter(conn)
+		} else if state == http.StateClosed {
+			strangers.Leave(conn)
+		}
+	}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
