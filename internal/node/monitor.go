@@ -59,10 +59,12 @@ func (n *node) serveLoopback(ctx context.Context, monitor http.Handler) error {
 	server := &http.Server{Handler: monitor, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
 	strangers := handshake.New(maxLoopbackConnections, func(conn net.Conn) { _ = conn.Close() }) // none here ever says who it is
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateNew {
+		switch state {
+		case http.StateNew:
 			strangers.Enter(conn)
-		} else if state == http.StateClosed {
+		case http.StateClosed:
 			strangers.Leave(conn)
+		default:
 		}
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
