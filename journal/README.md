@@ -26,6 +26,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [gateway.md](gateway.md): a gateway learns outcomes only from the log; when it resends, and what it costs.
 - [client-changing-nodes.md](client-changing-nodes.md): when a client leaves its gateway, without causing a storm.
 - [fair-shares.md](fair-shares.md): what the cheapest message costs, rates for each key, and shutting a key out.
+- [hl7-resends.md](hl7-resends.md): how a bridge with no state applies an HL7 resend once.
 - [peer-transport.md](peer-transport.md): a connection for each lane and direction, and noticing dead ones.
 - [relay.md](relay.md): a tree for each stripe, and not one tree or three parents that each have it all; slow parents; catching up.
 - [upstream.md](upstream.md): replicas are dealt out among the acceptors, and come home after a replacement.

@@ -22,6 +22,7 @@ func rootCommand() *cobra.Command {
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
 		appendCommand(), readCommand(), lookupCommand(),
+		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand()),
 		// Operating.
 		statusCommand(), consoleCommand(), memberCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
 		// Checking and blaming.

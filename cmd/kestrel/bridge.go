@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/mllp"
+)
+
+type bridgeFlags struct {
+	listen, deliver      string
+	certificate, key, ca string
+	insecure             bool
+	in                   mllp.Inbound
+	out                  mllp.Outbound
+}
+
+func mllpCommand() *cobra.Command {
+	var f bridgeFlags
+	cmd := &cobra.Command{
+		Use:   "mllp",
+		Short: "Take HL7v2 messages into the log, or deliver them from it, until interrupted",
+		Long: `With --listen, take RDE, RDS and ORM messages as the profile's hospital. Each is appended once, and
+acknowledged only when it is proved to be in the log. With --deliver, send the log's messages
+to an MLLP listener, in order. docs/hl7.md has the fields and the acknowledgements.`,
+		Example: "  kestrel bridge mllp --listen 127.0.0.1:2575 --authority NHS\n  kestrel bridge mllp --deliver 127.0.0.1:2576 --cursor pharmacy.cursor --type RDE",
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.listen, "listen", "", "take messages at this `HOST:PORT`")
+	flags.StringVar(&f.in.Authority, "authority", "", "key messages by the PID-3 identifier from this assigning authority `NAME` or OID (default: the first identifier)")
+	flags.Uint64Var(&f.in.ResendWindow, "resend-window", mllp.DefaultResendWindow, "recognise a resend until the log has grown by this many `ENTRIES`")
+	flags.StringVar(&f.deliver, "deliver", "", "deliver messages to the listener at this `HOST:PORT`")
+	flags.StringVar(&f.out.CursorFile, "cursor", "", "the `FILE` that records how far the listener has acknowledged")
+	flags.Uint64Var((*uint64)(&f.out.From), "from", 0, "with no cursor file yet, deliver from this `POSITION`")
+	flags.StringVar(&f.out.Origin, "hospital", "", "deliver only the messages from the hospital with this `NAME`")
+	flags.StringVar(&f.out.Key, "key", "", "deliver only the messages with this `KEY`")
+	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
+	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark and hospital")
+	flags.StringVar(&f.certificate, "tls-cert", "", "use TLS, with the certificate in this PEM `FILE`")
+	flags.StringVar(&f.key, "tls-key", "", "the PEM `FILE` with that certificate's key")
+	flags.StringVar(&f.ca, "tls-ca", "", "the PEM `FILE` of the authority that must have signed each sender's and listener's certificate")
+	flags.BoolVar(&f.insecure, "insecure", false, "allow addresses beyond loopback without TLS")
+	return withClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
+}
+
+func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
+	switch {
+	case f.listen == "" && f.deliver == "":
+		return cli.Usagef("give --listen, --deliver or both")
+	case (f.deliver == "") != (f.out.CursorFile == ""):
+		return cli.Usagef("--deliver and --cursor go together")
+	case f.in.ResendWindow == 0:
+		return cli.Usagef("--resend-window must not be 0")
+	}
+	secure, err := f.tlsConfig()
+	if err != nil {
+		return cli.Exit(cli.ExitUsage, err)
+	}
+	for _, address := range []*string{&f.listen, &f.deliver} {
+		if *address, err = bridgeAddress(*address, secure != nil || f.insecure); err != nil {
+			return cli.Exit(cli.ExitUsage, err)
+		}
+	}
+	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	group, ctx := errgroup.WithContext(cmd.Context())
+	if f.listen != "" {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", f.listen)
+		if err != nil {
+			return err
+		}
+		if secure != nil {
+			listener = tls.NewListener(listener, secure)
+		}
+		if f.in.Authority == "" {
+			logger.Warn("with no --authority, the key is the first identifier in PID-3, which hospitals may not share")
+		}
+		f.in.Client, f.in.Logger = c, logger
+		f.in.Timeout, _ = cmd.Flags().GetDuration("timeout")
+		_ = cli.Print(cmd, map[string]string{"listen": listener.Addr().String()}, "Taking HL7 messages at %s, as %s.", listener.Addr(), c.Hospital())
+		group.Go(func() error { return f.in.Serve(ctx, listener) })
+	}
+	if f.deliver != "" {
+		dial := new(net.Dialer).DialContext
+		if secure != nil {
+			dial = (&tls.Dialer{Config: secure}).DialContext
+		}
+		f.out.Client, f.out.Logger, f.out.OnLag = c, logger, showLag(cmd)
+		f.out.Dial = func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", f.deliver) }
+		group.Go(func() error { return f.out.Run(ctx) })
+	}
+	return group.Wait()
+}
+
+// showLag prints each lag that differs from the last.
+func showLag(cmd *cobra.Command) func(mllp.Lag) {
+	var last *mllp.Lag
+	return func(lag mllp.Lag) {
+		if last == nil || lag != *last {
+			_ = cli.Print(cmd, lag, "At position %d, %d entries behind: %d delivered, %d not HL7.", lag.Next, lag.Entries, lag.Delivered, lag.NotHL7)
+		}
+		last = &lag
+	}
+}
+
+// bridgeAddress takes a missing host to be loopback, and allows no other unless anywhere is set.
+func bridgeAddress(address string, anywhere bool) (string, error) {
+	if address == "" {
+		return "", nil
+	}
+	host, port, err := net.SplitHostPort(address)
+	switch {
+	case err != nil || anywhere:
+		return address, err
+	case host == "" || host == "localhost":
+		return net.JoinHostPort("127.0.0.1", port), nil
+	case !net.ParseIP(host).IsLoopback():
+		return "", cli.Usagef("%s is not a loopback address, and plain MLLP is neither encrypted nor authenticated: give --tls-cert, --tls-key and --tls-ca, or --insecure", address)
+	}
+	return address, nil
+}
+
+// tlsConfig returns nil if no TLS flag is given. Both sides show certificates, because a sender writes as the hospital.
+func (f *bridgeFlags) tlsConfig() (*tls.Config, error) {
+	if f.certificate+f.key+f.ca == "" {
+		return nil, nil
+	} else if f.certificate == "" || f.key == "" || f.ca == "" {
+		return nil, cli.Usagef("--tls-cert, --tls-key and --tls-ca go together")
+	}
+	pair, err := tls.LoadX509KeyPair(f.certificate, f.key)
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := os.ReadFile(f.ca)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(authorities) {
+		return nil, cli.Usagef("%s holds no certificate", f.ca)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: pool, ClientCAs: pool, ClientAuth: tls.RequireAndVerifyClientCert, MinVersion: tls.VersionTLS12}, nil
+}

@@ -1,0 +1,141 @@
+package mllp
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"hash/maphash"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/client"
+)
+
+const (
+	// DefaultResendWindow is 23 hours of 120,000 appends a second, and half of what a node's index covers by default.
+	DefaultResendWindow = 10_000_000_000
+
+	maxConnections = 1024
+	turnSlots      = 1 << 14
+	acceptBackoff  = 100 * time.Millisecond
+)
+
+// Inbound appends the messages that senders give it, as its client's hospital.
+type Inbound struct {
+	Client       *client.Client // a writer and a reader
+	Authority    string         // the assigning authority of the PID-3 identifier that is the key; empty takes the first identifier
+	ResendWindow uint64         // a resend is recognised until the log has grown by this many entries
+	Timeout      time.Duration  // for one message, after which the sender is asked to send it again; 0 is never
+	Logger       *slog.Logger
+}
+
+type server struct {
+	Inbound
+	stop    context.CancelCauseFunc
+	end     atomic.Uint64       // a length that the log has had
+	writers chan *client.Writer // idle ones; there is at most one for each connection
+	seed    maphash.Seed
+	turns   [turnSlots]chan struct{}
+}
+
+// turn returns the lock that keeps one patient's messages from failing each other's appends. It saves work, and safety does not need it.
+func (s *server) turn(key string) chan struct{} {
+	return s.turns[maphash.String(s.seed, key)%turnSlots]
+}
+
+// Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
+func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
+	serving, stop := context.WithCancelCause(ctx)
+	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections), seed: maphash.MakeSeed()}
+	for i := range s.turns {
+		s.turns[i] = make(chan struct{}, 1)
+	}
+	context.AfterFunc(serving, func() { _ = listener.Close() })
+	var connections sync.WaitGroup
+	slots := make(chan struct{}, maxConnections)
+	for serving.Err() == nil {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			stop(err)
+			break
+		} else if err != nil {
+			s.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptBackoff)
+			continue
+		}
+		select {
+		case slots <- struct{}{}:
+			connections.Go(func() {
+				s.converse(serving, conn)
+				<-slots
+			})
+		default:
+			_ = conn.Close()
+		}
+	}
+	connections.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(serving)
+}
+
+// converse answers one connection's messages, one at a time and in order. A connection may be idle between frames for ever.
+func (s *server) converse(ctx context.Context, conn net.Conn) {
+	defer func() { _ = conn.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	logger := s.Logger.With("sender", conn.RemoteAddr().String())
+	if secure, ok := conn.(*tls.Conn); ok {
+		_ = conn.SetDeadline(time.Now().Add(frameTimeout))
+		if err := secure.HandshakeContext(ctx); err != nil {
+			logger.Warn("the TLS handshake failed", "error", err)
+			return
+		}
+	}
+	reply := func(m message, a answer) bool {
+		if a.status != "AA" {
+			logger.Warn("a message was not accepted", "status", a.status, "why", a.text)
+		}
+		_ = conn.SetDeadline(time.Now().Add(frameTimeout))
+		return writeFrame(conn, m.ack(a)) == nil
+	}
+	for r := bufio.NewReader(conn); ; {
+		_ = conn.SetDeadline(time.Time{})
+		var payload []byte
+		broken := awaitFrame(r)
+		if broken == nil {
+			_ = conn.SetDeadline(time.Now().Add(frameTimeout))
+			payload, broken = readFrame(r)
+		}
+		m, malformed := parse(payload)
+		if errors.Is(broken, errFraming) && reply(m, refuse(codeSegment, "%v", broken)) {
+			_, _ = r.Discard(maxMessageBytes) // closing with bytes unread would reset the connection, and could lose the answer
+		}
+		if broken != nil || !reply(m, s.answer(ctx, m, malformed, payload)) {
+			return
+		}
+	}
+}
+
+func (s *server) answer(ctx context.Context, m message, malformed error, payload []byte) answer {
+	if malformed != nil {
+		return refuse(codeSegment, "%v", malformed)
+	}
+	a, err := s.take(ctx, m, payload)
+	if err == nil {
+		return a
+	}
+	why := "the log did not answer in time, and may have lost its quorum"
+	switch {
+	case errors.Is(err, client.ErrIncomplete):
+		why = err.Error()
+	case errors.Is(err, client.ErrForked), errors.Is(err, client.ErrNewEra), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrClosed):
+		s.stop(err)
+		why = "the bridge has stopped"
+	}
+	return answer{status: "AR", code: codeInternal, text: "send the same message again: " + why}
+}

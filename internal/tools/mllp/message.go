@@ -1,0 +1,170 @@
+package mllp
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"example.com/kestrel/ledger"
+)
+
+// Fields of the MSH segment.
+const (
+	mshSendingApplication, mshSendingFacility     = 3, 4
+	mshReceivingApplication, mshReceivingFacility = 5, 6
+	mshTime, mshType, mshControlID                = 7, 9, 10
+	mshProcessingID, mshVersion                   = 11, 12
+)
+
+// A message is the segments of an HL7v2 message, with its MSH first. Nothing in it is unescaped.
+type message []string
+
+func parse(data []byte) (message, error) {
+	text := string(data)
+	if !strings.HasPrefix(text, `MSH|^~\&`) {
+		return nil, errors.New("the message must begin with an MSH segment that has the standard delimiters")
+	}
+	m := message(strings.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' }))
+	switch {
+	case strings.ContainsAny(text, "\x0b\x1c"):
+		return nil, errors.New("the message holds an MLLP framing byte")
+	case len(m.segments("MSH")) > 1:
+		return m, errors.New("a frame must hold one message, and this has a second MSH segment")
+	}
+	return m, nil
+}
+
+// piece returns the part of text with the given index, or "".
+func piece(text, separator string, index int) string {
+	for part := range strings.SplitSeq(text, separator) {
+		if index--; index < 0 {
+			return part
+		}
+	}
+	return ""
+}
+
+// header returns a field of the MSH segment, whose first field is the separator itself.
+func (m message) header(field int) string {
+	if len(m) == 0 {
+		return ""
+	}
+	return piece(m[0], "|", field-1)
+}
+
+func (m message) segments(name string) (found []string) {
+	for _, segment := range m {
+		if piece(segment, "|", 0) == name {
+			found = append(found, segment)
+		}
+	}
+	return found
+}
+
+func (m message) code() string    { return piece(m.header(mshType), "^", 0) }
+func (m message) trigger() string { return piece(m.header(mshType), "^", 1) }
+
+func (m message) id() [3]string {
+	return [3]string{m.header(mshSendingApplication), m.header(mshSendingFacility), m.header(mshControlID)}
+}
+
+// same ignores MSH-7, because some engines stamp a message again when they resend it.
+func (m message) same(other message) bool {
+	a, b := strings.Split(m[0], "|"), strings.Split(other[0], "|")
+	if len(a) >= mshTime && len(b) >= mshTime {
+		a[mshTime-1] = b[mshTime-1]
+	}
+	return slices.Equal(a, b) && slices.Equal(m[1:], other[1:])
+}
+
+// patient returns the identifier in PID-3 that the authority assigned, or with no authority the first.
+func (m message) patient(authority string) (string, error) {
+	var ids []string
+	for _, pid := range m.segments("PID") {
+		for identifier := range strings.SplitSeq(piece(pid, "|", 3), "~") {
+			assigner := piece(identifier, "^", 3)
+			if authority == "" {
+				ids = append(ids, piece(identifier, "^", 0))
+				break
+			} else if authority == piece(assigner, "&", 0) || authority == piece(assigner, "&", 1) {
+				ids = append(ids, piece(identifier, "^", 0))
+			}
+		}
+	}
+	switch ids = slices.Compact(ids); {
+	case len(ids) > 1:
+		return "", errors.New("PID-3 names more than one patient")
+	case len(ids) == 0 && authority != "":
+		return "", fmt.Errorf("PID-3 has no patient identifier whose assigning authority is %s", authority)
+	case len(ids) == 0 || ids[0] == "" || ids[0] == `""`:
+		return "", errors.New("PID-3 has no patient identifier")
+	case len(ids[0]) > ledger.MaxStringBytes || !utf8.ValidString(ids[0]):
+		return "", fmt.Errorf("the identifier in PID-3 must be at most %d bytes of UTF-8", ledger.MaxStringBytes)
+	}
+	return ids[0], nil
+}
+
+// condition returns the mark in ZKC-1, or nil if there is no ZKC segment.
+func (m message) condition() (*ledger.Mark, error) {
+	segments := m.segments("ZKC")
+	if len(segments) == 0 {
+		return nil, nil
+	}
+	mark, err := ledger.ParseMark(piece(segments[0], "|", 1))
+	if err != nil || len(segments) > 1 { // err quotes the field
+		return nil, errors.New("there must be one ZKC segment, and ZKC-1 must be a mark: POSITION or ERA:POSITION")
+	}
+	return &mark, nil
+}
+
+// Error codes, from HL7's table 0357.
+const (
+	codeSegment   = "100^Segment sequence error"
+	codeMissing   = "101^Required field missing"
+	codeDataType  = "102^Data type error"
+	codeType      = "200^Unsupported message type"
+	codeDuplicate = "205^Duplicate key identifier"
+	codeLocked    = "206^Application record locked"
+	codeInternal  = "207^Application internal error"
+)
+
+// An answer is what an acknowledgement says.
+type answer struct {
+	status  string // AA, AE or AR
+	code    string
+	text    string // never quotes the message
+	segment string // a last segment, if any
+}
+
+func refuse(code, format string, args ...any) answer {
+	return answer{status: "AE", code: code, text: fmt.Sprintf(format, args...)}
+}
+
+var escape = strings.NewReplacer(`\`, `\E\`, "|", `\F\`, "^", `\S\`, "~", `\R\`, "&", `\T\`, "\r", " ", "\n", " ", "\x0b", " ", "\x1c", " ").Replace
+
+// placeSegment says where an entry is: its position, the mark just after it, and its hospital.
+func placeSegment(name string, era uint64, position ledger.Position, origin string) string {
+	return fmt.Sprintf("%s|%d|%v|%s\r", name, position, ledger.Mark{Era: era, Position: position + 1}, escape(origin))
+}
+
+// ack returns the acknowledgement of m, which may be nil.
+func (m message) ack(a answer) string {
+	const controlIDLetters = 20 // the most that MSH-10 holds before version 2.7
+	processing, version := m.header(mshProcessingID), m.header(mshVersion)
+	if version == "" {
+		processing, version = "P", "2.5"
+	}
+	text := strings.Join([]string{
+		`MSH|^~\&`, m.header(mshReceivingApplication), m.header(mshReceivingFacility), m.header(mshSendingApplication), m.header(mshSendingFacility),
+		time.Now().Format("20060102150405-0700"), "", "ACK^" + m.trigger() + "^ACK", rand.Text()[:controlIDLetters], processing, version,
+	}, "|")
+	text += fmt.Sprintf("\rMSA|%s|%s|%s\r", a.status, m.header(mshControlID), escape(a.text))
+	if a.code != "" {
+		text += fmt.Sprintf("ERR|||%s^HL70357|E||||%s\r", a.code, escape(a.text))
+	}
+	return text + a.segment
+}

@@ -1,0 +1,21 @@
+# An HL7 resend is applied once, by a bridge with no state
+
+An integration engine sends a message again whenever it misses the ACK, perhaps to another bridge, perhaps hours later. Twice in the log is two orders.
+All that it gives us is its sender and control id.
+
+| Option | Why not, or why | |
+|---|---|---|
+| A table on the bridge's disk | It is lost with the disk, and a second bridge cannot see it. | reasoned |
+| A writer id made from sender and control id, with sequence 1 | One round trip, and the obvious choice. But the id cannot be dated, because a resend must give the same id. A system's undated ids are refused for good after 131,072: 26 s at 5,000 messages a second. And a writer belongs to one certificate, so a bridge with another appends again. | reasoned, from [the limits](../docs/api.md#writers) |
+| A conditional append keyed by the control id | An entry has one key, and the patient needs it. | reasoned |
+| **A fresh lookup of the patient, and then an append on the condition that the patient is unchanged** | It needs no state and no session. It costs two trips through the log, and reads the patient's entries. | built |
+
+The lookup alone is not enough: two bridges both find nothing, or a dead bridge's append is still in flight. The condition closes that gap.
+Each copy carries the mark of a lookup that did not find it. So the first copy to take a position fails every other, whose bridge looks again and finds it.
+
+The sender's own condition is judged from the same lookup, after the search for a first copy. In the other order, a resend would lose to itself.
+
+The window is counted in entries, as the index is, so no clock matters. When the log cannot show the whole window, the bridge answers AR.
+Carrying on would keep orders flowing, but would shorten the promise without telling anyone.
+
+Lateness does make more work here: a patient with a thousand entries in the window costs a thousand proofs for each new message. Nothing is cached.
