@@ -132,3 +132,15 @@ From an empty disk it was 324,000/s, and 338,000 to 387,000 with six pieces at o
 
 An idle replica's heap was mostly buffers left from its last load, which are now pooled or dropped. Its processor time is mostly waking threads,
 about 120 times a second; the largest single part came every 3 s, which is how often it scrubbed a short log.
+
+## The last figures of this relay
+
+The three trees carried whole blocks until bodies were [gathered](gathering.md) apart. The relay is now one tree of outlines.
+These runs, of `39ce240` and `8f5d49a`, were on separate four-core machines. The present code has not repeated them.
+
+| | Worst window | Append p99, ms | Delivery p99, ms |
+|---|--:|--:|--:|
+| 120,000/s for 14 s through a replacement, no replicas, two runs | 0.969 to 0.977 | 35 to 46 | |
+| … 60 replicas, in three groups of 20 unevenly busy writers, three runs | 0.946 to 0.984 | 32 to 43 | 197 to 434 |
+| … 19 of them restarted together after 8 s; they served fresh reads after 2.8 to 5.4 s | 0.974 | 37 to 53 | 283 to 326 |
+| 1,000 replicas on 100 machines, 10,000/s, a replacement and the loss of a site, one run | 0.945 | 116 | 909 |
