@@ -23,7 +23,8 @@ const (
 	aheadBytes  = 64 << 20
 	aheadBlocks = 2048
 	// The live walk may go this many times as fast as the log, however busy the link.
-	assuredRate = 1.03
+	assuredRate  = 1.15
+	assuredBurst = 100 * time.Millisecond
 	// History also pauses while this much waits for the disk, since appends share that.
 	maxBacklogBytes = 8 << 20
 
@@ -304,7 +305,7 @@ func (f *follower) step() time.Duration {
 // release asks for the paced blocks that the link has room for.
 func (f *follower) release(room int) {
 	now, rate := time.Now(), assuredRate*f.excuses.note(0, 0)
-	f.credit, f.creditAt = min(f.credit+rate*now.Sub(f.creditAt).Seconds(), rate*burstTime.Seconds()), now
+	f.credit, f.creditAt = min(f.credit+rate*now.Sub(f.creditAt).Seconds(), rate*assuredBurst.Seconds()), now
 	for ; len(f.paced) > 0 && room > 0 && (f.credit > 0 || !now.Before(f.spareAt)); f.paced = f.paced[1:] {
 		b := f.paced[0]
 		if f.credit > 0 {
