@@ -35,7 +35,7 @@ func (w *world) wantThrift(byAcceptors float64) {
 func TestEachNodeCarriesTheLogAboutOnce(t *testing.T) {
 	for _, replicas := range []int{1, 3, 8, 27} {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
-			play(t, setting{replicas, true}, func(w *world) {
+			play(t, setting{replicas: replicas, archived: true}, func(w *world) {
 				w.passArchived(time.Second)
 				w.wantAll(w.replicas, fromIdle)
 				all, byAcceptor, received := w.times(w.acceptors)
@@ -112,7 +112,7 @@ func TestAFailedCarrierCostsUnderASecond(t *testing.T) {
 				if name == "dies" {
 					replicas = 16 // the cell below must find another carrier too
 				}
-				play(t, setting{replicas, true}, func(w *world) {
+				play(t, setting{replicas: replicas, archived: true}, func(w *world) {
 					w.passArchived(500 * time.Millisecond)
 					w.locked(func() { fail(w.nodes[victim]) })
 					w.passArchived(2 * time.Second)
@@ -282,7 +282,7 @@ func (w *world) wipe(m *member) {
 func TestHistoryTakesWhatTheLinkLeaves(t *testing.T) {
 	for _, live := range []float64{0.01, 1} {
 		t.Run(fmt.Sprint(live), func(t *testing.T) {
-			play(t, setting{}, func(w *world) {
+			play(t, setting{bloat: 200 * time.Millisecond}, func(w *world) {
 				w.pass(10 * time.Second)
 				newcomer := w.acceptors[0]
 				w.rate *= live
@@ -310,12 +310,12 @@ func TestHistoryTakesWhatTheLinkLeaves(t *testing.T) {
 }
 
 func TestHistoryYieldsToOtherTraffic(t *testing.T) {
-	play(t, setting{}, func(w *world) {
+	play(t, setting{bloat: 200 * time.Millisecond}, func(w *world) {
 		w.pass(10 * time.Second)
 		newcomer := w.acceptors[0]
 		w.wipe(newcomer)
 		time.Sleep(2 * time.Second)
-		// Appends that need four fifths of the link come without regard to any queue.
+		// Appends that need four fifths of the link come at once, without regard to any queue. The first queue takes over a second to drain.
 		for second := range 4 {
 			w.reset()
 			for range 500 {
@@ -324,7 +324,7 @@ func TestHistoryYieldsToOtherTraffic(t *testing.T) {
 			}
 			w.locked(func() {
 				t.Logf("it copies %.0f MB/s, with a queue of at most %v", newcomer.received/1e6, newcomer.in.worstQueue)
-				if second > 0 && (newcomer.in.worstQueue > 40*time.Millisecond || newcomer.received < leastSpare) {
+				if second > 1 && (newcomer.in.worstQueue > 80*time.Millisecond || newcomer.received < leastSpare) {
 					t.Error("appends wait too long, or history has stopped")
 				}
 			})
@@ -335,7 +335,7 @@ func TestHistoryYieldsToOtherTraffic(t *testing.T) {
 func TestAFloodOfAsksHurtsNoOneElse(t *testing.T) {
 	for c := range classes {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			play(t, eight, func(w *world) {
+			play(t, setting{replicas: 8, archived: true, bloat: 200 * time.Millisecond}, func(w *world) {
 				w.passArchived(time.Second)
 				greedy, victim := w.replicas[0], w.acceptors[1]
 				flood := &ask{Class: c}
@@ -355,7 +355,7 @@ func TestAFloodOfAsksHurtsNoOneElse(t *testing.T) {
 					}
 				}
 				w.locked(func() {
-					if t.Logf("its appends queued for at most %v", victim.out.worstQueue); victim.out.worstQueue > 30*time.Millisecond {
+					if t.Logf("its appends queued for at most %v", victim.out.worstQueue); victim.out.worstQueue > 60*time.Millisecond {
 						t.Error("that is too long")
 					}
 				})

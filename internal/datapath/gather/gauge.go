@@ -14,13 +14,16 @@ const (
 	// The spare rate never falls below leastSpare, in bytes a second, so custody is restored however busy the link is.
 	leastSpare = 4 << 20
 	firstSpare = 16 << 20
-	burstTime  = 50 * time.Millisecond // of the spare rate, that need not wait
+	// This much need not wait, after a rest.
+	burstBytes = 768 << 10
+	burstTime  = 10 * time.Millisecond
 
 	pingEvery   = 20 * time.Millisecond
 	echoLife    = 10 * pingEvery
 	targetDelay = 8 * time.Millisecond
-	speedUp     = 1.2 // at each ping, when nothing queues
-	slowDown    = 0.8
+	// At each ping the rate is multiplied by one of these. It races only while no queue has been seen for calmAfter.
+	race, creep, slowDown = 1.15, 1.03, 0.85
+	calmAfter             = 2 * time.Second
 
 	// The least round trip to a node is that of the last one or two such periods, since routes change.
 	basePeriod = time.Minute
@@ -54,6 +57,7 @@ type gauge struct {
 	spare    [2]spare
 	paths    map[ledger.Key]*path
 	waitedAt time.Time
+	queuedAt time.Time
 	delay    time.Duration                // the last median
 	unheard  map[ledger.Key]time.Duration // how long each seated acceptor has been pinged in vain
 }
@@ -61,6 +65,8 @@ type gauge struct {
 type spare struct {
 	rate   float64   // bytes a second
 	freeAt time.Time // when all that has been reserved is paid for
+	booked int       // bytes, since the last adjustment
+	used   float64   // bytes a second, over the last few
 	waited bool      // since the last adjustment
 	lately float64   // bytes reserved, fading over about a second
 	usedAt time.Time
@@ -89,12 +95,13 @@ func (g *gauge) reserve(d direction, bytes int) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s, now := &g.spare[d], time.Now()
-	if earliest := now.Add(-burstTime); s.freeAt.Before(earliest) {
+	if earliest := now.Add(-max(burstTime, time.Duration(burstBytes/s.rate*float64(time.Second)))); s.freeAt.Before(earliest) {
 		s.freeAt = earliest
 	}
 	s.freeAt = s.freeAt.Add(time.Duration(float64(bytes) / s.rate * float64(time.Second)))
 	// A steady caller that the present rate suits keeps the gauge awake, or the rate would be forgotten under it.
 	s.lately = s.lately*math.Exp(-now.Sub(s.usedAt).Seconds()) + float64(bytes)
+	s.booked += bytes
 	s.waited, s.usedAt = s.waited || s.freeAt.After(now), now
 	if s.freeAt.After(now) || s.lately > firstSpare/2 {
 		g.waitedAt = now
@@ -166,17 +173,25 @@ func (g *gauge) adjust() bool {
 	}
 	resting, delay, before := now.Sub(g.waitedAt) > restAfter, median(delays), g.delay
 	g.delay = delay
+	// A cut takes a while to show. Cutting again before then, or while a short queue drains, would idle the link.
+	cut := delay > targetDelay && (delay >= before || delay > 4*targetDelay) && now.Sub(g.queuedAt) > 3*pingEvery+delay/2
+	if cut {
+		g.queuedAt = now
+	}
 	for d := range g.spare {
 		s := &g.spare[d]
+		s.used, s.booked = s.used+(float64(s.booked)/pingEvery.Seconds()-s.used)/4, 0
 		switch {
 		case resting:
 			s.rate = firstSpare
-		case len(delays) == 0:
-		case delay > targetDelay && delay < before: // the queue is already draining
-		case delay > targetDelay:
-			s.rate = max(s.rate*slowDown, leastSpare)
-		case s.waited || s.freeAt.After(now):
-			s.rate *= 1 + (speedUp-1)*max(1-float64(delay)/float64(targetDelay), 0.25)
+		case cut:
+			s.rate = max(min(s.rate, max(s.used, s.rate/2))*max(slowDown-delay.Seconds()*4, 0.5), leastSpare)
+		case len(delays) == 0, delay > targetDelay:
+		case s.freeAt.Before(now.Add(pingEvery)) && (!s.waited || s.used < s.rate*3/4): // something else is the limit
+		case now.Sub(g.queuedAt) > calmAfter && delay < targetDelay/2:
+			s.rate *= race
+		default:
+			s.rate *= creep
 		}
 		s.waited = false
 	}

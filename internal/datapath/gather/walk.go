@@ -388,7 +388,7 @@ func (c *copier) copy(ctx context.Context, b *ledger.Block) {
 		}
 		c.asks = append(c.asks, r)
 	}
-	for c.reap(); (c.room() <= 0 || c.config.Packs.Backlog() > maxBacklogBytes) && sleep(ctx, blockedRest); c.reap() {
+	for c.reap(); (c.room() <= 0 || c.fetcher.historyFull() || c.config.Packs.Backlog() > maxBacklogBytes) && sleep(ctx, blockedRest); c.reap() {
 		c.flush()
 	}
 	if time.Since(c.reportAt) > watchEvery {

@@ -23,6 +23,8 @@ const (
 	lateFactor = 3
 	usualOver  = 16 // the usual wait is a mean over about this many replies
 
+	historyTime = 125 * time.Millisecond
+
 	maxWaiters = 1024 // for one body
 )
 
@@ -162,6 +164,18 @@ func (f *fetcher) missingBytes(c class) int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.missing[c]
+}
+
+// historyFull reports whether as much history is on its way as has lately come in historyTime. If the
+// sources are the limit, asks would otherwise pile up there, and the gauge would think the link idle.
+func (f *fetcher) historyFull() bool {
+	f.lock()
+	defer f.unlock()
+	recent := 0.0
+	for _, s := range f.sources {
+		recent += s.lines[history].recent(f.now)
+	}
+	return f.missing[history] > max(int(recent*float64(historyTime)/float64(windowTime)), ledger.MaxPackBytes)
 }
 
 func (f *fetcher) seeks(id ledger.Hash) bool {

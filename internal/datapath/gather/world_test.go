@@ -44,6 +44,7 @@ type world struct {
 	byKey                      map[ledger.Key]*member
 	view                       atomic.Pointer[View]
 	rate                       float64
+	bloat                      time.Duration
 
 	mu          sync.Mutex
 	blocks      []*ledger.Block // outlines
@@ -94,6 +95,7 @@ type pipe struct{ queued, arrived chan []byte }
 type setting struct {
 	replicas int
 	archived bool
+	bloat    time.Duration // a busy connection keeps this much queued on its link, as TCP may
 }
 
 func play(t *testing.T, s setting, story func(*world)) {
@@ -101,7 +103,7 @@ func play(t *testing.T, s setting, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := &world{
-			T: t, ctx: ctx, log: ledgertest.New(1, 7, 0), rate: peak,
+			T: t, ctx: ctx, log: ledgertest.New(1, 7, 0), rate: peak, bloat: s.bloat,
 			byKey: map[ledger.Key]*member{}, bodies: map[ledger.Hash][]byte{}, connections: map[connection]*pipe{},
 		}
 		defer w.running.Wait()
@@ -254,19 +256,19 @@ func (w *world) transmit(c connection, p *pipe) {
 				bodies += scale * len(a.Body)
 			}
 		}
+		var wait time.Duration
 		for left := bodies + len(frame); left > 0; left -= chunkBytes {
-			var wait time.Duration
 			w.locked(func() {
 				n := min(left, chunkBytes)
 				wait = max(c.from.out.carry(n), c.to.in.carry(n), time.Until(c.from.frozenTil), time.Until(c.to.frozenTil))
 			})
-			if !sleep(w.ctx, wait) {
+			if !sleep(w.ctx, wait-w.bloat) {
 				return
 			}
 		}
 		w.locked(func() { c.from.sent, c.to.received = c.from.sent+float64(bodies), c.to.received+float64(bodies) })
 		select {
-		case p.arrived <- binary.BigEndian.AppendUint64(frame[:len(frame):len(frame)], uint64(time.Now().Add(linkDelay).UnixNano())):
+		case p.arrived <- binary.BigEndian.AppendUint64(frame[:len(frame):len(frame)], uint64(time.Now().Add(min(wait, w.bloat)+linkDelay).UnixNano())):
 		case <-w.ctx.Done():
 		}
 	}
