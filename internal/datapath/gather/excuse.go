@@ -20,7 +20,7 @@ const (
 	// A cell excuses one member in this many at most, since the rest must take over.
 	excuseOneIn = 4
 
-	meterTime = time.Second
+	meterTime = 400 * time.Millisecond
 )
 
 // A meter is a rate, in bytes a second, over about the last meterTime.

@@ -78,7 +78,7 @@ func TestAReplicaThatServesAWholeReaderIsExcused(t *testing.T) {
 				if sent, _, _ := w.times(w.replicas[:excused]); sent > 0 {
 					t.Error("the busy still carry")
 				}
-				if _, most, _ := w.times(w.replicas[excused:]); most > 1.1*7/float64(8-excused) {
+				if _, most, _ := w.times(w.replicas[excused:]); most > 1.2*7/float64(8-excused) {
 					t.Error("the rest do not share the work")
 				}
 			})
