@@ -63,8 +63,8 @@ func TestAReplicaThatServesAWholeReaderIsExcused(t *testing.T) {
 	for _, busy := range []int{1, 8} {
 		t.Run(fmt.Sprint(busy), func(t *testing.T) {
 			play(t, eight, func(w *world) {
-				for i := range 4 * time.Second / commitEvery {
-					if i == 3*time.Second/commitEvery {
+				for i := range 5 * time.Second / commitEvery {
+					if i == 2*time.Second/commitEvery {
 						w.reset()
 					}
 					for _, m := range w.replicas[:busy] {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// With an archive, an acceptor gathers a block that the archive has not taken within custodyLag.
-	custodyLag = 10 * time.Second
+	custodyLag = 30 * time.Second
 	// After a change of round it gives the archive this long to take the earlier blocks. Leavers keep their
 	// copies meanwhile, and seven acceptors that copied those blocks would fill the links just when writers are moving.
 	roundGrace = 4 * time.Second
