@@ -29,6 +29,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [hl7-resends.md](hl7-resends.md): how a bridge with no state applies an HL7 resend once.
 - [peer-transport.md](peer-transport.md): a connection for each lane and direction, and noticing dead ones.
 - [relay.md](relay.md): a tree for each stripe, and not one tree or three parents that each have it all; slow parents; catching up.
+- [gathering.md](gathering.md): cells of replicas, judging a source against the others, and measuring the spare link.
 - [upstream.md](upstream.md): replicas are dealt out among the acceptors, and come home after a replacement.
 - [replica-memory.md](replica-memory.md): what kept an idle replica large, and when it shrinks.
 

@@ -144,3 +144,5 @@ These runs, of `39ce240` and `8f5d49a`, were on separate four-core machines. The
 | … 60 replicas, in three groups of 20 unevenly busy writers, three runs | 0.946 to 0.984 | 32 to 43 | 197 to 434 |
 | … 19 of them restarted together after 8 s; they served fresh reads after 2.8 to 5.4 s | 0.974 | 37 to 53 | 283 to 326 |
 | 1,000 replicas on 100 machines, 10,000/s, a replacement and the loss of a site, one run | 0.945 | 116 | 909 |
+
+[This plot](../docs/scale.svg), of `0ab0e7e`, is of 10 to 1,000 nodes on one 32-core machine at 2 appends a second. An acceptor's work hardly grew with them.
