@@ -45,6 +45,9 @@ type Machine struct {
 
 // Run returns when the rehearsal is over.
 func (m *Machine) Run(ctx context.Context) error {
+	if err := os.MkdirAll(m.Out, 0o755); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithDeadline(ctx, m.Start.Add(m.Duration+lingerFor))
 	defer cancel()
 	var roles errgroup.Group
