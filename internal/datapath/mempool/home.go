@@ -17,6 +17,8 @@ const (
 	maxInlineBytes = 16 << 10
 	quietBytes     = 512 << 10 // listed in about quietSweeps, which makes 2 MB/s
 	quietSweeps    = 5
+
+	queueSweeps = 32
 )
 
 type home struct {
@@ -28,6 +30,7 @@ type home struct {
 	holders    []*peer // the acceptors to send copies to, best first
 	countsSelf bool
 	usualDelay time.Duration
+	lateQueue  time.Duration // fades over queueSweeps
 	extraBytes int // of the ration that is used
 
 	unoffered []*outgoing
@@ -244,11 +247,13 @@ func (m *Mempool) sweepHome() {
 		return m.byID[o.id] != o
 	})
 	m.offerAgain(repeatEvery)
+	m.lateQueue = m.Queue() - m.Queue()/queueSweeps
 }
 
-// Queue returns how long a pack that was submitted now would wait behind others, before a majority held it.
+// Queue returns how long packs have lately waited behind others, before a majority held them. It falls
+// slowly, or a home with a thin link would draw its makers back as soon as they had left.
 func (m *Mempool) Queue() time.Duration {
-	return m.ofHolders(func(p *peer) time.Duration { return p.queue(m.now) })
+	return max(m.lateQueue, m.ofHolders(func(p *peer) time.Duration { return p.queue(m.now) }))
 }
 
 // ofHolders returns a measure of the last holder that a majority needs, if the best are used.

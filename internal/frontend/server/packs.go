@@ -24,8 +24,8 @@ const (
 
 // A home with a thin link or slow holders has less: half as much for each queueStep that its copies wait, up to maxHalvings.
 const (
-	queueStep   = 15 * time.Millisecond
-	maxHalvings = 3
+	queueStep   = 25 * time.Millisecond
+	maxHalvings = 6
 )
 
 // isHome reports whether the node is an acceptor, is to be one, or has just been one.
