@@ -32,9 +32,9 @@ func sample(payload []byte) (entries [][]byte) {
 	return entries
 }
 
-func mustMake(t testing.TB, role ledger.Role, entries [][]byte, advance Advance) *ledger.Pack {
+func mustMake(t testing.TB, role ledger.Role, entries [][]byte) *ledger.Pack {
 	t.Helper()
-	p, _, err := Make(lineage.ID(), key, header(role), entries, advance)
+	p, _, err := Make(lineage.ID(), key, header(role), entries, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +52,7 @@ func TestOnlyWhatShrinksIsCompressed(t *testing.T) {
 	rand.Read(noise)
 	for shrinks, payload := range map[bool][]byte{true: bytes.Repeat([]byte("5 mg"), 5000), false: noise} {
 		entries := sample(payload)
-		p := mustMake(t, ledger.RoleWriter, entries, nil)
+		p := mustMake(t, ledger.RoleWriter, entries)
 		opened, _, err := Open(p)
 		if err != nil || Check(lineage, p) != nil || !slices.EqualFunc(opened, entries, bytes.Equal) || (p.Body[0] == compressed) != shrinks {
 			t.Errorf("shrinks %v: %d bytes, %v", shrinks, len(p.Body), err)
@@ -78,7 +78,7 @@ func TestASummaryMustDescribeItsEntries(t *testing.T) {
 		"a node moves a mark":   {ledger.RoleNode, true, func(s *Summary) { s.Keys[1].Mark.Position++ }},
 		"a writer moves a mark": {ledger.RoleWriter, false, func(s *Summary) { s.Keys[1].Mark.Position++ }},
 	} {
-		p := mustMake(t, c.role, sample([]byte("5 mg")), nil)
+		p := mustMake(t, c.role, sample([]byte("5 mg")))
 		s, _ := ParseSummary(p)
 		c.alter(s)
 		p.Summary = ledger.Marshal(s)
@@ -94,20 +94,20 @@ func TestNoOneSignsForAnotherHospitalOrSystem(t *testing.T) {
 		name, hospital string
 		sound          bool
 	}{{ledger.RoleNode, "n1", "mercy", true}, {ledger.RoleNode, "ward", "other", false}, {ledger.RoleWriter, "kiosk", "mercy", false}} {
-		p := mustMake(t, ledger.RoleNode, sample([]byte("5 mg")), nil)
+		p := mustMake(t, ledger.RoleNode, sample([]byte("5 mg")))
 		p.Signer = ledger.Enrolment{Role: c.role, Name: c.name, Hospital: c.hospital, Key: ledger.KeyOf(key)}.Sign(key)
 		if resign(p); (Check(lineage, p) == nil) != c.sound {
 			t.Errorf("%+v: %v", c, Check(lineage, p))
 		}
 	}
-	p := mustMake(t, ledger.RoleNode, sample([]byte("5 mg")), nil)
+	p := mustMake(t, ledger.RoleNode, sample([]byte("5 mg")))
 	if p.Number++; Check(lineage, p) == nil {
 		t.Error("a pack with a bad signature passes")
 	}
 }
 
 func TestABodyMustBeTheOneUnderTheRoot(t *testing.T) {
-	p := mustMake(t, ledger.RoleNode, sample([]byte("10 mg")), nil)
+	p := mustMake(t, ledger.RoleNode, sample([]byte("10 mg")))
 	p.Body = encodeBody(sample([]byte("99 mg")))
 	if resign(p); Check(lineage, p) == nil {
 		t.Error("readers and receipts would show different entries")
@@ -115,7 +115,7 @@ func TestABodyMustBeTheOneUnderTheRoot(t *testing.T) {
 }
 
 func TestASmallBodyCannotUnpackBeyondItsHeader(t *testing.T) {
-	p := mustMake(t, ledger.RoleNode, sample([]byte("5 mg")), nil)
+	p := mustMake(t, ledger.RoleNode, sample([]byte("5 mg")))
 	p.Body = append([]byte{compressed}, s2.Encode(nil, make([]byte, 64<<20))...)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -139,7 +139,7 @@ func TestWriterDates(t *testing.T) {
 
 func FuzzPack(f *testing.F) {
 	for _, payload := range [][]byte{{1}, bytes.Repeat([]byte("5 mg"), 50)} {
-		f.Add(ledger.Marshal(mustMake(f, ledger.RoleNode, sample(payload), nil)))
+		f.Add(ledger.Marshal(mustMake(f, ledger.RoleNode, sample(payload))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := new(ledger.Pack)

@@ -204,7 +204,7 @@ func TestSystemsThatShareACohortKeepTheirOwnSessions(t *testing.T) {
 }
 
 // aged has a million writers in sixty hospitals, and a full window of keys.
-func aged(t testing.TB) *table {
+func aged() *table {
 	table := newTable()
 	for i := range 1_000_000 {
 		table.list(writer(fmt.Sprint(i%60), fmt.Sprint(i, "@0")), 1, 1, keyed("p"))
@@ -213,13 +213,13 @@ func aged(t testing.TB) *table {
 }
 
 func TestACheckpointOfAMillionWritersEncodesFewOfThem(t *testing.T) {
-	if snapshot := aged(t).Snapshot(0); len(snapshot.State) > 5<<20 {
+	if snapshot := aged().Snapshot(0); len(snapshot.State) > 5<<20 {
 		t.Errorf("it encodes and hashes %d bytes", len(snapshot.State))
 	}
 }
 
 func BenchmarkAgedState(b *testing.B) {
-	table := aged(b)
+	table := aged()
 	b.Run("checkpoint", func(b *testing.B) {
 		for b.Loop() {
 			table.Snapshot(0).Hash()

@@ -190,6 +190,10 @@ func (k *Keeper) tick(ctx context.Context) time.Duration {
 		k.pace(standing.Lag, now)
 		k.assign(ctx, keepFrom, covered, now)
 	}
+	// A node that still fails would have failed again by now, unless it is given no work.
+	if k.uploads+k.checks == 0 && now.Sub(k.restUntil) > forgiveAfter {
+		k.report(failing, nil)
+	}
 	standing.Faulty = len(k.Problems()) > 0
 	k.standing.Store(standing)
 

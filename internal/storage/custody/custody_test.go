@@ -261,6 +261,26 @@ func TestAnArchiveThatIsAwayGetsNothingAndFreesNothing(t *testing.T) {
 	}
 }
 
+func TestAFailureIsNotReportedForEverByANodeThatGetsNoWork(t *testing.T) {
+	simulate(t, 3, 4, func(c *cluster) {
+		c.start()
+		c.grow(2)
+		c.awaitArchived()
+		acceptor := c.nodes[0] // the replicas do all the work
+		for i := range 350 {
+			c.grow(1)
+			if time.Sleep(forgiveAfter / 200); i == 50 {
+				acceptor.mu.Lock()
+				acceptor.fail(errors.New("it was away"))
+				acceptor.mu.Unlock()
+			}
+		}
+		if acceptor.says("it was away") {
+			c.Errorf("it still says %v", acceptor.Problems())
+		}
+	})
+}
+
 func TestDamageIsFoundBeforeADropAndMended(t *testing.T) {
 	harms := map[string]func(c *cluster, path string){
 		"deleted":   func(c *cluster, path string) { c.must(os.Remove(path)) },

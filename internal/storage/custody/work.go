@@ -28,6 +28,8 @@ const (
 	takenWaits = 3
 
 	retryAfter = time.Second
+	// A failure is reported for this long after that.
+	forgiveAfter = 5 * time.Second
 	// A node whose claim proves false is passed over for this long.
 	distrustFor = 10 * time.Second
 )
