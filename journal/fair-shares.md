@@ -34,3 +34,5 @@ Every figure here is from one 32-core machine, shared with other work unless it 
 - That makers taking turns at the leader is hospitals taking turns. A maker is a key and a run number, and one key can choose thousands of those.
   Each hospital's first 256 KiB now go into a block first.
 - That a limit on rate would stop `sessions`. It sends 65,000 entries a second, which is under the peak that one hospital may send.
+- That 1 GiB a second of reading was far beyond an honest key. At the peak, hospitals' own filtered followers and fresh reads went over it,
+  being charged for every body that they look through. The default is now 16 GiB, so that rate protects nothing until it is lowered.

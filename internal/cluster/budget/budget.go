@@ -21,8 +21,8 @@ type Rates struct {
 	Calls       int // other than appends
 }
 
-// DefaultRates let one key send the consortium's whole peak through one node, and follow the log there several times over.
-var DefaultRates = Rates{AppendBytes: 384 << 20, ReadBytes: 1 << 30, Calls: 5000}
+// DefaultRates let one key send the consortium's whole peak through one node, and catch up there as fast as a machine can read.
+var DefaultRates = Rates{AppendBytes: 384 << 20, ReadBytes: 16 << 30, Calls: 5000}
 
 // Accounts is safe for concurrent use. It keeps nothing about a key that has long been idle.
 type Accounts struct {
