@@ -65,7 +65,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [fault-machine.md](fault-machine.md): cutting links and losing power without privileges.
 - [checking-from-outside.md](checking-from-outside.md): a checker written from the documents alone, and its runs.
 - [bugs-found-by-chaos.md](bugs-found-by-chaos.md): each bug that fault runs found, and why other tests missed it.
-- [python.md](python.md): whether the formats can be implemented from their document, and what it left unsaid.
+- [python.md](python.md): whether the formats can be implemented from their document, what it left unsaid, and the Python client.
 - [planted-bugs.md](planted-bugs.md): showing that the checker can fail.
 - [steady-tests.md](steady-tests.md): why tests failed by luck, and two bugs behind that.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.

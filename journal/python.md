@@ -17,3 +17,21 @@ so a vector cannot pass by breaking some other rule. No statement in the documen
 | Receipts | That a node's signature makes the entry's system only that node's word, and that a receipt says nothing of revocation. | the document's other sections |
 | Blocks | The API sends "an encoded ledger.Span" in this document's encoding, but the document has none. It now says so, and how to check a selection instead. | the Go code, read afterwards for this point alone |
 | Vectors | How a valid refusal appears in `cases.jsonl`. | that file |
+
+The API's document had one fault. It calls a failure's fields `conflict_position` and so on, but in a JSON error they are in camel case.
+
+## The client
+
+The standard library has no HTTP/2, so the client cannot stream, and cannot send packs that it has signed. That settled most of the design.
+These choices were reasoned about, and not measured:
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How to verify reads | selections, which need only the receipt's rules | spans, which need S2 and the summary's format |
+| Who a node is | its TLS certificate, checked before a payload is sent | signed node info: a second way to learn the same thing |
+| An append with no outcome | the writer holds the entry, and takes no other | going on: the number might be given to two orders |
+| A silent long poll | after 5 s, ask a second node once | waiting 20 s, and never noticing a node that holds entries back |
+| Freshness | the node's word, and the README says so | a nonce: the lookup's completeness would still be that node's word |
+
+One wrong guess showed in the test that replaces every member. A node that had failed was tried last for ten seconds, even if it had answered
+since. So once a healthy node had lost one answer, it took turns with a paused one, and appends waited 2 s for the paused node again and again. A good answer now clears the failure.

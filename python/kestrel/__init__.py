@@ -1,11 +1,16 @@
-"""A second verifier of Kestrel's receipts, refusals and proofs.
+"""A client of Kestrel, and a second verifier of its receipts, refusals and proofs.
 
-It is written from docs/formats.md and not from the Go code. The names of its structures and
-of its rules (C1, R3, P2) are those of that document.
+Both are written from docs/formats.md and docs/api.md, and not from the Go code. The names of the
+structures and of the rules (C1, R3, P2) are those of docs/formats.md.
 """
 
+from .client import Client, History, Writer
 from .encoding import Invalid
+from .errors import ConditionFailed, Error, NewEra, Refused, Unavailable
 from .structures import Entry, Mark, Proof, Receipt, Refusal
 from .verifier import Verifier
 
-__all__ = ["Entry", "Invalid", "Mark", "Proof", "Receipt", "Refusal", "Verifier"]
+__all__ = [
+    "Client", "ConditionFailed", "Entry", "Error", "History", "Invalid", "Mark", "NewEra", "Proof",
+    "Receipt", "Refusal", "Refused", "Unavailable", "Verifier", "Writer",
+]

@@ -31,6 +31,24 @@ def read_file(data):
     return readers[format_](value)
 
 
+def write_receipt(receipt):
+    """Returns the file of a Receipt or a Refusal."""
+    def text(data):
+        return base64.b64encode(data).decode()
+
+    entry = receipt.entry._asdict()
+    entry.update(unchanged_since=str(entry.pop("condition") or ""), payload=text(entry["payload"]))
+    if isinstance(receipt, Receipt):
+        outcome = {"format": RECEIPT_FORMAT, "position": receipt.position}
+    else:
+        outcome = {"format": REFUSAL_FORMAT, "reason": receipt.reason, "detail": receipt.detail}
+    return json.dumps({
+        **outcome, "entry": {name: value for name, value in entry.items() if value != ""},
+        "index": receipt.index, "path": [hash_.hex() for hash_ in receipt.path],
+        "pack": text(receipt.placement.write()), "commit": text(receipt.commit.write()),
+        "lineage": [text(charter.write()) for charter in receipt.lineage]}).encode()
+
+
 def parse(data):
     def integer(text):  # int() alone would take "-0"
         require(not text.startswith("-"), "malformed: a number has a sign")

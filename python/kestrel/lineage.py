@@ -16,7 +16,6 @@ class UnknownCharter(Invalid):
 
     def __init__(self, hash_):
         super().__init__(f"a block has the unknown charter {hash_.hex()[:12]}")
-        self.hash = hash_
 
 
 class Lineage:
@@ -39,6 +38,16 @@ class Lineage:
         root = self._check_anchor(charter, hash_) if charter.anchor else self._check_charter(charter)
         self.roots[era_of(charter.round)] = root
         self.charters[hash_] = charter
+
+    def needed_by(self, commit):
+        """Returns the charters that a verified commit needs, from an anchor or from genesis on."""
+        needed = {}
+        for proposal in commit.proposals:
+            hash_ = proposal.header.charter
+            while hash_ != self.log.id and hash_ not in needed:
+                charter = needed[hash_] = self.charters[hash_]
+                hash_ = hash_ if charter.anchor else charter.base.header.charter
+        return tuple(sorted(needed.values(), key=lambda charter: charter.round))
 
     def root(self, era):
         require(era in self.roots, f"the lineage has no recovery of era {era}")

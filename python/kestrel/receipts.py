@@ -15,6 +15,11 @@ def check_receipt(receipt, lineage):
     for charter in receipt.lineage:
         lineage.add(charter)
     lineage.check_commit(receipt.commit)
+    check_listed(receipt, lineage)
+
+
+def check_listed(receipt, lineage):
+    """Checks all of a Receipt or a Refusal but its lineage and its commit."""
     first = check_placement(receipt.placement, receipt.commit.proposals[0].header, lineage)
     check_entry(receipt.entry, receipt.placement.pack, receipt.index, receipt.path)
     if isinstance(receipt, Refusal):
@@ -38,13 +43,17 @@ def check_placement(placement, header, lineage):
     return locate(placement, header)
 
 
-def check_entry(entry, pack, index, path):
-    """Checks that an entry is valid and in a pack, and that the pack's signer speaks for it."""
+def is_valid(entry):
     names = entry.origin + entry.system + entry.writer + entry.key
-    require(entry.origin and entry.system and entry.writer and entry.sequence >= 1
+    return (entry.origin and entry.system and entry.writer and entry.sequence >= 1
             and not any("\ud800" <= c <= "\udfff" for c in names)  # stands for a byte that is not UTF-8
             and 1 <= len(entry.payload) <= MAX_PAYLOAD_BYTES
-            and (entry.key or entry.condition is None), "R1: invalid entry")
+            and (entry.key or entry.condition is None))
+
+
+def check_entry(entry, pack, index, path):
+    """Checks that an entry is valid and in a pack, and that the pack's signer speaks for it."""
+    require(is_valid(entry), "R1: invalid entry")
     signer = pack.signer
     require(entry.origin == signer.hospital and (signer.role == "node" or entry.system == signer.name),
             "R6: the pack's signer does not speak for the entry")

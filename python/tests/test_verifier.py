@@ -10,6 +10,7 @@ from pathlib import Path
 from kestrel import Invalid, Refusal, Verifier, structures
 from kestrel.bundles import read_bundle
 from kestrel.encoding import Kind, decode, digest, leaf, message
+from kestrel.files import read_file, write_receipt
 from kestrel.lineage import MAX_CHARTER_BYTES, Lineage
 
 VECTORS = Path(__file__).resolve().parents[2] / "testdata" / "vectors"
@@ -156,6 +157,16 @@ class VerifierTest(unittest.TestCase):
             receipt = verifier.verify(read(f"receipts/{name}.json"))
             self.assertEqual((receipt.entry.origin, receipt.entry.system), ("hospital-n1", "pharmacy"))
             self.assertEqual(receipt.placement.pack.signer.role, role)
+
+    def test_files_are_written_as_they_were_read(self):
+        verifier = Verifier(read("genesis.json"))
+        for case in (case for case in CASES if case["valid"] and "named" not in case):
+            with self.subTest(case["file"]):
+                receipt, lineage = read_file(read(case["file"])), Lineage(verifier.log)
+                self.assertEqual(json.loads(write_receipt(receipt)), json.loads(read(case["file"])))
+                for charter in receipt.lineage:
+                    lineage.add(charter)
+                verifier.verify(write_receipt(receipt._replace(lineage=lineage.needed_by(receipt.commit))))
 
     def test_a_padded_charter_fails(self):  # too large to keep as a vector
         receipt = json.loads(read("receipts/charter-by-yield.json"))

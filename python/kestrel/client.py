@@ -1,0 +1,233 @@
+"""Appending, looking up and following, with every entry verified. README.md says what is not."""
+
+import base64
+import math
+import secrets
+import threading
+import time
+from collections import namedtuple
+
+from .encoding import Invalid, decode, require
+from .errors import ConditionFailed, Error, NewEra, Refused
+from .files import json_base64, json_mark, json_string, read_file, read_genesis, write_receipt
+from .lineage import Lineage, UnknownCharter
+from .log import Log
+from .nodes import Nodes
+from .profile import Profile
+from .receipts import check_entry, check_listed, check_placement, is_valid, position_of
+from .structures import Charter, Commit, Entry, Placement, Receipt, Refusal, end_of
+
+TIMEOUT_SECONDS = 30  # for a whole call, over all the nodes that it tries
+QUIET_SECONDS = 5  # after which a follower asks a second node; longer than a node serves without a leader
+QUIET_PAUSE_SECONDS = 0.05
+PAGE_ENTRIES = 1024
+
+History = namedtuple("History", "receipts as_of complete_from source")
+History.__doc__ = """A key's entries from complete_from up to the mark as_of, on the word of the node source."""
+
+
+class Client:
+    """A connection to a cluster, given the path of a profile.toml. Threads may share it."""
+
+    def __init__(self, profile):
+        self._profile = Profile(profile)
+        self._nodes = Nodes(self._profile)
+        self._lineage = Lineage(Log(read_genesis(self._profile.genesis)))
+        self._lineage_lock = threading.Lock()  # held to add to the lineage, or to go through it
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def close(self):
+        self._nodes.close()
+
+    def writer(self, id=None, next_sequence=1, timeout=TIMEOUT_SECONDS):
+        """Returns a new writer or, given an id and a sequence number, one that goes on from there."""
+        return Writer(self, id or f"{secrets.token_hex(12)}@{self.end(timeout)}", next_sequence)
+
+    def end(self, timeout=TIMEOUT_SECONDS):
+        """Returns the length of the log. That it is fresh is a node's word."""
+        def attempt(node, seconds):
+            answer = self._nodes.call(node, "Head", {"fresh": True}, seconds)
+            commit = decode(Commit, json_base64(answer["commit"]))
+            self._check_commit(commit, node, seconds)
+            return end_of(commit.proposals[-1].header)
+
+        return self._nodes.retry(attempt, timeout)
+
+    def lookup(self, key, start=0, timeout=TIMEOUT_SECONDS):
+        """Returns the History of a key from a position on, as a node of the client's hospital gives it."""
+        def attempt(node, seconds):
+            receipts, position, complete_from = [], start, start
+            while time.monotonic() < deadline:
+                request = {"key": key, "from": position, "fresh": True, "selections": True}
+                answer = self._nodes.call(node, "Lookup", request, seconds, own=True)
+                page = [r for s in answer["selections"] for r in self._receipts(s, node, seconds)]
+                if int(answer["complete_from"]) > position:
+                    complete_from = int(answer["complete_from"])
+                for receipt in page:
+                    require(receipt.entry.key == key and receipt.position >= position,
+                            "an entry is of another key, or out of order")
+                    position = receipt.position + 1
+                receipts += page
+                if answer["as_of"]:
+                    as_of = json_mark(answer["as_of"])
+                    require(not page or position <= as_of.position, "an entry lies beyond the mark")
+                    return History(receipts, as_of, complete_from, answer["node"])
+                require(int(answer["next"]) >= max(position, request["from"] + 1), "a page makes no headway")
+                position = int(answer["next"])
+            raise TimeoutError("the history has too many pages")
+
+        deadline = time.monotonic() + timeout
+        return self._nodes.retry(attempt, timeout, own=True)
+
+    def follow(self, start=0, timeout=math.inf):
+        """Yields the Receipt of every entry from a position on, in order and with no gap, for ever.
+
+        It raises Unavailable if no node answers for timeout seconds. A quiet log is no error.
+        """
+        position, era = start, None
+        while True:
+            for receipt in self._await_page(position, timeout):
+                if era not in (None, receipt.placement.pack.era):
+                    raise NewEra(position)
+                position, era = position + 1, receipt.placement.pack.era
+                yield receipt
+
+    def export(self, receipt):
+        """Returns a file that `kestrel verify` accepts, of a Receipt or a Refusal from this client."""
+        with self._lineage_lock:
+            return write_receipt(receipt._replace(lineage=self._lineage.needed_by(receipt.commit)))
+
+    def _append(self, entry, timeout):
+        request = {
+            "writer": entry.writer, "sequence": entry.sequence, "key": entry.key,
+            "payload": base64.b64encode(entry.payload).decode(),
+            "unchanged_since": str(entry.condition or "")}
+
+        def attempt(node, seconds):
+            try:
+                file = self._nodes.call(node, "Append", request, seconds, own=True)["receipt"]
+            except Refused as refused:
+                if refused.reason != "REASON_CONDITION_FAILED":
+                    raise
+                file = refused.failure["refusal"]
+            outcome = read_file(file.encode())
+            require(isinstance(outcome, (Receipt, Refusal)) and outcome.entry == entry,
+                    "the answer is about another entry")
+            self._check_commit(outcome.commit, node, seconds)
+            check_listed(outcome, self._lineage)
+            return outcome._replace(lineage=())
+
+        return self._nodes.retry(attempt, timeout, own=True)
+
+    def _await_page(self, position, timeout):
+        """Returns the next entries, or none after some seconds."""
+        def wait(node, seconds):
+            try:
+                return node, self._page(node, position, max(seconds, QUIET_SECONDS), follow=True)
+            except TimeoutError:
+                return node, []
+
+        quiet, page = self._nodes.retry(wait, timeout)
+        if page:
+            return page
+        # Either the log is quiet, or that node is paused, behind or holding entries back.
+        time.sleep(QUIET_PAUSE_SECONDS)
+        page = self._nodes.retry(lambda node, s: self._page(node, position, s), timeout, avoid=quiet)
+        if page:
+            self._nodes.shun(quiet, TimeoutError("another node had entries first"))
+        return page
+
+    def _page(self, node, position, seconds, follow=False):
+        request = {"from": position, "limit": PAGE_ENTRIES, "follow": follow, "spans": True, "selections": True}
+        selection = self._nodes.call(node, "ReadPage", request, seconds).get("selection")
+        page = self._receipts(selection, node, seconds) if selection else []
+        require(all(r.position == position + i for i, r in enumerate(page)), "a page has a gap")
+        return page
+
+    def _receipts(self, selection, node, seconds):
+        """Verifies a selection, and returns a Receipt for each of its entries."""
+        commit = decode(Commit, json_base64(selection["commit"]))
+        self._check_commit(commit, node, seconds)
+        receipts = []
+        for pack in selection["packs"]:
+            own_commit = commit._replace(proposals=commit.proposals[pack["block"] :])
+            placement = decode(Placement, json_base64(pack["placement"]))
+            first = check_placement(placement, own_commit.proposals[0].header, self._lineage)
+            for index, entry, path in zip(map(int, pack["indexes"]), pack["entries"], pack["paths"], strict=True):
+                entry, path = decode(Entry, json_base64(entry)), json_base64(path)
+                require(len(path) % 32 == 0, "malformed: a path is not made of hashes")
+                path = tuple(path[at : at + 32] for at in range(0, len(path), 32))
+                check_entry(entry, placement.pack, index, path)
+                position = position_of(placement, first, index)
+                receipts.append(Receipt(position, entry, index, path, placement, own_commit, ()))
+        return receipts
+
+    def _check_commit(self, commit, node, seconds):
+        """Checks a commit, after fetching from its node the charters that the lineage lacks."""
+        for header in (proposal.header for proposal in commit.proposals):
+            if header.charter in self._lineage.charters:
+                continue
+            with self._lineage_lock:
+                rounds = [c.round for c in self._lineage.charters.values() if c.round < header.round]
+            try:
+                self._fetch_lineage(header.charter, max(rounds, default=None), node, seconds)
+            except UnknownCharter:  # the lineage has a gap, or a charter that led nowhere
+                self._fetch_lineage(header.charter, None, node, seconds)
+        self._lineage.check_commit(commit)
+
+    def _fetch_lineage(self, hash_, after, node, seconds):
+        while hash_ not in self._lineage.charters:
+            request = {"charter": base64.b64encode(hash_).decode(),
+                       "after": base64.b64encode(after.write() if after else b"").decode()}
+            charters = self._nodes.call(node, "Lineage", request, seconds)["charters"]
+            require(charters, "the node lacks the charter of its own commit")
+            for charter in (decode(Charter, json_base64(text)) for text in charters):
+                require(after is None or charter.round > after, "the charters are out of order")
+                with self._lineage_lock:
+                    self._lineage.add(charter)
+                after = charter.round
+
+
+class Writer:
+    """One ordered sequence of entries, of which the log takes each once. It is for one thread.
+
+    After any error but ConditionFailed and ValueError, the entry stays in `pending`, and the writer
+    takes no other. So a sequence number is never given to two entries.
+    """
+
+    def __init__(self, client, id, next_sequence):
+        self._client, self.id, self.next_sequence = client, id, next_sequence
+        self.pending = None
+
+    def append(self, payload, key="", unchanged_since=None, timeout=TIMEOUT_SECONDS):
+        """Appends an entry and returns its verified Receipt.
+
+        With unchanged_since, the as_of of a History, it raises ConditionFailed if the key has changed.
+        """
+        if self.pending:
+            raise Error(f"entry {self.pending.sequence} has no outcome yet: call resend")
+        profile = self._client._profile
+        try:
+            condition = None if unchanged_since is None else json_mark(str(unchanged_since))
+            entry = Entry(profile.hospital, profile.system, json_string(self.id), self.next_sequence,
+                          json_string(key), condition, bytes(memoryview(payload)))
+            require(is_valid(entry), "a payload has 1 byte to 1 MiB, and a condition needs a key")
+        except Invalid as error:
+            raise ValueError(f"invalid entry: {error}") from None
+        self.pending = entry
+        return self.resend(timeout)
+
+    def resend(self, timeout=TIMEOUT_SECONDS):
+        """Sends the pending entry again under its own sequence number, and answers as append does."""
+        if not self.pending:
+            raise Error("no entry is pending")
+        outcome = self._client._append(self.pending, timeout)
+        self.pending, self.next_sequence = None, self.pending.sequence + 1
+        if isinstance(outcome, Refusal):
+            raise ConditionFailed(outcome)
+        return outcome

@@ -1,0 +1,34 @@
+"""What the client raises. No message quotes a payload."""
+
+
+class Error(Exception):
+    """A call did not give what was asked for."""
+
+
+class Unavailable(Error):
+    """No node gave a valid answer in time. An append may be in the log, or get there later."""
+
+
+class Refused(Error):
+    """A node refused the call for good. The reason is one of docs/api.md, or else a gRPC code."""
+
+    def __init__(self, reason, message, failure):
+        super().__init__(f"{reason}: {message}")
+        self.reason, self.failure = reason, failure
+
+
+class ConditionFailed(Error):
+    """The entry took no position, as the verified refusal proves. Look the key up and decide again."""
+
+    def __init__(self, refusal):
+        super().__init__(f"the condition failed: {refusal.reason} ({refusal.detail})")
+        self.refusal = refusal
+        self.winner = refusal.detail if refusal.reason == "conflict" else None
+
+
+class NewEra(Error):
+    """The log was recovered. Entries that were delivered before this position may have been given up."""
+
+    def __init__(self, position):
+        super().__init__(f"the entry at position {position} is of another era than the one before")
+        self.position = position

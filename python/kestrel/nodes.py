@@ -1,0 +1,242 @@
+"""Finding the nodes, calling one over HTTP and JSON, and moving to another when that fails.
+
+Every call of the API that is used here may be repeated. Lists of members are only hints: a node's
+name and hospital are taken from the certificate that it shows.
+"""
+
+import http.client
+import json
+import logging
+import math
+import re
+import threading
+import time
+from dataclasses import dataclass, field
+
+from .encoding import Invalid, require
+from .errors import Refused, Unavailable
+
+FIRST_TIMEOUT_SECONDS = 2  # for one node's answer; it doubles each time that all have been tried
+MAX_TIMEOUT_SECONDS = 15  # longer than a node waits for a quorum
+FIRST_PAUSE_SECONDS, MAX_PAUSE_SECONDS = 0.05, 1  # after all have been tried
+SHUN_SECONDS = 10  # for how long a node that failed is tried last
+DISCOVERY_SECONDS = 10  # how often the members are asked for while all is well
+MAX_LISTED = 256  # members taken from one node's list
+MAX_KNOWN = 1024
+MAX_IDLE_CONNECTIONS = 16  # to one node
+MAX_ANSWER_BYTES = 64 << 20
+
+logger = logging.getLogger("kestrel")
+
+
+class TryAnother(Exception):
+    """A node cannot serve the call now."""
+
+
+# What a node that is down, busy or lying can cause. The last five come of JSON of the wrong shape.
+NODE_FAULTS = (
+    TryAnother, Invalid, OSError, http.client.HTTPException,
+    LookupError, TypeError, ValueError, AttributeError, RecursionError)
+
+
+@dataclass(eq=False)
+class Node:
+    address: str
+    name: str = ""  # by its certificate
+    hospital: str = ""  # by its certificate
+    listed_own: bool = False  # some list says that it is of the client's hospital
+    listed: bool = False  # it is in one of the latest lists
+    spare: bool = False  # by the latest lists; reading at a spare would wake it
+    failed_at: float = -math.inf
+    idle: list = field(default_factory=list)
+
+
+class Nodes:
+    """The nodes that a client knows. Threads may share it."""
+
+    def __init__(self, profile):
+        self._profile = profile
+        self._known = {a: Node(a) for a in profile.remembered()[:MAX_LISTED] + profile.addresses}
+        self._barred = set()  # names
+        self._discovered_at = -math.inf
+        self._lock = threading.Lock()  # guards _known, and each node's idle connections
+        self._discovering = threading.Lock()
+
+    def retry(self, attempt, timeout, own=False, avoid=None):
+        """Returns attempt(node, seconds) at the first node where that succeeds.
+
+        With own, it tries only the client's own hospital's nodes. It believes a refusal from one
+        of those, or from the nodes of two other hospitals.
+        """
+        deadline = time.monotonic() + timeout
+        seconds, pause = FIRST_TIMEOUT_SECONDS, FIRST_PAUSE_SECONDS
+        problem, refusers = f"no node of {self._profile.hospital} is known", set()
+        self._discover(DISCOVERY_SECONDS, deadline)
+        while True:
+            nodes = [node for node in self._ranked() if not own or self._is_own(node)]
+            for node in sorted(nodes, key=lambda node: node is avoid):
+                if time.monotonic() >= deadline:
+                    break
+                try:
+                    return attempt(node, within(seconds, deadline))
+                except Refused as refused:
+                    refusers.add(node.hospital)
+                    if self._is_own(node) or len(refusers) > 1:
+                        raise
+                    problem = self.shun(node, refused)
+                except NODE_FAULTS as fault:
+                    problem = self.shun(node, fault)
+            if time.monotonic() >= deadline:
+                raise Unavailable(f"no valid answer in {timeout} s; the last problem: {problem}")
+            time.sleep(within(pause, deadline))
+            self._discover(pause, deadline)
+            seconds, pause = min(2 * seconds, MAX_TIMEOUT_SECONDS), min(2 * pause, MAX_PAUSE_SECONDS)
+
+    def shun(self, node, fault):
+        node.failed_at = time.monotonic()
+        problem = f"{node.name or node.address}: {type(fault).__name__}: {fault}"
+        logger.log(logging.WARNING if isinstance(fault, Invalid) else logging.INFO, "%s", problem)
+        return problem
+
+    def call(self, node, method, request, seconds, own=False):
+        """Makes one call at one node. With own, it sends nothing to another hospital's node."""
+        with self._lock:
+            connection = node.idle.pop() if node.idle else None
+        if connection:
+            try:
+                return self._exchange(node, connection, method, request, seconds, own)
+            except (ConnectionError, http.client.HTTPException):
+                pass  # the node may have closed it while it was idle
+        return self._exchange(node, self._connect(node, seconds), method, request, seconds, own)
+
+    def close(self):
+        with self._lock:
+            for node in self._known.values():
+                hang_up(node)
+
+    def _connect(self, node, seconds):
+        connection = http.client.HTTPSConnection(node.address, timeout=seconds, context=self._profile.tls)
+        connection.auto_open = False  # a new connection must show its certificate here
+        connection.connect()
+        subject = [pair for part in connection.sock.getpeercert()["subject"] for pair in part]
+        if ("organizationalUnitName", "node") not in subject:
+            connection.close()
+            raise Invalid("its certificate is not a node's")
+        node.name, node.hospital = dict(subject)["commonName"], dict(subject)["organizationName"]
+        return connection
+
+    def _exchange(self, node, connection, method, request, seconds, own):
+        try:
+            if node.name in self._barred or (own and not self._is_own(node)):
+                raise TryAnother("it is barred, or is another hospital's")
+            connection.sock.settimeout(seconds)
+            connection.request("POST", f"/kestrel.v1.Log/{method}", json.dumps(request).encode(),
+                               {"Content-Type": "application/json"})
+            with connection.getresponse() as response:
+                body = response.read(MAX_ANSWER_BYTES)
+                require(response.isclosed(), "its answer is too large, or is cut short")
+        except BaseException:
+            connection.close()
+            raise
+        with self._lock:
+            if connection.sock and len(node.idle) < MAX_IDLE_CONNECTIONS:
+                node.idle.append(connection)
+            else:
+                connection.close()
+        if response.status != 200:
+            raise error_of(response.status, json.loads(body))
+        if method != "Members":  # which even a node that is cut off answers
+            node.failed_at = -math.inf
+        return json.loads(body)
+
+    def _is_own(self, node):
+        return node.hospital == self._profile.hospital if node.hospital else node.listed_own
+
+    def _ranked(self):
+        """Returns the nodes in the order to try them."""
+        def rank(node):
+            shunned = node.failed_at > time.monotonic() - SHUN_SECONDS
+            return shunned, not node.listed, node.spare, not self._is_own(node), node.failed_at
+
+        with self._lock:
+            nodes = [node for node in self._known.values() if node.name not in self._barred]
+        return sorted(nodes, key=rank)
+
+    def _discover(self, age, deadline):
+        """Asks two hospitals' nodes for the members, unless that was done in the last age seconds."""
+        first = self._discovered_at == -math.inf
+        if not self._discovering.acquire(blocking=first):
+            return
+        try:
+            if time.monotonic() - self._discovered_at < age:
+                return
+            lists = {}  # by the hospital that gave each
+            for node in self._ranked():
+                if len(lists) == 2 or time.monotonic() >= deadline:
+                    break
+                if node.hospital in lists:
+                    continue
+                try:
+                    answer = self.call(node, "Members", {"brief": True}, within(FIRST_TIMEOUT_SECONDS, deadline))
+                    lists[node.hospital] = members_of(answer)
+                except (Refused, *NODE_FAULTS) as fault:
+                    self.shun(node, fault)
+            if lists:
+                self._learn(list(lists.values()))
+            self._discovered_at = time.monotonic()
+        finally:
+            self._discovering.release()
+
+    def _learn(self, lists):
+        if len(lists) == 2:
+            self._barred |= lists[0].barred & lists[1].barred
+        listed = {address for members in lists for address in members.hospitals}
+        with self._lock:
+            changed = listed != {node.address for node in self._known.values() if node.listed}
+            for address in sorted(listed - self._known.keys(), key=hash):  # clients differ in their order
+                self._known[address] = Node(address)
+            for node in self._known.values():
+                node.listed = node.address in listed
+                if node.listed:
+                    node.spare = not any(node.address in members.serving for members in lists)
+                    node.listed_own = any(m.hospitals.get(node.address) == self._profile.hospital for m in lists)
+            # To make room, forget first the unlisted nodes that have never shown a certificate.
+            for node in sorted(self._known.values(), key=lambda n: (not n.listed, not n.name))[MAX_KNOWN:]:
+                hang_up(self._known.pop(node.address))
+        if changed and len(lists) == 2:
+            self._profile.remember(sorted(listed))
+
+
+@dataclass
+class Members:
+    """One node's word on the members."""
+
+    hospitals: dict  # by address
+    serving: set  # the addresses of those that have a role
+    barred: set  # names
+
+
+def members_of(answer):
+    members = answer["members"][:MAX_LISTED]
+    return Members(
+        {m["client_address"]: m["hospital"] for m in members
+         if not m["barred"] and re.fullmatch(r"[!-~]{1,255}", m["client_address"])},
+        {m["client_address"] for m in members if m["acceptor"] or m["replica"] or m["gateway_only"]},
+        {m["name"] for m in members if m["barred"]})
+
+
+def error_of(status, answer):
+    failure = next((d["debug"] for d in answer.get("details", []) if d["type"] == "kestrel.v1.Failure"), {})
+    reason, message = failure.get("reason", answer["code"]), answer.get("message", "")
+    if status in (400, 403, 404, 409) and reason != "REASON_OTHER_HOSPITAL":
+        return Refused(reason, message, failure)
+    return TryAnother(f"{reason}: {message}")
+
+
+def within(seconds, deadline):
+    return max(min(seconds, deadline - time.monotonic()), 0.001)
+
+
+def hang_up(node):
+    while node.idle:
+        node.idle.pop().close()

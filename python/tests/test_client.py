@@ -1,0 +1,303 @@
+"""The client against real clusters. Run in python/: KESTREL_BINARY=PATH /usr/bin/python3 -m unittest"""
+
+import base64
+import itertools
+import json
+import logging
+import signal
+import subprocess
+import sys
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import kestrel
+from kestrel.nodes import TryAnother
+
+from .cluster import HANG_SECONDS, HOSPITAL, Cluster, needs_cluster, wait_until
+
+logging.getLogger("kestrel").addHandler(logging.NullHandler())
+
+
+def intercept(client, method, change):
+    """Passes each real answer to a method through change(answer, node), as a bad node or link might."""
+    call = client._nodes.call
+
+    def intercepted(node, called, *args, **options):
+        answer = call(node, called, *args, **options)
+        return change(answer, node) if called == method else answer
+
+    client._nodes.call = intercepted
+
+
+def take(iterator, count):
+    return list(itertools.islice(iterator, count))
+
+
+def facts(receipts):
+    return [(receipt.position, receipt.entry) for receipt in receipts]
+
+
+@needs_cluster
+class ReplacementTest(unittest.TestCase):
+    WRITERS = 3
+
+    def test_every_member_is_replaced_under_appends_whose_answers_get_lost(self):
+        cluster = Cluster(self.addCleanup)
+        first_node = json.loads(cluster.dev("status", "--json"))["nodes"][0]
+        profile = cluster.profile_of([first_node["client_url"].removeprefix("https://")])
+        client = self.enterContext(kestrel.Client(profile))
+        answered_by = []
+
+        def lose_some(answer, node):
+            answered_by.append(node.name)
+            if len(answered_by) % 10 == 0:
+                raise ConnectionResetError("the test lost this answer")
+            return answer
+
+        intercept(client, "Append", lose_some)
+        receipts, followed, stop = [[] for _ in range(self.WRITERS)], [], threading.Event()
+
+        def write(mine):
+            writer = client.writer(timeout=HANG_SECONDS)
+            while not stop.wait(0.005):
+                mine.append(writer.append(f"{writer.id} {len(mine)}".encode(), key="ward", timeout=HANG_SECONDS))
+
+        def follow():
+            for receipt in client.follow(timeout=HANG_SECONDS):
+                if receipt.entry.payload == b"the end":
+                    return
+                followed.append(receipt)
+
+        def await_headway():
+            wanted = [len(done) + 20 for done in (*receipts, followed)]
+            wait_until(lambda: any(writer.done() for writer in writers) or all(
+                len(done) >= count for done, count in zip((*receipts, followed), wanted)))
+            for writer in filter(lambda writer: writer.done(), writers):
+                writer.result()
+
+        pool = self.enterContext(ThreadPoolExecutor())
+        self.addCleanup(stop.set)
+        writers = [pool.submit(write, mine) for mine in receipts]
+        follower = threading.Thread(target=follow, daemon=True)
+        follower.start()
+        await_headway()
+
+        # The newcomers are in no file that the client has, so it must discover them.
+        own = {"own1": cluster.add_own_node("own1", "127.0.0.2"),
+               "own2": cluster.add_own_node("own2", "127.0.0.3", "--replica")}
+        wait_until(lambda: all(name in cluster.run("status", "--json", check=False) for name in own))
+        cluster.run("member", "replace", "n1=own1", "n2=n4", "n3=n5")
+        await_headway()
+        for name in ("n1", "n2", "n3"):
+            cluster.dev("stop", name)
+        await_headway()
+        for paused in own.values():  # which keeps its connections open, and never answers
+            paused.send_signal(signal.SIGSTOP)
+            await_headway()
+            paused.send_signal(signal.SIGCONT)
+        stop.set()
+        for writer in writers:
+            writer.result()
+        end = client.writer().append(b"the end", timeout=HANG_SECONDS)
+        follower.join(HANG_SECONDS)
+
+        self.assertEqual(set(answered_by), {"n1", "own1", "own2"})
+        for mine in receipts:
+            self.assertEqual(facts(mine), sorted(facts(mine)))
+        everything = sorted(facts(itertools.chain(*receipts)))
+        self.assertEqual(facts(followed), everything)
+        self.assertEqual([position for position, _ in everything], list(range(end.position)))
+        by_go = cluster.run("read", "--fresh", "--raw").splitlines()
+        self.assertEqual(by_go, [entry.payload.decode() for _, entry in everything] + ["the end"])
+
+        # The profile's only address is dead, so a new client needs what the first one remembered.
+        # Its lineage may begin at the anchor, and must then be filled in for the older entries.
+        cluster.run("consortium", "anchor", "--dir", cluster.dir / "consortium")
+        later = self.enterContext(kestrel.Client(profile))
+        self.assertEqual(later.end(HANG_SECONDS), end.position + 1)
+        history = later.lookup("ward", timeout=HANG_SECONDS).receipts
+        self.assertEqual(facts(history), everything)
+        for file in (client.export(end), later.export(history[0]), later.export(history[-1])):
+            (cluster.folder / "receipt.json").write_bytes(file)
+            cluster.run("verify", "--genesis", cluster.dir / "genesis.json", cluster.folder / "receipt.json")
+
+
+@needs_cluster
+class EraTest(unittest.TestCase):
+    def test_a_follower_stops_at_a_new_era(self):
+        cluster = Cluster(self.addCleanup)
+        with kestrel.Client(cluster.profile) as client:
+            client.writer().append(b"before", timeout=HANG_SECONDS)
+            follower = client.follow(timeout=HANG_SECONDS)
+            next(follower)
+            cluster.dev("down")
+            cluster.dev("restore")
+            cluster.dev("up")
+            client.writer(timeout=HANG_SECONDS).append(b"after", timeout=HANG_SECONDS)
+            self.assertRaises(kestrel.NewEra, next, follower)
+            self.assertEqual(next(client.follow(1, timeout=HANG_SECONDS)).entry.payload, b"after")
+
+
+@needs_cluster
+class ClientTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = Cluster(cls.addClassCleanup)
+
+    def setUp(self):
+        self.client = self.enterContext(kestrel.Client(self.cluster.profile))
+        self.writer = self.client.writer()
+        self.key = self.id()
+
+    def test_a_receipt_names_the_sender(self):
+        entry = self.writer.append(b"order").entry
+        self.assertEqual((entry.origin, entry.system, entry.payload), (HOSPITAL, "dev", b"order"))
+
+    def test_one_racer_wins_and_the_others_can_prove_that_they_lost(self):
+        as_of = self.client.lookup(self.key).as_of
+
+        def race(writer):
+            try:
+                return writer.append(b"order", key=self.key, unchanged_since=as_of)
+            except kestrel.ConditionFailed as failed:
+                return failed
+
+        writers = [self.client.writer() for _ in range(4)]
+        with ThreadPoolExecutor(4) as pool:
+            outcomes = list(pool.map(race, writers))
+        (won,) = (outcome for outcome in outcomes if isinstance(outcome, kestrel.Receipt))
+        verifier = kestrel.Verifier((self.cluster.dir / "genesis.json").read_bytes())
+        for lost in (outcome for outcome in outcomes if outcome is not won):
+            self.assertEqual(lost.winner, won.position)
+            self.assertEqual(verifier.verify(self.client.export(lost.refusal)).reason, "conflict")
+        self.assertEqual(facts(self.client.lookup(self.key).receipts), facts([won]))
+        for writer in writers:
+            writer.append(b"next", key=self.key, unchanged_since=self.client.lookup(self.key).as_of)
+
+    def test_a_long_history_comes_whole(self):
+        receipts = [self.writer.append(bytes([i]) * (1 << 20), key=self.key) for i in range(6)]
+        pages = []
+        intercept(self.client, "Lookup", lambda answer, _: pages.append(1) or answer)
+        history = self.client.lookup(self.key)
+        self.assertTrue(facts(history.receipts) == facts(receipts))
+        self.assertEqual(history.complete_from, 0)
+        self.assertGreater(len(pages), 1)
+
+    def test_an_entry_with_no_outcome_holds_the_writer_until_it_is_resent(self):
+        positions = []
+
+        def lose(answer, _):
+            positions.append(int(answer["position"]))
+            raise TryAnother("the test lost this answer")
+
+        intercept(self.client, "Append", lose)
+        self.assertRaises(kestrel.Unavailable, self.writer.append, b"first", timeout=0.3)
+        self.assertRaisesRegex(kestrel.Error, "call resend", self.writer.append, b"second")
+        while not positions:
+            self.assertRaises(kestrel.Unavailable, self.writer.resend, timeout=1)
+        del self.client._nodes.call
+        self.assertEqual(self.writer.resend().position, positions[0])
+        self.assertEqual(self.writer.append(b"second").position, positions[0] + 1)
+
+    def test_a_restarted_system_resends_under_its_old_numbers(self):
+        position = self.writer.append(b"order").position
+        self.assertEqual(self.client.writer(self.writer.id, 1).append(b"order").position, position)
+        with self.assertRaisesRegex(kestrel.Refused, "REASON_CONFLICT"):
+            self.client.writer(self.writer.id, 1).append(b"another order")
+
+    def test_an_invalid_entry_uses_no_number(self):
+        self.assertRaises(ValueError, self.writer.append, b"")
+        self.assertRaises(ValueError, self.writer.append, b"order", unchanged_since=0)
+        self.assertEqual(self.writer.append(b"order").entry.sequence, 1)
+
+    def lie_once(self, method, lie):
+        """Has the next answer to a method changed in place by lie(answer). Returns the lies not yet told."""
+        untold = [lie]
+
+        def change(answer, _):
+            if untold:
+                untold.pop()(answer)
+            return answer
+
+        intercept(self.client, method, change)
+        return untold
+
+    def test_false_receipts_are_not_believed(self):
+        def edit(answer, **fields):
+            answer["receipt"] = json.dumps({**json.loads(answer["receipt"]), **fields})
+
+        other = self.client.export(self.writer.append(b"other")).decode()
+        for lie in (lambda answer: answer.update(receipt=other),
+                    lambda answer: edit(answer, position=0xBAD),
+                    lambda answer: edit(answer, commit=flip_last_bit(json.loads(answer["receipt"])["commit"])),
+                    lambda answer: answer.clear()):
+            end, untold = self.client.end(), self.lie_once("Append", lie)
+            receipt = self.writer.append(b"order")
+            self.assertEqual((untold, receipt.position, receipt.entry.payload), ([], end, b"order"))
+            kestrel.Verifier((self.cluster.dir / "genesis.json").read_bytes()).verify(self.client.export(receipt))
+
+    def test_false_pages_are_not_believed(self):
+        receipts = [self.writer.append(b"order") for _ in range(2)]
+
+        def forge_entry(answer):
+            entries = answer["selection"]["packs"][0]["entries"]
+            entries[0] = flip_last_bit(entries[0])
+
+        def forge_vote(answer):
+            answer["selection"]["commit"] = flip_last_bit(answer["selection"]["commit"])
+
+        def skip_entry(answer):
+            request = {"from": receipts[1].position, "fresh": True, "spans": True, "selections": True}
+            answer.update(self.client._nodes.retry(
+                lambda node, seconds: self.client._nodes.call(node, "ReadPage", request, seconds), HANG_SECONDS))
+
+        verifier = kestrel.Verifier((self.cluster.dir / "genesis.json").read_bytes())
+        for lie in (forge_entry, forge_vote, skip_entry):
+            untold = self.lie_once("ReadPage", lie)
+            followed = take(self.client.follow(receipts[0].position), 2)
+            self.assertEqual((untold, facts(followed)), ([], facts(receipts)))
+            verifier.verify(self.client.export(followed[0]))
+
+    def test_a_node_that_holds_entries_back_is_left(self):
+        receipt = self.writer.append(b"order")
+        intercept(self.client, "ReadPage", lambda answer, node: {} if node.name == "n1" else answer)
+        self.assertEqual(facts(take(self.client.follow(receipt.position), 1)), facts([receipt]))
+
+    def test_another_keys_history_is_not_believed(self):
+        self.writer.append(b"order", key=self.key)
+        answers = []
+        intercept(self.client, "Lookup", lambda answer, _: answers.append(answer) or answer)
+        self.client.lookup(self.key)
+        untold = self.lie_once("Lookup", lambda answer: answer.update(answers[0]))
+        self.assertEqual((self.client.lookup("nobody").receipts, untold), ([], []))
+
+    def test_a_node_is_barred_on_the_word_of_two_hospitals_and_not_of_one(self):
+        for accusers, barred in [({"n2"}, False), ({"n1", "n2", "n3", "n4", "n5"}, True)]:
+            def accuse(answer, node):
+                for member in answer["members"]:
+                    member["barred"] = node.name in accusers and member["name"] == "n1"
+                return answer
+
+            addresses = [n["client_url"].removeprefix("https://")
+                         for n in json.loads(self.cluster.dev("status", "--json"))["nodes"]]
+            with kestrel.Client(self.cluster.profile_of(addresses)) as client:
+                intercept(client, "Members", accuse)
+                writer = client.writer()
+                if barred:  # and n1 is the hospital's only node
+                    self.assertRaises(kestrel.Unavailable, writer.append, b"order", timeout=1)
+                else:
+                    writer.append(b"order")
+
+    def test_the_example(self):
+        python = Path(__file__).resolve().parents[1]
+        command = [sys.executable, "-m", "examples.append_order", "--profile", self.cluster.profile, "p17", "aspirin"]
+        runs = [subprocess.run(command, cwd=python, capture_output=True, text=True) for _ in range(2)]
+        self.assertIn("its receipt is valid", runs[0].stdout)
+        self.assertIn("has this order already", runs[1].stderr)
+
+
+def flip_last_bit(text):
+    data = base64.b64decode(text)
+    return base64.b64encode(data[:-1] + bytes([data[-1] ^ 1])).decode()
