@@ -59,7 +59,9 @@ One append at a time, medians of 229, in µs:
 |--:|--:|--:|--:|--:|--:|
 | 276 | 106 | 176 | 2,102 | 265 | 446 |
 
-That made 3.6 ms, against 2.9 for the first design in the same minutes.
+That made 3.6 ms, against 2.9 for the first design in the same minutes. On a quiet machine with slower cores, the medians of three
+runs at 100 a second were 4.5 to 5.0 ms against 3.6 to 3.9. **That misses the aim of a fifth.** About 0.4 ms is a short cut that the
+first design had, and this one lacks: the votes for a small block went straight to the node that waited for it. That figure is reasoned, not measured.
 
 ## Wrong guesses
 

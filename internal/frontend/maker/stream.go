@@ -15,8 +15,8 @@ import (
 
 const (
 	// maxHeldBytes bounds the unanswered entries. One system may have half, which
-	// carries the whole peak while an answer takes a tenth of a second.
-	maxHeldBytes = 32 << 20
+	// carries the whole peak while an answer takes a fifth of a second.
+	maxHeldBytes = 64 << 20
 	// entryOverheadBytes stands for an entry's bookkeeping.
 	entryOverheadBytes = 256
 	// maxStreamEntries bounds a stream's entries whose answers have not been taken.
