@@ -343,8 +343,8 @@ func TestAFloodOfAsksHurtsNoOneElse(t *testing.T) {
 					flood.Refs = append(flood.Refs, ref{Key: packstore.KeyOf(&b.Packs[0].PackHeader), Height: b.Height})
 				}
 				w.locked(func() { greedy.in.bytesPerSecond *= 100 })
-				for i := range 1000 {
-					if i == 500 {
+				for i := range 2000 {
+					if i == 1000 {
 						w.reset()
 					}
 					// The victim's own appends need two thirds of its link.

@@ -134,6 +134,7 @@ func (v *vandal) request(ctx context.Context) {
 	procedure := pick(v.random,
 		api.LogAppendProcedure, api.LogAppendStreamProcedure, api.LogReadProcedure, api.LogReadPageProcedure, api.LogReceiptProcedure,
 		api.LogHeadProcedure, api.LogLineageProcedure, api.LogEvidenceProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
+		api.LogAppendBatchProcedure, api.LogLastSequenceProcedure, api.LogPackStreamProcedure, api.LogTraceProcedure, api.LogLookupProcedure,
 		api.AdminSubmitProcedure, api.AdminActionsProcedure, api.AdminVouchProcedure)
 	kind, body := pick(v.random, "json", "proto", "grpc", "connect+proto"), pick(v.random, v.nonsense(), v.numbers())
 	if kind == "grpc" || kind == "connect+proto" {

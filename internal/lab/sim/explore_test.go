@@ -79,9 +79,6 @@ func TestForks(t *testing.T) {
 	if 2*total["fork"] < total["history"] || *seeds >= 1000 && 3*total["fork"] < 2*total["history"] {
 		t.Errorf("only %d of %d histories forked", total["fork"], total["history"])
 	}
-	if *seeds < 1000 {
-		return // too few to be sure of the rarer offences, each of which TestAForkByEachOffence stages
-	}
 	for offence := range plots {
 		if total[string(offence)] == 0 {
 			t.Errorf("no fork was by %s", offence)

@@ -199,17 +199,32 @@ func TestALeaderThatDiesAfterYieldingIsSettledByPromises(t *testing.T) {
 	s.await("released", func() bool { return s.Released(leader) })
 }
 
-func TestThreeOldDisksLoseNothingWhenAllAnswer(t *testing.T) {
-	s := tell(t, Options{Acceptors: 7})
-	leader, followers := s.Leader(), s.followers()
+// restoreThreeDisks leaves an acknowledged append on the leader's disk alone.
+func restoreThreeDisks(t *testing.T) (s story, leader *Machine, followers []*Machine) {
+	s = tell(t, Options{Acceptors: 7})
+	leader, followers = s.Leader(), s.followers()
 	old, absent := followers[:3], followers[3:]
 	backups := []int{old[0].Backup(), old[1].Backup(), old[2].Backup()}
 	s.Isolate(absent...)
-	s.append() // only the leader's disk will still have it
+	s.append()
 	for i, m := range old {
 		m.Restore(backups[i])
 	}
 	s.Heal()
+	return s, leader, followers
+}
+
+func TestThreeOldDisksLoseNothingOnASlowNetwork(t *testing.T) {
+	s, leader, followers := restoreThreeDisks(t)
+	s.weather.delay = 100 * time.Millisecond
+	s.restart(append(followers, leader)...)
+	s.Run(time.Second)
+	s.weather = fair
+	s.append()
+}
+
+func TestThreeOldDisksLoseNothingWhenAllAnswer(t *testing.T) {
+	s, leader, followers := restoreThreeDisks(t)
 	// The one true disk answers late, but within the grace.
 	var asked time.Duration
 	s.Intercept = func(from, to *Machine, m paxos.Message) bool {

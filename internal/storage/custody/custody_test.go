@@ -256,6 +256,9 @@ func TestAnArchiveThatIsAwayGetsNothingAndFreesNothing(t *testing.T) {
 				c.await("all is well", func() bool {
 					return !c.nodes[1].Standing().Faulty && c.nodes[1].Whole() && c.releases(0, c.top()) && c.releases(3, c.top())
 				})
+				for _, n := range c.nodes {
+					c.await("the problems are closed", func() bool { return len(n.Problems()) == 0 })
+				}
 			})
 		})
 	}
