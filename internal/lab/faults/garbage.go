@@ -43,8 +43,11 @@ func (c *Cluster) Garbage(ctx context.Context, seed uint64, name string) (sent i
 			v.scribble(ctx, address, pick(v.random, nil, nil, v.reader.ClientTLS(), v.node.ClientTLS()))
 		}
 		v.request(ctx)
-		v.network.Send(v.target.Credentials.Key, pick(v.random, peer.Control, peer.Blocks, peer.Copies, peer.History, peer.Gossip), v.nonsense())
-		sent += 5
+		core := pick(v.random, peer.Control, peer.Blocks, peer.Copies, peer.History, peer.Gossip)
+		data := pick(v.random, peer.Relay, peer.Bodies, peer.Fetched, peer.Asks, peer.OldBodies, peer.Custody)
+		v.network.Send(v.target.Credentials.Key, core, v.nonsense())
+		v.network.Send(v.target.Credentials.Key, data, v.nonsense())
+		sent += 6
 	}
 	return sent, nil
 }
