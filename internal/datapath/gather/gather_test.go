@@ -310,7 +310,12 @@ func TestHistoryTakesWhatTheLinkLeaves(t *testing.T) {
 }
 
 func TestHistoryYieldsToOtherTraffic(t *testing.T) {
-	play(t, setting{bloat: 200 * time.Millisecond}, func(w *world) {
+	t.Run("short queues", func(t *testing.T) { historyYields(t, 0, 0, 40*time.Millisecond) })
+	t.Run("deep queues", func(t *testing.T) { historyYields(t, 200*time.Millisecond, 1, 80*time.Millisecond) })
+}
+
+func historyYields(t *testing.T, bloat time.Duration, settledAfter int, limit time.Duration) {
+	play(t, setting{bloat: bloat}, func(w *world) {
 		w.pass(10 * time.Second)
 		newcomer := w.acceptors[0]
 		w.wipe(newcomer)
@@ -324,7 +329,7 @@ func TestHistoryYieldsToOtherTraffic(t *testing.T) {
 			}
 			w.locked(func() {
 				t.Logf("it copies %.0f MB/s, with a queue of at most %v", newcomer.received/1e6, newcomer.in.worstQueue)
-				if second > 1 && (newcomer.in.worstQueue > 80*time.Millisecond || newcomer.received < leastSpare) {
+				if second > settledAfter && (newcomer.in.worstQueue > limit || newcomer.received < leastSpare) {
 					t.Error("appends wait too long, or history has stopped")
 				}
 			})
@@ -333,9 +338,14 @@ func TestHistoryYieldsToOtherTraffic(t *testing.T) {
 }
 
 func TestAFloodOfAsksHurtsNoOneElse(t *testing.T) {
+	t.Run("short queues", func(t *testing.T) { floodOfAsks(t, 0, 30*time.Millisecond) })
+	t.Run("deep queues", func(t *testing.T) { floodOfAsks(t, 200*time.Millisecond, 60*time.Millisecond) })
+}
+
+func floodOfAsks(t *testing.T, bloat, limit time.Duration) {
 	for c := range classes {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			play(t, setting{replicas: 8, archived: true, bloat: 200 * time.Millisecond}, func(w *world) {
+			play(t, setting{replicas: 8, archived: true, bloat: bloat}, func(w *world) {
 				w.passArchived(time.Second)
 				greedy, victim := w.replicas[0], w.acceptors[1]
 				flood := &ask{Class: c}
@@ -355,7 +365,7 @@ func TestAFloodOfAsksHurtsNoOneElse(t *testing.T) {
 					}
 				}
 				w.locked(func() {
-					if t.Logf("its appends queued for at most %v", victim.out.worstQueue); victim.out.worstQueue > 60*time.Millisecond {
+					if t.Logf("its appends queued for at most %v", victim.out.worstQueue); victim.out.worstQueue > limit {
 						t.Error("that is too long")
 					}
 				})
