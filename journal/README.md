@@ -68,6 +68,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [python.md](python.md): whether the formats can be implemented from their document, what it left unsaid, and the Python client.
 - [planted-bugs.md](planted-bugs.md): showing that the checker can fail.
 - [steady-tests.md](steady-tests.md): why tests failed by luck, and two bugs behind that.
+- [changed-tests.md](changed-tests.md): an independent check of the fault tests that were changed, and which had become weaker.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
