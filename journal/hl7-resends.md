@@ -18,4 +18,16 @@ The sender's own condition is judged from the same lookup, after the search for 
 The window is counted in entries, as the index is, so no clock matters. When the log cannot show the whole window, the bridge answers AR.
 Carrying on would keep orders flowing, but would shorten the promise without telling anyone.
 
-Lateness does make more work here: a patient with a thousand entries in the window costs a thousand proofs for each new message. Nothing is cached.
+## What it costs
+
+`go test ./cmd/kestrel -run XXX -bench Bridge -benchtime 30000x`: seven acceptors, 500 connections, 1 KB. One run each, on one 32-core machine, heavily shared with other work.
+
+| Messages a second | every patient new | ten messages a patient |
+|---|---|---|
+| a lookup for each message | 2,400 | 570 |
+| **the bridge remembers its last append for a patient: the mark, and hashes of the ids** | 2,500 | 10,900 |
+| the same, with lookups that are not fresh | 2,500 | 11,100 |
+
+Proving a patient's whole history for each message was the larger cost. What the bridge remembers cannot make it wrong, for a stale mark fails the append.
+The guess that freshness was the other cost was wrong, and that change was taken out. What holds lookups to 2,500 a second is not known.
+A long history that several bridges write in turn is still proved again each time.

@@ -46,6 +46,7 @@ to an MLLP listener, in order. docs/hl7.md has the fields and the acknowledgemen
 	flags.StringVar(&f.out.Key, "key", "", "deliver only the messages with this `KEY`")
 	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
 	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark and hospital")
+	flags.BoolVar(&f.out.Reconnect, "reconnect", false, "deliver each message on a new connection")
 	flags.StringVar(&f.certificate, "tls-cert", "", "use TLS, with the certificate in this PEM `FILE`")
 	flags.StringVar(&f.key, "tls-key", "", "the PEM `FILE` with that certificate's key")
 	flags.StringVar(&f.ca, "tls-ca", "", "the PEM `FILE` of the authority that must have signed each sender's and listener's certificate")

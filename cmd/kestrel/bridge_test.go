@@ -152,6 +152,15 @@ func TestBridgeAnswers(t *testing.T) {
 	check(t, c.Start(deadline(t), "n3"))
 	wantAck(t, impatient.insist(late), "\rMSA|AA|m5|", "\rZKR|2|")
 	c.wantMessages(3)
+
+	// The window is as long as it says, and no longer. A condition looks back beyond it.
+	short := c.inbound(c.ProfilePath(), "--resend-window", "2")
+	short.answers(hl7("ORM", "m6", "cy"), "\rZKR|3|")
+	short.answers(late, "already", "\rZKR|2|")
+	short.answers(hl7("ORM", "m7", "ann", "ZKC|0"), "\rZKW|0|")
+	short.answers(hl7("ORM", "m8", "cy"), "\rZKR|4|")
+	short.answers(hl7("ORM", "m8", "cy"), "already")
+	short.answers(late, "|appended", "\rZKR|5|")
 }
 
 // Each message goes to two bridges at once, which have different certificates, while a node is replaced.
@@ -280,6 +289,7 @@ func TestBridgeDelivers(t *testing.T) {
 	out = c.bridge(south, to...)
 	p.accept()
 	p.gets(messages[2], "CA|m2")
+	p.accept()
 	p.gets(messages[3], "AA|m3")
 	c.run("", "member replace n1=n4").exits(cli.ExitDone)
 	check(t, c.Kill("n1"))
@@ -293,9 +303,10 @@ func TestBridgeDelivers(t *testing.T) {
 	out.kill()
 
 	home := c.hospital()
-	c.bridge(south, "--deliver", listener.Addr().String(), "--cursor", cursor+"2", "--hospital", home, "--key", "SECRET-bob", "--annotate")
+	c.bridge(south, "--deliver", listener.Addr().String(), "--cursor", cursor+"2", "--hospital", home, "--key", "SECRET-bob", "--annotate", "--reconnect")
 	p.accept()
 	p.gets(messages[2]+"ZKR|2|3|"+home+"\r", "AA|m2")
+	p.accept()
 	p.gets(hl7("RDE", "m6", "bob", "ZKR|6|7|"+home), "AA|m6")
 
 	check(t, os.WriteFile(cursor, []byte(`{"log": "another", "next_position": 1}`), 0o600))

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
@@ -18,6 +20,20 @@ type order struct {
 	payload []byte
 	key     string
 	since   *ledger.Mark // the sender's condition, if any
+}
+
+// A slot is shared by the patients whose keys hash to it. It saves work, and safety does not need it.
+type slot struct {
+	lock chan struct{} // keeps one patient's messages from failing each other's appends
+	last *chart        // as of this bridge's last append, if that was the slot's last attempt
+}
+
+// A chart stands in for a lookup: it has a hash of the id of each of a patient's messages in the window, up to a mark.
+// If it is stale, the append that is conditional on its mark fails.
+type chart struct {
+	key  string
+	ids  []uint64
+	mark ledger.Mark
 }
 
 // take answers one frame. After an error, the message may or may not be in the log.
@@ -40,15 +56,15 @@ func (s *server) take(ctx context.Context, m message, payload []byte) (answer, e
 		ctx, cancel = context.WithTimeout(ctx, s.Timeout)
 		defer cancel()
 	}
-	turn := s.turn(key)
+	slot := &s.slots[maphash.String(s.seed, key)%patientSlots]
 	select {
-	case turn <- struct{}{}:
-		defer func() { <-turn }()
+	case slot.lock <- struct{}{}:
+		defer func() { <-slot.lock }()
 	case <-ctx.Done():
 		return answer{}, client.ErrUnavailable
 	}
 	for {
-		a, err := s.attempt(ctx, order{m, payload, key, since})
+		a, err := s.attempt(ctx, order{m, payload, key, since}, slot)
 		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrExpired) {
 			return a, err
 		}
@@ -58,40 +74,67 @@ func (s *server) take(ctx context.Context, m message, payload []byte) (answer, e
 // attempt looks for the order among its patient's entries, and appends it only if those are still all that there are.
 // Every copy of a message is appended in this way. So the first copy to take a position fails the condition of each
 // copy whose lookup missed it, even one that a dead bridge left in flight.
-func (s *server) attempt(ctx context.Context, o order) (answer, error) {
+func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, error) {
+	id, known := maphash.Comparable(s.seed, o.id()), slot.last
+	slot.last = nil
+	if known == nil || known.key != o.key || slices.Contains(known.ids, id) || o.since != nil && *o.since != known.mark {
+		history, err := s.lookup(ctx, o)
+		if err != nil {
+			return answer{}, err
+		}
+		if a, decided := o.judge(history, s.Client.Hospital()); decided {
+			return a, nil
+		}
+		if seen := uint64(history.AsOf.Position - history.CompleteFrom); history.CompleteFrom > 0 && seen < s.ResendWindow {
+			return answer{}, fmt.Errorf("%w: a resend can be recognised only in the last %d entries, which is less than the bridge's resend window", client.ErrIncomplete, seen)
+		}
+		known = &chart{key: strings.Clone(o.key), mark: history.AsOf}
+		for _, e := range history.Entries {
+			earlier, _ := parse(e.Payload)
+			known.ids = append(known.ids, maphash.Comparable(s.seed, earlier.id()))
+		}
+	}
+	position, err := s.appendIf(ctx, o, known.mark)
+	if err != nil {
+		return answer{}, err
+	}
+	if known.ids, known.mark.Position = append(known.ids, id), position+1; len(known.ids) <= maxChartIDs {
+		slot.last = known
+	}
+	return accept("appended", known.mark.Era, position, s.Client.Hospital()), nil
+}
+
+// lookup returns the patient's entries in the resend window, and any earlier ones that the order's condition covers.
+func (s *server) lookup(ctx context.Context, o order) (*client.History, error) {
 	end := s.end.Load()
-	window := ledger.Position(end - min(end, s.ResendWindow))
-	from := window
+	from := ledger.Position(end - min(end, s.ResendWindow))
 	if o.since != nil {
 		from = min(from, o.since.Position)
 	}
 	history, err := s.Client.Lookup(ctx, o.key, client.LookupOptions{Fresh: true, From: from})
-	if err != nil {
-		return answer{}, err
+	if err == nil {
+		s.end.Store(uint64(history.AsOf.Position))
 	}
-	s.end.Store(uint64(history.AsOf.Position))
-	if a, decided := o.judge(history, s.Client.Hospital()); decided {
-		return a, nil
-	}
-	if known := uint64(history.AsOf.Position - history.CompleteFrom); history.CompleteFrom > 0 && known < s.ResendWindow {
-		return answer{}, fmt.Errorf("%w: a resend can be recognised only in the last %d entries, which is less than the bridge's resend window", client.ErrIncomplete, known)
-	}
+	return history, err
+}
+
+func (s *server) appendIf(ctx context.Context, o order, mark ledger.Mark) (_ ledger.Position, err error) {
 	var writer *client.Writer
 	select {
 	case writer = <-s.writers:
 	default:
 		if writer, err = s.Client.NewWriter(ctx); err != nil {
-			return answer{}, err
+			return 0, err
 		}
 	}
-	receipt, err := writer.AppendIf(ctx, o.key, history.AsOf, o.payload)
+	receipt, err := writer.AppendIf(ctx, o.key, mark, o.payload)
 	if err == nil || errors.Is(err, client.ErrConditionFailed) { // any other error stops the writer
 		s.writers <- writer
 	}
 	if err != nil {
-		return answer{}, err
+		return 0, err
 	}
-	return accept("appended", history.AsOf.Era, receipt.Position, s.Client.Hospital()), nil
+	return receipt.Position, nil
 }
 
 // judge answers an order that is in the history already, or whose condition the history fails.

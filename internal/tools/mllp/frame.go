@@ -1,7 +1,7 @@
 // Package mllp bridges HL7v2 over MLLP, which hospitals' integration engines speak, and the log.
 //
 // [Inbound] appends each message once, and acknowledges it only when it holds a verified proof that the message is in the log.
-// It keeps no state of its own. [Outbound] delivers the log's messages to a listener, in order and at least once.
+// It keeps nothing on disk. [Outbound] delivers the log's messages to a listener, in order and at least once.
 // No log line or error holds any part of a message. docs/hl7.md specifies the fields and the acknowledgements.
 //
 // An MLLP frame is the byte 0x0B, one message, and the bytes 0x1C 0x0D.

@@ -20,7 +20,8 @@ const (
 	DefaultResendWindow = 10_000_000_000
 
 	maxConnections = 1024
-	turnSlots      = 1 << 14
+	patientSlots   = 1 << 16
+	maxChartIDs    = 256 // of 8 bytes each
 	acceptBackoff  = 100 * time.Millisecond
 )
 
@@ -39,24 +40,19 @@ type server struct {
 	end     atomic.Uint64       // a length that the log has had
 	writers chan *client.Writer // idle ones; there is at most one for each connection
 	seed    maphash.Seed
-	turns   [turnSlots]chan struct{}
-}
-
-// turn returns the lock that keeps one patient's messages from failing each other's appends. It saves work, and safety does not need it.
-func (s *server) turn(key string) chan struct{} {
-	return s.turns[maphash.String(s.seed, key)%turnSlots]
+	slots   [patientSlots]slot
 }
 
 // Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
 func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
 	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections), seed: maphash.MakeSeed()}
-	for i := range s.turns {
-		s.turns[i] = make(chan struct{}, 1)
+	for i := range s.slots {
+		s.slots[i].lock = make(chan struct{}, 1)
 	}
 	context.AfterFunc(serving, func() { _ = listener.Close() })
 	var connections sync.WaitGroup
-	slots := make(chan struct{}, maxConnections)
+	open := make(chan struct{}, maxConnections)
 	for serving.Err() == nil {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -68,10 +64,10 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 			continue
 		}
 		select {
-		case slots <- struct{}{}:
+		case open <- struct{}{}:
 			connections.Go(func() {
 				s.converse(serving, conn)
-				<-slots
+				<-open
 			})
 		default:
 			_ = conn.Close()

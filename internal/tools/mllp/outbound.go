@@ -34,6 +34,7 @@ type Outbound struct {
 	Origin, Key string          // if set, only one hospital's messages, or one patient's
 	Types       []string        // if set, only these, each as "RDE" or "RDE^O11"
 	Annotate    bool            // end each message with a ZKR segment
+	Reconnect   bool            // use a new connection for each message
 	OnLag       func(Lag)       // is called every two seconds, while the log can be reached
 	Logger      *slog.Logger
 }
@@ -155,8 +156,9 @@ func (d *delivery) send(ctx context.Context, m message, e *client.Entry) (err er
 		}
 		d.conn, d.reader = conn, bufio.NewReader(conn)
 	}
+	var status string
 	defer func() {
-		if err != nil {
+		if err != nil || status == "CA" || d.Reconnect { // an AA may follow a CA
 			d.hangUp() // so that a late answer is not taken for the next one
 		}
 	}()
@@ -178,22 +180,23 @@ func (d *delivery) send(ctx context.Context, m message, e *client.Entry) (err er
 	if err != nil {
 		return err
 	}
-	return checkAck(reply, m.header(mshControlID))
+	status, err = checkAck(reply, m.header(mshControlID))
+	return err
 }
 
-func checkAck(reply []byte, controlID string) error {
+func checkAck(reply []byte, controlID string) (status string, _ error) {
 	ack, _ := parse(reply)
 	msa := ack.segments("MSA")
 	if len(msa) != 1 || piece(msa[0], "|", 2) != controlID {
-		return errors.New("its answer is not an acknowledgement of this message")
+		return "", errors.New("its answer is not an acknowledgement of this message")
 	}
-	switch status := piece(msa[0], "|", 1); status {
+	switch status = piece(msa[0], "|", 1); status {
 	case "AA", "CA":
-		return nil
+		return status, nil
 	case "AE", "AR", "CE", "CR":
-		return fmt.Errorf("it answered %s", status) // its reason may name the patient
+		return "", fmt.Errorf("it answered %s", status) // its reason may name the patient
 	}
-	return errors.New("its answer has an unknown acknowledgement code")
+	return "", errors.New("its answer has an unknown acknowledgement code")
 }
 
 func (d *delivery) hangUp() {
