@@ -52,7 +52,7 @@ func TestAppendReadAndVerify(t *testing.T) {
 
 	path := filepath.Join(receipts, "1.json")
 	verify := func() outcome { return kestrel(t, "", "verify", "--json", "--genesis", c.GenesisPath(), path) }
-	verify().exits(0).prints(`{"position":1,"valid":true}` + "\n")
+	verify().exits(0).prints(`{"overridden":false,"position":1,"valid":true}` + "\n")
 	good, err := os.ReadFile(path)
 	check(t, err)
 	for _, bad := range [][]byte{bytes.Replace(good, []byte(`"position":1`), []byte(`"position":2`), 1), good[:len(good)/2], nil} {
@@ -201,5 +201,5 @@ func TestFilteredRead(t *testing.T) {
 	c.run("", "read --fresh --raw --key bob --follow --limit 2").exits(0).prints("north1\nsouth1\n")
 	c.run("", "read --fresh --raw --key eve").exits(0).prints("")
 	c.run("", "read --fresh --raw --key ann --hospital south --receipts "+proofs).exits(0).prints("south0\nsouth3\n")
-	kestrel(t, "", "verify", "--json", "--genesis", c.GenesisPath(), filepath.Join(proofs, "7.json")).exits(0).prints(`{"position":7,"valid":true}` + "\n")
+	kestrel(t, "", "verify", "--json", "--genesis", c.GenesisPath(), filepath.Join(proofs, "7.json")).exits(0).prints(`{"overridden":false,"position":7,"valid":true}` + "\n")
 }
