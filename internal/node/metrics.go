@@ -75,9 +75,7 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 	s.gauge("disk_size_bytes", "Size of the data folder's file system.", size)
 	s.gauge("disk_backlog_bytes", "Bytes written and not yet synced.", float64(n.store.Backlog()))
 	s.gauge("held_from_height", "The lowest block from which this disk holds all entries.", float64(holding.From))
-	if archive := n.archiveStatus(); archive != nil {
-		s.gauge("archive_lag_seconds", "Age of the oldest entry that is not yet archived and checked.", float64(archive.GetLagMs())/1000)
-	}
+	s.gauge("archive_lag_seconds", "Age of the oldest entry that is not yet archived and checked. 0 with no archive.", float64(n.archiveStatus().GetLagMs())/1000)
 	s.gauge("keep_from_height", "The lowest block whose entries acceptors must hold.", float64(status.Membership.KeepFrom))
 
 	certificate, _ := n.config.Credentials.Current() // a bad new one counts among the problems
