@@ -313,3 +313,16 @@ func TestNoNodesOwnWordsSpoilTheMembersOrTheStatus(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOpenStreamToABarredAcceptorEnds(t *testing.T) {
+	f := start(t).front()
+	c, _ := f.client("north")
+	stream := c.openPacks()
+	f.convicted.Store(true)
+	_ = stream.Send(f.pack(c.credentials, 1, ledger.Entry{Origin: "north", System: "system", Writer: "w@0", Sequence: 1, Payload: []byte("one")}))
+	for res, err := stream.Receive(); err == nil; res, err = stream.Receive() {
+		if len(res.Listed) > 0 {
+			t.Fatal("an open stream went on")
+		}
+	}
+}

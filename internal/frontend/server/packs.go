@@ -102,7 +102,7 @@ func (s *server) passPacks(ctx context.Context, client gateway.PackStream) error
 	go func() { end(passRequests(client, call, &unanswered)) }() // it ends with the call, which closes the request's body
 	useless := time.AfterFunc(uselessAfter, func() { s.upstream.leave(to); end(errNoCapacity) })
 	defer useless.Stop()
-	for ; err == nil && !s.isHome(); res, err = call.Receive() {
+	for ; err == nil && !s.isHome() && !s.upstream.barred(to.Key); res, err = call.Receive() {
 		answers := len(res.Void)
 		for _, listed := range res.Listed {
 			answers += len(listed.GetPlacements())
