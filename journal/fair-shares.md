@@ -36,3 +36,20 @@ Every figure here is from one 32-core machine, shared with other work unless it 
 - That a limit on rate would stop `sessions`. It sends 65,000 entries a second, which is under the peak that one hospital may send.
 - That 1 GiB a second of reading was far beyond an honest key. At the peak, hospitals' own filtered followers and fresh reads went over it,
   being charged for every body that they look through. The default is now 16 GiB, so that rate protects nothing until it is lowered.
+
+## What the others see
+
+`kestrel-lab abuse --attack NAME --rate 20000 --default-limits`: five acceptors, and 20,000 honest appends a second. The aim is a worst-second p99 under 200 ms.
+The machine was overloaded by other work throughout, so the runs differ widely, and none was made on a quiet one.
+
+| Attack | Worst second's p99 in ms, last run | Earlier runs | Before the leader's shares |
+|---|---|---|---|
+| `bomb` | 27 | | 70 |
+| `fetch-flood` | 44 | | 144 |
+| `call-flood` | 92 | | 128 |
+| `hoard` | 101 | | 322 |
+| `bulk` | 99 | 187, 379 | 232, 244, 672 |
+| `sessions` | **424** | 975, 1,532 | 1,221, 1,384, 1,729 |
+
+In the last runs the others had 97% or more of their appends acknowledged within the few seconds of the run, and the rest after it.
+`sessions` misses the aim. In a profile, the session table kept the consensus loop busy for a third of the time. A follower applies each block twice.
