@@ -29,5 +29,6 @@ Carrying on would keep orders flowing, but would shorten the promise without tel
 | the same, with lookups that are not fresh | 2,500 | 11,100 |
 
 Proving a patient's whole history for each message was the larger cost. What the bridge remembers cannot make it wrong, for a stale mark fails the append.
-The guess that freshness was the other cost was wrong, and that change was taken out. What holds lookups to 2,500 a second is not known.
+The guess that freshness was the other cost was wrong, and that change was taken out. A node allows one key [5,000 calls a second](../docs/api.md#rights-and-limits),
+and a lookup makes two, which fits the 2,500. Raising that limit was not tried.
 A long history that several bridges write in turn is still proved again each time.
