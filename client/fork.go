@@ -189,7 +189,7 @@ func (v *verifier) startFrom(bundle io.Reader) error {
 		return fmt.Errorf("%w: the earlier evidence is damaged, or of another log: %w", ErrInvalid, err)
 	}
 	v.kept.inherit(audit.Record{Commit: highest})
-	v.headCommit = lastOf(highest)
+	v.kept.given, v.headCommit = tipOf(highest).Height, lastOf(highest)
 	v.head = v.headCommit.Proposals[0].Header
 	return nil
 }

@@ -43,6 +43,7 @@ type kept struct {
 	confirmed *ledger.Commit // the highest that is, and proved to descend from each one before it
 	waiting   map[ledger.Height]*unconfirmed
 	rivals    []*ledger.Commit // each at the height of another; they are never let go
+	given     ledger.Height    // of [Options.Seen], which every node is asked about until it is confirmed; set before any use
 	bytes     int              // of waiting
 	thinAt    int
 
@@ -228,6 +229,9 @@ func (k *kept) sample(confirming bool) *sample {
 	add(k.confirmed)
 	if len(k.rivals) > 0 {
 		add(k.rivals[0])
+	}
+	if u := k.waiting[k.given]; u != nil {
+		add(u.Commit)
 	}
 	if !confirming {
 		return s
