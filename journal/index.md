@@ -35,6 +35,23 @@ from the page cache. The disk is a virtual one, whose host may have cached them.
 In the second row, the first 480 million were written as files that are already compacted, and only the last 20 million were fed. So it understates the CPU of a full stretch.
 Neither row counts reading the outlines, or reading the entries that were found.
 
+The whole cluster: `kestrel-lab swap --rate 120000 --duration 15s --payload random --replicas 8`, on one 32-core machine whose host was busy with other tenants.
+The first two runs, which met cold memory, are left out: their worst seconds were 11.8 s with no index and 3.1 s with one. No run had a wrong answer.
+
+| | Worst second's p99, ms | Median, ms | Nodes' CPU, seconds a million |
+|---|---|---|---|
+| no index (built without) | 516, 1,868 | 123, 95 | 154, 167 |
+| eight indexes | 324, 590 | 98, 112 | 170, 175 |
+| and `--conditional`, with 30% of all appends refused | 918, 582, 428 | 198, 126, 134 | 166, 169, 168 |
+
+- An index was 0.1 to 0.2 s behind its own node at the median, and 0.6 s at most, sampled about seven times a second at one replica.
+- The difference in CPU is about 0.2 of a core for each replica, which is no more than the spread between runs.
+- **These runs cannot show that conditions cost under a tenth.** The worst second varies threefold between like runs, and the median was higher with conditions in all three.
+  CPU did not rise, but a refused entry costs readers and indexes less. It needs a quiet machine.
+
+In six fault runs of 60 s with `--races 12`, three hospitals ran 12,502 races through 132 faults. No race had two winners, each of 25,899 refusals had its cause, and none of 14,683 lookups
+was short. Each of four planted bugs was caught on its first seed.
+
 On a live cluster, a mark 1.36 million positions old passed at the hospital's own node, lost there to an entry of the same age, and was too old at another hospital's node.
 
 
@@ -44,7 +61,8 @@ On a live cluster, a mark 1.36 million positions old passed at the hospital's ow
   The fault runs took that for one more damaged disk, and healed it. The test of the last resort, where every node rebuilds at once, did not heal. It is `keys/` now.
 - **Pebble ends the process** when it cannot write its manifest, or meets a bad checksum. A derived index must not cost a vote, so those calls end only the index.
 - **Adding the index weakened a fault test.** Bit flips pick a file at random, and the index's files drew harm away from the log's. They now get a flip of their own.
-- **Porcupine gave up** on some runs with twelve races at once. The likely cause is many fresh lookups waiting out one fault, so they are left to the checker's direct rule.
+- **Porcupine gave up** on some runs with twelve races at once. The guess was many fresh lookups waiting out one fault, so they are now left to the checker's direct rule.
+  That was not the whole cause: one such run in two still gave up. Three runs with the default of two races did not.
 
 ## Not known
 
