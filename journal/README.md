@@ -21,16 +21,16 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 ## Clients and the network
 
 - [signing-blocks.md](signing-blocks.md): a signature for each block, and how many blocks a second.
-- [compression.md](compression.md): where batches are compressed, and with what.
+- [compression.md](compression.md): where entries are compressed, and with what.
 - [maker.md](maker.md): who signs a pack, which acceptor it goes to, and when it goes again. It replaces the next two pages.
 - [gateway.md](gateway.md): a gateway learns outcomes only from the log; when it resends, and what it costs.
 - [client-changing-nodes.md](client-changing-nodes.md): when a client leaves its gateway, without causing a storm.
 - [fair-shares.md](fair-shares.md): what the cheapest message costs, rates for each key, and shutting a key out.
 - [hl7-resends.md](hl7-resends.md): how a bridge with no state applies an HL7 resend once.
 - [peer-transport.md](peer-transport.md): a connection for each lane and direction, and noticing dead ones.
-- [relay.md](relay.md): a tree for each stripe, and not one tree or three parents that each have it all; slow parents; catching up.
+- [relay.md](relay.md): three earlier relays, which carried payloads too; slow parents; catching up. The next page replaces them.
 - [gathering.md](gathering.md): cells of replicas, judging a source against the others, and measuring the spare link.
-- [upstream.md](upstream.md): replicas are dealt out among the acceptors, and come home after a replacement.
+- [upstream.md](upstream.md): replicas are dealt out among the acceptors, from when their appends went by that way.
 - [replica-memory.md](replica-memory.md): what kept an idle replica large, and when it shrinks.
 
 ## Storage
@@ -40,6 +40,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [pack-store.md](pack-store.md): finding a body among 260 million with no index in memory, and keeping history out of a vote's way.
 - [readers.md](readers.md): short reads, when a reader leaves its node, and what an acceptor's readers may have.
 - [history-and-archive.md](history-and-archive.md): how fast to backfill, whom to ask, and who uploads.
+- [archive.md](archive.md): two hospitals answer for each piece, with no coordinator, and nodes look again before they drop it.
 
 ## Blame
 
@@ -61,7 +62,6 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 
 - [load-figures.md](load-figures.md): measuring waits and checking every answer without becoming the bottleneck.
 - [honest-benchmark.md](honest-benchmark.md): capped links, replicas and an archive in the benchmark, and the collapse that they showed.
-- [archive.md](archive.md): two hospitals answer for each piece, with no coordinator, and nodes look again before they drop it.
 - [fault-machine.md](fault-machine.md): cutting links and losing power without privileges.
 - [checking-from-outside.md](checking-from-outside.md): a checker written from the documents alone, and its runs.
 - [bugs-found-by-chaos.md](bugs-found-by-chaos.md): each bug that fault runs found, and why other tests missed it.
@@ -72,6 +72,7 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
+- [a-strangers-reading.md](a-strangers-reading.md): what stopped an independent reader of the documents and the code.
 
 ## Old names
 
@@ -80,13 +81,16 @@ Older pages keep the words of their time. The code and the other documents now u
 | Then | Now |
 |---|---|
 | audience | learners |
+| batch | pack |
 | beacon | head gossip |
 | bid | campaign |
 | canvass | pre-vote |
 | card | node info |
-| conduit | proxy |
-| deed | command |
+| conduit | upstream |
+| deed | command (a *deed* is now what witnesses sign) |
+| detour | gone: a home copies a pack to any majority |
 | door | connection limiter |
+| gateway | maker and home |
 | glance | probe |
 | guide | primary parent |
 | handover | leadership transfer |
@@ -102,7 +106,7 @@ Older pages keep the words of their time. The code and the other documents now u
 | race, rival (in the client) | hedge |
 | roster | membership |
 | settle (`settle.go`) | Phase 1 (`phase1.go`) |
-| skip | install a snapshot |
+| skip | install a snapshot (a *skip* is now an entry that takes no position) |
 | spread | dissemination |
 | steward | reconciler |
 | throttle | congestion window |

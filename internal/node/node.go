@@ -1,6 +1,6 @@
 // Package node wires one member together: it gives the consensus core a clock,
-// a disk and a network, and puts the gateway, the history, the relay, the fork detector
-// and the server around it. It decides nothing about safety.
+// a disk and a network, and puts the gateway, the gatherer, the history, the relay, the fork detector
+// and the server around it. It decides nothing about safety. Start at loop.go, which runs the core.
 package node
 
 import (

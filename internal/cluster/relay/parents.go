@@ -120,7 +120,7 @@ func (f *follower) choose() {
 	}
 }
 
-// relent has every parent tried again soon, for want of better.
+// relent ends every parent's backoff soon. It runs when no parent is usable.
 func (f *follower) relent() {
 	for _, p := range f.parents {
 		p.shunnedTil = min(p.shunnedTil, f.now+retryAfter)

@@ -10,6 +10,7 @@ import (
 
 // This file says when a copy of the log may go: a whole member's, by a release, or everyone's
 // oldest entries, by a trim. The leader suggests either, and witnesses decide (witness.go).
+// Who archives what is another matter, in package custody.
 
 const (
 	trimEvery = 250 * time.Millisecond

@@ -1,8 +1,8 @@
 // Package paxos is Kestrel's consensus: signed Matchmaker MultiPaxos over a chain
 // of blocks. docs/protocol.md describes the protocol, and docs/glossary.md its words.
 //
-// A [Core] is one node's whole part in it. It does no I/O, reads no clock and never
-// looks into a payload. Its caller gives it messages ([Core.Step]) and the time
+// A [Core] is one node's whole part in it. It does no I/O, reads no clock and gives
+// payloads no meaning. Its caller gives it messages ([Core.Step]) and the time
 // ([Core.Tick]), and carries out the [Effects] that come back: what to write, what
 // to send now, and what to send once the writes are synced. The server and the
 // simulator run the same code.
@@ -64,6 +64,8 @@
 //	            heal.go, custody.go            releases and trims
 //	requests    requests.go                    seeing that operators' requests are decided
 //	reviewer    review.go, status.go           what a node tells its operators
+//
+// packs.go joins the core to package mempool, which puts payloads on a majority before a block lists them.
 //
 // # Sources
 //

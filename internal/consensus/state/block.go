@@ -37,7 +37,7 @@ type Controls struct {
 // A Barrier is the root of a tree of fresh reads' nonces. Once it is committed, everything
 // acknowledged before those nonces were drawn is in its block or below.
 type Barrier struct {
-	Gateway ledger.Seat // the node that gathered them
+	Gateway ledger.Seat // the node whose readers drew them
 	Root    ledger.Hash
 }
 

@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// relayReplicas make three trios that the acceptors feed, a fourth that has only
-	// replicas as parents, and an odd one.
+	// relayReplicas is enough that at least six have another replica as their planned parent.
 	relayReplicas = 13
 	// maxFollow bounds one read of a ward's, so that its sum is checked soon.
 	maxFollow = 20 * time.Second

@@ -56,7 +56,7 @@ type Result struct {
 	Faults       int            `json:"faults"`
 	FaultsByKind map[string]int `json:"faults_by_kind"`
 	Vouches      int            `json:"vouches"`
-	HalfSent     int            `json:"half_sent"` // entries that were committed, though their gateway reached only some acceptors
+	HalfSent     int            `json:"half_sent"` // entries that were committed, though their home reached only some acceptors
 	Audited      int            `json:"audited"`   // committed blocks
 
 	LongestStallMS        int64    `json:"longest_stall_ms"`                   // while progress was demanded
