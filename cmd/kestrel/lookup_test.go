@@ -91,13 +91,13 @@ func TestLookupReachesTheArchiveWithANewIndex(t *testing.T) {
 	c.run("stop warfarin\n", "append --key ann").exits(0)
 	c.lookup("ann --node n1", "warfarin\nstop warfarin\n")
 	check(t, c.Kill("n1"))
+	if places, _ := filepath.Glob(filepath.Join(nodes[0].DataDir, index.Folder, "*.places")); len(places) > 0 {
+		t.Fatalf("the block store keeps %v in the folder that a rebuild deletes", places)
+	}
 	check(t, os.RemoveAll(filepath.Join(nodes[0].DataDir, index.Folder)))
 	kestrel(t, "", "dev", "start", "n1", "--dir", filepath.Dir(c.ProfilePath())).exits(0)
 	if h := c.lookup("ann --node n1", "warfarin\nstop warfarin\n"); h.CompleteFrom != 0 {
 		t.Errorf("it is complete from %d", h.CompleteFrom)
-	}
-	if log, err := os.ReadFile(nodes[0].LogFile); err != nil || strings.Contains(string(log), "damage found") {
-		t.Errorf("more than the index was lost with its folder (%v):\n%s", err, log)
 	}
 }
 
