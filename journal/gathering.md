@@ -60,6 +60,8 @@ These ran on one 32-core virtual machine, with `--link 180 --replicas 8 --archiv
 - **Acceptors that copy for a late archive make it later.** The archive's own lag on full links was 3 to 11 s, so the limit went from 10 s to 30.
 - **Pacing a replica's catching up is not shown to pay.** It should keep the queue short for that hospital's appends. At 80,000/s and 120 MB/s, one run each way
   differed by less than the host's noise. At 1.03 times the log's rate it seemed to double delivery's median, so it is 1.15.
+- **The gauge cannot tell a busy processor from a full link.** At 250,000/s with no cap the machine was saturated, and a reader at an acceptor fell 4 to 8 s behind.
+  The earlier, looser gauge kept that reader within 2.4 s in its one warm run. Cutting only above 16 ms did not help, and doubled the simulated queues. At 180,000/s both kept up.
 - **The machine is the limit.** 100,000/s kept about 25 cores busy. The first run in a fresh machine collapsed four times of four, even with links of 3,000 MB/s, so it is discarded.
 
 ## A replica's cost at 1,000 appends a second
