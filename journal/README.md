@@ -62,6 +62,9 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 
 - [load-figures.md](load-figures.md): measuring waits and checking every answer without becoming the bottleneck.
 - [honest-benchmark.md](honest-benchmark.md): capped links, replicas and an archive in the benchmark, and the collapse that they showed.
+- [archive.md](archive.md): two hospitals answer for each piece, with no coordinator, and nodes look again before they drop it.
+- [rehearsal.md](rehearsal.md): sixty hospitals in seven sites, with replacements and faults, and what it changed.
+- [what-our-checks-missed.md](what-our-checks-missed.md): why independent checks found over twenty faults that ours had not.
 - [fault-machine.md](fault-machine.md): cutting links and losing power without privileges.
 - [checking-from-outside.md](checking-from-outside.md): a checker written from the documents alone, and its runs.
 - [bugs-found-by-chaos.md](bugs-found-by-chaos.md): each bug that fault runs found, and why other tests missed it.

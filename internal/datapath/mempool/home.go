@@ -31,7 +31,7 @@ type home struct {
 	countsSelf bool
 	usualDelay time.Duration
 	lateQueue  time.Duration // fades over queueSweeps
-	extraBytes int // of the ration that is used
+	extraBytes int           // of the ration that is used
 
 	unoffered []*outgoing
 	offerAt   time.Duration
