@@ -122,14 +122,14 @@ func TestReadNeverCrossesToAnotherBranch(t *testing.T) {
 		other.Append("X")
 		other.Append("j")
 		f.nodes[1].view = other
+		f.nodes[0].onPage = func(*api.ReadResponse) {} // so that it is used first: the other could rightly give both its entries
 	})
 	for entry, err := range f.dial(client.Options{}).Read(deadline(t), client.Query{From: 8, Follow: true}) {
 		if err != nil || entry.Position > 8 {
 			wantError(t, err, client.ErrForked, false, false)
 			break
 		}
-		// Either node may have been the quicker to answer.
-		f.nodes[map[string]int{"i": 0, "X": 1}[string(entry.Payload)]].kill()
+		f.nodes[0].kill()
 	}
 }
 
