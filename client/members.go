@@ -134,18 +134,25 @@ func (d *directory) adopt(l list) (accuses bool) {
 	return accuses
 }
 
-// learn adds a member's node info, if it is wanted, later than any known, and signed.
+// learn adds a member's node info, if it is wanted, later than any known, and authentic.
 func (d *directory) learn(key ledger.Key, m *api.Member) bool {
 	var info ledger.NodeInfo
 	if ledger.Unmarshal(m.GetNodeInfo(), &info) != nil || info.Enrolment.Key != key || d.nodes[key] == nil && !d.wants(&info) {
 		return false
 	}
 	old := d.nodes[key]
-	if old != nil && (info.Serial <= old.info.Serial || info.Same(old.info)) || d.client.verifier.lineage.CheckNodeInfo(&info) != nil {
+	if old != nil && (info.Serial <= old.info.Serial || info.Same(old.info)) || !d.authentic(&info) {
 		return false
 	}
 	d.add(info)
 	return true
+}
+
+// authentic reports whether node info is signed by its node, or is what genesis says. A founder that has never
+// moved has signed none, and must be learned again if it is released, forgotten, and then given roles again.
+func (d *directory) authentic(info *ledger.NodeInfo) bool {
+	return slices.ContainsFunc(d.client.Genesis().Founders, func(f ledger.Founder) bool { return f.NodeInfo() == *info }) ||
+		d.client.verifier.lineage.CheckNodeInfo(info) == nil
 }
 
 // hear takes a list's word on one node. The member is nil if the list lacks it.
