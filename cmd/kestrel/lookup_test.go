@@ -99,6 +99,9 @@ func TestLookupReachesTheArchiveWithANewIndex(t *testing.T) {
 	if h := c.lookup("ann --node n1", "warfarin\nstop warfarin\n"); h.CompleteFrom != 0 {
 		t.Errorf("it is complete from %d", h.CompleteFrom)
 	}
+	if log, err := os.ReadFile(nodes[0].LogFile); err != nil || strings.Contains(string(log), "damage found") {
+		t.Errorf("more than the index was lost with its folder (%v):\n%s", err, log)
+	}
 }
 
 func (c cluster) metric(node dev.Node, name string) float64 {

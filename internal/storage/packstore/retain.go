@@ -125,6 +125,12 @@ func (s *Store) Drop(below ledger.Height) error {
 			largest = max(largest, g.Bytes)
 			return false
 		})
+		if len(dropped) > 0 {
+			// The catalog goes first: a start takes a segment that is listed and gone for damage.
+			if err := s.saveCatalog(); err != nil {
+				return err
+			}
+		}
 		for _, g := range dropped {
 			if err := errors.Join(s.folder.Remove(indexName(g.ID)), s.pool.Release(g.ID, g.Bytes)); err != nil {
 				return err

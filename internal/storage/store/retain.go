@@ -35,6 +35,12 @@ func (s *Store) RetainFrom(retainBytes int64, since time.Time, packs ...disk.Ext
 func (s *Store) Drop(below ledger.Height) error {
 	return s.withFiles(func() error {
 		dropped, heights := s.forgetSegments(below)
+		if len(dropped) > 0 {
+			// The catalog goes first: a block that it lists and that is gone counts as damage.
+			if err := s.file(); err != nil {
+				return err
+			}
+		}
 		for _, segment := range dropped {
 			if s.fill.Segment() == segment.ID {
 				s.fill.Close()

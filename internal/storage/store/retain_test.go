@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -93,6 +94,37 @@ func testRetentionKeepsWhatTheStartNeeds(t *testing.T) {
 	if r = r.reopen(); committedHeights(r.durable) != (Range{Low: start, High: 60}) {
 		t.Errorf("starts with %v", committedHeights(r.durable))
 	}
+}
+
+func TestACrashDuringADropLeavesNoDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := openRig(t, newLog(1), vfs.NewMem())
+		r.advance(60)
+		var crashes []*vfs.Mem
+		crash := func(string) error {
+			crashes = append(crashes, r.fs.Crash(keepAll), r.fs.Crash(keepNone))
+			return nil
+		}
+		r.fs.Intercept(crash)
+		check(t, r.Drop(55))
+		r.fs.Intercept(func(string) error { return nil })
+		check(t, crash(""))
+		if r.Inventory().Held.Has(1) {
+			t.Fatal("nothing was dropped")
+		}
+		for i, fs := range crashes {
+			var logged strings.Builder
+			logger := slog.New(slog.NewTextHandler(&logged, &slog.HandlerOptions{Level: slog.LevelWarn}))
+			s, durable, err := Open(testDir, Options{Log: r.log.ID, FS: fs, SegmentBytes: testSegmentBytes, Logger: logger})
+			check(t, err)
+			after := &rig{s, t, r.log, fs, durable}
+			after.scrubAll()
+			after.wantReadable(55, r.Inventory().Top.Height)
+			if check(t, after.Close()); logged.Len() > 0 {
+				t.Fatalf("crash %d: %s", i, &logged)
+			}
+		}
+	})
 }
 
 func TestSegmentThatOverranIsNotReused(t *testing.T) {
