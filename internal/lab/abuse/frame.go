@@ -85,9 +85,7 @@ func (f *frameUp) openTwice(ctx context.Context) error {
 	f.claim(f.next-1, []ledger.Key{f.victim}, farNumber/2, farNumber)
 	f.claim(f.next, slices.DeleteFunc(slices.Clone(nodes), func(node ledger.Key) bool { return node == f.victim }), farNumber/2, farNumber)
 	time.Sleep(settleFor)
-	f.Send(transfer, f.victim)                 // the victim chooses its round
-	f.claim(f.next, []ledger.Key{f.victim}, 0) // and now doubts it
-	if err := f.Await(ctx, "n4 has booked a round", func(*paxos.Status) bool { return f.prepare != nil }); err != nil {
+	if err := f.handOver(ctx, transfer); err != nil {
 		return err
 	}
 	round := f.prepare.Booking.Round
@@ -118,6 +116,20 @@ func (f *frameUp) openTwice(ctx context.Context) error {
 	f.Send(yield, f.victim)
 	return f.Await(ctx, "n4 has opened its round, and gone on", func(status *paxos.Status) bool {
 		return f.openings > 1 || status.Committed.Height > f.last.Height+1
+	})
+}
+
+// handOver returns once the victim has booked a round. It repeats the request, as an honest leader does. A node that had
+// a heartbeat of its own between two claims believes in a higher number than the victim, and refuses its first pre-vote.
+func (f *frameUp) handOver(ctx context.Context, transfer *paxos.Transfer) error {
+	var askAt time.Time
+	return f.Await(ctx, "n4 has booked a round", func(*paxos.Status) bool {
+		if f.book == nil && time.Now().After(askAt) {
+			f.Send(transfer, f.victim)                 // the victim chooses its round
+			f.claim(f.next, []ledger.Key{f.victim}, 0) // and now doubts it
+			askAt = time.Now().Add(settleFor)
+		}
+		return f.prepare != nil
 	})
 }
 
