@@ -229,13 +229,17 @@ func TestACloggedParentHoldsNoOneBack(t *testing.T) {
 	})
 }
 
-// The first replica can send half of what the plan asks of it.
+// The first replica can send half, or a sixth, of what the plan asks of it.
 func TestASlowParentIsGivenLess(t *testing.T) {
-	play(t, 12, largePayload, func(w *world) {
-		w.locked(func() { w.nodes[worldAcceptors].slowness = 130 })
-		w.pass(10 * time.Second)
-		w.wantAll(time.Second)
-	})
+	for _, slowness := range []int{130, 400} {
+		t.Run(fmt.Sprint(slowness), func(t *testing.T) {
+			play(t, 12, largePayload, func(w *world) {
+				w.locked(func() { w.nodes[worldAcceptors].slowness = slowness })
+				w.pass(10 * time.Second)
+				w.wantAll(time.Second)
+			})
+		})
+	}
 }
 
 func TestAFloodOfAsksIsHeldToOneKeysBudget(t *testing.T) {
