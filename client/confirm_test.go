@@ -101,19 +101,12 @@ func TestOneHospitalsWordConfirmsNothing(t *testing.T) {
 
 func TestAGhostIsFoundAsTheClientCloses(t *testing.T) {
 	t.Parallel()
-	for ctx := deadline(t); ; {
-		f := newGhost(t)
-		f.do(func() { f.nodes[0].onSpan = func(*ledger.Span) error { return nil } }) // so that it is the one used
-		c := f.dial(client.Options{})
-		_, err := read(t, c, client.Query{From: 8, Limit: 1})
-		closing := time.Now()
-		if err = errors.Join(err, c.Close()); errors.Is(err, client.ErrForked) {
-			return
-		}
-		// On a starved machine Close may use up its two seconds. It must then have kept the ghost.
-		if err != nil || time.Since(closing) < 2*time.Second || len(f.named()) == 0 || ctx.Err() != nil {
-			t.Fatalf("the client ended in %v, and what it kept names %q", err, f.named())
-		}
+	f := newGhost(t)
+	f.do(func() { f.nodes[0].onSpan = func(*ledger.Span) error { return nil } }) // so that it is the one used
+	c := f.dial(client.Options{})
+	_, err := read(t, c, client.Query{From: 8, Limit: 1})
+	if err = errors.Join(err, c.Close()); !errors.Is(err, client.ErrForked) {
+		t.Errorf("the client ended in %v", err)
 	}
 }
 
