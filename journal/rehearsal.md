@@ -48,6 +48,7 @@ holds up all that its maker signed after it. The slow home did lower its capacit
 It now remembers its queue for a few seconds. With the same thin link the worst second then fell to 1,876 ms, but the median of all rose from about 150 to 330, because five homes were too few on these machines.
 
 **After the archive's outage, lateness made more bytes.** Its lag passed 10 s, and all acceptors began to gather every pack. That is paced by the spare link, and here the processors were the limit.
+They now wait for 30 s, which only moves the edge.
 Two nodes also reported for a few seconds that the archive had lost blocks. We think that those had expired, as they were set to after 30 s, but did not show it.
 
 ## Not tried
