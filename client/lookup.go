@@ -78,12 +78,12 @@ func (c *Client) believedPage(ctx context.Context, key string, from ledger.Posit
 	ask := func(ctx context.Context, n *node) (*History, error) {
 		return c.verifier.lookupPage(ctx, n, key, from, asOf)
 	}
-	first := pickAfter(ctx, c.nodes, lookupHedge, anyNode, ask)
+	first := pickAfter(ctx, c.nodes, lookupHedge, c.hasOwnWord, ask)
 	if first.err != nil || c.trusts(first.node) {
 		return first.value, first.err
 	}
 	another := func(n *node) bool {
-		return n.info.Enrolment.Hospital != "" && n.info.Enrolment.Hospital != first.node.info.Enrolment.Hospital
+		return c.hasOwnWord(n) && n.info.Enrolment.Hospital != "" && n.info.Enrolment.Hospital != first.node.info.Enrolment.Hospital
 	}
 	second := pickAfter(ctx, c.nodes, lookupHedge, another, ask)
 	if second.err != nil {
@@ -102,8 +102,11 @@ func (c *Client) believedPage(ctx context.Context, key string, from ledger.Posit
 
 // trusts reports whether the node's word is enough to show that no entry is left out.
 func (c *Client) trusts(n *node) bool {
-	return c.options.Node != "" || n.info.Enrolment.Hospital == c.credentials.Hospital
+	return c.options.Node != "" || c.hasOwnWord(n) && n.info.Enrolment.Hospital == c.credentials.Hospital
 }
+
+// hasOwnWord rules out a gateway-only node, unless the caller names it. It only repeats an acceptor, and the client cannot tell which.
+func (c *Client) hasOwnWord(n *node) bool { return c.options.Node != "" || !n.info.GatewayOnly }
 
 // lookupPage asks one node. The page is as of a position after from, and at most the given mark.
 func (v *verifier) lookupPage(ctx context.Context, n *node, key string, from ledger.Position, asOf ledger.Mark) (*History, error) {

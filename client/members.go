@@ -121,7 +121,9 @@ func (d *directory) adopt(l list) (accuses bool) {
 		}
 	}
 	// Old keys are thrown out with their machines, so only acceptors and the hospital's own nodes may speak against another.
-	witness := d.votes(l.from.Key) || l.from.Hospital == d.client.credentials.Hospital
+	// A gateway-only node's list is its upstream's, who would otherwise speak for two hospitals.
+	sender := d.nodes[l.from.Key]
+	witness := d.votes(l.from.Key) || l.from.Hospital == d.client.credentials.Hospital && sender != nil && !sender.info.GatewayOnly
 	for key, n := range d.nodes {
 		d.hear(n, l, listed[key], witness)
 	}
