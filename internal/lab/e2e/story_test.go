@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -46,12 +47,17 @@ func begin(t *testing.T, spares int) *story {
 	return beginWith(t, dev.Options{Spares: spares}, 300)
 }
 
+// A story has about ten nodes. With a story for each processor, one disk's syncs took seconds.
+var turns = make(chan struct{}, max(2, runtime.NumCPU()/5))
+
 func beginWith(t *testing.T, options dev.Options, rate float64) *story {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
 	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	s := &story{T: t, ctx: ctx, down: map[string]bool{}}
