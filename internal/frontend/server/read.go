@@ -203,7 +203,8 @@ func (c *cursor) readAhead(ctx context.Context) <-chan pageOrError {
 // follow sends each page, or an empty one when there has been none for the interval.
 func (c *cursor) follow(ctx context.Context, interval time.Duration, send func(*api.ReadResponse) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	at, pages, beat := c.next, c.readAhead(ctx), c.server.newHeartbeat()
+	at := c.next // before the cursor is another goroutine's
+	pages, beat := c.readAhead(ctx), c.server.newHeartbeat()
 	defer func() {
 		beat.Stop()
 		cancel()
