@@ -57,6 +57,14 @@ func (n *node) storePacks(effects *paxos.Effects) {
 	for _, p := range effects.Store {
 		n.packs.Put(p, n.onSynced(&p.PackHeader))
 	}
+	// A vote may rest on a body that rides in a block, and the copy of the block that is committed need not carry it.
+	for _, w := range effects.Write {
+		for i := 0; w.Block != nil && i < len(w.Block.Packs); i++ {
+			if p := &w.Block.Packs[i].Pack; p.Body != nil {
+				n.packs.Put(p, nil)
+			}
+		}
+	}
 	for _, want := range effects.Want {
 		n.gather.Want(want.Pack, want.From, n.onSynced(&want.Pack.PackHeader))
 	}
