@@ -245,7 +245,8 @@ func (w *Writer) restart(ctx context.Context, done func(*ledger.Receipt, error))
 
 // LastSequence returns the last sequence number that the writer with the given id has used, or 0 if the id is
 // new. It counts every append that was acknowledged before the call. The number is one node's word: if it were
-// false, the next append would end in [ErrConflict] or [ErrGap], and add nothing.
+// false, the next append would add nothing. It would end in [ErrConflict] or [ErrGap] or, if an
+// earlier entry had that number and the very same bytes, in that entry's receipt. So give each payload an id of its own.
 func (c *Client) LastSequence(ctx context.Context, id string) (uint64, error) {
 	if err := c.mayWrite(); err != nil {
 		return 0, err
