@@ -18,12 +18,12 @@ test:
 	go test ./...
 
 # Nodes built this way are many times slower, so few clusters run at once. The simulator has one goroutine.
-# The detector itself once crashed on the relay's virtual clocks, whose timers share one race context. On one
-# processor it sees fewer schedules, so the e2e tests race the relay on many. The demo picks its rate by the processors that it may use.
+# The detector itself crashes on the virtual clocks of the relay and the gatherer, whose timers share one race context. On one
+# processor it sees fewer schedules, so the e2e tests race those two on many. The demo picks its rate by the processors that it may use.
 race:
 	go test -race -p $$((2 + $(CORES) / 32)) -parallel $$((($(CORES) + 9) / 10)) -timeout 30m -skip 'TestDemo$$' \
-		$$(go list ./... | grep -vE '/internal/(lab/sim|cluster/relay)$$')
-	go test -race -cpu 1 ./internal/cluster/relay
+		$$(go list ./... | grep -vE '/internal/(lab/sim|cluster/relay|datapath/gather)$$')
+	go test -race -cpu 1 -timeout 30m ./internal/cluster/relay ./internal/datapath/gather
 	GOMAXPROCS=2 go test -race ./cmd/kestrel -run 'TestDemo$$'
 
 lint:
