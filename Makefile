@@ -17,13 +17,16 @@ quick:
 test:
 	go test ./...
 
+# The race detector itself crashes on virtual clocks, whose timers share one race context, unless they have one processor.
+# It then sees fewer schedules, so the e2e tests race those packages on many.
+VIRTUAL_CLOCKS = $(shell grep -rl '"testing/synctest"' internal | xargs -n 1 dirname | sort -u)
+
 # Nodes built this way are many times slower, so few clusters run at once. The simulator has one goroutine.
-# The detector itself crashes on the virtual clocks of the relay and the gatherer, whose timers share one race context. On one
-# processor it sees fewer schedules, so the e2e tests race those two on many. The demo picks its rate by the processors that it may use.
+# The demo picks its rate by the processors that it may use.
 race:
 	go test -race -p $$((2 + $(CORES) / 32)) -parallel $$((($(CORES) + 9) / 10)) -timeout 30m -skip 'TestDemo$$' \
-		$$(go list ./... | grep -vE '/internal/(lab/sim|cluster/relay|datapath/gather)$$')
-	go test -race -cpu 1 -timeout 30m ./internal/cluster/relay ./internal/datapath/gather
+		$$(go list ./... | grep -v $(foreach p,internal/lab/sim $(VIRTUAL_CLOCKS),-e '/$(p)$$'))
+	go test -race -cpu 1 -timeout 30m $(addprefix ./,$(VIRTUAL_CLOCKS))
 	GOMAXPROCS=2 go test -race ./cmd/kestrel -run 'TestDemo$$'
 
 lint:
