@@ -143,10 +143,11 @@ func (o order) judge(history *client.History, hospital string) (_ answer, decide
 	var clash *client.Entry
 	for i, e := range history.Entries {
 		switch earlier, err := parse(e.Payload); {
+		case e.Origin != hospital: // another hospital must not be able to use up this one's control ids, even with a true copy
 		case err != nil || earlier.id() != o.id():
 		case earlier.same(o.message):
 			return accept("already appended", era, e.Position, e.Origin), true
-		case e.Origin == hospital: // another hospital must not be able to use up this one's control ids
+		default:
 			clash = &history.Entries[i]
 		}
 	}
