@@ -48,7 +48,7 @@ var bugs = []Bug{
 		Breaks: "two appends are acknowledged at one position",
 		Exposure: "cut off as many acceptors as may fail; append; then erase two of the others, " +
 			"restart those on the far side of the partition, and append there from a client that has seen nothing",
-		edits: []Edit{{"internal/consensus/safety/signer.go", "ok && slices.Contains(s.hard.incarnations, seat.Incarnation)", "ok"}},
+		edits: []Edit{{"internal/consensus/safety/signer.go", "ok && slices.Contains(s.hard.incarnations,", "ok || false && slices.Contains(s.hard.incarnations,"}},
 	},
 	{
 		Name:     "resend-applied-twice",
