@@ -9,7 +9,7 @@ that was shared with other work. The gatherer and custody run on virtual clocks.
 
 | Test | What it lost | With that put back |
 |---|---|---|
-| `TestNothingIsPassedOnToABarredAcceptor` | the stream that is already open | a bug: a replica went on passing packs to a revoked or convicted acceptor, in 3 runs of 3 |
+| `TestNothingIsPassedOnToABarredAcceptor` | the stream that is already open | a bug: a replica went on passing packs to a revoked or convicted acceptor, in 3 runs of 3. Since fixed, and tested by `TestAnOpenStreamToABarredAcceptorEnds` |
 | `TestAFailedCarrierCostsUnderASecond` | the second cell, in six of seven failures, and half its length | a carrier that hears slowly, or says "later", cost the cell below 1.0 to 1.4 s |
 | `TestEachNodeCarriesTheLogAboutOnce` | 35 replicas became 27, and 200 ms became 400 (150 became 400 in two like tests) | with 35, one waited 460 ms |
 | `TestLatenessMakesNoMoreBytes` | 8 s to catch up became 10 | replicas still waited 450 ms, against 200 |
@@ -49,10 +49,42 @@ The gatherer's workloads were cut to shorten its tests, and so it went unseen th
   and a plan's trim, which the recovery key now signs (an altered plan is refused).
 - Chaos: the plain fresh reader, one vouch command, the archive's outages in turn, `long-outage`, and the attacks.
 - Storage: `crash_test.go` (names only), `TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom`, and the archive's and custody's other tests.
-- The relay's rates were scaled by three when one parent replaced three. The client's filtered read has more lies than before.
+- The client's filtered read has more lies than before.
 - `TestAGeneralSlowdownCostsFewCopies` has had one limit since its first commit. So has `TestADeadNodesShareIsSpreadOverTheRest`, which bounds a node's checks only from above.
 
 ## Not checked
 
 The planted bugs that were pointed at new code were read, and still break the same promises, but were not run. The old gateway's tests were matched to
 the maker's and the barrier's by name only. A limit that was loosened before a test's first commit cannot be seen in the history.
+
+## A second check, of later changes
+
+Another independent check read the relay's tests, and the changes up to `ac002e4`. It ran on the same shared machine.
+
+**Weaker, and not justified**
+
+- `make race` gives one processor to all eight packages that use a virtual clock, and so sees fewer schedules. The detector's crash is
+  recorded only for the relay and the gatherer. The other six passed one run on four processors. Not restored: one run cannot rule out a rare crash.
+- `TestAGhostIsFoundAsTheClientCloses` tried again whenever `Close` took two seconds, so a `Close` that hangs now and then would have passed.
+  Restored: it passed 300 runs of 300, each in under 0.1 s. A machine that stalls for two seconds can still fail it.
+- `TestASlowParentIsGivenLess` went from a slowness of 400 to 130, but passes 20 runs of 20 at 400. Both now run.
+- `TestLookupReachesTheArchiveWithANewIndex` dropped its check for "damage found" when that failed. The check was right: both stores removed
+  segments before they saved their catalogs. That is fixed, with two crash tests, and the check is back.
+
+**Weaker, with reason**
+
+- `TestNoNodeSendsMoreThanThePlanSays` replaced `TestNoLinkCarriesTheWholeLog`, whose promise went with the stripes. A replica now sends the
+  outlines up to 3.4 times (limit 4) and an acceptor 1.2 times (limit 1.5), where the limit was 1.1. The gatherer's tests bound the bodies.
+- `TestReplicasCatchUpOverThinLinks` has one link of 3 MiB/s, where it had three of 1. Its log grows by 1.5 MiB/s, so 1 cannot pass.
+  At 2 MiB/s three replicas waited 1.46 s, against a limit of 1.
+- `writer-order` lets a conditional entry's number be skipped, since a refusal uses it up. Plain entries are judged as before, and each
+  refusal needs a cause. A conditional entry whose answer was never heard is excused without one.
+- Fewer e2e stories run at once. Each keeps its load and limits, but no longer meets syncs of seconds by accident.
+
+**As strict, or stricter**
+
+- The attack `frame` repeats only its opening step. It did harm in 3 runs of 3 without the fix, and none in one run with it.
+- `TestReadNeverCrossesToAnotherBranch` fixes which node is read first. The other order could fail a client that was right.
+- Bit flips and cuts harm as many other files as before, and one of the index's too. The checker no longer excuses `already_applied`.
+  Chaos writes both through hospitals' nodes and with clients' own keys.
+- The relay's other tests, the new tests of the client's directory, and the planted bug that was made to compile again (read, not run).
