@@ -64,7 +64,8 @@ Another independent check read the relay's tests, and the changes up to `ac002e4
 **Weaker, and not justified**
 
 - `make race` gives one processor to all eight packages that use a virtual clock, and so sees fewer schedules. The detector's crash is
-  recorded only for the relay and the gatherer. The other six passed one run on four processors. Not restored: one run cannot rule out a rare crash.
+  recorded only for the relay and the gatherer. The other six passed one run on four processors. Not restored: one run cannot rule out a rare crash,
+  and one of the six, custody, had in fact crashed once.
 - `TestAGhostIsFoundAsTheClientCloses` tried again whenever `Close` took two seconds, so a `Close` that hangs now and then would have passed.
   Restored: it passed 300 runs of 300, each in under 0.1 s. A machine that stalls for two seconds can still fail it.
 - `TestASlowParentIsGivenLess` went from a slowness of 400 to 130, but passes 20 runs of 20 at 400. Both now run.

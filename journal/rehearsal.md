@@ -7,12 +7,33 @@ for the hospitals, of which the two busiest have eight cores and the rest four. 
 a second of random payloads, from 10,000 writers. **Traffic goes through tunnels that use the machines' own cores.** An acceptor's process took 1.4 cores and its
 machine about 3.1 of 4. The hosts had other tenants, who took from nothing to a fifth of a machine's time. Most rows are single runs.
 
-TENMINUTES
+## Ten minutes, with ten replacements
+
+At `3824731`, with the leader and one more acceptor replaced each minute, and five hospitals' nodes restarted. All 69.6 million appends were acknowledged, and no answer was wrong.
+**The run failed all the same, and missed every target.**
+
+| | Target | Measured |
+|---|---|---|
+| Median wait | 80 ms | 122 |
+| Worst second's p99, at each replacement | 150 for the median, 300 for all | 938, 594, 778, 1,663, 348, 371, 557, 373, 367, 369 |
+| Worst window, at each replacement | 0.95 for the median, 0.90 for all | 0.78, 0.70, 0.80, 0.84, 0.83, 0.84, 0.79, 0.89, 0.85, 0.91. Of the 600 seconds, 57 were under 0.90 |
+| Delivery | a p99 of 750 ms, and never 3 s | a median of 461 ms, a p99 of 3.1 s, and at worst 80 s |
+| A leaver's release | 10 s | 3.3 to 15.4 s; over 10 twice |
+
+Two hospitals' readers fell over a minute behind in the first three minutes, and so behind the archive's expiry. Those two then stopped their load, which was 5% of the whole, and
+507,711 of their appends were never read back. Their machines were about 82% busy, as were others that kept up. We do not know the cause.
+
+An earlier run, at `cceb777`, finished its ten replacements too, but we erased the hospitals' figures by mistake. In its second half the archive fell ever further behind, to 53 s, releases
+grew from 4 s to 39, and nine replicas ended silent. So **on these machines there is no slack at the peak**: a replica or the archive that falls behind may stay behind.
+
+The first version gave a median of 58 to 70 ms on such machines, and worst seconds of 280 to 540, but with no hospitals' nodes and no archive.
 
 ## What we changed, and what it gave
 
 Temporary timers showed where a median append of 119 ms went: up to 12 ms waiting for its pack, about 40 until a majority held the pack, 24 to certify the
 block, and the rest on the way to and from the leader and the home. We reckon that the network alone needs about 40 in all. The rest was queues on busy processors.
+
+These runs lasted 22 to 70 s.
 
 | Change | Median wait, ms | Worst second's p99 at each replacement, ms |
 |---|---|---|
