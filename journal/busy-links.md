@@ -7,7 +7,7 @@ We had blamed the machines, and lagging acceptors that catch up slowly.
 bad second most gateways were fine and *one* was not, and it had just been given too much to send.
 
 All figures are measured, on nine four-core virtual machines and one of eight cores for the load, with random payloads. They are the worst second's p99 in ms
-and the worst window, of 8 s runs in which the leader and one other are replaced. These runs did not read the log back; [the documents](../docs/performance.md) have the final runs.
+and the worst window, of 8 s runs in which the leader and one other are replaced. These runs did not read the log back; `git show 6dd3518:docs/performance.md` has the final runs.
 Unless a row says otherwise, they are across seven sites, 5 to 40 ms apart. Changes were added one on another, so each table is against the step before.
 
 ## Where a leaver's writers go, and when

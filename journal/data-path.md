@@ -16,7 +16,7 @@ The baseline (`200d9d4`) sends every payload through the leader: 720 MB/s at pea
 | straight, and clients leave a silent gateway after 60 ms, not 1 s | 56 and 24 | 137 and 32 | 0.95 and 0.98 |
 
 We expected the leader to fail to carry the peak at all. It carried it, late. On one machine the two designs are level
-([performance](../docs/performance.md)), because loopback has no links to fill. The straight path has a second gain: a successor already
+(`git show 6dd3518:docs/performance.md`), because loopback has no links to fill. The straight path has a second gain: a successor already
 holds every batch that waits, so a handover resends nothing.
 
 ## When to order a batch

@@ -5,7 +5,7 @@ had not looked further. A CPU profile was flat, and said nothing about waiting.
 
 **How we looked.** A throwaway build stamped each batch and block at every step, in every process, and a script joined the stamps. Unless it says
 otherwise, every figure here is measured on one 32-core virtual machine, in single 6 s runs of `kestrel-lab swap --payload random --rate 120000`.
-Single runs on a shared host mislead, so each change was kept only if the stamps also showed why it helped. [performance.md](../docs/performance.md) has the repeated runs.
+Single runs on a shared host mislead, so each change was kept only if the stamps also showed why it helped. `git show 6dd3518:docs/performance.md` has the repeated runs.
 
 This is an append's way after the changes below, in ms:
 
