@@ -177,3 +177,29 @@ Porcupine gave a verdict only on `orders`, so in the others real-time order and 
 
 The same had passed at 0ab0e7e, with seeds from 8001 and 500000 and three runs at the peak. In one of those the busiest gateway, at 35,000/s, and a newcomer lost power during the replacement,
 with no earlier fault: the longest gap was 26 ms. But `TestFiftyReplacements` ran out of time on that commit, because releases had become slower. That was fixed, and so the check was repeated.
+
+## After the new data path, at ac002e4
+
+An independent check wrote its own recorder and judge from the documents and the public client. They are not in the repository. It ran `kestrel dev up` clusters of 3 to 7 acceptors and up to
+6 replicas: with no limit on history, with an archive folder and 1 to 16 MiB of retention, and with discarding. That was on one 32-core machine, shared with other work, with most disks in memory.
+Five hospitals appended about 2,000 to 13,000 entries a second, resent, raced on conditions, looked up, read fresh and followed. At the end the log was read from every acceptor and replica, and from the archive.
+
+The faults aimed at packs that only a majority holds. One paused or cut off a minority, and then erased all but one of the rest. Others erased leavers as they were released, with a minority of the new group;
+killed every node during a replacement; brought back old disks; flipped bits; seated released members again; and took the archive away.
+
+| Commits | Runs | Acknowledged | Resends answered | Fresh reads, lookups | Kills | Empty, old disks | Members replaced | Archive outages | Runs that failed |
+|---|---|---|---|---|---|---|---|---|---|
+| c23517a to 17db035 | 38 | 14,316,572 | 691,217 | 32,246, 173,362 | 1,932 | 516, 140 | 355 | 89 | 10 |
+| 3824731 and ac002e4, on new seeds | 8 | 3,404,882 | 126,477 | 6,923, 42,401 | 461 | 139, 29 | 80 | 24 | 0 |
+
+**No run had a wrong answer or lost an acknowledged entry.** The ten failures were these:
+
+| Runs | What happened | Cause |
+|---|---|---|
+| 5 | After the archive came back, the cluster stayed unhealthy for as long as the load ran | A node cleared its report of a failed upload only by its next success, and a leader, or an acceptor among enough replicas, gets no such work. Fixed in a0e3a8c |
+| 3 | A running client never used a released founder that was seated again. With all three swapped out and back, its appends stopped for good | The client had forgotten the founder, and could not learn of it again. Fixed in fe37974 |
+| 2 | With discarding, a writer did not finish | The check's own mistake: it resent for ever after `REASON_UNTRACEABLE`. Its pipelining writers now ask `LastSequence`, as [the API](../docs/api.md#writers) says |
+
+The judge caught each of 11 corruptions of a sound record. It also failed a further run that restored two of three disks on purpose, which lost bodies.
+
+It did not try a loss of power, a full disk, a bucket, a gateway-only node, self-healing, a recovery, or the peak rate.
