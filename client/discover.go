@@ -172,9 +172,12 @@ func (c *Client) learnCharter(ctx context.Context, from link, hash ledger.Hash) 
 		case <-time.After(surveyPause):
 		}
 		// Page by page, since any node may be asked here, and must not get to hold up the one long fetch.
-		for more := true; more && v.lineage.Charter(hash) == nil && !v.fetcher.progressedWithin(leastPageTimeout); {
-			after := v.lineage.Before(ledger.Round{Generation: math.MaxUint64})
-			_, _, more, _ = v.fetcher.page(ctx, from, hash, after, pageBytes) // without it, the list only adds candidates
+		after := v.lineage.Before(ledger.Round{Generation: math.MaxUint64})
+		for more, steps := true, 0; more && v.lineage.Charter(hash) == nil && !v.fetcher.progressedWithin(leastPageTimeout); {
+			var err error // without the charter, the list only adds candidates
+			if after, _, more, err = v.fetcher.page(ctx, from, hash, after, pageBytes); errors.Is(err, ledger.ErrUnknownCharter) && steps < maxStepsBack {
+				after, more, steps = v.lineage.Before(after), true, steps+1 // the client's latest charter is of another branch
+			}
 		}
 		if v.lineage.Charter(hash) != nil {
 			v.fetcher.saveSoon(hash)

@@ -35,6 +35,7 @@ type ForkError struct {
 	File string
 
 	conflict *audit.Conflict
+	era      uint64 // the latest that the client knew of
 }
 
 func (e *ForkError) Unwrap() error { return ErrForked }
@@ -43,7 +44,7 @@ func (e *ForkError) Error() string {
 	text := fmt.Sprintf("%v: %v; call an operator", ErrForked, e.conflict)
 	if e.Abandoned {
 		text = fmt.Sprintf("%v, and was recovered without a branch that this client saw, in era %d: %v; "+
-			"have an operator list the orphaned appends before you start afresh", ErrForked, audit.Era(e.conflict[:]...), e.conflict)
+			"have an operator list the orphaned appends before you start afresh", ErrForked, e.era, e.conflict)
 	}
 	if e.File != "" {
 		text += "; the evidence is in " + e.File
@@ -98,7 +99,8 @@ func (v *verifier) judge(exhibit []byte, ours []*ledger.Commit) error {
 	if conflict == nil {
 		return errStale
 	}
-	return v.forked(conflict, audit.Era(theirs...) > conflict.Era())
+	// A node that was left halted shows the fork, and knows nothing of the recovery.
+	return v.forked(conflict, audit.Era(theirs...) > conflict.Era() || slices.ContainsFunc(ours, v.isOverridden))
 }
 
 // forked returns the client's one ForkError, once its evidence is kept and the cluster told.
@@ -107,7 +109,7 @@ func (v *verifier) forked(conflict *audit.Conflict, abandoned bool) error {
 		v.kept.teach(v.lineage)
 		v.saved.add(v.lineage, conflict[0])
 		v.saved.add(v.lineage, conflict[1])
-		e := &ForkError{Abandoned: abandoned, Evidence: audit.Exhibit(v.lineage, conflict[:]...), conflict: conflict}
+		e := &ForkError{Abandoned: abandoned, Evidence: audit.Exhibit(v.lineage, conflict[:]...), conflict: conflict, era: v.lineage.Latest()}
 		v.onFork(e)
 		v.fork.Store(e)
 	})

@@ -43,15 +43,20 @@ func (n *node) monitor() http.Handler {
 	return mux
 }
 
-// serveLoopback serves the monitor, without credentials, until ctx ends.
-func (n *node) serveLoopback(ctx context.Context, monitor http.Handler) error {
+// loopbackTask opens the metrics port at once, so that it is open by the time that clients are served.
+func (n *node) loopbackTask(ctx context.Context, monitor http.Handler) func() error {
 	if n.config.MetricsListen == "" {
-		return nil
+		return func() error { return nil }
 	}
 	listener, err := net.Listen("tcp", n.config.MetricsListen)
 	if err != nil {
-		return fmt.Errorf("listening for metrics: %w", err)
+		return func() error { return fmt.Errorf("listening for metrics: %w", err) }
 	}
+	return func() error { return serveLoopback(ctx, listener, monitor) }
+}
+
+// serveLoopback serves the monitor, without credentials, until ctx ends.
+func serveLoopback(ctx context.Context, listener net.Listener, monitor http.Handler) error {
 	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() { // "localhost" can be made to mean anything
 		return errors.Join(fmt.Errorf("metrics.listen leads to %v, which is not on loopback: use 127.0.0.1:PORT", listener.Addr()), listener.Close())
 	}

@@ -172,7 +172,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	tasks.Go(func() error { n.forkDetector.Run(ctx); return nil })
 	tasks.Go(func() error { n.checkSelf(ctx); return nil })
 	monitor := n.monitor()
-	tasks.Go(func() error { return n.serveLoopback(ctx, monitor) })
+	tasks.Go(n.loopbackTask(ctx, monitor))
 	tasks.Go(func() error {
 		return server.Serve(ctx, meteredListener{clients, n.gather.Served}, server.Config{
 			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Log: n.history, Index: n.index, Spare: n.gather.SpareOut, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
