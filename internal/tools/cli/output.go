@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 )
@@ -25,7 +26,11 @@ func Print(cmd *cobra.Command, value any, format string, args ...any) error {
 	return err
 }
 
-// Progress writes a line for people to standard error.
+var progressing sync.Mutex
+
+// Progress writes a line for people to standard error. Any goroutine may call it.
 func Progress(cmd *cobra.Command, format string, args ...any) {
+	progressing.Lock()
+	defer progressing.Unlock()
 	cmd.PrintErrln(fmt.Sprintf(format, args...))
 }
