@@ -249,9 +249,19 @@ func TestAnArchiveOutageIsReportedAndLosesNothing(t *testing.T) {
 	r.must(r.SetArchiveDown(true))
 	r.append(100, retention/10)
 	r.awaitStatus("the outage is reported", func(s *client.Status) bool { return strings.Contains(strings.Join(s.Problems, " "), "archive") })
-	full := r.DiskUse("n1")
-	r.must(r.Heal())
-	r.await("space is freed", func() bool { return r.DiskUse("n1") < full-2*retention })
+	// Each pack is on a majority, so one node may hold next to nothing.
+	full := map[string]int64{}
+	for _, name := range r.Names() {
+		if use := r.DiskUse(name); use > 5*retention {
+			full[name] = use
+		}
+	}
+	if r.must(r.Heal()); len(full) == 0 {
+		t.Fatal("no node kept what the archive lacks")
+	}
+	for name, use := range full {
+		r.await("space is freed on "+name, func() bool { return r.DiskUse(name) < use-2*retention })
+	}
 	r.end()
 }
 
