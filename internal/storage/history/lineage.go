@@ -88,9 +88,12 @@ func (f *lineageFill) fill(ctx context.Context, missing ledger.Hash) error {
 // askForAnchor asks one peer, which answers with its latest anchor unless that is this node's.
 func (f *lineageFill) askForAnchor(ctx context.Context) {
 	r := request{Heights: store.Range{Low: 1, High: 1}, Hash: f.config.Lineage.LatestAnchor().Hash}
-	if page, err := ask(ctx, f.History, askAnchor, r, func(*store.Evidence) error { return nil }); err == nil && len(page.Charters) == 1 {
-		_ = f.AddAnchor(page.Charters[0]) // the peer may be ahead, or lying; another is asked next time
-	}
+	_, _ = ask(ctx, f.History, askAnchor, r, func(page *store.Evidence) error { // it asks again at the next poll
+		if len(page.Charters) == 0 {
+			return nil
+		}
+		return f.AddAnchor(page.Charters[0]) // a peer that is ahead, or lying, must not stay the one that is asked
+	})
 }
 
 // AddAnchor verifies the anchor of a charter that this node has, and keeps it.
