@@ -69,3 +69,9 @@ These ran on one 32-core virtual machine, with `--link 180 --replicas 8 --archiv
 It is still 7 to 9% of a core, against a target of 3. It pays by the block, and there are about 250 a second. In a profile of about 5%, the leader's signatures were 2.
 Skipping them would let a parent spoil the replica's evidence. Checking them in batches accepts some that a single check refuses. Fewer blocks would
 slow appends on a quiet log. All three were only reasoned about, and none was taken.
+
+## The gauge cut too deep
+
+On the virtual clock, copying history beside the peak took under three quarters of the spare link in 3 runs of 76, and once only 29 of 50 MB/s. A cut could
+more than halve the rate, and the way back was slow. With cuts that start from at least three quarters of the rate, and 5% more at each ping in place of 3%, the least of 204 runs was 39.
+Either change alone still failed about one run in a hundred, and 2% was far worse. The limits on queues held in 86 runs. The figures on real processes are from before this change.

@@ -22,7 +22,7 @@ const (
 	echoLife    = 10 * pingEvery
 	targetDelay = 8 * time.Millisecond
 	// At each ping the rate is multiplied by one of these. It races only while no queue has been seen for calmAfter.
-	race, creep, slowDown = 1.15, 1.03, 0.85
+	race, creep, slowDown = 1.15, 1.05, 0.85
 	calmAfter             = 2 * time.Second
 
 	// The least round trip to a node is that of the last one or two such periods, since routes change.
@@ -185,7 +185,7 @@ func (g *gauge) adjust() bool {
 		case resting:
 			s.rate = firstSpare
 		case cut:
-			s.rate = max(min(s.rate, max(s.used, s.rate/2))*max(slowDown-delay.Seconds()*4, 0.5), leastSpare)
+			s.rate = max(min(s.rate, max(s.used, s.rate*3/4))*max(slowDown-delay.Seconds()*4, 0.5), leastSpare)
 		case len(delays) == 0, delay > targetDelay:
 		case s.freeAt.Before(now.Add(pingEvery)) && (!s.waited || s.used < s.rate*3/4): // something else is the limit
 		case now.Sub(g.queuedAt) > calmAfter && delay < targetDelay/2:
