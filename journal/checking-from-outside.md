@@ -203,3 +203,8 @@ killed every node during a replacement; brought back old disks; flipped bits; se
 The judge caught each of 11 corruptions of a sound record. It also failed a further run that restored two of three disks on purpose, which lost bodies.
 
 It did not try a loss of power, a full disk, a bucket, a gateway-only node, self-healing, a recovery, or the peak rate.
+
+**A second independent check repeated this at c28d76a, on seeds 200 to 202: 747,071 appends were acknowledged, no wrong answer was found, and two of the three runs failed on progress** (the one with an archive passed).
+With discarding, one resend of a committed entry got neither a receipt nor `REASON_UNTRACEABLE` in 107 s, from clients that each gave up after 1 to 5 s; the cause was not established.
+With no limit on history, one of five acceptors restarted as two others were erased, and the log stopped until `kestrel vouch` was run by hand, as the status advised; the judge also
+reported 16,031 entries missing there, but all were acknowledged after its last read began, so they are unchecked.
