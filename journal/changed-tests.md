@@ -89,3 +89,6 @@ Another independent check read the relay's tests, and the changes up to `ac002e4
 - Bit flips and cuts harm as many other files as before, and one of the index's too. The checker no longer excuses `already_applied`.
   Chaos writes both through hospitals' nodes and with clients' own keys.
 - The relay's other tests, the new tests of the client's directory, and the planted bug that was made to compile again (read, not run).
+
+A last independent check read one more change, and found it as strict: `TestAnArchiveOutageIsReportedAndLosesNothing` now requires space to be freed on every node
+that filled, where it looked at one node, which as leader may hold no packs.

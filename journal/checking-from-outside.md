@@ -208,3 +208,6 @@ It did not try a loss of power, a full disk, a bucket, a gateway-only node, self
 With discarding, one resend of a committed entry got neither a receipt nor `REASON_UNTRACEABLE` in 107 s, from clients that each gave up after 1 to 5 s; the cause was not established.
 With no limit on history, one of five acceptors restarted as two others were erased, and the log stopped until `kestrel vouch` was run by hand, as the status advised; the judge also
 reported 16,031 entries missing there, but all were acknowledged after its last read began, so they are unchecked.
+That stop is what [the rule for restarts](../docs/protocol.md#restarts-and-old-disks) asks for: two firm answers and one recalled are no quorum of five.
+
+A third check, at a86e3cf, ran seeds 300 (with an archive) and 301: 605,841 appends, and no violation. It does not explain seed 200.
