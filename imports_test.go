@@ -33,13 +33,16 @@ func rowOf(t *testing.T) func(pkg string) row {
 		}
 	}
 	return func(pkg string) row {
+		var nearest row
 		for _, r := range rows {
-			if strings.HasPrefix(pkg+"/", module+r.root+"/") {
-				return r
+			if strings.HasPrefix(pkg+"/", module+r.root+"/") && len(r.root) > len(nearest.root) {
+				nearest = r
 			}
 		}
-		t.Fatalf("%s is not in the table", pkg)
-		return row{}
+		if nearest.root == "" {
+			t.Fatalf("%s is not in the table", pkg)
+		}
+		return nearest
 	}
 }
 

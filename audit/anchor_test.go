@@ -93,3 +93,23 @@ func TestAnExhibitOfAnOldForkIsSmall(t *testing.T) {
 		t.Error("it lacks the charter in which the lie was told")
 	}
 }
+
+func TestACommitThatLacksItsLineageLeavesTheAuditUndecided(t *testing.T) {
+	for _, attack := range ledgertest.Attacks(1) {
+		left, right := attack.Receipts[0], attack.Receipts[1]
+		a := audit.New(ledger.NewLineage(attack.Left.Genesis))
+		a.AddCommit(&left.Commit)
+		a.AddCommit(&right.Commit)
+		if r := a.Report(); r.Decided() || len(r.Unjudged) != 2 {
+			t.Errorf("%s: with no charter, the report is %+v", attack.Name, r)
+		}
+		a.AddReceipt(left)
+		if r := a.Report(); r.Fork == nil && r.Decided() {
+			t.Errorf("%s: with one side's charters, the evidence is called clean", attack.Name)
+		}
+		a.AddReceipt(right)
+		if r := a.Report(); r.Fork == nil || len(r.Unjudged) > 0 {
+			t.Errorf("%s: with all charters, the report is %+v", attack.Name, r)
+		}
+	}
+}

@@ -20,7 +20,8 @@ type Auditor struct {
 	lineage *ledger.Lineage
 	floor   ledger.Round // charters of lower rounds are not taken from the lineage
 
-	charters   map[ledger.Hash]bool              // every one seen, valid or not
+	charters   map[ledger.Hash]bool // every one seen, valid or not
+	invalid    map[ledger.Hash]bool
 	waiting    map[ledger.Hash][]*ledger.Charter // by the charter of their base, which has not come yet
 	valid      []*ledger.Charter
 	enrolments map[enrolled]ledger.Enrolment
@@ -60,7 +61,7 @@ type statement struct {
 func New(lineage *ledger.Lineage) *Auditor {
 	a := &Auditor{
 		lineage:  lineage,
-		charters: map[ledger.Hash]bool{}, waiting: map[ledger.Hash][]*ledger.Charter{},
+		charters: map[ledger.Hash]bool{}, invalid: map[ledger.Hash]bool{}, waiting: map[ledger.Hash][]*ledger.Charter{},
 		enrolments: map[enrolled]ledger.Enrolment{},
 		byHash:     map[ledger.Hash]*block{}, heard: map[ledger.Hash]*statement{},
 	}
@@ -107,7 +108,8 @@ func (a *Auditor) AddCharter(c *ledger.Charter) {
 			a.rejected++
 		}
 		bare := *c
-		bare.Anchor, c = nil, &bare
+		c = &bare
+		bare.Anchor = nil
 	}
 	hash := c.Hash()
 	if a.charters[hash] {
@@ -143,6 +145,7 @@ func (a *Auditor) validate(c *ledger.Charter) {
 		return
 	case err != nil:
 		a.rejected++
+		a.invalid[c.Hash()] = true
 		return
 	}
 	a.valid = append(a.valid, c)
@@ -193,9 +196,11 @@ func (a *Auditor) AddProposal(p *ledger.Proposal) {
 	switch held := a.byHash[hash]; {
 	case held == nil:
 		b := &block{Proposal: p, hash: hash}
-		a.byHash[hash], a.blocks = b, append(a.blocks, b)
+		a.byHash[hash] = b
+		a.blocks = append(a.blocks, b)
 	case held.Signature != p.Signature && !a.genuine(held): // a forgery must not keep the real one out
-		held.Proposal, held.checked = p, false
+		held.Proposal = p
+		held.checked = false
 	}
 	// The lineage may have come with the charter that the evidence lacks.
 	if !a.charters[p.Charter] && p.Charter != a.lineage.ID() && !p.Round.Less(a.floor) {
@@ -209,7 +214,8 @@ func (a *Auditor) AddProposal(p *ledger.Proposal) {
 func (a *Auditor) genuine(b *block) bool {
 	if !b.checked {
 		s := b.Statement()
-		b.checked, b.forged = true, !a.verify(&s)
+		b.forged = !a.verify(&s)
+		b.checked = true
 	}
 	return !b.forged
 }

@@ -106,7 +106,8 @@ func (q *inquiry) doubleProposals() {
 // doubleVotes looks for certificates of different blocks at one round and height.
 func (q *inquiry) doubleVotes() {
 	for rest := q.certificates; len(rest) > 0; {
-		n, rivals := 1, false
+		n := 1
+		rivals := false
 		for ; n < len(rest) && compareTips(rest[0].Tip, rest[n].Tip) == 0; n++ {
 			rivals = rivals || rest[0].Tip != rest[n].Tip
 		}
@@ -176,7 +177,8 @@ func (q *inquiry) matchmakers() {
 		ledger.Seat
 		ledger.Generation
 	}
-	matches, stops := map[tenure][]*statement{}, map[tenure][]*statement{}
+	matches := map[tenure][]*statement{}
+	stops := map[tenure][]*statement{}
 	for _, s := range q.statements {
 		if b := (tenure{s.By, s.Round.Generation}); s.Kind == ledger.KindMatch {
 			matches[b] = append(matches[b], s)

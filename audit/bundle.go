@@ -65,15 +65,17 @@ var errJunk = errors.New("it is full of false records, and is no evidence bundle
 // ReadBundle calls each for every whole record, and counts the bytes that it passed over. It checks
 // no signature. It gives up on input that has far more false records than any damage could leave.
 func ReadBundle(bundle io.Reader, each func(Record)) (skipped int64, err error) {
-	scanner, patience := bufio.NewScanner(bundle), int64(maxWastedBytes)
+	scanner := bufio.NewScanner(bundle)
+	budget := int64(maxWastedBytes)
 	scanner.Buffer(make([]byte, 64<<10), headBytes+maxBodyBytes+crc32.Size)
 	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
-		at, size := findRecord(data, atEOF, &patience)
-		skipped, patience = skipped+int64(at), patience+int64(at+size)
+		at, size := findRecord(data, atEOF, &budget)
+		skipped += int64(at)
+		budget += int64(at + size)
 		switch {
 		case size > 0:
 			return at + size, data[at : at+size], nil
-		case patience < 0:
+		case budget < 0:
 			return 0, nil, errJunk
 		}
 		return at, nil, nil
@@ -94,9 +96,9 @@ func decodeRecord(record []byte) (r Record, _ error) {
 }
 
 // findRecord returns the offset and size of the first whole record. With a size of 0, no record begins
-// before the offset, and more data is needed, or the bytes checksummed in vain have used up the patience.
-func findRecord(data []byte, atEOF bool, patience *int64) (at, size int) {
-	for ; at < len(data) && *patience+int64(at) >= 0; at++ {
+// before the offset, and more data is needed, or the bytes checksummed in vain have used up the budget.
+func findRecord(data []byte, atEOF bool, budget *int64) (at, size int) {
+	for ; at < len(data) && *budget+int64(at) >= 0; at++ {
 		rest := data[at:]
 		switch size := claimedSize(rest); {
 		case (len(rest) < headBytes || size > len(rest)) && !atEOF:
@@ -105,7 +107,7 @@ func findRecord(data []byte, atEOF bool, patience *int64) (at, size int) {
 		case isIntact(rest[:size]):
 			return at, size
 		default:
-			*patience -= int64(size)
+			*budget -= int64(size)
 		}
 	}
 	return at, 0
@@ -200,7 +202,8 @@ func codeChain(c *ledger.Codec, chain *[]ledger.Proposal) {
 
 // following returns h with the fields that parent fixes within a round.
 func following(parent *ledger.Proposal, h ledger.Header) ledger.Header {
-	h.Round, h.Charter = parent.Round, parent.Charter
+	h.Round = parent.Round
+	h.Charter = parent.Charter
 	h.Height, h.Parent, h.First = parent.Height+1, parent.Hash(), parent.End()
 	return h
 }

@@ -42,7 +42,8 @@ func exhibit(commits []*ledger.Commit, path func(to ledger.Hash) []*ledger.Chart
 	for _, commit := range commits {
 		for _, c := range path(commit.Proposals[len(commit.Proposals)-1].Charter) {
 			if hash := c.Hash(); !shown[hash] {
-				shown[hash], bundle = true, AppendRecord(bundle, Record{Charter: c})
+				shown[hash] = true
+				bundle = AppendRecord(bundle, Record{Charter: c})
 			}
 		}
 		bundle = AppendRecord(bundle, Record{Commit: commit})
@@ -69,7 +70,8 @@ func ReadExhibit(lineage *ledger.Lineage, bundle []byte) ([]*ledger.Commit, erro
 			}
 		}
 	})
-	if bad = cmp.Or(err, bad); bad == nil {
+	bad = cmp.Or(err, bad)
+	if bad == nil {
 		bad = lineage.Add(lineage.Named(charters, proposals...)...)
 	}
 	for i := 0; i < len(commits) && bad == nil; i++ {

@@ -54,7 +54,8 @@ func (a *Auditor) terms() []*term {
 		t := byCharter[b.Charter]
 		if t == nil {
 			t = &term{Charter: a.lineage.Charter(b.Charter), hash: b.Charter}
-			byCharter[b.Charter], terms = t, append(terms, t)
+			byCharter[b.Charter] = t
+			terms = append(terms, t)
 			a.commit(a.byHash[t.Base.Hash()]) // which does nothing at a gap
 		}
 		t.blocks = append(t.blocks, b)
@@ -64,6 +65,24 @@ func (a *Auditor) terms() []*term {
 	}
 	slices.Reverse(terms)
 	return terms
+}
+
+// unjudged returns, in order, the blocks whose certificates cannot be checked for want of a valid charter.
+func (a *Auditor) unjudged() (tips []ledger.Tip) {
+	listed := map[*block]bool{}
+	for _, c := range a.certificates {
+		b := a.byHash[c.Tip.Hash]
+		if b != nil && !b.committed && !listed[b] && a.lacks(b.Charter) {
+			listed[b] = true
+			tips = append(tips, b.tip())
+		}
+	}
+	return tips
+}
+
+// lacks reports whether a charter is missing, or waits for an earlier one. One that was found invalid is neither.
+func (a *Auditor) lacks(charter ledger.Hash) bool {
+	return !a.lineage.Has(ledger.Link{Hash: charter}) && !a.invalid[charter]
 }
 
 // commit marks b as committed, and its ancestors for as long as they pass the checks that a reader makes.
@@ -88,7 +107,10 @@ func (a *Auditor) parent(b *block) *block {
 func (a *Auditor) fork(terms []*term) (first *Fork, gaps []Gap) {
 	found := func(in *term, height ledger.Height, position ledger.Position) {
 		recovered := in.Round.Generation.Era() < terms[len(terms)-1].Round.Generation.Era()
-		if first == nil || first.Recovered && !recovered || first.Recovered == recovered && height < first.Height {
+		// A fork of the present era matters more than one that a recovery has left behind. Otherwise the lowest comes first.
+		supersedes := first != nil && first.Recovered && !recovered
+		lower := first != nil && first.Recovered == recovered && height < first.Height
+		if first == nil || supersedes || lower {
 			first = &Fork{height, position, recovered}
 		}
 	}
@@ -101,7 +123,8 @@ func (a *Auditor) fork(terms []*term) (first *Fork, gaps []Gap) {
 		if i+1 == len(terms) {
 			break
 		}
-		top, next := &t.top().Header, terms[i+1]
+		top := &t.top().Header
+		next := terms[i+1]
 		if next.Base.Charter == t.hash && next.Base.Height >= top.Height {
 			continue
 		}
@@ -110,7 +133,8 @@ func (a *Auditor) fork(terms []*term) (first *Fork, gaps []Gap) {
 			found(t, shared.Height+1, shared.End())
 			continue
 		}
-		if gaps = append(gaps, *gap); a.lineage.Diverge(top, &next.Base.Header) {
+		gaps = append(gaps, *gap)
+		if a.lineage.Diverge(top, &next.Base.Header) {
 			found(t, min(top.Height, next.Base.Height+1), min(top.First, next.Base.End()))
 		}
 	}

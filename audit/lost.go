@@ -65,6 +65,7 @@ func (q *inquiry) tryQuorums(first, second *quorum) {
 		}
 		p.Accused = append(p.Accused, ledger.Enrolment{Key: node})
 	}
-	p.Quorums, p.Vouches = [2]ledger.Quorum{first.Quorum, second.Quorum}, slices.Concat(first.vouches, second.vouches)
+	p.Quorums = [2]ledger.Quorum{first.Quorum, second.Quorum}
+	p.Vouches = slices.Concat(first.vouches, second.vouches)
 	q.keep(p)
 }

@@ -6,9 +6,12 @@ import (
 
 // A Report is what the evidence shows.
 type Report struct {
-	Fork *Fork // nil if all that is committed can be one history
+	Fork *Fork // nil if all that is shown to be committed can be one history: see Decided
 	// Gaps may hide a fork, or who caused one. A report with any is not a clean one.
 	Gaps []Gap
+	// Unjudged is the blocks that come with votes, and whose charter is missing or lacks its lineage. Any may be
+	// committed, and on another branch. A report with any is not a clean one.
+	Unjudged []ledger.Tip
 	// Verdict holds a proof for each culprit and offence. A lie that did not get
 	// as far as a fork is in it too.
 	Verdict ledger.Verdict
@@ -22,14 +25,18 @@ type Report struct {
 	Rejected  int           // invalid charters, and forged promises, yields, matches and stops
 }
 
+// Decided reports whether the evidence shows a fork, or else shows that there is none among its blocks.
+func (r *Report) Decided() bool { return r.Fork != nil || len(r.Gaps)+len(r.Unjudged) == 0 }
+
 // Report judges the evidence so far. More may be added afterwards.
 func (a *Auditor) Report() *Report {
 	a.sort()
 	terms := a.terms()
-	r := &Report{Verdict: a.blame(), Rejected: a.rejected}
+	r := &Report{Unjudged: a.unjudged(), Verdict: a.blame(), Rejected: a.rejected}
 	r.Fork, r.Gaps = a.fork(terms)
 	for _, t := range terms {
-		r.Committed, r.Head = r.Committed+len(t.blocks), t.top().Header
+		r.Head = t.top().Header
+		r.Committed += len(t.blocks)
 		if t.Recovery == nil {
 			continue
 		}

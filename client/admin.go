@@ -29,7 +29,8 @@ type Progress struct {
 func (c *Client) Replace(ctx context.Context, swaps []Swap, report func(Progress)) (Progress, error) {
 	var named, newcomers []string
 	for _, s := range swaps {
-		named, newcomers = append(named, s.Old+"="+s.New), append(newcomers, s.New)
+		named = append(named, s.Old+"="+s.New)
+		newcomers = append(newcomers, s.New)
 	}
 	s := &submission{client: c, newcomers: newcomers, report: report}
 	err := s.run(ctx, ledger.Replacing(named...))
@@ -62,6 +63,23 @@ func (c *Client) Cancel(ctx context.Context, name string) error {
 func (c *Client) Revoke(ctx context.Context, key ledger.Key) (seconded bool, _ error) {
 	s := &submission{client: c}
 	err := s.run(ctx, ledger.Revoking(key))
+	return s.seconded, err
+}
+
+// Waive lets a node that is leaving be released while the archive is failing, before the acceptors have copied all
+// that they retain. Entries that only it and the archive had may then be lost. A waiver holds only once it is
+// seconded: operators of two hospitals have made it, or of the one that has every acceptor.
+func (c *Client) Waive(ctx context.Context, name string) (seconded bool, _ error) {
+	s := &submission{client: c}
+	err := s.run(ctx, ledger.Waiving(name))
+	return s.seconded, err
+}
+
+// Upgrade switches the log to its next protocol version, which every seated member must have. Older programs can then no longer
+// run a node. The log is switched only once operators of two hospitals have asked, or of the one that has every acceptor.
+func (c *Client) Upgrade(ctx context.Context, to ledger.Protocol) (switched bool, _ error) {
+	s := &submission{client: c}
+	err := s.run(ctx, ledger.Upgrading(to))
 	return s.seconded, err
 }
 

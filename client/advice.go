@@ -57,13 +57,15 @@ func adviseMembers(s *Status) (advice []string) {
 			continue
 		}
 		if len(spares) > 0 {
-			cure, spares = cure+fmt.Sprintf("replace it: kestrel member replace %s=%s", m.Name, spares[0]), spares[1:]
+			cure += fmt.Sprintf("replace it: kestrel member replace %s=%s", m.Name, spares[0])
+			spares = spares[1:]
 		} else {
 			cure += "enrol and start a spare to replace it."
 		}
 		advice = append(advice, cure)
 		for _, old := range s.Members {
-			if old.Successor == m.Name && old.Standing == "leaving" && !old.Barred && old.Heartbeat != nil && old.Heartbeat.Alive {
+			alive := old.Heartbeat != nil && old.Heartbeat.Alive
+			if old.Successor == m.Name && old.Standing == "leaving" && !old.Barred && alive {
 				advice = append(advice, fmt.Sprintf("Or keep %s, which cannot finish leaving without %s: kestrel member cancel %[1]s", old.Name, m.Name))
 			}
 		}

@@ -9,19 +9,24 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/packer"
 )
 
+// tickEvery is how often an appender looks at its timeouts: several times within the shortest.
 const tickEvery = 20 * time.Millisecond
 
 var errNoQuorum = errors.New("the cluster may be short of a quorum: see its status")
 
-// An appender carries all of a client's entries to one maker at a time, and
+// An appender carries all of a client's entries to one packer at a time, and
 // hands over their results. move.go says to which.
 type appender struct {
 	client     *Client
-	room       *semaphore.Weighted // bytes
-	wanted     chan struct{}       // there is a writer
-	reconsider chan struct{}       // the members may have changed
+	quota      *semaphore.Weighted // bytes
+	wanted     await.Signal        // there is a writer
+	reconsider await.Signal        // the members may have changed
 
 	mu     sync.Mutex
 	unsent []*pending
@@ -33,21 +38,23 @@ type appender struct {
 	route  Route
 
 	// Only run uses the rest.
-	move       *move
-	ready      []*pending // results to hand over
-	timeout    time.Duration
-	stayAway   time.Duration
-	returnAt   time.Time // to the hospital's node, after it was slow
-	progressed bool      // an oldest entry has been answered since the last tick
-	progressAt time.Time // the last tick with progress, or with nothing waiting
-	heardAt    time.Time // from the stream
-	trouble    error     // why the last stream ended
+	move          *move
+	cutShort      *stream    // was given up on, though the wait for its fresh head had taken part of the time
+	ready         []*pending // results to hand over
+	timeout       pace.Backoff[time.Duration]
+	returnBackoff pace.Backoff[time.Duration]
+	returnAt      time.Time // to the hospital's node, after it was slow
+	progressed    bool      // an oldest entry has been answered since the last tick
+	progressAt    time.Time // the last tick with progress, or with nothing waiting
+	heardAt       time.Time // from the stream
+	trouble       error     // why the last stream ended
 }
 
 func newAppender(c *Client) *appender {
 	return &appender{
-		client: c, room: semaphore.NewWeighted(MaxInFlightBytes), timeout: minTimeout, stayAway: minStayAway,
-		wanted: make(chan struct{}, 1), reconsider: make(chan struct{}, 1),
+		client: c, quota: semaphore.NewWeighted(MaxInFlightBytes),
+		timeout: pace.NewBackoff(minTimeout, maxTimeout), returnBackoff: pace.NewBackoff(minReturnBackoff, maxReturnBackoff),
+		wanted: await.NewSignal(), reconsider: await.NewSignal(),
 	}
 }
 
@@ -69,7 +76,9 @@ func (a *appender) add(p *pending) {
 	} else {
 		w.last.next = p
 	}
-	if w.last, p.held = p, true; w.gate == nil {
+	w.last = p
+	p.held = true
+	if w.gate == nil {
 		a.release(p)
 	}
 }
@@ -79,9 +88,10 @@ func (a *appender) release(p *pending) {
 	if w := p.writer; p.entry.Condition != nil && !w.pastConditions {
 		w.gate = p
 	}
-	p.held, a.unsent = false, append(a.unsent, p)
+	a.unsent = append(a.unsent, p)
+	p.held = false
 	if len(a.unsent) == 1 && a.stream != nil {
-		signal(a.stream.work)
+		a.stream.work.Raise()
 	}
 }
 
@@ -90,6 +100,7 @@ func (a *appender) run() {
 	a.mu.Lock()
 	a.closed = err
 	a.mu.Unlock()
+	a.endMove()
 	a.giveUp(err)
 }
 
@@ -151,8 +162,11 @@ func (a *appender) use(s *stream) {
 		}
 		seen[oldest.writer] = true
 		for p := oldest.writer.first; p != nil; p = p.next {
-			if errors.Is(p.err, ErrGap) { // the entries before it are about to be sent again
-				p.answered, p.err = false, nil
+			// After a gap, the entries before it are about to be sent again. With no link, only the stream ties an entry to the next.
+			if errors.Is(p.err, ErrGap) || p.answered && p.link == 0 && s != nil {
+				p.answered = false
+				p.receipt = nil
+				p.err = nil
 			}
 			if !p.answered && !p.held {
 				unsent = append(unsent, p)
@@ -160,12 +174,17 @@ func (a *appender) use(s *stream) {
 		}
 	}
 	if s != nil {
-		a.route.Node, a.route.Streams = "", a.route.Streams+1
+		a.route.Node = ""
+		a.route.Streams++
 		if s.node != nil {
 			a.route.Node = s.node.name()
 		}
 	}
-	a.stream, a.next, a.unsent, a.sent, a.base = s, nil, unsent, nil, 0
+	a.stream = s
+	a.next = nil
+	a.unsent = unsent
+	a.sent = nil
+	a.base = 0
 	if s != nil {
 		s.since = time.Now()
 		go s.send(a)
@@ -174,6 +193,9 @@ func (a *appender) use(s *stream) {
 }
 
 func (a *appender) onReply(r reply) error {
+	if n := a.stream.node; n != nil && !a.client.believesAlone(n) {
+		r = r.doubted(n)
+	}
 	err := a.apply(r)
 	a.deliver()
 	a.heardAt = time.Now()
@@ -192,8 +214,9 @@ func (a *appender) onReply(r reply) error {
 	return nil
 }
 
-// apply records a maker's answers. An error means that it is of no more use.
+// apply records a packer's answers. An error means that it is of no more use.
 func (a *appender) apply(r reply) error {
+	proved := a.checkProofs(r.answers)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for i := range r.answers {
@@ -206,7 +229,7 @@ func (a *appender) apply(r reply) error {
 			return answer.Err
 		case answer.Err != nil:
 			p.refuse(answer.Err)
-		case a.stream.signed(a.client, answer.Listed) || answer.Listed.Pack.SpeaksFor(&p.entry) && answer.Proves(p.leaf):
+		case proved[i] == p:
 			p.prove(answer)
 		default:
 			return fmt.Errorf("it sent a bad proof for entry %d of writer %s", p.entry.Sequence, p.writer.id)
@@ -217,6 +240,27 @@ func (a *appender) apply(r reply) error {
 	}
 	a.trim()
 	return r.err
+}
+
+// checkProofs returns the entry that each answer proves, or nil. It hashes outside the lock, which every Send needs.
+func (a *appender) checkProofs(answers []packer.Answer) []*pending {
+	proved := make([]*pending, len(answers))
+	a.mu.Lock()
+	for i := range answers {
+		proved[i] = a.waiting(answers[i].Index)
+	}
+	a.mu.Unlock()
+	for i, p := range proved {
+		switch answer := &answers[i]; {
+		case p == nil:
+		case answer.Err != nil:
+			proved[i] = nil
+		case a.stream.signed(a.client, answer.Listed):
+		case !answer.Listed.Pack.SpeaksFor(&p.entry) || !answer.Proves(p.leaf):
+			proved[i] = nil
+		}
+	}
+	return proved
 }
 
 // waiting returns the entry with an index on the stream, unless it has its answer.
@@ -269,12 +313,21 @@ func (a *appender) onTick() error {
 	idle := len(a.sent)+len(a.unsent) == 0
 	a.mu.Unlock()
 	if a.progressed || idle {
-		a.progressed, a.progressAt, a.trouble = false, time.Now(), nil
-		a.timeout = max(minTimeout, a.timeout-a.timeout/16)
+		a.progressed = false
+		a.progressAt = time.Now()
+		a.trouble = nil
+		a.timeout.Ease(timeoutEasing)
 	}
-	if limit := a.client.options.Timeout; limit > 0 && time.Since(a.progressAt) > limit {
+	limit := a.client.options.Timeout
+	if limit > 0 && time.Since(a.progressAt) > limit && !a.client.verifier.fetcher.progressedWithin(limit) {
 		if a.trouble == nil && a.stream != nil && a.stream.node == nil {
-			a.trouble = a.client.maker.Trouble()
+			a.trouble = a.client.packer.Trouble()
+		}
+		if s := a.stream; s != nil { // otherwise the search for one goes on, for the caller's next try
+			a.endMove()
+			if s.proved && s.since.After(a.progressAt) {
+				a.cutShort = s
+			}
 		}
 		a.giveUp(noting(stalled(limit), cmp.Or(a.trouble, errNoQuorum)))
 		a.progressAt = time.Now()
@@ -286,7 +339,6 @@ func (a *appender) onTick() error {
 
 // giveUp ends every entry in flight, and with them their writers.
 func (a *appender) giveUp(why error) {
-	a.endMove()
 	a.use(nil)
 	a.mu.Lock()
 	for _, p := range a.unsent {

@@ -13,8 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/frontend/maker"
+	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/ledger"
 )
 
@@ -50,18 +51,19 @@ type Client struct {
 	tls         *tls.Config
 	verifier    *verifier
 	nodes       *directory
-	keeper      *keeper
 	appender    *appender
-	maker       *maker.Maker // nil if the client cannot sign
+	packer      *packer.Packer // nil if the client cannot sign
 
 	usualEnd atomic.Int64 // how long a fresh end has lately taken
+	// Lookups share their calls for the log's end.
+	freshEnd, anyEnd sharedCall
 
 	dating chan struct{} // held while datedAt is used
 	// datedAt is when a fresh head was last fetched for dating writers.
 	datedAt time.Time
 
 	fetching   chan struct{} // held while a list's charter is fetched
-	accusation chan struct{} // one hospital says that a node in use is barred
+	accusation await.Signal  // one hospital says that a node in use is barred
 
 	ctx      context.Context // ends as Close begins, and every call with it
 	cancel   context.CancelFunc
@@ -87,15 +89,15 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 		verifier:    newVerifier(profile.Genesis),
 		dating:      make(chan struct{}, 1),
 		fetching:    make(chan struct{}, 1),
-		accusation:  make(chan struct{}, 1),
+		accusation:  await.NewSignal(),
 	}
-	c.verifier.saved.to, c.verifier.onFork = options.Evidence, c.onFork
+	c.verifier.saved.to = options.Evidence
+	c.verifier.onFork = c.onFork
 	c.verifier.fetcher = newLineageFetcher(c, profile)
 	if err := credentials.Teach(c.verifier.lineage); err != nil {
 		return nil, fmt.Errorf("%w: profile: %w", ErrInvalid, err)
 	}
-	c.keeper = openKeeper(c.verifier.kept, profile.KeptDir, c.verifier.lineage.ID())
-	c.verifier.keptDir = c.keeper.dir
+	c.verifier.folder = openKept(c.verifier.kept, profile.KeptDir, c.verifier.lineage.ID())
 	if options.Seen != nil {
 		if err := c.verifier.startFrom(options.Seen); err != nil {
 			return nil, err
@@ -103,19 +105,22 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 	}
 	c.sockets, c.hangUp = context.WithCancel(context.Background())
 	c.ctx, c.cancel = context.WithCancel(c.sockets)
-	c.nodes, c.appender, c.maker = newDirectory(c, profile), newAppender(c), c.newMaker()
+	c.nodes, c.appender, c.packer = newDirectory(c, profile), newAppender(c), c.newPacker()
 	c.running.Go(c.verifier.fetcher.run)
-	c.verifier.nodes, c.close = c.nodes, sync.OnceValue(c.shutDown)
+	c.verifier.nodes = c.nodes
+	c.close = sync.OnceValue(c.shutDown)
 	if err := cmp.Or(c.discover(ctx), c.verifier.followEras()); err != nil {
 		c.hangUp()
 		return nil, err
 	}
 	c.running.Go(c.keepUp)
 	c.running.Go(c.keepConfirming)
-	c.running.Go(func() { c.keeper.run(c.ctx) })
+	c.running.Go(func() {
+		c.verifier.folder.Run(c.ctx, func(err error) { c.log.Warn("commits are not being saved", "err", err) })
+	})
 	c.running.Go(c.appender.run)
-	if c.maker != nil {
-		c.running.Go(func() { c.maker.Run(c.ctx) })
+	if c.packer != nil {
+		c.running.Go(func() { c.packer.Run(c.ctx) })
 	}
 	return c, nil
 }
@@ -131,10 +136,10 @@ func (c *Client) Close() error { return c.close() }
 func (c *Client) shutDown() (err error) {
 	c.cancel()
 	c.running.Wait()
-	c.keeper.write()
+	c.verifier.folder.Write()
 	c.confirmRest()
 	c.hangUp()
-	c.keptFile, err = c.keeper.close()
+	c.keptFile, err = c.verifier.folder.Close()
 	unsaved := c.verifier.saved.close()
 	if fork := c.verifier.fork.Load(); fork != nil {
 		return fork

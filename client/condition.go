@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/kestrel/internal/frontend/maker"
+	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/ledger"
 )
 
@@ -17,7 +17,7 @@ type ConditionError struct {
 
 func (e *ConditionError) Unwrap() error { return ErrConditionFailed }
 
-func (e *ConditionError) Error() string { return maker.Explain(e.Refusal) }
+func (e *ConditionError) Error() string { return packer.Explain(e.Refusal) }
 
 // Winner returns the position of the entry that failed the condition.
 // There is none if the mark was too old to judge, or no mark of this log.
@@ -49,7 +49,9 @@ func (w *Writer) goOnAfter(err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if stop, stopped := errors.AsType[stopError](w.stopped); stopped && errors.Is(err, stop.why) {
-		w.stopped, w.next, w.restarts = nil, w.resumeAt, w.restarts+1
+		w.stopped = nil
+		w.at = w.resumeAt
+		w.restarts++
 	}
 }
 

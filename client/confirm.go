@@ -6,33 +6,21 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/ledger"
 )
-
-const (
-	confirmEvery   = time.Second
-	confirmPause   = 20 * time.Millisecond // between requests, however fast commits come
-	confirmTimeout = 2 * time.Second       // for one request, and for all that Close makes
-
-	// A commit that has waited for overdueAfter may be above the end of an idle log. So the
-	// client then makes the log grow, with fresh reads, until nodes can judge that commit.
-	overdueAfter = 4 * time.Second
-)
-
-// A question is what a node is asked about its head.
-type question struct {
-	fresh   bool
-	confirm api.Confirm
-}
 
 // end asks a node for the log's length. A node can give a fresh one only while
 // it is in touch with a quorum, so this is also the test of a node worth using.
 func (v *verifier) end(ctx context.Context, from link, fresh bool) (ledger.Position, error) {
-	commit, err := v.ask(ctx, from, question{fresh: fresh})
+	commit, err := v.ask(ctx, from, kept.Question{Fresh: fresh})
 	if err != nil {
 		return 0, err
 	}
@@ -41,14 +29,14 @@ func (v *verifier) end(ctx context.Context, from link, fresh bool) (ledger.Posit
 
 // ask returns a node's head, which is verified and not yet accepted. If the head is above the client's highest
 // commit, it is proved to descend from that. If it is to be fresh, it is proved to be made after the call began.
-func (v *verifier) ask(ctx context.Context, from link, q question) (*ledger.Commit, error) {
+func (v *verifier) ask(ctx context.Context, from link, q kept.Question) (*ledger.Commit, error) {
 	if err := v.ended(); err != nil {
 		return nil, err
 	}
-	seen := v.kept.sample(q.confirm != api.Confirm_CONFIRM_UNSPECIFIED)
-	request := &api.HeadRequest{Seen: v.headersOf(seen.commits), Confirm: q.confirm}
+	seen := v.kept.Sample(q)
+	request := &api.HeadRequest{Seen: seen.Seen(v.lineage), Confirm: q.Confirm}
 	var nonce ledger.Nonce
-	if q.fresh {
+	if q.Fresh {
 		rand.Read(nonce[:])
 		request.Nonce = nonce[:]
 	}
@@ -56,7 +44,7 @@ func (v *verifier) ask(ctx context.Context, from link, q question) (*ledger.Comm
 	if err != nil {
 		return nil, callError(err)
 	} else if len(res.GetExhibit()) > 0 {
-		return nil, v.judge(res.GetExhibit(), seen.commits)
+		return nil, v.judge(res.GetExhibit(), seen.Commits)
 	}
 	commit := new(ledger.Commit)
 	if err := ledger.Unmarshal(res.GetCommit(), commit); err != nil {
@@ -65,16 +53,16 @@ func (v *verifier) ask(ctx context.Context, from link, q question) (*ledger.Comm
 	if err := v.verify(ctx, from, commit); err != nil {
 		return nil, err
 	}
-	if err := addHeaders(seen.headers, commit, res.GetDescent()); err != nil {
+	if err := seen.Link(commit, res.GetDescent()); err != nil {
 		return nil, err
 	}
-	v.credit(res.GetHeads(), seen.headers)
+	v.kept.Credit(seen, res.GetHeads(), kept.Witnesses{Lineage: v.lineage, Barred: v.nodes.isBarred, Enough: v.nodes.enoughHospitals()})
 
-	highest := tipOf(seen.highest)
-	if q.fresh && !follows(commit, nonce, res.GetNoncePath()) {
+	highest := tipOf(seen.Highest)
+	if q.Fresh && !follows(commit, nonce, res.GetNoncePath()) {
 		return nil, errors.New("its head is not proved to be fresh")
 	}
-	if seen.highest != nil && (q.fresh || tipOf(commit).Height > highest.Height) && !seen.headers.Ancestry(tipOf(commit).Hash)[highest.Hash] {
+	if seen.Highest != nil && (q.Fresh || tipOf(commit).Height > highest.Height) && !seen.Headers.Ancestry(tipOf(commit).Hash)[highest.Hash] {
 		return nil, fmt.Errorf("its head is not proved to descend from %v, which this client has verified", highest)
 	}
 	return commit, nil
@@ -85,82 +73,57 @@ func follows(commit *ledger.Commit, nonce ledger.Nonce, encoded []byte) bool {
 	return ledger.Unmarshal(encoded, &path) == nil && commit.Proposals[0].Follows(nonce, path)
 }
 
-// addHeaders adds those of a commit and of a descent. Each goes under its own hash, so a false one links nothing.
-func addHeaders(headers ledger.Headers, commit *ledger.Commit, descent [][]byte) error {
-	for i := range commit.Proposals {
-		headers[commit.Proposals[i].Hash()] = &commit.Proposals[i].Header
-	}
-	for _, encoded := range descent {
-		h := new(ledger.Header)
-		if err := ledger.Unmarshal(encoded, h); err != nil {
-			return err
-		}
-		headers[h.Hash()] = h
-	}
-	return nil
-}
-
-// credit counts each signed head for the commits that it is shown to descend from.
-func (v *verifier) credit(heads [][]byte, headers ledger.Headers) {
-	for _, encoded := range heads[:min(len(heads), 2)] {
-		var head ledger.Head
-		if ledger.Unmarshal(encoded, &head) == nil && v.lineage.CheckHead(&head) == nil && !v.nodes.isBarred(head.Node.Key) {
-			v.kept.credit(head.Node.Hospital, headers.Ancestry(head.Tip.Hash), v.nodes.enoughHospitals())
-		}
-	}
-}
-
 // keepConfirming follows the head, and has the kept commits confirmed, until the client is closed.
 func (c *Client) keepConfirming() {
-	ticker := time.NewTicker(confirmEvery)
+	ticker := time.NewTicker(kept.ConfirmEvery)
 	defer ticker.Stop()
-	for turn := 1; sleep(c.ctx, confirmPause); turn++ {
-		q := question{confirm: api.Confirm_CONFIRM_AS_KNOWN}
+	for turn := 1; await.Sleep(c.ctx, kept.ConfirmPause); turn++ {
+		crowded := false
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-ticker.C:
-		case <-c.verifier.kept.crowded:
-			q.confirm = api.Confirm_CONFIRM_SOON
+		case <-c.verifier.kept.Crowded():
+			crowded = true
 		}
-		_, waited := c.verifier.kept.backlog()
-		n := c.nodes.inTurn(turn, waited > overdueAfter)
-		if waited == 0 {
-			q.confirm = api.Confirm_CONFIRM_UNSPECIFIED
-		} else if waited > overdueAfter {
-			q = question{fresh: turn%2 == 0, confirm: api.Confirm_CONFIRM_SOON} // only a fresh one needs a quorum
-		}
+		_, waited := c.verifier.kept.Backlog()
+		n := c.nodes.inTurn(turn, waited > kept.OverdueAfter)
 		if best := c.nodes.best(anyNode); n == nil && waited > 0 && len(best) > 0 {
 			n = best[0] // such as a spare that the caller has named
 		}
 		if n != nil {
-			c.confirmAt(n, q)
+			c.confirmAt(n, kept.Ask(turn, waited, crowded))
 		}
 	}
 }
 
-func (c *Client) confirmAt(n *node, q question) {
-	ctx, cancel := context.WithTimeout(c.ctx, confirmTimeout)
+func (c *Client) confirmAt(n *node, q kept.Question) {
+	ctx, cancel := context.WithTimeout(c.ctx, kept.ConfirmTimeout)
 	defer cancel()
 	commit, err := c.verifier.ask(ctx, n.link(), q)
 	if err == nil {
 		_ = c.verifier.accept(commit) // calls report it
-	} else if !q.fresh && c.ctx.Err() == nil {
+	} else if !q.Fresh && c.ctx.Err() == nil {
 		_ = c.nodes.blame(n, err)
 	}
 }
 
 // confirmRest tries, for a short time, to leave none of this process's commits unconfirmed.
 func (c *Client) confirmRest() {
-	done := func() bool { own, _ := c.verifier.kept.backlog(); return own == 0 }
+	done := func() bool {
+		own, _ := c.verifier.kept.Backlog()
+		return own == 0
+	}
 	if done() || c.verifier.ended() != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(c.sockets, min(confirmTimeout, cmp.Or(c.options.Timeout, confirmTimeout)))
+	ctx, cancel := context.WithTimeout(c.sockets, min(kept.ConfirmTimeout, cmp.Or(c.options.Timeout, kept.ConfirmTimeout)))
 	defer cancel()
 	var attempts atomic.Int64
 	pick(ctx, c.nodes, anyNode, func(ctx context.Context, n *node) (struct{}, error) {
-		_, err := c.verifier.ask(ctx, n.link(), question{fresh: attempts.Add(1)%3 == 0, confirm: api.Confirm_CONFIRM_SOON})
+		const freshEvery = 3 // attempts: a fresh read moves an idle log on, but needs a quorum
+		fresh := attempts.Add(1)%freshEvery == 0
+		_, err := c.verifier.ask(ctx, n.link(), kept.Question{Fresh: fresh, Confirm: api.Confirm_CONFIRM_SOON})
 		if done() {
 			return struct{}{}, nil
 		}
@@ -172,6 +135,22 @@ func (c *Client) confirmRest() {
 // hospitals when it was closed, and the evidence bundle that keeps them. Call it after [Client.Close]. A later
 // client with the same profile has them confirmed, or ends with a [*ForkError].
 func (c *Client) Unconfirmed() (commits int, file string) {
-	commits, _ = c.verifier.kept.backlog()
+	commits, _ = c.verifier.kept.Backlog()
 	return commits, c.keptFile
+}
+
+// openKept takes over what earlier clients kept. If the profile's folder cannot be made, it uses the user's cache folder.
+func openKept(set *kept.Set, dir string, log ledger.Hash) *kept.Folder {
+	cache, err := os.UserCacheDir()
+	if dir != "" && err == nil && os.MkdirAll(dir, 0o700) != nil {
+		dir = filepath.Join(cache, "kestrel", "kept")
+	}
+	return kept.Open(set, dir, log)
+}
+
+func tipOf(c *ledger.Commit) ledger.Tip {
+	if c == nil {
+		return ledger.Tip{}
+	}
+	return c.Certificate.Tip
 }

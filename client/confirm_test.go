@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/store/charterstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -78,8 +80,47 @@ func TestAConfirmedReadLeavesOnlyItsHighestCommit(t *testing.T) {
 	}
 	clients.Wait()
 	run()
-	if records, files, _ := f.kept(); files != 1 || len(records) != 1 || records[0].Commit.Certificate.Tip.Height != f.log.Head().Height {
+	records, files, _ := f.kept()
+	charters := len(f.log.Charters)
+	if files != 1 || len(records) != charters+1 || records[charters].Commit.Certificate.Tip.Height != f.log.Head().Height {
 		t.Errorf("%d records are left, in %d files", len(records), files)
+	}
+	auditor := audit.New(ledger.NewLineage(f.log.Genesis))
+	for _, r := range records {
+		auditor.AddRecord(r)
+	}
+	if head := auditor.Report().Head; head != f.log.Head().Header {
+		t.Errorf("with genesis alone, what is left proves only block %d", head.Height)
+	}
+}
+
+// The newest charters are in the bundle, and the older ones in the charter store.
+func TestWhatIsKeptOfAnOldLogProvesItsHeadWithGenesisAlone(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 2).keep()
+	f.profile.LineageDir = t.TempDir()
+	for _, rounds := range []int{60, 7, 7} {
+		f.do(func() {
+			for range rounds {
+				f.log.Open(f.log.ByYield(f.log.Charter().Round.Leader, f.log.Charter().Acceptors))
+			}
+		})
+		c := f.dial(client.Options{})
+		_, err := c.End(deadline(t), false)
+		check(t, errors.Join(err, c.Close()))
+
+		auditor := audit.New(ledger.NewLineage(f.log.Genesis))
+		records, _, _ := f.kept()
+		for _, r := range records {
+			auditor.AddRecord(r)
+		}
+		stored, err := os.ReadFile(filepath.Join(f.profile.LineageDir, charterstore.BundleFile))
+		check(t, err)
+		_, err = audit.ReadBundle(bytes.NewReader(stored), auditor.AddRecord)
+		check(t, err)
+		if r := auditor.Report(); !r.Decided() || r.Head != f.log.Head().Header || len(records) > 40 {
+			t.Errorf("%d records prove block %d of %d", len(records), r.Head.Height, f.log.Head().Height)
+		}
 	}
 }
 

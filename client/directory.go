@@ -12,15 +12,14 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
 const (
 	// A node that fails is left alone for a time that doubles with each failure,
 	// and is used only for want of others until it has gone a while without one.
-	minRest  = 25 * time.Millisecond
-	maxRest  = time.Second
-	shunTime = 5 * time.Second
+	failedFor = 5 * time.Second
 
 	// For this long a newcomer is the last choice of readers, since it is still copying the log.
 	newFor = 10 * time.Second
@@ -28,6 +27,8 @@ const (
 	// Of nodes that are otherwise equal, a client prefers the nearest. It counts distance in steps
 	// of nearBy, so that clients still spread over the nodes of one site.
 	nearBy = 10 * time.Millisecond
+	// unmeasured stands for the time of a node that has not been timed, and puts it last.
+	unmeasured = time.Hour
 
 	// A client whose hospital has a replica or a gateway-only node asks an acceptor only on one turn in this many.
 	acceptorTurns = 5
@@ -52,22 +53,24 @@ type node struct {
 	link      func() link                // for all but appends, which must not queue behind reads
 	view      atomic.Pointer[api.Member] // what the client believes of it, or nil
 	heard     atomic.Bool                // it has answered for itself, and has not failed to since
+	member    atomic.Bool                // a charter or other nodes show that it is one (word.go)
+	disowned  atomic.Bool                // it is not shown to be one, and an acceptor has said that it is none
 	overtaken atomic.Bool                // a node that was asked later answered first, and it has not answered since
 
 	// Guarded by the directory's lock.
 	hearsay
 	idleAt    time.Time     // when it was last known not to follow the log
 	roundTrip time.Duration // 0 until it has been reached
-	failures  int
+	backoff   pace.Backoff[time.Duration]
 	failedAt  time.Time
 }
 
 func (n *node) name() string { return cmp.Or(n.info.Enrolment.Name, n.address) }
 
-func (n *node) shunned() bool { return time.Since(n.failedAt) < shunTime }
+func (n *node) failedLately() bool { return time.Since(n.failedAt) < failedFor }
 
-func (n *node) resting() bool {
-	return time.Since(n.failedAt) < min(minRest<<min(n.failures, 8), maxRest)
+func (n *node) inBackoff() bool {
+	return time.Since(n.failedAt) < n.backoff.Wait()
 }
 
 // A directory is the nodes that the client may use: those of its own hospital, the acceptors and
@@ -102,6 +105,7 @@ func newDirectory(c *Client, profile *Profile) *directory {
 
 func (d *directory) newNode(info ledger.NodeInfo, address string) *node {
 	n := &node{info: info, address: address, order: rand.Uint64()} //nolint:gosec // no secret
+	n.backoff = pace.NewBackoff(pace.FirstRetry, pace.SlowestRetry)
 	n.link = sync.OnceValue(func() link { return d.linkTo(d.client.sockets, n) })
 	return n
 }
@@ -122,7 +126,7 @@ func relayed(m *api.Member) bool  { return m.GetReplica() || m.GetGatewayOnly() 
 func (d *directory) rank(n *node) rank {
 	m := n.view.Load()
 	switch own := m.GetHospital() == d.client.credentials.Hospital; {
-	case m == nil || released(m) || m.GetBarred():
+	case m == nil || released(m) || m.GetBarred() || n.disowned.Load():
 		return rankStray
 	case m.GetStanding() != api.Standing_STANDING_SERVING:
 		return rankLeaving
@@ -146,13 +150,14 @@ func (d *directory) following(n *node) bool { return d.rank(n) <= rankServing }
 func (d *directory) best(suits filter) []*node {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	only, scores := d.client.options.Node, map[*node][3]int64{}
+	only := d.client.options.Node
+	scores := map[*node][3]int64{}
 	for _, n := range d.all() {
 		if only != "" && n.name() != only || n.view.Load().GetBarred() || !suits(n) {
 			continue
 		}
-		score := [3]int64{int64(d.rank(n)), 0, int64(cmp.Or(n.roundTrip, time.Hour) / nearBy)}
-		if n.shunned() || n.overtaken.Load() {
+		score := [3]int64{int64(d.rank(n)), 0, int64(cmp.Or(n.roundTrip, unmeasured) / nearBy)}
+		if n.failedLately() || n.overtaken.Load() {
 			score[0] += int64(rankStray)
 		}
 		if time.Since(n.idleAt) < newFor {
@@ -169,7 +174,7 @@ func (d *directory) best(suits filter) []*node {
 // inTurn returns a node for a routine question, or nil. It is not always the same one, so that
 // a node which is cut off, or lies, cannot make its view last.
 func (d *directory) inTurn(turn int, doubtful bool) *node {
-	nodes := d.best(func(n *node) bool { return d.following(n) && !n.shunned() })
+	nodes := d.best(func(n *node) bool { return d.following(n) && !n.failedLately() })
 	if len(nodes) == 0 {
 		return nil
 	} else if !nodes[0].view.Load().GetVoting() && turn%acceptorTurns != 0 && !doubtful {
@@ -197,9 +202,10 @@ func (d *directory) blame(n *node, err error) error {
 	d.client.log.Warn("node failed", "node", n.name(), "err", err)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	n.failures++
-	if !n.shunned() {
-		n.failures = 0
+	if n.failedLately() {
+		n.backoff.Grow()
+	} else {
+		n.backoff.Reset()
 	}
 	n.failedAt = time.Now()
 	return fmt.Errorf("%s: %w", n.name(), err)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,21 +11,25 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
 
 const (
+	// refreshEvery is how old the client lets its knowledge of the cluster grow: the members, a replacement's progress, and the head that dates new writers.
 	refreshEvery  = time.Second
-	refreshPause  = 20 * time.Millisecond // between refreshes, however fast rounds change
-	surveyTimeout = 3 * time.Second
+	refreshPause  = 20 * time.Millisecond  // between refreshes, however fast rounds change
+	surveyTimeout = 3 * time.Second        // before a survey begins again, so that dead addresses cannot hold it up
 	surveyGrace   = 300 * time.Millisecond // to wait for better lists once there is one
-	surveyPause   = 100 * time.Millisecond
+	surveyPause   = 100 * time.Millisecond // between waves of a survey, and between surveys: over a round trip
 
 	// A survey asks surveyWidth nodes at once, and as many more after each surveyPause.
 	surveyWidth = 16
 	maxSurveyed = 256
 
-	// charterTimeout bounds the wait for a list's charter. A long lineage is left to the first call that needs it.
+	// charterTimeout bounds the wait for what the client can do without for now: a list's charter, or an anchor.
+	// A long lineage is left to the first call that needs it.
 	charterTimeout = time.Second
 )
 
@@ -44,7 +49,7 @@ func (c *Client) discover(ctx context.Context) error {
 		if ctx.Err() == nil || last == nil {
 			last = err
 		}
-		if !sleep(ctx, surveyPause) {
+		if !await.Sleep(ctx, surveyPause) {
 			return ended(ctx, last)
 		}
 	}
@@ -55,32 +60,35 @@ func (c *Client) discover(ctx context.Context) error {
 	return nil
 }
 
-// A survey asks known addresses for the members, and then those that the answers name. It ends when enough
-// hospitals have given lists that are up to date and the client's own nodes have answered, or it can do no better.
+// A survey asks known addresses for the members, and then those that the answers name. It ends when enough hospitals'
+// acceptors have given lists that are up to date and the client's own nodes have answered, or it can do no better.
 type survey struct {
 	*Client
-	answers   chan surveyed
-	asked     map[string]bool
-	waiting   map[string]bool
-	hospitals map[string]bool // whose lists are up to date
+	answers chan surveyed
+	asked   map[string]bool
+	waiting map[string]bool
+	current []*enrol.Identity // the nodes whose lists are up to date
+	deniers []*enrol.Identity
 }
 
 type surveyed struct {
-	address, hospital string
-	current           bool
-	err               error
+	address string
+	peer    *enrol.Identity // nil if no node was reached
+	current bool
+	err     error
 }
 
 func (c *Client) survey(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	s := &survey{c, make(chan surveyed, maxSurveyed), map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	s := &survey{Client: c, answers: make(chan surveyed, maxSurveyed), asked: map[string]bool{}, waiting: map[string]bool{}}
 	ticker := time.NewTicker(surveyPause)
 	defer ticker.Stop()
 	err := errors.New("no node answered")
 	for width := surveyWidth; ; {
-		if s.askMore(ctx, width); len(s.waiting) == 0 {
-			return err
+		s.askMore(ctx, width)
+		if len(s.waiting) == 0 {
+			return cmp.Or(err, s.doubt())
 		}
 		var a surveyed
 		select {
@@ -89,8 +97,15 @@ func (c *Client) survey(ctx context.Context) error {
 			continue
 		case a = <-s.answers:
 		}
-		if delete(s.waiting, a.address); a.current {
-			s.hospitals[a.hospital] = true
+		delete(s.waiting, a.address)
+		if a.current {
+			s.current = append(s.current, a.peer)
+		}
+		if errors.Is(a.err, ErrDenied) && !s.believesDenial(a.peer) {
+			a.err = unconfirmed(a.peer.Name, a.err)
+			if err != nil && !errors.Is(err, ErrDenied) {
+				err = a.err
+			}
 		}
 		// Some nodes lag an admission, so a list that lacks the client's only node is no reason to stop.
 		usable := c.options.Node == "" || c.nodes.member(c.options.Node) != nil
@@ -98,15 +113,38 @@ func (c *Client) survey(ctx context.Context) error {
 		case usable && s.complete():
 			return nil
 		case a.err == nil:
-			if err = nil; usable {
+			err = nil
+			if usable {
 				time.AfterFunc(surveyGrace, cancel) // the first to fire counts
 			}
 		case err != nil && errors.Is(a.err, ErrDenied): // it stands unless another node answers
 			err = a.err
-		case err != nil && ctx.Err() == nil && !errors.Is(err, ErrDenied):
+		case err != nil && ctx.Err() == nil && len(s.deniers) == 0:
 			err = noting(errors.New("no node answered"), a.err)
 		}
 	}
+}
+
+// doubt returns an error if the lists lack the client's only node, but may be too old to have it.
+func (s *survey) doubt() error {
+	name := s.options.Node
+	if name == "" || s.nodes.member(name) != nil || s.nodes.acceptorHospitals(s.current) >= s.nodes.enoughHospitals() {
+		return nil
+	}
+	return fmt.Errorf("no node has named a member %q, but too few of them are up to date", name)
+}
+
+// believesDenial notes that a node has denied the client, and reports whether enough have.
+// A client that is denied gets no lists, so it can go only by the nodes' certificates and by its charter.
+func (s *survey) believesDenial(by *enrol.Identity) bool {
+	s.deniers = append(s.deniers, by)
+	switch {
+	case by.Name == s.options.Node, s.nodes.enoughHospitals() == 1:
+		return true
+	case by.Hospital == s.credentials.Hospital && s.nodes.acceptorHospitals([]*enrol.Identity{by}) == 1:
+		return true
+	}
+	return by.Hospital != s.deniers[0].Hospital
 }
 
 // askMore asks by address and takes any member's answer, since a new machine may have the address of an old one.
@@ -119,10 +157,12 @@ func (s *survey) askMore(ctx context.Context, width int) {
 		}
 		s.asked[address], s.waiting[address] = true, true
 		go func() {
-			a, from := surveyed{address: address}, s.newLink(ctx, address, "")
-			if a.current, a.err = s.askMembers(ctx, from); a.err == nil {
-				a.hospital = from.peer.Load().Hospital
-				s.nodes.noteAlias(address, from.peer.Load().Key)
+			a := surveyed{address: address}
+			from := s.newLink(ctx, address, "")
+			a.current, a.err = s.askMembers(ctx, from)
+			a.peer = from.peer.Load()
+			if a.err == nil {
+				s.nodes.noteAlias(address, a.peer.Key)
 			}
 			s.answers <- a
 		}()
@@ -132,11 +172,13 @@ func (s *survey) askMore(ctx context.Context, width int) {
 // unheard reports whether a node would be the best to use, if it answered.
 func (c *Client) unheard(n *node) bool {
 	m := n.view.Load()
-	return c.options.Node == "" && m.GetHospital() == c.credentials.Hospital && relayed(m) && !released(m) && !m.GetBarred() && !n.heard.Load()
+	ownReplica := m.GetHospital() == c.credentials.Hospital && relayed(m)
+	usable := !released(m) && !m.GetBarred()
+	return c.options.Node == "" && ownReplica && usable && !n.heard.Load()
 }
 
 func (s *survey) complete() bool {
-	return len(s.hospitals) >= s.nodes.enoughHospitals() &&
+	return s.nodes.acceptorHospitals(s.current) >= s.nodes.enoughHospitals() &&
 		len(s.nodes.addresses(func(n *node) bool { return s.unheard(n) && (s.waiting[n.address] || !s.asked[n.address]) })) == 0
 }
 
@@ -154,9 +196,9 @@ func (c *Client) askMembers(ctx context.Context, from link) (current bool, _ err
 	}
 	sender := *from.peer.Load()
 	if c.nodes.adopt(list{sender, res}) {
-		signal(c.accusation)
+		c.accusation.Raise()
 	}
-	signal(c.appender.reconsider)
+	c.appender.reconsider.Raise()
 	self := memberNamed(res.GetMembers(), sender.Name)
 	return res.GetLeader() != "" && (hasRole(self) || relayed(self)), nil
 }
@@ -166,8 +208,10 @@ func (c *Client) learnCharter(ctx context.Context, from link, hash ledger.Hash) 
 	ctx, cancel := context.WithTimeout(ctx, charterTimeout)
 	defer cancel()
 	if v := c.verifier; v.lineage.Charter(hash) == nil {
+		size := uint64(firstPageBytes) // several nodes may stand in at once, and would fill a thin link with the same charters
 		select {
 		case c.fetching <- struct{}{}:
+			size = pageBytes
 			defer func() { <-c.fetching }()
 		case <-time.After(surveyPause):
 		}
@@ -175,8 +219,10 @@ func (c *Client) learnCharter(ctx context.Context, from link, hash ledger.Hash) 
 		after := v.lineage.Before(ledger.Round{Generation: math.MaxUint64})
 		for more, steps := true, 0; more && v.lineage.Charter(hash) == nil && !v.fetcher.progressedWithin(leastPageTimeout); {
 			var err error // without the charter, the list only adds candidates
-			if after, _, more, err = v.fetcher.page(ctx, from, hash, after, pageBytes); errors.Is(err, ledger.ErrUnknownCharter) && steps < maxStepsBack {
-				after, more, steps = v.lineage.Before(after), true, steps+1 // the client's latest charter is of another branch
+			if after, _, more, err = v.fetcher.page(ctx, from, hash, after, size); errors.Is(err, ledger.ErrUnknownCharter) && steps < maxStepsBack {
+				after = v.lineage.Before(after) // the client's latest charter is of another branch
+				more = true
+				steps++
 			}
 		}
 		if v.lineage.Charter(hash) != nil {
@@ -190,26 +236,33 @@ func (c *Client) learnCharter(ctx context.Context, from link, hash ledger.Hash) 
 func (c *Client) keepUp() {
 	ticker := time.NewTicker(refreshEvery)
 	defer ticker.Stop()
-	for turn := 1; sleep(c.ctx, refreshPause); turn++ {
+	for turn := 1; await.Sleep(c.ctx, refreshPause); turn++ {
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-ticker.C:
 		case <-c.verifier.newRound:
-			signal(c.appender.reconsider)
+			c.appender.reconsider.Raise()
 		case <-c.accusation:
 			for _, n := range c.nodes.best(func(n *node) bool { return n.view.Load().GetVoting() }) {
 				c.running.Go(func() { c.refresh(n) }) // for a second opinion
 			}
 		}
-		if doubted := c.nodes.best(func(n *node) bool { return (c.unheard(n) || n.overtaken.Load()) && !n.shunned() }); len(doubted) > 0 {
+		if doubted := c.nodes.best(func(n *node) bool { return (c.unheard(n) || n.overtaken.Load()) && !n.failedLately() }); len(doubted) > 0 {
 			c.running.Go(func() { c.refresh(doubted[turn%len(doubted)]) })
 		}
-		if !c.refresh(c.nodes.inTurn(turn, false)) && c.options.Node == "" {
+		if !c.refresh(c.nodes.inTurn(turn, c.ownNodeInDoubt())) && c.options.Node == "" {
 			_ = c.survey(c.ctx) // calls report the cluster's absence; here it is only waited out
 		}
 		c.nodes.save()
 	}
+}
+
+// ownNodeInDoubt reports whether a node of the client's hospital answers, and is not yet known to be a member.
+func (c *Client) ownNodeInDoubt() bool {
+	return len(c.nodes.best(func(n *node) bool {
+		return n.info.Enrolment.Hospital == c.credentials.Hospital && n.heard.Load() && !c.hasWord(n)
+	})) > 0
 }
 
 // refresh asks one node, if it is not nil, and reports whether the answer was up to date.
@@ -227,14 +280,4 @@ func (c *Client) refresh(n *node) bool {
 		n.overtaken.Store(false)
 	}
 	return current
-}
-
-// sleep reports whether ctx outlasted the time.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,28 @@ func TestAnOldListDoesNotHideTheOnlyNode(t *testing.T) {
 		f.nodes[1].onMembers = func(*api.MembersResponse) { time.Sleep(500 * time.Millisecond) }
 	})
 	f.dial(client.Options{Node: "n2"})
+}
+
+// After a power cut, the first nodes to come back have old lists. They once made a client give up on its node for good.
+func TestOldListsAloneDoNotDenyTheOnlyNode(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 2)
+	f.do(func() {
+		for _, n := range f.nodes {
+			var answered atomic.Bool
+			n.onMembers = func(list *api.MembersResponse) {
+				if !answered.Swap(true) {
+					list.Members = list.GetMembers()[:1]
+					list.Height = 0
+					list.Leader = ""
+				}
+			}
+		}
+	})
+	f.dial(client.Options{Node: "n2"})
+
+	_, err := client.Dial(deadline(t), f.profile, client.Options{Node: "n9", DialContext: dialFake})
+	wantError(t, err, client.ErrInvalid, false, false)
 }
 
 // capture is the worst that a node can say: it alone is fit to use, and the others are elsewhere.
@@ -72,8 +95,8 @@ func TestARevokedNodeIsLeftOnTheWordOfTwoHospitals(t *testing.T) {
 		f.nodes[0].member.Barred = true
 		f.nodes[0].onMembers = func(list *api.MembersResponse) { list.Members[0].Barred = false }
 	})
-	// The client's own node is asked first, until it is left.
-	for ctx, unused, before := deadline(t), 0, -1; unused < 200; time.Sleep(10 * time.Millisecond) {
+	// The client's own node is asked first, until it is left. Then it stays unused for 3 s or more, which is longer than an unlucky one would.
+	for ctx, unused, before := deadline(t), 0, -1; unused < 300; time.Sleep(10 * time.Millisecond) {
 		_, err := c.End(ctx, false)
 		check(t, errors.Join(err, ctx.Err()))
 		f.do(func() {
@@ -81,6 +104,9 @@ func TestARevokedNodeIsLeftOnTheWordOfTwoHospitals(t *testing.T) {
 				unused, before = 0, f.nodes[0].heads
 			}
 		})
+		if before > 3000 {
+			t.Fatal("the revoked node is still used")
+		}
 	}
 }
 

@@ -18,7 +18,10 @@
 // when it may or may not be in the log; or with any other error, when this
 // attempt added nothing to the log. To settle an unknown outcome, send the same
 // bytes under the same writer id and sequence number: see [Writer.Resume],
-// or after a restart [Client.ResumeWriter] and [Client.LastSequence].
+// or after a restart [Client.ResumeWriterAt] and [Client.LastSequence].
+//
+// An entry never lands behind another than the one that its writer sent before it. Save
+// a [Bookmark] with each result, and that holds across a crash, or a restore from a backup, too.
 //
 // [Writer.AppendIf] appends only if nothing has been written under the entry's
 // key since the read that the caller decided on.

@@ -3,10 +3,8 @@ package client
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
-	"slices"
 
-	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/ledger"
 )
 
@@ -65,62 +63,38 @@ func (v *verifier) followEras() error {
 		return v.ended()
 	}
 	e := &EraError{Era: latest, From: v.lineage.Recovery(latest).End}
-	var lost []audit.Record
-	records := v.kept.all()
+	records := v.kept.All()
 	for _, record := range records {
-		for _, r := range v.lineage.Recoveries() {
-			if record.Commit == nil || !r.Overrides(tipOf(record.Commit)) {
-				continue
-			} else if len(r.Proof) > 0 {
-				return nil
-			}
-			lost, e.From, e.Lost = append(lost, record), min(e.From, r.End), true
+		switch r := v.overrider(record.Commit); {
+		case r == nil:
+		case len(r.Proof) > 0:
+			return nil
+		default:
+			e.From = min(e.From, r.End)
+			e.Lost = true
 		}
 	}
-	if len(lost) > 0 {
-		e.File = v.saveLost(latest, bundleOf(records))
-		v.kept.forget(lost)
+	if e.Lost {
+		e.File, _ = v.folder.Save(fmt.Sprintf("before-era-%d", latest), kept.Bundle(records)) // the caller sees that there is no file
+		v.kept.Forget(v.isOverridden)
 		v.overridden = e
 	}
-	if v.era = latest; v.used || e.Lost && v.head.Height > 0 { // the second is [Options.Seen], which asks for the same log
+	v.era = latest
+	if v.used || e.Lost && v.head.Height > 0 { // the second is [Options.Seen], which asks for the same log
 		v.newEra.CompareAndSwap(nil, e)
 	}
 	return v.ended()
 }
 
-// saveLost returns the file in which it has saved what was kept before an era, or nothing.
-func (v *verifier) saveLost(era uint64, bundle []byte) string {
-	file := filepath.Join(v.keptDir, fmt.Sprintf("before-era-%d-%v%s", era, ledger.LeafHash(bundle), audit.BundleSuffix))
-	if v.keptDir == "" || writeSynced(file, bundle) != nil {
-		return ""
+// overrider returns the recovery that has given up a commit, if there is a commit and the client knows of such a recovery.
+func (v *verifier) overrider(commit *ledger.Commit) *ledger.Recovery {
+	if commit == nil {
+		return nil
 	}
-	return file
+	return v.lineage.Overrider(&commit.Proposals[len(commit.Proposals)-1].Header)
 }
 
-// forget lets go of the given commits, which an era has given up.
-func (k *kept) forget(lost []audit.Record) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	gone := func(c *ledger.Commit) bool {
-		return c != nil && slices.ContainsFunc(lost, func(r audit.Record) bool { return tipOf(r.Commit) == tipOf(c) })
-	}
-	if k.rivals = slices.DeleteFunc(k.rivals, gone); gone(k.confirmed) {
-		k.confirmed = nil
-	}
-	k.highest = k.confirmed
-	for height, u := range k.waiting {
-		if gone(u.Commit) {
-			k.drop(u)
-		} else if height > tipOf(k.highest).Height {
-			k.highest = lastOf(u.Commit)
-		}
-	}
-}
-
-// isOverridden reports whether a recovery that the client knows of has given up the commit.
-func (v *verifier) isOverridden(commit *ledger.Commit) bool {
-	return audit.Era(commit) < v.lineage.Latest() && slices.ContainsFunc(v.lineage.Recoveries(), func(r *ledger.Recovery) bool { return r.Overrides(tipOf(commit)) })
-}
+func (v *verifier) isOverridden(commit *ledger.Commit) bool { return v.overrider(commit) != nil }
 
 // isForgotten reports whether the client has let go of the commit, since an era gave it up.
 func (v *verifier) isForgotten(commit *ledger.Commit) bool {

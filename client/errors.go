@@ -28,6 +28,9 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrConflict reports a sequence number that the log holds with other bytes.
 	ErrConflict = errors.New("the sequence number was used for other bytes")
+	// ErrUnlinked reports an entry that added nothing, because its writer's earlier entries in the log are not the
+	// ones that were sent before it. Another user of the writer's id, such as the same program before a crash, has sent others.
+	ErrUnlinked = errors.New("the writer's earlier entries in the log are not the ones that were sent before this entry")
 	// ErrUntraceable reports a sequence number that was used too far back to tell whether by
 	// this entry or by another. It comes with [ErrOutcomeUnknown], which only a read can settle.
 	ErrUntraceable = errors.New("the sequence number is used")
@@ -60,7 +63,7 @@ func Retryable(err error) bool {
 // final reports whether asking another node is of no use.
 func final(err error) bool {
 	_, gone := errors.AsType[*GoneError](err)
-	return gone || isAny(err, ErrInvalid, ErrConflict, ErrUntraceable, ErrConditionFailed, ErrExpired, ErrDenied, ErrForked, ErrNewEra, ErrEvidence)
+	return gone || isAny(err, ErrInvalid, ErrConflict, ErrUnlinked, ErrUntraceable, ErrConditionFailed, ErrExpired, ErrDenied, ErrForked, ErrNewEra, ErrEvidence)
 }
 
 func isAny(err error, targets ...error) bool {
@@ -79,6 +82,7 @@ func (e *GoneError) Error() string {
 var reasons = map[api.Reason]error{
 	api.Reason_REASON_INVALID:     ErrInvalid,
 	api.Reason_REASON_CONFLICT:    ErrConflict,
+	api.Reason_REASON_UNLINKED:    ErrUnlinked,
 	api.Reason_REASON_UNTRACEABLE: ErrUntraceable,
 	api.Reason_REASON_EXPIRED:     ErrExpired,
 	api.Reason_REASON_GAP:         ErrGap,

@@ -30,7 +30,8 @@ func (s *savedEvidence) add(lineage *ledger.Lineage, commit *ledger.Commit) {
 		return
 	}
 	if s.charters == nil {
-		s.charters, s.began = map[ledger.Hash]bool{lineage.ID(): true}, commit.Proposals[0].Round
+		s.charters = map[ledger.Hash]bool{lineage.ID(): true}
+		s.began = commit.Proposals[0].Round
 	}
 	records := []audit.Record{{Commit: commit}}
 	for hash := commit.Proposals[len(commit.Proposals)-1].Charter; !s.charters[hash]; {
@@ -39,7 +40,8 @@ func (s *savedEvidence) add(lineage *ledger.Lineage, commit *ledger.Commit) {
 			break // below an anchor
 		}
 		records = append(records, audit.Record{Charter: c})
-		s.charters[hash], hash = true, c.Base.Charter
+		s.charters[hash] = true
+		hash = c.Base.Charter
 		if c.Anchor != nil && !s.began.Less(c.Round) && !commit.Proposals[0].Round.Less(c.Round) {
 			break // a later anchor would leave a gap in the bundle
 		}

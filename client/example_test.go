@@ -83,6 +83,20 @@ func ExampleClient_ResumeWriter() {
 	// Output: the same position: true
 }
 
+// A bookmark ties a writer's next entry to the very entries that came before it.
+func ExampleClient_ResumeWriterAt() {
+	ctx, c := context.Background(), dial()
+	defer c.Close()
+	writer := must(c.NewWriter(ctx))
+	receipt := must(writer.Append(ctx, "", []byte("order 18: insulin")))
+	saved := client.Bookmark{}.After(&receipt.Entry)
+
+	writer = must(c.ResumeWriterAt(writer.ID(), saved))
+	receipt = must(writer.Append(ctx, "", []byte("dispense the last order")))
+	fmt.Println(saved.After(&receipt.Entry) == must(c.LastSequence(ctx, writer.ID())))
+	// Output: true
+}
+
 // A fresh read holds all that anyone had acknowledged. With Follow it goes on from there.
 func ExampleClient_Read() {
 	ctx, ward, pharmacy := context.Background(), dial(), dial()

@@ -2,7 +2,7 @@ package client_test
 
 import (
 	"context"
-	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -11,33 +11,29 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/frontend/gateway"
-	"example.com/kestrel/internal/frontend/maker"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/internal/packer/packstream"
+	"example.com/kestrel/internal/server/gateway"
 	"example.com/kestrel/ledger"
 )
 
-// startAppends gives the node a real gateway and a real maker. The maker signs for the clients' hospital,
+// startAppends gives the node a real gateway and a real packer. The packer signs for the clients' hospital,
 // whatever the node's is, so that a test can have a node pretend. It runs under the lock.
 func (n *fakeNode) startAppends() {
 	n.follower = n.leader.Follow(n.t, len(n.nodes)%len(n.log.Nodes))
 	signer := n.log.Nodes[0]
-	n.maker = maker.New(maker.Config{
+	n.packer = packer.New(packer.Config{
 		Log: n.log.ID, Signer: signer.Enrolment, Key: signer.Private,
-		Homes: func() []maker.Contact { return []maker.Contact{{Local: true}} },
-		Dial: func(context.Context, maker.Contact) maker.Conn {
-			return n.follower.Local(n.host(), signer.Enrolment.Hospital)
+		Acceptors: func() []packer.Contact { return []packer.Contact{{Local: true}} },
+		Dial: func(context.Context, packer.Contact) packer.Conn {
+			return n.follower.Local(n.follower.Barrier, signer.Enrolment.Hospital)
 		},
 	})
 	var running sync.WaitGroup
 	n.t.Cleanup(running.Wait)
-	running.Go(func() { n.maker.Run(n.t.Context()) })
+	running.Go(func() { n.packer.Run(n.t.Context()) })
 	running.Go(func() { n.order(n.t.Context()) })
-}
-
-func (n *fakeNode) host() gateway.Host {
-	n.follower.Hear()
-	return gateway.Host{Capacity: func() uint64 { return 1 << 40 }, Barrier: n.follower.Barrier}
 }
 
 func (n *fakeNode) order(ctx context.Context) {
@@ -55,12 +51,18 @@ func (n *fakeNode) order(ctx context.Context) {
 	}
 }
 
-func (n *fakeNode) PackStream(ctx context.Context, stream *connect.BidiStream[api.PackStreamRequest, api.PackStreamResponse]) error {
+func (n *fakeNode) servePacks(w http.ResponseWriter, r *http.Request) {
 	var walled bool
 	if n.do(func() { walled = n.walled }); walled {
-		return errors.New("a firewall is in the way")
+		http.Error(w, "a firewall is in the way", http.StatusForbidden)
+		return
 	}
-	return n.follower.Serve(ctx, stream, n.host(), "hospital-n1", func(*ledger.Enrolment) error {
+	stream, err := packstream.Accept(w, r, time.Minute)
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	_ = n.follower.Serve(r.Context(), stream, n.follower.Barrier, gateway.Sender{Hospital: "hospital-n1"}, func(*ledger.Enrolment) error {
 		n.do(func() { n.packs++ })
 		return nil
 	})
@@ -68,31 +70,31 @@ func (n *fakeNode) PackStream(ctx context.Context, stream *connect.BidiStream[ap
 
 func (n *fakeNode) Trace(ctx context.Context, request *api.TraceRequest) (*api.TraceResponse, error) {
 	n.follower.Hear()
-	return n.follower.Trace(ctx, "hospital-n1", request.GetEntries())
+	return n.follower.Trace(ctx, "hospital-n1", "hospital-n1", request.GetEntries())
 }
 
 func (n *fakeNode) LastSequence(_ context.Context, request *api.LastSequenceRequest) (*api.LastSequenceResponse, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	session, err := n.log.State.Sessions.Lookup(state.Writer{Origin: "hospital-n1", System: "pharmacy", ID: pack.HashWriter(request.GetWriter())})
-	return &api.LastSequenceResponse{Sequence: session.Next - 1}, err
+	return &api.LastSequenceResponse{Sequence: session.Next - 1, Link: session.Link.String()}, err
 }
 
 // AppendStream answers the last entry first, since the order is not promised.
 func (n *fakeNode) AppendStream(ctx context.Context, client *connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	stream := n.maker.Open("pharmacy")
+	stream := n.packer.Open("pharmacy")
 	defer stream.Close()
 	go func() {
 		request, err := client.Receive()
 		for ; err == nil; request, err = client.Receive() {
 			n.do(func() { n.received += len(request.GetEntries()) })
-			_ = stream.Send(ctx, request.GetEntries()) // it fails only when the call has ended
+			_ = stream.SendRequest(ctx, request) // it fails only when the call has ended
 		}
 		end(err)
 	}()
-	var ready []maker.Answer
+	var ready []packer.Answer
 	err := client.Send(new(api.AppendStreamResponse))
 	for err == nil {
 		select {
@@ -109,10 +111,10 @@ func (n *fakeNode) AppendStream(ctx context.Context, client *connect.BidiStream[
 				count = min(count, 1)
 			}
 			slices.Reverse(ready[:count])
-			response.Acknowledgements = maker.Acknowledgements(ready[:count])
+			response.Acknowledgements = packer.Acknowledgements(ready[:count])
 			for _, a := range ready[:count] {
 				if a.Err != nil {
-					response.Refusals = append(response.Refusals, &api.Refusal{Index: a.Index, Failure: maker.Failure(a.Err)})
+					response.Refusals = append(response.Refusals, &api.Refusal{Index: a.Index, Failure: packer.Failure(a.Err)})
 				}
 			}
 			if ready = ready[count:]; count > 0 && n.onAnswer != nil {

@@ -17,7 +17,7 @@ const (
 	// maxChecking bounds a feed's pages that are being verified, each on a core of its own.
 	maxChecking = 4
 	// maxWaiting bounds the verified pages of a feed that is ahead of the reader. They are enough for a chunk.
-	maxWaiting = 16
+	maxWaiting = 48
 
 	// Up to this many entries cost less with a proof each than with their blocks' outlines and whole packs.
 	maxSelected = 128
@@ -39,6 +39,7 @@ type feed struct {
 	last        *ledger.Header  // the last block taken from the feed
 	end         ledger.Position // of the log, as the node says
 	leaving     bool
+	tookOver    bool // its node has been given the rest of an earlier feed
 }
 
 // openFeed asks a node for some positions. A node that lags waits for them.
@@ -84,7 +85,9 @@ func (c *Client) receivePages(ctx context.Context, from link, asked pageRequest,
 		request.Selections = request.Limit <= maxSelected
 	}
 	if asked.whole {
-		request.Origin, request.Key, request.Selections = "", "", false
+		request.Origin = ""
+		request.Key = ""
+		request.Selections = false
 	}
 	call, err := from.Read(ctx, request)
 	if err == nil {

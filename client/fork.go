@@ -3,24 +3,20 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	maxTold     = 8 // nodes that are handed evidence; they tell the rest
-	tellTimeout = 2 * time.Second
+	maxTold = 8 // nodes that are handed evidence; they tell the rest
 )
 
 // A ForkError is [ErrForked] with its evidence. Once a client has met one, all
@@ -52,35 +48,19 @@ func (e *ForkError) Error() string {
 	return text
 }
 
-// compare requires that a verified commit can be in one log with a kept block.
-func (v *verifier) compare(head, commit *ledger.Commit) error {
-	// Two of its blocks can tell: the one nearest to the kept one's height, and the last.
-	first, last := commit.Proposals[0].Height, commit.Certificate.Tip.Height
-	nearest := min(max(head.Certificate.Tip.Height, first), last)
-	for _, height := range []ledger.Height{nearest, last} {
-		if rest := commit.Proposals[height-first:]; v.lineage.Diverge(&head.Proposals[0].Header, &rest[0].Header) {
-			conflict := &audit.Conflict{head, {Proposals: rest, Certificate: commit.Certificate}}
-			if audit.Era(commit) < audit.Era(head) {
-				return errStale
-			}
-			return v.forked(conflict, audit.Era(commit) > conflict.Era())
-		}
+// compare requires that a verified commit can be in one log with those that are kept.
+func (v *verifier) compare(commit *ledger.Commit) error {
+	switch conflict := v.kept.Conflict(v.lineage, commit); {
+	case conflict == nil:
+		return nil
+	case audit.Era(conflict[1]) < audit.Era(conflict[0]):
+		return errStale
+	default:
+		return v.forked(conflict, audit.Era(conflict[1]) > conflict.Era())
 	}
-	return nil
 }
 
 var errStale = errors.New("it is on a branch that a recovery has given up")
-
-// headersOf encodes the heads for a request. The list begins with genesis, so that even a new
-// client sends one, and is told of any fork that the node knows of.
-func (v *verifier) headersOf(commits []*ledger.Commit) [][]byte {
-	start := v.lineage.Start()
-	headers := [][]byte{ledger.Marshal(&start.Header)}
-	for _, c := range commits {
-		headers = append(headers, ledger.Marshal(&c.Proposals[0].Header))
-	}
-	return headers
-}
 
 // judge returns the error for an exhibit that a node sent in place of its head. If the exhibit
 // does not prove a fork, the error only moves the client on to another node.
@@ -93,7 +73,7 @@ func (v *verifier) judge(exhibit []byte, ours []*ledger.Commit) error {
 		return err
 	}
 	ours = slices.DeleteFunc(slices.Clone(ours), v.isForgotten)
-	v.kept.teach(v.lineage)
+	v.kept.Teach(v.lineage)
 	era := audit.Era(ours...)
 	conflict := cmp.Or(audit.FindConflict(v.lineage, ours, theirs, era), audit.FindConflict(v.lineage, theirs, theirs, era))
 	if conflict == nil {
@@ -106,7 +86,7 @@ func (v *verifier) judge(exhibit []byte, ours []*ledger.Commit) error {
 // forked returns the client's one ForkError, once its evidence is kept and the cluster told.
 func (v *verifier) forked(conflict *audit.Conflict, abandoned bool) error {
 	v.forking.Do(func() {
-		v.kept.teach(v.lineage)
+		v.kept.Teach(v.lineage)
 		v.saved.add(v.lineage, conflict[0])
 		v.saved.add(v.lineage, conflict[1])
 		e := &ForkError{Abandoned: abandoned, Evidence: audit.Exhibit(v.lineage, conflict[:]...), conflict: conflict, era: v.lineage.Latest()}
@@ -119,28 +99,16 @@ func (v *verifier) forked(conflict *audit.Conflict, abandoned bool) error {
 // onFork saves the evidence with what is kept, and hands it to the cluster. If the log has been
 // recovered, that evidence takes the place of what is kept, so that the next process can go on.
 func (c *Client) onFork(e *ForkError) {
-	if c.keeper.dir != "" {
-		id := sha256.Sum256(e.Evidence)
-		if file := filepath.Join(c.keeper.dir, fmt.Sprintf("fork-%x%s", id[:4], audit.BundleSuffix)); writeSynced(file, e.Evidence) == nil {
-			e.File = file
-			c.keeper.abandoned.Store(e.Abandoned)
-		}
+	e.File, _ = c.verifier.folder.Save("fork", e.Evidence) // the error holds the evidence too
+	if e.File != "" && e.Abandoned {
+		c.verifier.folder.Abandon()
 	}
 	_ = c.tell(c.sockets, &api.ReportRequest{Exhibit: e.conflict.Brief(c.verifier.lineage)}) // the caller has the evidence either way
 }
 
-func writeSynced(path string, data []byte) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
 // tell hands a report to several nodes, since any one may be the liar. It fails only if none takes it.
 func (c *Client) tell(ctx context.Context, report *api.ReportRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, min(tellTimeout, cmp.Or(c.options.Timeout, tellTimeout)))
+	ctx, cancel := context.WithTimeout(ctx, min(asideTimeout, cmp.Or(c.options.Timeout, asideTimeout)))
 	defer cancel()
 	nodes := c.nodes.best(anyNode)
 	errs := make([]error, min(len(nodes), maxTold))
@@ -180,7 +148,7 @@ func (v *verifier) startFrom(bundle io.Reader) error {
 		switch c := r.Commit; {
 		case r.Charter != nil:
 			_ = v.lineage.Add(r.Charter) // if a bad one matters, CheckCommit fails below
-		case isWhole(c) && tipOf(c).Height > tipOf(highest).Height:
+		case kept.IsWhole(c) && tipOf(c).Height > tipOf(highest).Height:
 			highest = c
 		}
 	})
@@ -190,8 +158,8 @@ func (v *verifier) startFrom(bundle io.Reader) error {
 	if err := v.lineage.CheckCommit(highest); err != nil {
 		return fmt.Errorf("%w: the earlier evidence is damaged, or of another log: %w", ErrInvalid, err)
 	}
-	v.kept.inherit(audit.Record{Commit: highest})
-	v.kept.given, v.headCommit = tipOf(highest).Height, lastOf(highest)
+	v.kept.Insist(highest)
+	v.headCommit = kept.Last(highest)
 	v.head = v.headCommit.Proposals[0].Header
 	return nil
 }

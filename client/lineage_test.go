@@ -4,9 +4,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/storage/shelf"
+	"example.com/kestrel/internal/store/charterstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -37,10 +38,26 @@ func TestALongLineageIsFetchedOnceAndMendedIfItRots(t *testing.T) {
 	if first, second := pages(), pages(); first < 60 || second > 5 {
 		t.Errorf("the first client fetched %d pages, and the second %d", first, second)
 	}
-	path := filepath.Join(f.profile.LineageDir, shelf.BundleFile)
+	path := filepath.Join(f.profile.LineageDir, charterstore.BundleFile)
 	data, err := os.ReadFile(path)
 	check(t, err)
 	data[len(data)/2] ^= 1
 	check(t, os.WriteFile(path, data, 0o600))
 	pages()
+}
+
+// A writer whose id is given needs no head, so its first append is what waits for the lineage.
+func TestAnAppendOutwaitsItsTimeoutWhileTheLineageIsCopied(t *testing.T) {
+	t.Parallel()
+	const timeout, charters = 2 * time.Second, 100
+	f := newFakeCluster(t, 2)
+	f.charterDelay = 3 * timeout / charters
+	f.mu.Lock()
+	for range charters {
+		f.log.Open(f.log.ByYield(f.log.Charter().Round.Leader, f.log.Charter().Acceptors))
+	}
+	f.mu.Unlock()
+	c := f.dial(client.Options{Timeout: timeout})
+	_, err := resume(t, c, "w", 1).Append(deadline(t), "", []byte("order"))
+	check(t, err)
 }

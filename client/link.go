@@ -16,11 +16,9 @@ import (
 )
 
 const (
-	connectTimeout = 5 * time.Second
-	pingTimeout    = 5 * time.Second // a connection is pinged after this much silence, and dropped after as much again
-	idleTimeout    = 30 * time.Second
-	windowBytes    = 4<<20 - 1 // the most that net/http allows
-	frameBytes     = 1 << 20
+	windowBytes = 4<<20 - 1 // the most that net/http allows
+	// No byte of an HTTP/2 frame is seen until all have come. A long frame on a slow link would look like silence.
+	frameBytes = 64 << 10
 )
 
 // A link is a connection to one node, made on first use and again when it breaks.
@@ -29,12 +27,15 @@ type link struct {
 	address string
 	admin   api.AdminClient
 	peer    *atomic.Pointer[enrol.Identity] // of the node that last answered
+
+	transport *http.Transport
 }
 
 // newLink returns a link whose sockets are closed when ctx ends. Only closing
 // them frees a stream whose node has stopped reading. If name is set, only that node may answer.
 func (c *Client) newLink(ctx context.Context, address, name string) link {
-	config, peer := c.tls.Clone(), new(atomic.Pointer[enrol.Identity])
+	config := c.tls.Clone()
+	peer := new(atomic.Pointer[enrol.Identity])
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := c.tls.VerifyConnection(state); err != nil {
 			return err
@@ -42,6 +43,9 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 		id, err := enrol.IdentityOf(state.PeerCertificates[0])
 		if err == nil && name != "" && id.Name != name {
 			return fmt.Errorf("%s answered in place of %s", id.Name, name)
+		}
+		if first := peer.Load(); first != nil && first.Hospital != id.Hospital { // or one node's word could pass for another's
+			return fmt.Errorf("%s answered in place of %s", id.Name, first.Name)
 		}
 		if c.nodes.isBarred(id.Key) {
 			return fmt.Errorf("the key of %s is revoked or convicted", id.Name)
@@ -60,26 +64,27 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 			return &socket{conn, context.AfterFunc(ctx, func() { _ = conn.Close() })}, nil
 		},
 		TLSClientConfig:     config,
-		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     idleTimeout,
+		TLSHandshakeTimeout: attemptTimeout,
+		IdleConnTimeout:     api.IdleTimeout,
 		Protocols:           new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			MaxReceiveBufferPerStream: windowBytes,
 			MaxReadFrameSize:          frameBytes,
-			SendPingTimeout:           pingTimeout,
-			PingTimeout:               pingTimeout,
+			SendPingTimeout:           attemptTimeout,
+			PingTimeout:               attemptTimeout,
 		},
 	}
 	transport.Protocols.SetHTTP2(true)
-	client, url := &http.Client{Transport: countingTransport{transport}}, "https://"+address
+	client := &http.Client{Transport: countingTransport{transport}}
+	url := "https://" + address
 	options := connect.WithClientOptions(
 		connect.WithAcceptCompression("gzip", nil, nil), // it would cost more than all the checking
 		connect.WithReadMaxBytes(api.MaxResponseBytes))
-	return link{api.NewLogClient(client, url, options), address, api.NewAdminClient(client, url, options), peer}
+	return link{api.NewLogClient(client, url, options), address, api.NewAdminClient(client, url, options), peer, transport}
 }
 
 func (c *Client) connect(ctx context.Context, network, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if c.options.DialContext != nil {
 		return c.options.DialContext(ctx, network, address)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
@@ -22,6 +24,8 @@ const (
 
 // ErrIncomplete reports that a key's history is not complete from where the caller asked.
 var ErrIncomplete = errors.New("the key's history is incomplete")
+
+var errNoStanding = errors.New("no acceptors have confirmed that this hospital's node is a member: if they are out of reach, name the node to take its word")
 
 // LookupOptions adjusts a lookup. The zero value asks for all of a key's entries, at least as far as this client has seen the log.
 type LookupOptions struct {
@@ -50,10 +54,11 @@ func (c *Client) Lookup(ctx context.Context, key string, options LookupOptions) 
 	}
 	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	if err := c.pickByEnd(ctx, anyNode, options.Fresh).err; err != nil {
+	if err := c.learnEnd(ctx, options.Fresh); err != nil {
 		return nil, err
 	}
 	head := c.verifier.latest()
+	c.nodes.seat(c.verifier.lineage.Charter(head.Charter)) // so that no node has a word by a seat that it has lost
 	h := &History{Entries: []Entry{}, Sources: []string{}, AsOf: ledger.Mark{Era: head.Round.Generation.Era(), Position: head.End()}}
 	h.CompleteFrom = min(options.From, h.AsOf.Position)
 	for from := h.CompleteFrom; from < h.AsOf.Position; dog.feed() {
@@ -62,13 +67,25 @@ func (c *Client) Lookup(ctx context.Context, key string, options LookupOptions) 
 			return nil, err
 		}
 		if page.CompleteFrom > from {
-			h.CompleteFrom, h.Entries = page.CompleteFrom, h.Entries[:0]
+			h.CompleteFrom = page.CompleteFrom
+			h.Entries = h.Entries[:0]
 		}
-		h.Entries, h.Sources, from = append(h.Entries, page.Entries...), append(h.Sources, page.Sources...), page.AsOf.Position
+		h.Entries = append(h.Entries, page.Entries...)
+		h.Sources = append(h.Sources, page.Sources...)
+		from = page.AsOf.Position
 	}
 	slices.Sort(h.Sources)
 	h.Sources = slices.Compact(h.Sources)
 	return h, nil
+}
+
+// learnEnd brings the verified head up to date. Without sharing, half of a busy client's calls would be for that.
+func (c *Client) learnEnd(ctx context.Context, fresh bool) error {
+	shared := &c.anyEnd
+	if fresh {
+		shared = &c.freshEnd
+	}
+	return shared.do(ctx, func() error { return c.pickByEnd(ctx, anyNode, fresh).err })
 }
 
 // believedPage returns the start of a key's history, on the word of a trusted node or of two hospitals.
@@ -79,7 +96,9 @@ func (c *Client) believedPage(ctx context.Context, key string, from ledger.Posit
 		return c.verifier.lookupPage(ctx, n, key, from, asOf)
 	}
 	first := pickAfter(ctx, c.nodes, lookupHedge, c.hasOwnWord, ask)
-	if first.err != nil || c.trusts(first.node) {
+	if first.err != nil && c.ownNodeInDoubt() {
+		return nil, noting(first.err, errNoStanding)
+	} else if first.err != nil || c.trusts(first.node) {
 		return first.value, first.err
 	}
 	another := func(n *node) bool {
@@ -90,6 +109,22 @@ func (c *Client) believedPage(ctx context.Context, key string, from ledger.Posit
 		return nil, second.err
 	}
 	a, b := first.value, second.value
+	if b.CompleteFrom < a.CompleteFrom {
+		a, b = b, a
+	}
+	if a.CompleteFrom < b.CompleteFrom { // one node's word must not make the history incomplete
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		aThird := func(n *node) bool {
+			return another(n) && n.info.Enrolment.Hospital != second.node.info.Enrolment.Hospital
+		}
+		if len(c.nodes.best(aThird)) > 0 {
+			third := pickAfter(ctx, c.nodes, lookupHedge, aThird, ask)
+			if third.err == nil && third.value.CompleteFrom < b.CompleteFrom {
+				b = third.value
+			}
+		}
+	}
 	both := &History{AsOf: asOf, CompleteFrom: max(a.CompleteFrom, b.CompleteFrom), Sources: slices.Concat(a.Sources, b.Sources)}
 	both.AsOf.Position = max(min(a.AsOf.Position, b.AsOf.Position), both.CompleteFrom)
 	both.Entries = slices.DeleteFunc(slices.Concat(a.Entries, b.Entries), func(e Entry) bool {
@@ -102,11 +137,13 @@ func (c *Client) believedPage(ctx context.Context, key string, from ledger.Posit
 
 // trusts reports whether the node's word is enough to show that no entry is left out.
 func (c *Client) trusts(n *node) bool {
-	return c.options.Node != "" || c.hasOwnWord(n) && n.info.Enrolment.Hospital == c.credentials.Hospital
+	return c.believesAlone(n) && c.hasOwnWord(n)
 }
 
-// hasOwnWord rules out a gateway-only node, unless the caller names it. It only repeats an acceptor, and the client cannot tell which.
-func (c *Client) hasOwnWord(n *node) bool { return c.options.Node != "" || !n.info.GatewayOnly }
+// hasOwnWord is hasWord, but rules out a gateway-only node unless the caller names it. It only repeats acceptors, and the client cannot tell which.
+func (c *Client) hasOwnWord(n *node) bool {
+	return c.options.Node != "" || c.hasWord(n) && !n.info.GatewayOnly
+}
 
 // lookupPage asks one node. The page is as of a position after from, and at most the given mark.
 func (v *verifier) lookupPage(ctx context.Context, n *node, key string, from ledger.Position, asOf ledger.Mark) (*History, error) {
@@ -127,7 +164,8 @@ func (v *verifier) lookupPage(ctx context.Context, n *node, key string, from led
 		} else if len(p.entries) == 0 {
 			return nil, errors.New("it sent a proof of no entry")
 		}
-		h.Entries, asked.from = append(h.Entries, p.entries...), p.entries[len(p.entries)-1].Position+1
+		h.Entries = append(h.Entries, p.entries...)
+		asked.from = p.entries[len(p.entries)-1].Position + 1
 	}
 	return h, nil
 }
@@ -140,7 +178,8 @@ func (v *verifier) lookupPage(ctx context.Context, n *node, key string, from led
 // After [ErrOutcomeUnknown], settle the entry with [Writer.Resume]: another Update could append it twice.
 // Give each goroutine a writer of its own. This protects a key only if all its writers use conditions.
 func (w *Writer) Update(ctx context.Context, key string, from ledger.Position, decide func(*History) ([]byte, error)) (*ledger.Receipt, error) {
-	for backoff := minUpdateBackoff; ; backoff = min(2*backoff, maxUpdateBackoff) {
+	backoff := pace.NewBackoff(minUpdateBackoff, maxUpdateBackoff)
+	for {
 		h, err := w.client.Lookup(ctx, key, LookupOptions{Fresh: true, From: from})
 		if err != nil {
 			return nil, err
@@ -156,9 +195,7 @@ func (w *Writer) Update(ctx context.Context, key string, from ledger.Position, d
 		if _, refused := errors.AsType[*ConditionError](err); !refused || errors.As(err, new(stopError)) {
 			return receipt, err
 		}
-		select {
-		case <-time.After(rand.N(backoff)): //nolint:gosec // no secret
-		case <-ctx.Done():
+		if !await.Sleep(ctx, rand.N(backoff.Next())) { //nolint:gosec // no secret
 			return nil, noting(ended(ctx, nil), err)
 		}
 	}

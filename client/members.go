@@ -14,7 +14,8 @@ import (
 //
 //   - who the acceptors are from the latest charter that it has verified;
 //   - where a node is from node info that the node itself has signed, or from genesis;
-//   - that a node in use is leaving only from that node; and
+//   - that a node in use is leaving only from that node;
+//   - that a node with no seat is a member only from the lists of acceptors: one of the client's hospital, or two hospitals'; and
 //   - that a node is revoked, convicted or gone only from the lists of two hospitals.
 //
 // Beyond that a list of members can only add candidates, which rank below the acceptors.
@@ -37,11 +38,14 @@ type hearsay struct {
 	roles   *api.Member     // the word that stands on its roles and standing, or nil
 	ownWord uint64          // the height of its own last list
 	goneBy  map[string]bool // the hospitals whose last lists have it released, or lack it
+
+	listedBy map[ledger.Key]bool // for each other node that has given a list: whether the last has it as a member
 }
 
 // wants reports whether the client might use a node. Another hospital's replica is used only if it is named, or is seated.
 func (d *directory) wants(info *ledger.NodeInfo) bool {
-	e, c := &info.Enrolment, d.client
+	e := &info.Enrolment
+	c := d.client
 	return info.ClientAddress != "" && (e.Name == c.options.Node || e.Hospital == c.credentials.Hospital ||
 		d.votes(e.Key) || e.Seatable && !info.Replica && !info.GatewayOnly)
 }
@@ -55,7 +59,11 @@ func (d *directory) add(info ledger.NodeInfo) {
 	n := d.newNode(info, info.ClientAddress)
 	if old := d.nodes[info.Enrolment.Key]; old != nil {
 		if old.address == n.address { // so calls in progress need not move
-			n.link, n.order, n.hearsay, n.idleAt, n.roundTrip = old.link, old.order, old.hearsay, old.idleAt, old.roundTrip
+			n.link = old.link
+			n.order = old.order
+			n.hearsay = old.hearsay
+			n.idleAt = old.idleAt
+			n.roundTrip = old.roundTrip
 			n.heard.Store(old.heard.Load())
 		}
 		old.view.Store(nil)
@@ -71,7 +79,8 @@ func (d *directory) seat(charter *ledger.Charter) {
 		return
 	}
 	d.charter = charter
-	hospitals, enrolments := map[string]bool{}, slices.Clone(charter.Enrolments)
+	hospitals := map[string]bool{}
+	enrolments := slices.Clone(charter.Enrolments)
 	for _, f := range d.client.Genesis().Founders {
 		enrolments = append(enrolments, f.Enrolment)
 	}
@@ -104,11 +113,12 @@ func (d *directory) isBarred(key ledger.Key) bool {
 	return len(d.barred[key]) >= d.enough
 }
 
-// adopt takes what it may from a list. It reports whether the list newly bars a node in use, on one hospital's word.
+// adopt takes what it may from a list. It reports whether the list newly bars a node in use, or drops one of the client's hospital.
 func (d *directory) adopt(l list) (accuses bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	listed, added := map[ledger.Key]*api.Member{}, 0
+	listed := map[ledger.Key]*api.Member{}
+	added := 0
 	for _, m := range l.GetMembers() {
 		if len(m.GetKey()) != len(ledger.Key{}) {
 			continue
@@ -116,19 +126,25 @@ func (d *directory) adopt(l list) (accuses bool) {
 		key := ledger.Key(m.GetKey())
 		listed[key] = m
 		needed := d.votes(key) || d.nodes[key] != nil || m.GetName() == d.client.options.Node
-		if (needed || !released(m) && !m.GetBarred() && added < maxNewNodes && len(d.nodes) < maxNodes) && d.learn(key, m) {
+		usable := !released(m) && !m.GetBarred()
+		fits := added < maxNewNodes && len(d.nodes) < maxNodes
+		if (needed || usable && fits) && d.learn(key, m) {
 			added++
 		}
 	}
 	// Old keys are thrown out with their machines, so only acceptors and the hospital's own nodes may speak against another.
 	// A gateway-only node's list is its upstream's, who would otherwise speak for two hospitals.
 	sender := d.nodes[l.from.Key]
-	witness := d.votes(l.from.Key) || l.from.Hospital == d.client.credentials.Hospital && sender != nil && !sender.info.GatewayOnly
+	followsLog := sender != nil && sender.member.Load() && !sender.info.GatewayOnly
+	witness := d.votes(l.from.Key) || l.from.Hospital == d.client.credentials.Hospital && followsLog
 	for key, n := range d.nodes {
+		wasListed := n.listedBy[l.from.Key]
 		d.hear(n, l, listed[key], witness)
+		dropped := wasListed && !n.listedBy[l.from.Key]
+		accuses = accuses || dropped && witness && n.info.Enrolment.Hospital == d.client.credentials.Hospital
 	}
-	if witness {
-		accuses = d.hearBarred(l.from.Hospital, listed)
+	if witness && d.hearBarred(l.from.Hospital, listed) {
+		accuses = true
 	}
 	d.review()
 	d.lists = slices.DeleteFunc(d.lists, func(o list) bool { return o.from.Key == l.from.Key })
@@ -163,17 +179,28 @@ func (d *directory) hear(n *node, l list, m *api.Member, witness bool) {
 	switch inUse := d.votes(key) || n.heard.Load(); {
 	case m == nil:
 	case l.from.Key == key:
-		n.roles, n.ownWord = m, l.GetHeight()
+		n.roles = m
+		n.ownWord = l.GetHeight()
 		n.heard.Store(true)
 	case !inUse,
 		// A replacement may have been cancelled. This can only make the node better to use.
 		m.GetStanding() == api.Standing_STANDING_SERVING && (hasRole(m) || !d.votes(key)) && l.GetHeight() > n.ownWord:
 		n.roles = m
 	}
+	if l.from.Key == key {
+		return // no node's word counts towards its own standing
+	}
+	if d.nodes[l.from.Key] != nil {
+		if n.listedBy == nil {
+			n.listedBy = map[ledger.Key]bool{}
+		}
+		n.listedBy[l.from.Key] = m != nil && !released(m)
+	}
 	if !witness {
 		return
 	}
-	if delete(n.goneBy, l.from.Hospital); m == nil || released(m) {
+	delete(n.goneBy, l.from.Hospital)
+	if m == nil || released(m) {
 		if n.goneBy == nil {
 			n.goneBy = map[string]bool{}
 		}
@@ -193,7 +220,9 @@ func (d *directory) hearBarred(hospital string, listed map[ledger.Key]*api.Membe
 			continue
 		}
 		if d.barred[key] == nil {
-			if brought++; d.nodes[key] == nil && (brought > maxBarredKeys/8 || len(d.barred) >= maxBarredKeys) {
+			brought++
+			const maxBrought = maxBarredKeys / 8 // by one list, so that no node fills the table
+			if d.nodes[key] == nil && (brought > maxBrought || len(d.barred) >= maxBarredKeys) {
 				continue
 			}
 			d.barred[key] = map[string]bool{}
@@ -207,11 +236,15 @@ func (d *directory) hearBarred(hospital string, listed map[ledger.Key]*api.Membe
 // review works out each node's view again, and forgets the nodes that are gone.
 func (d *directory) review() {
 	maps.DeleteFunc(d.nodes, func(key ledger.Key, n *node) bool {
-		e, voting, was := &n.info.Enrolment, d.votes(key), n.view.Load()
+		e := &n.info.Enrolment
+		voting := d.votes(key)
+		was := n.view.Load()
 		if len(n.goneBy) >= d.enough && !voting && e.Name != d.client.options.Node || !d.wants(&n.info) {
 			n.view.Store(nil)
+			n.member.Store(false)
 			return true
 		}
+		d.reviewStanding(n)
 		if len(d.lists) > 0 && !was.GetVoting() && voting && d.rank(n) != rankOwn {
 			n.idleAt = time.Now()
 		}
@@ -226,6 +259,42 @@ func (d *directory) review() {
 		return false
 	})
 	maps.DeleteFunc(d.aliases, func(_ string, n *node) bool { return d.nodes[n.info.Enrolment.Key].barredOrGone() })
+	for _, alias := range d.aliases {
+		alias.member.Store(d.nodes[alias.info.Enrolment.Key].member.Load())
+	}
+}
+
+// reviewStanding works out whether a node is a member. Only the lists of those that are acceptors now count.
+func (d *directory) reviewStanding(n *node) {
+	maps.DeleteFunc(n.listedBy, func(key ledger.Key, _ bool) bool { return d.nodes[key] == nil })
+	listing := map[string]bool{}
+	denied := false
+	for key, listed := range n.listedBy {
+		switch {
+		case !d.votes(key):
+		case listed:
+			listing[d.nodes[key].info.Enrolment.Hospital] = true
+		default:
+			denied = true
+		}
+	}
+	key := n.info.Enrolment.Key
+	member := d.votes(key) || len(listing) >= d.enough || listing[d.client.credentials.Hospital]
+	n.member.Store(member && len(d.barred[key]) < d.enough)
+	n.disowned.Store(!member && denied)
+}
+
+// acceptorHospitals counts the hospitals that the acceptors among the given nodes belong to.
+func (d *directory) acceptorHospitals(nodes []*enrol.Identity) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	hospitals := map[string]bool{}
+	for _, id := range nodes {
+		if d.votes(id.Key) {
+			hospitals[id.Hospital] = true
+		}
+	}
+	return len(hospitals)
 }
 
 func (n *node) barredOrGone() bool { return n == nil || n.view.Load().GetBarred() }
@@ -236,6 +305,7 @@ func (d *directory) noteAlias(address string, key ledger.Key) {
 	defer d.mu.Unlock()
 	if n := d.nodes[key]; !n.barredOrGone() && n.address != address && d.aliases[address] == nil && slices.Contains(d.seeds, address) {
 		d.aliases[address] = d.newNode(n.info, address)
+		d.aliases[address].member.Store(n.member.Load())
 	}
 }
 
@@ -252,7 +322,8 @@ func (d *directory) enrolled(wanted func(*api.Member) bool, visit func(*ledger.N
 				continue
 			}
 			if d.client.verifier.lineage.CheckNode(&info.Enrolment) == nil {
-				if seen[info.Enrolment.Key] = true; !visit(&info) {
+				seen[info.Enrolment.Key] = true
+				if !visit(&info) {
 					return
 				}
 			}

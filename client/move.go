@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/pace"
 )
 
 // The appender prefers a node of the client's own hospital, which packs for all its callers and can judge old
@@ -11,20 +15,23 @@ import (
 //
 // A new stream opens only once the cluster has committed something, so nothing is resent while the cluster as a whole is
 // stalled. And the old stream is first given time to answer what it has, so a move resends only what a silent node holds.
+// needsProof has the two exceptions.
 
 const (
 	// A node sends a sign of life every 25 ms while entries wait. After the timeout with none, the appender looks for another
-	// maker. Resending could swamp a thin link, so the timeout doubles with each such move, and shrinks only while there is progress.
-	minTimeout = 100 * time.Millisecond
-	maxTimeout = 8 * time.Second
-	// A node that is alive is left when it keeps an entry waiting for the patience. It then has maxDrain to answer what
-	// it was sent. It may simply be too small for the load, so the time until it is tried again doubles each time.
-	patience    = time.Second
-	maxDrain    = 4 * time.Second
-	minStayAway = 5 * time.Second
-	maxStayAway = 5 * time.Minute
-	// firstStart is how long a new client tries its hospital's nodes alone, unless they fail. Nothing is on its way yet, and connecting takes a while.
-	firstStart = time.Second
+	// packer. Resending could swamp a thin link, so the timeout doubles with each such move, and shrinks only while there is progress.
+	minTimeout    = 4 * api.LifeInterval
+	maxTimeout    = 8 * time.Second
+	timeoutEasing = 16 // each tick with progress takes off one part in so many
+	// A node that is alive is left when it has answered nothing for moveTimeout, or keeps an entry waiting for maxBacklog.
+	// One that works off a backlog is not: the client's own packer has a smaller window, and would be slower at it.
+	// A node that is left has maxDrain to answer what it was sent.
+	// It may simply be too small for the load, so the time until it is tried again doubles each time.
+	moveTimeout      = time.Second
+	maxBacklog       = 5 * time.Second
+	maxDrain         = 4 * time.Second
+	minReturnBackoff = 5 * time.Second
+	maxReturnBackoff = 5 * time.Minute
 )
 
 var errSlow = errors.New("it kept entries waiting while the log went on")
@@ -36,16 +43,16 @@ type move struct {
 	cause  error // errSilent or errSlow, if the present stream is at fault
 }
 
-// ownNode reports whether a node is one to sign the client's entries. Such a node is believed when it refuses an
-// entry, and its hospital is known from its enrolment. Like every filter, this needs the directory's lock.
+// ownNode reports whether a node is one to sign the client's entries. Its hospital
+// is known from its enrolment. Like every filter, this needs the directory's lock.
 func (c *Client) ownNode(n *node) bool {
 	if c.options.Node != "" {
 		return n.view.Load().GetHospital() == c.credentials.Hospital
 	}
-	return c.nodes.rank(n) == rankOwn && (!n.shunned() || c.maker == nil)
+	return c.nodes.rank(n) == rankOwn && (!n.failedLately() || c.packer == nil)
 }
 
-// seek starts a move. The client's own maker is a candidate if orSign is set, after the hospital's nodes have had a start.
+// seek starts a move. The client's own packer is a candidate if orSign is set, after the hospital's nodes have had a start.
 func (a *appender) seek(cause error, orSign bool) {
 	a.endMove()
 	c := a.client
@@ -61,23 +68,29 @@ func (a *appender) seek(cause error, orSign bool) {
 	began := time.Now()
 	// A node that has failed is better than nothing, if the acceptors are out of the client's reach.
 	anyOwn := func(n *node) bool {
-		return otherOwn(n) || orSign && other(n) && time.Since(began) > patience && c.nodes.rank(n) == rankOwn
+		lastResort := orSign && time.Since(began) > moveTimeout
+		return otherOwn(n) || lastResort && other(n) && c.nodes.rank(n) == rankOwn
 	}
 	start := hedgeDelay
 	if a.heardAt.IsZero() {
-		start = firstStart
+		start = moveTimeout // nothing is on its way yet, and connecting takes a while
 	}
-	orSign = orSign && c.maker != nil && (c.options.Node == "" || len(c.nodes.best(c.ownNode)) == 0)
+	orSign = orSign && c.packer != nil && (c.options.Node == "" || len(c.nodes.best(c.ownNode)) == 0)
 	atNode, endAtNode := context.WithCancel(ctx)
 	signing, endSigning := context.WithCancel(ctx)
 	found := make(chan answer[*stream], 2)
-	go func() { found <- pick(atNode, c.nodes, anyOwn, c.openStream) }()
+	cutShort := a.cutShort
+	a.cutShort = nil
+	open := func(ctx context.Context, n *node) (*stream, error) {
+		return c.openStream(ctx, n, c.needsProof(n, cutShort))
+	}
+	go func() { found <- pick(atNode, c.nodes, anyOwn, open) }()
 	go func() {
-		for orSign && time.Since(began) < start && len(c.nodes.best(otherOwn)) > 0 && sleep(signing, minRest) {
+		for orSign && time.Since(began) < start && len(c.nodes.best(otherOwn)) > 0 && await.Sleep(signing, pace.FirstRetry) {
 			continue
 		}
 		if orSign && signing.Err() == nil {
-			found <- c.openOwnStream(signing, other)
+			found <- c.openOwnStream(signing, other, c.needsProof(nil, cutShort))
 		}
 	}()
 	go func() {
@@ -89,6 +102,14 @@ func (a *appender) seek(cause error, orSign bool) {
 		}
 		m.found <- first
 	}()
+}
+
+// needsProof reports whether a stream to a node, or to the client's own packer if that is nil, must wait for a fresh head.
+//
+// A client that is tied to a node has no choice to make, and that node may get packs listed though it hears no leader.
+// And a packer whose stream was cut short has just given its proof. If each try spent its time on another, a slow log would time them all out.
+func (c *Client) needsProof(n *node, cutShort *stream) bool {
+	return c.options.Node == "" && (cutShort == nil || cutShort.node != n)
 }
 
 func (a *appender) endMove() {
@@ -104,27 +125,30 @@ func (a *appender) onFound(next answer[*stream]) error {
 	} else if next.err != nil {
 		return next.err
 	}
-	s, cause := next.value, a.move.cause
+	s := next.value
+	cause := a.move.cause
 	if a.stream != nil && a.stream.node == nil && s.node == nil {
-		a.endMove() // the client's own maker knows best what to do; the search was for an error that would end it
+		a.endMove() // the client's own packer knows best what to do; the search was for an error that would end it
 		a.stream.since = time.Now()
 		return nil
 	}
-	s.close, s.since, a.move = a.move.cancel, time.Now(), nil
+	s.close = a.move.cancel
+	s.since = time.Now()
+	a.move = nil
 	if cause != nil {
 		a.blame(cause)
 	}
 	if errors.Is(cause, errSilent) {
-		a.timeout = min(2*a.timeout, maxTimeout)
+		a.timeout.Grow()
 	} else if a.stream != nil {
 		a.mu.Lock()
 		a.next = s
 		a.mu.Unlock()
 		if cause != nil {
-			if time.Since(a.returnAt) > maxStayAway {
-				a.stayAway = minStayAway
+			if time.Since(a.returnAt) > maxReturnBackoff {
+				a.returnBackoff.Reset()
 			}
-			a.returnAt, a.stayAway = time.Now().Add(a.stayAway), min(2*a.stayAway, maxStayAway)
+			a.returnAt = time.Now().Add(a.returnBackoff.Next())
 		}
 		if !a.drained() {
 			return nil
@@ -135,7 +159,8 @@ func (a *appender) onFound(next answer[*stream]) error {
 }
 
 func (a *appender) blame(err error) {
-	if a.trouble = err; a.stream.node != nil {
+	a.trouble = err
+	if a.stream.node != nil {
 		a.trouble = a.client.nodes.blame(a.stream.node, err)
 	}
 }
@@ -147,7 +172,8 @@ func (a *appender) onMembers() {
 	}
 	switch nodes, present := a.client.nodes, a.stream.node; {
 	case present == nil:
-		if _, waited := a.oldestWait(); waited < patience/4 && time.Now().After(a.returnAt) && len(nodes.best(a.client.ownNode)) > 0 {
+		moving := time.Since(a.progressAt) < moveTimeout/4
+		if moving && time.Now().After(a.returnAt) && len(nodes.best(a.client.ownNode)) > 0 {
 			a.seek(nil, false)
 		}
 	case nodes.rank(present) != rankOwn && !present.view.Load().GetVoting(): // a leaver is good until its newcomer has caught up
@@ -158,21 +184,23 @@ func (a *appender) onMembers() {
 // watchStream runs at each tick.
 func (a *appender) watchStream() {
 	sent, accepted := a.oldestWait()
-	age, atNode := time.Since(a.stream.since), a.stream.node != nil
-	if !atNode { // a backlog at the client's own maker is the log's, and would be no less at a node
-		accepted = min(accepted, time.Since(a.progressAt))
-	}
-	silent := atNode && min(sent, age, time.Since(a.heardAt)) > a.timeout
+	age := time.Since(a.stream.since)
+	atNode := a.stream.node != nil
+	waited := min(accepted, age)
+	slow := min(waited, time.Since(a.progressAt)) > moveTimeout || atNode && waited > maxBacklog
+	silent := atNode && min(sent, age, time.Since(a.heardAt)) > a.timeout.Wait()
 	switch {
 	case a.next != nil:
-		if silent || sent == 0 || time.Since(a.progressAt) > patience || time.Since(a.next.since) > maxDrain {
+		if silent || sent == 0 || time.Since(a.progressAt) > moveTimeout || time.Since(a.next.since) > maxDrain {
 			a.use(a.next)
 		}
 	case atNode && a.client.options.Node != "", a.move != nil && errors.Is(a.move.cause, errSilent):
 	case silent:
 		a.seek(errSilent, true)
-	case min(accepted, age) > patience && (a.move == nil || a.move.cause == nil):
+	case slow && (a.move == nil || a.move.cause == nil):
 		a.seek(errSlow, true)
+	case !slow && a.move != nil && errors.Is(a.move.cause, errSlow):
+		a.endMove()
 	}
 }
 

@@ -47,7 +47,8 @@ func (r pageRequest) selects(e *ledger.Entry) bool {
 // checkPage verifies a response, fetching from its sender whatever that takes.
 func (v *verifier) checkPage(ctx context.Context, from link, asked pageRequest, response *api.ReadResponse) (*page, error) {
 	p := &page{bytes: len(response.GetSpan()), end: ledger.Position(response.GetEnd()), leaving: response.GetLeaving()}
-	span, selection := new(ledger.Span), response.GetSelection()
+	span := new(ledger.Span)
+	selection := response.GetSelection()
 	var err error
 	switch {
 	case selection != nil && asked.whole:
@@ -66,7 +67,8 @@ func (v *verifier) checkPage(ctx context.Context, from link, asked pageRequest, 
 	if err := v.check(ctx, from, &p.commit); err != nil {
 		return nil, err
 	}
-	asked.from, asked.stop = max(asked.from, p.commit.Proposals[0].First), min(asked.stop, p.last().End())
+	asked.stop = min(asked.stop, p.last().End())
+	asked.from = max(asked.from, p.commit.Proposals[0].First)
 	for _, selected := range selection.GetPacks() {
 		err = cmp.Or(err, p.addSelected(asked, selected))
 	}
@@ -88,10 +90,13 @@ func (p *page) addBlock(asked pageRequest, b *ledger.Block, commit ledger.Commit
 	if err := b.Outline().CheckBody(); err != nil {
 		return err
 	}
-	e, end := Entry{Time: timeOf(&b.Header)}, b.First
+	e := Entry{Time: timeOf(&b.Header)}
+	end := b.First
 	for i := range b.Packs {
-		l, first := &b.Packs[i], end
-		if end += ledger.Position(l.Taken()); max(first, asked.from) >= min(end, asked.stop) {
+		l := &b.Packs[i]
+		first := end
+		end += ledger.Position(l.Taken())
+		if max(first, asked.from) >= min(end, asked.stop) {
 			if l.Body != nil && l.CheckHashes() != nil {
 				return fmt.Errorf("block %d comes with a body that is not its own", b.Height)
 			}
@@ -122,34 +127,17 @@ func (p *page) addBlock(asked pageRequest, b *ledger.Block, commit ledger.Commit
 
 // addSelected checks the entries that a node has picked from one pack.
 func (p *page) addSelected(asked pageRequest, s *api.SelectedPack) error {
-	placement, n := new(ledger.Placement), len(s.GetIndexes())
-	if len(s.GetEntries()) != n || len(s.GetPaths()) != n || int(s.GetBlock()) >= len(p.commit.Proposals) {
-		return errors.New("the lists of a selection do not go together")
-	}
-	commit := ledger.Commit{Proposals: p.commit.Proposals[s.GetBlock():], Certificate: p.commit.Certificate}
-	if err := ledger.Unmarshal(s.GetPlacement(), placement); err != nil {
-		return err
-	}
-	first, err := placement.Locate(&commit.Proposals[0].Header)
-	if err != nil {
-		return err
-	}
-	for i, index := range s.GetIndexes() {
-		encoded, path := s.GetEntries()[i], hashesOf(s.GetPaths()[i])
-		offset, skip := placement.Skips.Find(index)
-		e := Entry{Position: first + ledger.Position(offset), Time: timeOf(&commit.Proposals[0].Header)}
-		if skip != nil || !placement.Holds(index, ledger.LeafHash(encoded), path) || e.Decode(encoded) != nil {
-			return fmt.Errorf("the log does not hold the entry that is given for position %d", e.Position)
-		}
+	receipts, err := api.OpenSelected(&p.commit, s)
+	for i := 0; i < len(receipts) && err == nil; i++ {
+		r := &receipts[i]
+		e := Entry{Entry: r.Entry, Position: r.Position, Time: timeOf(&r.Commit.Proposals[0].Header)}
 		if asked.origin+asked.key != "" {
-			e.Receipt = &ledger.Receipt{Position: e.Position, Entry: e.Entry, Index: index, Path: path, Pack: placement, Commit: commit}
+			e.Receipt = r
 		}
-		if err := p.add(asked, &placement.PackHeader, &e); err != nil {
-			return err
-		}
-		p.bytes += len(encoded)
+		err = p.add(asked, &r.Pack.PackHeader, &e)
+		p.bytes += len(s.GetEntries()[i])
 	}
-	return nil
+	return err
 }
 
 // add takes an entry that is proved to hold its position.
@@ -165,15 +153,6 @@ func (p *page) add(asked pageRequest, signed *ledger.PackHeader, e *Entry) error
 	}
 	p.entries = append(p.entries, *e)
 	return nil
-}
-
-// hashesOf ignores a last hash that is cut short.
-func hashesOf(path []byte) []ledger.Hash {
-	hashes := make([]ledger.Hash, len(path)/len(ledger.Hash{}))
-	for i := range hashes {
-		copy(hashes[i][:], path[i*len(ledger.Hash{}):])
-	}
-	return hashes
 }
 
 func timeOf(h *ledger.Header) time.Time { return time.UnixMilli(int64(h.Time)).UTC() }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/kestrel/internal/frontend/maker"
+	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/ledger"
 )
 
@@ -19,6 +19,7 @@ type pending struct {
 	entry      ledger.Entry
 	encoded    []byte
 	leaf       ledger.Hash
+	link       ledger.WriterLink // of the writer's entries before it, or 0 if the writer keeps none
 	acceptedAt time.Time
 
 	// Guarded by the appender's lock.
@@ -31,42 +32,53 @@ type pending struct {
 	err      error
 }
 
-func (p *pending) encode(sequence uint64) {
+// encode makes the entry the next after a bookmark.
+func (p *pending) encode(after Bookmark) {
 	e := &p.entry
-	e.Sequence = sequence
+	e.Sequence = after.Sequence + 1
+	p.link = after.Link
 	p.acceptedAt = time.Now()
 	p.encoded = ledger.Marshal(e)
 	p.leaf = ledger.LeafHash(p.encoded)
 	e.Payload = p.encoded[len(p.encoded)-len(e.Payload):] // the caller may reuse its own copy
 }
 
+// bookmark returns where the writer is once the entry has used up its sequence number.
+func (p *pending) bookmark() Bookmark {
+	return Bookmark{p.entry.Sequence - 1, p.link}.past(p.leaf)
+}
+
 func (p *pending) cost() int64 { return int64(len(p.entry.Payload) + pendingBytes) }
 
 func (p *pending) release() {
-	p.writer.client.appender.room.Release(p.cost())
+	p.writer.client.appender.quota.Release(p.cost())
 	p.writer.inFlight.Release(1)
 }
 
-// refuse records a maker's refusal. A maker speaks only for the copy that it was
+// refuse records a packer's refusal. A packer speaks only for the copy that it was
 // sent, unless it has found another entry under the sequence number.
 func (p *pending) refuse(err error) {
 	if p.sends > 1 && !errors.Is(err, ErrConflict) || errors.Is(err, ErrUntraceable) {
 		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
-	p.answered, p.err = true, err
+	p.answered = true
+	p.err = err
 }
 
 // prove records what the block that used up the entry's sequence number did with the entry.
-func (p *pending) prove(a *maker.Answer) {
+func (p *pending) prove(a *packer.Answer) {
 	receipt, refusal := a.Outcome(&p.entry)
-	if p.answered, p.receipt = true, receipt; refusal != nil {
+	p.answered = true
+	p.receipt = receipt
+	if refusal != nil {
 		p.err = &ConditionError{refusal}
 	}
 }
 
 // abandon gives up waiting for an answer.
 func (p *pending) abandon(why error) {
-	p.answered, p.err = true, why
+	p.answered = true
+	p.err = why
 	if p.sends > 0 && isAny(why, ErrForked, ErrNewEra) {
 		p.err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, why)
 	} else if p.sends > 0 {
@@ -100,10 +112,11 @@ func (w *Writer) settle(a *appender) error {
 			w.stop(p.err)
 		}
 		if errors.Is(p.err, ErrOutcomeUnknown) {
-			w.unknown = append(w.unknown, p.entry)
+			w.unknown = append(w.unknown, unsettled{p.entry, p.link})
 		}
-		if p.err == nil || p.usedUp() || errors.Is(p.err, ErrOutcomeUnknown) {
-			w.resumeAt = max(w.resumeAt, p.entry.Sequence+1)
+		mayBeUsed := p.err == nil || p.usedUp() || errors.Is(p.err, ErrOutcomeUnknown)
+		if mayBeUsed && p.entry.Sequence > w.resumeAt.Sequence {
+			w.resumeAt = p.bookmark()
 		}
 		if p == w.gate {
 			w.gate = nil
@@ -111,7 +124,8 @@ func (w *Writer) settle(a *appender) error {
 				a.release(behind)
 			}
 		}
-		w.first, p.next = p.next, nil
+		w.first = p.next
+		p.next = nil
 		a.ready = append(a.ready, p)
 	}
 	if w.first == nil {

@@ -7,16 +7,21 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	hedgeDelay     = 300 * time.Millisecond // before the next node is tried as well
-	reserveDelay   = 2 * time.Second        // before spares and leavers are tried, unless no better node may yet answer
-	minHedgeDelay  = 100 * time.Millisecond // the same for the log's end, which takes a known time
-	secondOpinion  = time.Second            // for another node to confirm a refusal
+	hedgeDelay    = 300 * time.Millisecond // before the next node is tried as well
+	reserveDelay  = 2 * time.Second        // before spares and leavers are tried, unless no better node may yet answer
+	minHedgeDelay = 100 * time.Millisecond // the same for the log's end, which takes a known time
+	secondOpinion = time.Second            // for another node to contradict a refusal by the client's own
+	// attemptTimeout is how long a node may keep the client waiting with no sign of life: to connect, to answer a ping or a call,
+	// or between the messages of a stream. A node that is alive says so every second.
 	attemptTimeout = 5 * time.Second
-	maxAttempts    = 8 // at once
+	// asideTimeout bounds a call that is made on the side, and whose answer no caller needs.
+	asideTimeout = 2 * time.Second
+	maxAttempts  = 8 // at once
 )
 
 // An answer is the outcome of one call to one node.
@@ -27,7 +32,7 @@ type answer[T any] struct {
 }
 
 // pick tries the nodes that suit, best first and over and over, until one succeeds or the call is
-// refused for good. A slow attempt goes on while the next node is tried beside it. So a paused node
+// refused for good (word.go). A slow attempt goes on while the next node is tried beside it. So a paused node
 // costs little time, and a slow cluster is not sent the same call again and again. The
 // context of the attempt that wins lasts as long as ctx.
 func pick[T any](ctx context.Context, d *directory, suits filter, try func(context.Context, *node) (T, error)) answer[T] {
@@ -44,23 +49,32 @@ func pickAfter[T any](ctx context.Context, d *directory, hedge time.Duration, su
 		}
 	}()
 	var last error
-	var refused answer[T] // by one node, which may be lying
-	var refusedAt time.Time
+	var refused refusals
+	var refusedAt time.Time // first
 	var tried []*node
-	for began := time.Now(); refused.err == nil || time.Since(refusedAt) < secondOpinion; {
-		wait, reserves := minRest, len(attempts) == 0 || time.Since(began) > reserveDelay
+	for began := time.Now(); ; {
+		believed := refused.believed(d.client)
+		if believed != nil && time.Since(refusedAt) >= secondOpinion {
+			return answer[T]{err: believed}
+		}
+		wait := pace.FirstRetry
+		reserves := len(attempts) == 0 || time.Since(began) > reserveDelay
 		idle := d.best(func(n *node) bool {
-			return attempts[n] == nil && n != refused.node && !n.resting() && (reserves || d.following(n)) && suits(n)
+			untried := attempts[n] == nil && refused.lacks(n)
+			return untried && !n.inBackoff() && (reserves || d.following(n)) && suits(n)
 		})
 		if len(idle) > 0 && len(attempts) < maxAttempts {
 			n := idle[0]
-			attempts[n], wait, hedge, tried = attempt(ctx, n, try, answers), hedge, hedgeDelay, append(tried[max(0, len(tried)-maxAttempts):], n)
-		} else if refused.err != nil && len(attempts) == 0 {
-			break
+			attempts[n] = attempt(ctx, n, try, answers)
+			wait = hedge
+			hedge = hedgeDelay
+			tried = append(tried[max(0, len(tried)-maxAttempts):], n)
+		} else if believed != nil && len(attempts) == 0 {
+			return answer[T]{err: believed}
 		}
 		select {
 		case <-ctx.Done():
-			return answer[T]{err: cmp.Or(refused.err, ended(ctx, explain(last, attempts)))}
+			return answer[T]{err: cmp.Or(believed, ended(ctx, explain(cmp.Or(refused.doubt(), last), attempts)))}
 		case <-time.After(wait):
 		case a := <-answers:
 			if a.err == nil {
@@ -68,26 +82,22 @@ func pickAfter[T any](ctx context.Context, d *directory, hedge time.Duration, su
 				noteOvertaken(tried, a.node)
 				return a
 			}
-			if final(a.err) && (refused.err != nil || isAny(a.err, ErrForked, ErrEvidence)) {
-				return answer[T]{a.node, a.value, preferFork(a.err, refused.err)}
-			} else if final(a.err) {
-				refused, refusedAt = a, time.Now()
-			} else if ctx.Err() == nil {
+			switch {
+			case hearsayError(a.err):
+				refused.add(a.node, a.err)
+				refusedAt = cmp.Or(refusedAt, time.Now())
+			case final(a.err):
+				return a
+			case ctx.Err() == nil:
 				last = d.blame(a.node, a.err)
+			}
+			if agreed := refused.agreed(d.client); agreed != nil {
+				return answer[T]{err: agreed}
 			}
 			attempts[a.node]()
 			delete(attempts, a.node)
 		}
 	}
-	return refused
-}
-
-// preferFork returns the first refusal, which is from the better node, unless the second is the client's own finding.
-func preferFork(second, first error) error {
-	if first == nil || isAny(second, ErrForked, ErrEvidence) {
-		return second
-	}
-	return first
 }
 
 // noteOvertaken has the nodes that were asked before the winner tried last, until they answer again.
@@ -121,19 +131,25 @@ func explain(last error, unanswered map[*node]context.CancelFunc) error {
 	return last
 }
 
+// A call for the log's end is hedged after hedgeSlack times the usual wait, which is a mean over about usualCalls.
+const (
+	hedgeSlack = 4
+	usualCalls = 8
+)
+
 // pickByEnd picks a node that can say where the log ends.
 func (c *Client) pickByEnd(ctx context.Context, suits filter, fresh bool) answer[ledger.Position] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hedge := hedgeDelay
 	if usual := time.Duration(c.usualEnd.Load()); usual > 0 {
-		hedge = min(max(4*usual, minHedgeDelay), hedgeDelay)
+		hedge = min(max(hedgeSlack*usual, minHedgeDelay), hedgeDelay)
 	}
 	return pickAfter(ctx, c.nodes, hedge, suits, func(ctx context.Context, n *node) (ledger.Position, error) {
 		began := time.Now()
 		end, err := c.verifier.end(ctx, n.link(), fresh)
 		if took, usual := int64(time.Since(began)), c.usualEnd.Load(); err == nil && fresh {
-			c.usualEnd.Store((7*cmp.Or(usual, took) + took) / 8)
+			c.usualEnd.Store(((usualCalls-1)*cmp.Or(usual, took) + took) / usualCalls)
 		}
 		return end, err
 	})

@@ -36,7 +36,7 @@ type Profile struct {
 	// What is there is trusted as genesis is.
 	LineageDir string
 	// KeptDir, if set, is a folder for the commits that nodes of two hospitals have not yet confirmed, and for the
-	// highest one. If a node has lied, that is the evidence for `kestrel audit`. It holds no patient data, takes under 10 MB
+	// highest one, with the newest charters. If a node has lied, that is the evidence for `kestrel audit`. It holds no patient data, takes under 10 MB
 	// for each running client, and may be shared. Without it a client still confirms, but forgets all when it ends.
 	KeptDir string
 	// CertificateFile, if set, is read for each new connection, so that a
@@ -66,6 +66,7 @@ type profileFile struct {
 //	kept        = "/var/lib/pharmacy/kestrel" # optional
 //
 // Its CacheFile is path with ".members" added. Unless it sets kept, its KeptDir is path with ".kept" added.
+// Its LineageDir is inside its KeptDir, so that an audit of that one folder has every charter that the commits need.
 func LoadProfile(path string) (*Profile, error) {
 	var f profileFile
 	meta, err := toml.DecodeFile(path, &f)
@@ -81,8 +82,10 @@ func LoadProfile(path string) (*Profile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}
-	p.LineageDir = path + ".lineage"
-	p.CacheFile, p.KeptDir = path+".members", cmp.Or(p.KeptDir, path+".kept")
+	p.CacheFile = path + ".members"
+	p.KeptDir = cmp.Or(p.KeptDir, path+".kept")
+	log := p.Genesis.ID()
+	p.LineageDir = filepath.Join(p.KeptDir, fmt.Sprintf("lineage-%x", log[:8]))
 	return p, nil
 }
 

@@ -49,7 +49,8 @@ type Entry struct {
 
 // Read yields verified entries, in order and with no gaps. The read begins when
 // the loop does. An error is the last thing yielded: a [*GoneError] if the
-// entries have been discarded. A read that follows an idle log does not time out.
+// entries have been discarded, by the word of the hospital's own node or of two hospitals.
+// A read that follows an idle log does not time out.
 //
 // The read leaves a node that is silent, slow or being replaced, and uses several while it is behind.
 func (c *Client) Read(ctx context.Context, query Query) iter.Seq2[Entry, error] {
@@ -95,23 +96,27 @@ func (r *reader) run(ctx context.Context) error {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for r.next < r.stop {
-		f, ticks := r.feeds[0], ticker.C
+		f := r.feeds[0]
+		ticks := ticker.C
 		if len(f.pages) > 0 {
 			ticks = nil // only waiting counts against a node
 		}
 		select {
 		case p := <-f.pages:
-			if err = p.err; err == nil {
+			err = p.err
+			if err == nil {
 				err = r.take(f, p.value)
 			}
 		case <-ticks:
 			err = r.review(ctx)
 		case probed := <-r.probing:
-			r.probing, r.standby, r.standbyTicks = nil, probed, 0
+			r.probing = nil
+			r.standby = probed
+			r.standbyTicks = 0
 		case <-ctx.Done():
 		}
 		switch {
-		case final(err):
+		case final(err) && !hearsayError(err):
 			return err
 		case ctx.Err() != nil && r.next < r.stop:
 			return ended(ctx, r.lastFailure)
@@ -128,7 +133,8 @@ func (r *reader) run(ctx context.Context) error {
 
 // begin fixes the range from a verified head, so that any node can finish it, and returns the node that answered.
 func (r *reader) begin(ctx context.Context) (*node, error) {
-	c, query := r.client, r.query
+	c := r.client
+	query := r.query
 	switch timed := !query.Since.IsZero(); {
 	case !c.credentials.Reader:
 		return nil, fmt.Errorf("%w: %s is not enrolled as a reader", ErrDenied, c.credentials.Name)
@@ -147,6 +153,7 @@ func (r *reader) begin(ctx context.Context) (*node, error) {
 		query.From = source.value
 	}
 	head := c.verifier.latest()
+	c.nodes.seat(c.verifier.lineage.Charter(head.Charter)) // so that no node has a word by a seat that it has lost
 	r.next, r.stop = query.bounds(head.End())
 	return source.node, source.err
 }
@@ -175,7 +182,8 @@ func (v *verifier) seek(ctx context.Context, from link, unixMilli uint64) (ledge
 
 // bounds returns the positions to read, given the log's length.
 func (q Query) bounds(end ledger.Position) (from, stop ledger.Position) {
-	from, stop = q.From, end
+	from = q.From
+	stop = end
 	if q.Last > 0 {
 		from = end - min(end, ledger.Position(q.Last))
 	}
@@ -197,14 +205,17 @@ func (r *reader) open(ctx context.Context, n *node, from, stop ledger.Position) 
 	if r.anchor != nil || from > r.next {
 		from-- // to see that this node's chain goes through the anchor
 	}
-	c, q := r.client, &r.query
+	c := r.client
+	q := &r.query
 	return c.openFeed(ctx, n, pageRequest{from, stop, q.Origin, q.Key, q.filtered() && q.Fresh && !q.Follow && !c.trusts(n)}, waiting)
 }
 
 // take yields the entries of a page that are next. If the caller stops, so does the read.
 func (r *reader) take(f *feed, p *page) error {
-	f.end, f.leaving = p.end, p.leaving
-	last, head := p.last(), r.client.verifier.latest()
+	f.end = p.end
+	f.leaving = p.leaving
+	last := p.last()
+	head := r.client.verifier.latest()
 	if last != nil {
 		if err := r.join(f, &p.commit); err != nil {
 			return err
@@ -224,7 +235,8 @@ func (r *reader) take(f *feed, p *page) error {
 		if e.Position < r.next || e.Position >= f.stop || e.Time.UnixMilli() < r.query.Since.UnixMilli() {
 			continue
 		}
-		if r.yielded++; !r.yield(*e, nil) || r.yielded == r.query.Limit {
+		r.yielded++
+		if !r.yield(*e, nil) || r.yielded == r.query.Limit {
 			r.stop = r.next
 			return nil
 		}
@@ -234,7 +246,8 @@ func (r *reader) take(f *feed, p *page) error {
 	if next := min(last.End(), f.stop); next > r.next {
 		i := slices.IndexFunc(p.commit.Proposals, func(b ledger.Proposal) bool { return b.End() >= next })
 		r.proof = ledger.Commit{Proposals: p.commit.Proposals[i:], Certificate: p.commit.Certificate}
-		r.next, r.anchor = next, &r.proof.Proposals[0].Header
+		r.next = next
+		r.anchor = &r.proof.Proposals[0].Header
 	}
 	return nil
 }

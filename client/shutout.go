@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -11,9 +12,6 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
-
-// shutOutTimeout is how long one node has to answer.
-const shutOutTimeout = 5 * time.Second
 
 // A ShutOut says which nodes have taken an order to refuse a key.
 type ShutOut struct {
@@ -29,7 +27,7 @@ func (c *Client) ShutOut(ctx context.Context, key ledger.Key, lasts time.Duratio
 	if err := c.mayOperate(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, shutOutTimeout)
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	var (
 		mu     sync.Mutex
@@ -37,7 +35,8 @@ func (c *Client) ShutOut(ctx context.Context, key ledger.Key, lasts time.Duratio
 		result ShutOut
 		why    = errors.New("no node is known")
 	)
-	req := &api.ShutOutRequest{Key: key[:], Seconds: uint32(min(max(lasts+time.Second-1, 0)/time.Second, 1<<31))}
+	seconds := math.Ceil(max(lasts, 0).Seconds())
+	req := &api.ShutOutRequest{Key: key[:], Seconds: uint32(min(seconds, math.MaxInt32))}
 	for _, n := range c.nodes.best(func(n *node) bool { return c.governs(n) || n.view.Load().GetHospital() == c.Hospital() }) {
 		asking.Go(func() {
 			res, err := n.link().admin.ShutOut(ctx, req)
@@ -45,7 +44,8 @@ func (c *Client) ShutOut(ctx context.Context, key ledger.Key, lasts time.Duratio
 			defer mu.Unlock()
 			switch {
 			case err != nil:
-				why, result.Missing = callError(err), append(result.Missing, n.name())
+				why = callError(err)
+				result.Missing = append(result.Missing, n.name())
 			case res.AnyHospital:
 				result.Own = append(result.Own, n.name())
 			default:

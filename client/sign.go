@@ -3,74 +3,87 @@ package client
 import (
 	"context"
 
-	"example.com/kestrel/internal/frontend/maker"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/ledger"
 )
 
-// With no usable node of its own hospital, a client runs a maker itself: it signs
+// With no usable node of its own hospital, a client runs a packer itself: it signs
 // packs under its writer's enrolment, and sends them to the acceptors.
 
-// newMaker returns nil if the client's certificate holds no enrolment to sign with.
-func (c *Client) newMaker() *maker.Maker {
+// newPacker returns nil if the client's certificate holds no enrolment to sign with.
+func (c *Client) newPacker() *packer.Packer {
 	signer := c.credentials.Signer()
 	if signer == nil {
 		return nil
 	}
-	return maker.New(maker.Config{
-		Log: c.verifier.lineage.ID(), Signer: *signer, Key: c.credentials.PrivateKey, Homes: c.homes, Recovery: c.verifier.lineage.Recovery,
-		Dial: func(ctx context.Context, home maker.Contact) maker.Conn {
-			return homeLink{c.newLink(ctx, home.Address, c.options.Node), c}
+	return packer.New(packer.Config{
+		Log: c.verifier.lineage.ID(), Signer: *signer, Key: c.credentials.PrivateKey, Acceptors: c.acceptors, Recovery: c.verifier.lineage.Recovery,
+		OneWordWillDo: func() bool { return c.options.Node != "" || c.nodes.enoughHospitals() == 1 },
+		Dial: func(ctx context.Context, to packer.Contact) packer.Conn {
+			return acceptorLink{c.newLink(ctx, to.Address, c.options.Node), c}
 		},
 	})
 }
 
-// homes lists the acceptors, or the only node to use, which passes packs on if it is no acceptor.
-func (c *Client) homes() (homes []maker.Contact) {
+// acceptors lists the acceptors, or the only node to use, which passes packs on if it is no acceptor.
+func (c *Client) acceptors() (contacts []packer.Contact) {
 	for _, n := range c.nodes.best(func(n *node) bool {
 		m := n.view.Load()
 		return c.options.Node != "" || m.GetAcceptor() || m.GetVoting()
 	}) {
-		homes = append(homes, maker.Contact{Address: n.address})
+		contacts = append(contacts, packer.Contact{Address: n.address})
 	}
-	return homes
+	return contacts
 }
 
-type homeLink struct {
+type acceptorLink struct {
 	link
 	client *Client
 }
 
-func (h homeLink) Open(ctx context.Context) (maker.PackStream, error) {
-	return maker.OpenStream(ctx, h)
+func (h acceptorLink) Open(ctx context.Context) (packer.PackStream, error) {
+	return packstream.Open(ctx, h.transport, h.address, nil)
 }
 
-func (h homeLink) Check(ctx context.Context, commit *ledger.Commit) error {
+func (h acceptorLink) Learn(_ context.Context, charter *ledger.Charter, commit *ledger.Commit) {
+	h.client.verifier.fetcher.offer(charter, commit)
+}
+
+func (h acceptorLink) Hospital() string { return h.peer.Load().Hospital }
+
+func (h acceptorLink) Check(ctx context.Context, commit *ledger.Commit) error {
 	return h.client.verifier.check(ctx, h.link, commit)
 }
 
-// openOwnStream succeeds only once a node that suits has shown that the cluster can get something committed, and a home has answered.
-func (c *Client) openOwnStream(ctx context.Context, suits filter) answer[*stream] {
-	own := c.maker.Open(c.credentials.Name)
+// openOwnStream succeeds once an acceptor has answered. If fresh is set, a node that suits must first show that the cluster can get something committed.
+func (c *Client) openOwnStream(ctx context.Context, suits filter, fresh bool) answer[*stream] {
+	own := c.packer.Open(c.credentials.Name)
 	context.AfterFunc(ctx, own.Close)
-	if err := c.pickByEnd(ctx, suits, true).err; err != nil {
+	if err := c.pickByEnd(ctx, suits, fresh).err; err != nil {
 		return answer[*stream]{err: err}
 	}
 	select {
-	case <-c.maker.Connected():
+	case <-c.packer.Connected():
 	case <-ctx.Done():
 		return answer[*stream]{err: ended(ctx, nil)}
 	}
-	return answer[*stream]{value: newStream(ctx, nil, ownCarrier{ctx, own})}
+	s := newStream(ctx, nil, ownTransport{ctx, own})
+	s.proved = fresh
+	return answer[*stream]{value: s}
 }
 
-type ownCarrier struct {
+type ownTransport struct {
 	ctx    context.Context
-	stream *maker.Stream
+	stream *packer.Stream
 }
 
-func (o ownCarrier) send(entries [][]byte) error { return o.stream.Send(o.ctx, entries) }
+func (o ownTransport) send(request *api.AppendStreamRequest) error {
+	return o.stream.SendRequest(o.ctx, request)
+}
 
-func (o ownCarrier) receive() reply {
+func (o ownTransport) receive() reply {
 	select {
 	case <-o.stream.Ready():
 	case <-o.ctx.Done():
@@ -79,7 +92,7 @@ func (o ownCarrier) receive() reply {
 	answers := o.stream.Take()
 	for i := range answers {
 		if err := answers[i].Err; err != nil {
-			answers[i].Err = failureError(maker.Failure(err))
+			answers[i].Err = failureError(packer.Failure(err))
 		}
 	}
 	return reply{answers: answers}

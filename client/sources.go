@@ -3,33 +3,42 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
 // A reader counts time in ticks, and only while it waits for a node. So neither a
 // slow caller nor a pause of the whole process is held against the node.
 const (
+	// A read counts its timeouts in ticks, so that a pause of this process is not held against a node.
 	tickInterval = 50 * time.Millisecond
 
 	suspectTicks    = 3   // before another node is asked where the log ends
-	minTimeoutTicks = 8   // before a silent node is left for that one
+	minTimeoutTicks = 6   // before a silent node is left for that one
 	minLateTicks    = 5   // or a slow one, whose slowness took a while to show
 	maxTimeoutTicks = 64  // both double with each move, until the read has caught up
 	minGiveUpTicks  = 50  // before a node is left even if no other has answered
 	maxGiveUpTicks  = 800 // that doubles too, in case it is this client's link that is slow
 	probeEveryTicks = 30  // while the log seems idle, or a better node exists
 
+	// A read with more than heavyBytes to catch up gives its own hospital's node this long before it turns to others, unless the node is silent.
+	// When the log is busy many nodes are late at once, and the acceptors could not serve all their readers.
+	ownNodeTicks = 40
+	heavyBytes   = 1 << 20
+
 	busyPages    = 20       // after this many, a pause is suspect
 	flowingBytes = 32 << 10 // since the goal was set: a page is on its way
-	avoidTime    = 5 * time.Second
-	probeTimeout = 2 * time.Second
 
 	// A read that is behind takes chunks from up to maxFeeds nodes at once.
+	// A node fetches whole segments of 8 MiB from the archive. So a read that is far behind takes chunks
+	// that are several times as long, or each segment would be fetched by every one of its nodes.
 	maxFeeds        = 4
-	maxChunkBytes   = 8 << 20
+	maxChunkBytes   = 32 << 20
 	minChunkEntries = 256
 )
 
@@ -39,7 +48,7 @@ const (
 // there in time. A late reader with much to read spreads it over several nodes. With
 // little to read, it moves to a node that has just answered.
 type sources struct {
-	timeout, giveUp int
+	timeout, giveUp pace.Backoff[int] // in ticks
 
 	silent    int   // ticks since the first feed's last byte
 	quiet     int   // ticks since the last page that got further
@@ -57,6 +66,7 @@ type sources struct {
 	pages        int                          // since the last probe began
 	avoided      map[*node]time.Time
 	lastFailure  error
+	refused      refusals // since the last page that got further
 
 	entryBytes int             // lately
 	chunk      ledger.Position // 0 unless the read is spread
@@ -65,13 +75,22 @@ type sources struct {
 }
 
 func newSources() sources {
-	return sources{timeout: minTimeoutTicks, giveUp: minGiveUpTicks, standbyTicks: suspectTicks, entryBytes: 1 << 10, avoided: map[*node]time.Time{}}
+	return sources{
+		timeout:      pace.NewBackoff(minTimeoutTicks, maxTimeoutTicks),
+		giveUp:       pace.NewBackoff(minGiveUpTicks, maxGiveUpTicks),
+		standbyTicks: suspectTicks,
+		entryBytes:   1 << 10,
+		avoided:      map[*node]time.Time{},
+	}
 }
 
 // progress notes a page that took the read further.
 func (s *sources) progress(p *page) {
-	s.quiet, s.giveUp = 0, minGiveUpTicks
-	if s.pages++; len(p.entries) > 0 {
+	s.quiet = 0
+	s.giveUp.Reset()
+	s.refused = nil
+	s.pages++
+	if len(p.entries) > 0 {
 		s.entryBytes = (s.entryBytes + p.bytes/len(p.entries) + 1) / 2
 	}
 }
@@ -83,52 +102,74 @@ func (r *reader) review(ctx context.Context) error {
 	if !f.backedUp() {
 		r.probe(ctx, f)
 	}
-	standby, ahead := r.standby.node, r.finishedAhead()
-	late := r.late > 0 && r.late%(r.timeout*minLateTicks/minTimeoutTicks) == 0
+	standby := r.standby.node
+	ahead := r.finishedAhead()
+	late := r.late > 0 && r.late%(r.timeout.Wait()*minLateTicks/minTimeoutTicks) == 0
 	switch {
-	case max(r.silent, min(r.quiet, r.late)) >= r.giveUp:
-		err := stalled(time.Duration(r.giveUp) * tickInterval)
-		r.giveUp = min(2*r.giveUp, maxGiveUpTicks)
-		return err
+	case max(r.silent, min(r.quiet, r.late)) >= r.giveUp.Wait():
+		return stalled(time.Duration(r.giveUp.Next()) * tickInterval)
 	case f.backedUp():
 		r.silent, r.overtaken = 0, 0
-	case standby != nil && r.silent >= r.timeout:
+	case r.waitsForOwnNode(f):
+	case standby != nil && r.silent >= r.timeout.Wait():
 		r.lastFailure = r.client.nodes.blame(f.node, errSilent)
 		r.move(ctx, standby)
-	case ahead != nil && r.overtaken >= r.timeout/2:
+	case ahead != nil && r.overtaken >= max(r.timeout.Wait(), ahead.tookTicks())/2:
+		ahead.tookOver = true // only once: each move restarts the clocks that would show its node to have failed since
 		r.move(ctx, ahead.node)
 	case standby != nil && len(r.feeds) == 1 && (f.leaving || r.better(standby, f.node) && r.standby.value >= r.goalFrom):
 		r.move(ctx, standby)
 	case !late || r.query.filtered() || r.spread(ctx):
+	case f.last == nil && r.timeout.Wait() == maxTimeoutTicks: // all are slow to begin, as from a far archive, so one must be given the time
 	case standby != nil && r.standby.value > r.next && r.flowed < flowingBytes:
-		r.timeout = min(2*r.timeout, maxTimeoutTicks)
+		r.timeout.Grow()
 		r.move(ctx, standby)
 	}
 	if late {
-		r.goal, r.goalFrom, r.flowed = r.knownEnd(), r.next, 0
+		r.goal = r.knownEnd()
+		r.goalFrom = r.next
+		r.flowed = 0
 	}
 	return nil
+}
+
+func (r *reader) waitsForOwnNode(f *feed) bool {
+	waitedEnough := r.late >= ownNodeTicks || r.silent >= r.timeout.Wait()
+	if len(r.feeds) > 1 || f.leaving || r.query.filtered() || waitedEnough {
+		return false
+	}
+	behind := r.knownEnd() - min(r.next, r.knownEnd())
+	return behind > ledger.Position(heavyBytes/r.entryBytes) && r.client.nodes.rank(f.node) == rankOwn
 }
 
 // count moves the clocks on by one tick.
 func (r *reader) count(f *feed) {
 	received := f.received.Load()
-	if r.silent++; received > r.received {
+	r.silent++
+	if received > r.received {
 		r.silent = 0
 	}
-	r.flowed, r.received = r.flowed+received-r.received, received
-	if r.overtaken++; r.finishedAhead() == nil {
+	r.flowed = r.flowed + received - r.received
+	r.received = received
+	r.overtaken++
+	if r.finishedAhead() == nil {
 		r.overtaken = 0
 	}
-	if r.standbyTicks++; r.standbyTicks > 2*r.timeout {
+	r.standbyTicks++
+	if r.standbyTicks > 2*r.timeout.Wait() {
 		r.standby.node = nil
 	}
 	r.quiet++
-	if r.late++; r.next >= r.goal {
+	r.late++
+	if r.next >= r.goal {
 		if r.late > 1 { // it has caught up
-			r.timeout, r.behind = minTimeoutTicks, 0
+			r.timeout.Reset()
+			r.behind = 0
 		}
-		r.goal, r.goalFrom, r.late, r.flowed = r.knownEnd(), r.next, 0, 0
+		r.goal = r.knownEnd()
+		r.goalFrom = r.next
+		r.late = 0
+		r.flowed = 0
 	}
 }
 
@@ -138,10 +179,12 @@ func (r *reader) knownEnd() ledger.Position {
 	return min(max(head.End(), r.feeds[0].end), r.stop)
 }
 
-// finishedAhead returns a later feed that has verified all of its chunk, or nil.
+// finishedAhead returns a later feed that has verified all of its chunk, and whose node may take over the first. Otherwise it returns nil.
 func (r *reader) finishedAhead() *feed {
-	if i := slices.IndexFunc(r.feeds[1:], func(f *feed) bool { return f.took.Load() > 0 }); i >= 0 {
-		return r.feeds[1+i]
+	for _, f := range r.feeds[1:] {
+		if f.took.Load() > 0 && !f.tookOver && f.node != r.feeds[0].node {
+			return f
+		}
 	}
 	return nil
 }
@@ -150,11 +193,13 @@ func (r *reader) finishedAhead() *feed {
 func (r *reader) usable() filter {
 	var avoided []*node
 	for n, since := range r.avoided {
-		if time.Since(since) < avoidTime {
+		if time.Since(since) < failedFor {
 			avoided = append(avoided, n)
 		}
 	}
-	return func(n *node) bool { return r.client.nodes.following(n) && !n.shunned() && !slices.Contains(avoided, n) }
+	return func(n *node) bool {
+		return r.client.nodes.following(n) && !n.failedLately() && !slices.Contains(avoided, n)
+	}
 }
 
 func (r *reader) better(a, b *node) bool { return r.client.nodes.rank(a) < r.client.nodes.rank(b) }
@@ -174,9 +219,10 @@ func (r *reader) probe(ctx context.Context, f *feed) {
 		return
 	}
 	probing := make(chan answer[ledger.Position], 1)
-	r.probing, r.pages = probing, 0
+	r.probing = probing
+	r.pages = 0
 	go func() {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, asideTimeout)
 		defer cancel()
 		probed := r.client.pickByEnd(ctx, suits, false)
 		if probed.err != nil {
@@ -197,14 +243,29 @@ func (r *reader) move(ctx context.Context, to *node) {
 
 // watchFirst starts the clocks of a feed that has become the first.
 func (r *reader) watchFirst() {
-	r.silent, r.quiet, r.overtaken, r.received = 0, 0, 0, r.feeds[0].received.Load()
+	r.silent = 0
+	r.quiet = 0
+	r.overtaken = 0
+	r.received = r.feeds[0].received.Load()
 }
 
-// failOver replaces a feed that has failed, by way of any node that answers.
+// failOver replaces a feed that has failed, by way of any node that answers. It returns a refusal that is to be believed.
 func (r *reader) failOver(ctx context.Context, failure error) error {
-	r.feeds[0].close()
-	r.lastFailure = r.client.nodes.blame(r.feeds[0].node, failure)
-	source := r.client.pickByEnd(ctx, anyNode, false)
+	f := r.feeds[0]
+	f.close()
+	if gone, ok := errors.AsType[*GoneError](failure); ok && gone.First < r.next {
+		failure = fmt.Errorf("it refused position %d for the want of those before %d", r.next, gone.First)
+	}
+	if hearsayError(failure) {
+		r.refused.add(f.node, failure)
+		if believed := r.refused.believed(r.client); believed != nil {
+			return believed
+		}
+		r.lastFailure = r.refused.doubt()
+	} else {
+		r.lastFailure = r.client.nodes.blame(f.node, failure)
+	}
+	source := r.client.pickByEnd(ctx, r.refused.lacks, false)
 	if source.err != nil {
 		return noting(source.err, r.lastFailure)
 	}
@@ -215,9 +276,11 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 // spread has a late read take chunks from several nodes, and reports whether it does. Other
 // hospitals' nodes are spared while the hospital's own are gaining on the log.
 func (r *reader) spread(ctx context.Context) bool {
-	behind, most := r.knownEnd()-min(r.next, r.knownEnd()), ledger.Position(max(1, maxChunkBytes/r.entryBytes))
-	chunk := min(max(r.next-r.goalFrom, minChunkEntries), most)
-	r.widely, r.behind = r.widely || r.behind > 0 && behind >= r.behind, behind
+	behind := r.knownEnd() - min(r.next, r.knownEnd())
+	most := ledger.Position(max(1, maxChunkBytes/r.entryBytes))
+	chunk := min(max(r.next-r.goalFrom, behind/(2*maxFeeds), minChunkEntries), most)
+	r.widely = r.widely || r.behind > 0 && behind >= r.behind
+	r.behind = behind
 	if r.chunk > 0 {
 		r.chunk = chunk
 		return len(r.feeds) > 1
@@ -225,7 +288,9 @@ func (r *reader) spread(ctx context.Context) bool {
 	if behind < 2*chunk || r.idleNode() == nil {
 		return false
 	}
-	r.chunk, r.fastest, r.feeds[0].stop = chunk, nil, r.next+chunk
+	r.chunk = chunk
+	r.fastest = nil
+	r.feeds[0].stop = r.next + chunk
 	r.addFeeds(ctx)
 	return true
 }
@@ -263,15 +328,22 @@ func (r *reader) nextFeed(ctx context.Context) {
 	if r.fastest == nil || done.pace() > r.fastest.pace() {
 		r.fastest = done
 	}
-	r.goal, r.feeds = max(r.goal, r.knownEnd()), r.feeds[1:]
-	if r.addFeeds(ctx); len(r.feeds) == 0 {
-		r.feeds, r.chunk, r.widely = []*feed{r.open(ctx, r.fastest.node, r.next, r.stop)}, 0, false
+	r.goal = max(r.goal, r.knownEnd())
+	r.feeds = r.feeds[1:]
+	r.addFeeds(ctx)
+	if len(r.feeds) == 0 {
+		r.feeds = []*feed{r.open(ctx, r.fastest.node, r.next, r.stop)}
+		r.chunk = 0
+		r.widely = false
 	}
 	r.watchFirst()
 }
 
+// tookTicks is how long a feed took over its chunk. The first feed may keep it waiting for half as long, since a move wastes what is on its way.
+func (f *feed) tookTicks() int { return int(time.Duration(f.took.Load()) / tickInterval) }
+
 // pace is the positions a second at which a feed delivered its chunk. It is next to nothing if the chunk was cut from a longer feed.
 func (f *feed) pace() float64 {
 	took := time.Duration(f.took.Load())
-	return float64(f.stop-f.start) / cmp.Or(took, time.Hour).Seconds()
+	return float64(f.stop-f.start) / cmp.Or(took, unmeasured).Seconds()
 }

@@ -7,11 +7,15 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/ledger"
 )
 
 // statusGrace is how long to wait for better answers once there is one.
 const statusGrace = 500 * time.Millisecond
+
+// forkedStatusGrace is longer, for when the answer in hand is that of a halted node.
+const forkedStatusGrace = 4 * statusGrace
 
 // Status is one node's view of the cluster. Unlike entries and receipts, it is
 // that node's word and comes with no proof.
@@ -40,11 +44,15 @@ type Status struct {
 	Matchmakers []string `json:"matchmakers"`
 	Spares      []string `json:"spares"`
 	Members     []Member `json:"members"`
-	// SilentReplicas have not lately been heard of as following the log. Only a fresh status has them.
+	// SilentReplicas are the replicas and gateway-only nodes that have not lately been heard of. Only a fresh status has them.
 	SilentReplicas []string `json:"silent_replicas"`
 
 	// Archive is nil if the log has none, or the node that answered takes no part in filling it.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
+
+	// Protocol is the log's version. UpgradeAskedBy is the hospital whose operator has asked for the next, if one has.
+	Protocol       ledger.Protocol `json:"protocol"`
+	UpgradeAskedBy string          `json:"upgrade_asked_by,omitempty"`
 
 	NextPosition ledger.Position `json:"next_position"`
 	Height       ledger.Height   `json:"height"`
@@ -56,6 +64,10 @@ type ArchiveStatus struct {
 	LagSeconds float64       `json:"lag_s"`     // the age of the oldest entry that is not yet archived and checked
 	KeepFrom   ledger.Height `json:"keep_from"` // the first block that nodes must still keep
 	Caveats    []string      `json:"caveats"`   // what it does not protect against
+
+	// Only the archive can be counted on for the positions below OnlyCopyBelow, since most acceptors do not hold them.
+	// It is nil if unknown: only the leader knows.
+	OnlyCopyBelow *ledger.Position `json:"only_copy_below,omitempty"`
 }
 
 // A Member is a node that the log has admitted.
@@ -72,6 +84,10 @@ type Member struct {
 	Standing    string     `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
 	Successor   string     `json:"successor,omitempty"` // who took over its roles
 	Heartbeat   *Heartbeat `json:"heartbeat,omitempty"` // nil if the node that answered does not hear from it
+
+	// Its program's version, and the latest protocol version that the program has, as the member last said.
+	Version  string          `json:"version"`
+	Protocol ledger.Protocol `json:"protocol"`
 }
 
 // A Heartbeat is what a member last said of itself.
@@ -123,7 +139,7 @@ func (c *Client) views(ctx context.Context) ([]view, error) {
 	}
 	go func() { // for when none of those answers
 		if len(nodes) > 0 {
-			sleep(ctx, statusGrace)
+			await.Sleep(ctx, statusGrace)
 		}
 		answers <- pick(ctx, c.nodes, anyNode, askStatus)
 	}()
@@ -143,7 +159,7 @@ func (c *Client) views(ctx context.Context) ([]view, error) {
 		}
 		grace := statusGrace
 		if v.value.GetFork() { // a node that a new era has left behind answers at once, and must not speak for the rest
-			grace *= 4
+			grace = forkedStatusGrace
 		}
 		time.AfterFunc(grace, cancel)
 	}
@@ -170,9 +186,11 @@ func newStatus(s *api.StatusResponse) *Status {
 		Fork: s.GetFork(), Convicted: list(s.GetConvicted()),
 		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
 		SilentReplicas: list(s.GetSilentReplicas()),
+		Protocol:       ledger.Protocol(s.GetProtocol()), UpgradeAskedBy: s.GetUpgradeAskedBy(),
 	}
 	// Heartbeats are gathered now and then, so lags count from the highest of them.
-	heartbeats, top := map[string]*Heartbeat{s.GetNode(): {Alive: true, Current: true}}, uint64(0)
+	heartbeats := map[string]*Heartbeat{s.GetNode(): {Alive: true, Current: true}}
+	top := uint64(0)
 	for _, p := range s.GetPeers() {
 		top = max(top, min(p.GetCommitted(), s.GetHeight()))
 	}
@@ -188,10 +206,14 @@ func newStatus(s *api.StatusResponse) *Status {
 			Site: m.GetSite(), Acceptor: m.GetAcceptor(), Matchmaker: m.GetMatchmaker(), GatewayOnly: m.GetGatewayOnly(),
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
+			Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
 		})
 	}
 	if a := s.GetArchive(); a != nil {
-		status.Archive = &ArchiveStatus{float64(a.GetLagMs()) / 1000, ledger.Height(a.GetKeepFromHeight()), list(a.GetCaveats())}
+		status.Archive = &ArchiveStatus{LagSeconds: float64(a.GetLagMs()) / 1000, KeepFrom: ledger.Height(a.GetKeepFromHeight()), Caveats: list(a.GetCaveats())}
+		if a.OnlyCopyBelow != nil {
+			status.Archive.OnlyCopyBelow = new(ledger.Position(a.GetOnlyCopyBelow()))
+		}
 	}
 	if s.Tolerates != nil {
 		status.Tolerates = int(s.GetTolerates())

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,7 +10,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/frontend/maker"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/ledger"
 )
 
@@ -17,49 +19,63 @@ const (
 	// batchBytes is where a request is cut. With the entry that passes it, that
 	// is still well below api.MaxRequestBytes.
 	batchBytes = 512 << 10
-	// A request costs a node far more than an entry does, so requests are paced: twice as fast as a maker's packs.
+	// A request costs a node far more than an entry does, so requests are paced: twice as fast as a packer's packs.
 	requestInterval = 2500 * time.Microsecond
 	requestBurst    = 4
 	// maxReplies bounds the checked replies that wait for the appender.
 	maxReplies = 16
 )
 
-// A stream is the way to one maker: that of a node of the client's hospital, or the client's own (sign.go).
+// A stream is the way to one packer: that of a node of the client's hospital, or the client's own (sign.go).
 type stream struct {
-	ctx     context.Context
-	node    *node // nil if the client signs
-	carrier carrier
-	work    chan struct{} // there are unsent entries
-	replies chan reply
+	ctx       context.Context
+	node      *node // nil if the client signs
+	transport transport
+	work      await.Signal // there are unsent entries
+	replies   chan reply
+	proved    bool // a fresh head came before it
 
 	// Set by the appender.
 	since time.Time
 	close context.CancelFunc
 }
 
-// A carrier takes entries to a maker, and brings answers back.
-type carrier interface {
-	send(entries [][]byte) error
+// A transport takes entries to a packer, and brings answers back.
+type transport interface {
+	send(*api.AppendStreamRequest) error
 	receive() reply
 }
 
 // A reply is some answers whose commits and placements are verified, or the stream's end.
 type reply struct {
-	answers []maker.Answer
+	answers []packer.Answer
 	err     error
 }
 
-func newStream(ctx context.Context, n *node, c carrier) *stream {
-	return &stream{ctx: ctx, node: n, carrier: c, work: make(chan struct{}, 1), replies: make(chan reply, maxReplies)}
+// doubted returns the reply with no error that would end a writer.
+func (r reply) doubted(from *node) reply {
+	if hearsayError(r.err) {
+		r.err = unconfirmed(from.name(), r.err)
+	}
+	for i := range r.answers {
+		if a := &r.answers[i]; hearsayError(a.Err) || errors.Is(a.Err, ErrGap) {
+			a.Err = unconfirmed(from.name(), a.Err)
+		}
+	}
+	return r
+}
+
+func newStream(ctx context.Context, n *node, c transport) *stream {
+	return &stream{ctx: ctx, node: n, transport: c, work: await.NewSignal(), replies: make(chan reply, maxReplies)}
 }
 
 // send writes at once when idle. Under load, entries gather between requests.
 func (s *stream) send(a *appender) {
-	var batch [][]byte
+	batch := new(api.AppendStreamRequest)
 	for {
-		clear(batch)
-		if batch = a.take(s, batch[:0]); len(batch) > 0 {
-			if s.carrier.send(batch) != nil {
+		a.take(s, batch)
+		if len(batch.Entries) > 0 {
+			if s.transport.send(batch) != nil {
 				return // receive learns why
 			}
 			continue
@@ -73,7 +89,10 @@ func (s *stream) send(a *appender) {
 }
 
 // take moves the next batch from unsent to sent, unless the appender is leaving s.
-func (a *appender) take(s *stream, batch [][]byte) [][]byte {
+func (a *appender) take(s *stream, batch *api.AppendStreamRequest) {
+	clear(batch.Entries)
+	batch.Entries = batch.Entries[:0]
+	batch.Links = batch.Links[:0]
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for size, now := 0, time.Now(); a.stream == s && a.next == nil && len(a.unsent) > 0 && size < batchBytes; {
@@ -81,17 +100,20 @@ func (a *appender) take(s *stream, batch [][]byte) [][]byte {
 		a.unsent[0], a.unsent = nil, a.unsent[1:]
 		if !p.answered { // or its writer has stopped
 			a.route.Resent += uint64(min(p.sends, 1))
-			p.sends, p.sentAt = p.sends+1, now
-			a.sent, batch, size = append(a.sent, p), append(batch, p.encoded), size+len(p.encoded)
+			p.sends++
+			p.sentAt = now
+			a.sent = append(a.sent, p)
+			batch.Entries = append(batch.Entries, p.encoded)
+			batch.Links = append(batch.Links, uint64(p.link))
+			size += len(p.encoded)
 		}
 	}
-	return batch
 }
 
 // receive checks signatures, and leaves the paths to the appender, on another core.
 func (s *stream) receive(c *Client) {
 	for r := (reply{}); r.err == nil; {
-		r = s.carrier.receive()
+		r = s.transport.receive()
 		for i := range r.answers {
 			if listed := r.answers[i].Listed; listed != nil && (i == 0 || listed != r.answers[i-1].Listed) && !s.signed(c, listed) {
 				if err := c.verifier.lineage.CheckPack(&listed.Pack.PackHeader); err != nil {
@@ -108,13 +130,13 @@ func (s *stream) receive(c *Client) {
 	}
 }
 
-// signed reports whether the client's own maker speaks of a pack under the client's own key. It has then checked all there is to check.
-func (s *stream) signed(c *Client, listed *maker.Listed) bool {
+// signed reports whether the client's own packer speaks of a pack under the client's own key. It has then checked all there is to check.
+func (s *stream) signed(c *Client, listed *packer.Listed) bool {
 	return s.node == nil && listed.Pack.Signer.Key == c.credentials.Key
 }
 
-// A nodeCarrier is an append stream to a node of the client's hospital, on a connection of its own.
-type nodeCarrier struct {
+// A nodeTransport is an append stream to a node of the client's hospital, on a connection of its own.
+type nodeTransport struct {
 	ctx    context.Context
 	client *Client
 	link   link
@@ -122,30 +144,34 @@ type nodeCarrier struct {
 	pace   *rate.Limiter
 }
 
-// openStream succeeds only once the node has shown that it can get something
-// committed. So nothing is resent while the cluster as a whole is stalled.
-func (c *Client) openStream(ctx context.Context, n *node) (*stream, error) {
+// openStream opens a stream at a node. If fresh is set, the node must first show that it can get something committed.
+func (c *Client) openStream(ctx context.Context, n *node, fresh bool) (*stream, error) {
 	l := c.nodes.linkTo(ctx, n)
-	if _, err := c.verifier.end(ctx, l, true); err != nil {
+	if _, err := c.verifier.end(ctx, l, fresh); err != nil {
 		return nil, err
 	}
 	call, err := l.AppendStream(ctx)
 	if err != nil {
 		return nil, callError(err)
 	}
-	context.AfterFunc(ctx, func() { _, _ = call.CloseRequest(), call.CloseResponse() })
+	context.AfterFunc(ctx, func() {
+		_ = call.CloseRequest()
+		_ = call.CloseResponse()
+	})
 	if _, err := call.Receive(); err != nil { // a node begins with a sign of life
 		return nil, callError(err)
 	}
-	return newStream(ctx, n, &nodeCarrier{ctx, c, l, call, rate.NewLimiter(rate.Every(requestInterval), requestBurst)}), nil
+	s := newStream(ctx, n, &nodeTransport{ctx, c, l, call, rate.NewLimiter(rate.Every(requestInterval), requestBurst)})
+	s.proved = fresh
+	return s, nil
 }
 
-func (n *nodeCarrier) send(entries [][]byte) error {
-	if err := n.call.Send(&api.AppendStreamRequest{Entries: entries}); err != nil {
+func (n *nodeTransport) send(request *api.AppendStreamRequest) error {
+	if err := n.call.Send(request); err != nil {
 		return err
 	}
 	size := 0
-	for _, e := range entries {
+	for _, e := range request.Entries {
 		size += len(e)
 	}
 	if size < batchBytes {
@@ -154,7 +180,7 @@ func (n *nodeCarrier) send(entries [][]byte) error {
 	return nil
 }
 
-func (n *nodeCarrier) receive() reply {
+func (n *nodeTransport) receive() reply {
 	response, err := n.call.Receive()
 	if err != nil {
 		return reply{err: callError(err)}
@@ -162,14 +188,14 @@ func (n *nodeCarrier) receive() reply {
 	if response.GetLeaving() {
 		go n.client.askMembers(n.ctx, n.link) //nolint:errcheck // the next refresh would also learn who stays
 	}
-	answers, err := maker.ReadAcknowledgements(n.ctx, response.GetAcknowledgements(), func(ctx context.Context, commit *ledger.Commit) error {
+	answers, err := packer.ReadAcknowledgements(n.ctx, response.GetAcknowledgements(), func(ctx context.Context, commit *ledger.Commit) error {
 		return n.client.verifier.check(ctx, n.link, commit)
 	})
 	if err != nil {
 		return reply{err: err}
 	}
 	for _, refused := range response.GetRefusals() {
-		answers = append(answers, maker.Answer{Index: refused.GetIndex(), Err: failureError(refused.GetFailure())})
+		answers = append(answers, packer.Answer{Index: refused.GetIndex(), Err: failureError(refused.GetFailure())})
 	}
 	return reply{answers: answers}
 }

@@ -11,14 +11,12 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	resubmitAfter = 200 * time.Millisecond // to a node whose call has failed
-	heightGrace   = 100 * time.Millisecond // to wait for more heights once a majority has given one
-	streamSilence = 5 * time.Second        // a node reports every second
-	copiesEvery   = time.Second
+	heightGrace = 100 * time.Millisecond // to wait for more heights once a majority has given one
 )
 
 // A submission is one operator's command, on its way through every acceptor.
@@ -55,7 +53,8 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	}
 	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	s.reports, s.refusals = map[string]*api.SubmitResponse{}, map[string]error{}
+	s.reports = map[string]*api.SubmitResponse{}
+	s.refusals = map[string]error{}
 	seen, err := s.height(ctx)
 	if err != nil {
 		return err
@@ -133,7 +132,8 @@ func (s *submission) fail(n *node, err error) error {
 		s.voice = nil
 	}
 	if final(err) {
-		if s.refusals[n.name()] = err; len(s.refusals) >= s.needed() {
+		s.refusals[n.name()] = err
+		if len(s.refusals) >= s.needed() {
 			return err
 		}
 	}
@@ -147,9 +147,11 @@ func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
 	if len(best) < s.needed() {
 		return false
 	}
-	best, p := best[:s.needed()], s.progress
+	best = best[:s.needed()]
+	p := s.progress
 	if stage := min(best[len(best)-1].GetStage(), api.Stage_STAGE_DONE); stage > s.stage {
-		s.stage, s.voice = stage, nil
+		s.stage = stage
+		s.voice = nil
 	}
 	if s.stage >= api.Stage_STAGE_SWITCHED && p.Switched == 0 {
 		p.Switched = time.Since(s.began)
@@ -160,12 +162,14 @@ func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
 		return true
 	}
 	if res.GetStage() == s.stage && cmp.Or(s.voice, n) == n {
-		s.voice, p.Waiting = n, res.GetDetail()+*cmp.Or(s.copies.Load(), new(string))
+		s.voice = n
+		p.Waiting = res.GetDetail() + *cmp.Or(s.copies.Load(), new(string))
 	}
 	if p == s.progress {
 		return false
 	}
-	if s.progress = p; s.report != nil {
+	s.progress = p
+	if s.report != nil {
 		s.report(p)
 	}
 	return true
@@ -173,7 +177,7 @@ func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
 
 // submitTo submits a request to one node, and passes its reports on until it ends.
 func (c *Client) submitTo(ctx context.Context, n *node, req *api.SubmitRequest, tell func(*api.SubmitResponse)) error {
-	ctx, silence, cancel := c.watch(ctx, streamSilence)
+	ctx, silence, cancel := c.watch(ctx, attemptTimeout)
 	defer cancel()
 	call, err := n.link().admin.Submit(ctx, req)
 	if err != nil {
@@ -182,7 +186,8 @@ func (c *Client) submitTo(ctx context.Context, n *node, req *api.SubmitRequest, 
 	defer call.Close() //nolint:errcheck // the stream is over
 	for call.Receive() {
 		silence.feed()
-		if tell(call.Msg()); call.Msg().GetStage() == api.Stage_STAGE_DONE {
+		tell(call.Msg())
+		if call.Msg().GetStage() == api.Stage_STAGE_DONE {
 			return nil
 		}
 	}
@@ -197,7 +202,8 @@ func fanOut[T any](
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers, called := make(chan answer[T]), map[*node]bool{}
+	answers := make(chan answer[T])
+	called := map[*node]bool{}
 	pass := func(a answer[T]) {
 		select {
 		case answers <- a:
@@ -213,7 +219,8 @@ func fanOut[T any](
 					if err == nil || ctx.Err() != nil {
 						return
 					}
-					if pass(answer[T]{node: n, err: err}); !sleep(ctx, resubmitAfter) {
+					pass(answer[T]{node: n, err: err})
+					if !await.Sleep(ctx, api.RepeatEvery) {
 						return
 					}
 				}
@@ -224,7 +231,7 @@ func fanOut[T any](
 			if done, err := take(a); done || err != nil {
 				return err
 			}
-		case <-time.After(resubmitAfter):
+		case <-time.After(api.RepeatEvery):
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -234,7 +241,7 @@ func fanOut[T any](
 // watchCopies asks the leader what the newcomers hold. No other node knows, and
 // without it a long copy would look like no progress.
 func (s *submission) watchCopies(ctx context.Context) {
-	for sleep(ctx, copiesEvery) {
+	for await.Sleep(ctx, refreshEvery) {
 		views, err := s.client.views(ctx)
 		if err != nil || !leads(views[0].value) {
 			continue

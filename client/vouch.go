@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/ledger"
 )
-
-const vouchEvery = 200 * time.Millisecond
 
 // Vouch gives the operator's signed word that the named nodes' disks are not old ones, to a cluster that is
 // short of a quorum after most of it restarted. A bare majority needs that word for all its restarted nodes at once.
@@ -31,7 +29,8 @@ func (c *Client) Vouch(ctx context.Context, names ...string) (vouched bool, _ er
 	}
 	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	why, round := fmt.Errorf("no candidate is waiting on the disks of %s", strings.Join(names, ", ")), ""
+	why := fmt.Errorf("no candidate is waiting on the disks of %s", strings.Join(names, ", "))
+	round := ""
 	for {
 		views, err := c.views(ctx)
 		if err != nil && ctx.Err() == nil {
@@ -45,7 +44,8 @@ func (c *Client) Vouch(ctx context.Context, names ...string) (vouched bool, _ er
 			if !awaited && !slices.ContainsFunc(names, func(name string) bool { return needsVouch(best, name, vouched || partial) }) {
 				return vouched, nil
 			}
-			if why = errors.New("the log is going on, but some of the nodes still wait for their seats"); round != best.GetRound() {
+			why = errors.New("the log is going on, but some of the nodes still wait for their seats")
+			if round != best.GetRound() {
 				round = best.GetRound()
 				dog.feed()
 			}
@@ -60,7 +60,7 @@ func (c *Client) Vouch(ctx context.Context, names ...string) (vouched bool, _ er
 				why = noting(fmt.Errorf("%s is still short of a quorum: start more nodes, or run %s", v.node.name(), vouchCommand(v.value.GetCampaign())), err)
 			}
 		}
-		if !sleep(ctx, vouchEvery) {
+		if !await.Sleep(ctx, api.RepeatEvery) {
 			return vouched, ended(ctx, why)
 		}
 	}

@@ -22,8 +22,6 @@ const (
 	// MaxInFlightBytes bounds the memory that all of a client's unacknowledged entries take.
 	MaxInFlightBytes = 64 << 20
 
-	// dateLife is how long a fresh head serves for dating new writers.
-	dateLife = time.Second
 	// idLetters of base 32 make 80 random bits.
 	idLetters = 16
 )
@@ -40,8 +38,8 @@ type Writer struct {
 	id       string
 	inFlight *semaphore.Weighted // a unit for each entry whose result has not been handed over
 
-	mu   sync.Mutex // held from numbering an entry to queueing it
-	next uint64
+	mu sync.Mutex // held from numbering an entry to queueing it
+	at Bookmark   // after the last entry that was accepted
 
 	// Guarded by the appender's lock.
 	first, last    *pending // those without a result, linked in order
@@ -50,8 +48,32 @@ type Writer struct {
 	gate           *pending // the conditional entry that later ones wait behind
 	pastConditions bool
 	restarts       int
-	unknown        []ledger.Entry // whose outcomes are, since the writer stopped
-	resumeAt       uint64         // the first sequence number that no entry with a result may have used
+	unknown        []unsettled // whose outcomes are, since the writer stopped
+	resumeAt       Bookmark    // after the last entry with a result that may have used its sequence number
+}
+
+// An unsettled is an entry to send again, and the link that it was sent with.
+type unsettled struct {
+	entry ledger.Entry
+	link  ledger.WriterLink
+}
+
+// A Bookmark says how far a writer has got. The zero Bookmark is that of a new writer.
+type Bookmark struct {
+	Sequence uint64            `json:"sequence"`       // the last number that is used
+	Link     ledger.WriterLink `json:"link,omitempty"` // of the entries up to that one, or 0 if it is not known
+}
+
+// After returns the bookmark that follows b once the writer's next entry has had its receipt or its refusal.
+func (b Bookmark) After(entry *ledger.Entry) Bookmark {
+	return b.past(ledger.LeafHash(ledger.Marshal(entry)))
+}
+
+func (b Bookmark) past(leaf ledger.Hash) Bookmark {
+	if b.Sequence > 0 && b.Link == 0 {
+		return Bookmark{Sequence: b.Sequence + 1}
+	}
+	return Bookmark{b.Sequence + 1, b.Link.Add(leaf)}
 }
 
 // NewWriter returns a writer with a made-up id. The id holds the log's length,
@@ -69,8 +91,8 @@ func (c *Client) NewWriter(ctx context.Context) (*Writer, error) {
 	case <-ctx.Done():
 		return nil, ended(ctx, nil)
 	}
-	signal(c.appender.wanted)
-	if time.Since(c.datedAt) > dateLife {
+	c.appender.wanted.Raise()
+	if time.Since(c.datedAt) > refreshEvery {
 		if err := c.pickByEnd(ctx, anyNode, true).err; err != nil {
 			return nil, err
 		}
@@ -80,14 +102,22 @@ func (c *Client) NewWriter(ctx context.Context) (*Writer, error) {
 	return c.ResumeWriter(fmt.Sprintf("%s@%d", rand.Text()[:idLetters], head.End()), 1)
 }
 
-// ResumeWriter returns the writer with the given id, whose next entry takes the
-// sequence number next: 1, if the id is new. An id belongs to the hospital and the name
-// in the client's certificate, and must have one user at a time.
+// ResumeWriter is [Client.ResumeWriterAt] for a caller that knows only the next sequence number: 1, if the id is new.
 //
-// After a restart or an unknown outcome, resume at the first entry that has no
-// receipt and send the same bytes again. Those that are in the log already get
-// their first positions.
+// With any other number the writer has no link. The caller then vouches for the entries before next, by having had their
+// receipts. The writer's own entries still never land without each other, but may wait for each other's answers.
 func (c *Client) ResumeWriter(id string, next uint64) (*Writer, error) {
+	return c.ResumeWriterAt(id, Bookmark{Sequence: next - 1})
+}
+
+// ResumeWriterAt returns the writer with the given id, whose next entry follows the bookmark. An id belongs to the hospital
+// and the name in the client's certificate, and should have one user at a time. If the log has other entries before it
+// than the bookmark stands for, an entry ends in [ErrUnlinked].
+//
+// After a restart or an unknown outcome, resume at the bookmark after the last receipt, and send the same bytes
+// again. Those that are in the log already get their first positions. Or ask [Client.LastSequence], and go on from there.
+func (c *Client) ResumeWriterAt(id string, at Bookmark) (*Writer, error) {
+	next := at.Sequence + 1
 	if err := c.mayWrite(); err != nil {
 		return nil, err
 	}
@@ -98,8 +128,8 @@ func (c *Client) ResumeWriter(id string, next uint64) (*Writer, error) {
 	if next > math.MaxInt64 {
 		return nil, fmt.Errorf("%w: the sequence number must be below 2^63", ErrInvalid)
 	}
-	signal(c.appender.wanted)
-	return &Writer{client: c, id: id, inFlight: semaphore.NewWeighted(MaxInFlight), next: next, resumeAt: next, joined: next == 1}, nil
+	c.appender.wanted.Raise()
+	return &Writer{client: c, id: id, inFlight: semaphore.NewWeighted(MaxInFlight), at: at, resumeAt: at, joined: next == 1}, nil
 }
 
 func (c *Client) mayWrite() error {
@@ -161,18 +191,18 @@ func (w *Writer) send(ctx context.Context, entry ledger.Entry, done func(*ledger
 	if w.inFlight.Acquire(ctx, 1) != nil {
 		return ended(ctx, nil)
 	}
-	if w.client.appender.room.Acquire(ctx, p.cost()) != nil {
+	if w.client.appender.quota.Acquire(ctx, p.cost()) != nil {
 		w.inFlight.Release(1)
 		return ended(ctx, nil)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p.encode(w.next)
+	p.encode(w.at)
 	if err := w.client.appender.enqueue(p); err != nil {
 		p.release()
 		return err
 	}
-	w.next++
+	w.at = p.bookmark()
 	return nil
 }
 
@@ -211,18 +241,20 @@ func (w *Writer) Resume(ctx context.Context, done func(*ledger.Receipt, error)) 
 func (w *Writer) restart(ctx context.Context, done func(*ledger.Receipt, error)) error {
 	a := w.client.appender
 	a.mu.Lock()
-	unknown, restarts := w.unknown, w.restarts
+	unknown := w.unknown
+	restarts := w.restarts
 	a.mu.Unlock()
-	again, bytes := make([]*pending, len(unknown)), int64(0)
-	for i, entry := range unknown {
-		again[i] = &pending{writer: w, done: done, entry: entry, sends: 1}
-		again[i].encode(entry.Sequence)
+	again := make([]*pending, len(unknown))
+	bytes := int64(0)
+	for i, u := range unknown {
+		again[i] = &pending{writer: w, done: done, entry: u.entry, sends: 1}
+		again[i].encode(Bookmark{u.entry.Sequence - 1, u.link})
 		bytes += again[i].cost()
 	}
 	if w.inFlight.Acquire(ctx, int64(len(again))) != nil {
 		return ended(ctx, nil)
 	}
-	if a.room.Acquire(ctx, bytes) != nil {
+	if a.quota.Acquire(ctx, bytes) != nil {
 		w.inFlight.Release(int64(len(again)))
 		return ended(ctx, nil)
 	}
@@ -232,10 +264,13 @@ func (w *Writer) restart(ctx context.Context, done func(*ledger.Receipt, error))
 	defer a.mu.Unlock()
 	if a.closed != nil || w.stopped == nil || w.restarts != restarts { // another call has been first
 		w.inFlight.Release(int64(len(again)))
-		a.room.Release(bytes)
+		a.quota.Release(bytes)
 		return a.closed
 	}
-	w.stopped, w.unknown, w.gate, w.next = nil, nil, nil, w.resumeAt
+	w.stopped = nil
+	w.unknown = nil
+	w.gate = nil
+	w.at = w.resumeAt
 	w.restarts++
 	for _, p := range again {
 		a.add(p)
@@ -243,22 +278,21 @@ func (w *Writer) restart(ctx context.Context, done func(*ledger.Receipt, error))
 	return nil
 }
 
-// LastSequence returns the last sequence number that the writer with the given id has used, or 0 if the id is
-// new. It counts every append that was acknowledged before the call. The number is one node's word: if it were
-// false, the next append would add nothing. It would end in [ErrConflict] or [ErrGap] or, if an
-// earlier entry had that number and the very same bytes, in that entry's receipt. So give each payload an id of its own.
-func (c *Client) LastSequence(ctx context.Context, id string) (uint64, error) {
+// LastSequence returns the last sequence number that the writer with the given id has used, with its link, for [Client.ResumeWriterAt].
+// It counts every append that was acknowledged before the call. The answer has no proof, so it
+// is the word of the client's own hospital's node, of the one in [Options.Node], or of two hospitals' nodes.
+func (c *Client) LastSequence(ctx context.Context, id string) (Bookmark, error) {
 	if err := c.mayWrite(); err != nil {
-		return 0, err
+		return Bookmark{}, err
 	}
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	a := pick(ctx, c.nodes, anyNode, func(ctx context.Context, n *node) (uint64, error) {
+	return pickBelieved(ctx, c, func(ctx context.Context, n *node) (Bookmark, error) {
 		response, err := n.link().LastSequence(ctx, &api.LastSequenceRequest{Writer: id})
 		if err != nil {
-			return 0, callError(err)
+			return Bookmark{}, callError(err)
 		}
-		return response.GetSequence(), nil
+		link, err := ledger.ParseWriterLink(response.GetLink())
+		return Bookmark{response.GetSequence(), link}, err
 	})
-	return a.value, a.err
 }

@@ -211,8 +211,8 @@ func TestStalledClusterGetsNoResends(t *testing.T) {
 	if f.wantReceipts(c, results, 1, append(payloads[1:], "the next")); len(results) != len(payloads) {
 		t.Errorf("there are %d results", len(results))
 	}
-	if last, err := c.LastSequence(deadline(t), "w"); last != 11 || err != nil {
-		t.Errorf("the last sequence number is %d: %v", last, err)
+	if last, err := c.LastSequence(deadline(t), "w"); last.Sequence != 11 || err != nil {
+		t.Errorf("the last sequence number is %d: %v", last.Sequence, err)
 	}
 }
 

@@ -1,5 +1,6 @@
 // Command compare starts a fresh cluster of a replicated log on 127.0.0.1, appends 1 KiB random
 // records for a bounded time, prints one line per run, then ends the servers and deletes their data.
+// With -keys it measures lookups by key and conditional appends instead (keys.go).
 package main
 
 import (
@@ -35,7 +36,7 @@ type replacer interface {
 }
 
 var (
-	name      = flag.String("system", "", "etcd, nats-sync (sync_interval: always) or nats-nosync (its default)")
+	name      = flag.String("system", "", "etcd, nats-sync (sync_interval: always), nats-nosync (its default) or, with -keys, kestrel")
 	bin       = flag.String("bin", "", "server binary")
 	dataDir   = flag.String("data", "", "parent of each run's data directory")
 	basePort  = flag.Int("port", 23000, "first of 200 ports on 127.0.0.1")
@@ -53,6 +54,7 @@ var (
 	warmup    = flag.Duration("warmup", time.Second, "unmeasured load before the measured time")
 	duration  = flag.Duration("dur", 8*time.Second, "measured time")
 	runs      = flag.Int("runs", 1, "runs, each on a fresh cluster")
+	keys      = flag.Int("keys", 0, "fill the log with ten records for each of this many keys, and measure lookups and conditional appends")
 )
 
 func newSystem() system {
@@ -66,6 +68,17 @@ func newSystem() system {
 	return nil
 }
 
+func newKeyedLog() keyedLog {
+	switch *name {
+	case "kestrel":
+		return &kestrel{}
+	case "nats-sync", "nats-nosync":
+		return &keyedStream{jetStream{sync: *name == "nats-sync"}}
+	}
+	log.Fatalf("-keys does not go with -system %q", *name)
+	return nil
+}
+
 func main() {
 	flag.Parse()
 	if *bin == "" || *dataDir == "" {
@@ -74,7 +87,13 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	for range *runs {
-		if err := run(ctx, newSystem()); err != nil {
+		var err error
+		if *keys > 0 {
+			err = runKeys(ctx, newKeyedLog())
+		} else {
+			err = run(ctx, newSystem())
+		}
+		if err != nil {
 			log.Fatal(err)
 		}
 	}

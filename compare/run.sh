@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Runs Kestrel, etcd and NATS JetStream in turn, each on a fresh cluster, and prints a line a run.
 # It needs Linux, Go and 15 GB under TMPDIR, which should be on the disk to be measured.
-# Usage: compare/run.sh [ROUNDS [SECONDS]]
+# Usage: compare/run.sh [ROUNDS [SECONDS [highest]]]
+# With "highest" it measures only the highest rates.
+#        compare/run.sh keys [KEYS]   for lookups and conditional appends, among ten records a key; the default needs 25 GB
 set -euo pipefail
 rounds=${1:-3} duration=${2:-8}s
 cd "$(dirname "$0")"
@@ -12,9 +14,19 @@ server() { (
 	mkdir "$work/$1.src" && cd "$work/$1.src"
 	{ go mod init server && go get "$2@$3" && go build -mod=mod -o "$work/$1" "$2"; } >log 2>&1 || { cat log >&2; exit 1; }
 ); }
-server etcd go.etcd.io/etcd/server/v3 v3.7.4
 server nats github.com/nats-io/nats-server/v2 v2.15.3
 go build -o "$work/compare" .
+
+if [ "${1:-}" = keys ]; then
+	go -C .. build -o "$work/kestrel" ./cmd/kestrel
+	keyed() { "$work/compare" -data "$work/data" -keys "$keys" "$@"; }
+	keys=${2:-2000000}
+	keyed -bin "$work/kestrel" -system kestrel
+	keyed -bin "$work/nats" -system nats-sync -server-env "GOMAXPROCS=6 GOGC=400"
+	exit
+fi
+
+server etcd go.etcd.io/etcd/server/v3 v3.7.4
 go -C .. build -o "$work/kestrel-lab" ./cmd/kestrel-lab
 
 # The peers' settings are the best of about thirty that were tried.
@@ -33,6 +45,7 @@ for _ in $(seq "$rounds"); do
 	kestrel 0
 	etcd -batch 512 -inflight 16
 	nats -publish atomic -batch 1000 -inflight 16
+	[ "${3:-}" != highest ] || continue
 	kestrel 100
 	etcd -rate 100 -inflight 64
 	nats -rate 100 -inflight 64 -conns 4

@@ -4,34 +4,57 @@ Each page gives a problem, the options, what was measured and what only reasoned
 A page tells of the time when it was written. For how things are now, start with [the architecture](../docs/architecture.md).
 The pages assume that, and use the words of [the glossary](../docs/glossary.md), or [older names](#old-names) for them.
 
+## Ten pages to read first
+
+In this order they tell why Kestrel has its shape: the core, the way of an append, the way to the replicas and the archive, blame, and how it is checked.
+
+| | Page | The question that it answers |
+|--:|---|---|
+| 1 | [one-pure-core.md](one-pure-core.md) | Why does consensus do no I/O, and sign only after the sync? |
+| 2 | [roster-and-bids.md](roster-and-bids.md) | How does a replacement finish, whoever leads? |
+| 3 | [signing-blocks.md](signing-blocks.md) | What does it cost to sign everything that is committed? |
+| 4 | [five-copies.md](five-copies.md) | Why does a hospital send each pack to five acceptors, and not to the leader? |
+| 5 | [storage-layout.md](storage-layout.md) | Why is there no separate write-ahead log, and how is rot told from a torn tail? |
+| 6 | [background-rate.md](background-rate.md) | Why does copying history have a fixed rate, and following the log none? |
+| 7 | [archive.md](archive.md) | When may a node drop its copy? |
+| 8 | [believing-no-node.md](believing-no-node.md) | What must a client keep and check, so that no one node can deceive it? |
+| 9 | [finding-forks.md](finding-forks.md) | How is a fork noticed, and why does it halt the log? |
+| 10 | [what-our-checks-missed.md](what-our-checks-missed.md) | Why did independent checks find faults that ours had not? |
+
+Every page is listed below. Those about designs that are gone come last, under [Superseded](#superseded).
+
 ## Consensus
 
 - [one-pure-core.md](one-pure-core.md): why catching up and membership are in the core, and why it signs only after the sync.
-- [any-majority.md](any-majority.md): each pack goes to any majority of the acceptors; both designs, measured. It replaces the next four pages.
-- [data-path.md](data-path.md): payloads go straight to the acceptors, and are ordered once a majority has them.
-- [slowest-appends.md](slowest-appends.md): where the slowest appends spent their time, on one machine and across sites.
-- [busy-links.md](busy-links.md): writers follow the newcomer, detours round a busy link, a second connection, and racing a slow gateway.
-- [nearly-idle.md](nearly-idle.md): two hops fewer for a quiet log, and what did and did not save CPU.
+- [the-last-milliseconds.md](the-last-milliseconds.md): what is left between Kestrel and the yardstick, stage by stage, and what did and did not narrow it.
+- [five-copies.md](five-copies.md): a hospital sends each pack to five acceptors; one copy against five, a collapse, and where an append's time goes.
 - [roster-and-bids.md](roster-and-bids.md): a replacement is a wish in the log, which any leader works towards.
 - [witnesses-and-requests.md](witnesses-and-requests.md): no change on the leader's word, a liar that cannot stay, and the stale booking.
+- [upgrades.md](upgrades.md): one protocol version for the log, a switch that takes two hospitals, and what a rolling upgrade costs appends.
 - [second-format.md](second-format.md): signed packs, skips, what a review of the draft found, and a million writers.
 - [one-signer.md](one-signer.md): a package that alone signs, bounds on rounds and charters, a simulated liar that says anything, and the core in parts.
+- [chunks-and-bounds.md](chunks-and-bounds.md): the state goes in chunks, each hospital has its own share of the writers, and one table bounds what must be carried.
+- [apply-once.md](apply-once.md): the committed state copies the working state's tables, and applies nothing again.
+- [cost-of-an-entry.md](cost-of-an-entry.md): the processor time that every node spends on each entry, and why active writers keep their rows at hand.
+- [one-machine.md](one-machine.md): what huge pages gain, why a whole-log reader fell behind, and trials that did not pay.
 - [sessions.md](sessions.md): exactly once, with a bounded table that keeps no positions.
+- [links.md](links.md): no entry lands behind another life of its writer, and why a link is a sum.
 
 ## Clients and the network
 
 - [signing-blocks.md](signing-blocks.md): a signature for each block, and how many blocks a second.
 - [compression.md](compression.md): where entries are compressed, and with what.
-- [maker.md](maker.md): who signs a pack, which acceptor it goes to, and when it goes again. It replaces the next two pages.
-- [gateway.md](gateway.md): a gateway learns outcomes only from the log; when it resends, and what it costs.
-- [client-changing-nodes.md](client-changing-nodes.md): when a client leaves its gateway, without causing a storm.
-- [fair-shares.md](fair-shares.md): what the cheapest message costs, rates for each key, and shutting a key out.
+- [maker.md](maker.md): who signs a pack, and when it is signed again. **Partly superseded:** [five-copies.md](five-copies.md) replaces its homes.
+- [one-nodes-word.md](one-nodes-word.md): whose word may end a call, a duplicate lookup that takes many calls, and a read that never ended.
+- [fair-shares.md](fair-shares.md): what the cheapest message costs, rates for each key, shutting a key out, and what the others then see.
 - [hl7-resends.md](hl7-resends.md): how a bridge with no state applies an HL7 resend once.
-- [peer-transport.md](peer-transport.md): a connection for each lane and direction, and noticing dead ones.
-- [relay.md](relay.md): three earlier relays, which carried payloads too; slow parents; catching up. The next page replaces them.
-- [gathering.md](gathering.md): cells of replicas, judging a source against the others, and measuring the spare link.
-- [upstream.md](upstream.md): replicas are dealt out among the acceptors, from when their appends went by that way.
-- [replica-memory.md](replica-memory.md): what kept an idle replica large, and when it shrinks.
+- [p256-twins.md](p256-twins.md): how browsers and Java connect to a log whose keys are Ed25519.
+- [hl7-batches.md](hl7-batches.md): why the HL7 bridge takes batches and refuses merges, and how it delivers to a slow listener.
+- [hl7-delivery.md](hl7-delivery.md): four ways in which the HL7 bridge lost an order, and what it does with a message that a listener will not take.
+- [peer-transport.md](peer-transport.md): a connection for each lane and direction, and noticing dead ones. [one-way.md](one-way.md) has the present lanes.
+- [gathering.md](gathering.md): replica groups, and judging a source against the others. **Partly superseded:** [background-rate.md](background-rate.md) replaces its gauge of the spare link.
+- [background-rate.md](background-rate.md): one fixed rate for background work, and what it took for sixty replicas to keep up.
+- [one-way.md](one-way.md): one backoff, one bucket, one signal and six lanes; the counts before and after, and what was left.
 
 ## Storage
 
@@ -39,8 +62,10 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [storage-layout.md](storage-layout.md): one journal, tables by height, direct writes, and telling rot from a torn tail.
 - [pack-store.md](pack-store.md): finding a body among 260 million with no index in memory, and keeping history out of a vote's way.
 - [readers.md](readers.md): short reads, when a reader leaves its node, and what an acceptor's readers may have.
-- [history-and-archive.md](history-and-archive.md): how fast to backfill, whom to ask, and who uploads.
-- [archive.md](archive.md): two hospitals answer for each piece, with no coordinator, and nodes look again before they drop it.
+- [readers-and-recovery.md](readers-and-recovery.md): each target for readers, recovery and a replica's cost, with its command and its figure; five faults that they showed.
+- [archive-reads.md](archive-reads.md): reading ahead without fetching twice, and fetching one pack of an archive segment.
+- [own-chain.md](own-chain.md): why a certificate proves nothing to a node, and why history is not held without one.
+- [archive.md](archive.md): two hospitals answer for each archive segment, with no coordinator, and nodes look again before they drop it.
 
 ## Blame
 
@@ -48,12 +73,16 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 - [lists-in-proofs.md](lists-in-proofs.md): keeping a proof small when a liar pads its list.
 - [finding-forks.md](finding-forks.md): comparing heads, why a fork halts the log, and why recovery is offline.
 - [believing-no-node.md](believing-no-node.md): what a client keeps, skip links, nonces, whose word it takes on the members, and an alarm that cannot be jammed.
+- [nodes-keep-commits.md](nodes-keep-commits.md): a node keeps what it passes on, one judge of commits, and why two readers' folders named no one.
 - [recovery.md](recovery.md): the rules that keep a recovery from being used twice.
 - [last-resort.md](last-resort.md): a new era from one disk or the archive, and what to do about packs that survive nowhere.
 - [anchors.md](anchors.md): why an anchor is only a signature, and what 40,000 charters now cost.
+- [age.md](age.md): each promise about an old log on real processes, and the bound on all hospitals' recent rows.
 
 ## Operating
 
+- [invitations.md](invitations.md): how a consortium is set up from one file, and why the registrar listens for a while.
+- [invitations-attacked.md](invitations-attacked.md): what forged, stolen and old invitations could do, and what now stops each.
 - [enrolment.md](enrolment.md): keys, certificates and rights, and clusters on one machine.
 - [node-keys.md](node-keys.md): what a node's key, or one operator's, may do through honest nodes.
 - [operating.md](operating.md): limits, late requests, released keys and the console.
@@ -61,21 +90,46 @@ The pages assume that, and use the words of [the glossary](../docs/glossary.md),
 ## Testing and review
 
 - [load-figures.md](load-figures.md): measuring waits and checking every answer without becoming the bottleneck.
-- [honest-benchmark.md](honest-benchmark.md): capped links, replicas and an archive in the benchmark, and the collapse that they showed.
-- [archive.md](archive.md): two hospitals answer for each piece, with no coordinator, and nodes look again before they drop it.
+- [honest-benchmark.md](honest-benchmark.md): capped links, replicas and an archive in the benchmark, and the collapse that they showed. Its figures are of the first data path.
+- [archive-copies.md](archive-copies.md): nodes copy back to their own retention, a release waits while the archive fails, and a fixed rota.
 - [rehearsal.md](rehearsal.md): sixty hospitals in seven sites, with replacements and faults, and what it changed.
 - [what-our-checks-missed.md](what-our-checks-missed.md): why independent checks found over twenty faults that ours had not.
+- [each-finding.md](each-finding.md): each of those faults, run with and without its fix, and the one-way cut that was still open.
+- [cut-links.md](cut-links.md): demanding progress of every hospital across cut links, and the node that sent its clients away.
 - [fault-machine.md](fault-machine.md): cutting links and losing power without privileges.
 - [checking-from-outside.md](checking-from-outside.md): a checker written from the documents alone, and its runs.
 - [bugs-found-by-chaos.md](bugs-found-by-chaos.md): each bug that fault runs found, and why other tests missed it.
 - [python.md](python.md): whether the formats can be implemented from their document, what it left unsaid, and the Python client.
 - [planted-bugs.md](planted-bugs.md): showing that the checker can fail.
-- [steady-tests.md](steady-tests.md): why tests failed by luck, and two bugs behind that.
+- [scarce-machines.md](scarce-machines.md): whole nodes on a virtual clock, with scarce links, disks and processors, and a planted bug for each rule of the data path.
+- [steady-tests.md](steady-tests.md): why tests failed by luck, the bugs behind that, and how the tests fit on two cores.
+- [removing-a-liar.md](removing-a-liar.md): seven ways in which a liar kept its seat, nodes with wrong clocks, and blocks that are certified and dropped.
 - [changed-tests.md](changed-tests.md): an independent check of the fault tests that were changed, and which had become weaker.
+- [changed-tests-3.md](changed-tests-3.md): a check of tests that were changed after they failed; why receipts seemed to lack copies, and three checks made stricter.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
+- [review-of-ghost-blocks.md](review-of-ghost-blocks.md): seven ways in which a node or a tool acted on what was not in the log.
+- [the-last-single-words.md](the-last-single-words.md): the answers that still rested on one node, a ghost at the archive's end, and staging an attack once.
 - [a-strangers-reading.md](a-strangers-reading.md): what stopped an independent reader of the documents and the code.
+
+## Superseded
+
+These pages are kept for their measurements and their wrong guesses. Do not take them as a description of the code.
+
+| Page | What it was about | Read instead |
+|---|---|---|
+| [any-majority.md](any-majority.md) | each pack goes to any majority of the acceptors, by way of one of them; both designs, measured | [five-copies.md](five-copies.md) |
+| [data-path.md](data-path.md) | payloads go straight to every acceptor, and are ordered once a majority has them | [five-copies.md](five-copies.md) |
+| [busy-links.md](busy-links.md) | writers follow the newcomer, detours round a busy link, a second connection, and racing a slow gateway | [five-copies.md](five-copies.md) |
+| [slowest-appends.md](slowest-appends.md) | where the slowest appends spent their time on the first data path | [the-last-milliseconds.md](the-last-milliseconds.md) |
+| [nearly-idle.md](nearly-idle.md) | two hops fewer for a quiet log on the first data path, and what did and did not save CPU | [maker.md](maker.md) |
+| [gateway.md](gateway.md) | an acceptor batches its clients' entries, and learns outcomes only from the log | [maker.md](maker.md) |
+| [client-changing-nodes.md](client-changing-nodes.md) | when a client leaves its gateway, without causing a storm | [maker.md](maker.md) |
+| [upstream.md](upstream.md) | replicas are dealt out among the acceptors, when their appends went by that way | [five-copies.md](five-copies.md) |
+| [relay.md](relay.md) | three earlier relays, which carried payloads too; slow parents; catching up | [gathering.md](gathering.md) |
+| [replica-memory.md](replica-memory.md) | what kept an idle replica large, and how it was made to shrink | [one-way.md](one-way.md) |
+| [history-and-archive.md](history-and-archive.md) | backfill that paces itself, and one acceptor that uploads | [background-rate.md](background-rate.md), [archive.md](archive.md) |
 
 ## Old names
 
@@ -86,33 +140,48 @@ Older pages keep the words of their time. The code and the other documents now u
 | audience | learners |
 | batch | pack |
 | beacon | head gossip |
+| bench, shun, demote, rest, relent | back off |
 | bid | campaign |
 | canvass | pre-vote |
 | card | node info |
+| carrier | forwarder |
+| cell | replica group |
 | conduit | upstream |
+| crew | archivers |
+| custody | attestation |
 | deed | command (a *deed* is now what witnesses sign) |
-| detour | gone: a home copies a pack to any majority |
+| detour | gone: a pack has a copy to spare |
 | door | connection limiter |
-| gateway | maker and home |
+| gateway | packer and gateway |
+| gather | fetch (bodies) |
 | glance | probe |
+| guest | a node with no seat, or with no place in the relay |
 | guide | primary parent |
 | handover | leadership transfer |
+| home | gone: a packer sends each pack to its holders and its sponsor |
 | life | incarnation |
 | lobby | pending handshakes (package `handshake`) |
+| maker | packer |
 | memory (the core's) | hard state |
 | owed | prior (configuration) |
 | parcel | response |
 | part (a member's) | role |
 | patience | timeout, or backoff |
+| piece | archive segment |
 | pool | mempool |
 | pulse | heartbeat |
-| race, rival (in the client) | hedge |
+| race, rival | hedge |
+| ration | retry budget |
+| room | memory quota |
 | roster | membership |
-| settle (`settle.go`) | Phase 1 (`phase1.go`) |
+| settle (settle.go) | Phase 1 (`phase1.go`) |
+| shelf | charter store |
 | skip | install a snapshot (a *skip* is now an entry that takes no position) |
 | spread | dissemination |
 | steward | reconciler |
-| throttle | congestion window |
+| throttle | window |
+| trace | duplicate lookup |
+| void | expired |
 | volume | archive object |
 | warrant | admin request |
 | watch | fork detector (package `forkdetector`) |

@@ -1,7 +1,7 @@
 # Bugs found by fault runs
 
 Each was found on real processes, by `kestrel-lab chaos` unless it says otherwise. "The disk run" was a throwaway loop
-over `internal/faults`, about 30 runs of 40 s, that harmed one disk again and again and demanded health within 6 s.
+over `internal/lab/faults`, about 30 runs of 40 s, that harmed one disk again and again and demanded health within 6 s.
 Each named test fails without its fix.
 
 ## A vouch left the cluster with no slack

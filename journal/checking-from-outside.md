@@ -211,3 +211,33 @@ reported 16,031 entries missing there, but all were acknowledged after its last 
 That stop is what [the rule for restarts](../docs/protocol.md#restarts-and-old-disks) asks for: two firm answers and one recalled are no quorum of five.
 
 A third check, at a86e3cf, ran seeds 300 (with an archive) and 301: 605,841 appends, and no violation. It does not explain seed 200.
+
+## After five copies
+
+A new independent check built its own recorder, with hospitals' nodes, cut links and power cuts, at up to 10,000 appends a second. It catches ten of ten tamperings.
+It checked 16 of [the promises](../docs/promises.md), and none of those about liars, keys, retention or the archive's faults. **No run had a wrong answer.**
+
+| Commits | Runs | Failed | What happened |
+|---|--:|--:|---|
+| `a034c35` to `6f0801d` | 15 | 2 | With links cut and the machine starved, some writers waited 50 s. [Four causes were fixed](cut-links.md) |
+| `fc102cd` | 9 | 1 | A client that dialled during a power cut was told, for good, that its node was no member. It had believed old lists. Fixed |
+| `22ca74b` | 9 | 1 | With links cut, a client that signs for itself and is tied to one acceptor got no receipt for 45 s. **This is open** |
+
+Four more runs at `fc102cd` recorded nothing: another test held their ports.
+
+## After the renaming and six lanes
+
+A third recorder and checker, again independent, ran real processes at about 3,000 appends a second, with replicas and an archive.
+Its faults were kills, pauses, cuts, old and empty disks, replacements, growing and shrinking, and lost quorums. **No run had a wrong answer or a loss.**
+
+| Commit | Runs | Failed | Appends | Faults | What happened |
+|---|--:|--:|--:|--:|---|
+| `a155454`, and work in progress | 12 | 5 | 5.4 million | 482 | At load averages of 150 to 490, old resends went unanswered for over a minute, and one slow disk kept the status unhealthy and unexplained |
+| `bf7598c` | 6 | 2 | 2.5 million | 418 | A call at a stopping node got `499 canceled`. And one of the checker's 18 corruptions made a record that was still legal |
+| `f9a553c` | 6 | 0 | 2.5 million | 341 | All 18 corruptions were caught |
+
+The status now names the slow acceptor, and a stopping node invites a retry.
+A resend's search reads one block for each of the writer's later runs, often from the archive. We think that it was only starved, and have not shown that.
+At `bf7598c` the longest took 16 s. Its error used to speak of a quorum, and now says that the search is not over.
+
+It did not cover liars, real power loss, wrong clocks, damaged or full disks, recovery, upgrades, S3, HL7, Python or the peak.

@@ -30,5 +30,11 @@ Carrying on would keep orders flowing, but would shorten the promise without tel
 
 Proving a patient's whole history for each message was the larger cost. What the bridge remembers cannot make it wrong, for a stale mark fails the append.
 The guess that freshness was the other cost was wrong, and that change was taken out. A node allows one key [5,000 calls a second](../docs/api.md#rights-and-limits),
-and a lookup makes two, which fits the 2,500. Raising that limit was not tried.
+and a lookup made two, which fitted the 2,500.
+
+Two changes lifted that. A client's lookups now share their call for the log's end. Each is served only by a call that began after it asked, so it is still fresh.
+And a lookup at the caller's own hospital counts as half a call, or the limit would be the goal itself. Raising the limit for all calls would have given a corrupt key more at every node.
+With `-benchtime 100000x`, on a quiet machine with 32 cores, three runs took **8,000 to 8,700** a second with every patient new, and 23,500 to 25,300 with ten messages a patient.
+That machine was not the one above, and the two changes were not measured apart.
+
 A long history that several bridges write in turn is still proved again each time.

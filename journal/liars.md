@@ -20,7 +20,7 @@ The demo takes the third option, since it needs no liar's code. Its verdict is t
 
 ## Real processes
 
-`internal/liar` keeps its two cores in step until it is given sides. Each of the 11 attacks of `kestrel-lab fork` takes 1 to 4 s.
+`internal/lab/liar` keeps its two cores in step until it is given sides. Each of the 11 attacks of `kestrel-lab fork` takes 1 to 4 s.
 Run four at a time on 2 cores of one 32-core virtual machine, shared with other work, 132 of 132 runs passed, in 9 s at most.
 In the 120 that left both branches on honest nodes, every one of those had raised the alarm a median of 130 ms after the sides
 could talk, and 590 ms at most.
@@ -38,7 +38,7 @@ world and liars in both. In over half of the histories messages also cross betwe
 honest nodes meet both branches. A history counts as one fork if two honest nodes committed different entries at one position.
 Three such pairs of receipts are each audited alone, and then everything that was ever signed.
 
-`go test ./internal/sim -run TestForks -seeds 15000 -v` takes about 15 CPU-minutes on that machine. These counts are
+`go test ./internal/lab/sim -run TestForks -seeds 15000 -v` takes about 15 CPU-minutes on that machine. These counts are
 from before the alarms and pledges were added:
 
 | Histories | Forks | Double proposal | Double vote | Hidden vote | Broken yield | Hidden round | Double succession | Lost state | Wrong vouch |
@@ -50,7 +50,7 @@ who in those histories vouches for a liar that pretends to have restarted.
 
 ## Two ways to frame an honest node
 
-Both were found by reading the core while planning the attacks, and confirmed as stories in `internal/sim/fork_test.go`. The argument in
+Both were found by reading the core while planning the attacks, and confirmed as stories in `internal/lab/sim/fork_test.go`. The argument in
 the threat model had taken for granted that an honest node stays on one branch, and that its commits only raise its tip.
 
 1. **A second stop.** A snapshot does not show which branch of a round it is of. A corrupt leader let a matchmaker sign

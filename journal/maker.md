@@ -6,7 +6,7 @@ An independent check of the first design found three wrong answers and one colla
 - A new order under a sequence number from over 16,384 back was reported as "in the log before".
 - On capped links, resends fed the queues that had caused them. One hospital's clients all used one acceptor, which was full at 105,000 a second.
 
-The code is `internal/frontend/maker`. Figures are from one 32-core machine, shared with other work unless it says otherwise.
+The code is `internal/packer`. Figures are from one 32-core machine, shared with other work unless it says otherwise.
 
 ## Who signs
 

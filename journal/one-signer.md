@@ -69,7 +69,7 @@ It found these, which nobody knew of:
 
 In 8,000 histories no node panicked, and no honest node was named. Seven forked, and 24 halted with a proof. Of the rest, 2,738 had
 no honest node waiting for its seat after a restart, and the rogue lost its seats within 8 s. The other 5,231 had one: nine of those took over 10 s,
-and the longest under 18 s. In that case, with only three acceptors, the simulated operator also shuts the rogue out, since it can outrun every vouch.
+and the longest under 18 s. In that case, with only three acceptors, the simulated operator also shut the rogue out. That loosened the test, and [has been undone](removing-a-liar.md).
 
 ## Tests that bite
 

@@ -20,7 +20,7 @@ keeps the set of 512-height buckets that it touches.
 The key is the pack's id. The body's hash would save hashing the header, but a maker signs the same body again in a new pack, and
 the first block's height would then decide when the second pack's body is dropped.
 
-`go test ./internal/storage/packstore -run xxx -bench Open` starts a store with the catalog of 44,000 segments:
+`go test ./internal/store/packstore -run xxx -bench Open` starts a store with the catalog of 44,000 segments:
 0.27 s, and 10 MB of heap. That and the figures below are from one 32-core machine that ran nothing else, with the names in the page cache.
 
 ## Live and old

@@ -1,7 +1,7 @@
 # Planted bugs
 
 A checker that has never failed proves nothing. `kestrel-lab chaos --plant NAME` builds one bug into the nodes, and
-`go test ./internal/faults/plant -long` requires each to break a rule that fits it, within seeds 1 to 4. A crash, an audit's
+`go test ./internal/lab/faults/plant -long` requires each to break a rule that fits it, within seeds 1 to 4. A crash, an audit's
 verdict or an unhealthy status does not count: the clients' record must show it.
 
 | Bug | Faults | The rule that must show it |

@@ -1,5 +1,7 @@
 # An idle replica's memory
 
+**Superseded:** the shrinking that this page describes [is gone](one-way.md#an-idle-replicas-memory).
+
 **The problem.** An idle replica may have 40 MB. Soon after 10,000/s on separate machines, replicas had 43 to 84, and one 249. About 20 is the program's text.
 
 **What held the rest.** Heap profiles showed only 3 to 6 MB alive. So it was not a leak, but these:

@@ -3,7 +3,7 @@
 **Problem.** The argument in docs/threat-model.md, and the code under it, had been read only by those who wrote them. The
 review read `ledger`, `audit`, `internal/{state,paxos,node}`, the store's recovery and, last and less closely, the fork
 alarm, revocation and recovery. Every finding below came from reading. Each in the table was then shown by a test that
-failed before its fix. Those tests are in `internal/paxos/hostile_test.go` unless the row names another place.
+failed before its fix. Those tests are in `internal/consensus/paxos/hostile_test.go` unless the row names another place.
 
 ## Found and fixed
 

@@ -49,7 +49,7 @@ The store has reused its files and written them directly since `c426129`. `634d9
 The guess, from raw writes on a quiet disk, was that reuse would nearly double the rate. Here the differences in rate are within
 the noise. What does show is that direct writes take half the system time, so they were chosen; the cost is that a reader more
 than 32 MiB behind reads from the disk. Reuse was kept because it is a dozen lines and the medians lean its way. Filling new
-files with zeros in advance would give a growing log the same, for twice the writes, and was not tried.
+files with zeros in advance would give a growing log the same, for twice the writes. It was not tried until [much later](the-last-milliseconds.md#blank-files).
 
 The four were later run on a whole cluster, on a quiet machine of the same kind: `8bb38c6` without `vfs.Direct` in `newSegment`, without the reuse in
 `release`, or without both. These are three 8 s runs each of `kestrel-lab swap --control --payload random --rate 120000 --retain 256MiB`.

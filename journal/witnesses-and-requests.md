@@ -66,7 +66,7 @@ Seconds from the request until the member has no seat, in the simulator, with 3,
 | restarts without end | 0.2 to 5.3 | |
 | claims rounds, the lead and false tips | 2.7 to 2.9 | |
 
-It takes longer if honest nodes have restarted too, since each round then waits for their recalled answers: up to 18 s in the random histories of `TestRogues`.
+It took longer if honest nodes had restarted too: up to 18 s in the random histories of `TestRogues`, and among three sometimes for ever. [That is mended](removing-a-liar.md).
 On real processes `cling` took 3.1 s, and the others' worst second had a p99 of 23 ms, because a suspect's blocks still count (one run, one 32-core machine, shared with other work).
 
 Two holes turned up only in these stories. The newcomer learnt of the request last, went on believing the liar's round numbers, and passed them on as its

@@ -24,11 +24,13 @@ type Verb string
 
 // Each verb is followed by its arguments, with a space before each.
 const (
-	VerbReplace Verb = "replace"                   // OLD=NEW...
-	VerbCancel  Verb = "cancel the replacement of" // OLD
-	VerbAdd     Verb = "add"                       // NEW...
-	VerbRemove  Verb = "remove"                    // OLD...
-	VerbRevoke  Verb = "revoke the key"            // HEX
+	VerbReplace Verb = "replace"                    // OLD=NEW...
+	VerbCancel  Verb = "cancel the replacement of"  // OLD
+	VerbAdd     Verb = "add"                        // NEW...
+	VerbRemove  Verb = "remove"                     // OLD...
+	VerbRevoke  Verb = "revoke the key"             // HEX
+	VerbWaive   Verb = "waive the copies of"        // OLD
+	VerbUpgrade Verb = "switch to protocol version" // NUMBER
 )
 
 func (v Verb) command(args ...string) Command {
@@ -50,9 +52,15 @@ func Removing(names ...string) Command { return VerbRemove.command(names...) }
 // Revoking is the command of revoking a key.
 func Revoking(key Key) Command { return VerbRevoke.command(fmt.Sprintf("%x", key[:])) }
 
+// Waiving is the command of letting a leaver be released while the archive is failing, though its entries may be on no other node.
+func Waiving(name string) Command { return VerbWaive.command(name) }
+
+// Upgrading is the command of switching the log to its next protocol version.
+func Upgrading(to Protocol) Command { return VerbUpgrade.command(fmt.Sprint(to)) }
+
 // Split returns the verb and at least one argument, or nothing if the command has no known verb.
 func (c Command) Split() (Verb, []string) {
-	for _, verb := range []Verb{VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke} {
+	for _, verb := range []Verb{VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade} {
 		if args, ok := strings.CutPrefix(string(c), string(verb)+" "); ok {
 			return verb, strings.Split(args, " ")
 		}
@@ -108,7 +116,8 @@ func (r *AdminRequest) Code(c *Codec) {
 	r.Operator.Code(c)
 	Uint64(c, &r.Seen)
 	command := []byte(r.Command)
-	if c.Bytes(&command); c.Decoding() {
+	c.Bytes(&command)
+	if c.Decoding() {
 		r.Command = Command(command)
 	}
 	r.Signature.Code(c)

@@ -25,7 +25,8 @@ func (l *Lineage) SignAnchor(c Charter, root ed25519.PrivateKey) *Charter {
 
 // CheckAnchor applies rules A1 to A3 to an anchored charter. It needs no other charter.
 func (l *Lineage) CheckAnchor(c *Charter) error {
-	r, era := c.Anchor.Recovery, c.Round.Generation.Era()
+	r := c.Anchor.Recovery
+	era := c.Round.Generation.Era()
 	var err error
 	switch {
 	case r == nil && era > 0, r != nil && r.Era() != era:

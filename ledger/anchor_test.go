@@ -188,39 +188,55 @@ func TestPagesSkipToAnAnchorOnlyFromAfar(t *testing.T) {
 	}
 }
 
-// A mapShelf counts its loads.
-type mapShelf struct {
+// A mapStore counts its loads.
+type mapStore struct {
 	sync.Mutex
 	charters map[ledger.Hash]*ledger.Charter
 	loads    int
 }
 
-func (s *mapShelf) Has(link ledger.Link) bool { return s.charters[link.Hash] != nil }
+func (s *mapStore) Has(link ledger.Link) bool { return s.charters[link.Hash] != nil }
 
-func (s *mapShelf) Load(hash ledger.Hash) *ledger.Charter {
+func (s *mapStore) Load(hash ledger.Hash) *ledger.Charter {
 	s.Lock()
 	defer s.Unlock()
 	s.loads++
 	return s.charters[hash]
 }
 
-func TestALineageReadsFromItsShelfOnlyWhatIsUsed(t *testing.T) {
+func TestALineageReadsFromItsCharterStoreOnlyWhatIsUsed(t *testing.T) {
 	l := aged(50, -1)
-	shelf, lineage := &mapShelf{charters: map[ledger.Hash]*ledger.Charter{}}, ledger.NewLineage(l.Genesis)
+	store, lineage := &mapStore{charters: map[ledger.Hash]*ledger.Charter{}}, ledger.NewLineage(l.Genesis)
 	for _, c := range l.Charters {
-		shelf.charters[c.Hash()] = c
-		lineage.Recall(shelf, c.Link())
+		store.charters[c.Hash()] = c
+		lineage.Recall(store, c.Link())
 	}
 	wantFault(t, "a commit", lineage.CheckCommit(l.Commit(50, 50)), "")
-	if lineage.Diverge(&l.Block(3).Header, &l.Block(50).Header); shelf.loads != 2 {
-		t.Errorf("it read %d charters, for a commit and a comparison", shelf.loads)
+	if lineage.Diverge(&l.Block(3).Header, &l.Block(50).Header); store.loads != 2 {
+		t.Errorf("it read %d charters, for a commit and a comparison", store.loads)
 	}
 	lost := l.Charters[20]
-	delete(shelf.charters, lost.Hash())
+	delete(store.charters, lost.Hash())
 	if lineage.Charter(lost.Hash()) != nil {
-		t.Error("it has a charter that the shelf has lost")
+		t.Error("it has a charter that the store has lost")
 	}
 	if missing, _ := lineage.Gap(l.Head().Charter, ledger.Round{}); missing != lost.Hash() {
 		t.Error("the lost charter is not wanted again")
+	}
+}
+
+// A newcomer to an old log reads every charter once, as it checks the evidence.
+func TestOldChartersDoNotPushTheLatestOutOfMemory(t *testing.T) {
+	l := aged(1100, -1)
+	store, lineage := &mapStore{charters: map[ledger.Hash]*ledger.Charter{}}, ledger.NewLineage(l.Genesis)
+	for _, c := range l.Charters {
+		store.charters[c.Hash()] = c
+		lineage.Recall(store, c.Link())
+	}
+	for _, c := range slices.Backward(l.Charters) {
+		lineage.Charter(c.Hash())
+	}
+	if lineage.Charter(l.Head().Charter); store.loads != len(l.Charters) {
+		t.Errorf("it read %d charters of %d", store.loads, len(l.Charters))
 	}
 }

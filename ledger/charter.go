@@ -6,10 +6,6 @@ import (
 	"slices"
 )
 
-// MaxCharterBytes bounds a charter's encoding. Without it a leader could pad its
-// charter until no bundle of evidence could hold it.
-const MaxCharterBytes = 8 << 20
-
 // MaxLoneBookings is how much longer one matchmaker's list may be than the next longest in its quorum.
 // Without it a matchmaker could pad a charter with bookings that it has made up.
 const MaxLoneBookings = 256
@@ -81,13 +77,15 @@ func (c *Charter) Prior(base *Charter) []Booking {
 	var prior []Booking
 	seen := map[Booking]bool{}
 	if c.Base.Height > 0 && c.Recovery == nil {
-		prior, seen[base.Booking()] = append(prior, base.Booking()), true
+		prior = append(prior, base.Booking())
+		seen[base.Booking()] = true
 	}
 	for _, q := range c.Lists() {
 		for _, s := range q.Statements {
 			for _, b := range s.Listed {
 				if !b.Round.Less(c.Since()) && !seen[b] {
-					prior, seen[b] = append(prior, b), true
+					prior = append(prior, b)
+					seen[b] = true
 				}
 			}
 		}
@@ -130,7 +128,7 @@ func (l *Lineage) checkCharter(c *Charter) error {
 		}
 	}
 	base := l.Charter(c.Base.Charter)
-	if base == nil { // the shelf has lost it since
+	if base == nil { // the charter store has lost it since
 		return ErrUnknownCharter
 	}
 	first := base.Matchmakers()
@@ -170,7 +168,8 @@ func (l *Lineage) checkLists(c *Charter, first Group) error {
 		return errors.New("its first matchmakers are not its base's")
 	}
 	for i := range c.Stops {
-		generation, next := since.Generation+Generation(i), quorums[i+1].Of.Hash()
+		generation := since.Generation + Generation(i)
+		next := quorums[i+1].Of.Hash()
 		err := l.checkQuorum(&c.Stops[i], c.Vouches, func(s *Statement) bool {
 			return s.Kind == KindStop && s.Round.Generation == generation && s.Group == next
 		})
@@ -197,7 +196,8 @@ func (l *Lineage) checkSettled(c, base *Charter) error {
 	settles := func(s *Statement, kind Kind) bool {
 		return s.Kind == kind && s.Round == c.Round && !s.Tip.Above(baseTip)
 	}
-	promised, yielded := map[Hash]bool{}, map[Seat]bool{}
+	promised := map[Hash]bool{}
+	yielded := map[Seat]bool{}
 	for i := range c.Promises {
 		q := &c.Promises[i]
 		err := errors.Join(q.Of.Check(l.genesis.Policy.LeastAcceptors),
@@ -227,7 +227,9 @@ func (l *Lineage) checkSettled(c, base *Charter) error {
 
 // checkLean requires that the charter holds only what it needs (C7). It is kept for ever, and goes into receipts.
 func (c *Charter) checkLean(base *Charter) error {
-	groups, leaders, vouched := map[Hash]bool{}, map[Seat]bool{}, map[Seat]bool{}
+	groups := map[Hash]bool{}
+	leaders := map[Seat]bool{}
+	vouched := map[Seat]bool{}
 	for _, b := range c.Prior(base) {
 		groups[b.Acceptors], leaders[b.Round.Leader] = true, true
 	}

@@ -31,7 +31,8 @@ type Coder interface{ Code(*Codec) }
 type Codec struct {
 	mode codecMode
 	size int    // measured so far, or left to allocate
-	buf  []byte // written so far, or left to read
+	buf  []byte // written so far, or to be read
+	read int    // how much of buf has been decoded; moving a number costs less than moving a slice
 	err  error
 }
 
@@ -57,7 +58,8 @@ func Marshal(v Coder) []byte { return Append(nil, v) }
 func Append(buf []byte, v Coder) []byte {
 	c := Codec{mode: measuring}
 	v.Code(&c)
-	c.mode, c.buf = encoding, slices.Grow(buf, c.size)
+	c.mode = encoding
+	c.buf = slices.Grow(buf, c.size)
 	v.Code(&c)
 	return c.buf
 }
@@ -70,7 +72,7 @@ func Unmarshal(data []byte, v Coder) error {
 }
 
 func (c *Codec) end() error {
-	if len(c.buf) > 0 {
+	if c.Left() > 0 {
 		c.Reject("bytes left over")
 	}
 	return c.err
@@ -80,7 +82,7 @@ func (c *Codec) end() error {
 func (c *Codec) Decoding() bool { return c.mode == decoding }
 
 // Left returns how many bytes have yet to be decoded.
-func (c *Codec) Left() int { return len(c.buf) }
+func (c *Codec) Left() int { return len(c.buf) - c.read }
 
 // Reject ends decoding with an error. Encoding such a value is the caller's bug.
 func (c *Codec) Reject(why string) {
@@ -90,7 +92,7 @@ func (c *Codec) Reject(why string) {
 	if c.err == nil {
 		c.err = fmt.Errorf("%w: %s", ErrMalformed, why)
 	}
-	c.buf = nil
+	c.read = len(c.buf)
 }
 
 // Reserve is called before a decoder allocates count values of a size. It rejects
@@ -105,13 +107,13 @@ func (c *Codec) Reserve(count uint64, size uintptr) bool {
 }
 
 func (c *Codec) take(n int) []byte {
-	if n < 0 || n > len(c.buf) {
+	if n < 0 || n > c.Left() {
 		c.Reject("cut short")
 		return nil
 	}
-	b := c.buf[:n:n]
-	c.buf = c.buf[n:]
-	return b
+	start := c.read
+	c.read += n
+	return c.buf[start:c.read:c.read]
 }
 
 // Fixed codes bytes whose length the format fixes.
@@ -276,11 +278,18 @@ func Varint[T ~uint64](c *Codec, v *T) {
 	case encoding:
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 	case decoding:
-		x, n := binary.Uvarint(c.buf)
-		if n <= 0 || n > 1 && c.buf[n-1] == 0 {
+		rest := c.buf[c.read:]
+		if len(rest) > 0 && rest[0] < 0x80 { // as most are
+			*v = T(rest[0])
+			c.read++
+			return
+		}
+		x, n := binary.Uvarint(rest)
+		if n <= 0 || n > 1 && rest[n-1] == 0 {
 			c.Reject("a number is cut short, too large or padded")
 			return
 		}
-		*v, c.buf = T(x), c.buf[n:]
+		*v = T(x)
+		c.read += n
 	}
 }

@@ -14,7 +14,8 @@ func Jump(h Height) Height {
 	// Write h as a sum of numbers 2^k-1, largest first, and leave out the last.
 	var term Height
 	for rest := h; rest > 0; rest -= term {
-		if term = 1<<bits.Len64(uint64(rest)) - 1; term > rest {
+		term = 1<<bits.Len64(uint64(rest)) - 1
+		if term > rest {
 			term /= 2
 		}
 	}
@@ -72,12 +73,14 @@ func (headers Headers) Ancestry(from Hash) map[Hash]bool {
 	reached := map[Hash]bool{from: true}
 	for next := []Hash{from}; len(next) > 0; {
 		h := headers[next[len(next)-1]]
-		if next = next[:len(next)-1]; h == nil {
+		next = next[:len(next)-1]
+		if h == nil {
 			continue
 		}
 		for _, named := range []Hash{h.Skip, h.Parent} {
 			if !reached[named] {
-				reached[named], next = true, append(next, named)
+				reached[named] = true
+				next = append(next, named)
 			}
 		}
 	}

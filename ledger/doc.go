@@ -18,9 +18,10 @@
 //	enrolment.go, genesis.go                whose each key is, and where trust starts
 //	entry.go, pack.go                       what a hospital sends, and signs
 //	listing.go, block.go                    how a block gives entries their positions
+//	bounds.go                               how large each thing may be
 //	statement.go, quorum.go, vouch.go       what seats sign, and when enough have signed
 //	charter.go, lineage.go, receipt.go      the proof that something is in the log
-//	anchor.go, path.go, shelf.go            keeping that proof short when the log is old
+//	anchor.go, path.go, charterstore.go     keeping that proof short when the log is old
 //	offence.go, excerpt.go, proof.go        the proof that someone lied
 //	verdict.go, json.go                     the files that people pass around
 //	adminrequest.go, recovery.go            what an operator and the recovery key may decree

@@ -8,9 +8,6 @@ import (
 	"unicode/utf8"
 )
 
-// MaxPayloadBytes bounds one entry's payload.
-const MaxPayloadBytes = 1 << 20
-
 // ErrEntry reports an entry that no log accepts.
 var ErrEntry = errors.New("invalid entry")
 
@@ -31,8 +28,9 @@ type Entry struct {
 // Check requires an entry that can be encoded and appended.
 func (e *Entry) Check() error {
 	text := func(s string) bool { return len(s) <= MaxStringBytes && utf8.ValidString(s) }
+	name := func(s string) bool { return s != "" && text(s) }
 	switch {
-	case e.Origin == "" || e.System == "" || e.Writer == "" || !text(e.Origin) || !text(e.System) || !text(e.Writer):
+	case !name(e.Origin) || !name(e.System) || !name(e.Writer):
 		return fmt.Errorf("%w: origin, system and writer must be 1 to %d bytes of UTF-8", ErrEntry, MaxStringBytes)
 	case !text(e.Key):
 		return fmt.Errorf("%w: the key must be at most %d bytes of UTF-8", ErrEntry, MaxStringBytes)
@@ -60,8 +58,21 @@ func (e *Entry) Code(c *Codec) {
 	c.String(&e.Writer)
 	Uint64(c, &e.Sequence)
 	c.String(&e.Key)
-	Optional(c, &e.Condition)
+	e.codeCondition(c)
 	c.Bytes(&e.Payload)
+}
+
+// codeCondition does what [Optional] does. That calls through a type parameter, which would put each entry's Codec on the heap.
+func (e *Entry) codeCondition(c *Codec) {
+	present := e.Condition != nil
+	c.Bool(&present)
+	if !present {
+		return
+	}
+	if c.Decoding() {
+		e.Condition = new(Mark)
+	}
+	e.Condition.Code(c)
 }
 
 // A Mark is the log's length at some moment. It names its era, because a
@@ -83,7 +94,8 @@ func (m Mark) String() string {
 func ParseMark(text string) (Mark, error) {
 	era, position, found := strings.Cut(text, ":")
 	if !found {
-		era, position = "0", text
+		era = "0"
+		position = text
 	}
 	// A number that does not parse fails the comparison below.
 	e, _ := strconv.ParseUint(era, 10, 64)

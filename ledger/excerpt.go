@@ -73,7 +73,8 @@ type Neighbour struct {
 
 func newGap(list []Booking, missing Booking) *Gap {
 	i, _ := slices.BinarySearchFunc(list, missing, Booking.Compare)
-	gap, tree := &Gap{Index: uint64(i)}, NewTree(bookingLeaves(list))
+	gap := &Gap{Index: uint64(i)}
+	tree := NewTree(bookingLeaves(list))
 	if i > 0 {
 		gap.Below = &Neighbour{list[i-1], tree.Path(i - 1)}
 	}

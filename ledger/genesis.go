@@ -66,7 +66,8 @@ func (g *Genesis) Check() error {
 	if g.Recovery == (Key{}) || g.Recovery == g.Root {
 		return errors.New("it needs a recovery key, other than its root key")
 	}
-	names, keys := map[string]bool{}, map[Key]bool{}
+	names := map[string]bool{}
+	keys := map[Key]bool{}
 	for _, f := range g.Founders {
 		e := f.Enrolment
 		if err := e.Verify(g.Root, RoleNode); err != nil {

@@ -23,9 +23,9 @@ type Lineage struct {
 	recoveries map[uint64]*Recovery // by era
 	anchor     Link                 // the latest
 	highest    Link
-	shelf      Shelf
+	store      CharterStore
 	signers    map[signer]bool // of packs; verified
-	held       []Hash          // the charters in memory that may go back on the shelf, oldest first
+	held       []Hash          // the charters in memory that may go back in the charter store, oldest first
 }
 
 // NewLineage starts from a genesis that has passed its Check.
@@ -105,7 +105,11 @@ func (l *Lineage) Named(charters []*Charter, proposals ...*Proposal) (named []*C
 	}
 	for _, c := range charters {
 		link := c.Link()
-		if p := naming[link.Hash]; !l.Has(link) && (link.Anchored || p != nil && p.Round == c.Round && new(p.Statement()).Verify(l.id) == nil) {
+		if l.Has(link) {
+			continue
+		}
+		p := naming[link.Hash]
+		if link.Anchored || p != nil && p.Round == c.Round && new(p.Statement()).Verify(l.id) == nil {
 			named = append(named, c)
 		}
 	}
@@ -166,7 +170,24 @@ func (l *Lineage) CheckCertificate(certificate *Certificate, h *Header) error {
 	return nil
 }
 
-// CheckCommit requires a linked chain of proposals whose last is certified.
+// ErrOverridden reports a commit that was valid in its own era, and that a recovery has since given up.
+var ErrOverridden = errors.New("a recovery has given it up")
+
+// JudgeCommit says whether a commit may be acted on. It must be valid by the lineage of its own era, and no
+// recovery that is known may override it. A corrupt leader can still drop the block, so keep the commit until the log has it.
+func (l *Lineage) JudgeCommit(c *Commit) error {
+	if err := l.CheckCommit(c); err != nil {
+		return err
+	}
+	last := &c.Proposals[len(c.Proposals)-1].Header
+	if r := l.Overrider(last); r != nil {
+		return fmt.Errorf("block %d of era %d: %w: era %d goes on from position %d", last.Height, last.Round.Generation.Era(), ErrOverridden, r.Era(), r.End)
+	}
+	return nil
+}
+
+// CheckCommit requires a linked chain of proposals whose last is certified. That makes it evidence, even
+// if a recovery has given it up. Whoever is to act on a commit calls [Lineage.JudgeCommit] instead.
 func (l *Lineage) CheckCommit(c *Commit) error {
 	if len(c.Proposals) == 0 {
 		return fmt.Errorf("%w: a commit with no block", ErrMalformed)
@@ -185,10 +206,15 @@ func (l *Lineage) CheckCommit(c *Commit) error {
 	return l.CheckCertificate(&c.Certificate, &c.Proposals[len(c.Proposals)-1].Header)
 }
 
-// CheckSpan is CheckCommit and CheckBody of each block.
-func (l *Lineage) CheckSpan(s *Span) error {
+// JudgeSpan is JudgeCommit, and CheckBody of each block.
+func (l *Lineage) JudgeSpan(s *Span) error { return checkSpan(s, l.JudgeCommit) }
+
+// CheckSpan is CheckCommit, and CheckBody of each block.
+func (l *Lineage) CheckSpan(s *Span) error { return checkSpan(s, l.CheckCommit) }
+
+func checkSpan(s *Span, check func(*Commit) error) error {
 	commit := s.Commit(0)
-	if err := l.CheckCommit(&commit); err != nil {
+	if err := check(&commit); err != nil {
 		return err
 	}
 	for _, b := range s.Blocks {

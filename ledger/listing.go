@@ -29,25 +29,35 @@ type Reason uint8
 // The numbers are part of the format. Each comment says what a Skip's Detail holds.
 const (
 	Resent    Reason = 1 // the sequence number was used before; the height of the writer's latest run
-	OutOfTurn Reason = 2 // earlier sequence numbers are missing; the number that the log takes next
+	OutOfTurn Reason = 2 // the entry's run does not begin at the next sequence number; the number that the log takes next
 	Expired   Reason = 3 // the log may have forgotten the writer; 0
 	Postdated Reason = 4 // the writer's id is dated beyond the end of the log; 0
 	Conflict  Reason = 5 // the condition failed; the position of the entry that won
 	TooOld    Reason = 6 // the condition's mark is older than the acceptors can judge; the oldest that they can
 	BadMark   Reason = 7 // the mark is beyond the end of the log, or of another era; 0
+	Unlinked  Reason = 8 // the entry names other entries before it than the log has (see [WriterLink]); 0
 )
 
-var reasonNames = [...]string{Resent: "resent", OutOfTurn: "gap", Expired: "expired", Postdated: "postdated", Conflict: "conflict", TooOld: "too old", BadMark: "bad mark"}
+var reasonNames = [...]string{
+	Resent:    "resent",
+	OutOfTurn: "gap",
+	Expired:   "expired",
+	Postdated: "postdated",
+	Conflict:  "conflict",
+	TooOld:    "too old",
+	BadMark:   "bad mark",
+	Unlinked:  "unlinked",
+}
 
 func (r Reason) String() string {
-	if r < Resent || r > BadMark {
+	if r < Resent || r > Unlinked {
 		return fmt.Sprintf("reason %d", uint8(r))
 	}
 	return reasonNames[r]
 }
 
 // Final reports whether an entry that is skipped for this reason has used up its sequence number.
-func (r Reason) Final() bool { return r >= Conflict }
+func (r Reason) Final() bool { return r >= Conflict && r <= BadMark }
 
 // A Skip is consecutive entries of a pack that take no position, for one reason.
 type Skip struct {
@@ -91,7 +101,10 @@ func (s Skips) total() (n uint64) {
 func (s Skips) check(count uint64) error {
 	var end uint64
 	for _, skip := range s {
-		if skip.Index < end || skip.Index >= count || skip.Count == 0 || skip.Count > count-skip.Index || skip.Reason < Resent || skip.Reason > BadMark {
+		begins := end <= skip.Index && skip.Index < count
+		fits := 0 < skip.Count && skip.Count <= count-skip.Index
+		known := Resent <= skip.Reason && skip.Reason <= Unlinked
+		if !begins || !fits || !known {
 			return errors.New("a pack's skips overlap, lie outside the pack, or have no known reason")
 		}
 		end = skip.Index + skip.Count
@@ -193,13 +206,15 @@ func (p *Placement) Locate(block *Header) (Position, error) {
 	if err := errors.Join(p.checkBounds(), p.Skips.check(p.Count)); err != nil {
 		return 0, err
 	}
-	node, before := listingLeaf(&p.PackHeader, p.Skips), uint64(0)
+	node := listingLeaf(&p.PackHeader, p.Skips)
+	before := uint64(0)
 	for i, sibling := range p.Path {
 		if _, carry := bits.Add64(node.Count, sibling.Count, 0); carry != 0 || i == maxPlacementSteps {
 			return 0, errors.New("a pack's path is too long, or counts too many positions")
 		}
 		if sibling.OnLeft {
-			node, before = joinSubtrees(sibling.Subtree, node), before+sibling.Count
+			node = joinSubtrees(sibling.Subtree, node)
+			before += sibling.Count
 		} else {
 			node = joinSubtrees(node, sibling.Subtree)
 		}

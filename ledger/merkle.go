@@ -93,9 +93,11 @@ func includes(root Hash, count, index uint64, leaf Hash, path []Hash) bool {
 		case len(path) == 0:
 			return false
 		case index%2 == 0:
-			hash, path = join(hash, path[0]), path[1:]
+			hash = join(hash, path[0])
+			path = path[1:]
 		default:
-			hash, path = join(path[0], hash), path[1:]
+			hash = join(path[0], hash)
+			path = path[1:]
 		}
 	}
 	return len(path) == 0 && hash == root

@@ -12,9 +12,13 @@ type NodeInfo struct {
 	Serial        uint64 // of two, the higher is the later
 	PeerAddress   string
 	ClientAddress string
-	Site          string // where it runs, if that is shared with other hospitals' nodes
-	Replica       bool   // it follows the log even when it has no role
-	GatewayOnly   bool   // it holds no log, and takes no part
+	Site          string   // where it runs, if that is shared with other hospitals' nodes
+	Replica       bool     // it follows the log even when it has no role
+	GatewayOnly   bool     // it holds no log, and takes no part
+	HasArchive    bool     // it has been given an address for the archive
+	ForwardsNone  bool     // its uplink is narrow, so other replicas should not take bodies from it
+	Version       string   // of its program, for operators
+	Protocol      Protocol // the latest that its program has; 0 in genesis
 	Signature     Signature
 }
 
@@ -28,7 +32,8 @@ func (n *NodeInfo) Location() string { return cmp.Or(n.Site, n.Enrolment.Hospita
 
 // Same reports whether the two say the same, whenever each was signed.
 func (n NodeInfo) Same(o NodeInfo) bool {
-	n.Serial, n.Signature = o.Serial, o.Signature
+	n.Serial = o.Serial
+	n.Signature = o.Signature
 	return n == o
 }
 
@@ -69,6 +74,10 @@ func (n *NodeInfo) codeClaim(c *Codec) {
 	c.String(&n.Site)
 	c.Bool(&n.Replica)
 	c.Bool(&n.GatewayOnly)
+	c.Bool(&n.HasArchive)
+	c.Bool(&n.ForwardsNone)
+	c.String(&n.Version)
+	Byte(c, &n.Protocol)
 }
 
 func (n *NodeInfo) Code(c *Codec) {

@@ -7,16 +7,10 @@ import (
 	"fmt"
 )
 
-const (
-	// MaxPackEntries and MaxPackBytes bound one pack. The bytes are those of its entries, unpacked.
-	MaxPackEntries = 1 << 13
-	MaxPackBytes   = 4 << 20
+// PackWindow is how far a pack's last height may lie ahead of the block that lists the pack.
+const PackWindow Height = 4096
 
-	// PackWindow is how far a pack's last height may lie ahead of the block that lists the pack.
-	PackWindow Height = 4096
-)
-
-// A PackHeader is a hospital's one signature on many entries. The signer, or maker, is
+// A PackHeader is a hospital's one signature on many entries. The signer, or packer, is
 // one of the hospital's nodes, or one of its systems that has a writer's enrolment.
 type PackHeader struct {
 	Signer Enrolment

@@ -27,7 +27,8 @@ func (l *Lineage) read(entries iter.Seq[*entry], maxBytes int) (charters []*Char
 			break
 		}
 		charters = append(charters, c)
-		if maxBytes -= Size(c); maxBytes <= 0 && len(charters) > 1 {
+		maxBytes -= Size(c)
+		if maxBytes <= 0 && len(charters) > 1 {
 			break
 		}
 	}
@@ -53,7 +54,8 @@ func (l *Lineage) Path(to Hash, after Round) []*Charter {
 func (l *Lineage) Anchored(to Hash) []*Charter {
 	var entries []*entry
 	for e := range l.ancestry(to, Round{}) {
-		if entries = append(entries, e); e.Anchored {
+		entries = append(entries, e)
+		if e.Anchored {
 			break
 		}
 	}
@@ -72,7 +74,8 @@ func (l *Lineage) Page(to Hash, after Round, maxBytes int, whole bool) (page []*
 	var entries []*entry
 	anchor := -1
 	for e := range l.ancestry(to, after) {
-		if entries = append(entries, e); e.Anchored && anchor < 0 && !whole {
+		entries = append(entries, e)
+		if e.Anchored && anchor < 0 && !whole {
 			anchor = len(entries)
 		}
 		if anchor > 0 && (after == Round{} || len(entries)-anchor > maxReplayedCharters) {
@@ -86,7 +89,8 @@ func (l *Lineage) Page(to Hash, after Round, maxBytes int, whole bool) (page []*
 
 // PageFor is Page for someone who is to check the blocks from first to last. It skips no further than first.
 func (l *Lineage) PageFor(first, last *Header, after Round, maxBytes int) (page []*Charter, more bool) {
-	if page, more = l.Page(first.Charter, after, maxBytes, false); more {
+	page, more = l.Page(first.Charter, after, maxBytes, false)
+	if more {
 		return page, true
 	}
 	rest, more := l.Page(last.Charter, MaxRound(after, first.Round), maxBytes, true)
@@ -125,7 +129,8 @@ func (l *Lineage) Abridged(to Hash, shared Round) []*Charter {
 	}
 	var below []*entry
 	for e := range l.ancestry(to, Round{}) {
-		if below = append(below, e); e.Anchored {
+		below = append(below, e)
+		if e.Anchored {
 			break
 		} else if len(below) > most {
 			below = nil
@@ -155,10 +160,11 @@ func (l *Lineage) Highest() Link {
 }
 
 // Unanchored returns the place of a charter that has neither an anchor nor its base's charter,
-// if the line that ends in the given one begins at such. Only a shelf's losses leave any.
+// if the line that ends in the given one begins at such. Only a charter store's losses leave any.
 func (l *Lineage) Unanchored(to Hash) (lowest Link, _ bool) {
 	for e := range l.ancestry(to, Round{}) {
-		if lowest = e.Link; e.Anchored {
+		lowest = e.Link
+		if e.Anchored {
 			return lowest, false
 		}
 	}
@@ -196,7 +202,8 @@ func (l *Lineage) CheckAncestors(hash Hash, charters []*Charter) error {
 		if c.Hash() != hash {
 			return fmt.Errorf("the charter of round %v is not the one that its successor names", c.Round)
 		}
-		if hash = c.Base.Charter; c.Anchor != nil {
+		hash = c.Base.Charter
+		if c.Anchor != nil {
 			if err := l.CheckAnchor(c); err != nil {
 				return err
 			}
@@ -205,11 +212,11 @@ func (l *Lineage) CheckAncestors(hash Hash, charters []*Charter) error {
 	return nil
 }
 
-// Unshelved returns the charters of the line that ends in the given one that are above the last on the shelf, oldest first.
-func (l *Lineage) Unshelved(to Hash, shelf Shelf) []*Charter {
+// Unstored returns the charters of the line that ends in the given one that are above the last in the charter store, oldest first.
+func (l *Lineage) Unstored(to Hash, store CharterStore) []*Charter {
 	var entries []*entry
 	for e := range l.ancestry(to, Round{}) {
-		if shelf.Has(e.Link) {
+		if store.Has(e.Link) {
 			break
 		}
 		entries = append(entries, e)

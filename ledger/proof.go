@@ -41,7 +41,8 @@ func ProveWrongVouch(node Enrolment, a, b *Statement, vouches []Vouch) *Proof {
 		}
 		p.Vouches = append(p.Vouches, vouches[i])
 	}
-	p.Offence, p.Accused = WrongVouch, append(p.Accused, p.operators()...)
+	p.Accused = append(p.Accused, p.operators()...)
+	p.Offence = WrongVouch
 	return p
 }
 

@@ -44,7 +44,8 @@ type Refusal struct {
 // CheckRefusal is CheckReceipt for a refusal.
 func (l *Lineage) CheckRefusal(r *Refusal) error {
 	_, skip, err := l.outcome(&r.Listing)
-	if err == nil && (skip == nil || !skip.Reason.Final() || skip.Reason != r.Reason || skip.Detail != r.Detail) {
+	refused := skip != nil && skip.Reason.Final() && skip.Reason == r.Reason && skip.Detail == r.Detail
+	if err == nil && !refused {
 		return errors.New("the block did not refuse this entry, or not for this reason")
 	}
 	return err
@@ -127,7 +128,10 @@ func (r *Receipt) fromJSON(j *listedJSON, format, want string) error {
 	if j.Path == nil || j.Lineage == nil {
 		return fmt.Errorf("%w: the path or the lineage is null", ErrMalformed)
 	}
-	r.Entry, r.Index, r.Path, r.Pack = j.Entry, j.Index, j.Path, new(Placement)
+	r.Entry = j.Entry
+	r.Index = j.Index
+	r.Path = j.Path
+	r.Pack = new(Placement)
 	for _, encoded := range j.Lineage {
 		c := new(Charter)
 		if err := Unmarshal(encoded, c); err != nil {

@@ -63,7 +63,7 @@ func mixedLog() *ledgertest.Log {
 	l := longLog()
 	first, loser := ledgertest.Entry(9, "i"), ledgertest.Entry(11, "k")
 	first.Key, loser.Key, loser.Condition = "p7", "p7", &ledger.Mark{Position: 8}
-	l.List(state.Controls{}, l.Pack(first), l.Pack(first, ledgertest.Entry(10, "j"), loser), l.Pack(ledgertest.Entry(12, "l")))
+	l.List(state.Controls{}, l.Pack(first), l.Pack(ledgertest.Entry(8, "h"), ledgertest.Entry(10, "j"), loser), l.Pack(ledgertest.Entry(12, "l")))
 	return l
 }
 
@@ -79,7 +79,7 @@ func refusalCases() []refusalCase {
 		{"other-winner", "did not refuse", ledger.Refusal{Reason: ledger.Conflict, Detail: 7, Listing: *l.Listed(5, 1, 2)}},
 		{"other-reason", "did not refuse", ledger.Refusal{Reason: ledger.TooOld, Detail: 8, Listing: *l.Listed(5, 1, 2)}},
 		{"of-an-entry-with-a-position", "did not refuse", ledger.Refusal{Reason: ledger.Conflict, Detail: 8, Listing: *l.Listed(5, 1, 1)}},
-		{"of-a-resend", "did not refuse", ledger.Refusal{Reason: ledger.Resent, Detail: 5, Listing: *l.Listed(5, 1, 0)}},
+		{"of-a-resend", "did not refuse", ledger.Refusal{Reason: ledger.Resent, Detail: 4, Listing: *l.Listed(5, 1, 0)}},
 	}
 }
 
@@ -162,7 +162,11 @@ var receiptRules = []struct {
 		f.r.Pack.Skips = ledger.Skips{{Index: 4, Count: 2, Reason: ledger.Resent}}
 		f.relist()
 	}},
-	{"skip-of-no-reason", "no known reason", func(f forgery) { f.r.Pack.Skips = ledger.Skips{{Index: 4, Count: 1, Reason: 8}}; f.relist() }},
+	{"skip-of-no-reason", "no known reason", func(f forgery) { f.r.Pack.Skips = ledger.Skips{{Index: 4, Count: 1, Reason: 9}}; f.relist() }},
+	{"among-unlinked-entries", "", func(f forgery) {
+		f.r.Pack.Skips = ledger.Skips{{Index: 4, Count: 1, Reason: ledger.Unlinked}}
+		f.relist()
+	}},
 	{"sibling-miscounted", "does not list", func(f forgery) { f.mix(); f.r.Pack.Path[0].Count++; f.r.Position++ }},
 	{"sibling-on-other-side", "does not list", func(f forgery) { f.mix(); f.r.Pack.Path[0].OnLeft = false; f.r.Position-- }},
 	{"header-miscounts", "does not list", func(f forgery) { f.resign(func(h *ledger.Header) { h.Count++ }) }},

@@ -34,7 +34,14 @@ func MaxRound(highest Round, others ...Round) Round {
 	return highest
 }
 
-func (r Round) String() string { return fmt.Sprintf("%d.%d", r.Generation, r.Number) }
+// String gives GENERATION.NUMBER. After a recovery it begins with "ERA:", as a mark does, and counts generations from the era's first.
+func (r Round) String() string {
+	text := fmt.Sprintf("%d.%d", r.Generation%eraGenerations, r.Number)
+	if era := r.Generation.Era(); era > 0 {
+		return fmt.Sprintf("%d:%s", era, text)
+	}
+	return text
+}
 
 func (r *Round) Code(c *Codec) {
 	Uint64(c, &r.Generation)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,12 @@ type agedResult struct {
 	ReceiptBytes  int     `json:"receipt_bytes,omitempty"`   // as a file that verifies against genesis
 	FirstAppendMS float64 `json:"first_append_ms,omitempty"` // from nothing but a profile to a verified receipt
 	StartMS       float64 `json:"start_ms,omitempty"`        // of an acceptor that has its disk, until it serves
+
+	SwitchWithStateMS float64 `json:"switch_with_state_ms,omitempty"` // from when both newcomers held the state
+	RestartMS         float64 `json:"restart_ms,omitempty"`           // of an acceptor after the load, until it is at the height that it had
 }
+
+const heightPoll = 10 * time.Millisecond
 
 func ageCommand() *cobra.Command {
 	o, cluster := age.ElevenYears, dev.Options{Acceptors: swapAcceptors, Spares: swapSpares}
@@ -94,4 +100,80 @@ func (s *swap) measureAge(ctx context.Context) error {
 	s.result.ReceiptBytes = len(file)
 	cli.Progress(s.cmd, "a start took %.0f ms; a new client's first append %.0f ms, with a receipt of %d bytes", s.result.StartMS, s.result.FirstAppendMS, len(file))
 	return nil
+}
+
+// replaceAged makes the swaps, and tells the newcomers' fetch of the state from the switch itself.
+func (s *swap) replaceAged(ctx context.Context, swaps []client.Swap) error {
+	watching, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	lacked := make(chan time.Time, len(swaps))
+	for _, swap := range swaps {
+		go func() {
+			at, _ := s.awaitHeight(watching, swap.New, 1) // a failure only makes the switch seem longer
+			lacked <- at
+		}()
+	}
+	if err := s.replace(ctx, swaps); err != nil {
+		return err
+	}
+	cancel()
+	var fetching time.Duration
+	for range swaps {
+		fetching = max(fetching, (<-lacked).Sub(began))
+	}
+	s.result.SwitchWithStateMS = round(s.figures.SwitchedMS - bench.Milliseconds(fetching))
+	return nil
+}
+
+// timeRestart kills an acceptor whose disk the load has filled, and starts it again.
+func (s *swap) timeRestart(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	status, err := s.cluster.Operator.Status(ctx)
+	if err != nil {
+		return err
+	}
+	name := slices.Min(status.Acceptors) // a founder, which has all the history
+	height, err := s.heightOf(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := s.cluster.Kill(name); err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := s.cluster.Start(ctx, name); err != nil {
+		return err
+	}
+	if _, err := s.awaitHeight(ctx, name, height); err != nil {
+		return fmt.Errorf("%s did not come back to height %.0f: %w", name, height, err)
+	}
+	s.result.RestartMS = bench.Milliseconds(time.Since(began))
+	return nil
+}
+
+// awaitHeight returns once a node has committed the height, with the last time at which the node is known not to have.
+func (s *swap) awaitHeight(ctx context.Context, name string, want float64) (lacked time.Time, _ error) {
+	for lacked = time.Now(); ctx.Err() == nil; sleep(ctx, heightPoll) {
+		asked := time.Now()
+		height, err := s.heightOf(ctx, name)
+		switch {
+		case err != nil: // it may not be listening yet
+		case height >= want:
+			return lacked, nil
+		default:
+			lacked = asked
+		}
+	}
+	return lacked, ctx.Err()
+}
+
+func (s *swap) heightOf(ctx context.Context, name string) (float64, error) {
+	node, err := s.cluster.Node(name)
+	if err != nil {
+		return 0, err
+	}
+	metrics, err := s.site.metrics(ctx, node)
+	return metrics[committedMetric], err
 }

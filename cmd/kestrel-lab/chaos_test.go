@@ -5,10 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
 )
 
 func TestChaosEndsWithTheTotalsOfItsSeeds(t *testing.T) {
+	slowtest.Mark(t)
 	code, last := lab(t.Context(), t, func(string) {}, "chaos --seed 3 --seeds 2 --duration 1s --acceptors 3 --only kill")
 	if code != cli.ExitDone || last["seeds"] != 2.0 || last["violations"] != 0.0 || last["acked"] == 0.0 || last["faults"] == 0.0 {
 		t.Errorf("exit code %d, with %v", code, last)

@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/lab/attack"
 	"example.com/kestrel/internal/lab/bucket"
+	"example.com/kestrel/internal/lab/forks"
 	"example.com/kestrel/internal/lab/links"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -24,6 +25,7 @@ func main() {
 func divert() {
 	links.Divert()
 	bucket.Divert()
+	forks.Divert()
 	attack.Divert()
 }
 
@@ -31,6 +33,7 @@ func rootCommand() *cobra.Command {
 	return cli.Root("kestrel-lab", "Test Kestrel's promises on throwaway clusters of real processes",
 		swapCommand(),
 		ageCommand(),
+		newClientCommand(),
 		scaleCommand(),
 		rehearseCommand(),
 		plotCommand(),

@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/bench"
@@ -21,12 +23,70 @@ const (
 
 	// thinSourceShare is how much of its link a thinned source keeps: one part in this many.
 	thinSourceShare = 8
+
+	// A late reader has caught up once it gets an entry that is younger than this.
+	caughtUp = time.Second
 )
 
-// A readersResult is what a flood of readers got from one acceptor.
+// A readersResult is what a flood of readers, or a late one, got.
 type readersResult struct {
 	ShortReadsPerS  float64 `json:"short_reads_per_s,omitempty"`
 	ReadEntriesPerS float64 `json:"read_entries_per_s,omitempty"`
+
+	LateReaderMBPerS float64 `json:"late_reader_mb_per_s,omitempty"` // of payloads
+	LateReaderS      float64 `json:"late_reader_s,omitempty"`        // until it had caught up; 0 if it had not when the load ended
+}
+
+// replaceAmongReaders makes the usual replacement while readers flood an acceptor that stays.
+func (s *swap) replaceAmongReaders(ctx context.Context) error {
+	s.load.SleepUntil(ctx, s.config.Duration/4)
+	_, others, err := s.followers(ctx)
+	if err != nil {
+		return err
+	}
+	flooded := make(chan error, 1)
+	go func() { flooded <- s.floodReads(ctx, others[len(others)-1]) }()
+	s.load.SleepUntil(ctx, s.config.Duration/2)
+	swaps, err := s.cluster.LeaderAndAnother(ctx)
+	if err == nil {
+		s.result.EventS = round(s.load.Elapsed().Seconds())
+		err = s.replace(ctx, swaps)
+	}
+	return errors.Join(err, <-flooded)
+}
+
+// readLate reads the log from its start, as the checking reader's hospital, until it has caught up or the load ends.
+func (s *swap) readLate(ctx context.Context) error {
+	profile, err := s.config.Profile(bench.HospitalName(s.config.Clients - 1))
+	if err != nil {
+		return err
+	}
+	reader, err := client.Dial(ctx, profile, client.Options{Node: s.config.Reader})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	s.load.SleepUntil(ctx, s.lateReader)
+	cli.Progress(s.cmd, "a reader begins at the start of the log")
+	reading, cancel := context.WithTimeout(ctx, s.config.Duration-s.load.Elapsed())
+	defer cancel()
+	began := time.Now()
+	bytes := 0
+	for entry, err := range reader.Read(reading, client.Query{Follow: true}) {
+		if reading.Err() != nil {
+			break
+		}
+		if err != nil {
+			return fmt.Errorf("the late reader: %w", err)
+		}
+		bytes += len(entry.Payload)
+		if time.Since(entry.Time) < caughtUp {
+			s.result.LateReaderS = round(time.Since(began).Seconds())
+			break
+		}
+	}
+	s.result.LateReaderMBPerS = round(float64(bytes) / 1e6 / time.Since(began).Seconds())
+	return nil
 }
 
 // floodReads has readers ask one acceptor for the rest of the run. Half of them read
@@ -70,7 +130,8 @@ func (s *swap) floodReads(ctx context.Context, node string) error {
 		})
 	}
 	reading.Wait()
-	s.result.readersResult = readersResult{round(float64(shortReads.Load()) / length.Seconds()), round(float64(entries.Load()) / length.Seconds())}
+	s.result.ShortReadsPerS = round(float64(shortReads.Load()) / length.Seconds())
+	s.result.ReadEntriesPerS = round(float64(entries.Load()) / length.Seconds())
 	return nil
 }
 

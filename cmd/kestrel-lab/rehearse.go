@@ -18,7 +18,7 @@ func rehearseCommand() *cobra.Command {
 }
 
 func planCommand(dir *string) *cobra.Command {
-	p := rehearsal.Plan{Retain: 1 << 30}
+	p := rehearsal.Plan{Retain: 1 << 30, Preallocate: 3 << 29}
 	cmd := &cobra.Command{
 		Use: "plan", Short: "Write the plan, which is then copied to every machine", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return p.Write(*dir) },
@@ -31,9 +31,15 @@ func planCommand(dir *string) *cobra.Command {
 	flags.Float64Var(&p.Rate, "rate", 120_000, "mean appends a second, in all")
 	flags.IntVar(&p.Writers, "writers", 10_000, "ordered sequences of appends, in all")
 	flags.DurationVar(&p.Duration, "duration", 10*time.Minute, "how long to offer load")
+	flags.DurationVar(&p.Surge.For, "surge-for", 0, "overload the log for this long")
+	flags.DurationVar(&p.Surge.At, "surge-at", 10*time.Second, "when the surge begins")
+	flags.Float64Var(&p.Surge.Times, "surge-times", 4, "how many times the rate is offered in the surge")
 	flags.DurationVar(&p.ReplaceEvery, "replace-every", time.Minute, "replace the leader and one more acceptor this often; 0 is never")
 	flags.DurationVar(&p.RestartEvery, "restart-every", 2*time.Minute, "kill and restart one hospital's node this often, the busiest first; 0 is never")
 	flags.Var(&p.Retain, "retain", "how much of the log each node keeps")
+	flags.Var(&p.Preallocate, "preallocate", "how much each acceptor and spare fills with blank files at its start")
+	flags.Var(&p.Link, "link", "what each node is told that its link carries in a second; nothing is capped")
+	flags.BoolVar(&p.OneCopy, "one-copy", false, "hospitals send one copy of each pack, and acceptors make the rest")
 	flags.DurationVar(&p.Expire, "expire", time.Minute, "how long the archive, which is in memory, keeps entries")
 	flags.IntVar(&p.Port, "port", 7400, "the first node's port; the bucket takes the one before")
 	return cmd
@@ -56,6 +62,7 @@ func playCommand(dir *string) *cobra.Command {
 	cmd.Flags().Int64Var(&start, "start", 0, "when the load begins, in Unix `seconds`: the same on every machine, and half a minute ahead")
 	cmd.Flags().StringVar(&m.Data, "data", "", "a `folder` for the nodes")
 	cmd.Flags().StringVar(&m.Out, "out", "", "a `folder` for logs and results")
+	cmd.Flags().BoolVar(&m.Profiles, "profiles", false, "also save a processor profile of each node, from half way through")
 	cli.Require(cmd, "host", "start", "data", "out")
 	return cmd
 }
@@ -73,6 +80,7 @@ func reportCommand(dir *string) *cobra.Command {
 				return err
 			}
 			cli.Progress(cmd, "%v", &report.Result)
+			cli.Progress(cmd, "  archive lag    %.1f s at most", report.LagMaxS)
 			return conclude(cmd, report, report.Err())
 		},
 	}

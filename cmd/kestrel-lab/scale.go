@@ -4,15 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/cluster/relay"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	scaleAcceptors, scaleSpares = 7, 2
+	founders = swapAcceptors + swapSpares
 
 	scaleDiskBytes = 12 << 30 // shared out among the nodes
 	leastRetain    = 8 << 20
@@ -33,24 +33,20 @@ const (
 
 // A scale is one run of the scale command.
 type scale struct {
-	config  bench.Config
-	nodes   int
-	retain  config.Size
-	idle    time.Duration
-	control bool
+	loadRun
+	nodes int
+	idle  time.Duration
 
-	cmd      *cobra.Command
-	cluster  *scratch.Cluster
+	began    time.Time
 	all      []dev.Node
 	replicas []dev.Node // that are never killed
 	doomed   []dev.Node
-	killed   []string
 	result   scaleResult
 }
 
 // A scaleResult's figures for acceptors are means over those that stay, from the start of the load to its end.
 type scaleResult struct {
-	*bench.Result
+	loadResult
 	Nodes       int     `json:"nodes"`
 	StartS      float64 `json:"start_s"` // until every replica was admitted and following
 	StatusMS    float64 `json:"status_ms"`
@@ -63,18 +59,25 @@ type scaleResult struct {
 	AcceptorCPUPercent  float64 `json:"acceptor_cpu_percent"`
 	AcceptorSentMBPerS  float64 `json:"acceptor_sent_mb_per_s"`
 	AcceptorConnections float64 `json:"acceptor_connections"`
+	ReplicaCPUPercent   float64 `json:"replica_cpu_percent"` // the mean, of those that lived throughout
 	ReplicaConnections  int     `json:"replica_connections"` // the most
 }
 
 func scaleCommand() *cobra.Command {
-	s := &scale{config: bench.Defaults()}
+	s := &scale{loadRun: loadRun{config: bench.Defaults()}}
 	s.config.Rate, s.config.Duration, s.config.Drain = 10, 20*time.Second, 30*time.Second
 	cmd := &cobra.Command{
 		Use:   "scale --nodes N --rate N --duration D",
 		Short: "Have many replicas follow the log, through a replacement and the loss of a tenth of them",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { s.cmd = cmd; return s.run(cmd.Context()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := s.check(); err != nil {
+				return cli.Exit(cli.ExitUsage, err)
+			}
+			return s.run(cmd.Context(), s)
+		},
 	}
+	s.cmd = cmd
 	flags := cmd.Flags()
 	s.config.AddFlags(flags)
 	flags.IntVar(&s.nodes, "nodes", 60, "processes in all: seven acceptors, two spares, and the rest replicas")
@@ -84,51 +87,61 @@ func scaleCommand() *cobra.Command {
 	return cmd
 }
 
-func (s *scale) run(ctx context.Context) (err error) {
-	founders := scaleAcceptors + scaleSpares
-	if err := s.config.Check(); err != nil {
-		return cli.Exit(cli.ExitUsage, err)
-	} else if s.nodes < founders {
-		return cli.Usagef("--nodes is %d, and must be at least %d", s.nodes, founders)
+// check says what is wrong with the flags.
+func (s *scale) check() error {
+	if s.nodes < founders {
+		return fmt.Errorf("--nodes is %d, and must be at least %d", s.nodes, founders)
 	}
+	return s.config.Check()
+}
+
+func (s *scale) start(ctx context.Context) (*scratch.Cluster, error) {
 	if s.retain == 0 {
 		s.retain = config.Size(min(max(scaleDiskBytes/s.nodes, leastRetain), defaultRetain))
 	}
 	cli.Progress(s.cmd, "starting %d nodes", s.nodes)
-	began := time.Now()
-	options := dev.Options{Acceptors: scaleAcceptors, Spares: scaleSpares, Replicas: s.nodes - founders, Retain: int64(s.retain)}
-	if s.cluster, err = scratch.Start(ctx, options); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.cluster.Remove()) }()
-	if s.all, err = s.cluster.Nodes(); err != nil {
+	s.began = time.Now()
+	options := dev.Options{Acceptors: swapAcceptors, Spares: swapSpares, Replicas: s.nodes - founders, Retain: int64(s.retain)}
+	return scratch.Start(ctx, options)
+}
+
+func (s *scale) prepare(ctx context.Context) (err error) {
+	s.all, err = s.cluster.Nodes()
+	if err != nil {
 		return err
 	}
 	s.cast(s.all[founders:])
 	if err := s.awaitCensus(ctx); err != nil {
 		return err
 	}
-	s.result.Nodes, s.result.StartS = s.nodes, round(time.Since(began).Seconds())
+	s.result.Nodes, s.result.StartS = s.nodes, round(time.Since(s.began).Seconds())
 	cli.Progress(s.cmd, "started in %.1f s", s.result.StartS)
+	return nil
+}
 
-	cli.Progress(s.cmd, bench.SecondsHeading)
-	s.config.OnSecond = func(second bench.Second) { cli.Progress(s.cmd, "%v", second) }
-	load, err := s.cluster.Load(ctx, s.config)
-	if err != nil {
-		return err
-	}
+// watch measures the nodes until the load's time is up, and so leaves out the drain.
+func (s *scale) watch(ctx context.Context) (finish func() error) {
 	measure := s.measureLoad(ctx)
-	disturbed := s.disturb(ctx, load)
-	load.SleepUntil(ctx, s.config.Duration)
-	measure()
-	s.result.Result = load.Wait()
-	if ctx.Err() != nil {
-		return conclude(s.cmd, s.result, s.result.Err())
+	var measuring sync.WaitGroup
+	measuring.Go(func() {
+		s.load.SleepUntil(ctx, s.config.Duration)
+		measure()
+	})
+	return func() error {
+		measuring.Wait()
+		return nil
 	}
-	cli.Progress(s.cmd, "%v", s.result.Result)
-	verdict := errors.Join(s.result.Err(), disturbed, s.checkReplicas(ctx), s.awaitCensus(ctx), s.cluster.CheckRunning(s.killed...))
+}
+
+func (s *scale) judge(ctx context.Context) error {
+	verdict := errors.Join(s.checkReplicas(ctx), s.awaitCensus(ctx))
 	s.measureIdle(ctx)
-	return conclude(s.cmd, s.result, verdict)
+	return verdict
+}
+
+func (s *scale) lastLine() any {
+	s.result.loadResult = s.figures
+	return s.result
 }
 
 // cast chooses the replicas to kill, and from the rest those that clients write through and read at.
@@ -187,7 +200,7 @@ func (s *scale) measureLoad(ctx context.Context) (finish func()) {
 	type sample struct{ cpu, sent, connections float64 }
 	take := func() map[string]sample {
 		samples := map[string]sample{}
-		for _, node := range s.all[:scaleAcceptors] {
+		for _, node := range s.all[:swapAcceptors] {
 			if metrics, err := scratch.Metrics(ctx, node); err == nil { // leavers have been killed
 				usage := scratch.UsageOf(node)
 				samples[node.Name] = sample{usage.CPU.Seconds(), metrics["kestrel_peer_sent_bytes_total"], float64(usage.Connections)}
@@ -196,6 +209,10 @@ func (s *scale) measureLoad(ctx context.Context) (finish func()) {
 		return samples
 	}
 	began, before := time.Now(), take()
+	replicasBefore := map[string]time.Duration{}
+	for _, node := range s.replicas {
+		replicasBefore[node.Name] = scratch.UsageOf(node).CPU
+	}
 	return func() {
 		var sum sample
 		after := take()
@@ -205,43 +222,38 @@ func (s *scale) measureLoad(ctx context.Context) (finish func()) {
 		r, count, seconds := &s.result, float64(max(1, len(after))), time.Since(began).Seconds()
 		r.AcceptorCPUPercent, r.AcceptorSentMBPerS = round(100*sum.cpu/seconds/count), round(sum.sent/1e6/seconds/count)
 		r.AcceptorConnections = round(sum.connections / count)
+		var replicasUsed time.Duration
+		living := 0
 		for _, node := range s.replicas {
-			r.ReplicaConnections = max(r.ReplicaConnections, scratch.UsageOf(node).Connections)
+			usage := scratch.UsageOf(node)
+			r.ReplicaConnections = max(r.ReplicaConnections, usage.Connections)
+			if usage.CPU > 0 {
+				replicasUsed += usage.CPU - replicasBefore[node.Name]
+				living++
+			}
 		}
+		r.ReplicaCPUPercent = round(100 * replicasUsed.Seconds() / seconds / float64(max(1, living)))
 		text, _ := os.ReadFile("/proc/loadavg")
 		_, _ = fmt.Sscan(string(text), &r.LoadAverage) // it stays 0 on other systems
 	}
 }
 
 // disturb replaces two acceptors a third of the way through, and kills replicas at two thirds.
-func (s *scale) disturb(ctx context.Context, load *bench.Load) error {
-	if s.control {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.config.Duration+releaseTimeout)
-	defer cancel()
-	load.SleepUntil(ctx, s.config.Duration/3)
+func (s *scale) disturb(ctx context.Context) error {
+	s.load.SleepUntil(ctx, s.config.Duration/3)
 	swaps, err := s.cluster.LeaderAndAnother(ctx)
 	if err != nil {
 		return err
 	}
-	cli.Progress(s.cmd, "replacing %s, the leader, and %s", swaps[0].Old, swaps[1].Old)
-	if _, err := s.cluster.Operator.Replace(ctx, swaps, nil); err != nil {
-		return fmt.Errorf("the replacement did not finish: %w", err)
+	if err := s.replace(ctx, swaps); err != nil {
+		return err
 	}
-	err = errors.Join(s.kill(swaps[0].Old, swaps[1].Old), s.cluster.CheckSwapped(ctx, swaps))
-	load.SleepUntil(ctx, 2*s.config.Duration/3)
+	s.load.SleepUntil(ctx, 2*s.config.Duration/3)
 	var names []string
 	for _, node := range s.doomed {
 		names = append(names, node.Name)
 	}
-	cli.Progress(s.cmd, "killing %d replicas", len(names))
-	return errors.Join(err, s.kill(names...))
-}
-
-func (s *scale) kill(names ...string) error {
-	s.killed = append(s.killed, names...)
-	return s.cluster.Kill(names...)
+	return s.kill(names...)
 }
 
 // awaitCensus waits until the status shows just the killed replicas as not following.
@@ -278,7 +290,7 @@ func (s *scale) checkReplicas(ctx context.Context) error {
 				return err
 			case metrics["kestrel_next_position"] < float64(status.NextPosition):
 				return fmt.Errorf("%s has stopped at position %.0f of %d", node.Name, metrics["kestrel_next_position"], status.NextPosition)
-			case metrics["kestrel_relay_children"] > relay.MaxChildren:
+			case metrics["kestrel_relay_children"] > replicate.MaxChildren:
 				return fmt.Errorf("%s feeds %.0f replicas", node.Name, metrics["kestrel_relay_children"])
 			}
 			return nil
@@ -304,15 +316,3 @@ func settle(ctx context.Context, check func(context.Context) error) error {
 	}
 	return nil
 }
-
-// sleep reports whether ctx outlasted a time that was not zero.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return d > 0
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func round(x float64) float64 { return math.Round(100*x) / 100 }

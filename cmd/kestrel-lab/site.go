@@ -10,12 +10,14 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/bucket"
+	"example.com/kestrel/internal/lab/faults/machine"
 	"example.com/kestrel/internal/lab/links"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/bench"
@@ -35,10 +37,13 @@ const (
 // A site is what makes a swap like a real deployment: capped links, hospitals' replicas and an archive.
 // It touches the nodes only through their configuration files, the client package and their metrics.
 type site struct {
-	linkMB    float64
-	simulated bool
-	replicas  int
-	archive   string
+	linkMB       float64
+	simulated    bool
+	replicas     int
+	archive      string
+	archiveDelay time.Duration
+	excuseReader bool // the checking reader's replica carries nothing
+	slowable     bool // the nodes' disks can be made slow
 
 	network    links.Network  // nil without a cap
 	bucket     *bucket.Server // nil without an archive
@@ -49,7 +54,9 @@ func (s *site) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&s.linkMB, "link", 0, "cap all of each node's traffic at this many `MB` a second, each way")
 	flags.BoolVar(&s.simulated, "simulated", false, "simulate --link even where the kernel could shape it")
 	flags.IntVar(&s.replicas, "replicas", 0, "hospitals' nodes, which take the appends and follow the log")
+	flags.BoolVar(&s.excuseReader, "excuse-reader", false, "set forward_none at the replica whose link also carries the checking reader")
 	flags.StringVar(&s.archive, "archive", "", "`s3` has the cluster archive to an S3 server that the lab starts")
+	flags.DurationVar(&s.archiveDelay, "archive-delay", 0, "have that server wait this long before each request")
 }
 
 func (s *site) check() error {
@@ -60,6 +67,8 @@ func (s *site) check() error {
 		return errors.New("--simulated needs --link")
 	case s.replicas < 0 || s.replicas > maxReplicas:
 		return fmt.Errorf("--replicas is %d, and must be 0 to %d", s.replicas, maxReplicas)
+	case s.excuseReader && s.replicas < 2:
+		return errors.New("--excuse-reader needs two or more --replicas")
 	case s.archive != "" && s.archive != "s3":
 		return fmt.Errorf("--archive is %q, and must be s3", s.archive)
 	}
@@ -103,7 +112,7 @@ func (s *site) start(ctx context.Context, options dev.Options) (_ *scratch.Clust
 		host = s.network.Host()
 	}
 	if s.archive != "" {
-		if s.bucket, err = bucket.Start(host); err != nil {
+		if s.bucket, err = bucket.Start(host, s.archiveDelay); err != nil {
 			return nil, err
 		}
 	}
@@ -118,10 +127,13 @@ func (s *site) start(ctx context.Context, options dev.Options) (_ *scratch.Clust
 }
 
 func (s *site) configure(name string, f *config.File) (err error) {
+	lastNode := fmt.Sprint("n", swapAcceptors+swapSpares+s.replicas) // which the checking reader uses
+	f.Link.ForwardNone = s.excuseReader && name == lastNode
 	if f.Replica && s.replicaDir != "" {
 		f.DataDir = filepath.Join(s.replicaDir, name)
 	}
 	if s.network != nil {
+		f.Link.Bytes = config.Size(s.linkMB * 1e6)
 		if err := s.network.Attach(name, f); err != nil {
 			return err
 		}
@@ -137,6 +149,9 @@ func (s *site) configure(name string, f *config.File) (err error) {
 }
 
 func (s *site) prepare(name string, cmd *exec.Cmd) {
+	if s.slowable {
+		cmd.Env = append(cmd.Environ(), machine.SlowableVariable+"=1")
+	}
 	if s.bucket != nil {
 		cmd.Env = append(cmd.Environ(), bucket.Environment()...)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -25,6 +26,7 @@ func swapWith(t *testing.T, flags string, numbers ...string) map[string]any {
 
 // The first case is shaped by the kernel where that can be had.
 func TestSwapOnASite(t *testing.T) {
+	slowtest.Mark(t)
 	for _, flags := range []string{"--thin-newcomer", "--simulated"} {
 		t.Run(flags, func(t *testing.T) {
 			last := swapWith(t, "--link 50 --replicas 2 --archive s3 "+flags,
@@ -46,6 +48,7 @@ func TestSwapOnASite(t *testing.T) {
 }
 
 func TestAStallHoldsUpAppends(t *testing.T) {
+	slowtest.Mark(t)
 	for _, flags := range []string{"", "--stall-leader"} {
 		last := swapWith(t, "--clients 2 --stall 1s "+flags, "recovered_ms", "delivery_recovered_ms")
 		if wait, _ := last["max_ms"].(float64); wait < 500 || last["recovered_ms"] == 0.0 || last["released_ms"] != nil {
@@ -54,7 +57,17 @@ func TestAStallHoldsUpAppends(t *testing.T) {
 	}
 }
 
+// Each node takes in the whole load, which is twice what its link carries during the dip.
+func TestADipHoldsUpAppends(t *testing.T) {
+	slowtest.Mark(t)
+	last := swapWith(t, "--clients 2 --link 50 --simulated --dip 0.1", "recovered_ms")
+	if wait, _ := last["max_ms"].(float64); wait < 200 || last["released_ms"] != nil {
+		t.Errorf("a dip gave %v", last)
+	}
+}
+
 func TestSwapWithAMinorityAway(t *testing.T) {
+	slowtest.Mark(t)
 	swapWith(t, "--clients 2 --pause 500ms", "voted_again_ms")
 	swapWith(t, "--clients 2 --dead 3")
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/kestrel/internal/lab/bucket"
 	"example.com/kestrel/internal/lab/links"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/dev"
@@ -41,8 +42,11 @@ type siteResult struct {
 	DeliveryGrowthMS  float64   `json:"delivery_growth_ms"`
 	DeliveryLagSeries []float64 `json:"delivery_lag_series_ms"` // at the end of each second
 	ArchiveLagS       *float64  `json:"archive_lag_s,omitempty"`
+	ArchiveLagMaxS    *float64  `json:"archive_lag_max_s,omitempty"`
 	ArchiveLagGrowthS *float64  `json:"archive_lag_growth_s,omitempty"`
 	ArchiveLagSeries  []float64 `json:"archive_lag_series_s,omitempty"` // at the end of each second
+
+	ArchiveTraffic *bucket.Traffic `json:"archive_traffic,omitempty"`
 }
 
 type nodeTraffic struct {
@@ -56,7 +60,10 @@ func (r siteResult) String() string {
 	w := new(strings.Builder)
 	fmt.Fprintf(w, "\n  delivery lag   grew by %.0f ms", r.DeliveryGrowthMS)
 	if r.ArchiveLagS != nil {
-		fmt.Fprintf(w, "\n  archive lag    %.1f s at the end, and grew by %.1f s", *r.ArchiveLagS, *r.ArchiveLagGrowthS)
+		fmt.Fprintf(w, "\n  archive lag    %.1f s at most, %.1f s at the end, and grew by %.1f s", *r.ArchiveLagMaxS, *r.ArchiveLagS, *r.ArchiveLagGrowthS)
+	}
+	if t := r.ArchiveTraffic; t != nil {
+		fmt.Fprintf(w, "\n  archive        took in %.0f MB a second, and sent out %.0f", t.InMBPerS, t.OutMBPerS)
 	}
 	if r.Shaping != "" {
 		fmt.Fprintf(w, "\n  links          %s; MB a second in/out:", r.Shaping)
@@ -102,6 +109,8 @@ func (s *site) watch(ctx context.Context, cluster *scratch.Cluster, load *bench.
 
 func (w *siteWatch) run(ctx context.Context, duration time.Duration) (r siteResult, err error) {
 	finishTraffic := w.countTraffic(&r)
+	finishArchive := w.countArchive(ctx, &r)
+	var mostLag time.Duration
 	disk, memory := freeBytes(os.TempDir()), freeMemory()
 	for n := 1; ; n++ {
 		at := min(time.Duration(n)*sampleInterval, duration)
@@ -110,6 +119,7 @@ func (w *siteWatch) run(ctx context.Context, duration time.Duration) (r siteResu
 		}
 		if w.bucket != nil {
 			w.sampleArchive(ctx)
+			mostLag = max(mostLag, w.lag.current())
 			if n%samplesPerSecond == 0 || at == duration {
 				r.ArchiveLagSeries = append(r.ArchiveLagSeries, round(w.lag.current().Seconds()))
 			}
@@ -124,6 +134,7 @@ func (w *siteWatch) run(ctx context.Context, duration time.Duration) (r siteResu
 	}
 	if w.bucket != nil {
 		r.ArchiveLagS, r.ArchiveLagGrowthS = new(round(w.lag.current().Seconds())), new(round(bench.Growth(r.ArchiveLagSeries)))
+		r.ArchiveLagMaxS = new(round(mostLag.Seconds()))
 		if len(w.lag.samples) == 0 {
 			err = errors.Join(err, fmt.Errorf("no node gave the metrics %s and %s", committedMetric, archivedMetric))
 		}
@@ -133,7 +144,22 @@ func (w *siteWatch) run(ctx context.Context, duration time.Duration) (r siteResu
 	} else if w.replicas > 0 {
 		r.ReplicaData = "disk"
 	}
-	return r, errors.Join(err, finishTraffic())
+	return r, errors.Join(err, finishTraffic(), finishArchive())
+}
+
+// countArchive returns a function that puts in r what the bucket has carried since.
+func (w *siteWatch) countArchive(ctx context.Context, r *siteResult) func() error {
+	if w.bucket == nil {
+		return func() error { return nil }
+	}
+	ctx = context.WithoutCancel(ctx) // a load that was stopped early has its figures too
+	began := time.Now()
+	before, beforeErr := bucket.ReadTally(ctx, w.bucket.Address)
+	return func() error {
+		after, err := bucket.ReadTally(ctx, w.bucket.Address)
+		r.ArchiveTraffic = after.Since(before, time.Since(began))
+		return errors.Join(beforeErr, err)
+	}
 }
 
 // countTraffic returns a function that puts in r what each link has carried since.
@@ -156,6 +182,17 @@ func (w *siteWatch) countTraffic(r *siteResult) func() error {
 	}
 }
 
+// metrics returns a node's metrics, without using its link.
+func (s *site) metrics(ctx context.Context, node dev.Node) (map[string]float64, error) {
+	transport := new(http.Transport)
+	if s.network != nil {
+		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return s.network.DialLocal(ctx, node.Name, address)
+		}
+	}
+	return scratch.MetricsThrough(ctx, &http.Client{Transport: transport}, node)
+}
+
 // sampleArchive asks every node that may be an acceptor. Dead and frozen ones give no answer.
 func (w *siteWatch) sampleArchive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sampleInterval)
@@ -164,13 +201,7 @@ func (w *siteWatch) sampleArchive(ctx context.Context) {
 	answers := make([]map[string]float64, len(w.nodes)-w.replicas)
 	var asking sync.WaitGroup
 	for i, node := range w.nodes[:len(answers)] {
-		transport := new(http.Transport)
-		if w.network != nil {
-			transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
-				return w.network.DialLocal(ctx, node.Name, address)
-			}
-		}
-		asking.Go(func() { answers[i], _ = scratch.MetricsThrough(ctx, &http.Client{Transport: transport}, node) })
+		asking.Go(func() { answers[i], _ = w.metrics(ctx, node) })
 	}
 	asking.Wait()
 	for _, metrics := range answers {

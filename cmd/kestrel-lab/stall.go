@@ -15,10 +15,13 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// recoveredWait is the wait below which the cluster counts as having recovered.
-const recoveredWait = 200 * time.Millisecond
+const (
+	// recoveredWait is the wait below which the cluster counts as having recovered.
+	recoveredWait = 200 * time.Millisecond
+	dipFor        = time.Second
+)
 
-// A recoveryResult says what followed a freeze. Its times run from the thaw.
+// A recoveryResult says what followed a freeze or a dip. Its times run from the end of that.
 type recoveryResult struct {
 	Recovered           *bool    `json:"recovered,omitempty"` // the waits did, before the load ended
 	RecoveredMS         *float64 `json:"recovered_ms,omitempty"`
@@ -118,6 +121,28 @@ func (s *swap) freeze(ctx context.Context, length time.Duration, names ...string
 	sleep(ctx, length)
 	s.thawed = s.load.Elapsed()
 	return errors.Join(err, s.signal(syscall.SIGCONT, names...))
+}
+
+// dip narrows every link for a moment. The nodes are not told.
+func (s *swap) dip(ctx context.Context) error {
+	nodes, err := s.cluster.Nodes()
+	if err != nil {
+		return err
+	}
+	setAll := func(mb float64) error {
+		errs := make([]error, len(nodes))
+		var setting sync.WaitGroup
+		for i, node := range nodes {
+			setting.Go(func() { errs[i] = s.site.network.SetSpeed(node.Name, mb*1e6) })
+		}
+		setting.Wait()
+		return errors.Join(errs...)
+	}
+	cli.Progress(s.cmd, "cutting every link to %v MB a second for %v", s.dipMB, dipFor)
+	err = setAll(s.dipMB)
+	sleep(ctx, dipFor)
+	s.thawed = s.load.Elapsed()
+	return errors.Join(err, setAll(s.site.linkMB))
 }
 
 // signal finds all the processes first, so that they get the signal at nearly the same moment.

@@ -17,7 +17,6 @@ const (
 	// flooder is a hospital that none of the measured clients belongs to, unless there are sixty of them.
 	flooder = "hospital-60"
 
-	slowSync           = 500 * time.Millisecond
 	thinBytesPerSecond = 1_250_000 // 10 Mbit/s
 )
 

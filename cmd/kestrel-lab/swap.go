@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -14,74 +14,60 @@ import (
 
 	"example.com/kestrel/internal/lab/age"
 	"example.com/kestrel/internal/lab/faults"
-	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/lab/faults/machine"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 )
 
-const (
-	swapAcceptors, swapSpares = 7, 2
-
-	// defaultRetain is four seconds of log at 240,000 appends a second, which is
-	// room enough for the reader to lag, and about 12 GB over nine nodes.
-	defaultRetain = 1 << 30
-
-	// releaseTimeout is how long after the load a replacement may still finish.
-	releaseTimeout = 2 * time.Minute
-)
-
 // A swap is one run of the swap command.
 type swap struct {
-	config                          bench.Config
-	retain                          config.Size
-	control, killLeader, deadLeaver bool
-	killOther, pauseOther, flooded  bool
-	slowOther, thinOther            bool
-	thinNewcomer, stallLeader       bool
-	stall, pauseFor                 time.Duration
-	dead, readers                   int
-	source                          string
-	site                            site
-	aged                            bool
-	age                             age.Options
+	loadRun
+	killLeader, deadLeaver         bool
+	killOther, pauseOther, flooded bool
+	slowOther, thinOther           bool
+	thinNewcomer, stallLeader      bool
+	timeCopy                       bool
+	lateReader                     time.Duration
+	stall, pauseFor                time.Duration
+	dipMB                          float64
+	dead, readers                  int
+	source                         string
+	site                           site
+	aged                           bool
+	age                            age.Options
 
-	cmd      *cobra.Command
-	cluster  *scratch.Cluster
 	machines *faults.Cluster // the same nodes, if their disks and links are simulated
 	thinNode string
-	load     *bench.Load
-	killed   []string
-	thawed   time.Duration // when frozen nodes went on
+	thawed   time.Duration // when frozen nodes went on, or a dip ended
 	voter    voterWatch
 	result   swapResult
 }
 
 type swapResult struct {
-	*bench.Result
-	EventS        float64 `json:"event_s,omitempty"` // when the replacement was asked for, or the leader killed
-	SwitchedMS    float64 `json:"switched_ms,omitempty"`
-	ReleasedMS    float64 `json:"released_ms,omitempty"`
-	CPUPerMillion float64 `json:"server_cpu_s_per_million,omitempty"`
-	FloodPerS     float64 `json:"flood_acked_per_s,omitempty"`
-	ResidentMiB   []int64 `json:"resident_mib,omitempty"` // of the largest node, each second
+	loadResult
+	EventS      float64 `json:"event_s,omitempty"` // when the replacement was asked for, or the leader killed
+	FloodPerS   float64 `json:"flood_acked_per_s,omitempty"`
+	ResidentMiB []int64 `json:"resident_mib,omitempty"` // of the largest node, each second
 
 	readersResult
+	copyResult
 	siteResult
 	recoveryResult
 	agedResult
 }
 
 func swapCommand() *cobra.Command {
-	s := &swap{config: bench.Defaults(), retain: defaultRetain, age: age.ElevenYears}
+	s := &swap{loadRun: loadRun{config: bench.Defaults(), retain: defaultRetain}, age: age.ElevenYears}
 	s.config.Rate, s.config.Duration = 20_000, 20*time.Second
 	cmd := &cobra.Command{
 		Use:   "swap --rate N --duration D",
 		Short: "Replace the leader and one more of seven acceptors, half way through a run of load",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { s.cmd = cmd; return s.run(cmd.Context()) },
+		RunE:  func(cmd *cobra.Command, _ []string) error { return s.runOnSite(cmd.Context()) },
 	}
+	s.cmd = cmd
 	flags := cmd.Flags()
 	s.config.AddFlags(flags)
 	flags.Var(&s.retain, "retain", "how much of the log each node keeps")
@@ -97,19 +83,23 @@ func swapCommand() *cobra.Command {
 	flags.DurationVar(&s.stall, "stall", 0, "freeze a majority of the acceptors for this long, instead of replacing anything")
 	flags.BoolVar(&s.stallLeader, "stall-leader", false, "make the leader one of those that --stall freezes")
 	flags.DurationVar(&s.pauseFor, "pause", 0, "freeze an acceptor that does not lead for this long, instead of replacing anything")
+	flags.Float64Var(&s.dipMB, "dip", 0, "cut every node's --link to this many `MB` a second for one second, instead of replacing anything")
 	flags.IntVar(&s.dead, "dead", 0, "kill this many acceptors before the load, instead of replacing anything")
-	flags.IntVar(&s.readers, "readers", 0, "have this many readers ask one acceptor as fast as they can, instead of replacing anything")
+	flags.IntVar(&s.readers, "readers", 0, "have this many readers ask an acceptor that stays as fast as they can, from a quarter of the way through")
+	flags.DurationVar(&s.lateReader, "late-reader", 0, "at this time have one more reader begin at the log's start, instead of replacing anything")
+	flags.BoolVar(&s.timeCopy, "time-copy", false, "time the newcomers' copying of history, and compare that with what the status foretold")
 	flags.StringVar(&s.source, "source", "", "kill, pause or thin the checking reader's node, instead of replacing anything")
 	flags.BoolVar(&s.aged, "aged", false, "use a log that is eleven years old: 40,000 charters, as many released members and a million writers")
 	flags.IntVar(&s.age.Charters, "aged-charters", s.age.Charters, "the charters, and released members, of --aged")
 	flags.IntVar(&s.age.Writers, "aged-writers", s.age.Writers, "the writers of --aged")
 	s.site.addFlags(flags)
 	cmd.MarkFlagsMutuallyExclusive("control", "kill-leader", "dead-leaver", "kill-other", "pause-other", "flood", "slow-other", "thin-other",
-		"thin-newcomer", "stall", "pause", "dead", "readers", "source")
+		"thin-newcomer", "stall", "pause", "dip", "dead", "readers", "source", "late-reader", "time-copy")
 	cmd.MarkFlagsMutuallyExclusive("source", "replicas")
 	for _, flag := range []string{"link", "replicas", "archive", "aged"} { // the simulated machines have none of these
-		cmd.MarkFlagsMutuallyExclusive(flag, "slow-other", "thin-other")
+		cmd.MarkFlagsMutuallyExclusive(flag, "thin-other")
 	}
+	cmd.MarkFlagsMutuallyExclusive("link", "slow-other") // nodes on simulated links have a machine of their own
 	cmd.MarkFlagsMutuallyExclusive("thin-other", "via")
 	return cmd
 }
@@ -119,10 +109,14 @@ func (s *swap) check() error {
 	switch {
 	case s.stall < 0 || s.pauseFor < 0 || max(s.stall, s.pauseFor) >= s.config.Duration/2:
 		return errors.New("--stall and --pause must be above 0, and under half of --duration")
+	case s.lateReader < 0 || s.lateReader >= s.config.Duration:
+		return errors.New("--late-reader must be above 0, and under --duration")
 	case s.stallLeader && s.stall == 0:
 		return errors.New("--stall-leader needs --stall")
 	case s.thinNewcomer && s.site.linkMB == 0:
 		return errors.New("--thin-newcomer needs --link")
+	case s.dipMB != 0 && !(s.dipMB >= leastLinkMB && s.dipMB <= s.site.linkMB):
+		return fmt.Errorf("--dip needs --link, and must be from %v up to that", leastLinkMB)
 	case s.readers < 0 || !slices.Contains([]string{"", "kill", "pause", "thin"}, s.source) || s.source == "thin" && s.site.linkMB == 0:
 		return errors.New("--readers must be above 0, and --source kill, pause or, with --link, thin")
 	case s.dead < 0 || s.dead > swapAcceptors/2:
@@ -131,40 +125,38 @@ func (s *swap) check() error {
 	return s.site.check()
 }
 
-func (s *swap) run(ctx context.Context) (err error) {
+func (s *swap) runOnSite(ctx context.Context) (err error) {
 	if err := cmp.Or(s.config.Check(), s.check()); err != nil {
 		return cli.Exit(cli.ExitUsage, err)
 	}
 	if ran, err := s.site.runIsolated(s.cmd); ran {
 		return err
 	}
-	if s.slowOther || s.thinOther {
-		if s.machines, err = faults.Start(ctx, faults.Options{Acceptors: swapAcceptors, Spares: swapSpares, Retain: int64(s.retain)}); err != nil {
-			return err
+	err = s.run(ctx, s)
+	if s.machines != nil {
+		err = errors.Join(err, s.machines.Remove())
+	}
+	return errors.Join(err, s.site.close())
+}
+
+func (s *swap) start(ctx context.Context) (_ *scratch.Cluster, err error) {
+	if s.thinOther {
+		s.machines, err = faults.Start(ctx, faults.Options{Acceptors: swapAcceptors, Spares: swapSpares, Retain: int64(s.retain)})
+		if err != nil {
+			return nil, err
 		}
-		defer func() { err = errors.Join(err, s.machines.Remove()) }()
-		s.cluster, err = scratch.Adopt(ctx, s.machines.Dir())
-	} else {
-		defer func() { err = errors.Join(err, s.site.close()) }()
-		options := dev.Options{Acceptors: swapAcceptors, Spares: swapSpares, Retain: int64(s.retain)}
-		if s.aged {
-			options.Created = func(c *dev.Cluster) error { return age.Cluster(c, s.age) }
-		}
-		s.cluster, err = s.site.start(ctx, options)
+		return scratch.Adopt(ctx, s.machines.Dir())
 	}
-	if err != nil {
-		return err
+	options := dev.Options{Acceptors: swapAcceptors, Spares: swapSpares, Retain: int64(s.retain)}
+	s.site.slowable = s.slowOther
+	if s.aged {
+		options.Created = func(c *dev.Cluster) error { return age.Cluster(c, s.age) }
 	}
-	defer func() { err = errors.Join(err, s.cluster.Remove()) }()
-	if err := s.prepare(ctx); err != nil {
-		return err
-	}
-	return s.measure(ctx)
+	return s.site.start(ctx, options)
 }
 
 // prepare does what the flags ask for before the load.
 func (s *swap) prepare(ctx context.Context) error {
-	s.config.Profile = s.cluster.Profile
 	if s.aged {
 		if err := s.measureAge(ctx); err != nil {
 			return err
@@ -190,38 +182,41 @@ func (s *swap) prepare(ctx context.Context) error {
 	return nil
 }
 
-// measure offers the load, disturbs the cluster, and reports.
-func (s *swap) measure(ctx context.Context) (err error) {
-	cli.Progress(s.cmd, bench.SecondsHeading)
-	s.config.OnSecond = func(second bench.Second) { cli.Progress(s.cmd, "%v", second) }
-	idle := s.cluster.CPU()
-	if s.load, err = bench.Start(ctx, s.config); err != nil {
-		return err
-	}
+func (s *swap) watch(ctx context.Context) (finish func() error) {
 	memory := watchMemory(s.cluster)
 	watched := s.site.watch(ctx, s.cluster, s.load, s.config.Duration)
-	disturbed := s.disturb(ctx)
-	s.result.Result = s.load.Wait()
-	s.result.ResidentMiB = memory()
-	s.result.siteResult, err = watched()
-	if ctx.Err() != nil {
-		return conclude(s.cmd, s.result, s.result.Err())
+	return func() (err error) {
+		s.result.ResidentMiB = memory()
+		s.result.siteResult, err = watched()
+		return err
 	}
-	if s.result.Acked > 0 {
-		s.result.CPUPerMillion = math.Round((s.cluster.CPU()-idle).Seconds()/float64(s.result.Acked)*1e7) / 10
-	}
+}
+
+// judge adds figures and no verdict: how soon a cluster recovers is not a promise.
+func (s *swap) judge(ctx context.Context) error {
 	s.result.recoveryResult = s.recovery()
-	cli.Progress(s.cmd, "%v%v%v", s.result.Result, s.result.siteResult, s.result.recoveryResult)
-	return conclude(s.cmd, s.result, errors.Join(s.result.Err(), err, disturbed, s.cluster.CheckRunning(s.killed...)))
+	cli.Progress(s.cmd, "%s", strings.TrimPrefix(s.result.siteResult.String()+s.result.recoveryResult.String(), "\n"))
+	if s.result.SwitchWithStateMS != 0 { // an aged log has had its replacement, and every acceptor is running
+		return s.timeRestart(ctx)
+	}
+	return nil
+}
+
+func (s *swap) lastLine() any {
+	s.result.loadResult = s.figures
+	return s.result
 }
 
 // disturb does to the cluster what the flags ask for.
 func (s *swap) disturb(ctx context.Context) error {
-	if s.control || s.dead > 0 {
+	switch {
+	case s.dead > 0:
 		return nil
+	case s.readers > 0:
+		return s.replaceAmongReaders(ctx)
+	case s.lateReader > 0:
+		return s.readLate(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.config.Duration+releaseTimeout)
-	defer cancel()
 	if s.deadLeaver {
 		s.load.SleepUntil(ctx, s.config.Duration/4)
 	} else {
@@ -250,31 +245,20 @@ func (s *swap) disturb(ctx context.Context) error {
 		return s.stallMajority(ctx)
 	case s.pauseFor > 0:
 		return s.pauseVoter(ctx, other.Old)
-	case s.readers > 0:
-		return s.floodReads(ctx, other.Old)
+	case s.dipMB > 0:
+		return s.dip(ctx)
+	case s.timeCopy:
+		return s.replaceAndTimeCopy(ctx, swaps)
 	case s.source != "":
 		return s.failSource(ctx)
 	case s.flooded:
 		return s.flood(ctx)
 	case s.slowOther:
-		return s.machines.SetDisk(faults.Disk{SyncDelay: slowSync}, other.Old)
+		return s.signal(machine.SlowSignal, other.Old)
 	case s.thinOther:
 		return s.floodThinLinks(ctx)
+	case s.aged:
+		return s.replaceAged(ctx, swaps)
 	}
-	cli.Progress(s.cmd, "replacing %s, the leader, by %s, and %s by %s", leader.Old, leader.New, other.Old, other.New)
-	progress, err := s.cluster.Operator.Replace(ctx, swaps, nil)
-	s.result.SwitchedMS, s.result.ReleasedMS = bench.Milliseconds(progress.Switched), bench.Milliseconds(progress.Released)
-	if err != nil {
-		return fmt.Errorf("the replacement did not finish: %w", err)
-	}
-	cli.Progress(s.cmd, "switched after %.1f ms, released after %.1f ms", s.result.SwitchedMS, s.result.ReleasedMS)
-	// Released nodes may be switched off, so the rest of the run does without them.
-	return errors.Join(s.cluster.CheckRunning(s.killed...), s.kill(leader.Old), s.kill(other.Old), s.cluster.CheckSwapped(ctx, swaps))
-}
-
-func (s *swap) kill(name string) error {
-	cli.Progress(s.cmd, "killing %s", name)
-	s.cluster.CPU()
-	s.killed = append(s.killed, name)
-	return s.cluster.Kill(name)
+	return s.replace(ctx, swaps)
 }

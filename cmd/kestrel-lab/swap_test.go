@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/lab/links"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -84,7 +85,8 @@ func TestAnInterruptedSwapFailsAndCleansUp(t *testing.T) {
 
 func TestSwapRejectsBadFlags(t *testing.T) {
 	for _, flags := range []string{"--rate -1", "--duration 0", "--payload x", "--writers 0", "--clients 61", "--control --kill-leader",
-		"--link -1", "--replicas 60", "--archive tape", "--stall 1h", "--stall-leader", "--thin-newcomer", "--dead 4", "--link 9 --slow-other"} {
+		"--link -1", "--replicas 60", "--archive tape", "--stall 1h", "--stall-leader", "--thin-newcomer", "--dead 4", "--link 9 --slow-other",
+		"--excuse-reader", "--dip 5", "--link 9 --dip 10"} {
 		if code, _ := lab(t.Context(), t, func(string) {}, "swap "+flags); code != cli.ExitUsage {
 			t.Errorf("%s: exit code %d", flags, code)
 		}
@@ -92,7 +94,8 @@ func TestSwapRejectsBadFlags(t *testing.T) {
 }
 
 func TestSwapOfAnAgedLog(t *testing.T) {
-	last := swapWith(t, "--aged --aged-charters 600 --aged-writers 5000", "receipt_bytes", "first_append_ms", "released_ms")
+	slowtest.Mark(t)
+	last := swapWith(t, "--aged --aged-charters 600 --aged-writers 5000", "receipt_bytes", "first_append_ms", "released_ms", "switch_with_state_ms", "restart_ms")
 	if size, _ := last["receipt_bytes"].(float64); size > 1e6 {
 		t.Errorf("a receipt has %v bytes", size)
 	}

@@ -21,7 +21,9 @@ import (
 )
 
 func appendCommand() *cobra.Command {
-	a, since := &appending{}, ""
+	a := &appending{}
+	var since, link string
+	var first uint64
 	cmd := &cobra.Command{
 		Use:   "append",
 		Short: "Append each line of standard input, in order, and print its position",
@@ -30,6 +32,10 @@ receipt is verified. A line holds 1 byte to 1 MiB.
 
 To send again safely after a failure, give the same --writer and the same lines.
 Lines that are in the log already get their first positions.
+
+No line lands behind another than the line before it. To go on from an earlier run, give
+--first-seq, and with --link the link that --json printed for the last line of that run.
+With no link, the first line follows whichever entry has the number before it.
 
 With --unchanged-since, a line takes a position only if no entry with the key is at or after
 position H. Otherwise the command names the entry that won, sends no more lines, and exits with 4.`,
@@ -40,9 +46,14 @@ position H. Otherwise the command names the entry that won, sends no more lines,
 			if cmd.Flags().Changed("first-seq") && a.id == "" {
 				return errors.New("--first-seq needs --writer")
 			}
+			a.at.Sequence = first - 1
+			if err := a.readLink(link); err != nil {
+				return err
+			}
 			if cmd.Flags().Changed("unchanged-since") {
 				mark, err := ledger.ParseMark(since)
-				if a.since = &mark; err == nil && a.key == "" {
+				a.since = &mark
+				if err == nil && a.key == "" {
 					return errors.New("--unchanged-since needs --key")
 				}
 				return err
@@ -53,15 +64,17 @@ position H. Otherwise the command names the entry that won, sends no more lines,
 	cmd.Flags().StringVar(&a.key, "key", "", "the `KEY` of each entry, such as a patient's id")
 	cmd.Flags().StringVar(&since, "unchanged-since", "", "append only if the key has no entry at or after position `H`: the log's length when the key was read")
 	cmd.Flags().StringVar(&a.id, "writer", "", "the writer's `ID` (default a new one)")
-	cmd.Flags().Uint64Var(&a.next, "first-seq", 1, "the sequence number of the first line")
-	cmd.Flags().StringVar(&a.receipts, "receipts", "", "save each receipt, with its lineage, as `DIR`/POSITION.json, and a refusal as DIR/refused-WRITER-SEQUENCE.json")
+	cmd.Flags().Uint64Var(&first, "first-seq", 1, "the sequence number of the first line")
+	cmd.Flags().StringVar(&link, "link", "", "append only behind the entries that `LINK` stands for: those before --first-seq")
+	cmd.Flags().StringVar(&a.receipts, "receipts", "",
+		"save each receipt, with its lineage, as `DIR`/POSITION.json, and a refusal as DIR/refused-WRITER-SEQUENCE.json")
 	return withClient(cmd, func(c *client.Client, _ []string) error { return a.run(cmd, c) })
 }
 
 // An appending is one run of the append command.
 type appending struct {
 	id       string
-	next     uint64 // the sequence number of the next result
+	at       client.Bookmark // after the last result
 	key      string
 	since    *ledger.Mark
 	receipts string
@@ -71,6 +84,25 @@ type appending struct {
 	json   bool
 
 	failure error // of the first line that failed
+}
+
+func (a *appending) readLink(text string) error {
+	switch {
+	case text == "":
+		return nil
+	case a.at.Sequence == 0:
+		return errors.New("--link needs a --first-seq above 1")
+	}
+	return a.at.Link.UnmarshalText([]byte(text))
+}
+
+// resumeFlags returns the flags with which another run goes on after the last result.
+func (a *appending) resumeFlags(id string) string {
+	flags := fmt.Sprintf("--writer %s --first-seq %d", id, a.at.Sequence+1)
+	if a.at.Link != 0 {
+		flags += " --link " + a.at.Link.String()
+	}
+	return flags
 }
 
 func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
@@ -85,8 +117,10 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	a.client, a.out, a.json = c, newPromptWriter(cmd.OutOrStdout()), cli.JSON(cmd)
-	first := a.next
+	a.client = c
+	a.out = newPromptWriter(cmd.OutOrStdout())
+	a.json = cli.JSON(cmd)
+	before := a.at.Sequence
 	done := func(receipt *ledger.Receipt, err error) {
 		a.onResult(receipt, err)
 		if a.failure != nil {
@@ -111,8 +145,8 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 	}
 	_ = c.Close() // after this, done has been called for the last time
 	if client.Retryable(a.failure) && !errors.Is(a.failure, client.ErrGap) {
-		a.failure = fmt.Errorf("%w\nTo go on safely, send line %d and those after it with: --writer %s --first-seq %d",
-			a.failure, a.next-first+1, writer.ID(), a.next)
+		a.failure = fmt.Errorf("%w\nTo go on safely, send line %d and those after it with: %s",
+			a.failure, a.at.Sequence-before+1, a.resumeFlags(writer.ID()))
 	}
 	if refused, ok := errors.AsType[*client.ConditionError](a.failure); ok {
 		a.failure = errors.Join(a.failure, a.recordRefusal(refused))
@@ -124,7 +158,7 @@ func (a *appending) writer(ctx context.Context, c *client.Client) (*client.Write
 	if a.id == "" {
 		return c.NewWriter(ctx)
 	}
-	return c.ResumeWriter(a.id, a.next)
+	return c.ResumeWriterAt(a.id, a.at)
 }
 
 func (a *appending) onResult(receipt *ledger.Receipt, err error) {
@@ -133,8 +167,8 @@ func (a *appending) onResult(receipt *ledger.Receipt, err error) {
 	case err != nil:
 		a.failure = err
 	default:
+		a.at = a.at.After(&receipt.Entry)
 		a.failure = a.record(receipt)
-		a.next++
 	}
 }
 
@@ -142,7 +176,7 @@ func (a *appending) onResult(receipt *ledger.Receipt, err error) {
 func (a *appending) record(receipt *ledger.Receipt) error {
 	if a.receipts != "" {
 		if err := saveReceipt(a.receipts, a.client.WithLineage(receipt)); err != nil {
-			return fmt.Errorf("entry %d holds position %d, but its receipt was not saved: %w", a.next, receipt.Position, err)
+			return fmt.Errorf("entry %d holds position %d, but its receipt was not saved: %w", a.at.Sequence, receipt.Position, err)
 		}
 	}
 	if !a.json {
@@ -152,8 +186,8 @@ func (a *appending) record(receipt *ledger.Receipt) error {
 	return json.NewEncoder(a.out).Encode(struct {
 		Position ledger.Position `json:"position"`
 		Writer   string          `json:"writer"`
-		Sequence uint64          `json:"sequence"`
-	}{receipt.Position, receipt.Entry.Writer, receipt.Entry.Sequence})
+		client.Bookmark
+	}{receipt.Position, receipt.Entry.Writer, a.at})
 }
 
 // recordRefusal is record for a condition that failed.
@@ -176,8 +210,8 @@ func (a *appending) recordRefusal(refused *client.ConditionError) error {
 		Refused  string           `json:"refused"`
 		Conflict *ledger.Position `json:"conflict_position,omitempty"`
 		Writer   string           `json:"writer"`
-		Sequence uint64           `json:"sequence"`
-	}{refused.Refusal.Reason.String(), conflict, entry.Writer, entry.Sequence}), a.out.Flush())
+		client.Bookmark
+	}{refused.Refusal.Reason.String(), conflict, entry.Writer, a.at.After(entry)}), a.out.Flush())
 }
 
 func saveReceipt(dir string, receipt *ledger.Receipt) error {

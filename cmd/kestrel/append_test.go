@@ -30,9 +30,9 @@ func TestAppendReadAndVerify(t *testing.T) {
 	t.Parallel()
 	c, receipts := startCluster(t, 3, 0), t.TempDir()
 	c.run("", "read --fresh").exits(0).prints("")
-	c.run("a\nbb\r\nccc", "append --writer w --json --receipts "+receipts).exits(0).prints(`{"position":0,"writer":"w","sequence":1}
-{"position":1,"writer":"w","sequence":2}
-{"position":2,"writer":"w","sequence":3}
+	c.run("a\nbb\r\nccc", "append --writer w --json --receipts "+receipts).exits(0).prints(`{"position":0,"writer":"w","sequence":1,"link":"627f08dc32ee72f5"}
+{"position":1,"writer":"w","sequence":2,"link":"b1e5f761121cb675"}
+{"position":2,"writer":"w","sequence":3,"link":"8d893e2f4cc1ba03"}
 `)
 	largest := strings.Repeat(strings.Repeat("x", ledger.MaxPayloadBytes)+"\n", 6)
 	c.run(largest, "append").exits(0).prints(numbered("%d", 3, 9))
@@ -47,6 +47,7 @@ func TestAppendReadAndVerify(t *testing.T) {
 	c.run("", "read --limit 1 --json --since "+made).exits(0).
 		prints(`{"position":0,"time":"` + made + `","origin":"hospital-01","system":"dev","writer":"w","sequence":1,"payload":"YQ=="}` + "\n")
 	c.run("", "read --limit 1 --raw --since 1h").exits(0).prints("a\n")
+	c.run("", "read --limit 1 --raw --since 30d").exits(0).prints("a\n")
 	c.run("", "read --since "+first.Time.Add(time.Hour).Format(time.RFC3339)).exits(0).prints("")
 	c.run("", "read --since yesterday").exits(cli.ExitUsage, "neither a time")
 
@@ -88,6 +89,24 @@ func TestBadInputGetsAClearErrorAndLosesNothing(t *testing.T) {
 	c.run("", "read --fresh --raw").exits(0).prints("a\nb\nc\n")
 }
 
+func TestNoLineLandsWithoutTheLineBeforeIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	var admitted, ordered struct{ Link string }
+	c.run("admit\n", "append --writer ward@0 --json").exits(0).decode(&admitted)
+	c.run("order morphine\n", "append --writer ward@0 --first-seq 2 --json --link "+admitted.Link).exits(0).decode(&ordered)
+
+	// A system that was restored from a backup sends new lines under old numbers.
+	c.run("admit\norder warfarin\ndispense the last order\n", "append --writer ward@0").exits(cli.ExitUsage, "entry 2").prints("0\n")
+	c.run("order warfarin\ndispense the last order\n", "append --writer ward@0 --first-seq 2").exits(cli.ExitUsage, "entry 2").prints("")
+	c.run("dispense the last order\n", "append --writer ward@0 --first-seq 3 --link "+admitted.Link).exits(cli.ExitUsage, "earlier entries").prints("")
+
+	c.run("x\n", "append --writer ward@0 --link "+ordered.Link).exits(cli.ExitUsage, "--first-seq")
+	c.run("x\n", "append --writer ward@0 --first-seq 3 --link 17").exits(cli.ExitUsage, "not a link")
+	c.run("dispense the morphine\n", "append --writer ward@0 --first-seq 3 --link "+ordered.Link).exits(0).prints("2\n")
+	c.run("", "read --fresh --raw").exits(0).prints("admit\norder morphine\ndispense the morphine\n")
+}
+
 func TestRacingOrdersHaveOneWinner(t *testing.T) {
 	t.Parallel()
 	c, dir := startCluster(t, 3, 1), t.TempDir()
@@ -95,7 +114,7 @@ func TestRacingOrdersHaveOneWinner(t *testing.T) {
 	c.run("warfarin\n", "append --key patient-7 --unchanged-since 0").exits(0).prints("1\n")
 	for _, node := range []string{"n1", "n2", "n4"} { // a resend gets the same answer, whoever signs it
 		c.run("heparin\nnever sent\n", "append --key patient-7 --unchanged-since 0 --writer w --json --receipts "+dir+" --node "+node).
-			exits(cli.ExitCondition, "position 1").prints(`{"refused":"conflict","conflict_position":1,"writer":"w","sequence":1}` + "\n")
+			exits(cli.ExitCondition, "position 1").prints(`{"refused":"conflict","conflict_position":1,"writer":"w","sequence":1,"link":"9bc2aad2f51b4678"}` + "\n")
 	}
 	kestrel(t, "", "verify", "--json", "--genesis", c.GenesisPath(), filepath.Join(dir, "refused-w-1.json")).
 		exits(0).prints(`{"conflict_position":1,"refused":"conflict","valid":true}` + "\n")

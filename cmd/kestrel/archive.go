@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/pack"
-	"example.com/kestrel/internal/storage/archive"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -20,8 +20,8 @@ import (
 const (
 	// archiveReadBytes is how much is taken from the archive at a time.
 	archiveReadBytes = 8 << 20
-	// A running cluster uploads its last pieces in any order, so a gap gets this long to close.
-	gapPatience = 3 * time.Second
+	// A running cluster uploads its last segments in any order, so a gap gets this long to close.
+	gapTimeout = 3 * time.Second
 )
 
 func archiveCommand() *cobra.Command {
@@ -90,7 +90,8 @@ func archiveReadCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&raw, "raw", false, "print only payloads, one a line")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long the archive may take over one answer")
 	return withArchive(cmd, func(a *archive.Archive, lineage *ledger.Lineage) error {
-		out, show := newPromptWriter(cmd.OutOrStdout()), shower(cmd, raw)
+		out := newPromptWriter(cmd.OutOrStdout())
+		show := shower(cmd, raw)
 		r.reader, r.lineage, r.show = archive.NewReader(a, lineage), lineage, func(e *client.Entry) error { return show(out, e) }
 		return cmp.Or(r.run(cmd.Context()), out.Flush())
 	})
@@ -106,6 +107,9 @@ type archiveRead struct {
 	from         ledger.Position // the next to show
 	limit, shown uint64
 	last         *ledger.Header
+
+	top    *ledger.Header // the archive's highest block, which all that is shown must lead to
+	linker archive.Linker
 }
 
 func (r *archiveRead) run(ctx context.Context) error {
@@ -113,7 +117,8 @@ func (r *archiveRead) run(ctx context.Context) error {
 	for err == nil && next <= top && !r.done() {
 		var span *ledger.Span
 		if span, err = r.span(ctx, next); err == nil {
-			next, err = span.Certificate.Tip.Height+1, r.print(span)
+			next = span.Certificate.Tip.Height + 1
+			err = r.print(span)
 		}
 	}
 	return err
@@ -128,23 +133,21 @@ func (r *archiveRead) begin(ctx context.Context) (first, top ledger.Height, err 
 	if _, err := r.reader.FindEras(ctx); err != nil {
 		return 0, 0, err
 	}
-	if top, err = r.reader.Top(ctx); err != nil {
+	if r.top, err = r.reader.Last(ctx); err != nil {
 		return 0, 0, err
-	} else if top == 0 {
+	} else if r.top == nil {
 		return 0, 0, errors.New("the archive holds nothing of this log that can be verified")
 	}
-	last, err := r.reader.Find(ctx, top, archive.EvidenceOnly)
-	if err != nil {
-		return 0, 0, err
-	}
-	// A piece beyond the top cannot be verified. It is read all the same, so that its damage does not pass for the end.
+	top = r.top.Height
+	r.linker.Reader = r.reader
+	// A segment beyond the top cannot be verified. It is read all the same, so that its damage does not pass for the end.
 	first = top + 1
-	if r.from < last.Proposal(top).End() {
+	if r.from < r.top.End() {
 		if first, err = r.reader.Locate(ctx, r.from, top); err != nil {
 			return 0, 0, fmt.Errorf("position %d: %w%s", r.from, err, r.sequel(ctx, 0))
 		}
 	}
-	if _, err := r.reader.Find(ctx, top+1, archive.EvidenceOnly); errors.Is(err, archive.ErrDamaged) {
+	if _, err := r.reader.Find(ctx, top+1, archive.EvidenceOnly); errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrWithheld) {
 		top++
 	}
 	return first, top, nil
@@ -153,14 +156,24 @@ func (r *archiveRead) begin(ctx context.Context) (first, top ledger.Height, err 
 func (r *archiveRead) span(ctx context.Context, from ledger.Height) (*ledger.Span, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	for began := time.Now(); ; time.Sleep(gapPatience / 10) {
+	for began := time.Now(); ; time.Sleep(gapTimeout / 10) {
 		span, err := r.reader.Read(ctx, from, archiveReadBytes)
 		if err == nil {
-			return span, nil
-		} else if !errors.Is(err, archive.ErrNotArchived) || time.Since(began) > gapPatience {
+			return span, r.checkBranch(ctx, &span.Blocks[len(span.Blocks)-1].Header)
+		} else if !errors.Is(err, archive.ErrNotArchived) || time.Since(began) > gapTimeout {
 			return nil, fmt.Errorf("block %d, at position %d: %w%s", from, r.from, err, r.sequel(ctx, from))
 		}
 	}
+}
+
+// checkBranch stops the read before it shows a block that was certified, and that the log went on without.
+func (r *archiveRead) checkBranch(ctx context.Context, block *ledger.Header) error {
+	apart, err := r.linker.LeftOut(ctx, block, r.top)
+	if apart {
+		return cli.Exit(cli.ExitFork, fmt.Errorf("the log has forked: the archive's certified blocks %d and %d are not of one chain; run an audit",
+			block.Height, r.top.Height))
+	}
+	return err
 }
 
 // sequel says where the archive goes on beyond the position that could not be read, which is above the given height.
@@ -180,7 +193,8 @@ func (r *archiveRead) sequel(ctx context.Context, height ledger.Height) string {
 func (r *archiveRead) print(span *ledger.Span) error {
 	for _, b := range span.Blocks {
 		if r.last != nil && r.lineage.CheckLink(r.last, &b.Header) != nil {
-			return cli.Exit(cli.ExitFork, fmt.Errorf("the log has forked: the archive's certified block %d does not follow the one before it; run an audit", b.Height))
+			return cli.Exit(cli.ExitFork, fmt.Errorf("the log has forked: the archive's certified block %d does not follow the one before it; run an audit",
+				b.Height))
 		}
 		r.last = &b.Header
 		entries, err := pack.Entries(b)
@@ -198,7 +212,8 @@ func (r *archiveRead) print(span *ledger.Span) error {
 			if err := r.show(&e); err != nil {
 				return err
 			}
-			r.from, r.shown = position+1, r.shown+1
+			r.from = position + 1
+			r.shown++
 		}
 	}
 	return nil

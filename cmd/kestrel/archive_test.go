@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/storage/archive"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -68,4 +68,28 @@ func TestAnArchiveIsReadWithNoClusterAndNeverPastDamage(t *testing.T) {
 	other.Append("D")
 	put(other, 4, 4)
 	run("read", "--raw").exits(cli.ExitFork, "run an audit").prints("a\nb\nc\n")
+}
+
+func TestAnArchivedGhostIsNotPrinted(t *testing.T) {
+	l, dir, marker := ledgertest.New(1, 3, 0), t.TempDir(), ledger.Hash{9}
+	address, genesis := "file://"+dir+"/mount", saveJSON(t, dir+"/genesis.json", l.Genesis)
+	a, err := archive.Open(address, l.ID)
+	check(t, err)
+	check(t, a.Mark(t.Context(), marker))
+	ghost := l.Fork()
+	ghost.Append("morphine 100 mg")
+	l.Append("morphine 10 mg")
+	l.Append("later")
+	for _, span := range []*ledger.Span{l.Span(1, 3), ghost.Span(2, 2)} {
+		_, err := a.Put(t.Context(), marker, l.Lineage, archive.Spans{*span})
+		check(t, err)
+	}
+	kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw", "--limit", "1").exits(cli.ExitFork, "run an audit").prints("")
+
+	for range 10 { // a true segment beyond a gap must not hide the fork
+		l.Append("later still")
+	}
+	_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(13, 13)})
+	check(t, err)
+	kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw", "--limit", "1").exits(cli.ExitFork, "run an audit").prints("")
 }

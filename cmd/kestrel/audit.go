@@ -37,7 +37,7 @@ func auditCommand() *cobra.Command {
 			auditor := audit.New(ledger.NewLineage(genesis))
 			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), each: func(r audit.Record) { auditor.AddRecord(blocks.cut(r)) }}
 			from.read(args)
-			return conclude(cmd, auditor.Report(), out, from.failed)
+			return conclude(cmd, auditor.Report(), out, cmp.Or(from.failed, from.damaged))
 		},
 	}
 	cmd.Flags().StringVar(&genesisPath, "genesis", "", "the log's genesis `FILE`")
@@ -69,14 +69,18 @@ func (h heights) cut(r audit.Record) audit.Record {
 // source that could not be read, but with such a source the audit is never clean.
 func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) error {
 	named := audit.Findings(r.Verdict)
+	decided := r.Fork != nil || r.Decided() && unread == nil && r.Committed > 0
 	result := map[string]any{
-		"fork": r.Fork != nil, "named": named, "recoveries": len(r.Recoveries),
+		"fork": nil, "unjudged": len(r.Unjudged), "named": named, "recoveries": len(r.Recoveries),
 		"blocks": r.Committed, "next_position": r.Head.End(), "unproven": r.Unproven, "orphans": r.Orphans, "rejected": r.Rejected, "gaps": len(r.Gaps),
+	}
+	if decided { // null otherwise, since false would say that there is none
+		result["fork"] = r.Fork != nil
 	}
 	if r.Fork != nil {
 		result["position"], result["height"], result["recovered"] = r.Fork.Position, r.Fork.Height, r.Fork.Recovered
 	}
-	if err := cli.Print(cmd, result, "%s", describeReport(r, named)); err != nil {
+	if err := cli.Print(cmd, result, "%s", describeReport(r, named, decided)); err != nil {
 		return err
 	}
 	if len(named) > 0 && out != "" {
@@ -91,20 +95,22 @@ func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) err
 		return cli.Exit(cli.ExitFork, errors.New("the log has forked"))
 	case len(named) > 0:
 		return cli.Exit(cli.ExitFork, errors.New("there is proof of an offence, though this evidence shows no fork"))
-	case len(r.Gaps) > 0:
-		return errors.New("the evidence has gaps, so it cannot show that there is no fork")
 	case unread == nil && r.Committed == 0:
 		return cli.Usagef("the sources show no committed block of this log: are they and the genesis the right ones?")
+	case !r.Decided():
+		return errors.New("the evidence lacks charters, so it cannot show that there is no fork")
 	}
 	return unread
 }
 
-func describeReport(r *audit.Report, named []audit.Finding) string {
+func describeReport(r *audit.Report, named []audit.Finding, decided bool) string {
 	var text strings.Builder
 	say := func(format string, args ...any) { fmt.Fprintf(&text, format, args...) }
 	switch {
 	case r.Fork == nil && len(r.Gaps) > 0:
 		say("NOT DECIDED: the evidence lacks charters that would join its %d committed blocks.", r.Committed)
+	case !decided:
+		say("NOT DECIDED: %d committed blocks fit one history, but some evidence could not be read or judged, or there is none.", r.Committed)
 	case r.Fork == nil:
 		say("No fork: the %d committed blocks in the evidence fit one history, of %d entries.", r.Committed, r.Head.End())
 	default:
@@ -118,7 +124,11 @@ func describeReport(r *audit.Report, named []audit.Finding) string {
 	}
 	say("%s", describeFindings(named))
 	for _, gap := range r.Gaps {
-		say("\nMissing: the charters after round %v, through round %v (%v). Add the published lineage, the archive or a node.", gap.After, gap.Through, gap.Charter)
+		say("\nMissing: the charters after round %v, through round %v (%v). Add the published lineage, the archive or a node.",
+			gap.After, gap.Through, gap.Charter)
+	}
+	if n := len(r.Unjudged); n > 0 {
+		say("\nMissing: the lineage of %d commits, from %v to %v. Add the published lineage, the archive or a node.", n, r.Unjudged[0], r.Unjudged[n-1])
 	}
 	for _, c := range r.Recoveries {
 		say("\nThe recovery key began era %d at position %d, and gave up whatever else was committed from there.", c.Recovery.Era(), c.Base.End())

@@ -10,8 +10,9 @@ import (
 	"testing"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/storage/archive"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -67,11 +68,11 @@ func TestAuditProvesEachOffenceFromTwoReceipts(t *testing.T) {
 func TestAuditMixesSourcesAndGoesOnPastBadOnes(t *testing.T) {
 	attack, dir := ledgertest.Attacks(1)[2], t.TempDir()
 	l, genesis := attack.Right, saveJSON(t, dir+"/genesis.json", attack.Left.Genesis)
-	shelf, err := archive.Open("file://"+dir+"/archive", l.ID)
+	archived, err := archive.Open("file://"+dir+"/archive", l.ID)
 	check(t, err)
 	marker := ledger.Hash{1}
-	check(t, shelf.Mark(t.Context(), marker))
-	_, err = shelf.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(1, 4)})
+	check(t, archived.Mark(t.Context(), marker))
+	_, err = archived.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(1, 4)})
 	check(t, err)
 	bundle := dir + "/north.evidence"
 	kestrel(t, "", "evidence", "export", "--genesis", genesis, "--out", bundle, saveJSON(t, dir+"/1.json", attack.Receipts[0]), bundle).exits(cli.ExitDone)
@@ -92,6 +93,35 @@ func TestAuditMixesSourcesAndGoesOnPastBadOnes(t *testing.T) {
 	run("--to-block", "3", bundle, dir+"/archive").exits(cli.ExitFork, "shows no fork")
 	if o := run(dir+"/missing", dir).exits(cli.ExitFork, "could not read"); !strings.Contains(o.stdout, "hidden vote: n2 of hospital-n2 voted for") {
 		t.Errorf("printed %q", o.stdout)
+	}
+}
+
+func TestAnAuditThatLeftACommitAsideNeverSaysThatThereIsNoFork(t *testing.T) {
+	attack, dir := ledgertest.Attacks(1)[2], t.TempDir()
+	genesis, left := saveJSON(t, dir+"/genesis.json", attack.Left.Genesis), saveJSON(t, dir+"/1.json", attack.Receipts[0])
+	other := &attack.Receipts[1].Commit
+	damaged := audit.Exhibit(attack.Right.Lineage, other)
+	damaged[len(damaged)-10] ^= 1
+	for name, bundle := range map[string][]byte{"bare": audit.AppendRecord(nil, audit.Record{Commit: other}), "damaged": damaged} {
+		path := filepath.Join(dir, name+audit.BundleSuffix)
+		check(t, os.WriteFile(path, bundle, 0o600))
+		if o := kestrel(t, "", "audit", "--genesis", genesis, left, path); !strings.HasPrefix(o.stdout, "NOT DECIDED") || o.code == cli.ExitDone {
+			t.Errorf("a %s commit gives exit code %d and %q", name, o.code, o.stdout)
+		}
+		if o := kestrel(t, "", "audit", "--json", "--genesis", genesis, left, path); !strings.Contains(o.stdout, `"fork":null`) {
+			t.Errorf("a %s commit gives %s", name, o.stdout)
+		}
+	}
+}
+
+func TestAuditReadsWhatANodeHasKept(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	n2, err := c.Node("n2")
+	check(t, err)
+	foreign := audit.AppendRecord(nil, audit.Record{Commit: &ledgertest.Attacks(1)[0].Receipts[0].Commit})
+	check(t, os.WriteFile(filepath.Join(n2.DataDir, kept.NodeFolder, "old"+audit.BundleSuffix), foreign, 0o600))
+	if o := c.run("", "audit --json --genesis "+c.GenesisPath()+" "+n2.DataDir); !strings.Contains(o.stdout, `"unjudged":1`) {
+		t.Errorf("printed %s", o.stdout)
 	}
 }
 

@@ -22,7 +22,8 @@ func benchCommand() *cobra.Command {
 			"The entries stay in the log for good, so do not aim it at one that holds real orders.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			config.Node, config.Drain = flags.options.Node, flags.options.Timeout
+			config.Node = flags.options.Node
+			config.Drain = flags.options.Timeout
 			if err := config.Check(); err != nil {
 				return cli.Exit(cli.ExitUsage, err)
 			}

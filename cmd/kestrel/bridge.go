@@ -17,11 +17,11 @@ import (
 )
 
 type bridgeFlags struct {
-	listen, deliver      string
-	certificate, key, ca string
-	insecure             bool
-	in                   mllp.Inbound
-	out                  mllp.Outbound
+	listen, deliver, metrics string
+	certificate, key, ca     string
+	insecure                 bool
+	in                       mllp.Inbound
+	out                      mllp.Outbound
 }
 
 func mllpCommand() *cobra.Command {
@@ -29,24 +29,31 @@ func mllpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mllp",
 		Short: "Take HL7v2 messages into the log, or deliver them from it, until interrupted",
-		Long: `With --listen, take RDE, RDS and ORM messages as the profile's hospital. Each is appended once, and
-acknowledged only when it is proved to be in the log. With --deliver, send the log's messages
-to an MLLP listener, in order. docs/hl7.md has the fields and the acknowledgements.`,
+		Long: `With --listen, take RDE, RDS, ORM and OMP messages, alone or in batches, as the profile's hospital.
+Each is appended once, and acknowledged only when it is proved to be in the log.
+With --deliver, send the log's messages to an MLLP listener, in order. A message that the listener does not
+take is kept in a folder beside the cursor, and tried again. docs/hl7.md has the fields and the acknowledgements.`,
 		Example: "  kestrel bridge mllp --listen 127.0.0.1:2575 --authority NHS\n  kestrel bridge mllp --deliver 127.0.0.1:2576 --cursor pharmacy.cursor --type RDE",
 		Args:    cobra.NoArgs,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "", "take messages at this `HOST:PORT`")
-	flags.StringVar(&f.in.Authority, "authority", "", "key messages by the PID-3 identifier from this assigning authority `NAME` or OID (default: the first identifier)")
+	flags.StringVar(&f.in.Authority, "authority", "",
+		"key messages by the PID-3 identifier from this assigning authority `NAME` or OID (default: the first identifier)")
 	flags.Uint64Var(&f.in.ResendWindow, "resend-window", mllp.DefaultResendWindow, "recognise a resend until the log has grown by this many `ENTRIES`")
+	flags.BoolVar(&f.in.RequireFinalCR, "require-final-cr", false, "refuse a message whose last segment does not end with a carriage return")
+	flags.BoolVar(&f.in.AllowTraining, "allow-training", false, "take and deliver training and test messages too (MSH-11 T or D)")
 	flags.StringVar(&f.deliver, "deliver", "", "deliver messages to the listener at this `HOST:PORT`")
 	flags.StringVar(&f.out.CursorFile, "cursor", "", "the `FILE` that records how far the listener has acknowledged")
 	flags.Uint64Var((*uint64)(&f.out.From), "from", 0, "with no cursor file yet, deliver from this `POSITION`")
 	flags.StringVar(&f.out.Origin, "hospital", "", "deliver only the messages from the hospital with this `NAME`")
 	flags.StringVar(&f.out.Key, "key", "", "deliver only the messages with this `KEY`")
 	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
-	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark and hospital")
+	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark, hospital and first control id")
 	flags.BoolVar(&f.out.Reconnect, "reconnect", false, "deliver each message on a new connection")
+	flags.IntVar(&f.out.Connections, "connections", 1, "deliver on this many connections at once; with more than one, only each patient's messages stay in order")
+	flags.DurationVar(&f.out.RetryEvery, "retry-every", mllp.DefaultRetryEvery, "how often to try the messages that the listener has not taken")
+	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
 	flags.StringVar(&f.certificate, "tls-cert", "", "use TLS, with the certificate in this PEM `FILE`")
 	flags.StringVar(&f.key, "tls-key", "", "the PEM `FILE` with that certificate's key")
 	flags.StringVar(&f.ca, "tls-ca", "", "the PEM `FILE` of the authority that must have signed each sender's and listener's certificate")
@@ -62,30 +69,42 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		return cli.Usagef("--deliver and --cursor go together")
 	case f.in.ResendWindow == 0:
 		return cli.Usagef("--resend-window must not be 0")
+	case f.out.Connections < 1 || f.out.Connections > mllp.MaxDeliveryConnections:
+		return cli.Usagef("--connections must be from 1 to %d", mllp.MaxDeliveryConnections)
+	case f.out.RetryEvery <= 0:
+		return cli.Usagef("--retry-every must be more than 0")
 	}
 	secure, err := f.tlsConfig()
 	if err != nil {
 		return cli.Exit(cli.ExitUsage, err)
 	}
-	for _, address := range []*string{&f.listen, &f.deliver} {
+	for _, address := range []*string{&f.listen, &f.deliver, &f.metrics} {
 		if *address, err = bridgeAddress(*address, secure != nil || f.insecure); err != nil {
 			return cli.Exit(cli.ExitUsage, err)
 		}
 	}
 	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	group, ctx := errgroup.WithContext(cmd.Context())
-	if f.listen != "" {
-		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", f.listen)
+	metrics := mllp.NewMetrics()
+	if f.metrics != "" {
+		listener, err := bridgeListener(ctx, f.metrics, secure)
 		if err != nil {
 			return err
 		}
-		if secure != nil {
-			listener = tls.NewListener(listener, secure)
+		_ = cli.Print(cmd, map[string]string{"metrics": listener.Addr().String()}, "Serving /metrics at %s.", listener.Addr())
+		group.Go(func() error { return metrics.Serve(ctx, listener) })
+	}
+	if f.listen != "" {
+		listener, err := bridgeListener(ctx, f.listen, secure)
+		if err != nil {
+			return err
 		}
 		if f.in.Authority == "" {
 			logger.Warn("with no --authority, the key is the first identifier in PID-3, which hospitals may not share")
 		}
-		f.in.Client, f.in.Logger = c, logger
+		f.in.Client = c
+		f.in.Logger = logger
+		f.in.Metrics = metrics
 		f.in.Timeout, _ = cmd.Flags().GetDuration("timeout")
 		_ = cli.Print(cmd, map[string]string{"listen": listener.Addr().String()}, "Taking HL7 messages at %s, as %s.", listener.Addr(), c.Hospital())
 		group.Go(func() error { return f.in.Serve(ctx, listener) })
@@ -95,11 +114,24 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		if secure != nil {
 			dial = (&tls.Dialer{Config: secure}).DialContext
 		}
-		f.out.Client, f.out.Logger, f.out.OnLag = c, logger, showLag(cmd)
+		f.out.Client = c
+		f.out.Logger = logger
+		f.out.Metrics = metrics
+		f.out.OnLag = showLag(cmd)
+		f.out.AllowTraining = f.in.AllowTraining
 		f.out.Dial = func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", f.deliver) }
 		group.Go(func() error { return f.out.Run(ctx) })
 	}
 	return group.Wait()
+}
+
+// bridgeListener listens with TLS, unless secure is nil.
+func bridgeListener(ctx context.Context, address string, secure *tls.Config) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil || secure == nil {
+		return listener, err
+	}
+	return tls.NewListener(listener, secure), nil
 }
 
 // showLag prints each lag that differs from the last.
@@ -107,7 +139,8 @@ func showLag(cmd *cobra.Command) func(mllp.Lag) {
 	var last *mllp.Lag
 	return func(lag mllp.Lag) {
 		if last == nil || lag != *last {
-			_ = cli.Print(cmd, lag, "At position %d, %d entries behind: %d delivered, %d not HL7.", lag.Next, lag.Entries, lag.Delivered, lag.NotHL7)
+			_ = cli.Print(cmd, lag, "At position %d, %d entries behind: %d delivered, %d waiting, %d given up, %d not HL7, %d for training.",
+				lag.Next, lag.Entries, lag.Delivered, lag.Waiting, lag.GivenUp, lag.NotHL7, lag.Training)
 		}
 		last = &lag
 	}
@@ -125,7 +158,8 @@ func bridgeAddress(address string, anywhere bool) (string, error) {
 	case host == "" || host == "localhost":
 		return net.JoinHostPort("127.0.0.1", port), nil
 	case !net.ParseIP(host).IsLoopback():
-		return "", cli.Usagef("%s is not a loopback address, and plain MLLP is neither encrypted nor authenticated: give --tls-cert, --tls-key and --tls-ca, or --insecure", address)
+		return "", cli.Usagef("%s is not a loopback address, and plain MLLP is neither encrypted nor authenticated: give --tls-cert, --tls-key and --tls-ca, or --insecure",
+			address)
 	}
 	return address, nil
 }
@@ -149,5 +183,11 @@ func (f *bridgeFlags) tlsConfig() (*tls.Config, error) {
 	if !pool.AppendCertsFromPEM(authorities) {
 		return nil, cli.Usagef("%s holds no certificate", f.ca)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: pool, ClientCAs: pool, ClientAuth: tls.RequireAndVerifyClientCert, MinVersion: tls.VersionTLS12}, nil
+	return &tls.Config{
+		Certificates: []tls.Certificate{pair},
+		RootCAs:      pool,
+		ClientCAs:    pool,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion:   tls.VersionTLS12,
+	}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -238,17 +239,29 @@ func (p *pharmacy) accept() {
 	p.conn, p.reader = conn, bufio.NewReader(conn)
 }
 
-// gets requires a message, and answers it with the given fields of MSA, if any.
+// gets requires a message, under a control id of the bridge's. It answers with the given
+// fields of MSA, if any, in which the sender's control id stands for that one.
 func (p *pharmacy) gets(want, answer string) {
 	p.t.Helper()
 	got, err := p.reader.ReadString(0x1c)
-	if got = strings.Trim(strings.TrimPrefix(got, "\r"), "\x0b\x1c"); err != nil || got != want {
+	got = strings.Trim(strings.TrimPrefix(got, "\r"), "\x0b\x1c")
+	senders, bridges := "|"+msh(want, 10)+"|", "|"+msh(got, 10)+"|"
+	if err != nil || got != strings.Replace(want, senders, bridges, 1) {
 		p.t.Fatalf("the listener got %q, %v; want %q", got, err, want)
 	}
 	if answer != "" {
-		_, err = fmt.Fprintf(p.conn, "\x0bMSH|^~\\&|||||||ACK|1|P|2.5\rMSA|%s|SECRET\r\x1c\r", answer)
+		_, err = fmt.Fprintf(p.conn, "\x0bMSH|^~\\&|||||||ACK|1|P|2.5\rMSA|%sSECRET\r\x1c\r", strings.Replace(answer+"|", senders, bridges, 1))
 		check(p.t, err)
 	}
+}
+
+// msh returns a field of a message's header.
+func msh(message string, field int) string {
+	header, _, _ := strings.Cut(message, "\r")
+	if fields := strings.Split(header, "|"); field <= len(fields) {
+		return fields[field-1]
+	}
+	return ""
 }
 
 func (b *bridge) reaches(want mllp.Lag) {
@@ -305,9 +318,9 @@ func TestBridgeDelivers(t *testing.T) {
 	home := c.hospital()
 	c.bridge(south, "--deliver", listener.Addr().String(), "--cursor", cursor+"2", "--hospital", home, "--key", "SECRET-bob", "--annotate", "--reconnect")
 	p.accept()
-	p.gets(messages[2]+"ZKR|2|3|"+home+"\r", "AA|m2")
+	p.gets(messages[2]+"ZKR|2|3|"+home+"|m2\r", "AA|m2")
 	p.accept()
-	p.gets(hl7("RDE", "m6", "bob", "ZKR|6|7|"+home), "AA|m6")
+	p.gets(hl7("RDE", "m6", "bob", "ZKR|6|7|"+home+"|m6"), "AA|m6")
 
 	check(t, os.WriteFile(cursor, []byte(`{"log": "another", "next_position": 1}`), 0o600))
 	c.run("", "bridge mllp "+strings.Join(to, " ")).exits(cli.ExitFailed, "of another log")
@@ -340,4 +353,56 @@ func TestBridgeWithPythonHL7(t *testing.T) {
 	delivering := c.bridge(c.ProfilePath(), append(secure, "--deliver", listener, "--cursor", filepath.Join(dir, "cursor"))...)
 	check(t, cmd.Wait())
 	delivering.reaches(mllp.Lag{Next: 2, Delivered: 2})
+}
+
+// npm's node-hl7-client sends at one hospital, and node-hl7-server listens at another, while two acceptors are replaced.
+func TestBridgeWithNodeHL7(t *testing.T) {
+	t.Parallel()
+	if exec.CommandContext(deadline(t), "node", "-e", `require("node-hl7-client"); require("node-hl7-server")`).Run() != nil {
+		t.Skip("needs node, with node-hl7-client and node-hl7-server in NODE_PATH")
+	}
+	c := startCluster(t, 3, 2)
+	south, err := c.ProfileFor("south")
+	check(t, err)
+	_, bridgePort, err := net.SplitHostPort(c.inbound(c.ProfilePath()).address)
+	check(t, err)
+	cmd := exec.CommandContext(deadline(t), "node", "testdata/hl7_peer.cjs", bridgePort)
+	cmd.Stderr = os.Stderr
+	orders, err := cmd.StdinPipe()
+	check(t, err)
+	out, err := cmd.StdoutPipe()
+	check(t, err)
+	check(t, cmd.Start())
+	t.Cleanup(func() {
+		_ = cmd.Process.Kill()
+		_ = cmd.Wait()
+	})
+	lines := bufio.NewScanner(out)
+	says := func(want ...string) { // in any order
+		t.Helper()
+		for len(want) > 0 {
+			lines.Scan()
+			i := slices.Index(want, lines.Text())
+			if i < 0 {
+				t.Fatalf("the peer says %q; want %q", lines.Text(), want)
+			}
+			want = slices.Delete(want, i, i+1)
+		}
+	}
+	lines.Scan()
+	var listenerPort int
+	_, err = fmt.Sscanf(lines.Text(), "listening %d", &listenerPort)
+	check(t, err)
+	c.bridge(south, "--deliver", fmt.Sprint("127.0.0.1:", listenerPort), "--reconnect", "--cursor", filepath.Join(t.TempDir(), "cursor"))
+
+	fmt.Fprintln(orders, "warfarin")
+	says("answered AA warfarin", "delivered warfarin")
+	c.run("", "member replace n1=n4 n2=n5").exits(cli.ExitDone)
+	check(t, c.Kill("n1"))
+	check(t, c.Kill("n2"))
+	fmt.Fprintln(orders, "warfarin")
+	says("answered AA warfarin")
+	fmt.Fprintln(orders, "heparin")
+	says("answered AA heparin", "delivered heparin")
+	c.wantMessages(2)
 }

@@ -97,7 +97,7 @@ func withExitCode(err error) error {
 	switch {
 	case errors.Is(err, client.ErrForked):
 		return cli.Exit(cli.ExitFork, err)
-	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrConflict):
+	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrUnlinked):
 		return cli.Exit(cli.ExitUsage, err)
 	case errors.Is(err, client.ErrConditionFailed):
 		return cli.Exit(cli.ExitCondition, err)

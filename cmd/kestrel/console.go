@@ -18,8 +18,9 @@ func consoleCommand() *cobra.Command {
 		Use:   "console",
 		Short: "Show the cluster in a browser on this machine, until interrupted",
 		Long: `Show the cluster in a browser on this machine, until interrupted. The console is
-read-only, shows no entries, and works with any profile. Whoever has the address
-that it prints can see it.`,
+read-only, and works with any profile. With the right to read, it can look up a key.
+Whoever has the address that it prints can do the same, so give a shared screen
+a profile with only the monitor right.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			profile, err := flags.profile()

@@ -1,6 +1,12 @@
 package main
 
 import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,9 +14,10 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/lab/attack"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/console"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/setup"
 )
 
 // browse returns a page as a real browser has drawn it, once it holds all the given words.
@@ -50,11 +57,7 @@ func browse(t *testing.T, url string, shows ...string) (page string) {
 }
 
 func TestConsoleShowsAFork(t *testing.T) {
-	a, err := attack.Named("altered-entry")
-	check(t, err)
-	f, err := a.Run(deadline(t))
-	check(t, err)
-	defer func() { check(t, f.Remove()) }()
+	f := fork(t, "altered-entry")
 	profile, err := client.LoadProfile(f.OperatorPath())
 	check(t, err)
 	c, err := console.Start(deadline(t), anyLoopbackPort, profile, client.Options{})
@@ -62,4 +65,47 @@ func TestConsoleShowsAFork(t *testing.T) {
 	defer c.Close()
 	kestrel(t, "", "console", "--profile", f.OperatorPath(), "--listen", ":0").exits(cli.ExitUsage, "not on loopback")
 	browse(t, c.URL, "The log has forked.", "Branch A", "Branch B", "two blocks that cannot both be in the log")
+}
+
+// withLookup returns the address of a console whose page looks the key up by itself, as a person would.
+func withLookup(t *testing.T, profilePath, key string) string {
+	profile, err := client.LoadProfile(profilePath)
+	check(t, err)
+	c, err := console.Start(deadline(t), anyLoopbackPort, profile, client.Options{})
+	check(t, err)
+	t.Cleanup(func() { _ = c.Close() })
+	address, err := url.Parse(c.URL)
+	check(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(address)
+	proxy.ModifyResponse = func(res *http.Response) error {
+		if strings.HasSuffix(res.Request.URL.Path, "/console.js") {
+			typing := strings.NewReader(fmt.Sprintf(`$("key").value = %q; $("find").click();`, key))
+			res.Header.Del("Content-Length")
+			res.Body = struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(res.Body, typing), res.Body}
+		}
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestConsoleShowsVersionsAndTheArchiveAndLooksUpOnlyForAReader(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Archive: "file://" + t.TempDir(), DieWithParent: true})
+	c.run("<b>warfarin</b>\n", "append --key ann").exits(cli.ExitDone)
+	c.run("heparin\n", "append --key bob").exits(cli.ExitDone)
+
+	monitor := filepath.Join(c.enrol("screen", "monitor"), setup.ProfileFile)
+	page := browse(t, withLookup(t, monitor, "ann"), `version">`+cli.Version(), "Archive's lag", "permission denied", `id="lookup" hidden`)
+	if strings.Contains(page, "warfarin") {
+		t.Errorf("a monitor sees an entry:\n%s", page)
+	}
+	page = browse(t, withLookup(t, c.ProfilePath(), "ann"), `id="lookup">`, "ann has 1 entry", "&lt;b&gt;warfarin")
+	if strings.Contains(page, "heparin") {
+		t.Errorf("another patient's entry is shown:\n%s", page)
+	}
 }

@@ -15,7 +15,7 @@ import (
 func consortiumCommand() *cobra.Command {
 	dir := new(string)
 	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
-		foundCommand(dir), enrolCommand(dir), genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir))
+		foundCommand(dir), inviteCommand(dir), enrolCommand(dir), genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir))
 	for _, child := range cmd.Commands() {
 		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
 		cli.Require(child, "dir")
@@ -38,7 +38,7 @@ func foundCommand(dir *string) *cobra.Command {
 			return cli.Print(cmd, map[string]any{"root": key},
 				"Founded %s, with root key %x.\nBack %s up and keep it off the nodes: whoever holds it can enrol anyone.\n"+
 					"Move %s offline, to two safe places: it alone can begin a new era, and cannot be replaced.\n"+
-					"Next, run `kestrel node init` on each node's machine.", name, key[:], *dir, filepath.Join(*dir, setup.RecoveryKeyFile))
+					"Next, describe the nodes and clients in a file, and run `kestrel consortium invite`.", name, key[:], *dir, filepath.Join(*dir, setup.RecoveryKeyFile))
 		},
 	}
 	cmd.Flags().StringVar(&name, "name", "", "the consortium's name")
@@ -52,7 +52,7 @@ func enrolCommand(dir *string) *cobra.Command {
 	var newHospital bool
 	cmd := &cobra.Command{
 		Use:   "enrol --dir DIR --hospital NAME --rights RIGHTS REQUEST",
-		Short: "Grant a node's or a client's request, or renew its certificate",
+		Short: "Grant a node's or a client's request by hand, or renew its certificate",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c, err := setup.Open(*dir)
@@ -89,7 +89,8 @@ func enrolCommand(dir *string) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&hospital, "hospital", "", "the hospital that answers for the key")
-	cmd.Flags().StringSliceVar(&rights, "rights", nil, "node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader and operator")
+	cmd.Flags().StringSliceVar(&rights, "rights", nil,
+		"node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader, operator and monitor")
 	cmd.Flags().BoolVar(&newHospital, "new-hospital", false, "the hospital is a new one, though its name is close to another's")
 	cli.Require(cmd, "hospital", "rights")
 	return cmd
@@ -99,7 +100,7 @@ func genesisCommand(dir *string) *cobra.Command {
 	var founders setup.Founders
 	cmd := &cobra.Command{
 		Use:   "genesis --dir DIR --acceptors NAME,...",
-		Short: "Begin the log, with enrolled nodes as its first members",
+		Short: "Begin the log, with nodes that were enrolled by hand as its first members",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := setup.Open(*dir)
@@ -110,7 +111,8 @@ func genesisCommand(dir *string) *cobra.Command {
 			if err != nil {
 				return setupError(err)
 			}
-			id, path := genesis.ID(), filepath.Join(*dir, setup.GenesisFile)
+			id := genesis.ID()
+			path := filepath.Join(*dir, setup.GenesisFile)
 			return cli.Print(cmd, map[string]any{"log": id, "genesis": path},
 				"Wrote %s. The log's id is %x.\nSend each node and client the files in %s.", path, id[:], c.Issued("NAME"))
 		},

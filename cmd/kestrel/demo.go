@@ -1,9 +1,12 @@
+//go:build unix
+
 package main
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"strings"
 	"time"
@@ -31,6 +34,9 @@ const (
 	// Nine nodes and all the hospitals share the machine, which should not be what the demo measures.
 	demoRatePerCore, demoMaxRate = 500, 20_000
 	demoCoresPerClient           = 2
+
+	// demoWindowFloor is the least share of what is offered that a replacement should let through in any second.
+	demoWindowFloor = 0.9
 
 	demoOrder = `{"type":"order","patient":"patient-100417","medication":"amoxicillin 500 mg","frequency":"every 8 hours"}`
 )
@@ -113,7 +119,9 @@ func (d *demo) tellAndStay(ctx, interrupted context.Context) error {
 	d.good("The console is at %s", view.URL)
 	d.good("For the other commands: export KESTREL_PROFILE=%s", d.cluster.ProfilePath())
 	config := bench.Defaults()
-	config.Rate, config.Clients, config.Duration = demoRatePerCore, 1, stayLoadDuration
+	config.Rate = demoRatePerCore
+	config.Clients = 1
+	config.Duration = stayLoadDuration
 	for interrupted.Err() == nil {
 		if load, err := d.cluster.Load(interrupted, config); err == nil {
 			load.Wait() // its figures mean little, since anyone may stop nodes now
@@ -175,8 +183,10 @@ func (d *demo) oneOrder(ctx context.Context) error {
 }
 
 func (d *demo) replaceUnderLoad(ctx context.Context) error {
-	config, cores := bench.Defaults(), runtime.GOMAXPROCS(0)
-	config.Duration, config.Rate = demoDuration, float64(min(demoRatePerCore*cores, demoMaxRate))
+	config := bench.Defaults()
+	cores := runtime.GOMAXPROCS(0)
+	config.Duration = demoDuration
+	config.Rate = float64(min(demoRatePerCore*cores, demoMaxRate))
 	config.Clients = min(config.Clients, 1+cores/demoCoresPerClient)
 	d.chapter("Replace two acceptors, the leader among them, under load")
 	d.say("%d hospitals send %s orders, dispenses and cancellations a second, of about 1 KB each.",
@@ -202,9 +212,20 @@ func (d *demo) replaceUnderLoad(ctx context.Context) error {
 	d.chapter("What the writers felt")
 	d.good("All %s appends were acknowledged, and read back in place and in order.", bench.Count(r.Acked))
 	d.good("Half waited under %.1f ms. In the worst second, 99%% waited under %.1f ms.", r.P50MS, r.WorstSecondP99MS)
-	d.good("No second fell below %.1f%% of what was offered. The longest pause was %.0f ms.", 100*r.WorstWindowRatio, r.LongestGapMS)
+	d.judgeWindow(r.WorstWindowRatio, r.LongestGapMS)
 	d.good("Each of %s fresh reads held everything acknowledged before it.", bench.Count(r.FreshReads))
 	return nil
+}
+
+// judgeWindow ticks the worst second only if it met the aim. A miss is no error, because the demo shares its machine.
+func (n *narrator) judgeWindow(ratio, longestGapMS float64) {
+	percent := math.Floor(1000*ratio) / 10 // so that a miss never prints as the floor
+	if ratio >= demoWindowFloor {
+		n.good("No second fell below %.1f%% of what was offered. The longest pause was %.0f ms.", percent, longestGapMS)
+		return
+	}
+	n.missed("One second fell to %.1f%% of what was offered, and the aim is %.0f%%. The longest pause was %.0f ms.", percent, 100*demoWindowFloor, longestGapMS)
+	n.say("  Here the nodes and the hospitals all share one machine. docs/performance.md has the measurements.")
 }
 
 func (d *demo) replace(ctx context.Context, note func(format string, args ...any)) error {

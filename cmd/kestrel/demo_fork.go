@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -33,7 +35,9 @@ func (d *demo) forkAndAudit(ctx context.Context) error {
 		return err
 	}
 	others := slices.DeleteFunc(s.Acceptors, func(name string) bool { return name == s.Leader })
-	culprits, first, second := others[:2], []string{s.Leader, others[2]}, others[3:]
+	culprits := others[:2]
+	first := []string{s.Leader, others[2]}
+	second := others[3:]
 	d.say("Someone who controls %s copies their disks, and waits until %s are down.", listed(culprits), listed(second))
 	if err := errors.Join(forEach(culprits, d.copyDisk), d.cluster.Kill(second...)); err != nil {
 		return err

@@ -1,23 +1,32 @@
 package main
 
 import (
+	"bufio"
+	"context"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/tools/dev"
 )
 
-// TestDeploymentGuide types the guide's commands, with a folder for each machine.
-func TestDeploymentGuide(t *testing.T) {
+func TestDeploymentGuide(t *testing.T) { followGuide(t, "../../docs/deployment.md") }
+
+func TestEnrollingByHand(t *testing.T) { followGuide(t, "testdata/by-hand.md") }
+
+// followGuide types a guide's commands, with a folder for each machine.
+// A command that is shown waiting is left to wait, until its machine is next needed.
+func followGuide(t *testing.T, path string) {
 	root := t.TempDir()
-	steps := readGuide(t, "../../docs/deployment.md", root)
+	steps := readGuide(t, path, root)
 	if len(steps) < 30 {
 		t.Fatalf("found only %d commands in the guide", len(steps))
 	}
@@ -26,8 +35,17 @@ func TestDeploymentGuide(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	waiting := map[string]func(){} // by machine: returns once the command that was left waiting there has ended
 	for _, s := range steps {
-		s.run(t, filepath.Join(root, s.machine))
+		if finish := waiting[s.machine]; finish != nil {
+			finish()
+		}
+		dir := filepath.Join(root, s.machine)
+		if strings.HasPrefix(s.shows, "Waiting") {
+			waiting[s.machine] = s.leaveWaiting(t, dir)
+		} else {
+			s.run(t, dir)
+		}
 	}
 }
 
@@ -37,7 +55,7 @@ type guideStep struct {
 }
 
 var (
-	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
+	guideBlock   = regexp.MustCompile("(?s)```(console|toml)\n(.*?)```")
 	prompt       = regexp.MustCompile(`^(\w+)\$ (.*)`)
 	guideAddress = regexp.MustCompile(`\w+\.example:\d+`)
 	remotePath   = regexp.MustCompile(` (\w+):`)
@@ -57,8 +75,12 @@ func readGuide(t *testing.T, path, root string) []guideStep {
 	text := guideAddress.ReplaceAllStringFunc(string(guide), func(a string) string { return local[slices.Index(named, a)] })
 
 	var steps []guideStep
-	for _, block := range consoleBlock.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", ""), -1) {
-		for line := range strings.Lines(block[1]) {
+	for _, block := range guideBlock.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", ""), -1) {
+		if block[1] == "toml" {
+			steps = append(steps, guideStep{machine: "registrar", command: "cat >>consortium.toml <<'END'\n" + block[2] + "END"})
+			continue
+		}
+		for line := range strings.Lines(block[2]) {
 			match := prompt.FindStringSubmatch(line)
 			if match == nil {
 				steps[len(steps)-1].shows += line
@@ -80,10 +102,7 @@ func (s guideStep) run(t *testing.T, dir string) {
 	ctx := deadline(t)
 	words := func(text string) string { return strings.Join(strings.Fields(text), " ") }
 	for {
-		cmd := exec.CommandContext(ctx, "sh", "-c", `kestrel() { "$0" "$@"; }; `+s.command, program(t))
-		// The race detector would otherwise sleep for a second after every command.
-		cmd.Dir, cmd.Env = dir, append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0")
-		out, err := cmd.CombinedOutput()
+		out, err := s.shell(ctx, t, dir).CombinedOutput()
 		if err == nil && strings.Contains(words(string(out)), words(s.shows)) {
 			return
 		}
@@ -93,6 +112,45 @@ func (s guideStep) run(t *testing.T, dir string) {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
+}
+
+func (s guideStep) shell(ctx context.Context, t *testing.T, dir string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "sh", "-c", `kestrel() { "$0" "$@"; }; `+s.command, program(t))
+	// The race detector would otherwise sleep for a second after every command.
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0")
+	return cmd
+}
+
+// leaveWaiting returns once the command has printed what the guide shows. Its result requires the command to end well.
+func (s guideStep) leaveWaiting(t *testing.T, dir string) (finish func()) {
+	cmd := exec.CommandContext(deadline(t), program(t), strings.Fields(s.command)[1:]...)
+	cmd.Dir = dir
+	cmd.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0")
+	pipe, err := cmd.StderrPipe()
+	check(t, err)
+	check(t, cmd.Start())
+	progress := bufio.NewReader(pipe)
+	finish = sync.OnceFunc(func() {
+		rest, _ := io.ReadAll(progress)
+		err := cmd.Wait()
+		if err != nil {
+			t.Errorf("%s$ %s\n%s\nended with %v", s.machine, s.command, rest, err)
+		}
+	})
+	t.Cleanup(func() {
+		if t.Failed() {
+			_ = cmd.Process.Kill()
+		}
+		finish()
+	})
+	for shown := ""; !strings.Contains(shown, s.shows); {
+		line, err := progress.ReadString('\n')
+		shown += line
+		if err != nil {
+			t.Fatalf("%s$ %s\n%s\nand the guide shows %q", s.machine, s.command, shown, s.shows)
+		}
+	}
+	return finish
 }
 
 func (s guideStep) startNode(t *testing.T, dir string) {

@@ -51,7 +51,7 @@ func runDocument(t *testing.T, path, cluster string, shows ...string) {
 }
 
 func TestReadme(t *testing.T) {
-	runDocument(t, "README.md", "/tmp/log", "amoxicillin 500 mg", "You may switch off n1, n2.")
+	runDocument(t, "README.md", "/tmp/log", "amoxicillin 500 mg", "You may switch off n2, n3.")
 }
 
 func TestCurlExamples(t *testing.T) {

@@ -60,7 +60,8 @@ func export(from *sources, names []string, path string) error {
 		return err
 	}
 	from.skip, _ = file.Stat()
-	out, blocks := bufio.NewWriter(file), 0
+	out := bufio.NewWriter(file)
+	blocks := 0
 	from.each = func(r audit.Record) {
 		if r.Commit != nil {
 			blocks += len(r.Commit.Proposals)

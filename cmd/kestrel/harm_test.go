@@ -11,8 +11,9 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/lab/attack"
 	"example.com/kestrel/internal/lab/faults"
+	"example.com/kestrel/internal/lab/forks"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
@@ -28,7 +29,9 @@ func (c cluster) dropAllSoFar() {
 		height = max(height, c.metric(node, "committed_height"))
 	}
 	c.outgrow(func() bool {
-		return !slices.ContainsFunc(nodes, func(node dev.Node) bool { return c.metric(node, "held_from_height") <= height })
+		return !slices.ContainsFunc(nodes, func(node dev.Node) bool {
+			return min(c.metric(node, "held_from_height"), c.metric(node, "lowest_block_height")) <= height
+		})
 	})
 }
 
@@ -43,6 +46,7 @@ func TestANewOrderUnderADiscardedNumberIsNeverCalledDone(t *testing.T) {
 
 // Each node that the read moves to sends the last good block again, which must not count as progress.
 func TestAReadEndsAtABlockThatNoNodeAndNoArchiveHas(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	const firstBytes = 2000 // an object of no entries is far smaller
 	archive := t.TempDir()
@@ -115,7 +119,7 @@ func startFaulty(t *testing.T, options faults.Options) forked {
 		}
 		check(t, c.Remove())
 	})
-	return forked{&attack.Fork{Cluster: c}, t}
+	return forked{&forks.Fork{Cluster: c}, t}
 }
 
 // A node votes beside the leader, and a copy of its folder then runs on the other side of a partition.

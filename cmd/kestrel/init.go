@@ -1,10 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
-	"net"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -19,11 +17,10 @@ func nodeInitCommand() *cobra.Command {
 	f := config.Defaults()
 	cmd := &cobra.Command{
 		Use:   "init --dir DIR --name NAME --peer HOST:PORT --client HOST:PORT",
-		Short: "Make a node's key, configuration file and request, on its own machine",
+		Short: "Make a node's key, configuration file and request, to be enrolled by hand",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			f.Peer.Listen = cmp.Or(f.Peer.Listen, everyInterface(f.Peer.Advertise))
-			f.Client.Listen = cmp.Or(f.Client.Listen, everyInterface(f.Client.Advertise))
+			setup.ListenByDefault(f)
 			if dataDir != "" {
 				if f.DataDir, err = filepath.Abs(dataDir); err != nil {
 					return err
@@ -51,21 +48,17 @@ func nodeInitCommand() *cobra.Command {
 	flags.Var(&f.History.RetainAge, "retain-age", "for how long to keep entries on this disk, such as 30d (default for ever)")
 	flags.StringVar(&f.History.Archive, "archive", "", "where older entries go: file:///PATH or s3://BUCKET/PREFIX; the same on every node")
 	flags.BoolVar(&f.History.Discard, "discard", false, "let older entries be lost for good, if a majority of the acceptors do")
+	flags.StringVar(&f.Access.File, "access-record", "", "record who reads, writes and is denied in this `FILE`, relative to --dir (default: no record)")
 	flags.DurationVar(&f.ReplaceAfter, "replace-after", f.ReplaceAfter, "agree to give a spare the roles of a member that is dead for this long; 0 is never")
 	cli.Require(cmd, "dir", "name", "peer", "client")
 	return cmd
-}
-
-func everyInterface(address string) string {
-	_, port, _ := net.SplitHostPort(address) // the address is checked with the other settings
-	return ":" + port
 }
 
 func profileInitCommand() *cobra.Command {
 	var dir, name string
 	cmd := &cobra.Command{
 		Use:   "init --dir DIR --name NAME",
-		Short: "Make the key and request of a hospital's system or operator, where it will be used",
+		Short: "Make the key and request of a hospital's system or operator, to be enrolled by hand",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := setup.InitClient(dir, name); err != nil {

@@ -62,6 +62,7 @@ func showHistory(cmd *cobra.Command, history *client.History) error {
 	if len(history.Sources) > 0 {
 		word = ", on the word of " + strings.Join(history.Sources, " and ")
 	}
-	_, err := fmt.Fprintf(out, "Complete from position %d%s. To append only if nothing has changed: --unchanged-since %v\n", history.CompleteFrom, word, history.AsOf)
+	_, err := fmt.Fprintf(out, "Complete from position %d%s. To append only if nothing has changed: --unchanged-since %v\n",
+		history.CompleteFrom, word, history.AsOf)
 	return err
 }

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/index"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/storage/index"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
 )

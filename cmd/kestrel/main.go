@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/cli/noderun"
 )
 
 func main() { os.Exit(cli.Main(rootCommand())) }
@@ -17,14 +16,14 @@ func rootCommand() *cobra.Command {
 		// Trying it out.
 		demoCommand(), devCommand(), benchCommand(),
 		// Setting up.
-		consortiumCommand(),
-		cli.Group("node", "Set up and run a node", nodeInitCommand(), noderun.Command(), applyRecoveryCommand()),
+		consortiumCommand(), joinCommand(),
+		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
 		appendCommand(), readCommand(), lookupCommand(),
 		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand()),
 		// Operating.
-		statusCommand(), consoleCommand(), memberCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
+		statusCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
 		// Checking and blaming.
 		verifyCommand(), auditCommand(), archiveCommand(), orphansCommand(),
 		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),

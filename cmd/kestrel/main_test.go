@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/lab/forks"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
 )
@@ -19,7 +19,7 @@ import (
 const asProgram = "KESTREL_TEST_AS_PROGRAM"
 
 func TestMain(m *testing.M) {
-	attack.Divert()
+	forks.Divert()
 	if os.Getenv(asProgram) != "" {
 		main()
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func memberCommand() *cobra.Command {
-	return cli.Group("member", "Change the cluster's members", replaceCommand(), cancelCommand(), addCommand(), removeCommand())
+	return cli.Group("member", "Change the cluster's members", replaceCommand(), cancelCommand(), addCommand(), removeCommand(), waiveCommand())
 }
 
 func replaceCommand() *cobra.Command {
@@ -61,6 +61,7 @@ func addCommand() *cobra.Command {
 		Long: `Make spares acceptors, in one change, while appends go on. They become matchmakers
 too, unless those are a group apart. The command returns when they vote. They then
 copy history: wait until the status is healthy before you count on them.
+A newcomer that has only just been started is waited for, up to --timeout.
 
 Keep the number odd. Four acceptors survive no more failures than three do.`,
 		Example: "  kestrel member add n4 n5 n6 n7",
@@ -145,5 +146,28 @@ func cancelCommand() *cobra.Command {
 			return err
 		}
 		return cli.Print(cmd, map[string]string{"cancelled": args[0]}, "%s is getting its roles back. Keep it switched on.", args[0])
+	})
+}
+
+func waiveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "waive OLD",
+		Short: "Let a leaver be released while the archive is failing, though entries may be lost",
+		Long: `While the archive is failing, a leaver is released only once the acceptors hold all
+that their retention covers. If they cannot get it, and the archive cannot be mended,
+operators of two hospitals may waive that. Entries that only the leaver and the
+archive had may then be lost, so keep the leaver's disk.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return withClient(cmd, func(c *client.Client, args []string) error {
+		seconded, err := c.Waive(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		said := "Waived: the release of %s no longer waits for old entries. Keep its disk until the archive is mended."
+		if !seconded {
+			said = "Not yet waived: %s is kept until an operator of another hospital waives its copies too."
+		}
+		return cli.Print(cmd, map[string]any{"waived": args[0], "seconded": seconded}, said, args[0])
 	})
 }

@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -61,6 +63,10 @@ func (n *narrator) say(format string, args ...any) {
 
 func (n *narrator) good(format string, args ...any) {
 	n.say("%s %s", n.styled(green, "✓"), fmt.Sprintf(format, args...))
+}
+
+func (n *narrator) missed(format string, args ...any) {
+	n.say("%s %s", n.styled(yellow, "✗"), fmt.Sprintf(format, args...))
 }
 
 // barWidth is the length of a second in which as much was acknowledged as offered.

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
@@ -61,7 +61,7 @@ func addOrphans(orphans *recovery.Orphans, source string) error {
 		case err != nil:
 			return err
 		case entry.IsDir():
-			if err = orphans.AddFolder(path); errors.Is(err, store.ErrNoData) {
+			if err = orphans.AddFolder(path); errors.Is(err, blockstore.ErrNoData) {
 				return nil
 			} else if err == nil {
 				return fs.SkipDir
@@ -94,7 +94,8 @@ func writeOrphans(cmd *cobra.Command, list []*recovery.Orphan, dir string) error
 		cli.Progress(cmd, "These sources hold no orphans.")
 	}
 	for len(list) > 0 {
-		hospital, fates := list[0].Origin, map[recovery.Fate]int{}
+		hospital := list[0].Origin
+		fates := map[recovery.Fate]int{}
 		var lines []byte
 		for ; len(list) > 0 && list[0].Origin == hospital; list = list[1:] {
 			line, err := json.Marshal(list[0])
@@ -109,7 +110,9 @@ func writeOrphans(cmd *cobra.Command, list []*recovery.Orphan, dir string) error
 		if err := os.WriteFile(path, lines, 0o600); err != nil {
 			return err
 		}
-		lost, moved, unknown := fates[recovery.Lost], fates[recovery.Moved], fates[recovery.Unknown]
+		lost := fates[recovery.Lost]
+		moved := fates[recovery.Moved]
+		unknown := fates[recovery.Unknown]
 		err := cli.Print(cmd, map[string]any{"hospital": hospital, "orphaned": lost, "moved": moved, "unknown": unknown, "file": path},
 			"%s: %d orphaned, %d moved to another position, %d unknown. See %s.", name, lost, moved, unknown, path)
 		if err != nil {

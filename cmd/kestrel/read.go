@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -45,7 +46,7 @@ func readCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var((*uint64)(&query.From), "from", 0, "the first `POSITION` to read")
 	flags.Uint64Var(&query.Last, "last", 0, "start `N` entries before the end")
-	flags.StringVar(&since, "since", "", "start at a `TIME`, such as 2027-01-04T08:00:00Z, or this long ago, such as 90m")
+	flags.StringVar(&since, "since", "", "start at a `TIME`, such as 2027-01-04T08:00:00Z, or this long ago, such as 90m or 30d")
 	flags.Uint64Var(&query.Limit, "limit", 0, "stop after `N` entries; 0 is no limit")
 	flags.BoolVar(&query.Fresh, "fresh", false, "include every append acknowledged before now")
 	flags.BoolVar(&query.Follow, "follow", false, "wait for new entries, until interrupted")
@@ -60,19 +61,23 @@ func readCommand() *cobra.Command {
 func parseSince(text string) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
-	} else if ago, err := time.ParseDuration(text); err == nil && ago > 0 {
-		return time.Now().Add(-ago), nil
+	}
+	var ago config.Age
+	err := ago.Set(text)
+	if err == nil && ago > 0 {
+		return time.Now().Add(-time.Duration(ago)), nil
 	}
 	since, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return since, fmt.Errorf("--since %q is neither a time, such as 2027-01-04T08:00:00Z, nor a duration, such as 90m", text)
+		return since, fmt.Errorf("--since %q is neither a time, such as 2027-01-04T08:00:00Z, nor a duration, such as 90m or 30d", text)
 	}
 	return since, nil
 }
 
 // read prints the entries, and saves their receipts in a folder if one is named.
 func read(cmd *cobra.Command, c *client.Client, query client.Query, raw bool, receipts string) error {
-	out, show := newPromptWriter(cmd.OutOrStdout()), shower(cmd, raw)
+	out := newPromptWriter(cmd.OutOrStdout())
+	show := shower(cmd, raw)
 	if receipts != "" {
 		if err := os.MkdirAll(receipts, 0o700); err != nil {
 			return cli.Exit(cli.ExitUsage, err)

@@ -11,7 +11,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cluster/forkdetector"
+	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
@@ -88,8 +88,13 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	named := audit.Findings(r.Verdict)
 	text := fmt.Sprintf("The log is to go on from position %d, after block %d. ENTRIES FROM POSITION %d ON MAY BE LOST, though they were acknowledged.",
 		r.Base.End(), r.Base.Height, r.Base.End())
-	if known := r.Top.End() - r.Base.End(); known > 0 {
+	known := max(r.Top.End(), r.Base.End()) - r.Base.End() // a higher block of another branch may have fewer entries
+	if known > 0 {
 		text += fmt.Sprintf("\nAt least %d are: they were committed, and not all of them survive.", known)
+	}
+	if r.Rival != nil {
+		text += fmt.Sprintf("\nTHE LOG HAS FORKED. The folders' branch is kept, and the archive's, which goes to position %d, is given up. "+
+			"Run an audit of both, and make sure that the folders are of the branch to keep.", r.Rival.End())
 	}
 	if r.Lost.High > 0 {
 		text += fmt.Sprintf("\nENTRIES OF BLOCKS %d TO %d ARE DECLARED LOST. They keep their positions. Copy what is left of those blocks and "+
@@ -103,7 +108,8 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	if len(named) > 0 {
 		text += "\nIt rests on this proof:" + describeFindings(named)
 	}
-	result := map[string]any{"next_position": r.Base.End(), "height": r.Base.Height, "known_lost": r.Top.End() - r.Base.End(), "named": named}
+	result := map[string]any{"next_position": r.Base.End(), "height": r.Base.Height, "known_lost": known, "named": named}
+	result["archive_on_other_branch"] = r.Rival != nil
 	result["declared_lost_through_height"] = r.Lost.High
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()

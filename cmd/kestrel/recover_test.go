@@ -16,6 +16,8 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/attack"
+	"example.com/kestrel/internal/lab/forks"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/recovery"
@@ -24,15 +26,16 @@ import (
 
 // A forked is a cluster of real processes that a real liar has forked.
 type forked struct {
-	*attack.Fork
+	*forks.Fork
 	t *testing.T
 }
 
 func fork(t *testing.T, name string) forked {
 	t.Helper()
-	a, err := attack.Named(name)
+	a, err := attack.Forks().Named(name)
 	check(t, err)
-	f, err := a.Run(deadline(t))
+	ctx := deadline(t)
+	f, err := a.Fork.Start(ctx)
 	check(t, err)
 	t.Cleanup(func() {
 		for _, name := range f.Names() {
@@ -42,6 +45,9 @@ func fork(t *testing.T, name string) forked {
 		}
 		check(t, f.Remove())
 	})
+	if err := f.Stage(ctx); err != nil {
+		t.Fatal(errors.Join(err, f.CheckRunning()))
+	}
 	return forked{f, t}
 }
 
@@ -87,8 +93,12 @@ func (f forked) awaitAlarm(name string) {
 }
 
 func TestEveryHonestNodeFindsTheFork(t *testing.T) {
-	for _, a := range attack.All() {
+	for _, a := range forks.All() {
 		t.Run(a.Name, func(t *testing.T) {
+			slowtest.MarkUnless(t, a.Name == "double-vote" || a.Name == "hidden-round")
+			if a.Name == "across-anchors" {
+				t.Skip("it leaves no node")
+			}
 			f := fork(t, a.Name)
 			check(t, f.HealNetwork())
 			if a.Name == "retired-liar" { // no node is left on the other branch, and its entries are discarded
@@ -152,6 +162,7 @@ func TestRecovery(t *testing.T) {
 		keep   int // the side
 	}{{"double-proposal", 0}, {"altered-entry", 1}, {"hidden-vote", 0}, {"double-succession", 1}, {"lost-state", 1}} {
 		t.Run(c.attack, func(t *testing.T) {
+			slowtest.MarkUnless(t, c.attack == "hidden-vote")
 			f := fork(t, c.attack)
 			winner, loser, dir := f.Readers[c.keep], f.Readers[1-c.keep], t.TempDir()
 			seen := filepath.Join(dir, "loser.evidence")
@@ -240,7 +251,7 @@ func (f forked) recover(keep string) (honest, aside []string, length int) {
 }
 
 // wantOrphan requires the loser's entry at the fork among the orphans, and each of them called moved just if it is in the log.
-func (f forked) wantOrphan(loser *attack.Reader, aside []string) {
+func (f forked) wantOrphan(loser *forks.Reader, aside []string) {
 	t, out := f.t, filepath.Join(f.t.TempDir(), "orphans")
 	f.run("", append([]string{"orphans", "--out", out}, aside...)...).exits(cli.ExitDone)
 	lines, err := os.ReadFile(filepath.Join(out, loser.Receipt.Entry.Origin+".jsonl"))

@@ -15,6 +15,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/recovery"
@@ -96,6 +97,7 @@ func (d disaster) dial() *client.Client {
 }
 
 func TestAnOldBackupBeginsANewEra(t *testing.T) {
+	slowtest.Mark(t)
 	d, receipts := newDisaster(t, 3, false), t.TempDir()
 	d.run("kept\n", "append --writer ward --first-seq 1 --receipts "+receipts).exits(cli.ExitDone)
 	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
@@ -146,6 +148,7 @@ func TestOneDiskOrTheArchiveIsEnough(t *testing.T) {
 		spared   []string
 	}{"one disk": {false, []string{"n5"}}, "one disk and the archive": {true, []string{"n5"}}, "the archive alone": {true, nil}} {
 		t.Run(name, func(t *testing.T) {
+			slowtest.MarkUnless(t, name == "one disk")
 			d := newDisaster(t, 7, c.archived)
 			acked := d.load(c.archived)
 			d.strike(c.spared...)
@@ -243,7 +246,7 @@ func TestANewEraReplacesAStolenRoot(t *testing.T) {
 		d.verify("--era", r.Recovery, filepath.Join(receipts, fmt.Sprintf("%d.json", i))).exits(cli.ExitDone)
 	}
 	audit := []string{"audit", "--genesis", d.GenesisPath(), filepath.Join(receipts, "0.json"), filepath.Join(receipts, "2.json")}
-	kestrel(t, "", audit...).exits(cli.ExitFailed, "has gaps")
+	kestrel(t, "", audit...).exits(cli.ExitFailed, "lacks charters")
 	kestrel(t, "", append(audit, d.Consortium().LineagePath())...).exits(cli.ExitDone)
 	var last ledger.Receipt
 	data, err := os.ReadFile(filepath.Join(receipts, "2.json"))

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cluster/budget"
+	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -43,7 +43,8 @@ The lasting cure is to revoke the key.`,
 		}
 		at, ifOwn := took.Own, took.Others
 		if id.Hospital != "" || lasts == 0 {
-			if ifOwn = nil; id.Hospital == c.Hospital() || lasts == 0 {
+			ifOwn = nil
+			if id.Hospital == c.Hospital() || lasts == 0 {
 				at = append(at, took.Others...)
 			}
 		}

@@ -18,9 +18,10 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cluster/forkdetector"
-	"example.com/kestrel/internal/storage/archive"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/internal/kept"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -44,7 +45,8 @@ type sources struct {
 	each  func(audit.Record)
 	skip  os.FileInfo // the bundle being written, if any: reading it too would never end
 
-	failed error // the first failure, with its exit code
+	failed  error // the first failure, with its exit code
+	damaged error // the last bundle of which some was passed over
 }
 
 func (s *sources) read(names []string) {
@@ -73,7 +75,7 @@ func (s *sources) note(name string, err error) {
 	}
 }
 
-func (s *sources) add(e *store.Evidence) error {
+func (s *sources) add(e *blockstore.Evidence) error {
 	for _, r := range e.Records() {
 		s.each(r)
 	}
@@ -86,7 +88,8 @@ func (s *sources) readNode(name, node string) error {
 		return err
 	}
 	if strings.Contains(node, ":") {
-		profile.Addresses, profile.CacheFile = append(profile.Addresses, node), ""
+		profile.Addresses = append(profile.Addresses, node)
+		profile.CacheFile = ""
 	}
 	c, err := client.Dial(s.cmd.Context(), profile, s.flags.options)
 	if err != nil {
@@ -103,6 +106,7 @@ func (s *sources) readBundle(name string, r io.Reader) error {
 	skipped, err := audit.ReadBundle(r, s.each)
 	if skipped > 0 {
 		cli.Progress(s.cmd, "%s: passed over %d torn or damaged bytes", name, skipped)
+		s.damaged = fmt.Errorf("%s has torn or damaged bytes, which may have been a commit: get another copy, or leave it out", name)
 	}
 	return err
 }
@@ -127,24 +131,47 @@ func (s *sources) readPath(path string, named bool) error {
 	return s.cmd.Context().Err()
 }
 
-// readFolder reads a data folder with its alarm, or else everything in any other folder.
+// readFolder reads a data folder with its alarm and its kept commits, or else everything in any other folder.
 func (s *sources) readFolder(dir string) error {
-	if err := store.ReadEvidence(dir, s.log, s.add); !errors.Is(err, store.ErrNoData) {
-		if alarm := s.readPath(filepath.Join(dir, forkdetector.Folder), false); !errors.Is(alarm, fs.ErrNotExist) {
-			return errors.Join(err, alarm)
+	if err := blockstore.ReadEvidence(dir, s.log, s.add); !errors.Is(err, blockstore.ErrNoData) {
+		for _, name := range []string{forkdetector.Folder, kept.NodeFolder} {
+			if failed := s.readPath(filepath.Join(dir, name), false); !errors.Is(failed, fs.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
 		}
 		return err
 	}
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		if entry.Name() == hex.EncodeToString(s.log[:]) {
-			s.note(path, s.readArchive(dir))
-		} else {
-			s.note(path, cli.Exit(cli.ExitUsage, s.readPath(path, false)))
+	read := map[string]bool{}
+	for again := true; again; {
+		again = false
+		entries, err := os.ReadDir(dir)
+		for _, entry := range entries {
+			if !read[entry.Name()] {
+				read[entry.Name()] = true
+				again = s.readEntry(dir, entry) || again
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+// readEntry reads one item of a folder, and reports whether it is a bundle that has vanished. A
+// running client or node replaces its bundle now and then, so the folder then has a new one.
+func (s *sources) readEntry(dir string, entry fs.DirEntry) (vanished bool) {
+	path := filepath.Join(dir, entry.Name())
+	if entry.Name() == hex.EncodeToString(s.log[:]) {
+		s.note(path, s.readArchive(dir))
+		return false
+	}
+	err := s.readPath(path, false)
+	if errors.Is(err, fs.ErrNotExist) && entry.Type().IsRegular() && filepath.Ext(path) == audit.BundleSuffix {
+		return true
+	}
+	s.note(path, cli.Exit(cli.ExitUsage, err))
+	return false
 }
 
 func (s *sources) readArchive(dir string) error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,7 +25,8 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Say whether the cluster is healthy, and who its members are",
 		Long: `Say whether the cluster is healthy, what to do if not, and who its members are.
-It exits with 0 while a quorum answers, with 75 if none does, and with 3 after a fork.`,
+It exits with 1 if the cluster is not healthy, with 75 if no quorum answers, and with 3 after a fork.
+Routine work exits with 0. So does any answer of a quorum with --json, whose "healthy" gives the verdict.`,
 		Args: cobra.NoArgs,
 	}
 	return withClient(cmd, func(c *client.Client, _ []string) error {
@@ -40,6 +42,8 @@ It exits with 0 while a quorum answers, with 75 if none does, and with 3 after a
 			return client.ErrForked
 		case !status.Fresh:
 			return fmt.Errorf("%w: no quorum answered", client.ErrUnavailable)
+		case !status.Healthy && !status.Working && !cli.JSON(cmd):
+			return errors.New("the log is taking appends, but is not healthy")
 		}
 		return nil
 	})
@@ -64,6 +68,9 @@ func describeHealth(s *client.Status) string {
 	case s.Tolerates > 1:
 		text += fmt.Sprintf(" It can take %d more failures.", s.Tolerates)
 	}
+	if a := s.Archive; a != nil && a.OnlyCopyBelow != nil && *a.OnlyCopyBelow > 0 {
+		text += fmt.Sprintf(" Only the archive can be counted on for positions 0 to %d.", *a.OnlyCopyBelow-1)
+	}
 	text += "\n"
 	for _, problem := range s.Problems {
 		text += "  - " + problem + "\n"
@@ -74,7 +81,9 @@ func describeHealth(s *client.Status) string {
 		}
 		text += "  - " + advice + "\n"
 	}
-	return text + describeReplicas(s) + describeArchive(s.Archive) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
+	text += describeRelayed(s, "replicas are following", func(m client.Member) bool { return m.Replica })
+	text += describeRelayed(s, "gateways are up", func(m client.Member) bool { return m.GatewayOnly })
+	return text + describeProtocol(s) + describeArchive(s.Archive) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
 }
 
@@ -86,29 +95,34 @@ func describeArchive(a *client.ArchiveStatus) string {
 	if a.LagSeconds > 0 {
 		text = fmt.Sprintf("The archive is %.1f s behind.\n", a.LagSeconds)
 	}
+	if a.OnlyCopyBelow != nil && *a.OnlyCopyBelow == 0 {
+		text += "The acceptors hold every entry too.\n"
+	}
 	for _, caveat := range a.Caveats {
 		text += "  - note: " + caveat + "\n"
 	}
 	return text
 }
 
-func describeReplicas(s *client.Status) string {
-	replicas := 0
+// describeRelayed counts the serving members of one kind that have been heard of, and names the others.
+func describeRelayed(s *client.Status, doing string, ofKind func(client.Member) bool) string {
+	var silent []string
+	members := 0
 	for _, m := range s.Members {
-		if m.Replica && m.Standing == "serving" {
-			replicas++
+		if !ofKind(m) || m.Standing != "serving" {
+			continue
+		}
+		members++
+		if slices.Contains(s.SilentReplicas, m.Name) {
+			silent = append(silent, m.Name)
 		}
 	}
-	silent := s.SilentReplicas
-	if replicas == 0 || !s.Fresh {
+	if members == 0 || !s.Fresh {
 		return ""
 	}
-	text := fmt.Sprintf("%d of %d replicas are following", replicas-len(silent), replicas)
+	text := fmt.Sprintf("%d of %d %s", members-len(silent), members, doing)
 	if len(silent) > 0 {
-		text += "; not " + strings.Join(silent[:min(len(silent), maxNamed)], ", ")
-	}
-	if len(silent) > maxNamed {
-		text += fmt.Sprintf(" and %d more", len(silent)-maxNamed)
+		text += "; not " + someOf(silent)
 	}
 	return text + ".\n"
 }
@@ -126,13 +140,20 @@ func describeMembers(s *client.Status) string {
 
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tHOSPITAL\tADDRESS\tROLES\tBLOCKS BEHIND")
+	fmt.Fprintln(table, "NODE\tHOSPITAL\tADDRESS\tROLES\tBLOCKS BEHIND\tPROTOCOL\tVERSION")
 	for _, m := range members[:min(len(members), maxStatusRows)] {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Hospital, m.Address, describeRoles(s, m), describeLag(s, m))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\n", m.Name, m.Hospital, m.Address, describeRoles(s, m), describeLag(s, m), m.Protocol, cmp.Or(m.Version, "-"))
 	}
 	_ = table.Flush() // a strings.Builder cannot fail
-	if hidden := max(0, len(members)-maxStatusRows); hidden+released > 0 {
-		fmt.Fprintf(&text, "Not shown: %d serving, %d released. --json lists them.\n", hidden, released)
+	var hidden []string
+	if len(members) > maxStatusRows {
+		hidden = append(hidden, fmt.Sprint(len(members)-maxStatusRows, " serving"))
+	}
+	if released > 0 {
+		hidden = append(hidden, fmt.Sprint(released, " released"))
+	}
+	if len(hidden) > 0 {
+		fmt.Fprintf(&text, "Not shown: %s. --json lists every member.\n", strings.Join(hidden, " and "))
 	}
 	return strings.TrimSuffix(text.String(), "\n")
 }
@@ -158,6 +179,10 @@ func describeRoles(s *client.Status, m client.Member) string {
 
 func describeLag(s *client.Status, m client.Member) string {
 	switch {
+	case m.GatewayOnly && slices.Contains(s.SilentReplicas, m.Name):
+		return "DOWN"
+	case m.GatewayOnly && m.Standing == "serving" && s.Fresh:
+		return "up"
 	case slices.Contains(s.SilentReplicas, m.Name):
 		return "NOT FOLLOWING"
 	case m.Heartbeat == nil && m.Replica && s.Fresh:

@@ -111,7 +111,8 @@ func verifyRefusal(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) err
 	if err := lineage.CheckRefusal(&refusal); err != nil {
 		return err
 	}
-	refused, e := &client.ConditionError{Refusal: &refusal}, &refusal.Listing.Entry
+	refused := &client.ConditionError{Refusal: &refusal}
+	e := &refusal.Listing.Entry
 	result := map[string]any{"valid": true, "refused": refusal.Reason.String()}
 	if winner, ok := refused.Winner(); ok {
 		result["conflict_position"] = winner

@@ -3,12 +3,11 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/ledger"
 )
 
 func versionCommand() *cobra.Command {
@@ -17,19 +16,12 @@ func versionCommand() *cobra.Command {
 		Short: "Print this program's version",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			result := map[string]any{"version": version(), "wire_version": peer.WireVersion, "go": runtime.Version()}
+			result := map[string]any{"version": cli.Version(), "protocol": ledger.LatestProtocol, "go": runtime.Version()}
 			return cli.Print(cmd, result, "kestrel %s", describeVersion())
 		},
 	}
 }
 
-func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return build.Main.Version
-	}
-	return "(unknown)"
-}
-
 func describeVersion() string {
-	return fmt.Sprintf("%s, wire version %d, built with %s", version(), peer.WireVersion, runtime.Version())
+	return fmt.Sprintf("%s, protocol version %d, built with %s", cli.Version(), ledger.LatestProtocol, runtime.Version())
 }

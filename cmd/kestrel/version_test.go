@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/ledger"
 )
 
 func TestUnknownVersionsAreRefused(t *testing.T) {
@@ -27,11 +27,11 @@ func TestUnknownVersionsAreRefused(t *testing.T) {
 	conn, err := (&tls.Dialer{Config: settings.Credentials.ClientTLS()}).DialContext(deadline(t), "tcp", settings.PeerAdvertise)
 	check(t, err)
 	defer conn.Close()
-	_, err = conn.Write([]byte{0, 0, 0, 1, peer.WireVersion + 1})
+	_, err = conn.Write([]byte{0, 0, 0, 1, byte(ledger.LatestProtocol + 1)})
 	check(t, err)
 	await(t, "the node says why it refuses the peer", func() bool {
 		log, _ := os.ReadFile(node.LogFile)
-		return strings.Contains(string(log), "upgrade the older one")
+		return strings.Contains(string(log), "by its word, this program is too old")
 	})
 
 	// A label is "kestrel", a version, the log's id and a checksum.

@@ -28,7 +28,8 @@ you, not the node, answer for it.`,
 		if err != nil {
 			return err
 		}
-		result, names := map[string]any{"nodes": args, "vouched": vouched}, strings.Join(args, ", ")
+		result := map[string]any{"nodes": args, "vouched": vouched}
+		names := strings.Join(args, ", ")
 		if !vouched {
 			return cli.Print(cmd, result, "The log is going on, and needed no vouch for %s.", names)
 		}

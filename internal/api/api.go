@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"example.com/kestrel/ledger"
 )
 
 //go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate --template ../../proto/buf.gen.yaml ../../proto
@@ -21,13 +23,21 @@ const (
 	MaxResponseAnswers = 2048
 	// MaxBatchEntries bounds one AppendBatch.
 	MaxBatchEntries = 1024
+	// HandshakeTimeout is how long either end has to open a connection: several lost packets, on a busy machine.
+	HandshakeTimeout = 10 * time.Second
+	// IdleTimeout is how long a client or a packer keeps a connection that it does not use, since a node serves many.
+	IdleTimeout = 30 * time.Second
+	// RepeatEvery is how often an operator's request is repeated until the log has decided it. It is about one election.
+	RepeatEvery = 200 * time.Millisecond
+	// DuplicateLookupFor is how long an acceptor works on one call of a duplicate lookup, before it answers with what it has.
+	DuplicateLookupFor = time.Second
+	// Heartbeat is the longest that any stream from a node stays silent, so that the other end can tell a dead node from an idle log.
+	Heartbeat = time.Second
 	// LifeInterval is how long a stream stays silent while appends wait, so that a silent node is soon left.
 	LifeInterval = 25 * time.Millisecond
-	// IntakeWindow is the time constant over which a home averages its intake.
-	IntakeWindow = 100 * time.Millisecond
 	// MaxResponseBytes is how large a message from a node a client should accept.
 	// A span runs to a certified block, so it can be many blocks long.
-	MaxResponseBytes = 256 << 20
+	MaxResponseBytes = ledger.MaxPageBytes
 )
 
 // FailureOf returns the failure that a call's error carries, or nil.

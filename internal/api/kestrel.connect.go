@@ -48,8 +48,6 @@ const (
 	LogAppendStreamProcedure = "/kestrel.v1.Log/AppendStream"
 	// LogLastSequenceProcedure is the fully-qualified name of the Log's LastSequence RPC.
 	LogLastSequenceProcedure = "/kestrel.v1.Log/LastSequence"
-	// LogPackStreamProcedure is the fully-qualified name of the Log's PackStream RPC.
-	LogPackStreamProcedure = "/kestrel.v1.Log/PackStream"
 	// LogTraceProcedure is the fully-qualified name of the Log's Trace RPC.
 	LogTraceProcedure = "/kestrel.v1.Log/Trace"
 	// LogReadProcedure is the fully-qualified name of the Log's Read RPC.
@@ -100,11 +98,8 @@ type LogClient interface {
 	AppendStream(context.Context) (*connect.BidiStreamForClientSimple[AppendStreamRequest, AppendStreamResponse], error)
 	// LastSequence says how far a writer of the caller's has got, as of a moment during the call. Writer.
 	LastSequence(context.Context, *LastSequenceRequest) (*LastSequenceResponse, error)
-	// PackStream carries signed packs to an acceptor, their home, which stores them, offers them to
-	// the leader and reports what became of each. Another node passes the stream on to an acceptor.
-	// A response comes at once, and then at least each second. Writer, or node.
-	PackStream(context.Context) (*connect.BidiStreamForClientSimple[PackStreamRequest, PackStreamResponse], error)
-	// Trace finds the entries that first used some sequence numbers, after a block
+	// Trace is the duplicate lookup.
+	// It finds the entries that first used some sequence numbers, after a block
 	// has skipped a pack's entries as resent. Writer, or node.
 	Trace(context.Context, *TraceRequest) (*TraceResponse, error)
 	// Read streams a range of the log. The first response has no entries, and
@@ -122,13 +117,13 @@ type LogClient interface {
 	// Head returns the latest commit that this node knows. Any right.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
 	// Report hands the node evidence of a fork or a lie. It checks it, raises the
-	// alarm and tells the other nodes. Any node answers. Any right.
+	// alarm and tells the other nodes. Any node answers. Any right but monitor.
 	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	// Lineage returns the charters needed to check a commit. Any right.
 	Lineage(context.Context, *LineageRequest) (*LineageResponse, error)
 	// Evidence streams the charters, headers and certificates on this node's
 	// disk, for an auditor. They hold no patient data. Any node answers, even if it
-	// is idle, released or without a quorum. Any right.
+	// is idle, released or without a quorum. Any right but monitor.
 	Evidence(context.Context, *EvidenceRequest) (*connect.ServerStreamForClient[EvidenceResponse], error)
 	// Members says where the nodes are. Any node answers at once from what it last
 	// knew, even if it is idle, released or without a quorum. Any right.
@@ -171,12 +166,6 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			httpClient,
 			baseURL+LogLastSequenceProcedure,
 			connect.WithSchema(logMethods.ByName("LastSequence")),
-			connect.WithClientOptions(opts...),
-		),
-		packStream: connect.NewClient[PackStreamRequest, PackStreamResponse](
-			httpClient,
-			baseURL+LogPackStreamProcedure,
-			connect.WithSchema(logMethods.ByName("PackStream")),
 			connect.WithClientOptions(opts...),
 		),
 		trace: connect.NewClient[TraceRequest, TraceResponse](
@@ -254,7 +243,6 @@ type logClient struct {
 	appendBatch  *connect.Client[AppendBatchRequest, AppendBatchResponse]
 	appendStream *connect.Client[AppendStreamRequest, AppendStreamResponse]
 	lastSequence *connect.Client[LastSequenceRequest, LastSequenceResponse]
-	packStream   *connect.Client[PackStreamRequest, PackStreamResponse]
 	trace        *connect.Client[TraceRequest, TraceResponse]
 	read         *connect.Client[ReadRequest, ReadResponse]
 	readPage     *connect.Client[ReadRequest, ReadResponse]
@@ -298,11 +286,6 @@ func (c *logClient) LastSequence(ctx context.Context, req *LastSequenceRequest) 
 		return response.Msg, err
 	}
 	return nil, err
-}
-
-// PackStream calls kestrel.v1.Log.PackStream.
-func (c *logClient) PackStream(ctx context.Context) (*connect.BidiStreamForClientSimple[PackStreamRequest, PackStreamResponse], error) {
-	return c.packStream.CallBidiStreamSimple(ctx)
 }
 
 // Trace calls kestrel.v1.Log.Trace.
@@ -414,11 +397,8 @@ type LogHandler interface {
 	AppendStream(context.Context, *connect.BidiStream[AppendStreamRequest, AppendStreamResponse]) error
 	// LastSequence says how far a writer of the caller's has got, as of a moment during the call. Writer.
 	LastSequence(context.Context, *LastSequenceRequest) (*LastSequenceResponse, error)
-	// PackStream carries signed packs to an acceptor, their home, which stores them, offers them to
-	// the leader and reports what became of each. Another node passes the stream on to an acceptor.
-	// A response comes at once, and then at least each second. Writer, or node.
-	PackStream(context.Context, *connect.BidiStream[PackStreamRequest, PackStreamResponse]) error
-	// Trace finds the entries that first used some sequence numbers, after a block
+	// Trace is the duplicate lookup.
+	// It finds the entries that first used some sequence numbers, after a block
 	// has skipped a pack's entries as resent. Writer, or node.
 	Trace(context.Context, *TraceRequest) (*TraceResponse, error)
 	// Read streams a range of the log. The first response has no entries, and
@@ -436,13 +416,13 @@ type LogHandler interface {
 	// Head returns the latest commit that this node knows. Any right.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
 	// Report hands the node evidence of a fork or a lie. It checks it, raises the
-	// alarm and tells the other nodes. Any node answers. Any right.
+	// alarm and tells the other nodes. Any node answers. Any right but monitor.
 	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	// Lineage returns the charters needed to check a commit. Any right.
 	Lineage(context.Context, *LineageRequest) (*LineageResponse, error)
 	// Evidence streams the charters, headers and certificates on this node's
 	// disk, for an auditor. They hold no patient data. Any node answers, even if it
-	// is idle, released or without a quorum. Any right.
+	// is idle, released or without a quorum. Any right but monitor.
 	Evidence(context.Context, *EvidenceRequest, *connect.ServerStream[EvidenceResponse]) error
 	// Members says where the nodes are. Any node answers at once from what it last
 	// knew, even if it is idle, released or without a quorum. Any right.
@@ -481,12 +461,6 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		LogLastSequenceProcedure,
 		svc.LastSequence,
 		connect.WithSchema(logMethods.ByName("LastSequence")),
-		connect.WithHandlerOptions(opts...),
-	)
-	logPackStreamHandler := connect.NewBidiStreamHandler(
-		LogPackStreamProcedure,
-		svc.PackStream,
-		connect.WithSchema(logMethods.ByName("PackStream")),
 		connect.WithHandlerOptions(opts...),
 	)
 	logTraceHandler := connect.NewUnaryHandlerSimple(
@@ -565,8 +539,6 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logAppendStreamHandler.ServeHTTP(w, r)
 		case LogLastSequenceProcedure:
 			logLastSequenceHandler.ServeHTTP(w, r)
-		case LogPackStreamProcedure:
-			logPackStreamHandler.ServeHTTP(w, r)
 		case LogTraceProcedure:
 			logTraceHandler.ServeHTTP(w, r)
 		case LogReadProcedure:
@@ -612,10 +584,6 @@ func (UnimplementedLogHandler) AppendStream(context.Context, *connect.BidiStream
 
 func (UnimplementedLogHandler) LastSequence(context.Context, *LastSequenceRequest) (*LastSequenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.LastSequence is not implemented"))
-}
-
-func (UnimplementedLogHandler) PackStream(context.Context, *connect.BidiStream[PackStreamRequest, PackStreamResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.PackStream is not implemented"))
 }
 
 func (UnimplementedLogHandler) Trace(context.Context, *TraceRequest) (*TraceResponse, error) {

@@ -47,6 +47,9 @@ const (
 	// Final. The entry's condition failed. It took no position, and used up its
 	// sequence number. (failed_precondition, 400)
 	Reason_REASON_CONDITION_FAILED Reason = 12
+	// Final. The writer's earlier entries in the log are not those that the link stands for, or not
+	// those that were sent before this one in its call or stream. It added nothing. (already_exists, 409)
+	Reason_REASON_UNLINKED Reason = 20
 	// Retry, with the earlier entries first. The log lacks some. (aborted, 409)
 	Reason_REASON_GAP Reason = 6
 	// Retry after a pause. The node did not take this request. (resource_exhausted, 429)
@@ -74,6 +77,7 @@ var (
 		4:  "REASON_EXPIRED",
 		5:  "REASON_GONE",
 		12: "REASON_CONDITION_FAILED",
+		20: "REASON_UNLINKED",
 		6:  "REASON_GAP",
 		7:  "REASON_BUSY",
 		8:  "REASON_OUTCOME_UNKNOWN",
@@ -89,6 +93,7 @@ var (
 		"REASON_EXPIRED":          4,
 		"REASON_GONE":             5,
 		"REASON_CONDITION_FAILED": 12,
+		"REASON_UNLINKED":         20,
 		"REASON_GAP":              6,
 		"REASON_BUSY":             7,
 		"REASON_OUTCOME_UNKNOWN":  8,
@@ -406,7 +411,10 @@ type AppendRequest struct {
 	// after this mark: the log's length as of the read that the caller decided on, as text.
 	UnchangedSince string `protobuf:"bytes,5,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
 	// Include the lineage in the receipt or the refusal, so that genesis alone can check it.
-	WithLineage   bool `protobuf:"varint,6,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
+	WithLineage bool `protobuf:"varint,6,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
+	// Optional. The link of the writer's entries before this one, as sixteen hexadecimal digits: see docs/api.md.
+	// The entry is appended only behind those. With none, only entries of the same call are checked.
+	Link          string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +489,13 @@ func (x *AppendRequest) GetWithLineage() bool {
 		return x.WithLineage
 	}
 	return false
+}
+
+func (x *AppendRequest) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
 }
 
 type AppendResponse struct {
@@ -711,7 +726,10 @@ type AppendStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is an encoded ledger.Entry whose origin and system are the hospital and the
 	// name in the client's certificate. Send each writer's entries in order.
-	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Empty, or for each entry the link of its writer's entries before it, or 0. An entry with no link is appended only behind
+	// the writer's earlier entries on this stream, and may have to wait for their answers.
+	Links         []uint64 `protobuf:"fixed64,2,rep,packed,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +767,13 @@ func (*AppendStreamRequest) Descriptor() ([]byte, []int) {
 func (x *AppendStreamRequest) GetEntries() [][]byte {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *AppendStreamRequest) GetLinks() []uint64 {
+	if x != nil {
+		return x.Links
 	}
 	return nil
 }
@@ -909,7 +934,7 @@ func (x *Acknowledgement) GetShared() []uint32 {
 }
 
 // A Refusal answers an entry that gets no acknowledgement. The writer's later entries
-// are answered on their own merits: often with REASON_GAP.
+// are answered on their own merits: often with REASON_GAP or REASON_UNLINKED.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1009,7 +1034,9 @@ func (x *LastSequenceRequest) GetWriter() string {
 type LastSequenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last sequence number that is used, or 0 if the writer is new.
-	Sequence      uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The link of the entries up to that number, to give with the next.
+	Link          string `protobuf:"bytes,2,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,17 +1078,29 @@ func (x *LastSequenceResponse) GetSequence() uint64 {
 	return 0
 }
 
-// A request may have a pack, a ping and a probe. A stream's packs should be of one run.
+func (x *LastSequenceResponse) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
+// A packer sends these to an acceptor on a pack stream, which is not gRPC: see docs/api.md.
+// A request has a pack or a probe. A stream's packs should be of one run.
 type PackStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded ledger.PackHeader. The signer must be the caller, unless that is a node.
 	Header  []byte `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Summary []byte `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
-	Body    []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	// If not 0, the home sends it back at once.
-	Ping uint64 `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`
-	// If not 0, the home sends it back once it has had a barrier committed.
-	Probe         uint64 `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	// If it is given, the acceptor checks the pack whole, and holds it.
+	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// Have the pack listed, and send back what became of it.
+	Offer bool `protobuf:"varint,4,opt,name=offer,proto3" json:"offer,omitempty"`
+	// If not 0, the acceptor sends it back once it has had a barrier committed.
+	Probe uint64 `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Copy the pack to the other acceptors, except those with these keys. It needs the body.
+	Forward       bool     `protobuf:"varint,6,opt,name=forward,proto3" json:"forward,omitempty"`
+	Except        [][]byte `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,11 +1156,11 @@ func (x *PackStreamRequest) GetBody() []byte {
 	return nil
 }
 
-func (x *PackStreamRequest) GetPing() uint64 {
+func (x *PackStreamRequest) GetOffer() bool {
 	if x != nil {
-		return x.Ping
+		return x.Offer
 	}
-	return 0
+	return false
 }
 
 func (x *PackStreamRequest) GetProbe() uint64 {
@@ -1131,25 +1170,45 @@ func (x *PackStreamRequest) GetProbe() uint64 {
 	return 0
 }
 
+func (x *PackStreamRequest) GetForward() bool {
+	if x != nil {
+		return x.Forward
+	}
+	return false
+}
+
+func (x *PackStreamRequest) GetExcept() [][]byte {
+	if x != nil {
+		return x.Except
+	}
+	return nil
+}
+
 // Only the commits and the placements in a response can be checked. The rest is hints.
 type PackStreamResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Listed []*Listed              `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
-	// The numbers of packs that no block will list from now on. A block may have listed one before.
-	Void []uint64 `protobuf:"varint,2,rep,packed,name=void,proto3" json:"void,omitempty"`
-	// An encoded ledger.Commit of the home's last block, now and then. A pack's last height is counted from it.
+	// The numbers of offered packs that no block will list from now on. A block may have listed one before.
+	Expired []uint64 `protobuf:"varint,2,rep,packed,name=expired,proto3" json:"expired,omitempty"`
+	// An encoded ledger.Commit of the node's last block, now and then. A pack's last height is counted from it.
 	Head []byte `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
-	// The height of the home's last block.
+	// The height of the node's last block.
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	// The bytes a second that the home has lately taken from all makers, and that it can take with ease.
-	// The capacity is small at the leader, and 0 at a node that should be a home only for want of others.
-	Intake   uint64 `protobuf:"varint,5,opt,name=intake,proto3" json:"intake,omitempty"`
-	Capacity uint64 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// The bytes of the summaries and bodies that the home has taken from this stream.
-	Received uint64 `protobuf:"varint,7,opt,name=received,proto3" json:"received,omitempty"`
-	// The latest of each that is answered.
-	Ping          uint64 `protobuf:"varint,8,opt,name=ping,proto3" json:"ping,omitempty"`
-	Probe         uint64 `protobuf:"varint,9,opt,name=probe,proto3" json:"probe,omitempty"`
+	// The node's key.
+	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	// The number of acceptors, if the node is one, and otherwise 0.
+	Group uint32 `protobuf:"varint,6,opt,name=group,proto3" json:"group,omitempty"`
+	// The next round will begin in a moment, without this node.
+	Leaving bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leads   bool `protobuf:"varint,8,opt,name=leads,proto3" json:"leads,omitempty"`
+	// The latest that is answered.
+	Probe uint64 `protobuf:"varint,9,opt,name=probe,proto3" json:"probe,omitempty"`
+	// So little is being appended that a small pack may ride in its block.
+	Quiet bool    `protobuf:"varint,10,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	Late  []*Late `protobuf:"bytes,11,rep,name=late,proto3" json:"late,omitempty"`
+	// If set, the stream ends with this error, which a call would have returned with this gRPC code.
+	Failure       *Failure `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
+	FailureCode   uint32   `protobuf:"varint,13,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,9 +1250,9 @@ func (x *PackStreamResponse) GetListed() []*Listed {
 	return nil
 }
 
-func (x *PackStreamResponse) GetVoid() []uint64 {
+func (x *PackStreamResponse) GetExpired() []uint64 {
 	if x != nil {
-		return x.Void
+		return x.Expired
 	}
 	return nil
 }
@@ -1212,32 +1271,32 @@ func (x *PackStreamResponse) GetHeight() uint64 {
 	return 0
 }
 
-func (x *PackStreamResponse) GetIntake() uint64 {
+func (x *PackStreamResponse) GetKey() []byte {
 	if x != nil {
-		return x.Intake
+		return x.Key
+	}
+	return nil
+}
+
+func (x *PackStreamResponse) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
 	}
 	return 0
 }
 
-func (x *PackStreamResponse) GetCapacity() uint64 {
+func (x *PackStreamResponse) GetLeaving() bool {
 	if x != nil {
-		return x.Capacity
+		return x.Leaving
 	}
-	return 0
+	return false
 }
 
-func (x *PackStreamResponse) GetReceived() uint64 {
+func (x *PackStreamResponse) GetLeads() bool {
 	if x != nil {
-		return x.Received
+		return x.Leads
 	}
-	return 0
-}
-
-func (x *PackStreamResponse) GetPing() uint64 {
-	if x != nil {
-		return x.Ping
-	}
-	return 0
+	return false
 }
 
 func (x *PackStreamResponse) GetProbe() uint64 {
@@ -1247,20 +1306,106 @@ func (x *PackStreamResponse) GetProbe() uint64 {
 	return 0
 }
 
+func (x *PackStreamResponse) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
+func (x *PackStreamResponse) GetLate() []*Late {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
+func (x *PackStreamResponse) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *PackStreamResponse) GetFailureCode() uint32 {
+	if x != nil {
+		return x.FailureCode
+	}
+	return 0
+}
+
+// Late says that some holders of an offered pack are so far behind the others that it cannot be listed yet.
+type Late struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The keys of those that are known to hold it, run together.
+	Holders       []byte `protobuf:"bytes,2,opt,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Late) Reset() {
+	*x = Late{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Late) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Late) ProtoMessage() {}
+
+func (x *Late) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Late.ProtoReflect.Descriptor instead.
+func (*Late) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Late) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Late) GetHolders() []byte {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 // Listed proves that a block lists some packs.
 type Listed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded ledger.Commit whose first block lists them.
 	Commit []byte `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Each is an encoded ledger.Placement.
-	Placements    [][]byte `protobuf:"bytes,2,rep,name=placements,proto3" json:"placements,omitempty"`
+	Placements [][]byte `protobuf:"bytes,2,rep,name=placements,proto3" json:"placements,omitempty"`
+	// For each, the keys of the acceptors that the node knew to hold the pack, run together. It is a hint.
+	Holders [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The encoded ledger.Charter of the commit's round, the first time that a stream has need of it.
+	Charter       []byte `protobuf:"bytes,4,opt,name=charter,proto3" json:"charter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1417,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1430,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Listed) GetCommit() []byte {
@@ -1302,6 +1447,20 @@ func (x *Listed) GetPlacements() [][]byte {
 	return nil
 }
 
+func (x *Listed) GetHolders() [][]byte {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Listed) GetCharter() []byte {
+	if x != nil {
+		return x.Charter
+	}
+	return nil
+}
+
 type TraceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 2,048, of the caller's hospital. A writer may ask only about its own system.
@@ -1312,7 +1471,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1483,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1496,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TraceRequest) GetEntries() []*Resent {
@@ -1363,7 +1522,7 @@ type Resent struct {
 
 func (x *Resent) Reset() {
 	*x = Resent{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1534,7 @@ func (x *Resent) String() string {
 func (*Resent) ProtoMessage() {}
 
 func (x *Resent) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1547,7 @@ func (x *Resent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resent.ProtoReflect.Descriptor instead.
 func (*Resent) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resent) GetSystem() string {
@@ -1441,7 +1600,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1612,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1625,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TraceResponse) GetAcknowledgements() []*Acknowledgement {
@@ -1521,7 +1680,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1692,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1705,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -1646,7 +1805,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1817,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1830,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadResponse) GetFrom() uint64 {
@@ -1742,7 +1901,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1913,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1926,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Selection) GetCommit() []byte {
@@ -1803,7 +1962,7 @@ type SelectedPack struct {
 
 func (x *SelectedPack) Reset() {
 	*x = SelectedPack{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1974,7 @@ func (x *SelectedPack) String() string {
 func (*SelectedPack) ProtoMessage() {}
 
 func (x *SelectedPack) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1987,7 @@ func (x *SelectedPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectedPack.ProtoReflect.Descriptor instead.
 func (*SelectedPack) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SelectedPack) GetBlock() uint32 {
@@ -1886,7 +2045,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2057,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2070,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -1996,7 +2155,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2167,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2180,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupRequest) GetKey() string {
@@ -2089,7 +2248,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2260,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2273,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupResponse) GetEntries() []*Entry {
@@ -2177,7 +2336,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2348,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2361,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -2229,7 +2388,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2400,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2413,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -2279,7 +2438,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2450,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2463,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -2357,7 +2516,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2528,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2541,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -2441,7 +2600,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2612,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2625,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -2498,7 +2657,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2669,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2682,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 type LineageRequest struct {
@@ -2542,7 +2701,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2713,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2726,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -2612,7 +2771,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2783,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2796,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -2669,7 +2828,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2840,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2853,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 type EvidenceResponse struct {
@@ -2707,7 +2866,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2878,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2891,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -2754,7 +2913,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2925,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2938,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -2815,7 +2974,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2986,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2999,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -2908,14 +3067,17 @@ type Member struct {
 	// An encoded ledger.NodeInfo, which proves its name, key and address. Only Members sets it.
 	NodeInfo []byte `protobuf:"bytes,15,opt,name=node_info,json=nodeInfo,proto3" json:"node_info,omitempty"`
 	// It is among the acceptors that last certified a block. A leaver is a good gateway until that ends.
-	Voting        bool `protobuf:"varint,16,opt,name=voting,proto3" json:"voting,omitempty"`
+	Voting bool `protobuf:"varint,16,opt,name=voting,proto3" json:"voting,omitempty"`
+	// Its program's version, and the latest protocol version that the program has, as it last signed them.
+	Version       string `protobuf:"bytes,17,opt,name=version,proto3" json:"version,omitempty"`
+	Protocol      uint32 `protobuf:"varint,18,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3089,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3102,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Member) GetName() string {
@@ -3041,6 +3203,20 @@ func (x *Member) GetVoting() bool {
 	return false
 }
 
+func (x *Member) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Member) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3049,7 +3225,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3237,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3250,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 type StatusResponse struct {
@@ -3119,14 +3295,17 @@ type StatusResponse struct {
 	// if the node has seen no commit since it started.
 	Commit []byte `protobuf:"bytes,15,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Set if the node that answered has an archive, and takes part in filling it.
-	Archive       *ArchiveStatus `protobuf:"bytes,32,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archive *ArchiveStatus `protobuf:"bytes,32,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The log's protocol version, and the hospital whose operator has asked for the next, if one has.
+	Protocol       uint32 `protobuf:"varint,33,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	UpgradeAskedBy string `protobuf:"bytes,34,opt,name=upgrade_asked_by,json=upgradeAskedBy,proto3" json:"upgrade_asked_by,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3317,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3330,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -3301,6 +3480,20 @@ func (x *StatusResponse) GetArchive() *ArchiveStatus {
 	return nil
 }
 
+func (x *StatusResponse) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetUpgradeAskedBy() string {
+	if x != nil {
+		return x.UpgradeAskedBy
+	}
+	return ""
+}
+
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The age of the oldest entry that is not yet archived and checked, or 0 if none is waiting.
@@ -3308,14 +3501,16 @@ type ArchiveStatus struct {
 	// The first block that nodes must still keep.
 	KeepFromHeight uint64 `protobuf:"varint,2,opt,name=keep_from_height,json=keepFromHeight,proto3" json:"keep_from_height,omitempty"`
 	// What the archive does not protect against, in sentences. None of these makes the cluster unhealthy.
-	Caveats       []string `protobuf:"bytes,3,rep,name=caveats,proto3" json:"caveats,omitempty"`
+	Caveats []string `protobuf:"bytes,3,rep,name=caveats,proto3" json:"caveats,omitempty"`
+	// Only the archive can be counted on for the positions below this one, since most acceptors do not hold them. Only the leader says.
+	OnlyCopyBelow *uint64 `protobuf:"varint,4,opt,name=only_copy_below,json=onlyCopyBelow,proto3,oneof" json:"only_copy_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3522,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3535,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -3364,6 +3559,13 @@ func (x *ArchiveStatus) GetCaveats() []string {
 	return nil
 }
 
+func (x *ArchiveStatus) GetOnlyCopyBelow() uint64 {
+	if x != nil && x.OnlyCopyBelow != nil {
+		return *x.OnlyCopyBelow
+	}
+	return 0
+}
+
 type Peer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3384,7 +3586,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3598,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3611,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Peer) GetName() string {
@@ -3481,7 +3683,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3695,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3708,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -3534,7 +3736,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3748,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3761,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Seat) GetName() string {
@@ -3588,7 +3790,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3802,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3815,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -3631,6 +3833,7 @@ type SubmitResponse struct {
 	// What is being waited for, in a sentence.
 	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	// For a revocation: two hospitals have revoked the key. Another hospital's key, or an operator's, is refused only then.
+	// For a waiver: it holds. For an upgrade: the log has been switched.
 	Seconded      bool `protobuf:"varint,3,opt,name=seconded,proto3" json:"seconded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3638,7 +3841,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3853,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3866,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -3697,7 +3900,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3912,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3925,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -3740,7 +3943,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3955,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3968,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 type ShutOutRequest struct {
@@ -3780,7 +3983,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3995,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +4008,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -3832,7 +4035,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +4047,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +4060,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -3877,7 +4080,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4092,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4105,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -3927,7 +4130,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4142,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4155,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -3994,7 +4197,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4209,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4222,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -4070,14 +4273,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x120\n" +
 	"\x11conflict_position\x18\x05 \x01(\x04H\x00R\x10conflictPosition\x88\x01\x01\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusalB\x14\n" +
-	"\x12_conflict_position\"\xbb\x01\n" +
+	"\x12_conflict_position\"\xcf\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12'\n" +
 	"\x0funchanged_since\x18\x05 \x01(\tR\x0eunchangedSince\x12!\n" +
-	"\fwith_lineage\x18\x06 \x01(\bR\vwithLineage\"F\n" +
+	"\fwith_lineage\x18\x06 \x01(\bR\vwithLineage\x12\x12\n" +
+	"\x04link\x18\a \x01(\tR\x04link\"F\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\"\x97\x01\n" +
@@ -4091,9 +4295,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x88\x01\x01\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailureB\v\n" +
-	"\t_position\"/\n" +
+	"\t_position\"E\n" +
 	"\x13AppendStreamRequest\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xaa\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x12\x14\n" +
+	"\x05links\x18\x02 \x03(\x06R\x05links\"\xaa\x01\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
@@ -4109,30 +4314,43 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\"-\n" +
 	"\x13LastSequenceRequest\x12\x16\n" +
-	"\x06writer\x18\x01 \x01(\tR\x06writer\"2\n" +
+	"\x06writer\x18\x01 \x01(\tR\x06writer\"F\n" +
 	"\x14LastSequenceResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\x83\x01\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04link\x18\x02 \x01(\tR\x04link\"\xb7\x01\n" +
 	"\x11PackStreamRequest\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\fR\asummary\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\x12\x12\n" +
-	"\x04ping\x18\x04 \x01(\x04R\x04ping\x12\x14\n" +
-	"\x05probe\x18\x05 \x01(\x04R\x05probe\"\xfa\x01\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
+	"\x05offer\x18\x04 \x01(\bR\x05offer\x12\x14\n" +
+	"\x05probe\x18\x05 \x01(\x04R\x05probe\x12\x18\n" +
+	"\aforward\x18\x06 \x01(\bR\aforward\x12\x16\n" +
+	"\x06except\x18\a \x03(\fR\x06except\"\x82\x03\n" +
 	"\x12PackStreamResponse\x12*\n" +
-	"\x06listed\x18\x01 \x03(\v2\x12.kestrel.v1.ListedR\x06listed\x12\x12\n" +
-	"\x04void\x18\x02 \x03(\x04R\x04void\x12\x12\n" +
+	"\x06listed\x18\x01 \x03(\v2\x12.kestrel.v1.ListedR\x06listed\x12\x18\n" +
+	"\aexpired\x18\x02 \x03(\x04R\aexpired\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\fR\x04head\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06intake\x18\x05 \x01(\x04R\x06intake\x12\x1a\n" +
-	"\bcapacity\x18\x06 \x01(\x04R\bcapacity\x12\x1a\n" +
-	"\breceived\x18\a \x01(\x04R\breceived\x12\x12\n" +
-	"\x04ping\x18\b \x01(\x04R\x04ping\x12\x14\n" +
-	"\x05probe\x18\t \x01(\x04R\x05probe\"@\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12\x14\n" +
+	"\x05group\x18\x06 \x01(\rR\x05group\x12\x18\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\x12\x14\n" +
+	"\x05leads\x18\b \x01(\bR\x05leads\x12\x14\n" +
+	"\x05probe\x18\t \x01(\x04R\x05probe\x12\x14\n" +
+	"\x05quiet\x18\n" +
+	" \x01(\bR\x05quiet\x12$\n" +
+	"\x04late\x18\v \x03(\v2\x10.kestrel.v1.LateR\x04late\x12-\n" +
+	"\afailure\x18\f \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12!\n" +
+	"\ffailure_code\x18\r \x01(\rR\vfailureCode\"8\n" +
+	"\x04Late\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
+	"\aholders\x18\x02 \x01(\fR\aholders\"t\n" +
 	"\x06Listed\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1e\n" +
 	"\n" +
 	"placements\x18\x02 \x03(\fR\n" +
-	"placements\"<\n" +
+	"placements\x12\x18\n" +
+	"\aholders\x18\x03 \x03(\fR\aholders\x12\x18\n" +
+	"\acharter\x18\x04 \x01(\fR\acharter\"<\n" +
 	"\fTraceRequest\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.kestrel.v1.ResentR\aentries\"\x80\x01\n" +
 	"\x06Resent\x12\x16\n" +
@@ -4253,7 +4471,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
 	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
-	"\acharter\x18\x06 \x01(\fR\acharter\"\x9b\x03\n" +
+	"\acharter\x18\x06 \x01(\fR\acharter\"\xd1\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -4270,8 +4488,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\fgateway_only\x18\r \x01(\bR\vgatewayOnly\x12\x12\n" +
 	"\x04site\x18\x0e \x01(\tR\x04site\x12\x1b\n" +
 	"\tnode_info\x18\x0f \x01(\fR\bnodeInfo\x12\x16\n" +
-	"\x06voting\x18\x10 \x01(\bR\x06voting\"\x0f\n" +
-	"\rStatusRequest\"\xae\x05\n" +
+	"\x06voting\x18\x10 \x01(\bR\x06voting\x12\x18\n" +
+	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
+	"\bprotocol\x18\x12 \x01(\rR\bprotocol\"\x0f\n" +
+	"\rStatusRequest\"\xf4\x05\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -4294,13 +4514,17 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05peers\x18\r \x03(\v2\x10.kestrel.v1.PeerR\x05peers\x120\n" +
 	"\bcampaign\x18\x0e \x01(\v2\x14.kestrel.v1.CampaignR\bcampaign\x12\x16\n" +
 	"\x06commit\x18\x0f \x01(\fR\x06commit\x123\n" +
-	"\aarchive\x18  \x01(\v2\x19.kestrel.v1.ArchiveStatusR\aarchiveB\f\n" +
+	"\aarchive\x18  \x01(\v2\x19.kestrel.v1.ArchiveStatusR\aarchive\x12\x1a\n" +
+	"\bprotocol\x18! \x01(\rR\bprotocol\x12(\n" +
+	"\x10upgrade_asked_by\x18\" \x01(\tR\x0eupgradeAskedByB\f\n" +
 	"\n" +
-	"_tolerates\"j\n" +
+	"_tolerates\"\xab\x01\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12(\n" +
 	"\x10keep_from_height\x18\x02 \x01(\x04R\x0ekeepFromHeight\x12\x18\n" +
-	"\acaveats\x18\x03 \x03(\tR\acaveats\"\xd8\x01\n" +
+	"\acaveats\x18\x03 \x03(\tR\acaveats\x12+\n" +
+	"\x0fonly_copy_below\x18\x04 \x01(\x04H\x00R\ronlyCopyBelow\x88\x01\x01B\x12\n" +
+	"\x10_only_copy_below\"\xd8\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12\x1c\n" +
@@ -4343,7 +4567,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1c\n" +
-	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xa3\x02\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xb8\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +
@@ -4351,7 +4575,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x12REASON_UNTRACEABLE\x10\x03\x12\x12\n" +
 	"\x0eREASON_EXPIRED\x10\x04\x12\x0f\n" +
 	"\vREASON_GONE\x10\x05\x12\x1b\n" +
-	"\x17REASON_CONDITION_FAILED\x10\f\x12\x0e\n" +
+	"\x17REASON_CONDITION_FAILED\x10\f\x12\x13\n" +
+	"\x0fREASON_UNLINKED\x10\x14\x12\x0e\n" +
 	"\n" +
 	"REASON_GAP\x10\x06\x12\x0f\n" +
 	"\vREASON_BUSY\x10\a\x12\x1a\n" +
@@ -4377,14 +4602,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xde\b\n" +
+	"STAGE_DONE\x10\x052\x8d\b\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
 	"\fAppendStream\x12\x1f.kestrel.v1.AppendStreamRequest\x1a .kestrel.v1.AppendStreamResponse(\x010\x01\x12Q\n" +
-	"\fLastSequence\x12\x1f.kestrel.v1.LastSequenceRequest\x1a .kestrel.v1.LastSequenceResponse\x12O\n" +
-	"\n" +
-	"PackStream\x12\x1d.kestrel.v1.PackStreamRequest\x1a\x1e.kestrel.v1.PackStreamResponse(\x010\x01\x12<\n" +
+	"\fLastSequence\x12\x1f.kestrel.v1.LastSequenceRequest\x1a .kestrel.v1.LastSequenceResponse\x12<\n" +
 	"\x05Trace\x12\x18.kestrel.v1.TraceRequest\x1a\x19.kestrel.v1.TraceResponse\x12;\n" +
 	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse0\x01\x12=\n" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
@@ -4415,7 +4638,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Confirm)(0),                 // 1: kestrel.v1.Confirm
@@ -4435,46 +4658,47 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*LastSequenceResponse)(nil), // 15: kestrel.v1.LastSequenceResponse
 	(*PackStreamRequest)(nil),    // 16: kestrel.v1.PackStreamRequest
 	(*PackStreamResponse)(nil),   // 17: kestrel.v1.PackStreamResponse
-	(*Listed)(nil),               // 18: kestrel.v1.Listed
-	(*TraceRequest)(nil),         // 19: kestrel.v1.TraceRequest
-	(*Resent)(nil),               // 20: kestrel.v1.Resent
-	(*TraceResponse)(nil),        // 21: kestrel.v1.TraceResponse
-	(*ReadRequest)(nil),          // 22: kestrel.v1.ReadRequest
-	(*ReadResponse)(nil),         // 23: kestrel.v1.ReadResponse
-	(*Selection)(nil),            // 24: kestrel.v1.Selection
-	(*SelectedPack)(nil),         // 25: kestrel.v1.SelectedPack
-	(*Entry)(nil),                // 26: kestrel.v1.Entry
-	(*LookupRequest)(nil),        // 27: kestrel.v1.LookupRequest
-	(*LookupResponse)(nil),       // 28: kestrel.v1.LookupResponse
-	(*ReceiptRequest)(nil),       // 29: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 30: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 31: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 32: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 33: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 34: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 35: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 36: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 37: kestrel.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),     // 38: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 39: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 40: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 41: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 42: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 43: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 44: kestrel.v1.ArchiveStatus
-	(*Peer)(nil),                 // 45: kestrel.v1.Peer
-	(*Campaign)(nil),             // 46: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 47: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 48: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 49: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 50: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 51: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 52: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 53: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 54: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 55: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 56: kestrel.v1.Action
-	nil,                          // 57: kestrel.v1.TraceResponse.OthersEntry
+	(*Late)(nil),                 // 18: kestrel.v1.Late
+	(*Listed)(nil),               // 19: kestrel.v1.Listed
+	(*TraceRequest)(nil),         // 20: kestrel.v1.TraceRequest
+	(*Resent)(nil),               // 21: kestrel.v1.Resent
+	(*TraceResponse)(nil),        // 22: kestrel.v1.TraceResponse
+	(*ReadRequest)(nil),          // 23: kestrel.v1.ReadRequest
+	(*ReadResponse)(nil),         // 24: kestrel.v1.ReadResponse
+	(*Selection)(nil),            // 25: kestrel.v1.Selection
+	(*SelectedPack)(nil),         // 26: kestrel.v1.SelectedPack
+	(*Entry)(nil),                // 27: kestrel.v1.Entry
+	(*LookupRequest)(nil),        // 28: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),       // 29: kestrel.v1.LookupResponse
+	(*ReceiptRequest)(nil),       // 30: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 31: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 32: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 33: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 34: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 35: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 36: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 37: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 38: kestrel.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 39: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 40: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 41: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 42: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 43: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 44: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 45: kestrel.v1.ArchiveStatus
+	(*Peer)(nil),                 // 46: kestrel.v1.Peer
+	(*Campaign)(nil),             // 47: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 48: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 49: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 50: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 51: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 52: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 53: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 54: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 55: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 56: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 57: kestrel.v1.Action
+	nil,                          // 58: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -4484,70 +4708,70 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	12, // 4: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
 	13, // 5: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
 	4,  // 6: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
-	18, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
-	20, // 8: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
-	12, // 9: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	57, // 10: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
-	26, // 11: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	24, // 12: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	25, // 13: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	26, // 14: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	24, // 15: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	1,  // 16: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	41, // 17: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	2,  // 18: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	41, // 19: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	45, // 20: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	46, // 21: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	44, // 22: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	47, // 23: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	3,  // 24: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	56, // 25: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	5,  // 26: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	7,  // 27: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	10, // 28: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	14, // 29: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	16, // 30: kestrel.v1.Log.PackStream:input_type -> kestrel.v1.PackStreamRequest
-	19, // 31: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	22, // 32: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	22, // 33: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	27, // 34: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	29, // 35: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	31, // 36: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	33, // 37: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	35, // 38: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	37, // 39: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	39, // 40: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	42, // 41: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	48, // 42: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	50, // 43: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	52, // 44: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	54, // 45: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	6,  // 46: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	8,  // 47: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	11, // 48: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	15, // 49: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	17, // 50: kestrel.v1.Log.PackStream:output_type -> kestrel.v1.PackStreamResponse
-	21, // 51: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	23, // 52: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	23, // 53: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	28, // 54: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	30, // 55: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	32, // 56: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	34, // 57: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	36, // 58: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	38, // 59: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	40, // 60: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	43, // 61: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	49, // 62: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	51, // 63: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	53, // 64: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	55, // 65: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	46, // [46:66] is the sub-list for method output_type
-	26, // [26:46] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
+	18, // 8: kestrel.v1.PackStreamResponse.late:type_name -> kestrel.v1.Late
+	4,  // 9: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
+	21, // 10: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
+	12, // 11: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	58, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	27, // 13: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	25, // 14: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
+	26, // 15: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	27, // 16: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	25, // 17: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	1,  // 18: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	42, // 19: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	2,  // 20: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	42, // 21: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	46, // 22: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	47, // 23: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	45, // 24: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	48, // 25: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	3,  // 26: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	57, // 27: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	5,  // 28: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	7,  // 29: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	10, // 30: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	14, // 31: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	20, // 32: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	23, // 33: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	23, // 34: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	28, // 35: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 36: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	32, // 37: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	34, // 38: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	36, // 39: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	38, // 40: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	40, // 41: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	43, // 42: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	49, // 43: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	51, // 44: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	53, // 45: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	55, // 46: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	6,  // 47: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	8,  // 48: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	11, // 49: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	15, // 50: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	22, // 51: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	24, // 52: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	24, // 53: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	29, // 54: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	31, // 55: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	33, // 56: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	35, // 57: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	37, // 58: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	39, // 59: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	41, // 60: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	44, // 61: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	50, // 62: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	52, // 63: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	54, // 64: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	56, // 65: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	47, // [47:66] is the sub-list for method output_type
+	28, // [28:47] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -4557,14 +4781,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	}
 	file_kestrel_v1_kestrel_proto_msgTypes[0].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[39].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[40].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

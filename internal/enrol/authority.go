@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -15,12 +16,13 @@ import (
 )
 
 const (
-	year = 365 * 24 * time.Hour
+	day  = 24 * time.Hour
+	year = 365 * day
 
 	rootLifetime        = 30 * year
 	certificateLifetime = 2 * year
 	// backdating lets a machine whose clock is behind use a new certificate.
-	backdating = 24 * time.Hour
+	backdating = day
 )
 
 // An Authority is the consortium's root key and its certificate.
@@ -56,11 +58,13 @@ func NewAuthority(name string, key ed25519.PrivateKey) (*Authority, error) {
 }
 
 func newAuthority(name string, key ed25519.PrivateKey, uris []*url.URL) (*Authority, error) {
-	template := newTemplate(pkix.Name{CommonName: name}, rootLifetime)
-	template.URIs = uris
-	template.IsCA, template.MaxPathLenZero = true, true
-	template.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
-	root, err := certify(template, ledger.KeyOf(key), template, key)
+	p256Root, err := newP256Root(name, key)
+	if err != nil {
+		return nil, err
+	}
+	template := newRootTemplate(pkix.Name{CommonName: name})
+	template.URIs = append(uris, p256Root)
+	root, err := certify(template, key.Public(), template, key)
 	if err != nil {
 		return nil, err
 	}
@@ -76,6 +80,31 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) {
 	if err := id.check(); err != nil {
 		return nil, err
 	}
+	template := newLeafTemplate(id, hosts)
+	if id.Writer {
+		template.URIs = []*url.URL{writerURI(id.enrolment(ledger.RoleWriter).Sign(a.PrivateKey))}
+	}
+	certificate, err := certify(template, ed25519.PublicKey(id.Key[:]), a.Root, a.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	grant := &Grant{Root: a.Root, Certificate: certificate}
+	if role := id.role(); role != "" {
+		enrolment := id.enrolment(role).Sign(a.PrivateKey)
+		grant.Enrolment = &enrolment
+	}
+	return grant, nil
+}
+
+func newRootTemplate(subject pkix.Name) *x509.Certificate {
+	template := newTemplate(subject, rootLifetime)
+	template.IsCA = true
+	template.MaxPathLenZero = true
+	template.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
+	return template
+}
+
+func newLeafTemplate(id Identity, hosts []string) *x509.Certificate {
 	subject := pkix.Name{CommonName: id.Name, Organization: []string{id.Hospital}, OrganizationalUnit: id.Rights()}
 	template := newTemplate(subject, certificateLifetime)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
@@ -90,19 +119,7 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	if id.Writer {
-		template.URIs = []*url.URL{writerURI(id.enrolment(ledger.RoleWriter).Sign(a.PrivateKey))}
-	}
-	certificate, err := certify(template, id.Key, a.Root, a.PrivateKey)
-	if err != nil {
-		return nil, err
-	}
-	grant := &Grant{Root: a.Root, Certificate: certificate}
-	if role := id.role(); role != "" {
-		enrolment := id.enrolment(role).Sign(a.PrivateKey)
-		grant.Enrolment = &enrolment
-	}
-	return grant, nil
+	return template
 }
 
 func newTemplate(subject pkix.Name, lifetime time.Duration) *x509.Certificate {
@@ -115,8 +132,8 @@ func newTemplate(subject pkix.Name, lifetime time.Duration) *x509.Certificate {
 	}
 }
 
-func certify(template *x509.Certificate, key ledger.Key, parent *x509.Certificate, signer ed25519.PrivateKey) (*x509.Certificate, error) {
-	der, err := x509.CreateCertificate(rand.Reader, template, parent, ed25519.PublicKey(key[:]), signer)
+func certify(template *x509.Certificate, key crypto.PublicKey, parent *x509.Certificate, signer crypto.Signer) (*x509.Certificate, error) {
+	der, err := x509.CreateCertificate(rand.Reader, template, parent, key, signer)
 	if err != nil {
 		return nil, fmt.Errorf("certifying %q: %w", template.Subject.CommonName, err)
 	}

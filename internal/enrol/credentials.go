@@ -19,6 +19,7 @@ type Credentials struct {
 
 	roots   *x509.CertPool
 	renewal *renewal
+	files   Files // empty unless they were loaded
 }
 
 // NewCredentials checks that a grant is sound, in date, and for this key.
@@ -29,12 +30,15 @@ func NewCredentials(key ed25519.PrivateKey, grant Grant) (*Credentials, error) {
 	}
 	c := &Credentials{Grant: grant, PrivateKey: key, RootKey: ledger.Key(rootKey), roots: x509.NewCertPool()}
 	c.roots.AddCert(grant.Root)
+	p256Root, err := P256Root(grant.Root)
+	if err == nil {
+		c.roots.AddCert(p256Root)
+	}
 	c.renewal = &renewal{current: grant.Certificate}
-	var err error
 	if c.Identity, err = c.Verify(grant.Certificate); err != nil {
 		return nil, fmt.Errorf("%w: have the request enrolled again", err)
 	}
-	if c.Key != ledger.KeyOf(key) {
+	if c.Key != ledger.KeyOf(key) || grant.Certificate.PublicKeyAlgorithm != x509.Ed25519 {
 		return nil, fmt.Errorf("the certificate of %s is for another key: use the files issued for this key's request", c.Name)
 	}
 	if e := c.Enrolment; e != nil {
@@ -52,7 +56,8 @@ func NewCredentials(key ed25519.PrivateKey, grant Grant) (*Credentials, error) {
 // for the caller to check, with [IdentityOf].
 func (c *Credentials) ServerTLS() *tls.Config {
 	config := c.baseTLS()
-	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, c.roots
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.ClientCAs = c.roots
 	return config
 }
 
@@ -74,7 +79,7 @@ func (c *Credentials) ClientTLS() *tls.Config {
 func (c *Credentials) baseTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.presented() },
+		GetCertificate:         c.presentedTo,
 		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.presented() },
 		SessionTicketsDisabled: true,
 	}

@@ -132,7 +132,7 @@ func TestCurlCanUseTheFiles(t *testing.T) {
 }
 
 func sampleRequest(t testing.TB) []byte {
-	request, err := enrol.NewRequest("n1", enrol.NewKey(), &enrol.NodeRequest{Incarnation: 7, PeerAddress: "a:1", ClientAddress: "b:2"})
+	request, err := enrol.NewRequest("n1", enrol.NewKey(), enrol.NewP256Key(), &enrol.NodeRequest{Incarnation: 7, PeerAddress: "a:1", ClientAddress: "b:2"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -148,7 +148,7 @@ func TestARequestCannotBeAltered(t *testing.T) {
 	if _, err := enrol.ParseRequest(good); err != nil {
 		t.Fatal(err)
 	}
-	for old, altered := range map[string]string{`"n1"`: `"n2"`, `"7"`: `"8"`, `"a:1"`: `"a:3"`, `"b:2"`: `"c:2"`, `"node"`: `"other"`} {
+	for old, altered := range map[string]string{`"n1"`: `"n2"`, `"7"`: `"8"`, `"a:1"`: `"a:3"`, `"b:2"`: `"c:2"`, `"node"`: `"other"`, `"p256_key":"B`: `"p256_key":"C`} {
 		if _, err := enrol.ParseRequest(bytes.Replace(good, []byte(old), []byte(altered), 1)); err == nil {
 			t.Errorf("the request still passes with %s for %s", altered, old)
 		}

@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"crypto/ed25519"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"net/url"
@@ -19,15 +20,27 @@ func NewEraAuthority(name string, key ed25519.PrivateKey, r *ledger.Recovery) (*
 
 // Teach requires that the log has named the credentials' root key, in genesis or in a recovery. It adds that recovery to the lineage.
 func (c *Credentials) Teach(lineage *ledger.Lineage) error {
-	if c.RootKey == lineage.Genesis().Root {
-		return nil
+	_, _, err := NamedRoot(c.Root, lineage)
+	return err
+}
+
+// NamedRoot returns a root certificate's key, and the era in which the log named that key. It adds that era's recovery to the lineage.
+func NamedRoot(root *x509.Certificate, lineage *ledger.Lineage) (key ledger.Key, era uint64, _ error) {
+	public, ok := root.PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return key, 0, errors.New("its root certificate has no Ed25519 key")
 	}
-	for _, uri := range c.Root.URIs {
+	key = ledger.Key(public)
+	if key == lineage.Genesis().Root {
+		return key, 0, nil
+	}
+	for _, uri := range root.URIs {
 		r := new(ledger.Recovery)
 		encoded, err := base64.RawURLEncoding.DecodeString(uri.Opaque)
-		if err == nil && uri.Scheme == recoveryScheme && ledger.Unmarshal(encoded, r) == nil && r.Root == c.RootKey && lineage.AddRecovery(r) == nil {
-			return nil
+		isRecovery := err == nil && uri.Scheme == recoveryScheme && ledger.Unmarshal(encoded, r) == nil
+		if isRecovery && r.Root == key && lineage.AddRecovery(r) == nil {
+			return key, r.Era(), nil
 		}
 	}
-	return errors.New("its root certificate and its genesis are of different consortiums")
+	return key, 0, errors.New("its root certificate and its genesis are of different consortiums")
 }

@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/json"
@@ -42,12 +43,13 @@ func Load(files Files) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", files.Certificate, err)
 	}
+	credentials.files = files
 	credentials.RenewFrom(files.Certificate)
 	return credentials, nil
 }
 
-// EncodeKey returns what ReadKey reads.
-func EncodeKey(key ed25519.PrivateKey) []byte {
+// EncodeKey returns a key as PKCS #8, which is what ReadKey reads.
+func EncodeKey(key crypto.Signer) []byte {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		panic(err) // only an unknown type of key fails

@@ -9,10 +9,10 @@
 // the name (CN), the hospital (O) and the rights (OU). Nodes and operators also
 // get a [ledger.Enrolment], which backs what they sign, for ever. So does a writer,
 // which signs packs: its enrolment is inside its certificate (writer.go).
+// Each key also has a P-256 twin, for TLS with programs that lack Ed25519 (p256.go).
 package enrol
 
 import (
-	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -33,24 +33,28 @@ type Identity struct {
 	Writer   bool // may append, with its hospital as the origin and its name as the system
 	Reader   bool // may read
 	Operator bool // may change the members, revoke keys and vouch for disks
+	Monitor  bool // may see the status and the metrics, as the others may, and nothing of any patient
 }
 
 // IdentityOf reads a certificate that the caller has verified against the root.
 func IdentityOf(certificate *x509.Certificate) (Identity, error) {
 	subject := certificate.Subject
-	key, ok := certificate.PublicKey.(ed25519.PublicKey)
+	key, ok := keyOf(certificate)
 	if !ok || len(subject.Organization) != 1 {
 		return Identity{}, fmt.Errorf("the certificate of %q lacks an Ed25519 key or a hospital", subject.CommonName)
 	}
-	id := Identity{Name: subject.CommonName, Hospital: subject.Organization[0], Key: ledger.Key(key)}
+	id := Identity{Name: subject.CommonName, Hospital: subject.Organization[0], Key: key}
 	if err := id.SetRights(subject.OrganizationalUnit); err != nil {
 		return Identity{}, fmt.Errorf("the certificate of %q: %w", id.Name, err)
+	}
+	if id.Node && certificate.PublicKeyAlgorithm != x509.Ed25519 {
+		return Identity{}, fmt.Errorf("the certificate of %q is a twin, which cannot speak for a node", id.Name)
 	}
 	return id, nil
 }
 
 func (id *Identity) rights() map[string]*bool {
-	return map[string]*bool{"node": &id.Node, "seat": &id.Seat, "writer": &id.Writer, "reader": &id.Reader, "operator": &id.Operator}
+	return map[string]*bool{"node": &id.Node, "seat": &id.Seat, "writer": &id.Writer, "reader": &id.Reader, "operator": &id.Operator, "monitor": &id.Monitor}
 }
 
 // Rights lists the identity's rights by name, in order.
@@ -71,7 +75,7 @@ func (id *Identity) SetRights(names []string) error {
 	for _, name := range names {
 		held, ok := rights[name]
 		if !ok {
-			return fmt.Errorf("%q is no right: choose from node, seat, writer, reader and operator", name)
+			return fmt.Errorf("%q is no right: choose from node, seat, writer, reader, operator and monitor", name)
 		}
 		*held = true
 	}
@@ -79,11 +83,11 @@ func (id *Identity) SetRights(names []string) error {
 }
 
 func (id Identity) check() error {
-	switch client := id.Writer || id.Reader || id.Operator; {
+	switch client := id.Writer || id.Reader || id.Operator || id.Monitor; {
 	case id.Seat && !id.Node:
 		return errors.New("only a node can have the right to a seat: give node,seat")
 	case !id.Node && !client:
-		return errors.New("no rights are given: choose from node, seat, writer, reader and operator")
+		return errors.New("no rights are given: choose from node, seat, writer, reader, operator and monitor")
 	case id.Node && client:
 		return errors.New("a node's key may have no other right than seat: give its hospital's systems keys of their own")
 	}

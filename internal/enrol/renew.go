@@ -43,7 +43,8 @@ func (c *Credentials) Current() (*x509.Certificate, error) {
 		return r.current, nil
 	}
 	renewed, err := c.readRenewal(r.path)
-	r.text, r.refused = text, err
+	r.text = text
+	r.refused = err
 	if err == nil {
 		r.current = renewed
 	}
@@ -56,7 +57,7 @@ func (c *Credentials) readRenewal(path string) (*x509.Certificate, error) {
 		return nil, err
 	}
 	id, err := c.Verify(certificate)
-	if err == nil && id != c.Identity {
+	if err == nil && (id != c.Identity || certificate.PublicKeyAlgorithm != x509.Ed25519) {
 		err = fmt.Errorf("%s differs in key, name, hospital or rights: that takes a restart", path)
 	}
 	return certificate, err

@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"crypto/ecdh"
+	"crypto/ecdsa"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ const requestPrefix = "kestrel request\x01"
 type Request struct {
 	Name      string           `json:"name"`
 	Key       ledger.Key       `json:"key"`
+	P256Key   []byte           `json:"p256_key,omitempty"` // its twin, as an uncompressed point
 	Node      *NodeRequest     `json:"node,omitempty"`
 	Signature ledger.Signature `json:"signature"` // shows that the sender holds the key
 }
@@ -34,8 +36,12 @@ type NodeRequest struct {
 }
 
 // NewRequest signs a request. Node is nil unless the key is a node's.
-func NewRequest(name string, key ed25519.PrivateKey, node *NodeRequest) (*Request, error) {
-	r := &Request{Name: name, Key: ledger.KeyOf(key), Node: node}
+func NewRequest(name string, key ed25519.PrivateKey, twin *ecdsa.PrivateKey, node *NodeRequest) (*Request, error) {
+	point, err := twin.PublicKey.Bytes()
+	if err != nil {
+		return nil, err
+	}
+	r := &Request{Name: name, Key: ledger.KeyOf(key), P256Key: point, Node: node}
 	if err := r.check(); err != nil {
 		return nil, err
 	}
@@ -107,6 +113,7 @@ type claim Request
 func (r *claim) Code(c *ledger.Codec) {
 	c.String(&r.Name)
 	r.Key.Code(c)
+	c.Bytes(&r.P256Key)
 	ledger.Optional(c, &r.Node)
 }
 

@@ -4,50 +4,76 @@ import (
 	"context"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/archive/archiver"
 	"example.com/kestrel/internal/consensus/paxos"
-	"example.com/kestrel/internal/storage/archive"
-	"example.com/kestrel/internal/storage/custody"
-	"example.com/kestrel/internal/storage/history"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/ledger"
 )
 
-// openArchive makes the keeper, if the log has an archive, and gives the history both.
-func (n *node) openArchive(c *history.Config) (err error) {
+// openArchive makes the keeper, if this node has an address for an archive, and gives the replicator both.
+func (n *node) openArchive(c *replicate.Config) (err error) {
 	if n.config.Archive == "" {
 		return nil
 	}
-	if c.Archive, err = archive.Open(n.config.Archive, n.lineage.ID()); err != nil {
+	if c.Archive, err = archive.OpenThrough(n.machine.DialArchive, n.config.Archive, n.lineage.ID()); err != nil {
 		return err
 	}
-	n.keeper = custody.New(custody.Config{
+	n.keeper = archiver.New(archiver.Config{
 		Archive: c.Archive, Lineage: n.lineage, Key: n.config.Credentials.PrivateKey, Discard: n.config.Discard, Logger: n.log,
-		Status: n.status.Load, Outline: n.store.ReadBlock, Proposal: n.store.Proposal, SpareIn: n.gather.SpareIn, SpareOut: n.gather.SpareOut,
-		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.Custody, frame) },
+		Status: n.status.Load, Outline: n.store.ReadBlock, Certificate: n.certificate,
+		Proposal: func(h ledger.Height) (*ledger.Proposal, error) { return n.replicator.History.Proposal(h) },
+		Send:     func(to ledger.Key, frame []byte) { n.network.Send(to, peer.Attestations, frame) },
 		Read: func(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
-			return n.history.ReadFromNodes(ctx, from, maxBytes)
+			return n.replicator.History.ReadFromNodes(ctx, from, maxBytes)
 		},
 	})
-	c.Custody = n.keeper
+	c.Archiver = n.keeper
 	return nil
 }
 
-// withCustody adds to a holding what the archive lets this node do without.
-func (n *node) withCustody(h paxos.Holding) paxos.Holding {
+// certificate returns that of a committed block, or nil if the store has none for just that block.
+func (n *node) certificate(height ledger.Height) *ledger.Certificate {
+	span, err := n.store.Read(height, 0)
+	if err != nil || span.Certificate.Tip.Height != height {
+		return nil
+	}
+	return &span.Certificate
+}
+
+// withArchive adds to a holding what the archive lets this node do without.
+func (n *node) withArchive(h paxos.Holding) paxos.Holding {
 	if n.keeper != nil {
 		standing := n.keeper.Standing()
-		h.Dispensable, h.Archive, h.ArchiveFault = max(h.Dispensable, standing.Below), standing.Marker, standing.Faulty
+		h.Dispensable = max(h.Dispensable, standing.Below)
+		h.Archive = standing.Marker
+		h.ArchiveFault = standing.Faulty
+	} else {
+		h.ArchiveFault = n.Status().Membership.HasArchive()
 	}
+	h.Lacking = n.replicator.History.Lacking(h.ArchiveFault)
+	h.Oldest = n.replicator.History.Oldest()
 	return h
 }
 
-// archiveStatus returns nil unless this node takes part in archiving.
-func (n *node) archiveStatus() *api.ArchiveStatus {
-	if n.keeper == nil || !n.keeper.Standing().InCrew {
+// archiveStatus returns nil unless this node takes part in archiving, or leads a log that has an archive.
+// It takes the caller's status, so that one answer is of one moment.
+func (n *node) archiveStatus(status *paxos.Status) *api.ArchiveStatus {
+	isArchiver := n.keeper != nil && n.keeper.Standing().IsArchiver
+	knowsCopies := status.Leads() && status.Membership.HasArchive()
+	if !isArchiver && !knowsCopies {
 		return nil
 	}
-	lag := uint64(n.keeper.Standing().Lag.Milliseconds()) //nolint:gosec // not negative
-	return &api.ArchiveStatus{LagMs: lag, KeepFromHeight: uint64(n.Status().Membership.KeepFrom), Caveats: n.keeper.Caveats()}
+	res := &api.ArchiveStatus{KeepFromHeight: uint64(status.Membership.KeepFrom)}
+	if isArchiver {
+		res.LagMs = uint64(n.keeper.Standing().Lag.Milliseconds()) //nolint:gosec // not negative
+		res.Caveats = n.keeper.Caveats()
+	}
+	if knowsCopies {
+		res.OnlyCopyBelow = new(uint64(status.ArchiveOnlyBelow()))
+	}
+	return res
 }
 
 func (n *node) archiveProblems() (problems []string) {
@@ -55,6 +81,8 @@ func (n *node) archiveProblems() (problems []string) {
 		for _, problem := range n.keeper.Problems() {
 			problems = append(problems, n.config.Name+": "+problem)
 		}
+	} else if n.Status().Membership.HasArchive() && !n.config.GatewayOnly {
+		problems = append(problems, n.config.Name+": the log has an archive: set history.archive in this node's node.toml, and restart it")
 	}
 	return problems
 }

@@ -1,41 +1,57 @@
 package node
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
-	"example.com/kestrel/internal/cluster/budget"
-	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/consensus/mempool"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/ledger"
 )
 
-// What a key without a seat may ask of the core and the history. An honest one sends a few heartbeats, barriers and fetches.
+// What a key without a seat may ask of this node, besides the rates that are settings.
 const (
-	guestFramesPerSecond     = 1000
-	guestFetchBytesPerSecond = 32 << 20
-	maxGuestDebt             = 500 * time.Millisecond
+	// An unseated node that is further than this over its rate gets no answers, so that its debt stays bounded.
+	maxUnseatedDebt = 500 * time.Millisecond
 
-	// A guest's frames above smallFrameBytes are read at this rate, unless they are outlines or bodies, which
-	// the relay and the gatherer account for. An honest guest sends them only as history or as evidence.
-	smallFrameBytes          = 16 << 10
-	guestLargeBytesPerSecond = 64 << 20
+	// A parent answers a child at most a thousand times a second, and each of two replicas may be the other's child.
+	unseatedRelayFramesPerSecond = 4000
 
-	// askedFor is how long after a fetch a guest's blocks are decoded.
+	// An unseated node's frames above smallFrameBytes are read at this rate, unless they are bodies, which the
+	// body fetcher accounts for. An honest unseated node sends them only as outlines, as history or as evidence.
+	smallFrameBytes             = 16 << 10
+	unseatedLargeBytesPerSecond = 64 << 20
+
+	// A frame can take forty times its size once decoded. So the core is given only one above this size at a time from each node.
+	swellingFrameBytes = 256 << 10
+	// stepWithin ends the wait for such a frame, since a halted loop drops what it is given.
+	stepWithin = 5 * time.Second
+
+	// askedFor is how long after a fetch an unseated node's blocks are decoded.
 	askedFor = time.Minute
 )
 
-// guestBudgets bounds what keys without a seat cost the consensus loop and its link.
-type guestBudgets struct {
-	frames, fetchBytes, largeBytes *budget.Accounts
+// unseatedBudgets bounds what keys without a seat cost the consensus loop and its link.
+type unseatedBudgets struct {
+	frames, relayFrames, fetchBytes, largeBytes *budget.Accounts
 
 	asked *sync.Map // when each node was last sent a fetch
 }
 
-func newGuestBudgets() guestBudgets {
-	return guestBudgets{budget.New(guestFramesPerSecond), budget.New(guestFetchBytesPerSecond), budget.New(guestLargeBytesPerSecond), new(sync.Map)}
+func newUnseatedBudgets(r budget.Rates) unseatedBudgets {
+	return unseatedBudgets{
+		frames:      budget.New(cmp.Or(r.NodeMessages, budget.DefaultRates.NodeMessages)),
+		relayFrames: budget.New(unseatedRelayFramesPerSecond),
+		fetchBytes:  budget.New(cmp.Or(r.NodeFetchBytes, budget.DefaultRates.NodeFetchBytes)),
+		largeBytes:  budget.New(unseatedLargeBytesPerSecond),
+		asked:       new(sync.Map),
+	}
 }
 
-func (n *node) isGuest(key ledger.Key) bool {
+func (n *node) isUnseated(key ledger.Key) bool {
 	status := n.Status()
 	if _, votes := status.Charter.Acceptors.SeatOf(key); votes {
 		return false // a recovery's seats are not in the membership at first
@@ -44,20 +60,20 @@ func (n *node) isGuest(key ledger.Key) bool {
 	return m == nil || !m.Seated()
 }
 
-// expects reports whether a lane's messages are worth decoding. A guest's packs and proposals never are, and its blocks only if asked for.
-func (n *node) expects(from ledger.Key, lane peer.Lane) bool {
+// expects reports whether a topic's messages are worth decoding. An unseated node's packs and proposals never are, and its blocks only if asked for.
+func (n *node) expects(from ledger.Key, topic peer.Topic) bool {
 	switch {
-	case lane != peer.Blocks && lane != peer.Copies && lane != peer.Fetched, !n.isGuest(from):
+	case topic != peer.Blocks && topic != peer.Copies && topic != peer.Fetched, !n.isUnseated(from):
 		return true
-	case lane == peer.Fetched:
-		at, asked := n.guests.asked.Load(from)
+	case topic == peer.Fetched:
+		at, asked := n.unseated.asked.Load(from)
 		return asked && time.Since(at.(time.Time)) < askedFor
 	}
 	return false
 }
 
-// wants says whether a frame is worth reading, and holds a guest's large ones to their rate.
-func (n *node) wants(from ledger.Key, lane peer.Lane, bytes int) bool {
+// wants says whether a frame is worth reading, and holds an unseated node's large ones to their rate.
+func (n *node) wants(from ledger.Key, topic peer.Topic, bytes int) bool {
 	if bytes <= smallFrameBytes {
 		return true
 	}
@@ -66,38 +82,77 @@ func (n *node) wants(from ledger.Key, lane peer.Lane, bytes int) bool {
 	case <-n.done:
 		return false
 	}
-	if lane != peer.Relay && lane != peer.Bodies && lane != peer.OldBodies && n.isGuest(from) {
-		n.guests.largeBytes.Await(from, n.done)
-		n.guests.largeBytes.Charge(from, bytes)
+	if topic != peer.Bodies && topic != peer.OldBodies && n.isUnseated(from) {
+		n.unseated.largeBytes.Charge(from, bytes) // first, or every lane would take a frame at once
+		n.unseated.largeBytes.Await(from, n.done)
 	}
-	expected := n.expects(from, lane)
+	expected := n.expects(from, topic)
 	if !expected && bytes > ledger.MaxPackBytes { // a smaller one may be from a node that is seated before this one knows
 		n.noteNoise(from, "frames that nobody asked for")
 	}
 	return expected
 }
 
+// maySwell reports whether a frame for the core could take much memory to decode. The bounds on a block and a pack see to two kinds.
+func maySwell(frame []byte) bool {
+	switch paxos.Blank(frame).(type) {
+	case *paxos.Propose, *mempool.Copy:
+		return false
+	}
+	return len(frame) > swellingFrameBytes
+}
+
+// receiveInTurn is receiveMessage, but decodes nothing until the core has finished with the sender's last such frame.
+func (n *node) receiveInTurn(from ledger.Key, topic peer.Topic, frame []byte) error {
+	found, _ := n.swelling.LoadOrStore(from, new(sync.Mutex))
+	turn := found.(*sync.Mutex)
+	turn.Lock()
+	defer turn.Unlock()
+	stepped := make(chan struct{})
+	if err := n.receiveMessage(from, topic, frame, func() { close(stepped) }); err != nil {
+		return err
+	}
+	select {
+	case <-stepped:
+	case <-n.done:
+	case <-time.After(stepWithin):
+	}
+	return nil
+}
+
 // isShutOut reports whether an operator's order holds against a node. None holds against one with a seat.
 func (n *node) isShutOut(key ledger.Key, hospital string) bool {
-	return n.shutOuts.Has(key, hospital, n.config.Credentials.Hospital) && n.isGuest(key)
+	return n.shutOuts.Has(key, hospital, n.config.Credentials.Hospital) && n.isUnseated(key)
 }
 
-// holdBack charges a guest for a frame, and holds its connection while it is over its budget.
-func (n *node) holdBack(from ledger.Key) {
-	if !n.isGuest(from) {
+// holdBack charges an unseated node for a frame, and holds its connection while it is over its budget.
+func (n *node) holdBack(from ledger.Key, topic peer.Topic) {
+	if !n.isUnseated(from) {
 		return
 	}
-	n.guests.frames.Charge(from, 1)
-	if n.guests.frames.Debt(from) > 0 {
-		n.noteNoise(from, "messages a second")
+	switch topic { //nolint:exhaustive // the rest may ask for blocks
+	case peer.Asks, peer.Bodies, peer.OldBodies: // the body fetcher has a budget of its own
+	case peer.Relay:
+		n.chargeFrame(n.unseated.relayFrames, from)
+	case peer.Gossip, peer.Attestations:
+		n.chargeFrame(n.unseated.frames, from)
+	default:
+		n.chargeFrame(n.unseated.frames, from)
+		n.unseated.fetchBytes.Await(from, n.done)
 	}
-	n.guests.frames.Await(from, n.done)
-	n.guests.fetchBytes.Await(from, n.done)
 }
 
-// overdrawn reports whether a guest has asked for so much at once that its next replies are dropped.
+func (n *node) chargeFrame(frames *budget.Accounts, from ledger.Key) {
+	frames.Charge(from, 1)
+	if frames.Debt(from) > 0 {
+		n.noteNoise(from, "messages a second")
+		frames.Await(from, n.done)
+	}
+}
+
+// overdrawn reports whether an unseated node has asked for so much at once that its next replies are dropped.
 func (n *node) overdrawn(to ledger.Key) bool {
-	over := n.guests.fetchBytes.Debt(to) > maxGuestDebt
+	over := n.unseated.fetchBytes.Debt(to) > maxUnseatedDebt
 	if over {
 		n.noteNoise(to, "bytes fetched a second")
 	}
@@ -108,12 +163,12 @@ func (n *node) noteNoise(key ledger.Key, limit string) {
 	n.noisy.Note(key, "the node "+n.Status().Membership.NameOf(key), limit)
 }
 
-// sendFetched sends blocks or history that a node has asked for. A guest is charged even for a reply that is dropped.
-func (n *node) sendFetched(to ledger.Key, lane peer.Lane, frame []byte) {
+// sendFetched sends blocks or history that a node has asked for. An unseated node is charged even for a reply that is dropped.
+func (n *node) sendFetched(to ledger.Key, topic peer.Topic, frame []byte) {
 	if !n.overdrawn(to) {
-		n.network.Send(to, lane, frame)
+		n.network.Send(to, topic, frame)
 	}
-	if n.isGuest(to) {
-		n.guests.fetchBytes.Charge(to, len(frame))
+	if n.isUnseated(to) {
+		n.unseated.fetchBytes.Charge(to, len(frame))
 	}
 }

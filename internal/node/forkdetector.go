@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"example.com/kestrel/internal/cluster/forkdetector"
-	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/ledger"
 )
 
@@ -14,7 +14,7 @@ const haltPoll = 100 * time.Millisecond
 
 func (n *node) newForkDetector() (*forkdetector.Detector, error) {
 	return forkdetector.New(forkdetector.Config{
-		Store: n.store, Lineage: n.lineage, Status: n.Status, Wake: n.Wake, Parents: n.relay.Parents, Neighbours: n.relay.Neighbours,
+		Store: n.store, Lineage: n.lineage, Status: n.Status, Wake: n.Wake, Parents: n.replicator.Relay.Parents, Neighbours: n.replicator.Relay.Neighbours,
 		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.Gossip, frame) }, Learn: n.network.Learn,
 		Enrolment: *n.config.Credentials.Enrolment, Key: n.config.Credentials.PrivateKey,
 		FS: n.machine.FS, DataDir: n.config.DataDir, Logger: n.log,
@@ -49,10 +49,13 @@ func (n *node) crosses(fetch paxos.Serve, reply paxos.Envelope) bool {
 }
 
 func (n *node) collectAlarm(s scrape, status *paxos.Status) {
-	alarm, accused := n.forkDetector.Alarm(), map[ledger.Key]bool{}
+	alarm := n.forkDetector.Alarm()
+	accused := map[ledger.Key]bool{}
 	for _, f := range alarm.Findings(status.Membership) {
 		accused[f.Key] = true
 	}
 	s.gauge("fork", "1 if this node has proof that the log has forked, and has halted.", oneIf(alarm.Fork != nil))
+	s.gauge("unconfirmed_commits", "Commits that this node has passed on, and that neither its own chain nor two hospitals are known to have.",
+		float64(len(n.kept.Waiting())))
 	s.gauge("convicted_keys", "Keys that this node has proof against, and that operators have yet to deal with.", float64(len(accused)))
 }

@@ -5,13 +5,13 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/storage/index"
+	"example.com/kestrel/internal/index"
 	"example.com/kestrel/ledger"
 )
 
 func (n *node) newIndex() *index.Index {
 	return index.New(index.Config{
-		Dir: filepath.Join(n.config.DataDir, index.Folder), LogID: n.lineage.ID(), Log: n.history, Logger: n.log,
+		Dir: filepath.Join(n.config.DataDir, index.Folder), LogID: n.lineage.ID(), Log: n.replicator.History, Logger: n.log,
 		Retain: n.config.IndexEntries, Recent: n.machine.RecentPositions, Wanted: n.wantsIndex,
 		Head: func() (*ledger.Header, <-chan struct{}) {
 			head := n.gateway.Head()

@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"example.com/kestrel/internal/cluster/peer"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/datapath/mempool"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/ledger"
 )
 
@@ -24,9 +28,12 @@ const (
 	serveWorkers      = 4
 	maxWaitingFetches = 1024
 
-	publishEvery    = 5 * time.Millisecond
+	// publishEvery bounds how old the published status is, since building one at every step would cost too much.
+	publishEvery = 5 * time.Millisecond
+	// transferTimeout is how long a leader that is told to stop tries to hand over first.
 	transferTimeout = 2 * time.Second
-	aloneAfter      = 250 * time.Millisecond
+	// aloneAfter is how long a leader that is stopping waits without a majority of other acceptors, any of which could take over.
+	aloneAfter = 250 * time.Millisecond
 )
 
 // A loop is the core, and the ways to reach it. Events wait in its queues, and are
@@ -34,14 +41,17 @@ const (
 type loop struct {
 	events  chan func()
 	bulk    chan func()
-	poked   chan struct{} // run should take a turn
+	poked   await.Signal // run should take a turn
 	fetches chan paxos.Serve
 	inbox   packInbox
 
+	collecting atomic.Pointer[chain.Collecting] // after the relay's last blocks
+
 	turning       sync.Mutex // guards the rest
 	core          *paxos.Core
-	timer         *time.Timer     // for the core's deadline
-	own           []paxos.Message // from the core to itself
+	timer         *time.Timer             // for the core's deadline
+	own           []paxos.Message         // from the core to itself
+	unstored      map[*ledger.Pack]func() // submissions' callbacks, until the core has said which to store
 	publishedAt   time.Time
 	accompaniedAt time.Time // while stopping: when a majority of others last lived
 	complaints    *rate.Limiter
@@ -50,14 +60,15 @@ type loop struct {
 func newLoop() loop {
 	return loop{
 		events: make(chan func(), maxWaitingEvents), bulk: make(chan func(), maxWaitingBulk),
-		poked: make(chan struct{}, 1), timer: time.NewTimer(0),
+		poked: await.NewSignal(), timer: time.NewTimer(0), unstored: map[*ledger.Pack]func(){},
 		fetches: make(chan paxos.Serve, maxWaitingFetches), complaints: rate.NewLimiter(1, 10),
 	}
 }
 
 // run drives the core until ctx ends, or until stop has and the node no longer leads.
 func (n *node) run(ctx, stop context.Context) error {
-	stopping, led := stop.Done(), false
+	stopping := stop.Done()
+	led := false
 	var giveUp <-chan time.Time
 	defer func() {
 		n.turning.Lock() // for good
@@ -104,14 +115,7 @@ func (n *node) lend() {
 func (n *node) endTurn() {
 	n.turning.Unlock()
 	if len(n.events)+len(n.bulk) > 0 {
-		n.poke()
-	}
-}
-
-func (n *node) poke() {
-	select {
-	case n.poked <- struct{}{}:
-	default:
+		n.poked.Raise()
 	}
 }
 
@@ -129,7 +133,7 @@ func (n *node) next() (event func()) {
 func (n *node) turn() {
 	if n.halted() {
 		n.next() // and drops it
-		n.inbox.take()
+		n.dropPacks()
 		n.timer.Reset(haltPoll)
 		return
 	}
@@ -146,7 +150,11 @@ func (n *node) turn() {
 		}
 		event()
 	}
-	for n.act(n.core.Effects()); len(n.own) > 0; n.act(n.core.Effects()) {
+	for {
+		n.act(n.core.Effects())
+		if len(n.own) == 0 {
+			break
+		}
 		own := n.own
 		n.own = nil
 		for _, m := range own {
@@ -166,7 +174,7 @@ func (n *node) step(from ledger.Key, m paxos.Message) {
 func (n *node) do(f func()) {
 	select {
 	case n.events <- f:
-		n.poke()
+		n.poked.Raise()
 	default:
 	}
 }
@@ -199,20 +207,24 @@ func (n *node) act(effects paxos.Effects) {
 	// Whoever the gateway tells of a commit must find a status that is as new.
 	if len(effects.Commits) > 0 || time.Since(n.publishedAt) > publishEvery {
 		n.publish()
+		n.gateway.SetStanding(standingOf(n.Status()))
 	}
 	for _, commit := range effects.Commits {
 		for _, b := range commit.Blocks {
 			n.packs.Listed(b.Block)
-			n.gather.Commit(b.Block)
+			n.replicator.BodyFetcher.Commit(b.Block)
 		}
-		n.gateway.Commit(commit)
+		n.gateway.Commit(commit, effects.Heard)
 		n.barriers.Commit(&commit)
 	}
 	if len(effects.Proofs) > 0 {
 		go n.report(effects.Proofs) // it writes to the disk
 	}
-	for _, id := range effects.Void {
-		n.gateway.Void(id)
+	for _, id := range effects.Late {
+		n.gateway.Late(id, effects.Heard[id])
+	}
+	for _, id := range effects.Expired {
+		n.gateway.Expire(id)
 	}
 	n.trackLeader()
 }
@@ -241,19 +253,19 @@ func (n *node) send(e paxos.Envelope) (own bool) {
 			frame = paxos.Encode(e.Message)
 		}
 		if _, ok := e.Message.(*paxos.Fetch); ok {
-			n.guests.asked.Store(to, time.Now())
+			n.unseated.asked.Store(to, time.Now())
 		}
-		if lane := laneOf(e.Message); lane == peer.Fetched {
-			n.sendFetched(to, lane, frame)
+		if topic := topicOf(e.Message); topic == peer.Fetched {
+			n.sendFetched(to, topic, frame)
 		} else {
-			n.network.Send(to, lane, frame)
+			n.network.Send(to, topic, frame)
 		}
 	}
 	return own
 }
 
-// laneOf keeps votes and heartbeats from queueing behind payloads.
-func laneOf(m paxos.Message) peer.Lane {
+// topicOf keeps votes and heartbeats from queueing behind payloads.
+func topicOf(m paxos.Message) peer.Topic {
 	switch m.(type) {
 	case *paxos.Propose, *mempool.Offer:
 		return peer.Blocks
@@ -267,35 +279,39 @@ func laneOf(m paxos.Message) peer.Lane {
 }
 
 // receive runs on a connection's goroutine, so payloads are hashed there, in parallel.
-func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
+func (n *node) receive(from ledger.Key, topic peer.Topic, frame []byte) error {
 	select {
 	case <-n.started:
 	case <-n.done:
 		return nil
 	}
+	if n.barred(from, "") { // the network asked before the disk had been read
+		return nil
+	}
+	n.holdBack(from, topic)
 	switch {
-	case n.barred(from, ""): // the network asked before the disk had been read
+	case topic == peer.Attestations && n.keeper == nil:
 		return nil
-	case lane == peer.History:
-		n.holdBack(from)
-		return n.history.Receive(from, frame)
-	case lane == peer.Custody && n.keeper == nil:
-		return nil
-	case lane == peer.Custody:
+	case topic == peer.Attestations:
 		return n.keeper.Receive(from, frame)
-	case lane == peer.Gossip:
+	case topic == peer.Gossip:
 		return n.forkDetector.Receive(from, frame)
-	case lane == peer.Relay && n.halted():
+	case topic == peer.Relay && n.halted():
 		return nil
-	case lane == peer.Relay:
-		return n.relay.Receive(from, frame)
-	case isGatherLane(lane):
-		return n.gather.Receive(from, frame)
+	case replicate.Uses(topic):
+		return n.replicator.Receive(from, topic, frame)
 	}
-	n.holdBack(from)
-	if !n.expects(from, laneOf(paxos.Blank(frame))) { // whichever lane it came on
+	if !n.expects(from, topicOf(paxos.Blank(frame))) { // whichever topic it came under
 		return nil
 	}
+	if maySwell(frame) {
+		return n.receiveInTurn(from, topic, frame)
+	}
+	return n.receiveMessage(from, topic, frame, func() {})
+}
+
+// receiveMessage decodes a frame for the core, and queues it. Stepped is called once the core has had it.
+func (n *node) receiveMessage(from ledger.Key, topic peer.Topic, frame []byte, stepped func()) error {
 	m, err := paxos.Decode(frame)
 	if err != nil {
 		return err
@@ -309,11 +325,11 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 		n.network.Learn(heartbeat.Leader, heartbeat.LeaderAddress)
 	}
 	queue := n.bulk
-	if lane == peer.Control {
+	if topic == peer.Control {
 		queue = n.events
 	}
 	select {
-	case queue <- func() { n.step(from, m) }:
+	case queue <- func() { n.step(from, m); stepped() }:
 		n.lend()
 	case <-n.done:
 	}
@@ -321,14 +337,13 @@ func (n *node) receive(from ledger.Key, lane peer.Lane, frame []byte) error {
 }
 
 func (n *node) serveFetches(ctx context.Context) {
-	read := func(from ledger.Height) (*ledger.Span, error) { return n.store.Read(from, paxos.FetchBytes) }
 	for {
 		select {
 		case fetch := <-n.fetches:
 			if n.overdrawn(fetch.To()) {
 				continue
 			}
-			if reply := fetch.Complete(read); !n.crosses(fetch, reply) {
+			if reply := fetch.Complete(n.store.Read); !n.crosses(fetch, reply) {
 				n.send(reply)
 			}
 		case <-ctx.Done():
@@ -341,18 +356,18 @@ func (n *node) serveFetches(ctx context.Context) {
 func (n *node) publish() {
 	status := n.core.Status()
 	if status.Relayed {
-		addNews(status, n.relay.News())
+		addNews(status, n.replicator.Relay.News())
 	}
-	n.relay.Publish(status)
+	n.replicator.Relay.Publish(status)
 	n.store.SetUnhurried(status.Relayed)
 	old := n.status.Swap(status)
 	n.publishedAt = time.Now()
 	membership := status.Membership
-	if old == nil || old.Membership != membership {
+	if old.Membership != membership {
 		n.learnAddresses(old, membership)
 	}
-	if old == nil {
-		return
+	if old.Membership.Protocol != membership.Protocol {
+		n.log.Info("the log has been switched", "protocol", membership.Protocol)
 	}
 	if charter := status.Charter; charter != old.Charter {
 		var acceptors []string
@@ -363,7 +378,8 @@ func (n *node) publish() {
 		n.log.Info("round certified", "round", charter.Round, "base", charter.Base.Height, "elected", len(charter.Promises) > 0,
 			"leader", membership.NameOf(charter.Round.Leader.Node), "acceptors", acceptors)
 	}
-	if status.Leader == (ledger.Seat{}) && old.Leader != status.Leader && status.Following && !status.Released() && !status.IsLeaver() {
+	lostLeader := status.Leader == (ledger.Seat{}) && old.Leader != status.Leader
+	if lostLeader && status.Following && !status.Released() && !status.IsLeaver() {
 		n.log.Warn("no leader heard", "last", membership.NameOf(old.Leader.Node))
 	}
 	if len(status.Recalled) > 0 && status.Campaign != old.Campaign && status.Leader == (ledger.Seat{}) {
@@ -387,7 +403,8 @@ func (n *node) learnAddresses(old *paxos.Status, membership *state.Membership) {
 // mayTransferLeadership reports whether the node leads, and enough others live to go on
 // without it. They may be stopping too, but a moment's silence does not show that.
 func (n *node) mayTransferLeadership() bool {
-	status, others := n.Status(), 0
+	status := n.Status()
+	others := 0
 	for _, node := range status.Charter.Acceptors.Nodes() {
 		if node != n.seat.Node && status.Peers[node].Alive {
 			others++

@@ -5,9 +5,10 @@ import (
 	"net"
 	"time"
 
-	"example.com/kestrel/internal/cluster/peer"
-	"example.com/kestrel/internal/storage/disk/vfs"
-	"example.com/kestrel/internal/storage/index"
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/index"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -20,6 +21,13 @@ type Machine struct {
 
 	// RecentPositions is index.Config.Recent. Fault runs leave it at 0, so that their short logs use the index for every mark.
 	RecentPositions ledger.Position
+
+	// The simulator runs many nodes in one process, and sets these too.
+	ListenPeers func(address string) (net.Listener, error) // nil means TCP
+	DialArchive archive.Dial                               // nil means TCP
+	Simulated   bool                                       // leave out what goes past FS: the index and kept commits
+
+	Version string // of the program, for the metrics
 }
 
 // RealMachine returns the one that this process is on.

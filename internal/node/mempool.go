@@ -4,8 +4,10 @@ import (
 	"context"
 	"sync"
 
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/packer/route"
 	"example.com/kestrel/ledger"
 )
 
@@ -13,16 +15,23 @@ import (
 // and none may block. The gateway bounds what is submitted, and the mempool what is stored.
 type packInbox struct {
 	mu        sync.Mutex
-	submitted []*ledger.Pack
+	submitted []submission
 	synced    []*ledger.PackHeader
 }
 
-// Submit makes this node the home of a pack that has been checked whole. It never blocks.
-func (n *node) Submit(p *ledger.Pack) {
+// A submission is a pack from its packer, by way of the gateway.
+type submission struct {
+	pack   *ledger.Pack
+	task   mempool.Task
+	stored func()
+}
+
+// Submit is the gateway's Config.Submit.
+func (n *node) Submit(p *ledger.Pack, task mempool.Task, stored func()) {
 	n.inbox.mu.Lock()
-	n.inbox.submitted = append(n.inbox.submitted, p)
+	n.inbox.submitted = append(n.inbox.submitted, submission{p, task, stored})
 	n.inbox.mu.Unlock()
-	n.poke()
+	n.poked.Raise()
 }
 
 func (n *node) onSynced(h *ledger.PackHeader) func() {
@@ -30,22 +39,26 @@ func (n *node) onSynced(h *ledger.PackHeader) func() {
 		n.inbox.mu.Lock()
 		n.inbox.synced = append(n.inbox.synced, h)
 		n.inbox.mu.Unlock()
-		n.poke()
+		n.poked.Raise()
 	}
 }
 
-func (in *packInbox) take() (submitted []*ledger.Pack, synced []*ledger.PackHeader) {
+func (in *packInbox) take() (submitted []submission, synced []*ledger.PackHeader) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	submitted, synced, in.submitted, in.synced = in.submitted, in.synced, nil, nil
+	submitted = in.submitted
+	synced = in.synced
+	in.submitted = nil
+	in.synced = nil
 	return submitted, synced
 }
 
 // stepPacks gives the core what is in the inbox.
 func (n *node) stepPacks() {
 	submitted, synced := n.inbox.take()
-	for _, p := range submitted {
-		n.core.Submit(p)
+	for _, s := range submitted {
+		n.core.Submit(s.pack, s.task)
+		n.unstored[s.pack] = s.stored
 	}
 	for _, h := range synced {
 		n.core.Synced(h)
@@ -55,8 +68,19 @@ func (n *node) stepPacks() {
 // storePacks carries out the effects that make packs durable.
 func (n *node) storePacks(effects *paxos.Effects) {
 	for _, p := range effects.Store {
-		n.packs.Put(p, n.onSynced(&p.PackHeader))
+		synced, stored := n.onSynced(&p.PackHeader), n.unstored[p]
+		delete(n.unstored, p)
+		n.packs.Put(p, func() {
+			synced()
+			if stored != nil {
+				stored()
+			}
+		})
 	}
+	for _, turnedDown := range n.unstored {
+		turnedDown()
+	}
+	clear(n.unstored)
 	// A vote may rest on a body that rides in a block, and the copy of the block that is committed need not carry it.
 	for _, w := range effects.Write {
 		for i := 0; w.Block != nil && i < len(w.Block.Packs); i++ {
@@ -66,8 +90,29 @@ func (n *node) storePacks(effects *paxos.Effects) {
 		}
 	}
 	for _, want := range effects.Want {
-		n.gather.Want(want.Pack, want.From, n.onSynced(&want.Pack.PackHeader))
+		n.replicator.BodyFetcher.Want(want.Pack, want.From, n.onSynced(&want.Pack.PackHeader))
 	}
+}
+
+// dropPacks turns down what is in the inbox.
+func (n *node) dropPacks() {
+	submitted, _ := n.inbox.take()
+	for _, s := range submitted {
+		s.stored()
+	}
+}
+
+// standingOf returns what a node tells packers of itself.
+//
+// A leaver holds its share until the next matchmakers are committed, which is the last step before the change of round.
+func standingOf(status *paxos.Status) route.Standing {
+	standing := route.Standing{Key: status.Seat.Node, Leads: status.Leads(), Quiet: status.Quiet}
+	if status.Charter.Acceptors.Has(status.Seat) {
+		self := status.Membership.Member(status.Seat.Node)
+		standing.Group = len(status.Charter.Acceptors)
+		standing.Leaving = self != nil && !self.Acceptor && status.Membership.Generation > status.Charter.Round.Generation
+	}
+	return standing
 }
 
 // Session returns how far a writer has got in the log, as far as this node has committed it.

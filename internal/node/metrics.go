@@ -16,6 +16,7 @@ func (n *node) metrics() *prometheus.Registry {
 	registry.MustRegister(unchecked(func(to chan<- prometheus.Metric) {
 		status := n.Status()
 		n.collectOwn(to, status)
+		n.collectDisk(to)
 		n.collectAlarm(to, status)
 		if status.Leads() {
 			collectCluster(to, status)
@@ -45,21 +46,23 @@ func (s scrape) counter(name, help string, value uint64) {
 }
 
 func (n *node) collectOwn(s scrape, status *paxos.Status) {
+	s <- prometheus.MustNewConstMetric(describe("build_info", "Always 1. Its label is the program's version.", "version"), prometheus.GaugeValue, 1, n.machine.Version)
 	waits := n.waits.Waits()
 	s <- prometheus.MustNewConstHistogram(describe("append_wait_seconds", "From an entry's arrival at this node until its receipt was ready."),
 		waits.Receipts, waits.Seconds, waits.Buckets())
 	s.counter("append_refusals_total", "Entries that this node answered without a receipt, malformed ones aside.", waits.Refusals)
+	s.gauge("append_waiting_bytes", "Memory quota that this node's unanswered entries take. One system may have 32 MiB, and all 64 MiB.", float64(waits.HeldBytes))
 	s.counter("packs_signed_total", "Packs that this node has signed for its hospital.", waits.Packs)
-	s.counter("packs_resent_total", "Times that it has sent one of those to another home.", waits.Resent)
-	s.counter("packs_void_total", "Those that were void, so that their entries were signed again.", waits.Void)
+	s.counter("packs_resent_total", "Copies of those that it has sent beyond the first, because holders lagged or left.", waits.Resent)
+	s.counter("packs_expired_total", "Its packs that expired, so that their entries were signed again.", waits.Expired)
 	s.gauge("next_position", "Entries that this node knows to be committed.", float64(status.Committed.End()))
 	s.gauge("committed_height", "Blocks that this node knows to be committed.", float64(status.Committed.Height))
 	indexFrom, indexEnd := n.index.Covered()
 	s.gauge("index_from_position", "The first position that this node's index of keys covers.", float64(indexFrom))
 	s.gauge("index_next_position", "The position after the last that it covers. 0 if the node keeps no index.", float64(indexEnd))
-	s.gauge("lag_blocks", "How far this node is behind the leader. 0 while it idles as a spare.", float64(lag(status)))
+	s.gauge("lag_blocks", "Outlines by which this node is behind the leader, or a replica behind its parent. 0 if it hears no leader, or idles.", float64(lag(status)))
 	s.counter("peer_sent_bytes_total", "What this node has sent to the peer ports of others.", n.network.SentBytes())
-	s.gauge("relay_children", "Replicas that take the log from this node.", float64(len(n.relay.Children())))
+	s.gauge("relay_children", "Replicas that take the log from this node.", float64(len(n.replicator.Relay.Children())))
 
 	s.gauge("round", "Number of the last certified round.", float64(status.Charter.Round.Number))
 	s.gauge("generation", "Generation of the last certified round.", float64(status.Charter.Round.Generation))
@@ -67,23 +70,31 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 	s.gauge("has_leader", "1 if this node has heard from a leader lately.", oneIf(status.Leader != ledger.Seat{}))
 	s.gauge("healthy", "1 if the leader last found every seat current and every copy whole.", oneIf(status.HealthyThrough > 0))
 	s.gauge("ready", "1 if this node can serve clients.", oneIf(n.ready() == nil))
+	s.gauge("clock_wrong", "1 if this node's clock is over a day from those of most acceptors.", oneIf(n.clockProblem() != ""))
 	s.gauge("problems", "This node's own problems, which the status puts into words.", float64(n.problems.Load()))
 
-	free, size := n.diskSpace()
 	holding := n.holding()
-	s.gauge("disk_free_bytes", "Room left on the data folder's file system.", free)
-	s.gauge("disk_size_bytes", "Size of the data folder's file system.", size)
-	s.gauge("disk_backlog_bytes", "Bytes written and not yet synced.", float64(n.store.Backlog()))
 	s.gauge("held_from_height", "The lowest block from which this disk holds all entries.", float64(holding.From))
-	s.gauge("archive_lag_seconds", "Age of the oldest entry that is not yet archived and checked. 0 with no archive.", float64(n.archiveStatus().GetLagMs())/1000)
+	s.gauge("held_through_height", "The block up to which this disk holds all entries from held_from_height.", float64(holding.Through))
+	s.gauge("lowest_block_height", "The lowest block whose outline is on this disk. Of those below it, only evidence is left.", float64(n.lowestBlock()))
+	s.gauge("archive_lag_seconds", "Age of the oldest entry that is not yet archived and checked. 0 with no archive.",
+		float64(n.archiveStatus(status).GetLagMs())/1000)
 	s.gauge("keep_from_height", "The lowest block whose entries acceptors must hold.", float64(status.Membership.KeepFrom))
 
 	certificate, _ := n.config.Credentials.Current() // a bad new one counts among the problems
 	s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(certificate.NotAfter.Unix()))
 }
 
+func (n *node) collectDisk(s scrape) {
+	free, size := n.diskSpace()
+	s.gauge("disk_free_bytes", "Room left on the data folder's file system.", free)
+	s.gauge("disk_size_bytes", "Size of the data folder's file system.", size)
+	s.gauge("disk_backlog_bytes", "Bytes of outlines and bodies that wait to be synced.", float64(n.store.Backlog()+n.packs.Backlog()))
+}
+
 func collectCluster(s scrape, status *paxos.Status) {
-	copies, behind := 0.0, describe("acceptor_lag_blocks", "How far each live acceptor is behind. From the leader only.", "member")
+	copies := 0.0
+	behind := describe("acceptor_lag_blocks", "How far each live acceptor is behind. From the leader only.", "member")
 	for _, node := range status.Charter.Acceptors.Nodes() {
 		copies += oneIf(status.Whole(node))
 		if p := status.Peers[node]; p.Alive {
@@ -96,6 +107,7 @@ func collectCluster(s scrape, status *paxos.Status) {
 	s.gauge("failures_tolerated", "How many more members may fail without stopping the log. From the leader only.", float64(status.Tolerates()))
 }
 
+// lag counts outlines, not bodies. On a replica the leader's height is that of its primary parent: see addNews.
 func lag(status *paxos.Status) ledger.Height {
 	if !status.Following {
 		return 0
@@ -107,6 +119,14 @@ func lag(status *paxos.Status) ledger.Height {
 func oneIf(condition bool) float64 {
 	if condition {
 		return 1
+	}
+	return 0
+}
+
+// lowestBlock returns 0 if the disk has no block.
+func (n *node) lowestBlock() ledger.Height {
+	if held := n.store.Inventory().Held; len(held) > 0 {
+		return held[0].Low
 	}
 	return 0
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,20 +13,23 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"example.com/kestrel/internal/cluster/handshake"
+	"example.com/kestrel/internal/peer/handshake"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	checkEvery = time.Second
+	checkEvery = time.Second // for problems to log, so that each is seen soon after it begins
 
 	// A node is not ready while it is further behind the leader than this: some seconds at full rate.
 	readyLagBlocks = 2000
 
 	maxLoopbackConnections = 64
+	maxHeaderBytes         = 16 << 10
+	// Figures are wanted most from an overloaded machine, where either end may stand still for seconds.
+	scrapeTimeout = time.Minute
 
 	lowDiskBytes  = 1 << 30
-	expiryWarning = 30 * 24 * time.Hour
+	expiryWarning = 30 * 24 * time.Hour // time enough to renew a certificate by hand
 )
 
 // monitor serves metrics and health checks. They hold nothing of any entry.
@@ -60,8 +64,13 @@ func serveLoopback(ctx context.Context, listener net.Listener, monitor http.Hand
 	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() { // "localhost" can be made to mean anything
 		return errors.Join(fmt.Errorf("metrics.listen leads to %v, which is not on loopback: use 127.0.0.1:PORT", listener.Addr()), listener.Close())
 	}
-	// Figures are wanted most from an overloaded machine, where either end may stand still for seconds.
-	server := &http.Server{Handler: monitor, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
+	server := &http.Server{
+		Handler:        monitor,
+		ReadTimeout:    scrapeTimeout,
+		WriteTimeout:   scrapeTimeout,
+		IdleTimeout:    scrapeTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+	}
 	strangers := handshake.New(maxLoopbackConnections, func(conn net.Conn) { _ = conn.Close() }) // none here ever says who it is
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		switch state {
@@ -109,7 +118,8 @@ func (n *node) checkSelf(ctx context.Context) {
 			}
 		}
 		logged = own
-		if all := slices.Concat(own, n.archiveProblems(), n.history.Problems(), n.gatherProblems(), n.noisy.Problems()); len(all)+len(told) > 0 {
+		all := slices.Concat(own, n.archiveProblems(), n.replicator.History.Problems(), n.fetchProblems(), n.noisy.Problems(), n.access.Problems())
+		if len(all)+len(told) > 0 {
 			told = all
 			n.problems.Store(int64(len(all)))
 			n.wait(ctx, func() { n.core.Complain(all) })
@@ -129,15 +139,21 @@ func (n *node) machineProblems() (problems []string) {
 	if free, size := n.diskSpace(); size > 0 && free < lowDiskBytes {
 		say("its disk has under %d MiB free: make room, or lower retain_bytes", lowDiskBytes>>20)
 	}
+	if problem := n.clockProblem(); problem != "" {
+		say("%s", problem)
+	}
 	certificate, err := n.config.Credentials.Current()
 	if err != nil {
 		say("it keeps its old certificate, for the new one is no good: %v", err)
 	}
 	if time.Until(certificate.NotAfter) < expiryWarning {
-		say("its certificate expires on %s: enrol its request again, and copy certificate.pem over", certificate.NotAfter.Format(time.DateOnly))
+		say("its certificate expires on %s: enrol its request again, and copy certificate.pem and p256-certificate.pem over",
+			certificate.NotAfter.Format(time.DateOnly))
 	}
 	return problems
 }
+
+func (n *node) clockProblem() string { return cmp.Or(n.Status().ClockProblem, n.clock.Problem()) }
 
 // diskSpace returns zeros if it cannot tell.
 func (n *node) diskSpace() (free, size float64) {
@@ -152,7 +168,7 @@ func (n *node) diskSpace() (free, size float64) {
 func (n *node) wait(ctx context.Context, f func()) {
 	select {
 	case n.events <- f:
-		n.poke()
+		n.poked.Raise()
 	case <-ctx.Done():
 	}
 }

@@ -1,5 +1,5 @@
 // Package node wires one member together: it gives the consensus core a clock,
-// a disk and a network, and puts the gateway, the gatherer, the history, the relay, the fork detector
+// a disk and a network, and puts the gateway, the replicator, the fork detector
 // and the server around it. It decides nothing about safety. Start at loop.go, which runs the core.
 package node
 
@@ -10,38 +10,36 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/kestrel/internal/cluster/budget"
-	"example.com/kestrel/internal/cluster/forkdetector"
-	"example.com/kestrel/internal/cluster/peer"
-	"example.com/kestrel/internal/cluster/relay"
+	"example.com/kestrel/internal/archive/archiver"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/datapath/gather"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/frontend/barrier"
-	"example.com/kestrel/internal/frontend/gateway"
-	"example.com/kestrel/internal/frontend/maker"
-	"example.com/kestrel/internal/frontend/server"
+	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/internal/index"
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/storage/custody"
-	"example.com/kestrel/internal/storage/disk"
-	"example.com/kestrel/internal/storage/history"
-	"example.com/kestrel/internal/storage/index"
-	"example.com/kestrel/internal/storage/packstore"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/peer/budget"
+	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/server/access"
+	"example.com/kestrel/internal/server/barrier"
+	"example.com/kestrel/internal/server/gateway"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
-)
-
-const (
-	diskRetryEvery = 2 * time.Second
-	greetEvery     = time.Second
 )
 
 // errDisk ends an incarnation. After a failed sync nothing is known of what the disk holds,
@@ -51,24 +49,27 @@ var errDisk = errors.New("the disk failed")
 // A node is one incarnation of a member.
 type node struct {
 	machine Machine
+	clock   server.Clock
 	config  *config.Node
 	log     *slog.Logger
 	lineage *ledger.Lineage
 	seat    ledger.Seat
 
-	store        *store.Store
+	store        *blockstore.Store
 	packs        *packstore.Store
 	network      *peer.Network
-	history      *history.History
+	replicator   *replicate.Replicator
 	index        *index.Index
-	keeper       *custody.Keeper // nil if the log has no archive
+	keeper       *archiver.Keeper // nil if this node has no address for an archive
 	gateway      *gateway.Gateway
-	waits        maker.Meter
+	waits        packer.Meter
 	barriers     *barrier.Queue
 	forkDetector *forkdetector.Detector
-	relay        *relay.Relay
-	gather       *gather.Gatherer
-	guests       guestBudgets
+	kept         *kept.Set
+	link         *budget.Link
+	unseated     unseatedBudgets
+	swelling     sync.Map       // a turn for each peer, by its key
+	access       *access.Record // nil if none is kept
 	noisy        budget.Noisy
 	shutOuts     budget.ShutOuts
 	loop
@@ -89,10 +90,8 @@ func Run(ctx context.Context, m Machine, c *config.Node, log *slog.Logger) error
 			return err
 		}
 		log.Error("not voting or serving until this is put right; it will then rejoin by itself", "err", err)
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, pace.SlowestRetry) {
 			return nil
-		case <-time.After(diskRetryEvery):
 		}
 	}
 }
@@ -104,13 +103,17 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	defer cancel()
 	tasks, ctx := errgroup.WithContext(ctx)
 	n := &node{
-		machine: m, config: c, log: log, lineage: ledger.NewLineage(c.Genesis),
+		machine: m, clock: server.Clock{Now: m.Now}, config: c, log: log, lineage: ledger.NewLineage(c.Genesis), kept: kept.New(),
 		seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: enrol.NewIncarnation()},
-		loop: newLoop(), guests: newGuestBudgets(), noisy: budget.Noisy{Logger: log}, started: make(chan struct{}), done: ctx.Done(),
+		link: budget.NewLink(c.LinkBytes, c.BackgroundBytes),
+		loop: newLoop(), unseated: newUnseatedBudgets(c.Rates), noisy: budget.Noisy{Logger: log}, started: make(chan struct{}), done: ctx.Done(),
 	}
 
 	if err := c.Credentials.Teach(n.lineage); err != nil {
 		return err
+	}
+	if c.AccessFile != "" {
+		n.access = access.New(c.Name, c.AccessFile, c.AccessBytes)
 	}
 	durable, err := n.openStores()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) {
@@ -126,8 +129,19 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	}
 	defer clients.Close()
 	n.network, err = peer.Listen(peer.Config{
-		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: n.lineage.ID(), Logger: log,
-		Wanted: n.wants, Receive: n.receive, Dial: m.Dial, Barred: n.barred, Ended: func(node ledger.Key) { n.do(func() { n.core.NoteEnded(node) }) },
+		Listen:      c.PeerListen,
+		Bind:        m.ListenPeers,
+		Advertise:   c.PeerAdvertise,
+		Credentials: c.Credentials,
+		Log:         n.lineage.ID(),
+		Logger:      log,
+		Protocol:    n.protocol,
+		Wanted:      n.wants,
+		Receive:     n.receive,
+		Dial:        m.Dial,
+		Link:        n.link,
+		Barred:      n.barred,
+		Ended:       func(node ledger.Key) { n.do(func() { n.core.NoteEnded(node) }) },
 	})
 	if err != nil {
 		return err
@@ -138,18 +152,29 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	if err := n.begin(durable); err != nil {
 		return err
 	}
-	tasks.Go(func() error { defer cancel(); return n.run(ctx, stop) })
+	tasks.Go(func() error {
+		defer cancel()
+		return n.run(ctx, stop)
+	})
 	n.startTasks(ctx, tasks, clients)
 	return tasks.Wait()
 }
 
 // openStores opens both stores, or neither.
 func (n *node) openStores() (durable *chain.Disk, err error) {
-	o := store.Options{FS: n.machine.FS, Log: n.lineage.ID(), Logger: n.log, SegmentBytes: disk.SegmentBytesFor(n.config.RetainBytes)}
-	if n.store, durable, err = store.Open(n.config.DataDir, o); err != nil {
+	o := blockstore.Options{FS: n.machine.FS, Log: n.lineage.ID(), Logger: n.log, SegmentBytes: disk.SegmentBytesFor(n.config.RetainBytes)}
+	o.BlankBytes = n.config.PreallocateBytes / 5 // outlines are a twentieth of the log, but their files are reused much later
+	if n.store, durable, err = blockstore.Open(n.config.DataDir, o); err != nil {
 		return nil, err
 	}
-	if n.packs, err = packstore.Open(n.config.DataDir, packstore.Options{FS: o.FS, Log: o.Log, Logger: o.Logger, SegmentBytes: o.SegmentBytes}); err != nil {
+	n.packs, err = packstore.Open(n.config.DataDir, packstore.Options{
+		FS:           o.FS,
+		Log:          o.Log,
+		Logger:       o.Logger,
+		SegmentBytes: o.SegmentBytes,
+		BlankBytes:   n.config.PreallocateBytes - o.BlankBytes,
+	})
+	if err != nil {
 		return nil, errors.Join(err, n.store.Close())
 	}
 	return durable, nil
@@ -158,39 +183,69 @@ func (n *node) openStores() (durable *chain.Disk, err error) {
 // startTasks starts all that runs beside the loop.
 func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients net.Listener) {
 	c, m := n.config, n.machine
-	tasks.Go(func() error { n.barriers.Run(ctx); return nil })
-	tasks.Go(func() error { n.relay.Run(ctx); return nil })
-	tasks.Go(func() error { n.gather.Run(ctx); return nil })
-	tasks.Go(func() error { n.shrink(ctx); return nil })
-	tasks.Go(func() error { n.history.Run(ctx); return nil })
-	if !c.GatewayOnly {
-		tasks.Go(func() error { n.index.Run(ctx); return nil })
+	start := func(task func(context.Context)) {
+		tasks.Go(func() error {
+			task(ctx)
+			return nil
+		})
+	}
+	start(n.barriers.Run)
+	start(n.replicator.Run)
+	keptDir := ""
+	if !m.Simulated {
+		keptDir = filepath.Join(c.DataDir, kept.NodeFolder)
+	}
+	if !c.GatewayOnly && !m.Simulated {
+		start(n.index.Run)
 	}
 	if n.keeper != nil {
-		tasks.Go(func() error { n.keeper.Run(ctx); return nil })
+		start(n.keeper.Run)
 	}
-	tasks.Go(func() error { n.forkDetector.Run(ctx); return nil })
-	tasks.Go(func() error { n.checkSelf(ctx); return nil })
+	start(n.forkDetector.Run)
+	start(n.checkSelf)
+	start(n.access.Run)
 	monitor := n.monitor()
 	tasks.Go(n.loopbackTask(ctx, monitor))
 	tasks.Go(func() error {
-		return server.Serve(ctx, meteredListener{clients, n.gather.Served}, server.Config{
-			Credentials: c.Credentials, Lineage: n.lineage, Gateway: n.gateway, Log: n.history, Index: n.index, Spare: n.gather.SpareOut, Barriers: n.barriers, Node: n, ForkDetector: n.forkDetector, Monitor: monitor, Logger: n.log,
-			Rates: c.Rates, Noisy: &n.noisy, ShutOuts: &n.shutOuts,
-			GatewayOnly: c.GatewayOnly, Dial: m.Dial, AddAnchor: n.history.AddAnchor, Archive: n.archiveStatus, Maker: n.makerConfig(),
+		return server.Serve(ctx, n.link.Listener(clients), server.Config{
+			Credentials:  c.Credentials,
+			Lineage:      n.lineage,
+			Gateway:      n.gateway,
+			Log:          n.replicator.History,
+			Index:        n.index,
+			Spare:        n.link.Out.ReserveLink,
+			Barriers:     n.barriers,
+			Node:         n,
+			ForkDetector: n.forkDetector,
+			Monitor:      monitor,
+			Logger:       n.log,
+			Rates:        c.Rates,
+			Noisy:        &n.noisy,
+			ShutOuts:     &n.shutOuts,
+			Access:       n.access,
+			Ready:        n.ready,
+			Clock:        &n.clock,
+			Kept:         n.kept,
+			KeptDir:      keptDir,
+			GatewayOnly:  c.GatewayOnly,
+			Dial:         n.link.Dialer(m.Dial),
+			AddAnchor:    n.replicator.History.AddAnchor,
+			Archive:      n.archiveStatus,
+			Fetched:      n.replicator.BodyFetcher.Whole,
+			Packer:       n.packerConfig(),
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.forkDetector.Compare(nil)); err != nil { // the other side of any fork
 					return err
 				}
-				return store.ExportEvidence(c.DataDir, n.lineage.ID(), w)
+				return blockstore.ExportEvidence(c.DataDir, n.lineage.ID(), w)
 			},
 		})
 	})
 	for range serveWorkers {
-		tasks.Go(func() error { n.serveFetches(ctx); return nil })
+		start(n.serveFetches)
 	}
 	for _, seed := range c.Seeds {
-		tasks.Go(func() error { n.greet(ctx, seed); return nil })
+		start(func(ctx context.Context) { n.greet(ctx, seed) })
 	}
 }
 
@@ -199,33 +254,24 @@ func (n *node) begin(durable *chain.Disk) (err error) {
 	c := n.config
 	nodeInfo := state.NodeInfo{
 		Enrolment: *c.Credentials.Enrolment, PeerAddress: c.PeerAdvertise, ClientAddress: c.ClientAdvertise,
-		Site: c.Site, Replica: c.Replica, GatewayOnly: c.GatewayOnly,
+		Site: c.Site, Replica: c.Replica, GatewayOnly: c.GatewayOnly, HasArchive: c.Archive != "", ForwardsNone: c.ForwardNone,
+		Version: n.machine.Version, Protocol: ledger.LatestProtocol,
 	}
 	n.core = paxos.New(paxos.Config{
 		Lineage: n.lineage, Key: c.Credentials.PrivateKey, NodeInfo: nodeInfo, Incarnation: n.seat.Incarnation,
 		CheckpointBytes: int(c.RetainBytes / 4), ReplaceAfter: c.ReplaceAfter,
 	}, durable, n.machine.Now())
-	n.relay = n.newRelay(n.core.NodeInfo)
-	n.publish()
-	n.gather = n.newGatherer()
-
-	past := history.Config{
-		Store: n.store, Packs: n.packs, Lineage: n.lineage, Self: n.seat.Node, Status: n.status.Load, Parents: n.relay.Parents, Logger: n.log,
-		Send: func(to ledger.Key, frame []byte) { n.sendFetched(to, peer.History, frame) },
-		Fill: func(ctx context.Context, blocks []*ledger.Block) ([]*ledger.Block, error) {
-			return n.gather.Fill(ctx, blocks)
-		},
-		RetainBytes: c.RetainBytes, RetainAge: c.RetainAge, Discard: c.Discard,
-	}
-	if err := n.openArchive(&past); err != nil {
+	n.status.Store(n.core.Status())
+	n.learnAddresses(nil, n.Status().Membership)
+	if err := n.openReplicator(); err != nil {
 		return err
 	}
-	n.history = history.New(past)
+	n.publish()
 	if n.forkDetector, err = n.newForkDetector(); err != nil {
 		return err
 	}
 	n.barriers = barrier.New(n.seat, n.sendBarrier)
-	n.gateway = gateway.New(gateway.Config{Lineage: n.lineage, Log: n.history, Submit: n.Submit})
+	n.gateway = gateway.New(gateway.Config{Lineage: n.lineage, Log: n.replicator.History, Submit: n.Submit})
 	n.index = n.newIndex()
 
 	n.act(n.core.Effects())
@@ -244,22 +290,28 @@ func (n *node) begin(durable *chain.Disk) (err error) {
 // greet asks who is at a seed address whenever the node knows of no leader.
 func (n *node) greet(ctx context.Context, address string) {
 	for {
-		if n.Status().Leader == (ledger.Seat{}) && !n.relay.News().InTouch {
+		if n.Status().Leader == (ledger.Seat{}) && !n.replicator.Relay.News().InTouch {
 			if key, err := n.network.Greet(ctx, address); err == nil {
-				n.relay.Introduce(key)
+				n.replicator.Relay.Introduce(key)
 				n.do(func() { n.core.Introduce(key) })
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, pace.SlowestRetry) {
 			return
-		case <-time.After(greetEvery):
 		}
 	}
 }
 
 // Status returns the core's view as of its last commit or chore.
 func (n *node) Status() *paxos.Status { return n.status.Load() }
+
+// protocol returns the log's version. The network may ask before the disk has been read.
+func (n *node) protocol() ledger.Protocol {
+	if status := n.Status(); status != nil {
+		return status.Membership.Protocol
+	}
+	return ledger.FirstProtocol
+}
 
 // Wake makes an idle node follow the log.
 func (n *node) Wake() {

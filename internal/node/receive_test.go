@@ -3,12 +3,12 @@ package node
 import (
 	"testing"
 
-	"example.com/kestrel/internal/cluster/forkdetector"
-	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 

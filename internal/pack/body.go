@@ -59,7 +59,8 @@ func compress(data []byte) []byte {
 // decodeBody checks the size that a body claims before it allocates for it.
 func decodeBody(p *ledger.Pack) ([][]byte, error) {
 	// A padded body would let a few entries take any room on a disk.
-	if len(p.Body) == 0 || p.Body[0] > compressed || uint64(len(p.Body)-1) > p.Bytes || p.Bytes > ledger.MaxPackBytes || p.Count > ledger.MaxPackEntries {
+	tooLarge := p.Bytes > ledger.MaxPackBytes || p.Count > ledger.MaxPackEntries
+	if tooLarge || len(p.Body) == 0 || p.Body[0] > compressed || uint64(len(p.Body)-1) > p.Bytes {
 		return nil, errBody
 	}
 	data := p.Body[1:]
@@ -81,7 +82,8 @@ func decodeBody(p *ledger.Pack) ([][]byte, error) {
 			return nil, errBody
 		}
 		end := lengthBytes + int(binary.BigEndian.Uint32(data))
-		entries[i], data = data[lengthBytes:end:end], data[end:]
+		entries[i] = data[lengthBytes:end:end]
+		data = data[end:]
 	}
 	if len(data) > 0 {
 		return nil, errBody

@@ -16,30 +16,45 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// MaxInlineBytes bounds a pack that rides in its block. On a quiet log that saves a sync, and all the copies.
+const MaxInlineBytes = 16 << 10
+
 // An Advance lets a hospital's node judge a condition against its own index. It returns a later mark
 // if the key has no entry in between, or the position of an entry that fails the condition, with lost set.
 // If it cannot tell, it returns the mark's own position.
 type Advance func(key KeyHash, since ledger.Mark) (position ledger.Position, lost bool)
 
-// Make signs a pack of encoded entries, and returns the tree over them too. The caller sets the
-// header's Signer, Era, Run, Number and Last, and keeps within the bounds of a pack. Advance is nil unless the signer is a node.
+// Make is [MakeLinked] for entries that come with no links.
 func Make(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, entries [][]byte, advance Advance) (*ledger.Pack, ledger.Tree, error) {
-	h.Count, h.Bytes = uint64(len(entries)), uint64(PlainBytes(entries))
-	summary, err := summarize(&h, entries)
+	return MakeLinked(log, key, h, entries, make([]ledger.WriterLink, len(entries)), advance)
+}
+
+// MakeLinked signs a pack of encoded entries, and returns the tree over them too. Links has the link before each entry, or 0. The caller sets the
+// header's Signer, Era, Run, Number and Last, and keeps within the bounds of a pack. Advance is nil unless the signer is a node.
+func MakeLinked(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, entries [][]byte, links []ledger.WriterLink, advance Advance) (*ledger.Pack, ledger.Tree, error) {
+	h.Count = uint64(len(entries))
+	h.Bytes = uint64(PlainBytes(entries))
+	leaves := ledger.LeafHashes(entries)
+	summary, err := summarize(&h, entries, leaves, links)
 	if err != nil {
 		return nil, nil, err
 	}
 	for i := range summary.Keys {
 		if k := &summary.Keys[i]; k.Kind == Conditional && advance != nil {
 			var lost bool
-			if k.Mark.Position, lost = advance(k.Hash, k.Mark); lost {
+			k.Mark.Position, lost = advance(k.Hash, k.Mark)
+			if lost {
 				k.Kind = Lost
 			}
 		}
 	}
-	p, tree := &ledger.Pack{Summary: ledger.Marshal(summary), Body: encodeBody(entries)}, ledger.NewTree(ledger.LeafHashes(entries))
-	h.Root, h.SummaryHash, h.BodyHash = tree.Root(), sha256.Sum256(p.Summary), sha256.Sum256(p.Body)
-	if p.PackHeader = h.Sign(log, key); h.Count == 0 || h.Count > ledger.MaxPackEntries || h.Bytes > ledger.MaxPackBytes {
+	p := &ledger.Pack{Summary: ledger.Marshal(summary), Body: encodeBody(entries)}
+	tree := ledger.NewTree(leaves)
+	h.Root = tree.Root()
+	h.SummaryHash = sha256.Sum256(p.Summary)
+	h.BodyHash = sha256.Sum256(p.Body)
+	p.PackHeader = h.Sign(log, key)
+	if h.Count == 0 || h.Count > ledger.MaxPackEntries || h.Bytes > ledger.MaxPackBytes {
 		return nil, nil, fmt.Errorf("a pack of %d entries and %d bytes is empty or too large", h.Count, h.Bytes)
 	}
 	return p, tree, nil
@@ -65,7 +80,7 @@ func Check(lineage *ledger.Lineage, p *ledger.Pack) error {
 	if err := errors.Join(lineage.CheckPack(&p.PackHeader), p.CheckHashes()); err != nil {
 		return err
 	}
-	entries, _, err := Open(p)
+	entries, tree, err := Open(p)
 	if err != nil {
 		return err
 	}
@@ -73,7 +88,7 @@ func Check(lineage *ledger.Lineage, p *ledger.Pack) error {
 	if err != nil {
 		return err
 	}
-	found, err := summarize(&p.PackHeader, entries)
+	found, err := summarize(&p.PackHeader, entries, tree[0], said.links())
 	if err == nil && !said.describes(found, p.Signer.Role == ledger.RoleNode) {
 		return fmt.Errorf("the summary of pack %d of %s does not describe its entries", p.Number, p.Signer.Name)
 	}
@@ -91,7 +106,8 @@ func Entries(b *ledger.Block) (iter.Seq2[ledger.Position, []byte], error) {
 		}
 		var from uint64
 		for _, skip := range b.Packs[i].Skips {
-			taken, from = append(taken, entries[from:skip.Index]...), skip.Index+skip.Count
+			taken = append(taken, entries[from:skip.Index]...)
+			from = skip.Index + skip.Count
 		}
 		taken = append(taken, entries[from:]...)
 	}

@@ -41,7 +41,7 @@ func mustMake(t testing.TB, role ledger.Role, entries [][]byte) *ledger.Pack {
 	return p
 }
 
-// resign makes the header agree with the summary and the body, as a corrupt maker would.
+// resign makes the header agree with the summary and the body, as a corrupt packer would.
 func resign(p *ledger.Pack) {
 	p.SummaryHash, p.BodyHash = sha256.Sum256(p.Summary), sha256.Sum256(p.Body)
 	p.PackHeader = p.Sign(lineage.ID(), key)
@@ -72,6 +72,7 @@ func TestASummaryMustDescribeItsEntries(t *testing.T) {
 		"other date":            {ledger.RoleNode, false, func(s *Summary) { s.Runs[0].Writer.Date++ }},
 		"other system":          {ledger.RoleNode, false, func(s *Summary) { s.Systems[0] = "pharmacy" }},
 		"short":                 {ledger.RoleNode, false, func(s *Summary) { s.Runs[0].Count-- }},
+		"other link":            {ledger.RoleNode, false, func(s *Summary) { s.Runs[0].Adds++ }},
 		"other key":             {ledger.RoleNode, false, func(s *Summary) { s.Keys[1].Hash[0]++ }},
 		"condition dropped":     {ledger.RoleNode, false, func(s *Summary) { s.Keys[1].Kind = Keyed }},
 		"mark moved back":       {ledger.RoleNode, false, func(s *Summary) { s.Keys[1].Mark.Position-- }},
@@ -84,6 +85,32 @@ func TestASummaryMustDescribeItsEntries(t *testing.T) {
 		p.Summary = ledger.Marshal(s)
 		if resign(p); (Check(lineage, p) == nil) != c.sound {
 			t.Errorf("%s: %v", name, Check(lineage, p))
+		}
+	}
+}
+
+func TestARunHoldsOnlyEntriesThatFollowEachOther(t *testing.T) {
+	entries := sample([]byte("5 mg"))
+	second := ledger.WriterLink(0).Add(ledger.LeafHash(entries[0]))
+	third := second.Add(ledger.LeafHash(entries[1]))
+	for name, c := range map[string]struct {
+		from          int
+		links, before []ledger.WriterLink // of the entries, and of their runs
+	}{
+		"true links":            {0, []ledger.WriterLink{0, second, third}, []ledger.WriterLink{0}},
+		"from the second":       {1, []ledger.WriterLink{second, third}, []ledger.WriterLink{second}},
+		"no links":              {1, []ledger.WriterLink{0, 0}, []ledger.WriterLink{0}},
+		"another predecessor":   {0, []ledger.WriterLink{0, second, 7}, []ledger.WriterLink{0, 7}},
+		"a link behind no link": {1, []ledger.WriterLink{0, third}, []ledger.WriterLink{0, third}},
+	} {
+		p, _, err := MakeLinked(lineage.ID(), key, header(ledger.RoleNode), entries[c.from:], c.links, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, _ := ParseSummary(p)
+		same := slices.EqualFunc(s.Runs, c.before, func(r Run, link ledger.WriterLink) bool { return r.Before == link })
+		if err := Check(lineage, p); err != nil || !same {
+			t.Errorf("%s: the runs are %+v: %v", name, s.Runs, err)
 		}
 	}
 }
@@ -126,6 +153,19 @@ func TestASmallBodyCannotUnpackBeyondItsHeader(t *testing.T) {
 	}
 	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 1<<20 {
 		t.Errorf("it cost %d bytes", after.TotalAlloc-before.TotalAlloc)
+	}
+}
+
+func TestAPackHasOnlyItsEntriesKeys(t *testing.T) {
+	p := mustMake(t, ledger.RoleNode, sample([]byte("5 mg")))
+	for key, want := range map[string]bool{"p": true, "q": false, "w@7": false} { // the writer's hash is in the summary too
+		if has, err := HasKey(p, HashKey(key)); has != want || err != nil {
+			t.Errorf("key %q: got %v, %v", key, has, err)
+		}
+	}
+	p.Summary = nil
+	if _, err := HasKey(p, HashKey("q")); err == nil {
+		t.Error("a pack was ruled out without its summary")
 	}
 }
 

@@ -2,12 +2,13 @@
 
 import base64
 import math
+import re
 import secrets
 import threading
 import time
 from collections import namedtuple
 
-from .encoding import Invalid, decode, require
+from .encoding import Invalid, decode, leaf, node as parent_of, require
 from .errors import ConditionFailed, Error, NewEra, Refused
 from .files import json_base64, json_mark, json_string, read_file, read_genesis, write_receipt
 from .lineage import Lineage, UnknownCharter
@@ -15,24 +16,29 @@ from .log import Log
 from .nodes import Nodes
 from .profile import Profile
 from .receipts import check_entry, check_listed, check_placement, is_valid, position_of
-from .structures import Charter, Commit, Entry, Placement, Receipt, Refusal, end_of
+from .structures import Charter, Commit, Entry, NoncePath, Placement, Receipt, Refusal, end_of
 
 TIMEOUT_SECONDS = 30  # for a whole call, over all the nodes that it tries
 QUIET_SECONDS = 5  # after which a follower asks a second node; longer than a node serves without a leader
 QUIET_PAUSE_SECONDS = 0.05
 PAGE_ENTRIES = 1024
+NEW_LINK = "0" * 16
 
 History = namedtuple("History", "receipts as_of complete_from source")
 History.__doc__ = """A key's entries from complete_from up to the mark as_of, on the word of the node source."""
 
 
 class Client:
-    """A connection to a cluster, given the path of a profile.toml. Threads may share it."""
+    """A connection to a cluster, given the path of a profile.toml. Threads may share it.
 
-    def __init__(self, profile):
+    trust_node names a node of the client's hospital whose word is taken even if no acceptor can be reached to confirm that it is a member.
+    """
+
+    def __init__(self, profile, trust_node=None):
         self._profile = Profile(profile)
-        self._nodes = Nodes(self._profile)
-        self._lineage = Lineage(Log(read_genesis(self._profile.genesis)))
+        genesis = read_genesis(self._profile.genesis)
+        self._nodes = Nodes(self._profile, self._prove_acceptors, trust_node)
+        self._lineage = Lineage(Log(genesis))
         self._lineage_lock = threading.Lock()  # held to add to the lineage, or to go through it
 
     def __enter__(self):
@@ -44,19 +50,29 @@ class Client:
     def close(self):
         self._nodes.close()
 
-    def writer(self, id=None, next_sequence=1, timeout=TIMEOUT_SECONDS):
-        """Returns a new writer or, given an id and a sequence number, one that goes on from there."""
-        return Writer(self, id or f"{secrets.token_hex(12)}@{self.end(timeout)}", next_sequence)
+    def writer(self, id=None, next_sequence=1, link=None, timeout=TIMEOUT_SECONDS):
+        """Returns a new writer or, given the id, next_sequence and link of an earlier one, one that goes on from there.
+
+        With no link, its first entry follows whichever entry has the number before it.
+        """
+        if link is None and next_sequence == 1:
+            link = NEW_LINK
+        if link is not None and not re.fullmatch("[0-9a-f]{16}", link):
+            raise ValueError("a link is sixteen hexadecimal digits, in lower case")
+        return Writer(self, id or f"{secrets.token_hex(12)}@{self.end(timeout)}", next_sequence, link)
+
+    def resume(self, id, timeout=TIMEOUT_SECONDS):
+        """Returns a writer that goes on after the last entry that the log has from it, on the word of a node of the client's hospital."""
+        def attempt(node, seconds):
+            answer = self._nodes.call(node, "LastSequence", {"writer": id}, seconds, own=True)
+            self._nodes.require_word(node, seconds)
+            return self.writer(id, int(answer["sequence"]) + 1, answer["link"])
+
+        return self._nodes.retry(attempt, timeout, own=True)
 
     def end(self, timeout=TIMEOUT_SECONDS):
-        """Returns the length of the log. That it is fresh is a node's word."""
-        def attempt(node, seconds):
-            answer = self._nodes.call(node, "Head", {"fresh": True}, seconds)
-            commit = decode(Commit, json_base64(answer["commit"]))
-            self._check_commit(commit, node, seconds)
-            return end_of(commit.proposals[-1].header)
-
-        return self._nodes.retry(attempt, timeout)
+        """Returns the length of the log, which is proved to be fresh."""
+        return end_of(self._nodes.retry(self._fresh_block, timeout))
 
     def lookup(self, key, start=0, timeout=TIMEOUT_SECONDS):
         """Returns the History of a key from a position on, as a node of the client's hospital gives it."""
@@ -65,6 +81,7 @@ class Client:
             while time.monotonic() < deadline:
                 request = {"key": key, "from": position, "fresh": True, "selections": True}
                 answer = self._nodes.call(node, "Lookup", request, seconds, own=True)
+                self._nodes.require_word(node, seconds)
                 page = [r for s in answer["selections"] for r in self._receipts(s, node, seconds)]
                 if int(answer["complete_from"]) > position:
                     complete_from = int(answer["complete_from"])
@@ -102,9 +119,27 @@ class Client:
         with self._lineage_lock:
             return write_receipt(receipt._replace(lineage=self._lineage.needed_by(receipt.commit)))
 
-    def _append(self, entry, timeout):
+    def _fresh_block(self, node, seconds):
+        """Returns the header of a certified block that was made during this call."""
+        nonce = secrets.token_bytes(32)
+        answer = self._nodes.call(node, "Head", {"nonce": base64.b64encode(nonce).decode()}, seconds)
+        commit = decode(Commit, json_base64(answer["commit"]))
+        self._check_commit(commit, node, seconds)
+        root = leaf(nonce)
+        for step in decode(NoncePath, json_base64(answer["nonce_path"])):
+            root = parent_of(step.sibling, root) if step.on_left else parent_of(root, step.sibling)
+        require(root == commit.proposals[0].header.nonces, "its head is not proved fresh")
+        return commit.proposals[-1].header
+
+    def _prove_acceptors(self, node, seconds):
+        header = self._fresh_block(node, seconds)
+        charter = self._lineage.charters[header.charter]
+        seated = {seat.node for seat in charter.acceptors}
+        return {e.name: e.hospital for e in charter.enrolments if e.key in seated}
+
+    def _append(self, entry, link, timeout):
         request = {
-            "writer": entry.writer, "sequence": entry.sequence, "key": entry.key,
+            "writer": entry.writer, "sequence": entry.sequence, "link": link or "", "key": entry.key,
             "payload": base64.b64encode(entry.payload).decode(),
             "unchanged_since": str(entry.condition or "")}
 
@@ -139,7 +174,7 @@ class Client:
         time.sleep(QUIET_PAUSE_SECONDS)
         page = self._nodes.retry(lambda node, s: self._page(node, position, s), timeout, avoid=quiet)
         if page:
-            self._nodes.shun(quiet, TimeoutError("another node had entries first"))
+            self._nodes.back_off(quiet, TimeoutError("another node had entries first"))
         return page
 
     def _page(self, node, position, seconds, follow=False):
@@ -193,15 +228,24 @@ class Client:
                 after = charter.round
 
 
+def link_after(link, entry):
+    """Returns the link of a writer's entries, given the last of them and the link of those before it."""
+    return f"{(int(link, 16) + int.from_bytes(leaf(entry.write())[:8], 'big')) % 2**64:016x}"
+
+
 class Writer:
     """One ordered sequence of entries, of which the log takes each once. It is for one thread.
 
     After any error but ConditionFailed and ValueError, the entry stays in `pending`, and the writer
     takes no other. So a sequence number is never given to two entries.
+
+    `link` stands for the entries before next_sequence, and the log takes the next entry only behind those.
+    It is None if it is not known.
     """
 
-    def __init__(self, client, id, next_sequence):
+    def __init__(self, client, id, next_sequence, link):
         self._client, self.id, self.next_sequence = client, id, next_sequence
+        self.link = link
         self.pending = None
 
     def append(self, payload, key="", unchanged_since=None, timeout=TIMEOUT_SECONDS):
@@ -226,7 +270,9 @@ class Writer:
         """Sends the pending entry again under its own sequence number, and answers as append does."""
         if not self.pending:
             raise Error("no entry is pending")
-        outcome = self._client._append(self.pending, timeout)
+        outcome = self._client._append(self.pending, self.link, timeout)
+        if self.link is not None:
+            self.link = link_after(self.link, self.pending)
         self.pending, self.next_sequence = None, self.pending.sequence + 1
         if isinstance(outcome, Refusal):
             raise ConditionFailed(outcome)

@@ -1,7 +1,8 @@
 """Finding the nodes, calling one over HTTP and JSON, and moving to another when that fails.
 
 Every call of the API that is used here may be repeated. Lists of members are only hints: a node's
-name and hospital are taken from the certificate that it shows.
+name and hospital are taken from the certificate that it shows. It has a word only if it is still a
+member: the acceptors of two other hospitals list it, or it has proved that a fresh block's charter seats it.
 """
 
 import http.client
@@ -12,6 +13,7 @@ import re
 import threading
 import time
 from dataclasses import dataclass, field
+from enum import Enum
 
 from .encoding import Invalid, require
 from .errors import Refused, Unavailable
@@ -19,7 +21,7 @@ from .errors import Refused, Unavailable
 FIRST_TIMEOUT_SECONDS = 2  # for one node's answer; it doubles each time that all have been tried
 MAX_TIMEOUT_SECONDS = 15  # longer than a node waits for a quorum
 FIRST_PAUSE_SECONDS, MAX_PAUSE_SECONDS = 0.05, 1  # after all have been tried
-SHUN_SECONDS = 10  # for how long a node that failed is tried last
+BACKOFF_SECONDS = 10  # for how long a node that failed is tried last
 DISCOVERY_SECONDS = 10  # how often the members are asked for while all is well
 MAX_LISTED = 256  # members taken from one node's list
 MAX_KNOWN = 1024
@@ -54,8 +56,13 @@ class Node:
 class Nodes:
     """The nodes that a client knows. Threads may share it."""
 
-    def __init__(self, profile):
+    def __init__(self, profile, prove_acceptors, trusted=None):
+        """prove_acceptors(node, seconds) has a node prove who the acceptors are now, and returns the hospital of each by its name."""
         self._profile = profile
+        self._prove_acceptors = prove_acceptors
+        self._acceptors, self._proved_at = {}, -math.inf
+        self._trusted = trusted  # the name of a node that is taken for a member
+        self._witnesses = []  # the latest lists of acceptors
         self._known = {a: Node(a) for a in profile.remembered()[:MAX_LISTED] + profile.addresses}
         self._barred = set()  # names
         self._discovered_at = -math.inf
@@ -66,11 +73,12 @@ class Nodes:
         """Returns attempt(node, seconds) at the first node where that succeeds.
 
         With own, it tries only the client's own hospital's nodes. It believes a refusal from one
-        of those, or from the nodes of two other hospitals.
+        of those that is known to be a member, or one that the nodes of two hospitals agree on.
         """
         deadline = time.monotonic() + timeout
         seconds, pause = FIRST_TIMEOUT_SECONDS, FIRST_PAUSE_SECONDS
-        problem, refusers = f"no node of {self._profile.hospital} is known", set()
+        problem = f"no node of {self._profile.hospital} is known, and this client appends only at its own hospital's: start a replica there"
+        refusals = {}  # by hospital
         self._discover(DISCOVERY_SECONDS, deadline)
         while True:
             nodes = [node for node in self._ranked() if not own or self._is_own(node)]
@@ -80,19 +88,44 @@ class Nodes:
                 try:
                     return attempt(node, within(seconds, deadline))
                 except Refused as refused:
-                    refusers.add(node.hospital)
-                    if self._is_own(node) or len(refusers) > 1:
+                    if self._is_own(node) and self._has_word(node, within(seconds, deadline)):
                         raise
-                    problem = self.shun(node, refused)
+                    for hospital, earlier in refusals.items():
+                        if hospital != node.hospital and earlier.reason == refused.reason:
+                            raise min(earlier, refused, key=first_position) from None
+                    refusals[node.hospital] = refused
+                    problem = self.back_off(node, refused)
                 except NODE_FAULTS as fault:
-                    problem = self.shun(node, fault)
+                    problem = self.back_off(node, fault)
             if time.monotonic() >= deadline:
                 raise Unavailable(f"no valid answer in {timeout} s; the last problem: {problem}")
             time.sleep(within(pause, deadline))
             self._discover(pause, deadline)
             seconds, pause = min(2 * seconds, MAX_TIMEOUT_SECONDS), min(2 * pause, MAX_PAUSE_SECONDS)
 
-    def shun(self, node, fault):
+    def require_word(self, node, seconds):
+        """Raises TryAnother unless a node that has answered is known to be a member."""
+        if not self._has_word(node, seconds):
+            raise TryAnother("too few acceptors have confirmed that it is a member; if they are out of reach, give it as trust_node")
+
+    def _has_word(self, node, seconds):
+        """Reports whether a node is a member. If two hospitals do not list it, it must show who the acceptors are."""
+        if self._standing(node.name) is not Standing.UNKNOWN:
+            return self._standing(node.name) is Standing.MEMBER
+        if time.monotonic() - self._proved_at > DISCOVERY_SECONDS:
+            try:
+                self._acceptors = self._prove_acceptors(node, seconds)
+            except (Refused, *NODE_FAULTS):
+                return False
+            self._proved_at = time.monotonic()
+        acceptors = self._acceptors
+        listing = {w.hospital for w in self._witnesses if w.sender in acceptors and node.name in w.names}
+        return node.name in acceptors or self._profile.hospital in listing or listing == set(acceptors.values())
+
+    def _standing(self, name):
+        return Standing.MEMBER if name == self._trusted else standing_of(name, self._witnesses)
+
+    def back_off(self, node, fault):
         node.failed_at = time.monotonic()
         problem = f"{node.name or node.address}: {type(fault).__name__}: {fault}"
         logger.log(logging.WARNING if isinstance(fault, Invalid) else logging.INFO, "%s", problem)
@@ -129,6 +162,8 @@ class Nodes:
         try:
             if node.name in self._barred or (own and not self._is_own(node)):
                 raise TryAnother("it is barred, or is another hospital's")
+            if method != "Members" and self._is_own(node) and self._standing(node.name) is Standing.GONE:
+                raise TryAnother("the acceptors do not list it as a member")
             connection.sock.settimeout(seconds)
             connection.request("POST", f"/kestrel.v1.Log/{method}", json.dumps(request).encode(),
                                {"Content-Type": "application/json"})
@@ -155,37 +190,54 @@ class Nodes:
     def _ranked(self):
         """Returns the nodes in the order to try them."""
         def rank(node):
-            shunned = node.failed_at > time.monotonic() - SHUN_SECONDS
-            return shunned, not node.listed, node.spare, not self._is_own(node), node.failed_at
+            in_backoff = node.failed_at > time.monotonic() - BACKOFF_SECONDS
+            return in_backoff, not node.listed, node.spare, not self._is_own(node), node.failed_at
 
         with self._lock:
             nodes = [node for node in self._known.values() if node.name not in self._barred]
         return sorted(nodes, key=rank)
 
     def _discover(self, age, deadline):
-        """Asks two hospitals' nodes for the members, unless that was done in the last age seconds."""
+        """Asks for the members, unless that was done in the last age seconds.
+
+        It wants the lists of two other hospitals' acceptors, but does not wait for a node that has failed if one will do.
+        """
         first = self._discovered_at == -math.inf
         if not self._discovering.acquire(blocking=first):
             return
         try:
             if time.monotonic() - self._discovered_at < age:
                 return
-            lists = {}  # by the hospital that gave each
+            lists, witnesses = {}, []  # the first by the hospital that gave each
             for node in self._ranked():
-                if len(lists) == 2 or time.monotonic() >= deadline:
+                others = {w.hospital for w in witnesses} - {self._profile.hospital}
+                settled = len(lists) == 2 and others and not self._disputed(witnesses)
+                if time.monotonic() >= deadline or (settled and len(others) >= 2):
                     break
-                if node.hospital in lists:
+                if node.hospital in others or (settled and (node.spare or node.failed_at > -math.inf)):
                     continue
                 try:
                     answer = self.call(node, "Members", {"brief": True}, within(FIRST_TIMEOUT_SECONDS, deadline))
-                    lists[node.hospital] = members_of(answer)
+                    members = members_of(answer, node)
                 except (Refused, *NODE_FAULTS) as fault:
-                    self.shun(node, fault)
+                    self.back_off(node, fault)
+                    continue
+                if len(lists) < 2:
+                    lists.setdefault(node.hospital, members)
+                if members.current:
+                    witnesses.append(members)
             if lists:
                 self._learn(list(lists.values()))
+            if {w.hospital for w in witnesses} - {self._profile.hospital} or not self._witnesses:
+                self._witnesses = witnesses
             self._discovered_at = time.monotonic()
         finally:
             self._discovering.release()
+
+    def _disputed(self, witnesses):
+        """Reports whether the lists leave it in doubt that some node of the client's hospital is a member."""
+        names = {name for w in witnesses for name, hospital in w.names.items() if hospital == self._profile.hospital}
+        return any(standing_of(name, witnesses) is Standing.UNKNOWN for name in names)
 
     def _learn(self, lists):
         if len(lists) == 2:
@@ -214,15 +266,41 @@ class Members:
     hospitals: dict  # by address
     serving: set  # the addresses of those that have a role
     barred: set  # names
+    names: dict  # the hospital of each that is neither released nor barred
+    sender: str
+    hospital: str  # the sender's
+    current: bool  # the sender says that it is an acceptor, and has a leader
 
 
-def members_of(answer):
+class Standing(Enum):
+    MEMBER, GONE, UNKNOWN = range(3)
+
+
+def standing_of(name, witnesses):
+    """Judges a node by the lists of the others, of which it takes two hospitals'."""
+    listing = {w.hospital for w in witnesses if w.sender != name and name in w.names}
+    lacking = {w.hospital for w in witnesses if w.sender != name and name not in w.names}
+    if len(listing) >= 2:
+        return Standing.MEMBER
+    return Standing.GONE if len(lacking) >= 2 else Standing.UNKNOWN
+
+
+def first_position(refused):
+    """Orders refusals for discarded entries by how many they claim."""
+    text = str(refused.failure.get("firstPosition", 0))
+    return int(text) if re.fullmatch(r"[0-9]{1,20}", text) else math.inf
+
+
+def members_of(answer, sender):
     members = answer["members"][:MAX_LISTED]
     return Members(
         {m["client_address"]: m["hospital"] for m in members
          if not m["barred"] and re.fullmatch(r"[!-~]{1,255}", m["client_address"])},
         {m["client_address"] for m in members if m["acceptor"] or m["replica"] or m["gateway_only"]},
-        {m["name"] for m in members if m["barred"]})
+        {m["name"] for m in members if m["barred"]},
+        {m["name"]: m["hospital"] for m in members if m["standing"] != "STANDING_RELEASED" and not m["barred"]},
+        sender.name, sender.hospital,
+        bool(answer["leader"]) and any(m["name"] == sender.name and m["voting"] for m in members))
 
 
 def error_of(status, answer):

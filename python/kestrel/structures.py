@@ -73,12 +73,14 @@ Sibling = struct("Sibling", on_left=Bool, hash=Hash, count=U64)
 Placement = struct("Placement", pack=PackHeader, skips=list_of(Skip), path=list_of(Sibling))
 
 REASONS = {
-    1: "resent", 2: "gap", 3: "expired", 4: "postdated", 5: "conflict", 6: "too old", 7: "bad mark"}
+    1: "resent", 2: "gap", 3: "expired", 4: "postdated", 5: "conflict", 6: "too old", 7: "bad mark",
+    8: "unlinked"}
 FINAL_REASONS = ("conflict", "too old", "bad mark")
 
 Header = struct(
     "Header", round=Round, charter=Hash, height=U64, parent=Hash, skip=Hash, first=U64, count=U64,
     time=U64, root=Hash, nonces=Hash, control=Hash)
+NoncePath = list_of(struct("Step", on_left=Bool, sibling=Hash))
 Proposal = struct("Proposal", header=Header, signature=Signature)
 Vote = struct("Vote", by=Seat, signature=Signature)
 Certificate = struct("Certificate", tip=Tip, votes=list_of(Vote))

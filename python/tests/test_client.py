@@ -207,6 +207,18 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(kestrel.Refused, "REASON_CONFLICT"):
             self.client.writer(self.writer.id, 1).append(b"another order")
 
+    def test_an_entry_lands_only_behind_those_that_its_link_stands_for(self):
+        self.writer.append(b"admit")
+        backup = (self.writer.id, self.writer.next_sequence, self.writer.link)
+        self.writer.append(b"order morphine")
+        resumed = self.client.resume(self.writer.id)
+        self.assertEqual((resumed.next_sequence, resumed.link), (3, self.writer.link))
+        with self.assertRaisesRegex(kestrel.Refused, "REASON_UNLINKED"):
+            self.client.writer(backup[0], 3, backup[2]).append(b"dispense the last order")
+        restored = self.client.writer(*backup)
+        restored.append(b"order morphine")
+        self.assertEqual(restored.append(b"dispense it").entry.sequence, 3)
+
     def test_an_invalid_entry_uses_no_number(self):
         self.assertRaises(ValueError, self.writer.append, b"")
         self.assertRaises(ValueError, self.writer.append, b"order", unchanged_since=0)
@@ -289,6 +301,66 @@ class ClientTest(unittest.TestCase):
                     self.assertRaises(kestrel.Unavailable, writer.append, b"order", timeout=1)
                 else:
                     writer.append(b"order")
+
+    def test_a_node_that_only_itself_lists_has_no_word(self):
+        def release(answer, node):
+            if node.name != "n1":
+                answer["members"] = [member for member in answer["members"] if member["name"] != "n1"]
+            return answer
+
+        def out_of_reach(answer, node):
+            if node.name != "n1":
+                raise TryAnother("it is behind a firewall")
+            return answer
+
+        def one_accomplice(answer, node):
+            return answer if node.name == "n2" else out_of_reach(answer, node)
+
+        old_head = self.client._nodes.retry(
+            lambda node, seconds: self.client._nodes.call(node, "Head", {"nonce": "A" * 43 + "="}, seconds), HANG_SECONDS)
+        for others in (release, out_of_reach, one_accomplice):
+            with kestrel.Client(self.cluster.profile) as client:
+                intercept(client, "Members", others)  # and n1 is the hospital's only node
+                intercept(client, "Head", lambda *_: old_head)  # a released node has no later block that seats it
+                self.assertRaises(kestrel.Unavailable, client.resume, self.writer.id, timeout=1)
+                self.assertRaises(kestrel.Unavailable, client.lookup, self.key, timeout=1)
+        with kestrel.Client(self.cluster.profile, trust_node="n1") as client:
+            intercept(client, "Members", out_of_reach)
+            client.lookup(self.key)
+
+    def test_a_node_that_proves_its_seat_has_a_word(self):
+        def out_of_reach(answer, node):
+            if node.name != "n1":
+                raise TryAnother("it is behind a firewall")
+            return answer
+
+        with kestrel.Client(self.cluster.profile) as client:
+            intercept(client, "Members", out_of_reach)
+            client.lookup(self.key)
+
+    def test_an_old_head_does_not_pass_for_the_end(self):
+        heads = []
+        intercept(self.client, "Head", lambda answer, _: heads.append(answer) or answer)
+        self.client.end()
+        receipt = self.writer.append(b"order")
+        untold = self.lie_once("Head", lambda answer: answer.update(heads[0]))
+        self.assertEqual((self.client.end(), untold), (receipt.position + 1, []))
+
+    def test_two_hospitals_are_believed_only_as_far_as_they_agree(self):
+        claims = {"n2": 900, "n3": 5}
+
+        def refuse(_, node):
+            if node.name not in claims:
+                raise TryAnother("it is down")
+            raise kestrel.Refused("REASON_GONE", "discarded", {"firstPosition": str(claims[node.name])})
+
+        self.writer.append(b"order")
+        intercept(self.client, "ReadPage", refuse)
+        with self.assertRaises(kestrel.Refused) as caught:
+            next(self.client.follow())
+        self.assertEqual(caught.exception.failure["firstPosition"], "5")
+        del claims["n3"]
+        self.assertRaises(kestrel.Unavailable, next, self.client.follow(timeout=1))
 
     def test_the_example(self):
         python = Path(__file__).resolve().parents[1]

@@ -45,7 +45,7 @@ async def main():
             message = await reader.readmessage()
             writer.writemessage(message.create_ack())
             await writer.drain()
-            delivered.put_nowait(str(message))
+            delivered.put_nowait(message)
 
     server = await hl7.mllp.start_hl7_server(receive, "127.0.0.1", 0, ssl=tls(ssl.Purpose.CLIENT_AUTH))
     print("127.0.0.1:%d" % server.sockets[0].getsockname()[1], flush=True)
@@ -62,8 +62,10 @@ async def main():
     else:
         raise AssertionError("a sender with no certificate was answered")
     expect(await send_securely(order("b", 1), with_certificate=True), "AA", "b", "ZKR", "1")
-    for want in order("a", 0), order("b", 1):
-        assert await delivered.get() == str(want)
+    for position in 0, 1:
+        got = await delivered.get()
+        assert got["MSH.10"].startswith(f"{position}-"), got["MSH.10"]
+        assert str(got) == str(order(got["MSH.10"], position))
 
 
 asyncio.run(main())

@@ -16,6 +16,7 @@
 //	chain.go     the committed block, and what can be read
 //	pending.go   taking, making and writing blocks
 //	commit.go    certificates and snapshots
+//	collect.go   a snapshot that comes in parts
 //	disk.go      the writes, and starting from them
 //	charters.go  which charters are kept, and lies that the node happens to be shown
 //	recovery.go  entering a new era
@@ -44,6 +45,8 @@ type Chain struct {
 
 	snapshot     *state.Snapshot // of the last committed checkpoint
 	installBelow ledger.Height   // the checkpoint before that one
+	collection   collection
+	lastPage     ledger.Hash // of keys, that the disk has been given
 
 	pending   map[ledger.Hash]*Pending
 	unwritten []*Pending      // those that wait for their packs, parents first
@@ -53,6 +56,7 @@ type Chain struct {
 	// checked or built on it, which saves applying all the pending ones each time.
 	working   *state.State
 	workingAt ledger.Hash // that block, or zero
+	sinceCopy int         // of its tables
 
 	openings map[ledger.Round]ledger.Proposal // one from each round above the committed one whose charter is kept
 	accused  ledger.Seat                      // the last leader that it has reported
@@ -88,7 +92,7 @@ func (ch *Chain) Hash() ledger.Hash { return ch.hash }
 // Certificate returns the last committed block's certificate, or nil at genesis.
 func (ch *Chain) Certificate() *ledger.Certificate { return ch.certificate }
 
-// State returns the replicated state after the last committed block.
+// State returns the replicated state after the last committed block. Settle it before reading its sessions or keys.
 func (ch *Chain) State() *state.State { return ch.state }
 
 // Charter returns the charter of the last certified round.
@@ -139,7 +143,8 @@ func (ch *Chain) Path(to ledger.Hash) ([]*Pending, bool) {
 		if l == nil {
 			return nil, false
 		}
-		path, to = append(path, l), l.Parent
+		path = append(path, l)
+		to = l.Parent
 	}
 	slices.Reverse(path)
 	return path, true
@@ -162,16 +167,17 @@ func (ch *Chain) Holds(hash ledger.Hash) bool {
 func (ch *Chain) StateAfter(hash ledger.Hash) *state.State {
 	if ch.workingAt != hash {
 		path, _ := ch.Path(hash)
-		ch.workingAt, ch.working = hash, ch.state.Clone()
+		ch.workingAt = hash
+		ch.working = ch.state.Clone()
 		for _, l := range path {
-			mustApply(ch.working, l.Block)
+			mustApply(ch.working.Reapply(l.Block))
 		}
 	}
 	return ch.working
 }
 
-func mustApply(s *state.State, b *state.Block) {
-	if err := s.Reapply(b); err != nil {
+func mustApply(err error) {
+	if err != nil {
 		panic(fmt.Sprintf("chain: a block that applied once does not apply again: %v", err))
 	}
 }

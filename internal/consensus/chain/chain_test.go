@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -274,8 +275,13 @@ func TestAVoteIsSavedBeforeACommitDiscardsItsBlock(t *testing.T) {
 func TestUncertifiedBlocksAreBounded(t *testing.T) {
 	for name, fill := range map[string]func(*node){
 		"in number": func(n *node) {
-			for range MaxPendingBlocks {
+			for range ledger.MaxSpanBlocks {
 				n.add(n.log.Add(state.Controls{}))
+			}
+		},
+		"in entries": func(n *node) {
+			for range ledger.MaxSpanEntries / ledger.MaxBlockEntries {
+				n.add(n.log.AppendKeyed(ledger.MaxBlockEntries))
 			}
 		},
 		"in bytes": func(n *node) { n.add(n.log.Append("order")); n.Find(new(n.log.Head()).Hash()).Size = MaxPendingBytes },
@@ -294,6 +300,18 @@ func TestUncertifiedBlocksAreBounded(t *testing.T) {
 			n.must(n.take(nil, l, l.Head().Height))
 		})
 	}
+}
+
+func TestBeyondASpanOnlyAnEmptyBlockOpensARound(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	n := newNode(t, l)
+	for range ledger.MaxSpanBlocks {
+		n.add(l.Add(state.Controls{}))
+	}
+	padded := *reopen(l)
+	padded.Barriers = make([]state.Barrier, 1)
+	n.must(n.Keep(l.Charter()))
+	n.mustRefuse(n.refusal(&padded), "await a certificate")
 }
 
 func TestTheNewestCharterIsThatOfTheHighestRound(t *testing.T) {
@@ -436,16 +454,29 @@ func TestAStartFindsAllThatWasWritten(t *testing.T) {
 	}
 }
 
-// A shelf holds charters that were verified in an earlier run.
-type shelf struct{ *ledger.Lineage }
+// A charter store holds charters that were verified in an earlier run.
+type charterStore struct{ *ledger.Lineage }
 
-func (s shelf) Load(hash ledger.Hash) *ledger.Charter { return s.Charter(hash) }
+func (s charterStore) Load(hash ledger.Hash) *ledger.Charter { return s.Charter(hash) }
 
-func TestAStartTakesChartersFromTheShelf(t *testing.T) {
+func TestAStartTakesChartersFromTheCharterStore(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	n := newNode(t, l)
 	disk := n.disk()
-	disk.Charters, disk.Shelf, disk.Shelved = nil, shelf{l.Lineage}, []ledger.Link{l.Charter().Link()}
+	disk.Charters, disk.CharterStore, disk.StoredCharters = nil, charterStore{l.Lineage}, []ledger.Link{l.Charter().Link()}
 	n.open(7, disk)
 	n.wantAt(l)
+}
+
+func TestTheStateAfterABlockDoesNotDependOnWhatWasAskedBefore(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	n := newNode(t, l)
+	first, second := l.Append("order"), l.Append("dispense")
+	n.add(first)
+	n.add(second)
+	want := ledger.Marshal(&n.StateAfter(second.Hash()).Frontier)
+	n.StateAfter(first.Hash())
+	if got := ledger.Marshal(&n.StateAfter(second.Hash()).Frontier); !bytes.Equal(got, want) {
+		t.Error("it is the state after another block")
+	}
 }

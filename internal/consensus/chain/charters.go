@@ -30,7 +30,8 @@ func (ch *Chain) Keep(charters ...*ledger.Charter) error {
 // A charter is kept for ever, and its leader could sign endless variants. So a node takes none for a round
 // that is over, and one for each round from any message. A second variant convicts its leader.
 func (ch *Chain) Learn(charters []*ledger.Charter, proposals ...*ledger.Proposal) error {
-	committed, taken := ch.committed.Round, map[ledger.Round]bool{}
+	committed := ch.committed.Round
+	taken := map[ledger.Round]bool{}
 	named := slices.DeleteFunc(ch.lineage.Named(charters, proposals...), func(charter *ledger.Charter) bool {
 		needless := charter.Anchor == nil && (!committed.Less(charter.Round) || taken[charter.Round])
 		taken[charter.Round] = true
@@ -70,7 +71,8 @@ func (ch *Chain) compare(shown *ledger.Statement) {
 	try := func(held ledger.Statement, charter ledger.Hash) {
 		for _, pair := range [][2]*ledger.Statement{{&held, shown}, {shown, &held}} {
 			if lie == nil && ledger.Contradiction(pair[0], pair[1]) != "" {
-				lie, in = pair[:], charter
+				lie = pair[:]
+				in = charter
 			}
 		}
 	}

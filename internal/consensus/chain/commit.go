@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,7 +39,7 @@ func (ch *Chain) Commit(certificate *ledger.Certificate) error {
 	var snapshot *state.Snapshot
 	for _, l := range path {
 		ch.write(l)
-		mustApply(ch.state, l.Block)
+		mustApply(ch.state.Follow(l.Block, l.tables))
 		commit.Blocks = append(commit.Blocks, l.Block)
 		if l.snapshot != nil {
 			snapshot = l.snapshot
@@ -49,13 +50,16 @@ func (ch *Chain) Commit(certificate *ledger.Certificate) error {
 }
 
 // Take commits a span, by way of a snapshot if it starts beyond the committed block.
+// If the node still lacks chunks of that snapshot, it keeps those that came and commits nothing.
 func (ch *Chain) Take(snapshot *state.Snapshot, blocks []*state.Block, certificate *ledger.Certificate) error {
 	if len(blocks) == 0 || certificate.Tip.Height <= ch.committed.Height {
 		return nil
 	}
 	// Check the certificate first, because these blocks are not held to the bounds on pending ones.
 	proof := (&Commit{Blocks: blocks, Certificate: *certificate}).Span().Commit(0)
-	if err := ch.lineage.CheckCommit(&proof); err != nil {
+	if err := ch.lineage.JudgeCommit(&proof); errors.Is(err, ledger.ErrOverridden) {
+		return fmt.Errorf("the span is of a branch that leaves the committed log: %w", err)
+	} else if err != nil {
 		return err
 	}
 	if snapshot != nil && blocks[0].Height > ch.committed.Height+1 {
@@ -72,8 +76,15 @@ func (ch *Chain) Take(snapshot *state.Snapshot, blocks []*state.Block, certifica
 // installSnapshot goes on from a snapshot, given a checked span that begins at its checkpoint.
 func (ch *Chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block, certificate *ledger.Certificate) error {
 	commit := Commit{Blocks: blocks, Certificate: *certificate, Skipped: true}
-	if !ch.leadsTo(&blocks[0].Header) || ch.writtenOff(blocks[0].Round) {
+	if !ch.leadsTo(&blocks[0].Header) {
 		return fmt.Errorf("the snapshot at height %d is of a branch that leaves the committed log", snapshot.Height)
+	}
+	if err := snapshot.Check(blocks[0]); err != nil {
+		return err
+	}
+	snapshot = ch.collect(snapshot)
+	if snapshot.Lacks() > 0 {
+		return nil
 	}
 	s, err := snapshot.Restore(blocks[0], ch.lineage)
 	if err != nil {
@@ -89,7 +100,8 @@ func (ch *Chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 		ch.out.Writes = append(ch.out.Writes, Write{Block: b.Block})
 		ch.signer.Hold(&b.Proposal)
 	}
-	ch.state, ch.snapshot = s, snapshot
+	ch.state = s
+	ch.snapshot = snapshot
 	ch.advance(commit, snapshot)
 	return nil
 }
@@ -100,15 +112,20 @@ func (ch *Chain) leadsTo(h *ledger.Header) bool {
 	if left == nil { // an anchor answers for the charters in between
 		return !ch.lineage.Diverge(&ch.committed.Header, h)
 	}
-	return left.Charter == ch.committed.Charter && left.Height >= ch.committed.Height
+	if left.Height == ch.committed.Height {
+		return left.Hash() == ch.hash
+	}
+	return left.Charter == ch.committed.Charter && left.Height > ch.committed.Height
 }
 
 // advance records a commit that has been applied to the state.
 func (ch *Chain) advance(commit Commit, snapshot *state.Snapshot) {
 	ch.committed = commit.Blocks[len(commit.Blocks)-1].Proposal
 	ch.signer.Commit(&ch.committed)
-	ch.hash, ch.certificate = commit.Certificate.Tip.Hash, &commit.Certificate
-	ch.announced, ch.founding = true, nil
+	ch.hash = commit.Certificate.Tip.Hash
+	ch.certificate = &commit.Certificate
+	ch.announced = true
+	ch.founding = nil
 	maps.DeleteFunc(ch.pending, func(_ ledger.Hash, l *Pending) bool { return l.Height <= ch.committed.Height })
 	ch.unwritten = slices.DeleteFunc(ch.unwritten, func(l *Pending) bool { return l.Height <= ch.committed.Height })
 
@@ -116,7 +133,12 @@ func (ch *Chain) advance(commit Commit, snapshot *state.Snapshot) {
 	ch.out.Commits = append(ch.out.Commits, commit)
 	ch.out.Writes = append(ch.out.Writes, Write{Commit: commit.Span()})
 	if snapshot != nil {
-		ch.installBelow, ch.snapshot = ch.Checkpoint(), snapshot
+		ch.installBelow = ch.Checkpoint()
+		ch.snapshot = snapshot
 		ch.out.Writes = append(ch.out.Writes, Write{Snapshot: snapshot})
 	}
+	if highest := ch.collection.highest; highest != nil && highest.Height <= ch.committed.Height {
+		ch.collection = collection{gains: ch.collection.gains}
+	}
+	ch.writePages()
 }

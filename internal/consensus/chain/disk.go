@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
@@ -26,6 +27,9 @@ type Write struct {
 	// that makes it usable, and must be as durable as any other write; if not,
 	// it only shortens the next start and may be written at leisure.
 	Snapshot *state.Snapshot
+	// Chunks are likely to be in the next snapshot, and take the place of the last such list.
+	// They may be written at leisure, or not at all.
+	Chunks []state.Chunk
 }
 
 // Disk is what a node finds of its writes when it starts.
@@ -34,11 +38,11 @@ type Disk struct {
 	// lost a synced hard state or a synced block above its last certificate, for
 	// then the node must not speak for its old seats.
 	HardState []byte
-	// The charters on the Shelf were verified before they were written, and are read only when they are used.
-	Shelf    ledger.Shelf
-	Shelved  []ledger.Link
-	Charters []*ledger.Charter // any others, in the order written
-	Snapshot *state.Snapshot   // nil means genesis
+	// The charters in the CharterStore were verified before they were written, and are read only when they are used.
+	CharterStore   ledger.CharterStore
+	StoredCharters []ledger.Link
+	Charters       []*ledger.Charter // any others, in the order written
+	Snapshot       *state.Snapshot   // nil means genesis
 	// Committed runs from the snapshot's checkpoint, or height 1, as far as it
 	// can be read without a gap. Its first span may start at the checkpoint.
 	Committed []ledger.Span
@@ -48,6 +52,21 @@ type Disk struct {
 
 func (d *Disk) signed() safety.Disk {
 	return safety.Disk{HardState: d.HardState, Committed: d.Committed, Pending: d.Pending}
+}
+
+// CheckProtocol refuses a disk with a block that this program is too old for. A start would take it for damage.
+// A pending block counts, since the node may have voted for it.
+func (d *Disk) CheckProtocol() error {
+	blocks := slices.Clone(d.Pending)
+	for _, span := range d.Committed {
+		blocks = append(blocks, span.Blocks...)
+	}
+	for _, b := range blocks {
+		if err := state.CheckProtocol(b); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Open starts an incarnation's chain and signer from what the disk holds. The first
@@ -72,8 +91,8 @@ func Open(lineage *ledger.Lineage, key ed25519.PrivateKey, incarnation ledger.In
 // replay rebuilds the chain from the disk, with the checks that a peer's blocks
 // get. What fails them is left out, and is fetched again like anything missing.
 func (ch *Chain) replay(disk *Disk) {
-	if disk.Shelf != nil {
-		ch.lineage.Recall(disk.Shelf, disk.Shelved...)
+	if disk.CharterStore != nil {
+		ch.lineage.Recall(disk.CharterStore, disk.StoredCharters...)
 	}
 	for _, charter := range disk.Charters {
 		_ = ch.Keep(charter)

@@ -9,10 +9,17 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// These bound what a corrupt leader can make a node hold. An honest one stays below a sixteenth of each.
+// These bound what corrupt leaders can make a node hold, on all branches together.
 const (
 	MaxPendingBlocks = 1024
 	MaxPendingBytes  = 512 << 20
+)
+
+// The working state's tables are copied after copyEvery entries, a quarter of a second of the peak, or after copyBlocks.
+// That bounds what the committed state must apply when pending blocks are abandoned.
+const (
+	copyEvery  = 1 << 15
+	copyBlocks = 256
 )
 
 // ErrEarly reports a block that may be sound, but whose parent or charter has not come.
@@ -21,16 +28,18 @@ var ErrEarly = errors.New("the block's parent or charter has not arrived")
 // A Pending is a block that has passed every check, and is not yet committed.
 type Pending struct {
 	*state.Block
-	ID   ledger.Hash // its hash
-	Size int         // in bytes, with its packs' bodies
+	ID     ledger.Hash // its hash
+	Size   int         // in bytes, with its packs' bodies
+	Weight int
 
 	snapshot *state.Snapshot // if it is a checkpoint
+	tables   *state.Tables   // after it, now and then
 	written  bool
 }
 
 // Add checks a block that has no certificate yet, and makes it pending. It reports whether the block was new.
 func (ch *Chain) Add(b *state.Block) (bool, error) {
-	if ch.overflows(b) {
+	if ch.overflows(b) || ch.outrunsCertificates(b) {
 		return false, fmt.Errorf("block %d: too many blocks await a certificate", b.Height)
 	}
 	return ch.add(b)
@@ -39,12 +48,37 @@ func (ch *Chain) Add(b *state.Block) (bool, error) {
 // overflows reports whether b would be one pending block too many. There is always room
 // for the first block of a round, because its certificate is what clears the others.
 func (ch *Chain) overflows(b *state.Block) bool {
-	bytes, begun := 0, false
+	bytes := 0
+	begun := false
 	for _, l := range ch.pending {
-		bytes, begun = bytes+l.Size, begun || l.Round == b.Round
+		bytes += l.Size
+		begun = begun || l.Round == b.Round
 	}
 	full := len(ch.pending) >= MaxPendingBlocks || bytes >= MaxPendingBytes
 	return full && begun && b.Height > ch.committed.Height && ch.pending[b.Hash()] == nil
+}
+
+// outrunsCertificates reports whether b would make a span too large to carry. Every certificate has an honest
+// vote, so the span that ends in it is within the bounds at some honest node. A round may still open, since its
+// certificate is what ends the span, but only with an empty block.
+func (ch *Chain) outrunsCertificates(b *state.Block) bool {
+	path, connects := ch.Path(b.Parent)
+	if !connects || len(path) == 0 || ch.pending[b.Hash()] != nil {
+		return false
+	}
+	empty := len(b.Packs)+len(b.Barriers)+len(b.Changes) == 0
+	if empty && b.Round != path[len(path)-1].Round {
+		return false
+	}
+	return Weigh(path)+b.Weight() > ledger.MaxSpanBytes
+}
+
+// Weigh adds up the blocks' weights.
+func Weigh(blocks []*Pending) (weight int) {
+	for _, l := range blocks {
+		weight += l.Weight
+	}
+	return weight
 }
 
 func (ch *Chain) add(b *state.Block) (bool, error) {
@@ -101,8 +135,15 @@ func (ch *Chain) Propose(b *state.Block, snapshot *state.Snapshot) (_ *Pending, 
 
 // extend makes pending a block that has been applied to the working state.
 func (ch *Chain) extend(b *state.Block, snapshot *state.Snapshot) *Pending {
-	l := &Pending{Block: b, ID: b.Hash(), Size: max(ledger.Size(b), b.Bytes()), snapshot: snapshot}
-	ch.workingAt, ch.pending[l.ID], ch.unwritten = l.ID, l, append(ch.unwritten, l)
+	l := &Pending{Block: b, ID: b.Hash(), Size: max(ledger.Size(b), b.Bytes()), Weight: b.Weight(), snapshot: snapshot}
+	ch.workingAt = l.ID
+	ch.pending[l.ID] = l
+	ch.unwritten = append(ch.unwritten, l)
+	ch.sinceCopy += int(b.Count) + len(b.Packs) + copyEvery/copyBlocks
+	if ch.sinceCopy >= copyEvery {
+		l.tables = ch.working.CopyTables()
+		ch.sinceCopy = 0
+	}
 	if ch.newest == nil || ch.newest.Round.Less(b.Round) {
 		ch.newest = ch.lineage.Charter(b.Charter)
 	}
@@ -123,7 +164,8 @@ func (ch *Chain) Hold(available func(*Pending) bool, held func(*Pending)) {
 
 func (ch *Chain) write(l *Pending) {
 	if !l.written {
-		l.written, ch.out.Writes = true, append(ch.out.Writes, Write{Block: l.Block.Block})
+		l.written = true
+		ch.out.Writes = append(ch.out.Writes, Write{Block: l.Block.Block})
 		ch.signer.Hold(&l.Proposal)
 	}
 }

@@ -43,7 +43,8 @@ func (r *Recovery) founding(base ledger.Proposal) *ledger.Charter {
 // Membership returns the membership with which the era begins, given that of the base.
 func (r *Recovery) Membership(membership *state.Membership, lineage *ledger.Lineage) (_ *state.Membership, err error) {
 	at := state.Place{Lineage: lineage, Charter: r.founding(ledger.Proposal{}), Height: r.Signed.Base.Height + 1}
-	at.Charter.Recovery, at.Charter.Base.Height = &r.Signed, r.Signed.Base.Height
+	at.Charter.Recovery = &r.Signed
+	at.Charter.Base.Height = r.Signed.Base.Height
 	for i := range r.Changes {
 		if membership, err = membership.With(&r.Changes[i], at); err != nil {
 			return nil, err
@@ -62,7 +63,9 @@ func (ch *Chain) beginEra() {
 		return
 	}
 	if membership, err := r.Membership(ch.state.Membership, ch.lineage); err == nil {
-		ch.state.Membership, ch.workingAt, ch.founding = membership, ledger.Hash{}, r.founding(ch.committed)
+		ch.founding = r.founding(ch.committed)
+		ch.state.Membership = membership
+		ch.workingAt = ledger.Hash{}
 	}
 }
 

@@ -10,15 +10,13 @@ import (
 
 // onAnswer checks a verified answer to any step of the campaign, and keeps it.
 func (c *candidate) onAnswer(from ledger.Key, m *Answer) error {
-	s, b := &m.Statement, c.campaign
+	s := &m.Statement
+	b := c.campaign
 	if b == nil || m.Round != b.round || s.Kind != ledger.KindReady && !slices.Contains(b.asked, s.By) {
 		return nil
 	}
-	if s.Kind != ledger.KindReady && c.view.suspects(from) {
-		if c.now <= b.startedAt+2*grace {
-			return nil // the other nodes have their chance to make a quorum without it
-		}
-		b.heedsSuspects = true
+	if s.Kind != ledger.KindReady && (c.ignores(from) || c.ignores(s.By.Node)) {
+		return nil
 	}
 	switch s.Kind {
 	case ledger.KindReady:
@@ -45,7 +43,8 @@ func (c *candidate) onAnswer(from ledger.Key, m *Answer) error {
 // checkList requires a match or a stop that was asked for, and that comes with each
 // group that its list names by hash.
 func (c *candidate) checkList(m *Answer) error {
-	s, b := &m.Statement, c.campaign
+	s := &m.Statement
+	b := c.campaign
 	fits := b.book != nil && s.Round == b.round && s.Group == b.book.Acceptors.Hash()
 	if s.Kind == ledger.KindStop {
 		fits = s.Round.Generation+1 == b.round.Generation && s.Group == c.membership().Matchmakers.Hash()
@@ -64,7 +63,8 @@ func (c *candidate) checkList(m *Answer) error {
 
 // keepAnswer keeps a seat's first answer of each kind.
 func (c *candidate) keepAnswer(m *Answer) {
-	b, by := c.campaign, m.Statement.By
+	b := c.campaign
+	by := m.Statement.By
 	if b.answer(m.Statement.Kind, by) != nil || len(b.answers) >= maxAnswers {
 		return
 	}
@@ -101,16 +101,20 @@ func (b *campaign) gather(kind ledger.Kind, group ledger.Group) (q ledger.Quorum
 
 // enough reports whether the campaign may go on with q, and notes the shortfall if not. A
 // majority of firm answers is enough at once. Recalled answers count only when every
-// seat has answered, or the grace has passed.
+// seat whose answer would be taken has answered, or the grace has passed.
 func (c *candidate) enough(q *ledger.Quorum) bool {
 	b := c.campaign
 	// The widest margin discounts every recalled answer, except in a group too small to have a margin.
 	firm := q.Holds(ledger.MaxGroupSeats, nil) && len(q.Of) > 2
-	waited := len(q.Statements) == len(q.Of) || c.now >= b.answerAt+grace
+	awaited := slices.DeleteFunc(q.Of.Nodes(), c.ignores)
+	waited := len(q.Statements) >= len(awaited) || c.now >= b.answerAt+grace
 	if firm || waited && q.Holds(c.Lineage.Genesis().Policy.Margin, b.vouches) {
 		return true
 	}
 	b.short = append(b.short, q)
+	if waited && len(awaited) < len(q.Of) {
+		b.shortAlone = q
+	}
 	return false
 }
 
@@ -125,12 +129,51 @@ func (c *candidate) vouch(v ledger.Vouch) error {
 	if !slices.ContainsFunc(c.campaign.vouches, func(o ledger.Vouch) bool { return o.Seat == v.Seat }) {
 		c.campaign.vouches = append(c.campaign.vouches, v)
 	}
+	if b := c.campaign; b.shortAlone != nil && b.shortAlone.Holds(c.Lineage.Genesis().Policy.Margin, b.vouches) {
+		b.shortAlone = nil
+		b.aloneUntil = c.now + aloneFor // the vouches are all that it lacked without the suspects
+	}
 	return nil
 }
 
-// dropSuspects ends a campaign that may hang on a false list or tip, which a node gave before it was suspected.
-func (c *candidate) dropSuspects() {
-	if b := c.campaign; b != nil && !b.heedsSuspects && slices.ContainsFunc(b.answers, func(a *Answer) bool { return c.view.suspects(a.Statement.By.Node) }) {
-		c.end()
+// timeSuspects has the campaign try without the suspects' answers for a while, whenever there are more suspects than there were.
+// So a liar's false list or tip does not hold it up for good. After that it takes them, since the log may need an honest suspect.
+func (c *candidate) timeSuspects() {
+	b := c.campaign
+	certified := c.chain.Charter()
+	suspects := slices.DeleteFunc(c.others(certified.Acceptors.Nodes(), certified.Matchmakers().Nodes()), c.view.trusts)
+	if len(suspects) > b.suspects {
+		b.aloneUntil = c.now + aloneFor
+	}
+	b.suspects = len(suspects)
+}
+
+// ignores reports whether the campaign does without a node's answers for now.
+func (c *candidate) ignores(node ledger.Key) bool {
+	switch {
+	case c.now >= c.campaign.aloneUntil, node == c.seat.Node:
+		return false
+	case c.view.outgoingFor(node, suspectAfter):
+		return true
+	}
+	// The outgoing are a minority. With a distrusted leader the suspects may not be, and then that leader is needed.
+	acceptors := c.chain.Charter().Acceptors
+	trusted := slices.DeleteFunc(acceptors.Nodes(), c.view.suspects)
+	return c.view.suspects(node) && len(trusted) >= acceptors.Majority()
+}
+
+// forgetIgnored forgets the answers that the campaign now does without, and any quorum of lists that held one.
+// The round stays the same, so the operators' vouches still hold.
+func (c *candidate) forgetIgnored() {
+	b := c.campaign
+	ignored := func(s ledger.Statement) bool { return c.ignores(s.By.Node) }
+	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return ignored(a.Statement) })
+	if b.charter == nil {
+		return
+	}
+	for _, q := range b.charter.Lists() {
+		if slices.ContainsFunc(q.Statements, ignored) {
+			b.charter = nil
+		}
 	}
 }

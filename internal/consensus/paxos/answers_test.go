@@ -34,3 +34,30 @@ func TestRecalledAnswersCountOnlyOnceTheRestHaveHadTimeToAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortfallIsPutDownToTheSuspectsOnlyOnceAllOthersHaveAnswered(t *testing.T) {
+	for _, c := range []struct {
+		suspect bool
+		answers int
+		waited  time.Duration
+		alone   bool
+	}{
+		{true, 2, 0, true},
+		{true, 1, 0, false},
+		{false, 2, grace, false},
+	} {
+		l := ledgertest.New(1, 3, 0)
+		v := newVictim(t, l)
+		v.candidate.startCampaign(l.Charter().Acceptors.Nodes(), ledger.Seat{})
+		v.candidate.campaign.aloneUntil = v.now + aloneFor
+		if c.suspect {
+			v.candidate.view.suspicion.outgoingSince[l.Seat(2).Node] = v.now - suspectAfter
+		}
+		v.now += c.waited
+		q := l.Quorum(l.Charter().Acceptors, ledger.Statement{Kind: ledger.KindPromise})
+		l.Answer(&q, c.answers, l.Group(0, 1)[:c.answers]...)
+		if v.candidate.enough(&q) || (v.candidate.campaign.shortAlone != nil) != c.alone {
+			t.Errorf("%+v: without the suspects it lacks %v", c, v.candidate.campaign.shortAlone)
+		}
+	}
+}

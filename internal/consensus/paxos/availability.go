@@ -45,7 +45,8 @@ func (a *acceptor) availabilityOf(l *chain.Pending) *availability {
 }
 
 func (a *acceptor) available(l *chain.Pending) bool {
-	wait, acceptors := a.availabilityOf(l), a.Lineage.Charter(l.Charter).Acceptors
+	wait := a.availabilityOf(l)
+	acceptors := a.Lineage.Charter(l.Charter).Acceptors
 	for wait.known < len(l.Packs) && a.mempool.Available(&l.Packs[wait.known].Pack, acceptors) {
 		wait.known++
 	}

@@ -13,6 +13,9 @@ const (
 	// recalled ones. Any minority of old disks is survived if the rest answer in it.
 	grace = time.Second
 
+	// aloneFor is how long a campaign tries without the suspects' answers: a grace for each of its two steps.
+	aloneFor = 2 * grace
+
 	// planTimeout is how long a planned change waits for a live leader or member.
 	planTimeout = 500 * time.Millisecond
 
@@ -56,9 +59,14 @@ type campaign struct {
 	vouches  []ledger.Vouch   // from operators
 	short    []*ledger.Quorum // the quorums that it still lacks, for the status
 
-	awaited       ledger.Hash // the base, while its packs are being fetched
-	awaitedAt     time.Duration
-	heedsSuspects bool // it has waited long enough for a quorum without them
+	// shortAlone is the last quorum that it lacked without the suspects. The status goes on asking
+	// for its vouches once it takes the suspects' answers, so that the operator need not catch the moment.
+	shortAlone *ledger.Quorum
+	aloneUntil time.Duration // until then it does without their answers
+	suspects   int           // how many there were when it last looked
+
+	awaited   ledger.Hash // the base, while its packs are being fetched
+	awaitedAt time.Duration
 
 	groups map[ledger.Hash]ledger.Group // those that the matchmakers' lists name by hash
 }
@@ -73,7 +81,10 @@ func (c *candidate) startCampaign(nodes []ledger.Key, consenting ledger.Seat) {
 	c.pursue() // it sends the pre-vote
 }
 
-func (c *candidate) end() { c.campaign, c.view.campaigning = nil, ledger.Round{} }
+func (c *candidate) end() {
+	c.campaign = nil
+	c.view.campaigning = ledger.Round{}
+}
 
 // planned reports whether a leader consents to the campaign. If none does, it is an election.
 func (b *campaign) planned() bool { return b.consenting != ledger.Seat{} }
@@ -102,6 +113,8 @@ func (c *candidate) pursue() *ledger.Charter {
 		b.consenting = ledger.Seat{} // the leader has not yielded, so it takes promises after all
 	}
 	b.short = nil
+	c.timeSuspects()
+	c.forgetIgnored()
 	if !c.preVoted() || !c.booked() {
 		return nil
 	}
@@ -127,7 +140,8 @@ func (c *candidate) preVoted() bool {
 		return false
 	}
 	b.book = &Book{Round: b.round, Acceptors: acceptors, Ready: slices.Clone(b.ready)}
-	b.askAt, b.answerAt = 0, c.now
+	b.askAt = 0
+	b.answerAt = c.now
 	c.rounds.trustRound(b.round)
 	c.view.campaigning = b.round
 	return true
@@ -137,7 +151,8 @@ func (c *candidate) preVoted() bool {
 // round, and otherwise asks again. The first round of a generation also needs a quorum
 // of the old matchmakers to stop.
 func (c *candidate) booked() bool {
-	b, certified := c.campaign, c.chain.Charter()
+	b := c.campaign
+	certified := c.chain.Charter()
 	if b.charter != nil {
 		return true
 	}
@@ -152,7 +167,9 @@ func (c *candidate) booked() bool {
 		done = c.enough(&stops) && done
 	}
 	if done {
-		b.charter, b.askAt, b.answerAt = charter, 0, c.now
+		b.charter = charter
+		b.askAt = 0
+		b.answerAt = c.now
 	} else if c.due(&b.askAt) {
 		b.asked = addSeats(b.asked, slices.Concat(unmatched, unstopped)...)
 		c.send(b.book, unmatched.Nodes()...)
@@ -165,7 +182,7 @@ func (c *candidate) booked() bool {
 // they campaign for the same nodes, since only a leader changes the members.
 func (c *candidate) runForLeader() {
 	nodes := c.chain.Charter().Acceptors.Nodes()
-	fit := !c.retiring && !c.congested && !c.view.dismissed() && slices.Contains(nodes, c.seat.Node)
+	fit := !c.view.unfit() && !c.view.dismissed() && slices.Contains(nodes, c.seat.Node)
 	if fit && c.campaign == nil && c.now >= c.view.electAt && !c.view.spokenFor() {
 		c.startCampaign(nodes, ledger.Seat{})
 	}
@@ -175,7 +192,8 @@ func (c *candidate) runForLeader() {
 func (c *candidate) onTransfer(from ledger.Key, m *Transfer) {
 	round := c.chain.Committed().Round
 	current := m.Certified == c.chain.Committed().Charter && m.Generation == c.membership().Generation && round == c.view.opened
-	if current && from == round.Leader.Node && c.campaign == nil && !c.retiring && len(m.Acceptors) <= ledger.MaxGroupSeats {
+	willing := c.campaign == nil && !c.retiring && c.view.skew == inStep
+	if current && willing && from == round.Leader.Node && len(m.Acceptors) <= ledger.MaxGroupSeats {
 		c.startCampaign(m.Acceptors, round.Leader)
 	}
 }

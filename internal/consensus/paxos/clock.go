@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 // maxClockLead is how far a proposal, or a candidate, may be ahead of a node's clock. It is wide,
 // since a node that refuses is as good as dead, and a clock set to the wrong zone must not cause that.
 const maxClockLead = 24 * time.Hour
+
+// ErrClock is why a node refuses a block that is dated too far ahead.
+var ErrClock = errors.New("its leader's clock is wrong, or this one is")
 
 // clock returns the node's time as headers give it.
 func (e *env) clock() uint64 { return uint64(max(0, e.wall.UnixMilli())) }
@@ -24,7 +28,81 @@ func (e *env) farAhead(millis uint64) bool {
 // not vote would not do: the node's promise would name it, and the next leader would have to build on it.
 func (e *env) checkClock(h *ledger.Header) error {
 	if h.Height > e.chain.Height() && e.farAhead(h.Time) {
-		return fmt.Errorf("block %d is dated over %v ahead of this node's clock: its leader's clock is wrong, or this one is", h.Height, maxClockLead)
+		return fmt.Errorf("block %d is dated over %v ahead of this node's clock: %w", h.Height, maxClockLead, ErrClock)
 	}
 	return nil
+}
+
+// A skew says how one clock stands to another, in words that fit "over a day ... the other".
+type skew string
+
+const (
+	inStep skew = ""
+	slow   skew = "behind"
+	fast   skew = "ahead of"
+)
+
+// skewOf compares a time with another. They are in step if neither is more than maxClockLead ahead.
+func skewOf(millis, other uint64) skew {
+	switch {
+	case max(millis, other)-min(millis, other) <= uint64(maxClockLead.Milliseconds()):
+		return inStep
+	case millis < other:
+		return slow
+	default:
+		return fast
+	}
+}
+
+// FarAhead reports whether a clock's time is too far after a block's to be in step with it.
+func FarAhead(clock time.Time, block *ledger.Header) bool {
+	return skewOf(uint64(max(0, clock.UnixMilli())), block.Time) == fast
+}
+
+// peerSkew says how the clock of a live node stands to this node's.
+func (v *view) peerSkew(node ledger.Key) skew {
+	p := v.peer(node)
+	if p == nil {
+		return inStep
+	}
+	return skewOf(p.Clock, v.clock())
+}
+
+// judgeClock works out, at each heartbeat, whether this node's clock is wrong. It is if a majority of the acceptors differ
+// from it in the same direction. So a liar cannot keep a node from standing, and the median clock is never wrong.
+func (v *view) judgeClock() {
+	acceptors := v.chain.Charter().Acceptors
+	others := map[skew]int{}
+	for _, seat := range acceptors {
+		others[v.peerSkew(seat.Node)]++
+	}
+	switch {
+	case others[fast] >= acceptors.Majority():
+		v.skew = slow
+	case others[slow] >= acceptors.Majority():
+		v.skew = fast
+	default:
+		v.skew = inStep
+	}
+}
+
+// compareClocks asks the acceptors for their clocks while the leader's differs from this node's.
+// Followers do not otherwise hear from each other, so this node could not tell which of the two is wrong.
+func (v *view) compareClocks() {
+	if v.peerSkew(v.leader.Leader.Node) != inStep {
+		v.send(v.ownHeartbeat(), v.others(v.chain.Charter().Acceptors.Nodes())...)
+	}
+}
+
+// clockProblem says what is wrong with this node's clock, if anything.
+// A replica hears no heartbeats, so it can only compare its clock with the log's time. Its server finds out if it is fast.
+func (v *view) clockProblem() string {
+	switch {
+	case v.relayed() && skewOf(v.clock(), v.chain.Committed().Time) == slow:
+		return "its clock is over a day behind the last block's time: set it"
+	case !v.relayed() && v.skew != inStep:
+		return fmt.Sprintf("its clock is over a day %s those of most acceptors: set it", v.skew)
+	default:
+		return ""
+	}
 }

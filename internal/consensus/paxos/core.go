@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/datapath/mempool"
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
 // No timer bears on safety.
 const (
-	choreEvery = 10 * time.Millisecond
-	retryEvery = 50 * time.Millisecond
-	restFor    = time.Second // between the ticks of a replica's core, which has few chores
+	choreEvery = 10 * time.Millisecond // between looks at the timers: short beside the shortest of them
+	retryEvery = 50 * time.Millisecond // before an unanswered message is sent again: over a usual round trip
+	restFor    = time.Second           // between the ticks of a replica's core, which has few chores
 
 	// maxClockStep makes the core's clock stand still while its process does,
 	// so that a node that was starved or paused does not blame the others.
@@ -74,7 +75,9 @@ func New(config Config, disk *chain.Disk, now time.Time) *Core {
 	}
 	e := &env{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Incarnation: config.Incarnation}, wall: now}
 	ch, signer := chain.Open(e.Lineage, e.Key, e.Incarnation, disk)
-	e.chain, e.signed, e.mempool = ch, signer, mempool.New(e.seat, e.Lineage, e.InlineBytes)
+	e.chain = ch
+	e.signed = signer
+	e.mempool = mempool.New(e.seat, e.Lineage, e.InlineBytes)
 	e.mempool.Commit(ch.State(), ch.Height(), nil)
 	e.signNodeInfo()
 	e.Key = nil // from here on only the signer has it
@@ -83,9 +86,10 @@ func New(config Config, disk *chain.Disk, now time.Time) *Core {
 	v := newView(e, r)
 	c := &Core{env: e, rounds: r, view: v, supplier: &supplier{env: e}}
 	c.acceptor = &acceptor{env: e, signer: signer, rounds: r, view: v, packWaits: map[ledger.Hash]*availability{}}
-	c.matchmaker = &matchmaker{env: e, signer: signer, rounds: r, view: v, spent: map[ledger.Key]float64{}}
+	c.matchmaker = &matchmaker{env: e, signer: signer, rounds: r, view: v, spent: map[ledger.Key]pace.Bucket{}}
 	c.witness = &witness{env: e, signer: signer, view: v, matchmaker: c.matchmaker, watches: map[ledger.Key]*watch{}}
 	c.follower = &follower{env: e, rounds: r, view: v, acceptor: c.acceptor}
+	c.follower.timeout = pace.NewBackoff(fetchTimeout, maxFetchTimeout)
 	c.candidate = &candidate{env: e, rounds: r, view: v}
 	c.leader = &leader{env: e, view: v, acceptor: c.acceptor, follower: c.follower, tallies: map[ledger.Hash]*tally{}}
 	c.reconciler = &reconciler{env: e, rounds: r, view: v, leader: c.leader, candidate: c.candidate}
@@ -105,7 +109,7 @@ func (c *Core) Step(from ledger.Key, message Message) error {
 	height := c.chain.Height()
 	err := c.route(from, message)
 	if c.chain.Height() > height {
-		c.matchmaker.ration()
+		c.matchmaker.updateBudget()
 		c.supplier.answerPolls()
 	}
 	return err
@@ -204,9 +208,10 @@ func (c *Core) routeAnswer(from ledger.Key, m *Answer) error {
 // pursueCampaign hands a finished campaign's charter to the leader, and an unfinished one's need to the follower.
 func (c *Core) pursueCampaign() {
 	first := !c.view.leads()
+	handedOver := c.candidate.campaign != nil && c.candidate.campaign.planned()
 	if charter := c.candidate.pursue(); charter != nil && c.leader.open(charter) {
 		c.candidate.snubs = 0
-		c.reconciler.begin(first)
+		c.reconciler.begin(first, handedOver)
 	} else if c.candidate.missingBase() != (need{}) {
 		c.catchUp()
 	}
@@ -235,7 +240,7 @@ func (c *Core) Tick(now time.Time) {
 		c.reviewer.review()
 		return
 	}
-	c.matchmaker.ration()
+	c.matchmaker.updateBudget()
 	if c.view.beat() {
 		c.heartbeat()
 	}
@@ -253,7 +258,6 @@ func (c *Core) Tick(now time.Time) {
 func (c *Core) heartbeat() {
 	c.witness.keepWatch()
 	c.requests.timeRequests()
-	c.candidate.dropSuspects()
 	c.reviewer.review()
 	if c.view.leads() {
 		c.leader.pushingBack = c.view.mostBehind()
@@ -268,27 +272,29 @@ func (c *Core) Deadline() time.Duration {
 		return restFor
 	}
 	at := c.mempool.Deadline(c.choresAt)
-	if c.leader.canPropose() {
-		at = min(at, c.leader.proposeAt)
+	if c.view.leads() && c.leader.proposeAt() < at && c.leader.canPropose() {
+		at = min(at, c.leader.proposeAt())
 	}
 	return at - c.now
 }
 
 // Observe tells the core what the disk holds, and how many bytes it has yet to sync.
 func (c *Core) Observe(holding Holding, backlogBytes int) {
-	c.holding, c.congested = holding, backlogBytes > maxBacklogBytes
+	c.holding = holding
+	c.congested = backlogBytes > maxBacklogBytes
 }
 
 // Effects hands over the work so far. A leader makes its next block here, so
 // that one block takes in everything that was stepped since the last call.
 func (c *Core) Effects() Effects {
 	waiting := len(c.chain.Unwritten())
-	if c.acceptor.holdAvailable(); len(c.chain.Unwritten()) < waiting {
+	c.acceptor.holdAvailable()
+	if len(c.chain.Unwritten()) < waiting {
 		c.pursueCampaign() // it may have been waiting for its base
 	}
 	c.drainChain()
 	c.driveMempool()
-	for c.view.leads() && c.now >= c.leader.proposeAt && c.leader.canPropose() {
+	for c.view.leads() && c.now >= c.leader.proposeAt() && c.leader.canPropose() {
 		c.leader.propose()
 	}
 	c.drainChain()
@@ -300,12 +306,16 @@ func (c *Core) Effects() Effects {
 
 func (c *Core) drainChain() {
 	out := c.chain.Drain()
-	c.out.Write, c.out.Commits = append(c.out.Write, out.Writes...), append(c.out.Commits, out.Commits...)
+	c.out.Write = append(c.out.Write, out.Writes...)
+	c.out.Commits = append(c.out.Commits, out.Commits...)
 	c.out.Proofs = append(c.out.Proofs, out.Proofs...)
 }
 
 // Leader returns the leader of the highest round known to be open. Requests go there.
 func (c *Core) Leader() ledger.Seat { return c.view.opened.Leader }
+
+// Collecting says how far the node has got with a snapshot that comes in parts.
+func (c *Core) Collecting() chain.Collecting { return c.chain.Collecting() }
 
 // Wake makes the node follow the log for a while, even if it has no role.
 func (c *Core) Wake() { c.view.wake() }

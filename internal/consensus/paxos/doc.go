@@ -59,9 +59,9 @@
 //	supplier    supplier.go                    answering other nodes' fetches
 //	candidate   campaign.go, prevote.go,       opening a round, for an election or a reconfiguration
 //	            answers.go, phase1.go
-//	leader      leader.go, queue.go, pace.go   making blocks and counting votes
+//	leader      leader.go, queue.go            making blocks and counting votes
 //	reconciler  reconciler.go, petition.go,    making the groups match the membership; self-healing,
-//	            heal.go, custody.go            releases and trims
+//	            heal.go, release.go            releases and trims
 //	requests    requests.go                    seeing that operators' requests are decided
 //	reviewer    review.go, status.go           what a node tells its operators
 //

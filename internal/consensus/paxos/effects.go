@@ -18,9 +18,12 @@ type Effects struct {
 	Commits   []chain.Commit // newly committed blocks, in order
 	Proofs    ledger.Verdict // of lies that the node has been shown, for the fork detector
 
-	Store []*ledger.Pack // to make durable, apart from Write; each is then reported to Synced
-	Want  []Want
-	Void  []ledger.Hash // submitted packs that no block after Commits can list
+	Store   []*ledger.Pack // to make durable, apart from Write; each is then reported to Synced
+	Want    []Want
+	Expired []ledger.Hash // submitted packs that no block after Commits can list
+	Late    []ledger.Hash // submitted packs that wait for holders which are far behind the others
+
+	Heard map[ledger.Hash][]ledger.Key // the known holders of the submitted packs that are late, or that Commits list
 }
 
 // A Pledge is a vote, promise, match or stop that is not yet true, and so not
@@ -33,7 +36,8 @@ type Pledge struct {
 
 // Sign returns the pledge's message. It does not touch the core, so it may run beside it.
 func (p Pledge) Sign() Envelope {
-	answer, s := p.answer, p.pledge.Sign()
+	answer := p.answer
+	s := p.pledge.Sign()
 	answer.Statement = s
 	if s.Kind == ledger.KindVote {
 		return Envelope{p.to, &Vote{Tip: s.Tip, Vote: ledger.Vote{By: s.By, Signature: s.Signature}}}
@@ -41,7 +45,7 @@ func (p Pledge) Sign() Envelope {
 	return Envelope{p.to, &answer}
 }
 
-// Holding is a node's word on what its disk holds, for deciding custody.
+// Holding is a node's word on what its disk holds, for deciding releases and trims.
 type Holding struct {
 	// Every committed block from From to Through is synced, with its entries.
 	// From is above Through if there is none.
@@ -51,7 +55,7 @@ type Holding struct {
 	Synced ledger.Height
 	// Due is how far the node should be whole by now, from KeepFrom.
 	Due ledger.Height
-	// Behind says that it is seconds behind in gathering new bodies.
+	// Behind says that it is seconds behind in fetching new bodies.
 	Behind bool
 	// CopyTime is about how long it needs to copy the history that it lacks, or 0 if it cannot tell.
 	CopyTime time.Duration
@@ -64,17 +68,25 @@ type Holding struct {
 	Archive     ledger.Hash
 	// ArchiveFault says that the node finds the archive away, behind, or short of what was left to it.
 	ArchiveFault bool
+	// Lacking counts the blocks of earlier rounds, below KeepFrom, that its own retention covers and that it has yet to copy.
+	Lacking uint64
+	// Oldest is the position from which it has its share of every entry, if the log has an archive.
+	Oldest ledger.Position
+	// Reach is about what the network would add to an append if the node led, or 0 if it cannot tell.
+	Reach time.Duration
 }
 
 // Covers reports whether the holder has all that the membership says to keep, up to height.
 func (h Holding) Covers(membership *state.Membership, height ledger.Height) bool {
-	return h.Evidence && h.synced() >= height && (height < membership.KeepFrom || h.From <= membership.KeepFrom && h.Through >= height)
+	noneToKeep := height < membership.KeepFrom
+	holdsAll := h.From <= membership.KeepFrom && h.Through >= height
+	return h.Evidence && h.synced() >= height && (noneToKeep || holdsAll)
 }
 
 // Current reports whether the holder has all that is due. The packs of the certified
 // round are on a majority of its seats, but those up to the round's base may not be.
 func (h Holding) Current(membership *state.Membership, certified *ledger.Charter) bool {
-	return h.Covers(membership, max(h.Due, certified.Base.Height))
+	return h.Lacking == 0 && h.Covers(membership, max(h.Due, certified.Base.Height))
 }
 
 func (h Holding) synced() ledger.Height { return max(h.Synced, h.Through) }

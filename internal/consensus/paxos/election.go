@@ -10,7 +10,7 @@ import (
 const (
 	// Acceptors stand for election one after another, so that they seldom collide.
 	electionTimeout = aliveFor + heartbeatEvery
-	electionStagger = 30 * time.Millisecond
+	electionStagger = 30 * time.Millisecond // between candidates, so that the first has usually won before the second begins
 
 	// A candidate that is alive but getting nowhere is left alone for this long,
 	// and each one after it for twice as long as the last.
@@ -39,8 +39,8 @@ func (v *view) hearCandidate(round ledger.Round) {
 		return
 	}
 	if round != v.candidate {
-		backoff := max(v.backoff, (v.now-v.leaderUntil)/outageShares)
-		v.candidate, v.backoffUntil, v.backoff = round, v.now+backoff, min(2*v.backoff, maxBackoff)
+		v.candidate = round
+		v.backoffUntil = v.now + max(v.backoff.Next(), (v.now-v.leaderUntil)/outageShares)
 	}
 	v.candidateUntil = v.now + aliveFor
 	if v.now < v.backoffUntil {

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
 

@@ -15,7 +15,7 @@ import (
 const (
 	maxEarlyBytes        = 2 * maxUncertifiedBytes
 	maxEarlyBlocks       = 1024
-	maxEarlyCertificates = maxUncertifiedBlocks
+	maxEarlyCertificates = maxEarlyBlocks // with fewer, a node that has been paused would soon hold more blocks than a span
 )
 
 // A follower keeps the node's chain up with the log. There are three ways to get blocks. The leader
@@ -104,7 +104,8 @@ func (f *follower) afterCommit() {
 
 // keepEarly keeps a block whose parent or charter has not come, at the cost of the oldest such.
 func (f *follower) keepEarly(b *state.Block) {
-	f.early, f.earlyBytes = append(f.early, b), f.earlyBytes+ledger.Size(b)
+	f.early = append(f.early, b)
+	f.earlyBytes += ledger.Size(b)
 	for f.earlyBytes > maxEarlyBytes || len(f.early) > maxEarlyBlocks {
 		f.earlyBytes -= ledger.Size(f.early[0])
 		f.early = slices.Delete(f.early, 0, 1)
@@ -113,6 +114,9 @@ func (f *follower) keepEarly(b *state.Block) {
 
 // keepCertificate keeps a certificate whose block has not come, at the cost of the oldest such.
 func (f *follower) keepCertificate(certificate *ledger.Certificate) {
+	if len(certificate.Votes) > ledger.MaxGroupSeats {
+		return
+	}
 	f.certificates = append(f.certificates, certificate)
 	if len(f.certificates) > maxEarlyCertificates {
 		f.certificates = slices.Delete(f.certificates, 0, 1)
@@ -122,8 +126,11 @@ func (f *follower) keepCertificate(certificate *ledger.Certificate) {
 // retryEarly tries the early blocks and certificates again, now that the chain has grown.
 func (f *follower) retryEarly() error {
 	var errs []error
-	blocks, certificates := f.early, f.certificates
-	f.early, f.earlyBytes, f.certificates = nil, 0, nil
+	blocks := f.early
+	certificates := f.certificates
+	f.early = nil
+	f.earlyBytes = 0
+	f.certificates = nil
 	slices.SortStableFunc(blocks, func(a, b *state.Block) int { return int(a.Height) - int(b.Height) })
 	for _, b := range blocks {
 		if b.Round.Less(f.chain.Committed().Round) {

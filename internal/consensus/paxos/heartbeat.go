@@ -21,7 +21,8 @@ func (v *view) beat() bool {
 	if v.now < v.heartbeatAt {
 		return false
 	}
-	v.heartbeatAt, v.heartbeats = v.now+heartbeatEvery, v.heartbeats+1
+	v.heartbeatAt = v.now + heartbeatEvery
+	v.heartbeats++
 	v.recent = [...]ledger.Height{v.recent[1], v.recent[2], v.chain.Height()}
 	var claims []uint64
 	for _, seat := range v.chain.Charter().Acceptors {
@@ -30,6 +31,7 @@ func (v *view) beat() bool {
 		}
 	}
 	v.rounds.raiseLimit(claims, v.leaderAlive())
+	v.judgeClock()
 	return true
 }
 
@@ -41,6 +43,8 @@ func (v *view) sendHeartbeats() {
 		v.heartbeatAsLeader()
 	case !v.trustedLeaderAlive() && (v.following() || v.membership().Member(v.seat.Node) == nil || v.heartbeats%slowHeartbeats == 1):
 		v.send(v.ownHeartbeat(), v.searchParty()...)
+	default:
+		v.compareClocks()
 	}
 }
 
@@ -59,7 +63,8 @@ func (v *view) heartbeatAsLeader() {
 
 // searchParty lists the nodes most likely to know who leads, and a few others in turn.
 func (v *view) searchParty() []ledger.Key {
-	certified, membership := v.chain.Charter(), v.membership()
+	certified := v.chain.Charter()
+	membership := v.membership()
 	far := v.others(v.contacts, membership.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !m.Relayed() }))
 	var some []ledger.Key
 	for i := range min(searchContacts, len(far)) {
@@ -74,12 +79,13 @@ func (v *view) searchParty() []ledger.Key {
 func (v *view) ownHeartbeat() *Heartbeat {
 	p := &Heartbeat{
 		NodeInfo: v.NodeInfo, Incarnation: v.seat.Incarnation, Highest: v.rounds.highest, Campaigning: v.campaigning,
-		Committed: v.chain.Height(), Holding: v.holding, Unfit: v.congested || v.retiring, Problems: v.complaints,
+		Committed: v.chain.Height(), Holding: v.holding, Clock: v.clock(), Unfit: v.unfit(), Problems: v.complaints,
 	}
 	if v.leads() {
-		p.Leading = &Leading{v.signed.Proposed().Tip(), v.chain.Certificate(), v.pace, v.healthyThrough, v.problems}
+		p.Leading = &Leading{v.signed.Proposed().Tip(), v.chain.Certificate(), v.healthyThrough, v.problems}
 	} else if leader := v.membership().Member(v.leader.Leader.Node); leader != nil && v.leaderAlive() {
-		p.Leader, p.LeaderAddress = leader.Key(), leader.PeerAddress
+		p.Leader = leader.Key()
+		p.LeaderAddress = leader.PeerAddress
 	}
 	return p
 }
@@ -88,7 +94,8 @@ func (v *view) ownHeartbeat() *Heartbeat {
 func (v *view) sendHeartbeat(to ledger.Key, reply bool) {
 	if to != v.seat.Node {
 		p := v.ownHeartbeat()
-		p.Reply, p.Dismissed = reply, v.released(to)
+		p.Dismissed = v.released(to)
+		p.Reply = reply
 		p.IsLearner = v.leads() && slices.Contains(v.learners(v.led), to)
 		v.send(p, to)
 	}
@@ -102,7 +109,9 @@ func (v *view) hear(from ledger.Key, m *Heartbeat) bool {
 			lasts *= slowHeartbeats
 		}
 		p := cmp.Or(v.peers[from], new(peer))
-		v.peers[from], p.Heartbeat, p.aliveUntil = p, m, v.now+lasts
+		v.peers[from] = p
+		p.aliveUntil = v.now + lasts
+		p.Heartbeat = m
 	}
 	if member := v.membership().Member(from); member == nil {
 		v.introduce(from)
@@ -140,8 +149,8 @@ func (v *view) hearLeading(m *Heartbeat) bool {
 	if !v.hearLeader(leading.Tip.Round, m.IsLearner) {
 		return false
 	}
-	v.healthyThrough, v.problems = leading.HealthyThrough, leading.Problems
-	v.setPace(leading.Pace)
+	v.healthyThrough = leading.HealthyThrough
+	v.problems = leading.Problems
 	if !m.Dismissed {
 		v.dismissedUntil = 0
 	}

@@ -3,8 +3,8 @@ package paxos
 import (
 	"time"
 
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
 
@@ -66,7 +66,10 @@ func (v *view) rumoured() bool {
 func (v *view) hearDismissal(from ledger.Key) {
 	believed := len(v.chain.Charter().Acceptors) < 3 && v.seated(from) // there may be no other to say so
 	for node, p := range v.peers {
-		believed = believed || node != from && p.Dismissed && v.now < p.aliveUntil && (v.seated(from) || v.seated(node))
+		agrees := node != from && p.Dismissed && v.now < p.aliveUntil
+		if agrees && (v.seated(from) || v.seated(node)) {
+			believed = true
+		}
 	}
 	if believed {
 		v.dismissedUntil = v.now + dismissedFor

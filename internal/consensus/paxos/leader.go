@@ -8,15 +8,23 @@ import (
 
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
 const (
 	maxQueueChanges = 64
 
-	// How much the leader may propose ahead of the last certificate.
-	maxUncertifiedBlocks = chain.MaxPendingBlocks / 16
-	maxUncertifiedBytes  = chain.MaxPendingBytes / 16
+	// Signatures, messages and syncs cost every node by the block. So the next block waits until the last
+	// is certified, or for blockEvery if that is sooner. After a rest, burstBlocks need not keep leastBlockGap.
+	blockEvery    = 10 * time.Millisecond
+	leastBlockGap = 4 * time.Millisecond
+	burstBlocks   = 4
+
+	// How much the leader may propose ahead of the last certificate. One more block may follow,
+	// and the rest of a span is slack for voters that hear of certificates late.
+	maxUncertifiedBlocks = ledger.MaxSpanBlocks / 4
+	maxUncertifiedBytes  = ledger.MaxSpanBytes / 2
 
 	// Checkpoints bound what a newcomer must fetch, and a start must replay.
 	maxCheckpointBlocks = 1024
@@ -45,10 +53,11 @@ type term struct {
 	changes  []state.Change
 	barriers []state.Barrier
 
-	// pushingBack holds packs back while most acceptors are seconds behind in gathering committed ones.
+	// pushingBack holds packs back while most acceptors are seconds behind in fetching committed ones.
 	pushingBack bool
 
-	proposeAt         time.Duration
+	proposedAt        time.Duration
+	blocks            pace.Bucket   // keeps them leastBlockGap apart
 	checkpoint        ledger.Height // the last one proposed
 	earlyCheckpointAt time.Duration // no replacement brings one before this
 	sinceCheckpoint   int           // bytes
@@ -64,7 +73,8 @@ func (l *leader) open(charter *ledger.Charter) bool {
 	if !l.view.leads() {
 		l.term = term{}
 	}
-	l.view.led, l.hash = charter, charter.Hash()
+	l.view.led = charter
+	l.hash = charter.Hash()
 	l.view.noteOpened(charter.Round)
 	first := l.draft(&charter.Base.Header)
 	if charter.Recovery != nil {
@@ -81,11 +91,15 @@ func (l *leader) canPropose() bool {
 		return false
 	}
 	uncertified, ok := l.chain.Path(l.signed.Proposed().Hash())
-	bytes := 0
-	for _, block := range uncertified {
-		bytes += block.Size
+	return ok && len(uncertified) < maxUncertifiedBlocks && chain.Weigh(uncertified) < maxUncertifiedBytes
+}
+
+// proposeAt returns the earliest time for the next block.
+func (l *leader) proposeAt() time.Duration {
+	if l.signed.Proposed().Height > l.chain.Height() {
+		return max(l.blocks.PaidAt(), l.proposedAt+blockEvery)
 	}
-	return ok && len(uncertified) < maxUncertifiedBlocks && bytes < maxUncertifiedBytes
+	return l.blocks.PaidAt()
 }
 
 // hasWork reports whether something waits for the leader's next block.
@@ -123,20 +137,32 @@ func (l *leader) propose() {
 		l.mempool.Fill(s, b)
 	}
 	membership := s.Membership
+	room := state.MaxChangeBytes
 	for _, change := range l.changes {
-		if next, err := membership.With(&change, l.nextPlace()); err == nil {
-			membership, b.Changes = next, append(b.Changes, change)
+		size := ledger.Size(&change)
+		if size > room {
+			continue // whoever wants it asks again
+		}
+		room -= size
+		// A leader that has just gone back to an older program may not yet have said so in the log.
+		if next, err := membership.With(&change, l.nextPlace()); err == nil && next.Protocol <= ledger.LatestProtocol {
+			membership = next
+			b.Changes = append(b.Changes, change)
 		}
 	}
-	b.Barriers, l.barriers, l.changes = l.barriers, nil, nil
+	b.Barriers = l.barriers
+	l.barriers = nil
+	l.changes = nil
 	if len(b.Packs)+len(b.Barriers)+len(b.Changes) == 0 {
 		return // none of it could be listed after all
 	}
 	l.sinceCheckpoint += b.Bytes()
 	if snapshot != nil {
-		l.checkpoint, l.sinceCheckpoint = b.Height, 0
+		l.checkpoint = b.Height
+		l.sinceCheckpoint = 0
 	}
-	l.proposeAt = max(l.proposeAt, l.now-burstBlocks*minPace) + l.view.pace
+	l.proposedAt = l.now
+	l.blocks.Charge(l.now, leastBlockGap, burstBlocks*leastBlockGap)
 	l.extend(b, snapshot, nil)
 }
 
@@ -149,7 +175,7 @@ func (l *leader) extend(b *state.Block, snapshot *state.Snapshot, opening *ledge
 		return
 	}
 	maps.DeleteFunc(l.tallies, func(hash ledger.Hash, _ *tally) bool { return l.chain.Find(hash) == nil })
-	l.tallies[pending.ID] = &tally{proposedAt: l.now}
+	l.tallies[pending.ID] = new(tally)
 	l.acceptor.packWaits[pending.ID] = &availability{known: len(b.Packs)} // the mempool gives only packs that are available
 	l.send(&Propose{Block: b, Charter: opening}, l.learners(l.view.led)...)
 	l.acceptor.holdAvailable()
@@ -157,13 +183,13 @@ func (l *leader) extend(b *state.Block, snapshot *state.Snapshot, opening *ledge
 
 // A tally is the votes for one of this seat's blocks.
 type tally struct {
-	votes      []ledger.Vote
-	proposedAt time.Duration
+	votes []ledger.Vote
 }
 
 // onVote counts a vote. A leader that has yielded still finishes its blocks.
 func (l *leader) onVote(m *Vote) error {
-	block, tally := l.chain.Find(m.Tip.Hash), l.tallies[m.Tip.Hash]
+	block := l.chain.Find(m.Tip.Hash)
+	tally := l.tallies[m.Tip.Hash]
 	if block == nil || tally == nil {
 		return nil
 	}
@@ -184,6 +210,5 @@ func (l *leader) onVote(m *Vote) error {
 	}
 	certify := &Certify{ledger.Certificate{Tip: m.Tip, Votes: slices.Clip(tally.votes)}}
 	l.send(certify, l.learners(charter)...)
-	l.view.adjustPace(l.now - tally.proposedAt)
 	return l.follower.onCertificate(&certify.Certificate)
 }

@@ -2,11 +2,13 @@ package paxos
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
@@ -15,6 +17,9 @@ const (
 	// In a long wait for a round it takes only outageShares in as long again, so that the lists stay short.
 	bookingBurst = 32
 	bookingEvery = time.Second
+	// A liar can make honest candidates use up their bookings. So when it becomes a suspect, each is left at least
+	// bookingsToReplace: for an election, for new seats and for the new members, and for some tries that fail.
+	bookingsToReplace = 8
 	// A certified charter counts against its leader as one more booking for each bookingBytes.
 	bookingBytes = 16 << 10
 )
@@ -29,10 +34,12 @@ type matchmaker struct {
 	rounds *rounds
 	view   *view
 
-	spent     map[ledger.Key]float64 // of each candidate's burst of bookings
+	spent     map[ledger.Key]pace.Bucket // by each candidate; a booking costs bookingEvery
+	earned    time.Duration              // the buckets' clock, which runs slow in a long wait
 	certified ledger.Round
 	waited    time.Duration // for a round after the certified one
 	countedAt time.Duration
+	overdue   int // the suspicion's count, when it last looked
 }
 
 // onBook records a booking, and answers with those before it.
@@ -67,7 +74,7 @@ func (mm *matchmaker) onBook(from ledger.Key, m *Book) error {
 // mayBook reports whether later elections can count on finding the acceptors. Until a
 // higher round has a certificate, each election will need a quorum of them, so a
 // booking of absent nodes could stall the log for good. They must also be the certified
-// nodes or the wanted ones, which is what lets a leaver be released (custody.go).
+// nodes or the wanted ones, which is what lets a leaver be released (release.go).
 func (mm *matchmaker) mayBook(m *Book) (bool, error) {
 	if err := m.Acceptors.Check(mm.Lineage.Genesis().Policy.LeastAcceptors); err != nil {
 		return false, err
@@ -83,7 +90,8 @@ func (mm *matchmaker) mayBook(m *Book) (bool, error) {
 // onStop ends a generation whose successor the log has decided on.
 func (mm *matchmaker) onStop(from ledger.Key, m *Stop) {
 	mm.view.wake()
-	certified, membership := mm.chain.Charter(), mm.membership()
+	certified := mm.chain.Charter()
+	membership := mm.membership()
 	if m.Round.Generation != membership.Generation || certified.Round.Generation+1 != membership.Generation {
 		mm.view.sendHeartbeat(from, false)
 		return
@@ -106,28 +114,40 @@ func (mm *matchmaker) clears(leaver ledger.Key) bool {
 
 // spendBooking reports whether the candidate may book one more round now, and counts that booking.
 func (mm *matchmaker) spendBooking(candidate ledger.Key) bool {
-	if mm.spent[candidate]+1 > bookingBurst {
+	if mm.spent[candidate].Debt(mm.earned) > (bookingBurst-1)*bookingEvery {
 		return false
 	}
-	mm.spent[candidate]++
+	mm.charge(candidate, 1)
 	return true
 }
 
-// ration charges for a newly certified charter, and gives back what time has earned. It runs at each chore and each commit.
-func (mm *matchmaker) ration() {
-	certified, elapsed := mm.chain.Charter(), mm.now-mm.countedAt
+func (mm *matchmaker) charge(candidate ledger.Key, bookings int) {
+	bucket := mm.spent[candidate]
+	bucket.Charge(mm.earned, time.Duration(bookings)*bookingEvery, 0)
+	mm.spent[candidate] = bucket
+}
+
+// updateBudget charges for a newly certified charter, and gives back what time has earned. It runs at each chore and each commit.
+func (mm *matchmaker) updateBudget() {
+	certified := mm.chain.Charter()
+	elapsed := mm.now - mm.countedAt
 	mm.countedAt = mm.now
 	if mm.certified != certified.Round {
-		mm.certified, mm.waited = certified.Round, 0
-		mm.spent[certified.Round.Leader.Node] += float64(ledger.Size(certified) / bookingBytes)
+		mm.certified = certified.Round
+		mm.waited = 0
+		mm.charge(certified.Round.Leader.Node, ledger.Size(certified)/bookingBytes)
 	}
 	if certified.Round.Less(mm.rounds.highest) {
 		mm.waited += elapsed
 	}
-	refund := float64(elapsed) / float64(max(bookingEvery, mm.waited/outageShares))
-	for node := range mm.spent {
-		if mm.spent[node] -= refund; mm.spent[node] <= 0 {
-			delete(mm.spent, node)
+	if mm.view.suspicion.overdue > mm.overdue {
+		for node, bucket := range mm.spent {
+			bucket.Forgive(mm.earned, (bookingBurst-bookingsToReplace)*bookingEvery)
+			mm.spent[node] = bucket
 		}
 	}
+	mm.overdue = mm.view.suspicion.overdue
+	speed := float64(bookingEvery) / float64(max(bookingEvery, mm.waited/outageShares))
+	mm.earned += time.Duration(speed * float64(elapsed))
+	maps.DeleteFunc(mm.spent, func(_ ledger.Key, b pace.Bucket) bool { return b.Debt(mm.earned) == 0 })
 }

@@ -1,8 +1,6 @@
 package paxos
 
 import (
-	"time"
-
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -31,7 +29,8 @@ type Heartbeat struct {
 	Incarnation ledger.Incarnation
 	Committed   ledger.Height
 	Holding     Holding
-	Unfit       bool         // its disk lags or it is stopping, so it should be given no more to do
+	Clock       uint64       // the sender's, as a header would give it
+	Unfit       bool         // its disk lags, its clock is wrong or it is stopping, so it should be given no more to do
 	Problems    []string     // its own, for operators
 	Highest     ledger.Round // that it knows to be booked
 	Campaigning ledger.Round // its own, once it has asked to book it
@@ -54,7 +53,6 @@ func (p *Heartbeat) Seat() ledger.Seat {
 type Leading struct {
 	Tip            ledger.Tip // its last proposal
 	Certificate    *ledger.Certificate
-	Pace           time.Duration
 	HealthyThrough ledger.Height
 	Problems       []string
 }
@@ -67,12 +65,14 @@ type Fetch struct {
 	Have  ledger.Hash  // a pending block that it has
 	Want  ledger.Hash  // a pending block that it wants, with its ancestors
 	Poll  bool         // wait for a commit rather than answer with nothing
+
+	Chunks state.ChunkIDs // those that it has, while it collects a snapshot
 }
 
 // Blocks answers a Fetch.
 type Blocks struct {
 	Charters    []*ledger.Charter
-	Snapshot    *state.Snapshot // if Committed starts at its checkpoint, not where asked
+	Snapshot    *state.Snapshot // a part of it, if Committed starts at its checkpoint and not where asked
 	Committed   []*state.Block
 	Certificate ledger.Certificate // of the last of Committed
 	Pending     []*state.Block

@@ -1,8 +1,8 @@
 package paxos
 
 import (
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
 
@@ -14,10 +14,10 @@ type outlook struct {
 	charter           *ledger.Charter
 }
 
-// Submit makes this node the home of a pack that has been checked whole.
-func (c *Core) Submit(p *ledger.Pack) {
+// Submit takes a pack from its packer. If it comes with its body, it must have been checked whole.
+func (c *Core) Submit(p *ledger.Pack, task mempool.Task) {
 	c.Wake()
-	c.mempool.Submit(p)
+	c.mempool.Submit(p, task)
 }
 
 // Synced reports that a pack of Effects.Store or Effects.Want is durable.
@@ -25,7 +25,9 @@ func (c *Core) Synced(h *ledger.PackHeader) { c.mempool.Synced(h) }
 
 // Session returns how far a writer has got in the committed log.
 func (c *Core) Session(w state.Writer) (state.Session, error) {
-	return c.chain.State().Sessions.Lookup(w)
+	committed := c.chain.State()
+	committed.Settle()
+	return committed.Sessions.Lookup(w)
 }
 
 func (c *Core) currentOutlook() outlook {
@@ -69,7 +71,10 @@ func (c *Core) driveMempool() {
 
 func (c *Core) takeMempoolEffects() {
 	effects := c.mempool.Effects()
-	c.out.Store, c.out.Void = effects.Store, effects.Void
+	c.out.Store = effects.Store
+	c.out.Expired = effects.Expired
+	c.out.Late = effects.Late
+	c.out.Heard = effects.Heard
 	for _, e := range effects.Send {
 		c.send(e.Message, e.To...)
 	}

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )

@@ -21,7 +21,8 @@ type petition struct {
 // seek starts a petition for the deed, unless there is one, and returns it.
 func (r *reconciler) seek(deed state.Deed) *petition {
 	for _, p := range r.petitions {
-		if deed.Last = p.change.Last; deed == p.change.Deed() {
+		deed.Last = p.change.Last
+		if deed == p.change.Deed() {
 			return p
 		}
 	}
@@ -51,7 +52,8 @@ func (r *reconciler) ask(p *petition) {
 	unsigned := func(group ledger.Group, signed []ledger.Witness) []ledger.Key {
 		return slices.DeleteFunc(slices.Clone(group), func(seat ledger.Seat) bool { return hasSigned(signed, seat) }).Nodes()
 	}
-	charter, deed := r.view.led, p.change.Deed()
+	charter := r.view.led
+	deed := p.change.Deed()
 	r.send(&Petition{Round: charter.Round, Deed: deed}, unsigned(charter.Acceptors, p.change.Witnesses)...)
 	if deed.Kind == state.Release {
 		deed.Clearance = true
@@ -74,11 +76,14 @@ func (r *reconciler) onWitnessed(m *Witnessed) error {
 	if i < 0 {
 		return nil
 	}
-	change, by := &r.petitions[i].change, m.Witness.By
-	list, counts := &change.Clearances, r.view.led.Matchmakers().Has(by) && deed.Kind == state.Release
+	change := &r.petitions[i].change
+	by := m.Witness.By
+	list := &change.Clearances
+	counts := r.view.led.Matchmakers().Has(by) && deed.Kind == state.Release
 	if !m.Deed.Clearance {
 		// One witness that does not count would spoil the list.
-		list, counts = &change.Witnesses, r.view.led.Acceptors.Has(by) && (deed.Kind != state.Release || r.stays(by.Node))
+		list = &change.Witnesses
+		counts = r.view.led.Acceptors.Has(by) && (deed.Kind != state.Release || r.stays(by.Node))
 	}
 	if !counts || hasSigned(*list, by) {
 		return nil

@@ -44,9 +44,11 @@ func (c *candidate) settled() *ledger.Charter {
 
 // baseIsUnavailable gives up on a base whose packs cannot be had, as on one that cannot be fetched.
 func (c *candidate) baseIsUnavailable(base *ledger.Proposal) bool {
-	b, hash := c.campaign, base.Hash()
+	b := c.campaign
+	hash := base.Hash()
 	if b.awaited != hash || !c.chain.Holds(hash) {
-		b.awaited, b.awaitedAt = hash, c.now
+		b.awaited = hash
+		b.awaitedAt = c.now
 	}
 	if c.chain.Stores(hash) || c.now < b.awaitedAt+fetchTimeout {
 		return false
@@ -60,7 +62,8 @@ func (c *candidate) baseIsUnavailable(base *ledger.Proposal) bool {
 // settle reports whether one prior round is settled. If it is, the yield or the promises
 // that settle it go into the charter. If not, the seats to ask go into prepare.
 func (c *candidate) settle(prior ledger.Booking, charter *ledger.Charter, prepare *Prepare) bool {
-	b, leader := c.campaign, prior.Round.Leader
+	b := c.campaign
+	leader := prior.Round.Leader
 	if yield := b.answer(ledger.KindYield, leader); yield != nil && !yield.Statement.Recalled {
 		if !slices.ContainsFunc(charter.Yields, func(s ledger.Statement) bool { return s.By == leader }) {
 			charter.Yields = append(charter.Yields, yield.Statement)
@@ -68,7 +71,8 @@ func (c *candidate) settle(prior ledger.Booking, charter *ledger.Charter, prepar
 		return true
 	}
 	prepare.Yield = addSeats(prepare.Yield, leader)
-	if leader == b.consenting || leader == c.seat {
+	ownYieldServes := !slices.Contains(b.dropped, c.seat.Node) // it does not if a liar has had this seat's last block overtaken
+	if leader == b.consenting || leader == c.seat && ownYieldServes {
 		return false // its yield will come, and promises would stop its round sooner than need be
 	}
 	promises, silent := b.gather(ledger.KindPromise, b.groups[prior.Acceptors])
@@ -95,10 +99,12 @@ func addSeats(to []ledger.Seat, seats ...ledger.Seat) []ledger.Seat {
 // bestTip returns the highest block that any answer names, and who named it.
 // Rounds below it need no settling, so a high tip spares asking their acceptors.
 func (c *candidate) bestTip() (best ledger.Proposal, holder ledger.Key) {
-	best, holder = *c.chain.Committed(), c.seat.Node
+	best = *c.chain.Committed()
+	holder = c.seat.Node
 	for _, a := range c.campaign.answers {
 		if a.Tip.Above(&best.Header) {
-			best, holder = a.Tip, a.Statement.By.Node
+			best = a.Tip
+			holder = a.Statement.By.Node
 		}
 	}
 	return best, holder
@@ -116,7 +122,8 @@ func (c *candidate) dropHolder(node ledger.Key) {
 	}
 	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return a.Statement.By.Node == node && a.Tip.Height > 0 })
 	if !slices.Contains(b.dropped, node) { // the first time, the grace begins again so that it can answer anew
-		b.dropped, b.answerAt = append(b.dropped, node), c.now
+		b.dropped = append(b.dropped, node)
+		b.answerAt = c.now
 	}
 	if b.consenting.Node == node {
 		b.consenting = ledger.Seat{}

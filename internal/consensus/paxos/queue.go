@@ -30,7 +30,12 @@ func (l *leader) admit(nodeInfo state.NodeInfo) error {
 // change queues a change for the leader's next block. If the queue is full it is dropped, and
 // whoever wants it asks again. Admissions, of which there may be thousands, leave room for the rest.
 func (l *leader) change(change state.Change) {
-	if len(l.changes) < maxQueueChanges || change.Kind != state.Admit && len(l.changes) < 3*maxQueueChanges {
+	const reserve = 2 * maxQueueChanges // for all but admissions
+	limit := maxQueueChanges
+	if change.Kind != state.Admit {
+		limit += reserve
+	}
+	if len(l.changes) < limit {
 		change.Time = l.clock()
 		l.changes = append(l.changes, change)
 	}

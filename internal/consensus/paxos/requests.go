@@ -24,6 +24,7 @@ type requests struct {
 	leader *leader
 
 	held   []*held       // oldest first
+	early  []*held       // those whose operators have seen more of the log than this node has
 	passAt time.Duration // when to pass the oldest on again
 }
 
@@ -38,8 +39,8 @@ type held struct {
 // An operator hands it to every acceptor, so that no leader can keep it out unnoticed (suspect.go).
 func (q *requests) onRequest(from ledger.Key, m *Request) error {
 	request := &m.AdminRequest
-	if err := q.membership().CheckRequest(request, q.place()); errors.Is(err, state.ErrSpent) {
-		return nil // it may only be early or late
+	if err := q.membership().CheckRequest(request, q.placeFor(request)); errors.Is(err, state.ErrSpent) {
+		return nil // it may only be late
 	} else if err != nil {
 		return err
 	}
@@ -49,7 +50,11 @@ func (q *requests) onRequest(from ledger.Key, m *Request) error {
 		}
 		return nil
 	}
-	q.hold(request)
+	if q.isEarly(request) {
+		q.early = q.hold(q.early, request)
+		return nil
+	}
+	q.held = q.hold(q.held, request)
 	// Each seated node passes on one request at a time, so this queue has room for them all.
 	queued := func(o state.Change) bool { return o.Kind == state.Request && *o.AdminRequest == *request }
 	if q.view.leads() && from != q.seat.Node && q.seated(from) && !slices.ContainsFunc(q.leader.changes, queued) {
@@ -59,28 +64,58 @@ func (q *requests) onRequest(from ledger.Key, m *Request) error {
 	return nil
 }
 
-func (q *requests) hold(request *ledger.AdminRequest) {
+// isEarly reports whether the next block could not yet hold a request. No leader is blamed for that. But the members
+// that it names are timed from now, since a liar could show the operator a commit that it keeps from this node.
+func (q *requests) isEarly(request *ledger.AdminRequest) bool { return request.Seen > q.chain.Height() }
+
+// placeFor returns the first block that could hold a request.
+func (q *requests) placeFor(request *ledger.AdminRequest) state.Place {
+	place := q.place()
+	place.Height = max(place.Height, request.Seen+1)
+	return place
+}
+
+// hold returns the list with the request in it, if there is room.
+func (q *requests) hold(list []*held, request *ledger.AdminRequest) []*held {
 	colleagues := 0
-	for _, h := range q.held {
+	for _, h := range list {
 		if *h.AdminRequest == *request {
 			h.until = q.now + holdFor
-			return
+			return list
 		} else if h.Operator.Hospital == request.Operator.Hospital {
 			colleagues++
 		}
 	}
 	if colleagues >= maxHeld {
-		return // the API hands it in again
+		return list // the API hands it in again
 	}
-	if after, err := q.membership().With(&state.Change{Kind: state.Request, AdminRequest: request}, q.place()); err == nil {
-		q.held = append(q.held, &held{request, outgoing(after), q.now + holdFor})
+	after, err := q.membership().With(&state.Change{Kind: state.Request, AdminRequest: request}, q.placeFor(request))
+	if err != nil {
+		return list
 	}
+	return append(list, &held{request, outgoing(after), q.now + holdFor})
+}
+
+// holdTimely moves the early requests that the log has caught up with among the others, and forgets old ones.
+func (q *requests) holdTimely() {
+	var early []*held
+	for _, h := range q.early {
+		switch {
+		case q.now > h.until:
+		case q.isEarly(h.AdminRequest):
+			early = append(early, h)
+		default:
+			q.held = q.hold(q.held, h.AdminRequest)
+		}
+	}
+	q.early = early
 }
 
 // passOnRequest sends the oldest request that is still undecided to the leader, at once and then every retryEvery.
 func (q *requests) passOnRequest() {
 	for len(q.held) > 0 && (q.now > q.held[0].until || q.membership().CheckRequest(q.held[0].AdminRequest, q.place()) != nil) {
-		q.held, q.passAt = q.held[1:], 0
+		q.held = q.held[1:]
+		q.passAt = 0
 		q.noteDecided()
 	}
 	if len(q.held) == 0 || !q.due(&q.passAt) {
@@ -96,19 +131,24 @@ func (q *requests) passOnRequest() {
 // timeRequests brings the suspicion up to date, at each heartbeat.
 func (q *requests) timeRequests() {
 	s := &q.view.suspicion
+	q.holdTimely()
 	q.timeOutgoing()
+	q.clearLeader()
 	q.timeLeader()
 	anyone := q.view.suspects(s.distrusted) || slices.ContainsFunc(slices.Collect(maps.Keys(s.outgoingSince)), q.view.suspects)
 	if !anyone || q.view.trustedLeaderAlive() {
 		s.stuckSince = q.now
 	} else if q.now > s.stuckSince+pardonAfter {
-		s.pardonUntil, s.distrustUntil = q.now+pardonAfter, 0
+		s.pardonUntil = q.now + pardonAfter
+		s.distrustUntil = 0
 	}
 }
 
 func (q *requests) timeOutgoing() {
-	s, nodes, acceptors := &q.view.suspicion, outgoing(q.membership()), q.chain.Charter().Acceptors
-	for _, h := range q.held {
+	s := &q.view.suspicion
+	nodes := outgoing(q.membership())
+	acceptors := q.chain.Charter().Acceptors
+	for _, h := range slices.Concat(q.held, q.early) {
 		nodes = append(nodes, h.outgoing...)
 	}
 	staying := slices.DeleteFunc(acceptors.Nodes(), func(node ledger.Key) bool { return slices.Contains(nodes, node) })
@@ -123,8 +163,28 @@ func (q *requests) timeOutgoing() {
 	}
 }
 
+// clearLeader gives leaders a fresh start when an outgoing member becomes a suspect. Until then that member
+// could keep an honest leader from its work, and the nodes that stay may all be needed to elect the next.
+func (q *requests) clearLeader() {
+	s := &q.view.suspicion
+	overdue := 0
+	for node := range s.outgoingSince {
+		if q.view.outgoingFor(node, suspectAfter) {
+			overdue++
+		}
+	}
+	if overdue > s.overdue {
+		s.requestSince = q.now
+		s.distrustUntil = 0
+		s.readySince = q.now
+		s.readyPause = 0
+	}
+	s.overdue = overdue
+}
+
 func (q *requests) timeLeader() {
-	s, leader := &q.view.suspicion, q.view.leader.Leader.Node
+	s := &q.view.suspicion
+	leader := q.view.leader.Leader.Node
 	other := leader != s.leader || q.view.leads() || !q.view.trustedLeaderAlive() || q.now < s.pardonUntil
 	if other || len(q.held) == 0 {
 		s.requestSince = q.now
@@ -134,7 +194,9 @@ func (q *requests) timeLeader() {
 	}
 	s.leader = leader
 	if q.now > min(s.requestSince, s.readySince)+overdueAfter {
-		s.distrusted, s.distrustUntil, s.forRequest = leader, q.now+distrustFor, s.requestSince < s.readySince
+		s.distrusted = leader
+		s.distrustUntil = q.now + distrustFor
+		s.forRequest = s.requestSince < s.readySince
 		s.readyPause = q.now + distrustFor
 	}
 }
@@ -142,7 +204,8 @@ func (q *requests) timeLeader() {
 // noteDecided is called when the oldest held request is done with. A leader that was merely slow is trusted again.
 func (q *requests) noteDecided() {
 	s := &q.view.suspicion
-	if s.requestSince = q.now; s.forRequest && s.distrusted == q.chain.Committed().Round.Leader.Node {
+	s.requestSince = q.now
+	if s.forRequest && s.distrusted == q.chain.Committed().Round.Leader.Node {
 		s.distrustUntil, s.readyPause = 0, 0
 	}
 }
@@ -150,7 +213,8 @@ func (q *requests) noteDecided() {
 // probeNewcomers reports whether the wanted groups are not the certified ones, though this acceptor finds them ready.
 // It asks them itself, and asks them to follow the log, since a corrupt leader would not.
 func (q *requests) probeNewcomers() bool {
-	certified, membership := q.chain.Charter(), q.membership()
+	certified := q.chain.Charter()
+	membership := q.membership()
 	settled := slices.Equal(membership.Keys(state.IsAcceptor), certified.Acceptors.Nodes()) &&
 		slices.Equal(membership.Keys(state.IsMatchmaker), certified.Matchmakers().Nodes())
 	if settled || !certified.Acceptors.Has(q.seat) {

@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,11 @@ const maxProblems = 16
 
 // stuckFor is how long a member may make no headway before the status stops telling operators to wait for it.
 const stuckFor = 30 * time.Second
+
+const (
+	headwayLife  = time.Second      // a member that was not seen at work for this long starts afresh
+	estimateStep = 10 * time.Second // estimates of the time left are no finer, since they are no more exact
+)
 
 // A reviewer puts the state of the cluster into sentences for operators. It decides nothing.
 type reviewer struct {
@@ -45,7 +51,8 @@ func (rv *reviewer) review() {
 		return m.Standing != state.Released && !m.Relayed() || m.Key() == rv.seat.Node
 	}) {
 		if p := rv.view.peer(node); p != nil {
-			r.peers[node] = PeerStatus{Alive: true, Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding, Problems: p.Problems}
+			r.peers[node] = PeerStatus{Alive: true, Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding, Problems: p.Problems,
+				OutOfStep: rv.view.peerSkew(node) != inStep}
 		} else if p := rv.view.peers[node]; p != nil && (rv.view.leads() || !rv.view.leaderAlive() && rv.seated(node)) {
 			// Under a leader the others do not speak to each other, so their silence says nothing.
 			r.peers[node] = PeerStatus{Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding}
@@ -55,15 +62,19 @@ func (rv *reviewer) review() {
 	case rv.view.leads():
 		rv.reviewMembers(&r)
 	case rv.view.leaderAlive():
-		r.healthyThrough, r.problems = rv.view.healthyThrough, rv.view.problems
+		r.healthyThrough = rv.view.healthyThrough
+		r.problems = rv.view.problems
 	default:
 		r.say("there is no leader")
+		rv.reviewClocks(&r)
 	}
 	if rv.candidate.campaign != nil && (!rv.view.leads() || rv.now > rv.candidate.campaign.startedAt+planTimeout) {
 		rv.reviewCampaign(&r)
 	}
-	if rv.report = r; rv.view.leads() {
-		rv.view.healthyThrough, rv.view.problems = r.healthyThrough, r.problems
+	rv.report = r
+	if rv.view.leads() {
+		rv.view.healthyThrough = r.healthyThrough
+		rv.view.problems = r.problems
 	} else {
 		clear(rv.headway)
 	}
@@ -88,13 +99,14 @@ func (r *report) note(format string, args ...any) {
 // reviewMembers is the leader's verdict: what is wrong with each member, or else the
 // height through which all of them have synced.
 func (rv *reviewer) reviewMembers(r *report) {
-	certified, membership := rv.chain.Charter(), rv.membership()
+	certified := rv.chain.Charter()
+	membership := rv.membership()
 	through := rv.chain.Height()
 	for i := range membership.Members {
 		m := &membership.Members[i]
 		if !m.HasRole() {
 			if m.IsLeaver() {
-				r.note("%s is leaving, and is not yet released", m.Name())
+				rv.reviewLeaver(r, m)
 			}
 			continue
 		}
@@ -103,23 +115,28 @@ func (rv *reviewer) reviewMembers(r *report) {
 			r.say("the key of %s is revoked, and it still has roles", m.Name())
 		case p == nil:
 			r.say("%s is not answering", m.Name())
+		case membership.HasArchive() && !p.NodeInfo.HasArchive:
+			r.say("%s has no address for the log's archive", m.Name())
 		case m.Acceptor && !certified.Acceptors.Has(p.Seat()), m.Matchmaker && !certified.Matchmakers().Has(p.Seat()):
 			if rv.view.keepsUp(m.Key()) {
 				r.note("%s has caught up, and waits for its seat", m.Name())
 			} else {
-				rv.reviewWork(r, m, "catching up", uint64(rv.chain.Committed().Height-min(p.Committed, rv.chain.Committed().Height)), "")
+				rv.reviewWork(r, m, "catching up", uint64(rv.chain.Committed().Height-min(p.Committed, rv.chain.Committed().Height)), 0, "")
 			}
 		case m.Acceptor && !p.Holding.Current(membership, certified):
-			h, due := p.Holding, max(p.Holding.Due, certified.Base.Height)
-			rv.reviewWork(r, m, "copying history", uint64(h.From-min(h.From, membership.KeepFrom)+due-min(due, h.Through)), timeLeft(h.CopyTime))
+			h := p.Holding
+			due := max(p.Holding.Due, certified.Base.Height)
+			rv.reviewWork(r, m, "copying history", uint64(h.From-min(h.From, membership.KeepFrom)+due-min(due, h.Through)), h.Lacking, timeLeft(h.CopyTime))
+			if h.ArchiveFault {
+				r.say("the archive needs attention")
+			}
 		case m.Acceptor && p.Holding.ArchiveFault:
 			r.say("the archive needs attention")
-		case m.Acceptor:
-			through = min(through, p.Holding.synced())
 		default:
-			through = min(through, p.Committed)
+			through = min(through, r.peers[m.Key()].Synced(m))
 		}
 	}
+	rv.reviewClocks(r)
 	if rv.view.mostBehind() {
 		r.say("appends are being slowed, since most acceptors are seconds behind in copying them: see to their links and disks, or to the archive")
 	}
@@ -131,20 +148,53 @@ func (rv *reviewer) reviewMembers(r *report) {
 	}
 }
 
+// reviewClocks names the members whose clocks are too far from this node's for the two to work together.
+func (rv *reviewer) reviewClocks(r *report) {
+	membership := rv.membership()
+	self := membership.NameOf(rv.seat.Node)
+	if rv.view.skew != inStep {
+		r.say("the clock of %s is over a day %s those of most acceptors", self, rv.view.skew)
+		return
+	}
+	for _, node := range membership.Keys((*state.Member).HasRole) {
+		if skew := rv.view.peerSkew(node); skew != inStep {
+			r.say("the clock of %s is over a day %s that of %s", membership.NameOf(node), skew, self)
+		}
+	}
+}
+
+// reviewLeaver says that a leaver is not yet released, and whether that is for want of the archive.
+func (rv *reviewer) reviewLeaver(r *report, leaver *state.Member) {
+	r.note("%s is leaving, and is not yet released", leaver.Name())
+	acceptors := rv.chain.Charter().Acceptors
+	willing := 0
+	for _, seat := range acceptors {
+		if !r.peers[seat.Node].Holding.holdsUp(rv.membership(), leaver) {
+			willing++
+		}
+	}
+	if willing < acceptors.Majority() {
+		r.say("the archive is failing, so %s is kept until the acceptors have copied all that they retain, "+
+			"or operators of two hospitals run kestrel member waive %[1]s", leaver.Name())
+	}
+}
+
 // A headway is the least that a member has had left to do, of one kind of work, and when that was.
 type headway struct {
 	work          string
 	left          uint64
+	lacking       uint64 // the last [Holding.Lacking], not the least: it leaps once a newcomer has its seat
 	since, seenAt time.Duration
 }
 
 // reviewWork says what a member is busy with, and whether it has stopped getting any nearer the end.
-func (rv *reviewer) reviewWork(r *report, m *state.Member, work string, blocksLeft uint64, estimate string) {
+func (rv *reviewer) reviewWork(r *report, m *state.Member, work string, blocksLeft, lacking uint64, estimate string) {
 	h := rv.headway[m.Key()]
-	if h.work != work || blocksLeft < h.left || rv.now > h.seenAt+time.Second {
+	if h.work != work || blocksLeft < h.left || lacking < h.lacking || rv.now > h.seenAt+headwayLife {
 		h = headway{work: work, left: blocksLeft, since: rv.now}
 	}
 	h.seenAt = rv.now
+	h.lacking = lacking
 	rv.headway[m.Key()] = h
 	if rv.now < h.since+stuckFor {
 		r.note("%s is %s%s", m.Name(), work, estimate)
@@ -158,15 +208,16 @@ func (rv *reviewer) reviewWork(r *report, m *state.Member, work string, blocksLe
 
 // timeLeft rounds an estimate coarsely, so that the sentence does not change at every heartbeat.
 func timeLeft(d time.Duration) string {
+	rounded := d.Round(estimateStep)
 	switch {
-	case d < 5*time.Second:
-		return ""
-	case d < 2*time.Minute:
-		return fmt.Sprintf(": about %d seconds to go", d.Round(10*time.Second)/time.Second)
-	case d < 2*time.Hour:
-		return fmt.Sprintf(": about %d minutes to go", d.Round(time.Minute)/time.Minute)
+	case d.Hours() >= 2:
+		return fmt.Sprintf(": about %.0f hours to go", math.Round(d.Hours()))
+	case d.Minutes() >= 2:
+		return fmt.Sprintf(": about %.0f minutes to go", math.Round(d.Minutes()))
+	case rounded > 0:
+		return fmt.Sprintf(": about %.0f seconds to go", rounded.Seconds())
 	default:
-		return fmt.Sprintf(": about %d hours to go", d.Round(time.Hour)/time.Hour)
+		return ""
 	}
 }
 
@@ -193,7 +244,11 @@ func (rv *reviewer) reviewCampaign(r *report) {
 	if b.book == nil {
 		lacks("too few acceptors are ready for an election", b.silent(), "are catching up, or wait for another candidate")
 	}
-	for _, q := range b.short {
+	short := b.short
+	if b.shortAlone != nil {
+		short = append(slices.Clip(short), b.shortAlone)
+	}
+	for _, q := range short {
 		silent, recalled := slices.Clone(q.Of), ledger.Group{}
 		for _, s := range q.Statements {
 			silent = slices.DeleteFunc(silent, func(seat ledger.Seat) bool { return seat == s.By })
@@ -204,7 +259,8 @@ func (rv *reviewer) reviewCampaign(r *report) {
 		lacks(fmt.Sprintf("round %v is short of a quorum", b.round), silent.Nodes(), "are behind, or have lost the disks of their old seats")
 		if len(recalled) > 0 {
 			r.say("these have restarted, and their disks could be old: %s; start another node, or vouch for their disks", names(recalled.Nodes()))
-			r.campaign, r.recalled = b.round, addSeats(r.recalled, recalled...)
+			r.campaign = b.round
+			r.recalled = addSeats(r.recalled, recalled...)
 		}
 	}
 }

@@ -28,7 +28,8 @@ type rounds struct {
 // A liar could otherwise use a long outage to lead a lone survivor far beyond what the others would believe on their return.
 func (r *rounds) raiseLimit(claims []uint64, leaderAlive bool) {
 	own := r.highest.Number
-	if slices.Sort(claims); len(claims) >= 2 {
+	slices.Sort(claims)
+	if len(claims) >= 2 {
 		own = min(max(own, claims[len(claims)-2]), own+maxRoundLeap)
 	}
 	if leaderAlive || len(claims) >= r.chain.Charter().Acceptors.Majority() {

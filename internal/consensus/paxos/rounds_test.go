@@ -81,7 +81,7 @@ func (v *victim) book(candidate int) bool {
 func TestOneCandidateBooksFewRoundsInAYearAndCrowdsOutNoOther(t *testing.T) {
 	v := newVictim(t, ledgertest.New(1, 3, 0))
 	for ; v.now < 365*24*time.Hour; v.now += max(bookingEvery, v.now/64) {
-		for v.matchmaker.ration(); v.book(0); {
+		for v.matchmaker.updateBudget(); v.book(0); {
 		}
 	}
 	if n := len(v.matchmaker.signer.Bookings()); n < 100 || n > 400 {

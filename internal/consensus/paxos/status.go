@@ -1,7 +1,7 @@
 package paxos
 
 import (
-	"time"
+	"slices"
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
@@ -19,8 +19,8 @@ type Status struct {
 	Membership *state.Membership // as of that block
 	Snapshot   *state.Snapshot   // of the last committed checkpoint, if there is one
 
-	// CopyQueue is how long the packs that this node is a home to wait for its link, or for their holders.
-	CopyQueue time.Duration
+	// Quiet says that a small pack would ride in its block.
+	Quiet bool
 
 	// HealthyThrough is 0 unless the leader found every seat current, the groups
 	// as the membership wants them, and every copy whole. It is then the height that
@@ -30,6 +30,8 @@ type Status struct {
 	// works that out, and other nodes repeat the leader's.
 	Problems []string
 	Routine  bool // at the leader: they are all work that is getting on
+	// ClockProblem says what is wrong with this node's own clock, if anything.
+	ClockProblem string
 	// Peers is what members last said of themselves. Replicas and gateway-only nodes
 	// are left out, and only the leader hears from all the rest.
 	Peers map[ledger.Key]PeerStatus
@@ -47,7 +49,17 @@ type PeerStatus struct {
 	Committed ledger.Height
 	Holding   Holding
 	Problems  []string // its own
+	OutOfStep bool     // its clock is over a day from this node's, so it cannot be counted on
 	Stuck     bool     // the leader has seen it make no headway with catching up or copying history
+}
+
+// Synced is the height through which the member counts towards [Status.HealthyThrough].
+// A matchmaker that is no acceptor need hold no history.
+func (p PeerStatus) Synced(m *state.Member) ledger.Height {
+	if m.Acceptor {
+		return p.Holding.synced()
+	}
+	return p.Committed
 }
 
 // Status returns the node's view of the cluster.
@@ -55,12 +67,13 @@ func (c *Core) Status() *Status {
 	s := &Status{
 		Seat: c.seat, Following: c.view.following(), Relayed: c.view.relayed(), Dismissed: c.view.dismissed() || c.view.rumoured(),
 		Committed: c.chain.Committed().Header, Charter: c.chain.Charter(), Membership: c.membership(), Snapshot: c.chain.Snapshot(),
-		CopyQueue:      c.mempool.Queue(),
+		Quiet:          c.mempool.Quiet(),
 		HealthyThrough: c.reviewer.report.healthyThrough, Problems: c.reviewer.report.problems, Peers: c.reviewer.report.peers,
-		Campaign: c.reviewer.report.campaign, Recalled: c.reviewer.report.recalled,
+		Campaign: c.reviewer.report.campaign, Recalled: c.reviewer.report.recalled, ClockProblem: c.view.clockProblem(),
 	}
 	if c.view.leads() {
-		s.Leader, s.Routine = c.seat, !c.reviewer.report.troubled
+		s.Leader = c.seat
+		s.Routine = !c.reviewer.report.troubled
 	} else if c.view.leaderAlive() {
 		s.Leader = c.view.leader.Leader
 	}
@@ -87,7 +100,7 @@ func (s *Status) Tolerates() int {
 	slack := func(group ledger.Group) int {
 		current := 0
 		for _, seat := range group {
-			if p := s.Peers[seat.Node]; p.Alive && p.Seat == seat {
+			if p := s.Peers[seat.Node]; p.Alive && p.Seat == seat && !p.OutOfStep {
 				current++
 			}
 		}
@@ -99,6 +112,20 @@ func (s *Status) Tolerates() int {
 // Whole reports whether a member is alive, and holds all the history that it should.
 func (s *Status) Whole(node ledger.Key) bool {
 	return s.Peers[node].Alive && s.Peers[node].Holding.Current(s.Membership, s.Charter)
+}
+
+// ArchiveOnlyBelow returns the position below which the acceptors cannot be counted on for entries. An entry
+// is on a majority of them, so it takes a majority that have their share. Only the leader can tell.
+func (s *Status) ArchiveOnlyBelow() ledger.Position {
+	oldest := make([]ledger.Position, len(s.Charter.Acceptors))
+	for i, seat := range s.Charter.Acceptors {
+		oldest[i] = s.Committed.End()
+		if p := s.Peers[seat.Node]; p.Alive {
+			oldest[i] = min(oldest[i], p.Holding.Oldest)
+		}
+	}
+	slices.Sort(oldest)
+	return oldest[s.Charter.Acceptors.Majority()-1]
 }
 
 // Released reports whether the node may be switched off, as far as it knows.

@@ -3,6 +3,7 @@ package paxos
 import (
 	"testing"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -22,5 +23,29 @@ func TestOnlyCurrentSeatsCountTowardsTolerance(t *testing.T) {
 	s.Charter.Matches.Of = s.Charter.Acceptors[:5]
 	if got := s.Tolerates(); got != 0 {
 		t.Errorf("with three of five matchmakers current, it tolerates %d", got)
+	}
+}
+
+// A newcomer learns how much it lacks only once it has its seat. That is far more than it had left before.
+func TestANewcomerIsStuckOnlyWhileWhatItLacksDoesNotFall(t *testing.T) {
+	rv := &reviewer{env: new(env), headway: map[ledger.Key]headway{}}
+	newcomer := new(state.Member)
+	stuck := func(lacking uint64) bool {
+		r := &report{peers: map[ledger.Key]PeerStatus{}}
+		rv.now += heartbeatEvery
+		rv.reviewWork(r, newcomer, "copying history", 0, lacking, "")
+		return r.troubled
+	}
+	stuck(0)
+	lacking := uint64(1 << 20)
+	for ; rv.now < 2*stuckFor; lacking-- {
+		if stuck(lacking) {
+			t.Fatalf("it is called stuck after %v, though it copies all the time", rv.now)
+		}
+	}
+	for !stuck(lacking) {
+		if rv.now > 4*stuckFor {
+			t.Fatal("it copies nothing, and is never called stuck")
+		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// FetchBytes is about how much of the committed log one reply should carry.
 	FetchBytes = 4 << 20
+	// PartBytes is about how much of a snapshot one reply carries, so that nothing waits long behind it on a link.
+	PartBytes = 2 * state.ChunkBytes
 	// CharterBytes is about how much of the lineage one reply carries. The asker's loop takes a fifth of a second to verify that.
 	CharterBytes = 1 << 20
 
@@ -60,6 +62,7 @@ func (s *supplier) serve(to ledger.Key, m *Fetch) {
 	if m.From <= ch.Height() {
 		s.out.Serve = append(s.out.Serve, Serve{
 			to: to, from: m.From, after: m.After, far: ch.FarBehind(m.From), snapshot: ch.Snapshot(), lineage: s.Lineage, known: m.Known,
+			have: m.Chunks,
 		})
 		return
 	}
@@ -85,6 +88,7 @@ type Serve struct {
 	snapshot *state.Snapshot
 	lineage  *ledger.Lineage
 	known    ledger.Round
+	have     state.ChunkIDs
 }
 
 // Asker returns the asker's committed block.
@@ -93,17 +97,17 @@ func (s Serve) Asker() (ledger.Height, ledger.Hash) { return s.from - 1, s.after
 // To returns the node that asked.
 func (s Serve) To() ledger.Key { return s.to }
 
-// Complete finishes the reply, given a way to read about FetchBytes of the
+// Complete finishes the reply, given a way to read about so many bytes of the
 // committed log. It does not touch the core, so it may run beside it.
-func (s Serve) Complete(read func(from ledger.Height) (*ledger.Span, error)) Envelope {
+func (s Serve) Complete(read func(from ledger.Height, maxBytes int) (*ledger.Span, error)) Envelope {
 	var span *ledger.Span
 	var snapshot *state.Snapshot
 	if !s.far {
-		span, _ = read(s.from)
+		span, _ = read(s.from, FetchBytes)
 	}
 	if span == nil && s.snapshot != nil && s.snapshot.Height > s.from {
-		span, _ = read(s.snapshot.Height)
-		snapshot = s.snapshot
+		span, _ = read(s.snapshot.Height, 0) // each part comes with the checkpoint, so as little else as possible
+		snapshot = s.snapshot.Part(s.have, PartBytes)
 	}
 	reply := new(Blocks) // an empty one sends the asker elsewhere
 	if span != nil {

@@ -34,6 +34,7 @@ const (
 // suspicion is one node's timing of what operators have asked for.
 type suspicion struct {
 	outgoingSince map[ledger.Key]time.Duration
+	overdue       int // how many of those had been outgoing for suspectAfter, at the last heartbeat
 
 	leader       ledger.Key    // the one that is being timed
 	requestSince time.Duration // it has had the oldest held request since then
@@ -58,6 +59,9 @@ func (v *view) suspects(node ledger.Key) bool {
 	overdue := v.outgoingFor(node, suspectAfter) || node == s.distrusted && v.now < s.distrustUntil
 	return overdue && node != v.seat.Node && v.now >= s.pardonUntil
 }
+
+// trusts reports whether a node is no suspect.
+func (v *view) trusts(node ledger.Key) bool { return !v.suspects(node) }
 
 // outgoingFor reports whether a node has been on its way out for at least d.
 func (v *view) outgoingFor(node ledger.Key, d time.Duration) bool {

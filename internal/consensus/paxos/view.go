@@ -1,10 +1,12 @@
 package paxos
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
@@ -23,20 +25,20 @@ type view struct {
 	wantedUntil time.Duration // it follows the log until then, even if it has no role
 	fedUntil    time.Duration // until then it counts on the leader's proposals
 	suspicion   suspicion
+	skew        skew // of this node's clock, against a majority of the acceptors'
 
 	leader         ledger.Round  // the last one heard leading
 	leaderUntil    time.Duration // it is taken to be alive until then
 	healthyThrough ledger.Height // its verdict on the cluster, or this node's if it leads
 	problems       []string      // and its reasons
-	pace           time.Duration // of its blocks
 	dismissedUntil time.Duration // it has said that this node is released
 	rumouredUntil  time.Duration // the same, from a leader that is not known to be seated
 	hint           ledger.Key    // the leader, according to some other node
 
-	candidate      ledger.Round  // the last one heard campaigning
-	candidateUntil time.Duration // it is taken to be alive until then
-	backoffUntil   time.Duration // and is left alone until then
-	backoff        time.Duration // how long the next candidate will be left alone
+	candidate      ledger.Round                // the last one heard campaigning
+	candidateUntil time.Duration               // it is taken to be alive until then
+	backoffUntil   time.Duration               // and is left alone until then
+	backoff        pace.Backoff[time.Duration] // how long the next candidate will be left alone
 
 	madeWayFor  ledger.Round  // the highest pre-vote for which this node has put off its own campaign
 	electAt     time.Duration // when this node may campaign
@@ -56,13 +58,16 @@ type peer struct {
 }
 
 func newView(e *env, r *rounds) *view {
-	v := &view{env: e, rounds: r, peers: map[ledger.Key]*peer{}, backoff: firstBackoff, pace: minPace}
+	v := &view{env: e, rounds: r, peers: map[ledger.Key]*peer{}, backoff: pace.NewBackoff(firstBackoff, maxBackoff)}
 	v.suspicion.outgoingSince = map[ledger.Key]time.Duration{}
 	return v
 }
 
 // leads reports whether this node leads a round.
 func (v *view) leads() bool { return v.led != nil }
+
+// unfit reports whether this node should not lead, nor be given more to do.
+func (v *view) unfit() bool { return v.congested || v.retiring || v.skew != inStep }
 
 // introduce names a node that may know who leads, in case the membership here is out of date.
 func (v *view) introduce(node ledger.Key) {
@@ -116,15 +121,17 @@ func (v *view) hearLeader(round ledger.Round, isLearner bool) bool {
 	}
 	v.noteOpened(round)
 	if round != v.leader {
-		v.healthyThrough, v.problems = 0, nil
+		v.healthyThrough = 0
+		v.problems = nil
 	}
-	v.leader, v.leaderUntil = round, v.now+aliveFor*slowHeartbeats
+	v.leader = round
+	v.leaderUntil = v.now + aliveFor*slowHeartbeats
 	if isLearner {
 		v.leaderUntil, v.fedUntil = v.now+aliveFor, v.now+aliveFor
 		v.wake()
 	}
 	if !v.suspects(round.Leader.Node) {
-		v.backoff = firstBackoff
+		v.backoff.Reset()
 		v.postponeElection(electionTimeout)
 	}
 	return true
@@ -141,17 +148,29 @@ func (v *view) promptFirst(nodes []ledger.Key) {
 	slices.SortStableFunc(nodes, func(a, b ledger.Key) int { return place(a) - place(b) })
 }
 
+// reachOf returns a live node's word on how near it is to the other acceptors, in steps. The lower is better.
+func (v *view) reachOf(node ledger.Key) time.Duration {
+	return cmp.Or(v.peer(node).Holding.Reach, aliveFor) / reachStep
+}
+
+// Smaller differences of distance than reachStep are noise.
+const reachStep = 3 * time.Millisecond
+
 // stepDown gives up the lead.
 func (v *view) stepDown() {
 	if v.leads() {
-		v.led, v.leaderUntil, v.healthyThrough, v.problems = nil, max(v.leaderUntil, v.now), 0, nil
+		v.led = nil
+		v.leaderUntil = max(v.leaderUntil, v.now)
+		v.healthyThrough = 0
+		v.problems = nil
 		v.postponeElection(electionTimeout)
 	}
 }
 
-// mostBehind reports whether most acceptors are seconds behind in gathering committed packs.
+// mostBehind reports whether most acceptors are seconds behind in fetching committed packs.
 func (v *view) mostBehind() bool {
-	acceptors, behind := v.chain.Charter().Acceptors, 0
+	acceptors := v.chain.Charter().Acceptors
+	behind := 0
 	for _, seat := range acceptors {
 		if p := v.peer(seat.Node); p != nil && p.Holding.Behind {
 			behind++

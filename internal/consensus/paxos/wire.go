@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"time"
 
-	"example.com/kestrel/internal/datapath/mempool"
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/ledger"
 )
 
@@ -76,6 +76,10 @@ func (p *Heartbeat) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &p.Holding.Dispensable)
 	p.Holding.Archive.Code(c)
 	c.Bool(&p.Holding.ArchiveFault)
+	ledger.Uint64(c, &p.Holding.Lacking)
+	ledger.Uint64(c, &p.Holding.Oldest)
+	ledger.Uint64(c, &p.Clock)
+	codeDuration(c, &p.Holding.Reach)
 	c.Bool(&p.Unfit)
 	codeProblems(c, &p.Problems, maxOwnProblems)
 	p.Highest.Code(c)
@@ -90,7 +94,8 @@ func (p *Heartbeat) Code(c *ledger.Codec) {
 
 func codeDuration(c *ledger.Codec, d *time.Duration) {
 	nanoseconds := uint64(*d)
-	if ledger.Uint64(c, &nanoseconds); c.Decoding() {
+	ledger.Uint64(c, &nanoseconds)
+	if c.Decoding() {
 		*d = time.Duration(nanoseconds)
 	}
 }
@@ -98,7 +103,6 @@ func codeDuration(c *ledger.Codec, d *time.Duration) {
 func (l *Leading) Code(c *ledger.Codec) {
 	l.Tip.Code(c)
 	ledger.Optional(c, &l.Certificate)
-	codeDuration(c, &l.Pace)
 	ledger.Uint64(c, &l.HealthyThrough)
 	codeProblems(c, &l.Problems, maxProblems)
 }
@@ -120,6 +124,7 @@ func (m *Fetch) Code(c *ledger.Codec) {
 	m.Have.Code(c)
 	m.Want.Code(c)
 	c.Bool(&m.Poll)
+	m.Chunks.Code(c)
 }
 
 func (m *Blocks) Code(c *ledger.Codec) {

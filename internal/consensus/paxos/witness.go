@@ -25,7 +25,8 @@ type witness struct {
 
 // onPetition witnesses a deed for the leader of the certified round, if this seat finds its grounds true.
 func (w *witness) onPetition(from ledger.Key, m *Petition) {
-	certified, deed := w.chain.Charter(), m.Deed
+	certified := w.chain.Charter()
+	deed := m.Deed
 	group := certified.Acceptors
 	if deed.Clearance {
 		group = certified.Matchmakers()
@@ -51,7 +52,7 @@ func (w *witness) findsTrue(deed state.Deed) bool {
 		marker := cmp.Or(w.membership().Archive, deed.Archive)
 		return deed.KeepFrom <= w.holding.Dispensable && (w.holding.Archive == marker || w.holding.Archive == ledger.Hash{} && deed.Archive == ledger.Hash{})
 	case deed.Kind == state.Release:
-		return w.takesOver()
+		return w.takesOver() && !w.holding.holdsUp(w.membership(), w.membership().Member(deed.Node))
 	default:
 		return w.findsFailed(deed.Node) && w.view.alive(deed.Spare)
 	}
@@ -62,6 +63,12 @@ func (w *witness) findsTrue(deed state.Deed) bool {
 func (w *witness) takesOver() bool {
 	last := w.chain.Charter().Base.Height
 	return w.stays(w.seat.Node) && w.holding.synced() > last && w.holding.Covers(w.membership(), last)
+}
+
+// holdsUp reports whether an acceptor must keep a leaver waiting. While the archive is failing, the leaver's
+// copy of an old block may be the last. So the acceptor first copies all that its own retention covers.
+func (h Holding) holdsUp(membership *state.Membership, leaver *state.Member) bool {
+	return h.ArchiveFault && h.Lacking > 0 && !membership.Waived(leaver)
 }
 
 // watchFor is how long an acceptor goes on watching a member after the leader last asked about it.
@@ -78,7 +85,9 @@ type watch struct {
 func (w *witness) watch(node, spare ledger.Key) {
 	if m := w.membership().Member(node); m != nil && m.HasRole() && w.ReplaceAfter > 0 {
 		watched := cmp.Or(w.watches[node], &watch{soundAt: w.now})
-		w.watches[node], watched.spare, watched.until = watched, spare, w.now+watchFor
+		w.watches[node] = watched
+		watched.spare = spare
+		watched.until = w.now + watchFor
 	}
 }
 

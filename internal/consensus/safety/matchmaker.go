@@ -70,7 +70,8 @@ func (s *Signer) Stop(matchmakers ledger.Group, next ledger.Generation, successo
 	case next == 0 || next < s.hard.stopped:
 		return List{}, ErrStale
 	case next > s.hard.stopped:
-		s.hard.stopped, s.hard.successor = next, successor
+		s.hard.stopped = next
+		s.hard.successor = successor
 		s.Save()
 	case successor != s.hard.successor: // in a forked log, a snapshot can land on a branch with another successor
 		return List{}, ErrConflict

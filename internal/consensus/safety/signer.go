@@ -70,7 +70,8 @@ func (p Pledge) Sign() ledger.Statement { return p.statement.Sign(p.signer.log, 
 
 // pledge marks a statement of an earlier seat as recalled, because the disk may be an old one.
 func (s *Signer) pledge(by ledger.Seat, statement ledger.Statement) Pledge {
-	statement.By, statement.Recalled = by, by != s.seat
+	statement.By = by
+	statement.Recalled = by != s.seat
 	return Pledge{statement, s}
 }
 

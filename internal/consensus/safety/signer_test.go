@@ -187,6 +187,17 @@ func TestAPromiseNeverFallsEvenAfterARestart(t *testing.T) {
 	n.want(ErrStale)(n.vote(child(&start, n.round(0, 4), 0)))
 }
 
+func TestAPromiseNamesTheSeatThatItSpeaksFor(t *testing.T) {
+	n := newNode(t)
+	n.restart()
+	for i, seat := range []ledger.Seat{n.group[0], n.seat} {
+		pledge, err := n.Promise(seat, n.round(0, uint64(i+1)))
+		if by := pledge.statement.By; err != nil || by != seat {
+			t.Errorf("the promise for %v is by %v: %v", seat, by, err)
+		}
+	}
+}
+
 // wantRecalledTip restarts the node, and requires that its first seat's promise names the given block.
 func (n *node) wantRecalledTip(tip *ledger.Proposal) {
 	n.t.Helper()

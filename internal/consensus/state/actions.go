@@ -69,17 +69,20 @@ func (a *Actions) add(action Action) {
 	if len(a.Latest) <= maxActions {
 		return
 	}
-	counts, busiest := map[string]int{}, ""
+	counts := map[string]int{}
+	busiest := ""
 	for i := range a.Latest {
 		hospital := a.Latest[i].Hospital
-		if counts[hospital]++; counts[hospital] > counts[busiest] {
+		counts[hospital]++
+		if counts[hospital] > counts[busiest] {
 			busiest = hospital
 		}
 	}
 	oldest := slices.IndexFunc(a.Latest, func(action Action) bool { return action.Hospital == busiest })
 	others := slices.DeleteFunc(slices.Clone(a.floors), func(f floor) bool { return f.hospital == busiest })
 	a.floors = slices.Concat(others, []floor{{busiest, a.Latest[oldest].Height}})
-	a.Latest, a.Forgotten = slices.Delete(a.Latest, oldest, oldest+1), a.Forgotten+1
+	a.Latest = slices.Delete(a.Latest, oldest, oldest+1)
+	a.Forgotten++
 }
 
 // Describe says in words what an action of this membership did, or was asked to do.
@@ -126,6 +129,10 @@ const (
 	ownKey
 	tooManyRevoked
 	quorumRevoked
+	noArchive
+	notNextProtocol
+	lacksProtocol
+	outdated
 )
 
 var sentences = map[reason]string{
@@ -147,6 +154,11 @@ var sentences = map[reason]string{
 	ownKey:         "that is your own key: have other operators revoke it",
 	tooManyRevoked: "@ has revoked as many keys as one hospital may: ask an operator of another",
 	quorumRevoked:  "there might be no quorum without the revoked nodes: replace them, and wait for their release, first",
+	noArchive:      "the log has an archive, and @ has not said that it has its address: set history.archive in its node.toml, and start it",
+
+	notNextProtocol: "the log is at protocol version @, and can go only to the next",
+	lacksProtocol:   "these seated members have not said that they have that version: @. Upgrade them, or replace them",
+	outdated:        "the program of @ lacks the log's protocol version: upgrade it, and start it",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

@@ -1,17 +1,25 @@
 package state
 
 import (
+	"encoding/binary"
 	"fmt"
 	"iter"
+	"math/bits"
 
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
-// These bound one block. The bytes are those of its packs' entries, unpacked.
+// A leader must stop well short of a block's bounds, since one more pack and the control records may follow.
 const (
-	MaxBlockPacks = 1024
-	MaxBlockBytes = 2 * ledger.MaxPackBytes
+	// MaxListingBytes is more than one pack can add to an outline, with its summary, its skips and its runs' pointers.
+	MaxListingBytes = 4 << 20
+	// MaxChangeBytes is how much of a block a leader gives to changes.
+	MaxChangeBytes = 2 << 20
+	// otherRecordBytes is more than a header, a checkpoint and a leader's queue of barriers.
+	otherRecordBytes = 256 << 10
+
+	fullOutlineBytes = ledger.MaxOutlineBytes - MaxListingBytes - MaxChangeBytes - otherRecordBytes
 )
 
 // A Block is a ledger block that has been checked against its header, and whose
@@ -21,10 +29,15 @@ type Block struct {
 	Controls
 
 	Summaries []*pack.Summary // of its packs; not encoded
+
+	listed ledger.Bulk // what List has added
 }
 
 // Controls is a block's control records.
 type Controls struct {
+	// Protocol is the log's version after this block's changes. It comes first, and says how the rest is encoded.
+	Protocol ledger.Protocol
+
 	Checkpoint *ledger.Hash // of the state just before this block
 	Barriers   []Barrier
 	Changes    []Change
@@ -32,6 +45,24 @@ type Controls struct {
 	// Previous has a number for each of the block's Runs: how many blocks back the writer's run before
 	// it is. That lets a resend find its first outcome in the log, so the session table need not keep any.
 	Previous []ledger.Height
+
+	// Holders has, for each of the block's packs, the acceptors that the leader knew to hold it.
+	// It is only a hint, for nodes that fetch the bodies, and may be shorter than the packs.
+	Holders []Holders
+}
+
+// Holders is a set of a round's acceptors. Bit i stands for the seat with index i.
+type Holders uint64
+
+// Of returns the nodes in the set, given the round's acceptors.
+func (h Holders) Of(acceptors ledger.Group) []ledger.Key {
+	nodes := make([]ledger.Key, 0, bits.OnesCount64(uint64(h)))
+	for i, seat := range acceptors {
+		if h>>i&1 == 1 {
+			nodes = append(nodes, seat.Node)
+		}
+	}
+	return nodes
 }
 
 // A Barrier is the root of a tree of fresh reads' nonces. Once it is committed, everything
@@ -50,16 +81,35 @@ func (r *Controls) BarrierTree() ledger.Tree {
 	return ledger.NewTree(roots)
 }
 
-// Open checks b against its header, and decodes it. It hashes whatever bodies
+// Full reports whether a block that is being made with List might go beyond a bound with one more pack.
+func (b *Block) Full() bool {
+	return len(b.Packs) >= ledger.MaxBlockPacks ||
+		b.listed.Entries > ledger.MaxBlockEntries-ledger.MaxPackEntries ||
+		b.listed.Bytes >= ledger.MaxBlockBytes-ledger.MaxPackBytes ||
+		b.listed.OutlineBytes > fullOutlineBytes
+}
+
+// noteListed counts the last listing.
+func (b *Block) noteListed(runs int) {
+	l := &b.Packs[len(b.Packs)-1]
+	b.listed.Entries += l.Count
+	b.listed.Bytes += l.Bytes
+	b.listed.OutlineBytes += uint64(ledger.Size(l) - len(l.Body) + runs*binary.MaxVarintLen64)
+}
+
+// Open checks b against the bounds and its header, and decodes it. It hashes whatever bodies
 // b carries, so it is done before a block reaches the core.
 func Open(b *ledger.Block) (*Block, error) {
+	if err := b.CheckBounds(); err != nil {
+		return nil, err
+	}
 	if err := b.CheckBody(); err != nil {
 		return nil, err
 	}
-	opened := &Block{Block: b, Summaries: make([]*pack.Summary, len(b.Packs))}
-	if len(b.Packs) > MaxBlockPacks || opened.Bytes() > MaxBlockBytes {
-		return nil, fmt.Errorf("block %d lists too many packs or bytes", b.Height)
+	if err := CheckProtocol(b); err != nil {
+		return nil, err
 	}
+	opened := &Block{Block: b, Summaries: make([]*pack.Summary, len(b.Packs))}
 	err := ledger.Unmarshal(b.Records, &opened.Controls)
 	for i := 0; i < len(b.Packs) && err == nil; i++ {
 		opened.Summaries[i], err = pack.ParseSummary(&b.Packs[i].Pack)
@@ -93,22 +143,20 @@ func (b *Block) Runs() iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		previous := b.Previous
 		for i, summary := range b.Summaries {
-			skips, end := b.Packs[i].Skips, uint64(0)
+			skips := b.Packs[i].Skips
+			end := uint64(0)
 			for _, r := range summary.Runs {
 				index := end
 				end += r.Count
 				for len(skips) > 0 && skips[0].Index+skips[0].Count <= index {
 					skips = skips[1:]
 				}
-				unused := uint64(0) // only the beginning of a run can be skipped without being used up
-				if len(skips) > 0 && skips[0].Index <= index && !skips[0].Reason.Final() {
-					unused = skips[0].Index + skips[0].Count - index
-				}
-				if unused >= r.Count || len(previous) == 0 {
+				skipped := len(skips) > 0 && skips[0].Index <= index && !skips[0].Reason.Final()
+				if skipped || len(previous) == 0 {
 					continue
 				}
 				w := Writer{b.Packs[i].Signer.Hospital, summary.Systems[r.System], r.Writer}
-				if !yield(Run{w, r.First + unused, r.Count - unused, i, index + unused, b.Height - previous[0]}) {
+				if !yield(Run{w, r.First, r.Count, i, index, b.Height - previous[0]}) {
 					return
 				}
 				previous = previous[1:]
@@ -146,10 +194,15 @@ func (b *Block) Code(c *ledger.Codec) {
 }
 
 func (r *Controls) Code(c *ledger.Codec) {
+	ledger.Byte(c, &r.Protocol)
 	ledger.Optional(c, &r.Checkpoint)
 	ledger.List(c, &r.Barriers)
 	ledger.List(c, &r.Changes)
 	ledger.Each(c, &r.Previous, func(back *ledger.Height) { ledger.Varint(c, back) })
+	ledger.Each(c, &r.Holders, func(holders *Holders) { ledger.Varint(c, holders) })
+	if len(r.Holders) > ledger.MaxBlockPacks {
+		c.Reject("it names holders for too many packs")
+	}
 }
 
 func (b *Barrier) Code(c *ledger.Codec) {

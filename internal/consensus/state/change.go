@@ -104,10 +104,12 @@ func (r *Membership) admit(nodeInfo NodeInfo, at Place) error {
 	if err := e.Verify(at.Lineage.Root(at.Charter.Round.Generation.Era()), ledger.RoleNode); err != nil {
 		return err
 	}
-	m, unsigned := r.Member(e.Key), nodeInfo.Verify(at.Lineage.ID())
+	m := r.Member(e.Key)
+	unsigned := nodeInfo.Verify(at.Lineage.ID())
 	recovering := at.Charter.Recovery != nil && at.Height == at.Charter.Base.Height+1
 	if recovering && unsigned != nil { // the recovery key answers for it, until the node signs it again
-		nodeInfo.Serial, nodeInfo.Signature = 1, ledger.Signature{}
+		nodeInfo.Serial = 1
+		nodeInfo.Signature = ledger.Signature{}
 	}
 	switch {
 	case !recovering && unsigned != nil: // or a leader could give out false addresses
@@ -119,7 +121,7 @@ func (r *Membership) admit(nodeInfo NodeInfo, at Place) error {
 	case m == nil && r.retired.has(e.Key):
 		return fmt.Errorf("%s was released long ago: set the machine up again, with a new key and name", e.Name)
 	case !plain(&nodeInfo):
-		return fmt.Errorf("the addresses and the site of %s must be UTF-8, with no control characters", e.Name)
+		return fmt.Errorf("the addresses, the site and the version of %s must be UTF-8, with no control characters", e.Name)
 	case r.Named(e.Name) != m, m != nil && m.Enrolment.Hospital != e.Hospital:
 		return fmt.Errorf("the name %s, its hospital and its key do not go together in this log", e.Name)
 	case m != nil && m.Seated() && !e.Seatable: // no charter could name it
@@ -133,9 +135,11 @@ func (r *Membership) admit(nodeInfo NodeInfo, at Place) error {
 }
 
 func (r *Membership) succeed(change *Change, at Place) error {
-	next, round := change.Matchmakers, at.Charter.Round
+	next := change.Matchmakers
+	round := at.Charter.Round
 	ready, err := ReadySeats(at.Lineage.ID(), change.Ready, func(ready ledger.Round) bool { return ready.Generation == round.Generation+1 })
-	switch err = errors.Join(err, next.Check(at.Lineage.Genesis().Policy.LeastMatchmakers)); {
+	err = errors.Join(err, next.Check(at.Lineage.Genesis().Policy.LeastMatchmakers))
+	switch {
 	case round.Generation != r.Generation:
 		return fmt.Errorf("generation %d already has a successor", round.Generation)
 	case err != nil:
@@ -145,7 +149,8 @@ func (r *Membership) succeed(change *Change, at Place) error {
 	case !r.Allows(next.Nodes(), r.Matchmakers, IsMatchmaker):
 		return errors.New("its matchmakers are not the membership's")
 	}
-	r.Generation, r.Matchmakers = round.Generation+1, next
+	r.Generation = round.Generation + 1
+	r.Matchmakers = next
 	for i := range r.Members {
 		if m := &r.Members[i]; m.IsLeaver() && !slices.Contains(at.Charter.Acceptors.Nodes(), m.Key()) {
 			m.LeftBy = round

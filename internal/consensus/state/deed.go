@@ -43,7 +43,8 @@ func (d Deed) Testimony(round ledger.Round) ledger.Testimony {
 
 // CheckDeed applies the rules that need no witness. A witness asks it of the block after its last commit.
 func (r *Membership) CheckDeed(d Deed, at Place) error {
-	seen, m := d.Last-DeedBlocks, r.Member(d.Node)
+	seen := d.Last - DeedBlocks
+	m := r.Member(d.Node)
 	switch {
 	case d.Last < DeedBlocks || at.Height <= seen || at.Height > d.Last:
 		return errors.New("its witnesses are of another time")
@@ -72,7 +73,10 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 // hospital must not come to cost a quorum where it did not before.
 func (r *Membership) Heals(failed, spare ledger.Key) bool {
 	old, newcomer := r.Member(failed), r.Member(spare)
-	if old == nil || newcomer == nil || !old.HasRole() || !newcomer.Spare() {
+	if old == nil || !old.HasRole() {
+		return false
+	}
+	if newcomer == nil || !newcomer.Spare() || r.LacksArchive(newcomer) || r.Outdated(newcomer) {
 		return false
 	}
 	at := newcomer.Enrolment.Hospital
@@ -91,7 +95,8 @@ func (r *Membership) perform(change *Change, at Place) error {
 		}
 		return nil
 	}
-	deed, acceptors := change.Deed(), at.Charter.Acceptors
+	deed := change.Deed()
+	acceptors := at.Charter.Acceptors
 	if err := r.CheckDeed(deed, at); err != nil {
 		return err
 	}
@@ -105,12 +110,16 @@ func (r *Membership) perform(change *Change, at Place) error {
 	switch m := r.Member(change.Node); change.Kind {
 	case Trim:
 		if change.Archive != (ledger.Hash{}) {
-			r.Archive, r.ArchivedFrom = change.Archive, r.KeepFrom
+			r.Archive = change.Archive
+			r.ArchivedFrom = r.KeepFrom
 		}
-		r.KeepFrom, r.Actions.LastTrim, r.Actions.Trims = change.KeepFrom, action, r.Actions.Trims+1
+		r.KeepFrom = change.KeepFrom
+		r.Actions.LastTrim = action
+		r.Actions.Trims++
 		return nil
 	case Heal:
-		action.Node, action.Spare = m.Name(), r.NameOf(change.Spare)
+		action.Node = m.Name()
+		action.Spare = r.NameOf(change.Spare)
 		handOver(m, r.Member(change.Spare), Leaving, at.Height)
 	default:
 		action.Node = m.Name()
@@ -138,7 +147,9 @@ func (r *Membership) release(m *Member, change *Change, at Place) error {
 	if m.Standing == Withdrawing && !r.IsRevoked(m.Key()) {
 		*m = Member{NodeInfo: m.NodeInfo, Changed: m.Changed}
 	} else {
-		m.Standing, m.LeftBy = Released, ledger.Round{}
+		m.Standing = Released
+		m.LeftBy = ledger.Round{}
+		m.WaivedBy = [2]string{}
 	}
 	return nil
 }

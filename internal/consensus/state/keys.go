@@ -23,7 +23,7 @@ const (
 // Keys is the window of recent keys against which conditions are judged, as in FoundationDB's resolver.
 //
 // It is a list of pages in the order of the log. A full page never changes, so clones and snapshots
-// share it and it is hashed once. A page is indexed only when a condition asks about its positions,
+// share it, and it is hashed and written once. A page is indexed only when a condition asks about its positions,
 // so a log that has no conditions pays one append for each key.
 type Keys struct {
 	start ledger.Position // every key from this position on is in the window
@@ -81,14 +81,33 @@ func (k *Keys) add(key pack.KeyHash, position ledger.Position) {
 	}
 	page := k.open
 	page.hash = sha256.Sum256(page.records)
-	k.full, k.open = append(k.full, &page), keyPage{records: make([]byte, 0, pageKeys*recordBytes)}
+	k.full = append(k.full, &page)
+	k.open = keyPage{records: make([]byte, 0, pageKeys*recordBytes)}
 	if len(k.full) > windowPages {
-		k.start, k.full = k.full[0].end(), slices.Delete(k.full, 0, 1)
+		k.start = k.full[0].end()
+		k.full = slices.Delete(k.full, 0, 1)
 	}
 }
 
 func (k *Keys) clone() *Keys {
 	return &Keys{k.start, slices.Clone(k.full), keyPage{records: slices.Clip(k.open.records)}}
+}
+
+// Pages returns the full pages, oldest first.
+func (k *Keys) Pages() []Chunk {
+	pages := make([]Chunk, len(k.full))
+	for i, page := range k.full {
+		pages[i] = Chunk{page.hash, page.records}
+	}
+	return pages
+}
+
+// LastPage returns the hash of the newest full page, or zero.
+func (k *Keys) LastPage() ledger.Hash {
+	if len(k.full) == 0 {
+		return ledger.Hash{}
+	}
+	return k.full[len(k.full)-1].hash
 }
 
 // restore takes the full pages from a snapshot.
@@ -105,7 +124,8 @@ func (k *Keys) restore(pages []Chunk) error {
 // Code leaves out the full pages, which are chunks of a snapshot.
 func (k *Keys) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &k.start)
-	if c.Bytes(&k.open.records); len(k.open.records)%recordBytes != 0 || k.open.len() >= pageKeys {
+	c.Bytes(&k.open.records)
+	if len(k.open.records)%recordBytes != 0 || k.open.len() >= pageKeys {
 		c.Reject("the open page of keys is malformed")
 	}
 }

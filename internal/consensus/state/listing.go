@@ -13,8 +13,8 @@ import (
 // state. The leader works it out with List, and every voter works it out again in Apply.
 
 var (
-	// ErrVoid reports a pack that no later block may list. An earlier one may have.
-	ErrVoid = errors.New("the pack is void")
+	// ErrPackExpired reports a pack that no later block may list. An earlier one may have.
+	ErrPackExpired = errors.New("the pack has expired")
 	// ErrAhead reports a pack whose last height or era is too far ahead to be listed yet.
 	ErrAhead = errors.New("the pack is too far ahead of the log")
 )
@@ -24,10 +24,12 @@ func (s *State) CanList(h *ledger.PackHeader, height ledger.Height) error {
 	switch era := s.Membership.Generation.Era(); {
 	case h.Era > era, h.Last > height+ledger.PackWindow:
 		return ErrAhead
-	case h.Era < era, h.Last < height, !s.Makers.admits(h):
-		return ErrVoid
+	case h.Era < era, h.Last < height, !s.Packers.admits(h):
+		return ErrPackExpired
 	case s.Membership.Revokes(h.Signer.Key, h.Signer.Hospital), s.Membership.Released(h.Signer.Key):
-		return fmt.Errorf("%w: the key of %s is revoked or released", ErrVoid, h.Signer.Name)
+		return fmt.Errorf("%w: the key of %s is revoked or released", ErrPackExpired, h.Signer.Name)
+	case !s.Sessions.hasRoomFor(h.Signer.Hospital):
+		return fmt.Errorf("%w: %d hospitals have written to this log, which has no room for %s", ErrPackExpired, MaxHospitals, h.Signer.Hospital)
 	}
 	return nil
 }
@@ -41,7 +43,10 @@ func (s *State) List(b *Block, p *ledger.Pack, summary *pack.Summary) error {
 	l := lister{State: s, height: b.Height, first: b.First, next: b.End(), previous: b.Previous}
 	l.judge = l.judgeCondition
 	b.Packs = append(b.Packs, ledger.Listing{Pack: *p, Skips: l.list(&p.PackHeader, summary)})
-	b.Summaries, b.Previous, b.Count = append(b.Summaries, summary), l.previous, uint64(l.next-b.First)
+	b.Summaries = append(b.Summaries, summary)
+	b.Previous = l.previous
+	b.Count = uint64(l.next - b.First)
+	b.noteListed(len(summary.Runs))
 	return nil
 }
 
@@ -54,7 +59,8 @@ func (s *State) applyPacks(b *Block, checked bool) error {
 		if err := s.CanList(&listing.PackHeader, b.Height); err != nil {
 			return fmt.Errorf("pack %d of %s: %w", listing.Number, listing.Signer.Name, err)
 		}
-		if l.judge = l.judgeCondition; checked {
+		l.judge = l.judgeCondition
+		if checked {
 			l.judge = judgeAsListed(listing.Skips)
 		}
 		if !slices.Equal(l.list(&listing.PackHeader, b.Summaries[i]), listing.Skips) {
@@ -80,13 +86,25 @@ type lister struct {
 }
 
 func (l *lister) list(h *ledger.PackHeader, summary *pack.Summary) ledger.Skips {
-	l.Makers.note(h)
+	l.Packers.note(h)
+	return l.listEntries(h, summary)
+}
+
+func (l *lister) listEntries(h *ledger.PackHeader, summary *pack.Summary) ledger.Skips {
+	if l.next == l.first { // before the block's first entry
+		l.Sessions.settleInTurn(l.height)
+		l.Sessions.settleFullest()
+	}
 	l.skips = nil
+	hospital := l.Sessions.hospitalOrNew(h.Signer.Hospital)
 	var end uint64
-	for _, run := range summary.Runs {
+	for i := range summary.Runs {
+		run := &summary.Runs[i]
 		index := end
 		end += run.Count
-		index += l.admit(Writer{h.Signer.Hospital, summary.Systems[run.System], run.Writer}, run, index)
+		if !l.admit(hospital, summary.Systems[run.System], run, index) {
+			continue
+		}
 		for ; index < end; index++ {
 			l.place(index, &summary.Keys[index])
 		}
@@ -94,25 +112,32 @@ func (l *lister) list(h *ledger.PackHeader, summary *pack.Summary) ledger.Skips 
 	return l.skips
 }
 
-// admit uses up those of the run's sequence numbers that are next for its writer. It
-// skips the entries before those, and returns how many they are.
-func (l *lister) admit(w Writer, run pack.Run, index uint64) (skipped uint64) {
-	session, err := l.Sessions.Lookup(w)
+// admit uses up the run's sequence numbers if the run follows its writer's last entry. Otherwise it skips the whole run:
+// even if only the run's beginning was used before, other entries may have used it, and the rest must not land behind those.
+func (l *lister) admit(h *hospital, system string, run *pack.Run, index uint64) bool {
+	row := h.locate(system, run.Writer)
+	session, err := h.session(&row)
 	switch {
 	case err != nil:
-		return l.skip(index, run.Count, ledger.Expired, 0)
-	case w.ID.Date > uint64(l.first)+1:
-		return l.skip(index, run.Count, ledger.Postdated, 0)
+		l.skip(index, run.Count, ledger.Expired, 0)
+	case run.Writer.Date > uint64(l.first)+1:
+		l.skip(index, run.Count, ledger.Postdated, 0)
 	case run.First > session.Next:
-		return l.skip(index, run.Count, ledger.OutOfTurn, session.Next)
+		l.skip(index, run.Count, ledger.OutOfTurn, session.Next)
 	case run.First < session.Next:
-		skipped = l.skip(index, min(session.Next-run.First, run.Count), ledger.Resent, uint64(session.Last))
-	}
-	if skipped < run.Count {
-		l.Sessions.put(w, Session{run.First + run.Count, l.height})
+		used := min(session.Next-run.First, run.Count)
+		l.skip(index, used, ledger.Resent, uint64(session.Last))
+		if used < run.Count {
+			l.skip(index+used, run.Count-used, ledger.OutOfTurn, session.Next)
+		}
+	case run.Before != 0 && run.Before != session.Link:
+		l.skip(index, run.Count, ledger.Unlinked, 0)
+	default:
+		l.Sessions.put(h, &row, session, Session{run.First + run.Count, l.height, session.Link + run.Adds})
 		l.previous = append(l.previous, l.height-session.Last)
+		return true
 	}
-	return skipped
+	return false
 }
 
 // place gives an entry the next position, unless its condition fails.
@@ -158,12 +183,11 @@ func judgeAsListed(skips ledger.Skips) func(uint64, *pack.Key) (ledger.Reason, u
 	}
 }
 
-// skip records a skip, as part of the last one if it can be, and returns count.
-func (l *lister) skip(index, count uint64, reason ledger.Reason, detail uint64) uint64 {
+// skip records a skip, as part of the last one if it can be.
+func (l *lister) skip(index, count uint64, reason ledger.Reason, detail uint64) {
 	if n := len(l.skips) - 1; n >= 0 && l.skips[n].Index+l.skips[n].Count == index && l.skips[n].Reason == reason && l.skips[n].Detail == detail {
 		l.skips[n].Count += count
 	} else {
 		l.skips = append(l.skips, ledger.Skip{Index: index, Count: count, Reason: reason, Detail: detail})
 	}
-	return count
 }

@@ -103,10 +103,10 @@ func TestAPackIsListedAtMostOnceAndOnlyInItsTime(t *testing.T) {
 		want  error
 	}{
 		"next":      {func(*ledger.PackHeader) {}, nil},
-		"listed":    {func(h *ledger.PackHeader) { *h = listed.PackHeader }, state.ErrVoid},
-		"overtaken": {func(h *ledger.PackHeader) { *h = overtaken.PackHeader }, state.ErrVoid},
+		"listed":    {func(h *ledger.PackHeader) { *h = listed.PackHeader }, state.ErrPackExpired},
+		"overtaken": {func(h *ledger.PackHeader) { *h = overtaken.PackHeader }, state.ErrPackExpired},
 		"other run": {func(h *ledger.PackHeader) { h.Run, h.Number = 2, 1 }, nil},
-		"late":      {func(h *ledger.PackHeader) { h.Last = 2 }, state.ErrVoid},
+		"late":      {func(h *ledger.PackHeader) { h.Last = 2 }, state.ErrPackExpired},
 		"ahead":     {func(h *ledger.PackHeader) { h.Last = 4 + ledger.PackWindow }, state.ErrAhead},
 		"other era": {func(h *ledger.PackHeader) { h.Era++ }, state.ErrAhead},
 	} {
@@ -121,7 +121,7 @@ func TestAPackIsListedAtMostOnceAndOnlyInItsTime(t *testing.T) {
 			t.Fatalf("the pack could be listed again after block %d", l.Head().Height)
 		}
 	}
-	if l.State.Makers.Listed(&listed.PackHeader) != 0 {
+	if l.State.Packers.Listed(&listed.PackHeader) != 0 {
 		t.Error("the run is never forgotten")
 	}
 }
@@ -137,7 +137,7 @@ func TestAKeyWithEndlessRunsCannotGrowTheStateOrRepeatAPack(t *testing.T) {
 			}
 		}
 	}
-	if size := ledger.Size(s.Makers); listed != 2000 || size > 8<<10 {
+	if size := ledger.Size(s.Packers); listed != 2000 || size > 8<<10 {
 		t.Errorf("%d packs were listed, and take %d bytes", listed, size)
 	}
 }
@@ -169,10 +169,26 @@ func TestRunsLeadBackToWhereEachNumberWasUsed(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	l.Add(state.Controls{}, entry("a", 1), entry("a", 2))
 	l.Append()
-	b := l.Add(state.Controls{}, entry("b", 5), entry("a", 1), entry("a", 2), entry("a", 3), entry("b", 1), entry("a", 4))
+	b := l.Add(state.Controls{}, entry("b", 5), entry("a", 1), entry("a", 2), entry("a", 3), entry("a", 3), entry("b", 1), entry("a", 4))
 	a := state.WriterOf(new(entry("a", 1)))
-	want := []state.Run{{Writer: a, First: 3, Count: 1, Index: 3, Previous: 2}, {Writer: a, First: 4, Count: 1, Index: 5, Previous: 4}}
+	want := []state.Run{{Writer: a, First: 3, Count: 1, Index: 4, Previous: 2}, {Writer: a, First: 4, Count: 1, Index: 6, Previous: 4}}
 	if got := b.RunsOf(a); !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestALinkOutlivesASnapshot(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	var entries []ledger.Entry
+	for i := range 2000 { // enough for some rows to be settled
+		entries = append(entries, entry(fmt.Sprint(i), 1))
+	}
+	l.Add(state.Controls{}, entries...)
+	restored := throughSnapshot(t, l.State)
+	for _, e := range entries {
+		session, err := restored.Sessions.Lookup(state.WriterOf(&e))
+		if want := ledger.WriterLink(0).Add(ledger.LeafHash(ledger.Marshal(&e))); err != nil || session.Link != want {
+			t.Fatalf("writer %s has the link %v, want %v: %v", e.Writer, session.Link, want, err)
+		}
 	}
 }

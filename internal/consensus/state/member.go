@@ -14,7 +14,7 @@ type NodeInfo = ledger.NodeInfo
 
 // plain reports whether the node info's words can be given to every client, and shown on a terminal.
 func plain(nodeInfo *NodeInfo) bool {
-	return !slices.ContainsFunc([]string{nodeInfo.PeerAddress, nodeInfo.ClientAddress, nodeInfo.Site}, func(s string) bool {
+	return !slices.ContainsFunc([]string{nodeInfo.PeerAddress, nodeInfo.ClientAddress, nodeInfo.Site, nodeInfo.Version}, func(s string) bool {
 		return !utf8.ValidString(s) || strings.ContainsFunc(s, unicode.IsControl)
 	})
 }
@@ -29,6 +29,9 @@ type Member struct {
 	Rank    uint8         // its place among the acceptors, which passes to its successor
 	Changed ledger.Height // the block that last changed its roles
 	LeftBy  ledger.Round  // for a leaver, the last round without it that decided a generation; see ClearancesFor
+
+	// WaivedBy is, for a leaver, the hospitals whose operators would do without its copies; see Waived.
+	WaivedBy [2]string
 }
 
 // A Role picks out the members that should be in one of the two groups.

@@ -11,7 +11,7 @@ import (
 // committed gets finished whoever leads.
 type Membership struct {
 	Members []Member // in order of admission, until places are used again
-	retired retired  // not encoded: a snapshot has it as a chunk
+	retired retired  // a snapshot has it as chunks
 
 	Generation  ledger.Generation // the newest that the log has decided on
 	Matchmakers ledger.Group      // that generation's
@@ -24,12 +24,16 @@ type Membership struct {
 	Archive      ledger.Hash
 	ArchivedFrom ledger.Height
 
+	// Protocol is the log's version. UpgradeAskedBy is the hospital whose operator has asked for the next, if one has.
+	Protocol       ledger.Protocol
+	UpgradeAskedBy string
+
 	Revoked []Revocation // in order of keys
 	Actions Actions
 }
 
 func newMembership(genesis *ledger.Genesis) *Membership {
-	r := &Membership{retired: newRetired(nil), KeepFrom: 1}
+	r := &Membership{retired: newRetired(nil), KeepFrom: 1, Protocol: ledger.FirstProtocol}
 	_, r.Matchmakers = genesis.Groups()
 	for i, f := range genesis.Founders {
 		r.Members = append(r.Members, Member{NodeInfo: f.NodeInfo(), Acceptor: f.Acceptor, Matchmaker: f.Matchmaker})
@@ -119,12 +123,28 @@ func (r *Membership) Allows(next []ledger.Key, present ledger.Group, role Role) 
 	return slices.Equal(next, present.Nodes()) || slices.Equal(next, r.Keys(role))
 }
 
+// HasArchive reports whether the log has recorded an archive. No node's own settings say otherwise.
+func (r *Membership) HasArchive() bool { return r.Archive != ledger.Hash{} }
+
+// LacksArchive reports whether the log has an archive, and the member has no address for it. Such a member is given no role.
+func (r *Membership) LacksArchive(m *Member) bool { return r.HasArchive() && !m.HasArchive }
+
+// Waived reports whether a leaver may be released while the archive is failing, whatever the other acceptors lack.
+// That takes operators of two hospitals, unless one hospital has all the acceptors.
+func (r *Membership) Waived(leaver *Member) bool {
+	first, second := leaver.WaivedBy[0], leaver.WaivedBy[1]
+	others := slices.ContainsFunc(r.Acceptors(), func(m *Member) bool { return m.Enrolment.Hospital != first })
+	return second != "" || first != "" && !others
+}
+
 // RolesAt counts a hospital's members that have roles.
 func (r *Membership) RolesAt(hospital string) int {
 	return len(r.Keys(func(m *Member) bool { return m.HasRole() && m.Enrolment.Hospital == hospital }))
 }
 
 func (r *Membership) Code(c *ledger.Codec) {
+	ledger.Byte(c, &r.Protocol)
+	c.String(&r.UpgradeAskedBy)
 	ledger.Each(c, &r.Members, func(m *Member) {
 		m.NodeInfo.Code(c) //nolint:staticcheck // m.Code would seem to cover the whole member
 		c.Bool(&m.Acceptor)
@@ -135,6 +155,8 @@ func (r *Membership) Code(c *ledger.Codec) {
 		ledger.Uint64(c, &m.Changed)
 		if m.IsLeaver() {
 			m.LeftBy.Code(c)
+			c.String(&m.WaivedBy[0])
+			c.String(&m.WaivedBy[1])
 		}
 	})
 	ledger.Uint64(c, &r.Generation)
@@ -144,4 +166,5 @@ func (r *Membership) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &r.ArchivedFrom)
 	ledger.List(c, &r.Revoked)
 	r.Actions.Code(c)
+	r.retired.Code(c)
 }

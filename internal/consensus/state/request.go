@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/kestrel/ledger"
@@ -42,12 +43,14 @@ func (r *Membership) decide(change *Change, at Place) error {
 		Kind: Request, Height: at.Height, Time: change.Time, Request: request.ID(),
 		Operator: request.Operator.Name, Hospital: request.Operator.Hospital, Command: clip(string(request.Command)),
 	}
-	order, trial := Parse(request.Command), *r
+	order := Parse(request.Command)
+	trial := *r
 	if m := r.Member(order.Key); m != nil {
 		action.Node = m.Name()
 	}
 	trial.Members = slices.Clone(r.Members)
-	if action.Refusal = trial.obey(order, request, at); !action.Refusal.Refused() {
+	action.Refusal = trial.obey(order, request, at)
+	if !action.Refusal.Refused() {
 		action.Refusal = trial.checkHospitals(r)
 	}
 	if !action.Refusal.Refused() {
@@ -62,6 +65,8 @@ type Order struct {
 	Verb     ledger.Verb
 	Old, New []string // the members that are to lose roles, and to gain them; in a replacement they pair up
 	Key      ledger.Key
+	Leaver   string // whose copies are waived
+	Protocol ledger.Protocol
 }
 
 // Parse takes a command apart.
@@ -72,18 +77,28 @@ func Parse(command ledger.Command) Order {
 	case ledger.VerbReplace:
 		for _, swap := range args {
 			old, newcomer, _ := strings.Cut(swap, "=")
-			order.Old, order.New = append(order.Old, old), append(order.New, newcomer)
+			order.Old = append(order.Old, old)
+			order.New = append(order.New, newcomer)
 		}
 	case ledger.VerbAdd, ledger.VerbCancel:
 		order.New = args
 	case ledger.VerbRemove:
 		order.Old = args
+	case ledger.VerbWaive:
+		order.Leaver = args[0]
 	case ledger.VerbRevoke:
 		if order.Key.UnmarshalText([]byte(args[0])) != nil {
 			return Order{}
 		}
+	case ledger.VerbUpgrade:
+		number, err := strconv.ParseUint(args[0], 10, 8)
+		if err != nil || len(args) > 1 {
+			return Order{}
+		}
+		order.Protocol = ledger.Protocol(number)
 	}
-	if len(args) > 2*ledger.MaxGroupSeats || len(args) > 1 && (verb == ledger.VerbCancel || verb == ledger.VerbRevoke) {
+	takesOne := verb == ledger.VerbCancel || verb == ledger.VerbRevoke || verb == ledger.VerbWaive
+	if len(args) > 2*ledger.MaxGroupSeats || takesOne && len(args) > 1 {
 		return Order{}
 	}
 	return order
@@ -109,6 +124,11 @@ func (r *Membership) Satisfies(request *ledger.AdminRequest) bool {
 		})
 	case ledger.VerbRevoke:
 		return r.revokedBy(order.Key, request.Operator.Hospital)
+	case ledger.VerbWaive:
+		m := r.Named(order.Leaver)
+		return m != nil && (m.Standing == Released || r.Waived(m) || m.WaivedBy[0] == request.Operator.Hospital)
+	case ledger.VerbUpgrade:
+		return order.Protocol == r.Protocol || order.Protocol == r.Protocol+1 && r.UpgradeAskedBy == request.Operator.Hospital
 	default:
 		return order.Verb != ""
 	}
@@ -145,9 +165,31 @@ func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) R
 		return r.remove(order.Old, at)
 	case ledger.VerbRevoke:
 		return r.revoke(order.Key, &request.Operator, at)
+	case ledger.VerbWaive:
+		return r.waive(order.Leaver, request)
+	case ledger.VerbUpgrade:
+		return r.upgrade(order.Protocol, request.Operator.Hospital)
 	default:
 		return refuse(malformed, "")
 	}
+}
+
+// waive records one hospital's word that the log should do without a leaver's copies.
+func (r *Membership) waive(name string, request *ledger.AdminRequest) Refusal {
+	switch m := r.Named(name); {
+	case m == nil:
+		return refuse(noSuchMember, name)
+	case r.Satisfies(request):
+	case !m.IsLeaver():
+		return refuse(notLeaving, name)
+	case m.Changed > request.Seen: // a waiver is for the departure that its operator saw
+		return refuse(overtaken, name)
+	case m.WaivedBy[0] == "":
+		m.WaivedBy[0] = request.Operator.Hospital
+	default:
+		m.WaivedBy[1] = request.Operator.Hospital
+	}
+	return Refusal{}
 }
 
 func (r *Membership) replace(order Order, at Place) Refusal {
@@ -175,6 +217,10 @@ func (r *Membership) checkNewcomer(m *Member) Refusal {
 		return refuse(notSeatable, m.Name())
 	case m.HasRole():
 		return refuse(hasRole, m.Name())
+	case r.LacksArchive(m):
+		return refuse(noArchive, m.Name())
+	case r.Outdated(m):
+		return refuse(outdated, m.Name())
 	}
 	return Refusal{}
 }
@@ -213,7 +259,8 @@ func (r *Membership) add(names []string, at Place) Refusal {
 		} else if refusal := r.checkNewcomer(m); refusal.Refused() {
 			return refusal
 		}
-		acceptors, rank := r.Acceptors(), uint8(0)
+		acceptors := r.Acceptors()
+		rank := uint8(0)
 		if len(acceptors) == ledger.MaxGroupSeats {
 			return refuse(tooMany, name)
 		}
@@ -253,10 +300,12 @@ func (r *Membership) checkHospitals(before *Membership) Refusal {
 
 // dominant returns the hospital that has a majority of the members with a role, if one has.
 func (r *Membership) dominant(role Role) string {
-	nodes, seats := r.Keys(role), map[string]int{}
+	nodes := r.Keys(role)
+	seats := map[string]int{}
 	for _, node := range nodes {
 		hospital := r.Member(node).Enrolment.Hospital
-		if seats[hospital]++; seats[hospital] > len(nodes)/2 {
+		seats[hospital]++
+		if seats[hospital] > len(nodes)/2 {
 			return hospital
 		}
 	}

@@ -21,7 +21,8 @@ type Revocation struct {
 // revocations returns a key's, and the place for one more.
 func (r *Membership) revocations(key ledger.Key) (of []Revocation, end int) {
 	i, _ := slices.BinarySearchFunc(r.Revoked, key, func(v Revocation, key ledger.Key) int { return v.Key.Compare(key) })
-	for end = i; end < len(r.Revoked) && r.Revoked[end].Key == key; {
+	end = i
+	for end < len(r.Revoked) && r.Revoked[end].Key == key {
 		end++
 	}
 	return r.Revoked[i:end], end
@@ -77,7 +78,8 @@ func (r *Membership) record(revocation Revocation, at ledger.Height) {
 	_, end := r.revocations(revocation.Key)
 	r.Revoked = slices.Insert(slices.Clone(r.Revoked), end, revocation)
 	if m := r.Member(revocation.Key); m != nil && m.Standing == Serving && !m.HasRole() && r.IsRevoked(m.Key()) {
-		m.Standing, m.Changed = Released, at
+		m.Standing = Released
+		m.Changed = at
 	}
 }
 
@@ -99,7 +101,8 @@ func (r *Membership) checkQuorums(certified *ledger.Charter) Refusal {
 // recover makes one of the changes with which an era begins. Each may be made twice: by
 // a recovered node when it starts, and then in the era's first block.
 func (r *Membership) recover(change *Change, at Place) error {
-	generation, seats := at.Charter.Round.Generation, change.Matchmakers
+	generation := at.Charter.Round.Generation
+	seats := change.Matchmakers
 	switch {
 	case !at.beginsEra():
 		return errors.New("no operator has asked for it, and the block begins no era")
@@ -124,7 +127,8 @@ func (r *Membership) recover(change *Change, at Place) error {
 	if len(r.Keys((*Member).HasRole)) != len(seats) {
 		return errors.New("a recovery may seat only members that are not revoked")
 	}
-	r.Generation, r.Matchmakers = generation, seats
+	r.Generation = generation
+	r.Matchmakers = seats
 	return seats.Check(1)
 }
 

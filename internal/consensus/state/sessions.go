@@ -4,20 +4,29 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sort"
 
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	// MaxSessions bounds one system's dated writers, and separately its undated
-	// ones. Past it, the least recently used eighth expire.
-	MaxSessions = 1 << 17
+	// MaxHospitals bounds the hospitals that ever write to one log. Only the root can name one.
+	MaxHospitals = 256
+	// MaxSessions bounds one hospital's writers. Past it an eighth of them expire, and none of another hospital's.
+	MaxSessions = 160_000
+	// SureSessions is how many of a hospital's most recently used writers never expire.
+	SureSessions = 100_000
 
-	// A node may sign for any number of systems, so a hospital has bounds too. Its further
-	// systems share one cohort of each kind, and past its bound its largest cohort loses an eighth.
-	maxHospitalCohorts  = 1 << 10
-	maxHospitalSessions = 3 * MaxSessions
+	// A node may sign for any number of systems. Beyond maxCohorts, its hospital's systems share one cohort of each kind.
+	maxCohorts = 1 << 10
+
+	// Each hospital has a turn to settle its recent rows once in settleBlocks, so that idle writers leave them.
+	// Active writers come back at the cost of one search each, which is little beside their entries in so many blocks.
+	settleBlocks = 4 * MaxHospitals
+	// Every checkpoint encodes all hospitals' recent rows, and every copy of the table copies them, while the consensus
+	// loop waits. Beyond maxAllRecentRows, which is three times the peak's writers, a hospital does not wait for its turn.
+	maxAllRecentRows = 4 * maxRecentRows
 )
 
 // ErrExpired reports a writer whose session may have been forgotten, so that
@@ -35,120 +44,268 @@ func WriterOf(e *ledger.Entry) Writer { return Writer{e.Origin, e.System, pack.H
 
 // A Session is how far a writer has got.
 type Session struct {
-	Next uint64        // the sequence number that is admitted next
-	Last ledger.Height // of its latest run, or 0
+	Next uint64            // the sequence number that is admitted next
+	Last ledger.Height     // of its latest run, or 0
+	Link ledger.WriterLink // of the entries before Next
 }
 
 // Sessions is the session table. Its zero value is empty.
 type Sessions struct {
-	cohorts   []*cohort // in order of first use, so that encoding needs no sort
-	index     map[cohortID]int
-	hospitals map[string]usage
+	hospitals []*hospital // in order of first use, so that encoding needs no sort
+	index     map[string]int
 }
 
-// A usage is how much of the table one hospital takes.
-type usage struct{ cohorts, sessions int }
+// A hospital is one hospital's part of the table.
+type hospital struct {
+	name    string
+	cohorts []cohort // in order of first use
+	numbers map[cohortID]uint64
+	size    int // how many writers it knows
+	rows    rows
+}
 
-// locate returns the writer's cohort, which may not exist yet, and the writer's id within it.
-func (s *Sessions) locate(w Writer) (cohortID, *cohort, pack.WriterID) {
-	id := cohortID{w.Origin, w.System, w.ID.Date > 0}
-	i, ok := s.index[id]
-	if !ok && s.hospitals[w.Origin].cohorts >= maxHospitalCohorts {
-		id.system, w.ID.Hash = "", pack.HashKey(string(w.ID.Hash[:])+w.System)
-		i, ok = s.index[id]
+// A cohort is one system's dated writers, or its undated ones.
+type cohort struct {
+	cohortID
+	horizon uint64 // an unknown writer dated below this may have expired
+}
+
+type cohortID struct {
+	system string
+	dated  bool
+}
+
+func (s *Sessions) hospital(name string) *hospital {
+	if i, ok := s.index[name]; ok {
+		return s.hospitals[i]
 	}
-	if !ok {
-		return id, nil, w.ID
+	return nil
+}
+
+func (s *Sessions) hasRoomFor(hospital string) bool {
+	return len(s.hospitals) < MaxHospitals || s.hospital(hospital) != nil
+}
+
+// A spot is where a writer's row is, or would go. It is good until the table next changes.
+type spot struct {
+	id     rowID    // if the cohort does not exist, it has the next number
+	cohort cohortID // of the writer
+	recent *Session // in the writer's row, if that is recent
+}
+
+// locate finds the spot of a system's writer.
+func (h *hospital) locate(system string, w pack.WriterID) spot {
+	cohort := cohortID{system, w.Date > 0}
+	number, exists := h.numbers[cohort]
+	if !exists && len(h.cohorts) >= maxCohorts {
+		cohort.system = ""
+		w.Hash = pack.HashKey(string(w.Hash[:]) + system)
+		number, exists = h.numbers[cohort]
 	}
-	return id, s.cohorts[i], w.ID
+	if !exists {
+		number = uint64(len(h.cohorts))
+	}
+	id := rowID{w, number}
+	return spot{id, cohort, h.rows.findRecent(id)}
 }
 
 // Lookup returns the writer's session, which for a new writer starts at 1.
 func (s *Sessions) Lookup(w Writer) (Session, error) {
-	if _, co, id := s.locate(w); co != nil {
-		if session, ok := co.lookup(id); ok {
-			return session, nil
-		}
-		if id.Date < co.horizon {
-			return Session{}, ErrExpired
-		}
+	h := s.hospitalOrNew(w.Origin)
+	return h.session(new(h.locate(w.System, w.ID)))
+}
+
+// hospitalOrNew returns a hospital's part of the table. A new part joins the table when its first session is put.
+func (s *Sessions) hospitalOrNew(name string) *hospital {
+	if h := s.hospital(name); h != nil {
+		return h
+	}
+	return &hospital{name: name, numbers: map[cohortID]uint64{}}
+}
+
+func (h *hospital) hasCohort(p *spot) bool { return p.id.cohort < uint64(len(h.cohorts)) }
+
+func (h *hospital) session(p *spot) (Session, error) {
+	if p.recent != nil {
+		return *p.recent, nil
+	}
+	if !h.hasCohort(p) {
+		return Session{Next: 1}, nil
+	}
+	if session, ok := h.rows.findSettled(p.id); ok {
+		return session, nil
+	}
+	if p.id.Date < h.cohorts[p.id.cohort].horizon {
+		return Session{}, ErrExpired
 	}
 	return Session{Next: 1}, nil
 }
 
-func (s *Sessions) put(w Writer, session Session) {
-	cohortID, co, id := s.locate(w)
-	if co == nil {
-		co = &cohort{cohortID: cohortID, index: map[pack.WriterID]int{}}
-		s.add(co)
-	}
-	if !co.put(row{id, session}) {
+// put replaces the old session at one of a hospital's spots.
+func (s *Sessions) put(h *hospital, p *spot, old, session Session) {
+	if p.recent != nil {
+		*p.recent = session
 		return
 	}
-	used := s.hospitals[w.Origin]
-	switch used.sessions++; {
-	case co.size > MaxSessions:
-		used.sessions -= co.expire()
-	case used.sessions > maxHospitalSessions:
-		for _, other := range s.cohorts {
-			if other.origin == w.Origin && other.size > co.size {
-				co = other
-			}
-		}
-		used.sessions -= co.expire()
+	if len(h.cohorts) == 0 {
+		s.add(h)
 	}
-	s.hospitals[w.Origin] = used
+	if !h.hasCohort(p) {
+		h.numbers[p.cohort] = p.id.cohort
+		h.cohorts = append(h.cohorts, cohort{cohortID: p.cohort})
+	}
+	h.rows.add(row{p.id, session})
+	if old.Last == 0 {
+		h.size++
+	}
+	if h.size > MaxSessions {
+		h.expire()
+	}
 }
 
-func (s *Sessions) add(co *cohort) {
-	if s.index == nil {
-		s.index, s.hospitals = map[cohortID]int{}, map[string]usage{}
+// settleInTurn settles the recent rows of the hospital, if any, whose turn comes at this height.
+func (s *Sessions) settleInTurn(height ledger.Height) {
+	if turn := int(height % settleBlocks); turn < len(s.hospitals) {
+		s.hospitals[turn].rows.settleRecent()
 	}
-	used := s.hospitals[co.origin]
-	s.hospitals[co.origin] = usage{used.cohorts + 1, used.sessions + co.size}
-	s.index[co.cohortID], s.cohorts = len(s.cohorts), append(s.cohorts, co)
+}
+
+// settleFullest settles the first hospital of those with the most recent rows, if all together have too many.
+func (s *Sessions) settleFullest() {
+	var fullest *rows
+	total := 0
+	for _, h := range s.hospitals {
+		total += len(h.rows.recent)
+		if fullest == nil || len(h.rows.recent) > len(fullest.recent) {
+			fullest = &h.rows
+		}
+	}
+	if total > maxAllRecentRows {
+		fullest.settleRecent()
+	}
+}
+
+func (s *Sessions) add(h *hospital) {
+	if s.index == nil {
+		s.index = map[string]int{}
+	}
+	s.index[h.name] = len(s.hospitals)
+	s.hospitals = append(s.hospitals, h)
+}
+
+// expire forgets an eighth of the writers. It spares the SureSessions that were used last. Of the others it takes
+// the least recently used of the largest cohorts, so that one system's flood leaves the others an equal share.
+func (h *hospital) expire() {
+	all := h.rows.drain()
+	// The rows are far larger than the cache, so they are read only in order.
+	lasts := make([]ledger.Height, len(all)/rowBytes)
+	cohorts := make([]uint16, len(lasts))
+	for i := range lasts {
+		r := parseRow(all[i*rowBytes:])
+		lasts[i] = r.Last
+		cohorts[i] = uint16(r.cohort)
+	}
+	byAge := newestFirst(lasts)
+	sizes := make([]int, len(h.cohorts))
+	sure := make([]int, len(h.cohorts))
+	for rank, i := range byAge {
+		sizes[cohorts[i]]++
+		if rank < SureSessions {
+			sure[cohorts[i]]++
+		}
+	}
+	const freed = MaxSessions / 8 // at once, so that this sort is rare
+	room := shares(sizes, sure, MaxSessions-freed)
+	keep := make([]bool, len(byAge))
+	for _, i := range byAge {
+		keep[i] = room[cohorts[i]] > 0
+		room[cohorts[i]]--
+	}
+	kept := all[:0]
+	for i := range keep {
+		encoded := all[i*rowBytes:][:rowBytes]
+		if keep[i] {
+			kept = append(kept, encoded...)
+			continue
+		}
+		co := &h.cohorts[cohorts[i]]
+		co.horizon = max(co.horizon, parseRow(encoded).Date+1)
+	}
+	h.rows.settle(kept)
+	h.size = len(kept) / rowBytes
+}
+
+// shares divides a total max-min fairly among demands, except that each gets at least its floor.
+func shares(demands, floors []int, total int) []int {
+	shares := make([]int, len(demands))
+	fill := func(level int) (sum int) {
+		for i := range shares {
+			shares[i] = max(floors[i], min(demands[i], level))
+			sum += shares[i]
+		}
+		return sum
+	}
+	fill(sort.Search(total, func(level int) bool { return fill(level+1) > total }))
+	return shares
 }
 
 // Clone returns a copy that can be applied to separately. It shares the settled rows.
 func (s *Sessions) Clone() *Sessions {
-	clone := &Sessions{index: maps.Clone(s.index), hospitals: maps.Clone(s.hospitals)}
-	for _, co := range s.cohorts {
-		copied := *co
-		copied.recent, copied.index = slices.Clone(co.recent), maps.Clone(co.index)
-		clone.cohorts = append(clone.cohorts, &copied)
+	clone := &Sessions{index: maps.Clone(s.index)}
+	for _, h := range s.hospitals {
+		clone.hospitals = append(clone.hospitals, &hospital{h.name, slices.Clone(h.cohorts), maps.Clone(h.numbers), h.size, h.rows.clone()})
 	}
 	return clone
 }
 
 // chunks returns the settled rows, which Code leaves out.
 func (s *Sessions) chunks() (chunks []Chunk) {
-	for _, co := range s.cohorts {
-		if co.settled.Hash != (ledger.Hash{}) {
-			chunks = append(chunks, co.settled)
+	for _, h := range s.hospitals {
+		for _, level := range h.rows.settled {
+			chunks = append(chunks, level.chunks...)
 		}
 	}
 	return chunks
 }
 
 // restore takes the settled rows from the front of a snapshot's chunks, and returns the other chunks.
-func (s *Sessions) restore(chunks []Chunk) ([]Chunk, error) {
-	for _, co := range s.cohorts {
-		if co.settled.Hash == (ledger.Hash{}) {
-			continue
+func (s *Sessions) restore(chunks []Chunk) (_ []Chunk, err error) {
+	for _, h := range s.hospitals {
+		for i := range h.rows.settled {
+			chunks, err = h.rows.settled[i].restore(chunks, rowBytes)
+			if err != nil {
+				return nil, err
+			}
 		}
-		if len(chunks) == 0 || chunks[0].Hash != co.settled.Hash || len(chunks[0].Data)%rowBytes != 0 {
-			return nil, errors.New("a chunk of sessions is missing or malformed")
-		}
-		co.settled, chunks = chunks[0], chunks[1:]
 	}
 	return chunks, nil
 }
 
 func (s *Sessions) Code(c *ledger.Codec) {
-	cohorts := s.cohorts
-	if ledger.Pointers(c, &cohorts); c.Decoding() {
-		for _, co := range cohorts {
-			s.add(co)
+	hospitals := s.hospitals
+	ledger.Pointers(c, &hospitals)
+	if c.Decoding() {
+		for _, h := range hospitals {
+			s.add(h)
+		}
+	}
+}
+
+func (h *hospital) Code(c *ledger.Codec) {
+	size := uint64(h.size)
+	c.String(&h.name)
+	ledger.Varint(c, &size)
+	ledger.Each(c, &h.cohorts, func(co *cohort) {
+		c.String(&co.system)
+		c.Bool(&co.dated)
+		ledger.Varint(c, &co.horizon)
+	})
+	h.rows.Code(c)
+	if c.Decoding() {
+		h.size = int(min(size, MaxSessions))
+		h.numbers = make(map[cohortID]uint64, len(h.cohorts))
+		for i, co := range h.cohorts {
+			h.numbers[co.cohortID] = uint64(i)
 		}
 	}
 }

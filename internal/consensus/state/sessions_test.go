@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
@@ -30,7 +31,7 @@ func (t *table) Lookup(w state.Writer) (state.Session, error) { return t.Session
 func (t *table) list(w state.Writer, first, count uint64, keys ...pack.Key) ledger.Skips {
 	b := &state.Block{Block: &ledger.Block{Proposal: ledger.Proposal{Header: t.next}}}
 	h := ledger.PackHeader{Signer: ledger.Enrolment{Hospital: w.Origin}, Last: t.next.Height, Count: count}
-	h.Number = t.Makers.Listed(&h) + 1
+	h.Number = t.Packers.Listed(&h) + 1
 	summary := &pack.Summary{Systems: []string{w.System}, Runs: []pack.Run{{Writer: w.ID, First: first, Count: count}}, Keys: keys}
 	if keys == nil {
 		summary.Keys = make([]pack.Key, count)
@@ -93,12 +94,18 @@ func TestOnlyTheNextSequenceNumbersAreTaken(t *testing.T) {
 		}
 	}
 	skips := table.list(w, 3, 3)
-	if got, _ := table.Lookup(w); got != (state.Session{Next: 6, Last: 7}) || len(skips) != 1 || skips[0].Count != 1 {
+	want := ledger.Skips{{Count: 1, Reason: ledger.Resent, Detail: 1}, {Index: 1, Count: 2, Reason: ledger.OutOfTurn, Detail: 4}}
+	if !slices.Equal(skips, want) || !bytes.Equal(before, ledger.Marshal(table.Sessions)) {
+		t.Errorf("a run that begins with a used number: skipped %v, or the table changed", skips)
+	}
+	skips = table.list(w, 4, 2)
+	if got, _ := table.Lookup(w); got != (state.Session{Next: 6, Last: 8}) || len(skips) != 0 {
 		t.Errorf("the session is %+v after skipping %v", got, skips)
 	}
 }
 
 func TestExpiredWriterIsNeverTakenForANewOne(t *testing.T) {
+	slowtest.Mark(t)
 	table, rng := newTable(), rand.New(rand.NewPCG(1, 1))
 	busy := table.dated()
 	writers, next := []state.Writer{busy}, map[state.Writer]uint64{busy: 1}
@@ -138,7 +145,7 @@ func TestExpiryStaysWithinOneOriginAndKindOfID(t *testing.T) {
 	undated := func(origin string, i int) state.Writer { return writer(origin, fmt.Sprint(i)) }
 	dated, neighbour := table.dated(), undated("south", 0)
 	check(t, errors.Join(table.write(dated, 1), table.write(neighbour, 1)))
-	for i := range state.MaxSessions + 1 {
+	for i := range state.MaxSessions { // with the dated one, that is one too many
 		check(t, table.write(undated("north", i), 1))
 	}
 	// With no date, a new writer cannot be told from a forgotten one.
@@ -147,7 +154,7 @@ func TestExpiryStaysWithinOneOriginAndKindOfID(t *testing.T) {
 			t.Errorf("%v: got %v", w, err)
 		}
 	}
-	for _, w := range []state.Writer{dated, neighbour, undated("south", 1), undated("north", state.MaxSessions), table.dated()} {
+	for _, w := range []state.Writer{dated, neighbour, undated("south", 1), undated("north", state.MaxSessions-1), table.dated()} {
 		check(t, table.write(w, 1))
 	}
 }
@@ -177,6 +184,7 @@ func TestCopiesOfTheTableStayEqualThroughExpiry(t *testing.T) {
 
 // A corrupt node can sign for any number of systems of its own hospital.
 func TestOneHospitalsShareOfTheTableIsBounded(t *testing.T) {
+	slowtest.Mark(t)
 	table, neighbour := newTable(), writer("south", "a")
 	check(t, table.write(neighbour, 1))
 	for i := range 5 * state.MaxSessions {
@@ -191,6 +199,83 @@ func TestOneHospitalsShareOfTheTableIsBounded(t *testing.T) {
 		t.Errorf("the snapshot has %d bytes", size)
 	}
 	check(t, table.write(neighbour, 1))
+}
+
+// The idle writers are of a smaller cohort, which an equal share alone would spare.
+func TestAHospitalsLatestWritersNeverExpire(t *testing.T) {
+	table := newTable()
+	for range state.MaxSessions / 2 {
+		idle := table.dated()
+		idle.System = "retired"
+		check(t, table.write(idle, 1))
+	}
+	var busy []state.Writer
+	for range state.SureSessions {
+		busy = append(busy, table.dated())
+		check(t, table.write(busy[len(busy)-1], 1))
+	}
+	for i, w := range busy {
+		if session, err := table.Lookup(w); err != nil || session.Next != 2 {
+			t.Fatalf("writer %d: %+v, %v", i, session, err)
+		}
+	}
+}
+
+func TestAFloodLeavesTheHospitalsOtherSystemsAShare(t *testing.T) {
+	table := newTable()
+	var idle []state.Writer
+	for range state.MaxSessions*7/8 - state.SureSessions {
+		w := table.dated()
+		w.System = "pharmacy"
+		idle = append(idle, w)
+		check(t, table.write(w, 1))
+	}
+	for range state.MaxSessions {
+		check(t, table.write(table.dated(), 1))
+	}
+	for i, w := range idle {
+		if session, err := table.Lookup(w); err != nil || session.Next != 2 {
+			t.Fatalf("writer %d: %+v, %v", i, session, err)
+		}
+	}
+}
+
+// One hospital does its worst, with the longest names and with rows in every level. Then the parts are added up.
+func TestTheStateKeepsWithinItsBound(t *testing.T) {
+	table := newTable()
+	var writers []state.Writer
+	mostChunks, mostHeadBytes := 0, 0
+	for i := range state.MaxSessions + state.MaxSessions/4 {
+		if i < state.MaxSessions {
+			writers = append(writers, table.dated())
+			writers[i].System = fmt.Sprintf("%0255d", i%2000)
+		}
+		check(t, table.write(writers[i%state.MaxSessions], 1))
+		if i >= state.MaxSessions && i%100 == 0 {
+			snapshot := table.Snapshot(0)
+			mostChunks = max(mostChunks, len(snapshot.Chunks)-int(snapshot.Head))
+			mostHeadBytes = max(mostHeadBytes, ledger.Size(table.Sessions))
+		}
+	}
+	mostHeadBytes += state.MaxRecentBytes // with one run to a block, few rows were recent
+	// The rest is 37 pages of keys, and what only the root can add to. It has room for 20,000 members
+	// that sign packs, each with the longest names and every run, and for ten million that have retired.
+	const rest = 37 + 20_000*(8<<10)/state.ChunkBytes + 10_000_000*16/state.ChunkBytes
+	if all := state.MaxHospitals*mostChunks + state.MaxHospitals*mostHeadBytes/state.ChunkBytes + rest; all > state.MaxChunks {
+		t.Errorf("the state can have %d chunks, with %d and %d bytes of the head for each hospital", all, mostChunks, mostHeadBytes)
+	}
+}
+
+func TestOnlySoManyHospitalsCanWrite(t *testing.T) {
+	table := newTable()
+	for i := range state.MaxHospitals {
+		check(t, table.write(writer(fmt.Sprint(i), "a"), 1))
+	}
+	check(t, table.write(writer("0", "b"), 1))
+	h := ledger.PackHeader{Signer: ledger.Enrolment{Hospital: "another", Key: ledger.Key{1}}, Number: 1, Last: table.next.Height}
+	if err := table.CanList(&h, table.next.Height); !errors.Is(err, state.ErrPackExpired) {
+		t.Errorf("one more hospital gets %v", err)
+	}
 }
 
 func TestSystemsThatShareACohortKeepTheirOwnSessions(t *testing.T) {
@@ -213,8 +298,8 @@ func aged() *table {
 }
 
 func TestACheckpointOfAMillionWritersEncodesFewOfThem(t *testing.T) {
-	if snapshot := aged().Snapshot(0); len(snapshot.State) > 5<<20 {
-		t.Errorf("it encodes and hashes %d bytes", len(snapshot.State))
+	if head := ledger.Size(aged().State); head > 5<<20 {
+		t.Errorf("it encodes and hashes %d bytes", head)
 	}
 }
 
@@ -230,4 +315,29 @@ func BenchmarkAgedState(b *testing.B) {
 			table.Clone()
 		}
 	})
+}
+
+func TestACheckpointEncodesFewRowsHoweverManyHospitalsHaveJustBeenBusy(t *testing.T) {
+	const hospitals, writersEach = 60, 4096
+	table := newTable()
+	for hospital := range hospitals {
+		summary := &pack.Summary{Systems: []string{"ward"}, Keys: make([]pack.Key, writersEach)}
+		for i := range writersEach {
+			summary.Runs = append(summary.Runs, pack.Run{Writer: pack.HashWriter(fmt.Sprint(i, "@0")), First: 1, Count: 1})
+		}
+		b := &state.Block{Block: &ledger.Block{Proposal: ledger.Proposal{Header: table.next}}}
+		h := ledger.PackHeader{Signer: ledger.Enrolment{Hospital: fmt.Sprint(hospital)}, Number: uint64(hospital + 1), Last: b.Height, Count: writersEach}
+		check(t, table.List(b, &ledger.Pack{PackHeader: h}, summary))
+		table.next.Height++
+		table.next.First = b.End()
+	}
+	if head := ledger.Size(table.State); head > 2<<20 {
+		t.Errorf("it encodes and hashes %d bytes", head)
+	}
+	for hospital := range hospitals {
+		session, err := table.Lookup(writer(fmt.Sprint(hospital), "7@0"))
+		if err != nil || session.Next != 2 {
+			t.Errorf("a writer of hospital %d has the session %+v: %v", hospital, session, err)
+		}
+	}
 }

@@ -53,7 +53,8 @@ func TestSnapshotStandsInForHistory(t *testing.T) {
 func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 	l, good := sampleLog()
 	for name, s := range map[string]*state.Snapshot{
-		"other height": {Height: 4, State: good.State}, "other state": l.State.Snapshot(3), "cut": {Height: 3, State: good.State[1:]},
+		"other height": {Height: 4, Chunks: good.Chunks, Head: good.Head}, "other state": l.State.Snapshot(3), "cut": {Height: 3, Chunks: []state.Chunk{state.NewChunk(good.Chunks[0].Data[1:])}, Head: 1},
+		"only named": good.With(nil),
 	} {
 		for _, b := range l.Blocks {
 			if _, err := s.Restore(b, l.Lineage); err == nil {
@@ -66,7 +67,7 @@ func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 // Nodes of different versions must agree on these bytes, or they reject each other's checkpoints.
 func TestEncodingsArePinned(t *testing.T) {
 	l, snapshot := sampleLog()
-	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "f81bff086a87 1c9625cfead6" {
+	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "c67b7202c7d7 0dac096da4be" {
 		t.Errorf("the control records and the snapshot hash to %s", got)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -22,10 +23,10 @@ import (
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/storage/disk"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
@@ -58,7 +59,7 @@ type past struct {
 	released []ledger.Enrolment
 
 	charters []*ledger.Charter
-	evidence store.Evidence
+	evidence blockstore.Evidence
 	last     *ledger.Span // the checkpoint
 	snapshot *state.Snapshot
 }
@@ -110,8 +111,8 @@ func inParallel(n int, do func(i int)) {
 
 // live makes the charters and their blocks. Only what depends on the block before is signed in turn.
 func (p *past) live() error {
-	sessions := sync.OnceValue(p.sessions)
-	go sessions()
+	sessions := sync.OnceValues(p.sessions)
+	go sessions() //nolint:errcheck // it is asked again below
 	p.enrol()
 	p.charters = make([]*ledger.Charter, p.Charters)
 	inParallel(p.Charters, func(i int) { p.charters[i] = p.booked(i + 1) })
@@ -140,7 +141,11 @@ func (p *past) live() error {
 	if err != nil {
 		return err
 	}
-	s.Sessions, s.Membership = sessions(), membership
+	s.Membership = membership
+	s.Sessions, err = sessions()
+	if err != nil {
+		return err
+	}
 	p.snapshot = s.Snapshot(head.Height + 1)
 	b, err := p.block(s, &head, last, state.Controls{Checkpoint: new(p.snapshot.Hash())})
 	if err == nil {
@@ -231,21 +236,32 @@ func (p *past) certify(b *ledger.Proposal, c *ledger.Charter) ledger.Certificate
 	return certificate
 }
 
-// sessions returns the table after one entry of each writer, which it gets from a log of its own.
-func (p *past) sessions() *state.Sessions {
+var padding = strings.Repeat("w", ledger.MaxStringBytes-len("12345678@0"))
+
+// writerID returns an id of the longest length. It avoids fmt, whose pool is very slow under the race detector.
+func writerID(n int) string {
+	const eightDigits = 100_000_000
+	return padding + strconv.Itoa(eightDigits + n)[1:] + "@0"
+}
+
+// sessions returns the table after one entry of each writer. The table keeps only a hash of an id, so summaries are enough.
+func (p *past) sessions() (*state.Sessions, error) {
 	const writersPerSystem = 4096
-	l := ledgertest.New(1, 1, 0)
-	padding := strings.Repeat("w", ledger.MaxStringBytes-len("12345678@0"))
+	s := state.New(p.lineage)
 	for first := 0; first < p.Writers; first += writersPerSystem {
-		system := first / writersPerSystem
-		entries := make([]ledger.Entry, min(writersPerSystem, p.Writers-first))
-		for i := range entries {
-			id := fmt.Sprintf("%s%08d@0", padding, first+i)
-			entries[i] = ledger.Entry{Origin: hospital(system), System: fmt.Sprint("old-", system/hospitals), Writer: id, Sequence: 1, Payload: []byte{0}}
+		system, count := first/writersPerSystem, min(writersPerSystem, p.Writers-first)
+		summary := &pack.Summary{Systems: []string{fmt.Sprint("old-", system/hospitals)}, Runs: make([]pack.Run, count), Keys: make([]pack.Key, count)}
+		for i := range summary.Runs {
+			summary.Runs[i] = pack.Run{Writer: pack.HashWriter(writerID(first + i)), First: 1, Count: 1}
 		}
-		l.Add(state.Controls{}, entries...)
+		b := &state.Block{Block: new(ledger.Block)}
+		b.Height = 1
+		h := ledger.PackHeader{Signer: ledger.Enrolment{Hospital: hospital(system)}, Number: uint64(system + 1), Last: b.Height, Count: uint64(count)}
+		if err := s.List(b, &ledger.Pack{PackHeader: h}, summary); err != nil {
+			return nil, err
+		}
 	}
-	return l.State.Sessions
+	return s.Sessions, nil
 }
 
 // membership returns the founders' in the last generation, with all the others released.
@@ -266,7 +282,7 @@ func (p *past) membership(founding *state.Membership, last *ledger.Charter, chec
 
 // write gives a node the disk that it would have had. A founder's hard state gains the last booking, or it would hide that.
 func (p *past) write(n *config.Node) error {
-	s, found, err := store.Open(n.DataDir, store.Options{Log: p.lineage.ID(), Logger: slog.New(slog.DiscardHandler), SegmentBytes: disk.SegmentBytesFor(1)})
+	s, found, err := blockstore.Open(n.DataDir, blockstore.Options{Log: p.lineage.ID(), Logger: slog.New(slog.DiscardHandler), SegmentBytes: disk.SegmentBytesFor(1)})
 	if err != nil {
 		return err
 	}

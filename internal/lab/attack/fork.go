@@ -1,187 +1,96 @@
-// Package attack forks throwaway clusters of real processes, so that two
-// verifying clients see different entries. It is for the lab and for tests, and
-// is never part of `kestrel`. A program or a test that uses it must call
-// [Divert] before anything else.
 package attack
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
-	"example.com/kestrel/client"
-	"example.com/kestrel/internal/lab/faults"
-	"example.com/kestrel/internal/lab/liar"
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/lab/forks"
+	"example.com/kestrel/internal/tools/bench"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
 )
 
-const pollEvery = 20 * time.Millisecond
+// forkTimeout is for a machine that is very busy. A fork takes a few seconds.
+const forkTimeout = 3 * time.Minute
 
-// Divert runs a node or a liar and exits, if this process was started as one.
-func Divert() {
-	liar.Divert()
-	faults.Divert()
+// A ForkResult is what the readers of a forked log saw, and whom an audit of their evidence names.
+type ForkResult struct {
+	ForkSeen bool             `json:"fork_seen"` // two verifying clients read different entries at Position
+	Position ledger.Position  `json:"position"`
+	Liars    []string         `json:"liars"`
+	Named    []string         `json:"named"`
+	Offences []ledger.Offence `json:"offences"`
+	AlarmMS  float64          `json:"alarm_ms,omitempty"` // from when the sides could talk until every honest node knew
 }
 
-// A Fork is a cluster whose log has forked. Its two sides are still cut off from
-// each other, and its liars still serve both. Reunite lets the sides meet.
-type Fork struct {
-	*faults.Cluster
-	Attack
-	Readers [2]*Reader
-	// Position is the first at which the readers saw different entries.
-	Position ledger.Position
-
-	liars map[string]*liar.Process
-	// witness, if set, is the node whose evidence stands in for the first reader's.
-	witness string
+// Forks lists the attacks in which corrupt nodes fork the log, and must be named for it.
+func Forks() (all Catalogue) {
+	for _, plan := range forks.All() {
+		all = append(all, Attack{Name: plan.Name, Story: plan.Story, Fork: &plan, Rate: noLoad, Play: playFork})
+	}
+	return all
 }
 
-// Run carries out the attack on a cluster of its own, which the caller must Remove.
-func (a Attack) Run(ctx context.Context) (*Fork, error) {
-	cluster, err := faults.Start(ctx, a.cluster)
+// startFork starts machines that can be cut apart. The scene gets no operator, which could carry news between the sides.
+func (s *Scene) startFork(ctx context.Context, a Attack) (err error) {
+	s.fork, err = a.Fork.Start(ctx)
 	if err != nil {
-		return nil, err
-	}
-	f := &Fork{Cluster: cluster, Attack: a, liars: map[string]*liar.Process{}}
-	if err := a.play(f, ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("attack %s: %w", a.Name, err), f.CheckRunning(), f.Remove())
-	}
-	return f, nil
-}
-
-// Remove ends every process and deletes the cluster's files.
-func (f *Fork) Remove() error {
-	var errs []error
-	for _, r := range f.Readers {
-		if r != nil {
-			errs = append(errs, r.Close())
-		}
-	}
-	return errors.Join(append(errs, f.StopLiars(), f.Cluster.Remove())...)
-}
-
-// StopLiars ends the liars' processes.
-func (f *Fork) StopLiars() (err error) {
-	for _, p := range f.liars {
-		err = errors.Join(err, p.Stop())
-	}
-	clear(f.liars)
-	return err
-}
-
-// Honest lists the nodes that are running and are not liars.
-func (f *Fork) Honest() []string {
-	return slices.DeleteFunc(f.Names(), func(name string) bool {
-		node, err := f.Node(name)
-		return err != nil || node.PID == 0 || slices.Contains(f.Liars, name)
-	})
-}
-
-// steps does one thing after another, until one fails.
-func steps(all ...func() error) error {
-	for _, step := range all {
-		if err := step(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// corrupt gives the liars' keys to liar processes, and waits until they are
-// seated and the given node leads.
-func (f *Fork) corrupt(ctx context.Context, leader string) error {
-	for _, name := range f.Liars {
-		node, err := f.Node(name)
-		if err = errors.Join(err, f.Stop(name)); err != nil {
-			return err
-		}
-		p, err := liar.Start(node.Config)
-		if err != nil {
-			return err
-		}
-		f.liars[name] = p
-	}
-	if err := errors.Join(f.liars[f.Liars[0]].Order(liar.Orders{Leaders: [2]string{leader, leader}}), f.connect(ctx)); err != nil {
 		return err
 	}
-	return f.await(ctx, func(s *client.Status) bool { return s.Healthy && s.Leader == leader })
-}
-
-// connect gives each side its reader, and has both append one entry that they agree on.
-func (f *Fork) connect(ctx context.Context) (err error) {
-	for i, side := range f.Sides {
-		if f.Readers[i], err = f.newReader(ctx, side[0]); err != nil {
-			return err
-		}
-		if err := f.Readers[i].append(ctx, agreed); err != nil {
-			return err
-		}
+	cluster, err := dev.Open(s.fork.Dir())
+	if err != nil {
+		return errors.Join(err, s.fork.Remove())
 	}
+	s.Cluster = &scratch.Cluster{Cluster: cluster}
+	s.sourcesDir = cmp.Or(a.Keep, filepath.Dir(s.GenesisPath()))
+	s.corrupt = a.Fork.Liars
 	return nil
 }
 
-// await returns once both readers' nodes give a status that passes the test.
-func (f *Fork) await(ctx context.Context, test func(*client.Status) bool) error {
-	for _, r := range f.Readers {
-		for {
-			s, err := r.Status(ctx)
-			if err != nil {
-				return fmt.Errorf("waiting for %s: %w", r.Node, err)
-			}
-			if test(s) {
-				break
-			}
-			time.Sleep(pollEvery)
-		}
+// playFork forks the log, audits what the two readers kept, and then lets the sides meet.
+func playFork(ctx context.Context, s *Scene) error {
+	fork, result := s.fork, s.result.ForkResult
+	if err := fork.Stage(ctx); err != nil {
+		return err
 	}
+	s.ExpectHalt = fork.Survives()
+	result.ForkSeen = true
+	result.Position = fork.Position
+	s.Say("the clients of %s and %s verified different entries at position %d", fork.Readers[0].Node, fork.Readers[1].Node, fork.Position)
+
+	report, err := fork.Save(s.sourcesDir)
+	if err != nil {
+		return err
+	}
+	findings := audit.Findings(report.Verdict)
+	for _, found := range findings {
+		s.Say("%s: %s", found.Offence, found.Sentence)
+		result.Named = append(result.Named, found.Node)
+		result.Offences = append(result.Offences, found.Offence)
+	}
+	slices.Sort(result.Offences)
+	result.Named = slices.Compact(result.Named)
+	result.Offences = slices.Compact(result.Offences)
+	if err := fork.Check(report.Fork != nil, findings); err != nil {
+		s.Harm("%v", err)
+		return nil
+	}
+	if !fork.Survives() {
+		return nil
+	}
+
+	took, err := fork.Reunite(ctx)
+	if err != nil {
+		s.Harm("%v", err)
+		return nil
+	}
+	result.AlarmMS = bench.Milliseconds(took)
+	s.Say("%.0f ms after the sides could talk again, every honest node had raised the alarm", result.AlarmMS)
 	return nil
-}
-
-// split cuts the honest nodes into the two sides, and leaves each of the others
-// alone. The first liar gets the orders, and any others only take both sides.
-func (f *Fork) split(orders liar.Orders) error {
-	apart := [][]string{f.Sides[0], f.Sides[1]}
-	for _, name := range f.Honest() {
-		if !slices.Contains(f.Sides[0], name) && !slices.Contains(f.Sides[1], name) {
-			apart = append(apart, []string{name})
-		}
-	}
-	err := f.Partition(apart...)
-	for _, name := range f.Liars {
-		orders.Sides = [2][]string{slices.Concat(f.Sides[0], f.Liars), slices.Concat(f.Sides[1], f.Liars)}
-		err, orders = errors.Join(err, f.liars[name].Order(orders)), liar.Orders{}
-	}
-	return err
-}
-
-// diverge appends a different order on each side.
-func (f *Fork) diverge(ctx context.Context) error {
-	return steps(
-		func() error { return f.Readers[0].append(ctx, prescribed) },
-		func() error { return f.Readers[1].append(ctx, forged) },
-		func() error { return f.compare(ctx, f.Readers[0].Receipt.Position+1) },
-	)
-}
-
-// compare has both readers read the log up to end, and finds where they differ.
-func (f *Fork) compare(ctx context.Context, end ledger.Position) error {
-	var logs [2][][]byte
-	for i, r := range f.Readers {
-		for entry, err := range r.Read(ctx, client.Query{Limit: uint64(end), Follow: true}) {
-			if err != nil {
-				return fmt.Errorf("reading from %s: %w", r.Node, err)
-			}
-			logs[i] = append(logs[i], entry.Payload)
-		}
-	}
-	for ; f.Position < end; f.Position++ {
-		if !bytes.Equal(logs[0][f.Position], logs[1][f.Position]) {
-			return nil
-		}
-	}
-	return errors.New("both readers saw the same entries")
 }

@@ -13,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -41,8 +40,8 @@ type Server struct {
 	stdin io.Closer
 }
 
-// Start starts a server on a free port of the given host.
-func Start(host string) (*Server, error) {
+// Start starts a server on a free port of the given host. It waits for the delay before each request, as a far store would seem to.
+func Start(host string, delay time.Duration) (*Server, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -57,7 +56,7 @@ func Start(host string) (*Server, error) {
 		return nil, err
 	}
 	defer socket.Close()
-	s := &Server{Address: listener.Addr().String(), cmd: exec.Command(self, argument)}
+	s := &Server{Address: listener.Addr().String(), cmd: exec.Command(self, argument, delay.String())}
 	s.cmd.ExtraFiles, s.cmd.Stderr, s.cmd.SysProcAttr = []*os.File{socket}, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	if s.stdin, err = s.cmd.StdinPipe(); err != nil {
 		return nil, err
@@ -83,21 +82,27 @@ func (s *Server) Stop() error {
 
 // Divert serves until standard input closes and then exits, if this process was started as the server.
 func Divert() {
-	if !slices.Equal(os.Args[1:], []string{argument}) {
+	if len(os.Args) != 3 || os.Args[1] != argument {
 		return
+	}
+	delay, err := time.ParseDuration(os.Args[2])
+	if err != nil {
+		log.Fatal(err)
 	}
 	const firstExtraFile = 3
 	listener, err := net.FileListener(os.NewFile(firstExtraFile, "listener"))
 	if err != nil {
 		log.Fatal(err)
 	}
-	go func() { log.Fatal(Serve(listener, 0)) }()
+	go func() { log.Fatal(serve(listener, 0, delay)) }()
 	_, _ = io.Copy(io.Discard, os.Stdin) // an error also means that the parent has gone
 	os.Exit(0)
 }
 
 // Serve runs the server in this process. If expire is not 0, outlines and bodies are deleted at that age, and their total is not bounded.
-func Serve(listener net.Listener, expire time.Duration) error {
+func Serve(listener net.Listener, expire time.Duration) error { return serve(listener, expire, 0) }
+
+func serve(listener net.Listener, expire, delay time.Duration) error {
 	debug.SetGCPercent(gcPercent)
 	backend := s3mem.New()
 	if err := backend.CreateBucket(name); err != nil {
@@ -110,7 +115,14 @@ func Serve(listener net.Listener, expire time.Duration) error {
 		handler = expiring(handler, backend, expire)
 	}
 	// Every node that is killed in a download would make the server log a line.
-	return (&http.Server{Handler: handler, ErrorLog: log.New(io.Discard, "", 0)}).Serve(listener)
+	return (&http.Server{Handler: counted(delayed(handler, delay)), ErrorLog: log.New(io.Discard, "", 0)}).Serve(listener)
+}
+
+func delayed(next http.Handler, delay time.Duration) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(delay)
+		next.ServeHTTP(w, r)
+	})
 }
 
 // expiring deletes each of the large objects some time after it was uploaded.

@@ -21,9 +21,9 @@ func (r *run) takeArchiveAway(f *fault, outage faults.Outage) error {
 	return r.cluster.TakeArchiveAway(outage)
 }
 
-// awaitArchive waits until the log has left some pieces with entries to the archive.
-func (r *run) awaitArchive(ctx context.Context, pieces int) error {
-	ready, err := r.await(ctx, r.history.Now(), HealthLimit, func() bool { return r.hasArchived() && len(r.cluster.ArchivedBodies()) >= pieces })
+// awaitArchive waits until the log has left some segments with entries to the archive.
+func (r *run) awaitArchive(ctx context.Context, segments int) error {
+	ready, err := r.await(ctx, r.history.Now(), HealthLimit, func() bool { return r.hasArchived() && len(r.cluster.ArchivedBodies()) >= segments })
 	if err == nil && !ready {
 		err = r.breach(check.Heals, "the archive takes nothing")
 	}

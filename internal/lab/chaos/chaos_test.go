@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/lab/faults"
+	"example.com/kestrel/internal/lab/slowtest"
 )
 
 var long = flag.Bool("long", false, "also tell the stories that need many nodes or much load")
@@ -37,7 +38,26 @@ func holds(t *testing.T, options Options) *Result {
 
 func TestSeeds(t *testing.T) {
 	for _, seed := range []uint64{1, 2} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { holds(t, Options{Seed: seed, Duration: 5 * time.Second, Acceptors: 3}) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			slowtest.MarkUnless(t, seed == 1)
+			holds(t, Options{Seed: seed, Duration: 5 * time.Second, Acceptors: 3})
+		})
+	}
+}
+
+// By default an acceptor forwards few packs, so these faults would seldom strike one that is forwarding.
+func TestStoriesWithOneCopy(t *testing.T) {
+	if !*long {
+		t.Skip("needs -long")
+	}
+	for _, story := range []string{"half-sent", "lost-batches", "lost-power"} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			result := holds(t, Options{Seed: 1, Story: story, OneCopy: true})
+			if story == "half-sent" && result.HalfSent == 0 {
+				t.Error("nothing shows that a pack reached only some acceptors")
+			}
+		})
 	}
 }
 
@@ -49,6 +69,7 @@ func TestStories(t *testing.T) {
 			} else if *long {
 				t.Parallel() // -parallel should allow each six cores
 			}
+			slowtest.MarkUnless(t, *long)
 			result := holds(t, Options{Seed: 1, Story: story})
 			if (result.Vouches > 0) != (story == "bare-majority") {
 				t.Errorf("it took %d vouches", result.Vouches)

@@ -57,6 +57,7 @@ var kinds = map[string]kind{
 	"partition":    {6, (*run).partition},
 	"one-way":      {4, (*run).oneWay},
 	"partial":      {4, (*run).partial},
+	"cut-links":    {4, (*run).cutLinks},
 	"delay":        {2, (*run).delay},
 	"loss":         {2, (*run).loss},
 	"thin-link":    {2, (*run).thinLink},
@@ -216,10 +217,14 @@ func (r *run) jumpClock(_ context.Context, f *fault) error {
 	// Timers stand still for as long as a clock goes back, so that jump must fit within the limits.
 	by := pick(r.rand, []time.Duration{-upTo(r.rand, 2*time.Second), upTo(r.rand, 10*time.Second), upTo(r.rand, 1000*time.Hour)})
 	f.at, f.detail = r.aim(r.running(), 1), by
-	for _, name := range f.at {
-		return r.cluster.JumpClock(name, by)
+	if len(f.at) == 0 {
+		return nil
 	}
-	return nil
+	name := f.at[0]
+	if by > 12*time.Hour { // a clock that is a day out must be set before the cluster may call itself healthy
+		f.undo = func() error { return r.cluster.JumpClock(name, -by) }
+	}
+	return r.cluster.JumpClock(name, by)
 }
 
 func (r *run) archiveOutage(_ context.Context, f *fault) error {

@@ -9,9 +9,9 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/check"
-	"example.com/kestrel/internal/storage/archive"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -65,14 +65,14 @@ func (r *run) readBack(ctx context.Context, name string) (end uint64, err error)
 func (r *run) collect(name string) {
 	node, err := r.cluster.Node(name)
 	if err == nil {
-		err = store.ReadEvidence(node.DataDir, r.genesis.ID(), r.addEvidence)
+		err = blockstore.ReadEvidence(node.DataDir, r.genesis.ID(), r.addEvidence)
 	}
-	if err != nil && !errors.Is(err, store.ErrNoData) {
+	if err != nil && !errors.Is(err, blockstore.ErrNoData) {
 		r.note("  the evidence of %s: %v", name, err)
 	}
 }
 
-func (r *run) addEvidence(evidence *store.Evidence) error {
+func (r *run) addEvidence(evidence *blockstore.Evidence) error {
 	for _, record := range evidence.Records() {
 		r.auditor.AddRecord(record)
 	}

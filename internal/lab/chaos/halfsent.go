@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// maxHalfSending is how long a home may go on sending to only some acceptors, in a random fault.
+// maxHalfSending is how long an acceptor may go on sending to only some acceptors, in a random fault.
 const maxHalfSending = 150 * time.Millisecond
 
-// halfSent kills an acceptor when the packs that it is a home to have gone to any number of the others, but not to all.
+// halfSent kills an acceptor when the packs that it forwards have gone to any number of the others, but not to all.
 func (r *run) halfSent(ctx context.Context, f *fault) error {
 	newcomers := without(r.budget.members(), r.status.Load().Acceptors)
 	if f.at = r.aim(without(r.budget.members(), append(newcomers, r.down()...)), 1); f.at == nil {
@@ -48,7 +48,7 @@ func (r *run) killSending(ctx context.Context, f *fault, missed []string, limit 
 	return err
 }
 
-// halfSentTwice kills a home that has reached a bare majority, and then one that has reached the leader alone.
+// halfSentTwice kills a forwarder that has reached a bare majority, and then one that has reached the leader alone.
 func (r *run) halfSentTwice(ctx context.Context) error {
 	for _, c := range []struct {
 		missed int

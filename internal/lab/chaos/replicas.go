@@ -43,7 +43,7 @@ func (r *run) addWards() {
 
 func (w *ward) write(r *rand.Rand) {
 	s := w.newScript(r, pick(r, hospitals), "ward")
-	s.gathered = true
+	s.fetched = true
 	for w.rest(r, 1) {
 		c := w.dial(s.hospital, w.replica, timeout)
 		if c == nil {

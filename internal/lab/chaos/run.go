@@ -43,6 +43,7 @@ type Options struct {
 	Retain    int64         // bytes on each node, with the rest in an archive; 0 leaves it to the seed
 	Only      []string      // if not empty, the only kinds of fault to draw
 	Relay     bool          // have replicas feed each other, each with clients of its own, and aim many faults at them
+	OneCopy   bool          // have hospitals send one copy of each pack, and acceptors forward it
 	Races     int           // between hospitals, at once; 0 is DefaultRaces
 	Story     string        // if set, one of [Stories], in place of random faults
 	Plant     string        // a bug to build into the nodes
@@ -56,7 +57,7 @@ type Result struct {
 	Faults       int            `json:"faults"`
 	FaultsByKind map[string]int `json:"faults_by_kind"`
 	Vouches      int            `json:"vouches"`
-	HalfSent     int            `json:"half_sent"` // entries that were committed, though their home reached only some acceptors
+	HalfSent     int            `json:"half_sent"` // entries that were committed, though their forwarder reached only some acceptors
 	Audited      int            `json:"audited"`   // committed blocks
 
 	LongestStallMS        int64    `json:"longest_stall_ms"`                   // while progress was demanded
@@ -139,7 +140,7 @@ func (r *run) shape() faults.Options {
 		replicas = relayReplicas
 	}
 	return faults.Options{Acceptors: r.Acceptors, Spares: wantSpares, Replicas: replicas, Retain: r.Retain, Archive: r.Retain > 0,
-		ReplaceAfter: stories[r.Story].replaceAfter, Plant: r.Plant}
+		ReplaceAfter: stories[r.Story].replaceAfter, OneCopy: r.OneCopy, Plant: r.Plant}
 }
 
 // record writes the history and the timeline.

@@ -42,6 +42,7 @@ var stories = map[string]story{
 	"lost-power":           {tell: (*run).lostPower},
 	"half-sent":            {tell: (*run).halfSentTwice},
 	"lost-batches":         {tell: (*run).lostBatches},
+	"cut-links":            {tell: (*run).cutLinksOften},
 	"late-node":            {tell: (*run).lateNode},
 	"replace-all":          {tell: (*run).replaceAll},
 	"rolling-restart":      {tell: (*run).rollingRestart},

@@ -59,6 +59,7 @@ func (t *traffic) start(ctx context.Context) {
 		t.spawn(role)
 	}
 	t.spawn(func(r *rand.Rand) { t.poll(r, "") })
+	t.spawn(t.twoLives)
 }
 
 // addNode lets clients pin themselves to a node, and gives it a reader of its own.

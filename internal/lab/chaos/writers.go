@@ -26,7 +26,8 @@ const (
 	maxRewind = 200
 
 	maxShortBytes = 200
-	gatheredBytes = 160 << 10
+	largeBytes    = 20 << 10
+	fetchedBytes  = 160 << 10
 	motifBytes    = 8
 )
 
@@ -34,7 +35,8 @@ const (
 type script struct {
 	*traffic
 	hospital, id string
-	gathered     bool          // some entries are too long to ride in a proposal, so replicas must gather them
+	large        bool          // every entry is too long to ride in a block
+	fetched      bool          // some entries are too long to ride in a proposal, so replicas must fetch them
 	sent, acked  atomic.Uint64 // the highest sequence numbers
 	receipt      atomic.Pointer[ledger.Receipt]
 }
@@ -49,10 +51,12 @@ func (s *script) entry(sequence uint64) *ledger.Entry {
 	r := rand.New(source)
 	size := 1 + r.IntN(maxShortBytes)
 	switch n := r.IntN(100_000); {
+	case s.large:
+		size = largeBytes
 	case n == 0:
 		size = ledger.MaxPayloadBytes
-	case s.gathered && n < 60:
-		size = gatheredBytes
+	case s.fetched && n < 60:
+		size = fetchedBytes
 	case n < 3000:
 		size = 1 + r.IntN(4000)
 	}
@@ -67,7 +71,12 @@ func (s *script) entry(sequence uint64) *ledger.Entry {
 
 // send hands an entry to a writer that is at its number, and records the answer when it comes.
 func (s *script) send(ctx context.Context, w *client.Writer, e *ledger.Entry, node string) error {
-	line := check.Line{Op: "append", Entry: historyfile.Name(e), Node: node, Start: s.history.Now()}
+	return s.sendAfter(ctx, w, e, nil, node)
+}
+
+// sendAfter is send, and records too which entry was sent before this one, unless that is nil.
+func (s *script) sendAfter(ctx context.Context, w *client.Writer, e *ledger.Entry, after *historyfile.Entry, node string) error {
+	line := check.Line{Op: "append", Entry: historyfile.Name(e), After: after, Node: node, Start: s.history.Now()}
 	first := e.Sequence > s.sent.Load() && node == ""
 	raise(&s.sent, e.Sequence)
 	return w.Send(ctx, e.Key, e.Payload, func(receipt *ledger.Receipt, err error) {
@@ -195,6 +204,47 @@ func (t *traffic) storm(r *rand.Rand) {
 			})
 		}
 		senders.Wait()
+	}
+}
+
+// twoLives is a writer that is started again while its old self lives on. Both go on from where the log has got to, with different entries.
+func (t *traffic) twoLives(r *rand.Rand) {
+	s := t.newScript(r, pick(r, hospitals), "twice")
+	for life := 0; sleep(t.ctx, upTo(r, time.Second)); life += 2 {
+		var lives sync.WaitGroup
+		for i := range 2 {
+			node := t.anyNode(r)
+			count := 1 + r.IntN(10)
+			lives.Go(func() { s.live(life+i, node, count) })
+		}
+		lives.Wait()
+	}
+}
+
+// live sends one life's entries at once. Each has a client.Writer to itself, so that only its link holds it back.
+func (s *script) live(life int, node string, count int) {
+	c := s.dial(s.hospital, node, timeout)
+	if c == nil {
+		return
+	}
+	defer c.Close()
+	at, err := c.LastSequence(s.ctx, s.id)
+	if err != nil {
+		return
+	}
+	var after *historyfile.Entry
+	for range count {
+		e := &ledger.Entry{
+			Origin: s.hospital, System: s.profiles[s.hospital].Certificate.Subject.CommonName, Writer: s.id, Sequence: at.Sequence + 1,
+			Payload: fmt.Appendf(nil, "life %d", life),
+		}
+		w, err := c.ResumeWriterAt(s.id, at)
+		if err != nil || s.sendAfter(s.ctx, w, e, after, node) != nil {
+			return
+		}
+		defer w.Flush(s.ctx) //nolint:errcheck // the answer is in the history
+		at = at.After(e)
+		after = new(historyfile.Name(e))
 	}
 }
 

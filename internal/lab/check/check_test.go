@@ -25,6 +25,11 @@ func failed(name string, start, end int64, err string) Line {
 	return Line{Op: "append", Entry: named(name), Start: start, End: end, Error: err}
 }
 
+func after(line Line, name string) Line {
+	line.After = new(named(name))
+	return line
+}
+
 func fresh(start, end int64, next uint64) Line {
 	return Line{Op: "fresh", Start: start, End: end, Next: next}
 }
@@ -88,6 +93,12 @@ func TestEachRuleCatchesItsBreach(t *testing.T) {
 		"applied twice":            {file("a1 a1", failed("a1", 1, 2, "unknown"), acked("a1", 3, 4, 1)), []Rule{Once}},
 		"reordered":                {file("a2 a1", acked("a1", 1, 9, 1), acked("a2", 2, 9, 0)), []Rule{WriterOrder}},
 		"one dropped":              {file("a1 a3", a1, failed("a2", 2, 9, "unknown"), acked("a3", 3, 9, 1)), []Rule{WriterOrder}},
+		"spliced":                  {file("a1 a2", a1, after(a2, "a1'")), []Rule{Predecessor}},
+		"behind its own":           {file("a1 a2", a1, after(a2, "a1")), nil},
+		"truly unlinked":           {file("a1", a1, after(failed("a2", 2, 9, "unlinked"), "a1'")), nil},
+		"falsely unlinked":         {file("a1", a1, after(failed("a2", 2, 9, "unlinked"), "a1")), []Rule{Errors}},
+		"unlinked further back":    {file("a1", a1, after(failed("a2", 2, 9, "unlinked"), "a1'"), after(failed("a3", 2, 9, "unlinked"), "a2")), nil},
+		"falsely, further back":    {file("a1", a1, after(failed("a2", 2, 9, "gap"), "a1"), after(failed("a3", 2, 9, "unlinked"), "a2")), []Rule{Errors}},
 		"invented":                 {file("a1 a2", a1), []Rule{Sent}},
 		"from nobody":              {file("a1 b1", a1), []Rule{Sent}},
 		"refused, but there":       {file("a1", failed("a1", 1, 2, "unavailable")), []Rule{Sent}},

@@ -56,7 +56,7 @@ func TestConditionsAndLookupsAreJudged(t *testing.T) {
 		"a plain one skipped":  {file("q3", lost(0, 0), failed("q2", 1, 9, "unknown"), acked("q3", 1, 9, 0)), []Rule{WriterOrder}},
 		"a short lookup":       {file("p1 a1", p1, a1, lookup(0, 2, nil)), []Rule{Lookup}},
 		"needlessly partial":   {file("p1 a1", p1, a1, lookup(1, 2, nil)), []Rule{Lookup}},
-		"a stale lookup":       {file("p1", p1, stale), []Rule{Fresh}},
+		"a stale lookup":       {file("p1", p1, stale), []Rule{Fresh, Linearizable}},
 	} {
 		report := judged(t, c.history)
 		if got := slices.Sorted(maps.Keys(report.Broken)); !slices.Equal(got, c.want) {

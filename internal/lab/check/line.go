@@ -26,6 +26,7 @@ type Line struct {
 	Whole bool `json:"whole,omitempty"`
 
 	historyfile.Entry
+	After    *historyfile.Entry `json:"after,omitempty"` // what the append's writer sent before it
 	Position *uint64            `json:"position,omitempty"`
 	Since    *uint64            `json:"since,omitempty"`  // a conditional append's mark
 	Winner   *uint64            `json:"winner,omitempty"` // that its refusal named
@@ -76,7 +77,7 @@ func harmless(word string) bool {
 // mayAdd reports whether an append that ended so may have put its entry in the log.
 func mayAdd(word string) bool {
 	switch word {
-	case "unavailable", "gap", "closed", "invalid", "conflict", "denied":
+	case "unavailable", "gap", "closed", "invalid", "conflict", "unlinked", "denied":
 		return false
 	}
 	return true

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// maxLinearized bounds the appends, and the fresh reads, that Porcupine is
+	// maxLinearized bounds the appends, the fresh reads and the lookups that Porcupine is
 	// given. Its memory grows with the square of their number.
 	maxLinearized = 4000
 	// linearizeTimeout ends a search, which then counts for nothing. The direct
@@ -17,16 +18,24 @@ const (
 	linearizeTimeout = 20 * time.Second
 )
 
-// logModel is a log whose state is its length. An operation's input says
-// whether it appends, and its output is the length that it met.
+// inOrderOfAnswers sorts operations. An operation's input says whether it appends, and its output is the length
+// of the log that it met. So the answers allow one order only, but for reads that met the same length.
+// Those may as well be in the order of their calls. Without that, the search would try
+// every subset of the many reads that wait out each fault together.
+func inOrderOfAnswers(a, b porcupine.Operation) int {
+	turn := func(op porcupine.Operation) int {
+		if op.Input.(bool) {
+			return 2*op.Output.(int) + 1
+		}
+		return 2 * op.Output.(int)
+	}
+	return cmp.Or(cmp.Compare(turn(a), turn(b)), cmp.Compare(a.Call, b.Call))
+}
+
+// logModel takes the operations in that order. Its state is how many it has taken, and an operation's output is its place.
 var logModel = porcupine.Model{
 	Init: func() any { return 0 },
-	Step: func(state, appends, met any) (bool, any) {
-		if appends.(bool) {
-			return met == state, state.(int) + 1
-		}
-		return met == state, state
-	},
+	Step: func(state, _, place any) (bool, any) { return place == state, state.(int) + 1 },
 }
 
 // checkLinearizable asks Porcupine for a second opinion on real-time order and
@@ -55,10 +64,23 @@ func (j *judge) checkLinearizable(h *history) {
 		operations = append(operations, porcupine.Operation{Input: true, Call: j.began[s.entry], Output: rank, Return: acked[s.entry]})
 		positions = append(positions, s.position)
 	}
-	// Lookups are left to the direct rule. Many wait out each fault together, and the search would try every subset of them.
-	for _, read := range sample(slices.DeleteFunc(slices.Clone(h.reads), func(read *Line) bool { return !read.Fresh || read.Op == "lookup" })) {
+	var reads, lookups []*Line
+	for _, read := range h.reads {
+		switch {
+		case !read.Fresh:
+		case read.Op == "lookup":
+			lookups = append(lookups, read)
+		default:
+			reads = append(reads, read)
+		}
+	}
+	for _, read := range slices.Concat(sample(reads), sample(lookups)) {
 		rank, _ := slices.BinarySearch(positions, read.Next)
 		operations = append(operations, porcupine.Operation{Input: false, Call: read.Start, Output: rank, Return: read.End})
+	}
+	slices.SortFunc(operations, inOrderOfAnswers)
+	for place := range operations {
+		operations[place].Output = place
 	}
 	switch porcupine.CheckOperationsTimeout(logModel, operations, linearizeTimeout) {
 	case porcupine.Ok:

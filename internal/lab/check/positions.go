@@ -91,8 +91,32 @@ func (j *judge) checkWriters() {
 		if last := j.latest[s.writer]; s.sequence <= last || s.sequence-last-1 > unseen+j.mayBeRefused(s.writer, last, s.sequence) {
 			j.report.add(WriterOrder, "%s, at position %d, comes after #%d", j.describe(s.entry), s.position, last)
 		}
+		if other, found := j.otherPredecessor(s.entry); found {
+			j.report.add(Predecessor, "%s, at position %d, was sent after %s, and is behind %s", j.describe(s.entry), s.position, j.describe(j.after[s.entry]), j.describe(other))
+		}
 		j.latest[s.writer], previous[s.writer] = max(j.latest[s.writer], s.sequence), i+1
 	}
+}
+
+// otherPredecessor returns the entry that the log has in place of the one that was sent before e, if it has one.
+func (j *judge) otherPredecessor(e entry) (_ entry, found bool) {
+	sent, known := j.after[e]
+	i, held := j.index[sent.slot]
+	if !known || !held || j.log[i].entry == sent {
+		return entry{}, false
+	}
+	return j.log[i].entry, true
+}
+
+// followsAnother reports whether the log has another entry in place of one that was sent before e. Those
+// that were sent between the two cannot have been taken, so the log may end without their numbers.
+func (j *judge) followsAnother(e entry) bool {
+	for sent, known := j.after[e]; known; sent, known = j.after[sent] {
+		if i, held := j.index[sent.slot]; held {
+			return j.log[i].entry != sent
+		}
+	}
+	return false
 }
 
 // checkAppends requires that what was acknowledged was read, and that each final error had its cause.
@@ -133,6 +157,8 @@ func (j *judge) explains(a attempt) bool {
 	switch a.err {
 	case "conflict":
 		return held && j.log[i].digest != a.digest
+	case "unlinked":
+		return j.followsAnother(a.entry)
 	case "condition": // checkConditions looks for its cause
 		return j.conditions[a.slot] != nil
 	}

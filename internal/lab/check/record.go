@@ -24,6 +24,7 @@ type Record struct {
 	report    Report
 
 	conditions map[slot]*condition
+	after      map[entry]entry // what was sent before each entry, where a history says
 }
 
 type (
@@ -129,6 +130,12 @@ func (r *Record) add(h *history, line *Line) error {
 		}
 		if line.Since != nil {
 			r.addCondition(a.entry, line)
+		}
+		if line.After != nil {
+			if r.after == nil {
+				r.after = map[entry]entry{}
+			}
+			r.after[a.entry] = r.entry(*line.After)
 		}
 		h.attempts = append(h.attempts, a)
 	case "read":

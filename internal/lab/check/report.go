@@ -14,6 +14,7 @@ const (
 	Once         Rule = "once"         // a writer's sequence number was seen at two positions
 	Kept         Rule = "kept"         // something acknowledged could not be read afterwards
 	WriterOrder  Rule = "writer-order" // a writer's entries are out of order, or one is skipped
+	Predecessor  Rule = "predecessor"  // an entry is behind another than the one that its writer sent before it
 	Sent         Rule = "sent"         // the log holds what was never sent, or was refused
 	RealTime     Rule = "real-time"    // an append lies below what was in the log before it began
 	Prefix       Rule = "prefix"       // a read is not an unbroken piece of the one log

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/ledger"
 )
 
@@ -77,6 +78,7 @@ func TestEveryNodeIsKilledAndRestarted(t *testing.T) {
 }
 
 func TestWithoutAQuorumNothingIsRefusedUntilAVouch(t *testing.T) {
+	slowtest.Mark(t)
 	s := begin(t, 0)
 	impatient := s.dial(client.Options{Timeout: 1500 * time.Millisecond})
 	var writer *client.Writer

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/dev"
 )
 
@@ -30,6 +31,7 @@ func TestFiftyReplacementsEachErasingItsLeaver(t *testing.T) {
 }
 
 func TestEveryDiskIsErasedInTurn(t *testing.T) {
+	slowtest.Mark(t)
 	s := begin(t, 0)
 	for _, name := range s.acceptors() {
 		s.erase(name)
@@ -56,6 +58,7 @@ func (s *story) eachFile(name string, visit func(path string, size int64)) {
 
 // The undamaged disks are erased at the end, so the log that is read back is the repaired one.
 func TestThreeDamagedDisksHeal(t *testing.T) {
+	slowtest.Mark(t)
 	s := begin(t, 0)
 	s.await(func() error { return s.ackedAtLeast(500) })
 	acceptors, random := s.acceptors(), rand.New(rand.NewPCG(1, 1))
@@ -104,6 +107,7 @@ func (s *story) ackedAtLeast(want int) error {
 }
 
 func TestTwentyTimesTheRetentionGoesThroughTheArchive(t *testing.T) {
+	slowtest.Mark(t)
 	// The slack is that of docs/storage.md. It covers the archive's delay, the spare segments and the evidence.
 	const retention, entryBytes, slack = 1 << 20, 1000, 24 << 20
 	s := beginWith(t, dev.Options{Retain: retention, Archive: "file://" + t.TempDir()}, 2000)

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/lab/liar"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/pack"

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/dev"
 )
 
 // A dead newcomer holds the replacement up, so there is sure to be something to cancel.
 func TestACancelledReplacementLeavesAllAsItWas(t *testing.T) {
+	slowtest.Mark(t)
 	s := begin(t, 1)
 	before := s.acceptors()
 	leaver := before[0]
@@ -38,6 +40,7 @@ func TestACancelledReplacementLeavesAllAsItWas(t *testing.T) {
 
 // Five of the seven founders are lost in all, which only their replacement lets the log survive.
 func TestSparesTakeOverFromTheDeadWithNoOperator(t *testing.T) {
+	slowtest.Mark(t)
 	s := beginWith(t, dev.Options{Spares: 2, ReplaceAfter: 5 * time.Second}, 300)
 	founders := s.acceptors()
 	s.erase(founders[:2]...)

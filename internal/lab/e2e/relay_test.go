@@ -12,11 +12,12 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/cluster/peer"
-	"example.com/kestrel/internal/cluster/relay"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
@@ -68,7 +69,22 @@ func (s *story) replicas() (names []string) {
 	return names
 }
 
+func TestAReplicaSaysHowFarItHoldsTheEntries(t *testing.T) {
+	s := beginWith(t, dev.Options{Replicas: 1}, 100)
+	replica := s.replicas()[0]
+	s.wantFollowing()
+	committed := s.metric(replica, "committed_height")
+	s.await(func() error {
+		if through := s.metric(replica, "held_through_height"); through < committed {
+			return fmt.Errorf("%s holds blocks whole through %v, of %v", replica, through, committed)
+		}
+		return nil
+	})
+	s.end(replica)
+}
+
 func TestReplicasOutliveTheirParents(t *testing.T) {
+	slowtest.Mark(t)
 	s := beginWith(t, dev.Options{Spares: 2, Replicas: 10}, 100)
 	replicas := s.replicas()
 	s.wantFollowing()
@@ -104,11 +120,11 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 	c, err := config.Load(s.node(name).Config)
 	s.must(err)
 	lineage, lies, ready := ledger.NewLineage(c.Genesis), make(chan struct{}, 1), make(chan struct{})
-	var liar *relay.Relay
+	var liar *replicate.Relay
 	network, err := peer.Listen(peer.Config{
 		Listen: c.PeerListen, Credentials: c.Credentials, Log: lineage.ID(), Logger: slog.New(slog.DiscardHandler),
-		Receive: func(from ledger.Key, lane peer.Lane, frame []byte) error {
-			if <-ready; lane != peer.Relay {
+		Receive: func(from ledger.Key, topic peer.Topic, frame []byte) error {
+			if <-ready; topic != peer.Relay {
 				return nil
 			}
 			return liar.Receive(from, frame)
@@ -129,8 +145,8 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 		b, err := forgeBlock(from)
 		return &ledger.Span{Blocks: []*ledger.Block{b}, Certificate: ledger.Certificate{Tip: b.Tip()}}, err
 	}
-	liar = relay.New(
-		relay.Config{
+	liar = replicate.NewRelay(
+		replicate.RelayConfig{
 			Lineage: lineage, Read: forge,
 			Wake: func() {}, Send: func(to ledger.Key, frame []byte) { network.Send(to, peer.Relay, frame) },
 		},
@@ -140,6 +156,7 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 }
 
 func TestAHerdOfReplicasCatchesUpFromTheArchive(t *testing.T) {
+	slowtest.Mark(t)
 	s := beginWith(t, dev.Options{Replicas: 4, Retain: 1 << 20, Archive: "file://" + t.TempDir()}, 300)
 	replicas := s.replicas()
 	s.kill(replicas...)
@@ -157,6 +174,7 @@ func TestAHerdOfReplicasCatchesUpFromTheArchive(t *testing.T) {
 }
 
 func TestAReplicaTakesARole(t *testing.T) {
+	slowtest.Mark(t)
 	// n8 is enrolled as a spare is, with the right to a seat, and runs as a replica.
 	s := beginWith(t, dev.Options{Spares: 1, Replicas: 1, Configure: func(name string, f *config.File) error {
 		f.Replica = f.Replica || name == "n8"
@@ -196,6 +214,7 @@ func (s *story) appendThrough(node string) (stop func()) {
 }
 
 func TestAGatewayOnlyNodeServesWithoutTheLog(t *testing.T) {
+	slowtest.Mark(t)
 	s := beginWith(t, dev.Options{Spares: 7, Replicas: 1}, 100)
 	const gateway, replica = "n16", "n15"
 	_, err := s.cluster.AddGateway(s.ctx)
@@ -223,6 +242,7 @@ func TestAGatewayOnlyNodeServesWithoutTheLog(t *testing.T) {
 
 // The evidence enters at the far end of the relay, so the alarm must climb it and come down again.
 func TestAForkAlarmReachesEveryReplica(t *testing.T) {
+	slowtest.Mark(t)
 	s := beginWith(t, dev.Options{Replicas: 10}, 100)
 	s.load.Stop()
 	s.must(s.load.Wait().Err())

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/dev"
 )
 
@@ -36,6 +37,7 @@ func (s *story) together(requests ...[]client.Swap) []error {
 }
 
 func TestOverlappingReplacements(t *testing.T) {
+	slowtest.Mark(t)
 	s := begin(t, 4)
 	old := s.acceptors()
 	first, second := swaps(old, "n8"), swaps(old[1:], "n9")
@@ -57,6 +59,7 @@ func TestOverlappingReplacements(t *testing.T) {
 
 // A dead newcomer holds the replacement up, so the interruption is sure to fall inside it.
 func TestAnInterruptedReplacementFinishesByItself(t *testing.T) {
+	slowtest.Mark(t)
 	s := begin(t, 2)
 	old := s.acceptors()
 	request := swaps(old, "n8", "n9")
@@ -91,6 +94,7 @@ func standing(name, want string) func(*client.Status) bool {
 
 // The load's clients are never restarted, and began with no address that is left at the end.
 func TestTheLogOutlivesEveryOriginalNode(t *testing.T) {
+	slowtest.Mark(t)
 	s := begin(t, 0)
 	founders := s.acceptors()
 	for _, old := range [][]string{founders[:3], founders[3:]} {
@@ -110,6 +114,7 @@ func TestTheLogOutlivesEveryOriginalNode(t *testing.T) {
 }
 
 func TestThreeAcceptorsGrowToSevenAndBack(t *testing.T) {
+	slowtest.Mark(t)
 	s := beginWith(t, dev.Options{Acceptors: 3, Spares: 4}, 300)
 	_, err := s.cluster.Operator.Add(s.ctx, []string{"n4", "n5", "n6", "n7"}, nil)
 	s.must(err)
@@ -126,6 +131,7 @@ func TestThreeAcceptorsGrowToSevenAndBack(t *testing.T) {
 
 // Replicas may be thousands, and all overloaded. Here they are frozen, and the operator's hospital has only a replica.
 func TestAnOperatorsCommandNeedsNoReplica(t *testing.T) {
+	slowtest.Mark(t)
 	s := beginWith(t, dev.Options{Acceptors: 3, Spares: 1, Replicas: 2}, 100)
 	path, err := s.cluster.OperatorFor("hospital-05")
 	s.must(err)

@@ -52,6 +52,11 @@ var turns = make(chan struct{}, max(2, runtime.NumCPU()/5))
 
 func beginWith(t *testing.T, options dev.Options, rate float64) *story {
 	t.Helper()
+	return beginWithin(t, options, rate, timeout)
+}
+
+func beginWithin(t *testing.T, options dev.Options, rate float64, timeout time.Duration) *story {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}

@@ -23,8 +23,10 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/faults/machine"
 	"example.com/kestrel/internal/lab/faults/plant"
+	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli/noderun"
 	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/setup"
 )
 
 const startTimeout = time.Minute
@@ -45,6 +47,8 @@ type Options struct {
 	Archive bool
 	// ReplaceAfter is how long a member may be dead before a spare takes over; 0 is never.
 	ReplaceAfter time.Duration
+	// OneCopy sets [link] one_copy on every node.
+	OneCopy bool
 
 	// Plant names a bug, from plant.All, to build into the nodes. That takes the Go
 	// toolchain, a working folder inside this module, and a few seconds.
@@ -81,6 +85,10 @@ func (c *Cluster) found(ctx context.Context, o Options) (err error) {
 	options := dev.Options{
 		Dir: c.dir, DieWithParent: true,
 		Acceptors: o.Acceptors, Spares: o.Spares, Replicas: o.Replicas, Retain: o.Retain, ReplaceAfter: o.ReplaceAfter,
+	}
+	options.Configure = func(_ string, f *config.File) error {
+		f.Link.OneCopy = o.OneCopy
+		return nil
 	}
 	if c.conditions, err = machine.NewControl(c.dir); err != nil {
 		return err
@@ -154,6 +162,9 @@ func (c *Cluster) Dir() string { return c.dir }
 
 // GenesisPath returns the log's genesis file.
 func (c *Cluster) GenesisPath() string { return c.dev.GenesisPath() }
+
+// Consortium returns the registrar's folder.
+func (c *Cluster) Consortium() *setup.Consortium { return c.dev.Consortium() }
 
 // ArchiveDir returns the folder that holds the archive, even during an outage.
 func (c *Cluster) ArchiveDir() string { return c.path(archiveDir) }

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/index"
 	"example.com/kestrel/internal/lab/faults/machine"
-	"example.com/kestrel/internal/storage/index"
 )
 
 // A Disk is the state of a node's disk. The zero value is sound, and takes 2 ms to sync.

@@ -16,6 +16,8 @@ type Link struct {
 	// Cut stops all bytes. As with TCP, they are delivered if the link heals within
 	// 4 s; after that the connection is reset, and they are lost. No new connection can be made.
 	Cut bool
+	// Refuse makes a cut known at once, as a firewall does that rejects packets: nothing waits for the link to heal.
+	Refuse bool
 	// Delay is added to every byte, and with it a random part of Jitter.
 	Delay, Jitter time.Duration
 	// Loss, from 0 to 1, is the share of writes that stall for 200 ms, as TCP does to resend.

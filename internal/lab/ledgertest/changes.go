@@ -21,6 +21,7 @@ func (l *Log) Change(changes ...state.Change) *state.Block {
 // AddUnchecked adds one block with no entries, whose changes need not be valid. The state leaves them out.
 func (l *Log) AddUnchecked(controls state.Controls) {
 	b := *l.Add(state.Controls{}).Block
+	controls.Protocol = l.State.Membership.Protocol
 	b.Records = ledger.Marshal(&controls)
 	b.Control = sha256.Sum256(b.Records)
 	b.Proposal = l.Propose(b.Header)

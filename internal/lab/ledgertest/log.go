@@ -76,6 +76,18 @@ func (l *Log) Append(payloads ...string) *state.Block {
 	return l.Add(state.Controls{}, entries...)
 }
 
+// AppendKeyed adds one block with Writer's next entries, which are small and have keys.
+func (l *Log) AppendKeyed(count int) *state.Block {
+	session, err := l.State.Sessions.Lookup(Writer)
+	must(err)
+	entries := make([]ledger.Entry, count)
+	for i := range entries {
+		entries[i] = Entry(session.Next+uint64(i), "x")
+		entries[i].Key = "patient"
+	}
+	return l.Add(state.Controls{}, entries...)
+}
+
 // Add adds one block, with a pack for each stretch of entries that have one origin.
 func (l *Log) Add(controls state.Controls, entries ...ledger.Entry) *state.Block {
 	var packs []*ledger.Pack

@@ -3,8 +3,8 @@ package liar
 import (
 	"bytes"
 
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/paxos"
-	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
@@ -45,7 +45,7 @@ func (l *liar) forge() {
 		if err != nil {
 			panic("liar: the forgery does not fit in a pack: " + err.Error())
 		}
-		l.faces[i].Submit(p)
+		l.faces[i].Submit(p, mempool.Everything)
 		l.forgedEnd = status.Committed.End() + ledger.Position(forgery.Entries)
 	}
 }

@@ -14,13 +14,13 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -55,7 +55,7 @@ type face struct {
 
 type frame struct {
 	from  ledger.Key
-	lane  peer.Lane
+	topic peer.Topic
 	bytes []byte
 }
 
@@ -100,12 +100,20 @@ func (l *liar) turn(now time.Time, in *frame) {
 }
 
 // route hands a frame to the faces that it is meant for. Accomplices tell each
-// other which on the history lane, for which a liar has no other use.
+// other which under the history topic, for which a liar has no other use.
 func (l *liar) route(in frame) {
+	if in.topic == peer.History && l.tricks.History != nil {
+		l.tricks.History(in.from, in.bytes)
+		return
+	}
+	if in.topic == peer.Relay && l.tricks.Relay != nil {
+		l.tricks.Relay(in.from, in.bytes)
+		return
+	}
 	for _, f := range l.faces {
 		switch {
-		case in.lane == peer.Gossip, l.split() && !l.onSide(f.index, in.from):
-		case in.lane != peer.History:
+		case in.topic == peer.Gossip, l.split() && !l.onSide(f.index, in.from):
+		case in.topic != peer.History:
 			l.hear(f, in.from, in.bytes)
 		case l.split() && l.onSide(1-f.index, in.from) && len(in.bytes) > 0 && int(in.bytes[0]) == f.index:
 			l.hear(f, in.from, in.bytes[1:])
@@ -124,7 +132,7 @@ func (l *liar) hear(f *face, from ledger.Key, bytes []byte) {
 	if c, ok := m.(*mempool.Copy); ok && c.Check(f.Lineage) != nil {
 		return
 	}
-	// A face that is to give up the lead proposes nothing first. Homes offer their packs again.
+	// A face that is to give up the lead proposes nothing first. Sponsors offer their packs again.
 	if _, offer := m.(*mempool.Offer); offer && l.split() && f.Leader() == l.seat && l.wanted(f) != l.seat.Node {
 		return
 	}
@@ -200,16 +208,16 @@ func (l *liar) send(f *face, e paxos.Envelope) {
 		case l.split() && l.onSide(0, to) && l.onSide(1, to):
 			l.network.Send(to, peer.History, append([]byte{byte(f.index)}, bytes...))
 		case l.onSide(f.index, to), !l.split() && f.index == 0:
-			l.network.Send(to, peer.Blocks, bytes) // the lane that takes any size
+			l.network.Send(to, peer.Blocks, bytes) // the topic that takes any size
 		}
 	}
 }
 
 // read returns the committed blocks from a height to the next certified one.
-func (f *face) read(from ledger.Height) (*ledger.Span, error) {
+func (f *face) read(from ledger.Height, _ int) (*ledger.Span, error) {
 	commit, held := f.commits[from]
 	if !held {
-		return nil, store.ErrMissing
+		return nil, blockstore.ErrMissing
 	}
 	commit.Blocks = commit.Blocks[from-commit.Blocks[0].Height:]
 	return commit.Span(), nil

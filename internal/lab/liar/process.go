@@ -11,8 +11,8 @@ import (
 	"os/exec"
 	"time"
 
-	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/ledger"
 )
 
@@ -77,7 +77,7 @@ func run(configPath string) error {
 		return err
 	}
 	frames := make(chan *frame)
-	network, err := Listen(c, func(from ledger.Key, lane peer.Lane, bytes []byte) { frames <- &frame{from, lane, bytes} })
+	network, err := Listen(c, func(from ledger.Key, topic peer.Topic, bytes []byte) { frames <- &frame{from, topic, bytes} })
 	if err != nil {
 		return err
 	}

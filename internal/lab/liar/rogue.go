@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/ledger"
 )
 
@@ -20,6 +20,9 @@ import (
 type Tricks struct {
 	Hear func(from ledger.Key, m paxos.Message) bool
 	Say  func(e *paxos.Envelope) bool
+
+	History func(from ledger.Key, frame []byte) // is given the frames of the history topic
+	Relay   func(from ledger.Key, frame []byte) // and of the relay's
 }
 
 // A Rogue is a corrupt node inside the caller's process. Until it is given tricks it passes for an honest
@@ -31,15 +34,16 @@ type Rogue struct {
 
 	mu      sync.Mutex
 	liar    *liar
+	now     func() time.Time
 	stop    context.CancelFunc
 	ticking sync.WaitGroup
 }
 
 // Listen joins the network with a node's key and address, and no core. The node itself must be off.
-func Listen(c *config.Node, receive func(from ledger.Key, lane peer.Lane, frame []byte)) (*peer.Network, error) {
+func Listen(c *config.Node, receive func(from ledger.Key, topic peer.Topic, frame []byte)) (*peer.Network, error) {
 	network, err := peer.Listen(peer.Config{
 		Listen: c.PeerListen, Advertise: c.PeerAdvertise, Credentials: c.Credentials, Log: c.Genesis.ID(), Logger: slog.New(slog.DiscardHandler),
-		Receive: func(from ledger.Key, lane peer.Lane, frame []byte) error { receive(from, lane, frame); return nil },
+		Receive: func(from ledger.Key, topic peer.Topic, frame []byte) error { receive(from, topic, frame); return nil },
 	})
 	if err != nil {
 		return nil, err
@@ -52,10 +56,10 @@ func Listen(c *config.Node, receive func(from ledger.Key, lane peer.Lane, frame 
 
 // NewRogue starts a rogue with a node's key and address. The node itself must be off.
 func NewRogue(c *config.Node) (_ *Rogue, err error) {
-	r := &Rogue{Config: c}
+	r := &Rogue{Config: c, now: time.Now}
 	r.mu.Lock() // frames wait for the core
 	defer r.mu.Unlock()
-	if r.Network, err = Listen(c, func(from ledger.Key, lane peer.Lane, bytes []byte) { r.turn(&frame{from, lane, bytes}) }); err != nil {
+	if r.Network, err = Listen(c, func(from ledger.Key, topic peer.Topic, bytes []byte) { r.turn(&frame{from, topic, bytes}) }); err != nil {
 		return nil, err
 	}
 	r.liar = newLiar(c, r.Network, enrol.NewIncarnation(), 1, time.Now())
@@ -73,7 +77,7 @@ func NewRogue(c *config.Node) (_ *Rogue, err error) {
 func (r *Rogue) turn(in *frame) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.liar.turn(time.Now(), in)
+	r.liar.turn(r.now(), in)
 }
 
 // Close ends the rogue. It may be called more than once.
@@ -85,6 +89,9 @@ func (r *Rogue) Close() {
 
 // Play replaces the rogue's tricks.
 func (r *Rogue) Play(tricks Tricks) { r.Do(func(*paxos.Core) { r.liar.tricks = tricks }) }
+
+// SetClock replaces the clock of the rogue's core. It is read with the rogue locked.
+func (r *Rogue) SetClock(now func() time.Time) { r.Do(func(*paxos.Core) { r.now = now }) }
 
 // Do runs f with the rogue locked, so f may use the core and whatever the tricks use.
 func (r *Rogue) Do(f func(*paxos.Core)) {
@@ -148,4 +155,43 @@ func (r *Rogue) State() (s *state.State, last ledger.Header, err error) {
 		}
 	})
 	return s, last, err
+}
+
+// Blocks returns the committed blocks. It needs the log from its start.
+func (r *Rogue) Blocks() (blocks []*ledger.Block, err error) {
+	r.Do(func(core *paxos.Core) {
+		for height := ledger.Height(1); height <= core.Status().Committed.Height; height++ {
+			commit, held := r.liar.faces[0].commits[height]
+			if !held {
+				err = fmt.Errorf("the rogue has skipped block %d", height)
+				return
+			}
+			blocks = append(blocks, commit.Blocks[height-commit.Blocks[0].Height].Block)
+		}
+	})
+	return blocks, err
+}
+
+// Read returns the committed blocks from a height to the next certified one.
+func (r *Rogue) Read(from ledger.Height, maxBytes int) (span *ledger.Span, err error) {
+	r.Do(func(*paxos.Core) { span, err = r.liar.faces[0].read(from, maxBytes) })
+	return span, err
+}
+
+// Spans returns the committed blocks with their certificates, and their lineage. It needs the log from its start.
+// Only the packs that are small enough to ride in a proposal have their bodies.
+func (r *Rogue) Spans() (spans []ledger.Span, lineage *ledger.Lineage, err error) {
+	r.Do(func(core *paxos.Core) {
+		lineage = core.Lineage
+		for next := ledger.Height(1); next <= core.Status().Committed.Height; {
+			var span *ledger.Span
+			span, err = r.liar.faces[0].read(next, 0)
+			if err != nil {
+				return
+			}
+			spans = append(spans, *span)
+			next = span.Certificate.Tip.Height + 1
+		}
+	})
+	return spans, lineage, err
 }

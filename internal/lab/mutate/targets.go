@@ -15,8 +15,8 @@ var Targets = []Target{
 	{Name: "chain", files: []string{"internal/consensus/chain/*.go"}, kind: everything, tests: in("consensus/chain")},
 	{Name: "old-disks", files: []string{"internal/consensus/paxos/answers.go"}, only: []string{"enough"}, kind: everything, tests: in("consensus/paxos")},
 	{
-		Name: "store", kind: syncs, tests: in("storage/disk/...", "storage/shelf", "storage/packstore", "storage/archive", "storage/store"),
-		files: []string{"internal/storage/*/*.go", "internal/storage/disk/vfs/*.go"},
+		Name: "store", kind: syncs, tests: in("store/disk/...", "store/charterstore", "store/packstore", "archive", "store/blockstore"),
+		files: []string{"internal/store/*/*.go", "internal/archive/*.go", "internal/archive/archiver/*.go", "internal/index/*.go", "internal/store/disk/vfs/*.go"},
 	},
 }
 

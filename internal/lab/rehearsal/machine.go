@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -41,6 +42,10 @@ type Machine struct {
 	Dir   string    // the plan's folder, which is only read
 	Data  string    // for nodes' and clients' folders
 	Out   string    // for logs and results
+
+	Profiles bool // save a processor profile of each node that runs at the start
+
+	pids sync.Map // of the nodes that it has started
 }
 
 // Run returns when the rehearsal is over.
@@ -51,9 +56,23 @@ func (m *Machine) Run(ctx context.Context) error {
 	ctx, cancel := context.WithDeadline(ctx, m.Start.Add(m.Duration+lingerFor))
 	defer cancel()
 	var roles errgroup.Group
+	roles.Go(func() error { return m.measure(ctx) })
+	if m.Profiles {
+		roles.Go(func() error { return m.saveOwnProfile(ctx) })
+	}
+	nodes := m.replicas()
+	for i := range m.Seats {
+		nodes = append(nodes, m.seat(i, 0))
+	}
+	for _, n := range nodes {
+		if m.Profiles && hostOf(n.machine) == m.Host {
+			roles.Go(func() error { return m.saveProfile(ctx, n) })
+		}
+	}
 	for i, machine := range m.Seats {
 		if hostOf(machine) == m.Host {
 			roles.Go(func() error { return m.keepSeat(ctx, i) })
+			roles.Go(func() error { return m.timeArchive(ctx, i) })
 		}
 	}
 	for i, n := range m.replicas() {
@@ -72,6 +91,7 @@ func (m *Machine) Run(ctx context.Context) error {
 		defer listener.Close()
 		go bucket.Serve(listener, m.Expire) //nolint:errcheck // the nodes report a bucket that has failed
 		roles.Go(func() error { return m.operate(ctx) })
+		roles.Go(func() error { return m.countArchive(ctx) })
 	}
 	return roles.Wait()
 }
@@ -102,6 +122,7 @@ func (m *Machine) runNode(ctx context.Context, name string) (released bool, _ er
 	if err := errors.Join(err, cmd.Start()); err != nil {
 		return false, err
 	}
+	m.pids.Store(cmd.Process.Pid, nil)
 	for lines := bufio.NewScanner(stderr); lines.Scan(); {
 		if fmt.Fprintln(log, lines.Text()); strings.Contains(lines.Text(), releasedLine) {
 			released = cmd.Process.Kill() == nil
@@ -164,6 +185,7 @@ func (m *Machine) offerLoad(ctx context.Context, hospital int) error {
 	config := bench.Defaults()
 	config.Rate, config.Writers, config.Duration = share*m.Rate, max(1, int(share*float64(m.Writers))), m.Duration
 	config.Payload, config.Clients, config.Drain, config.Share = bench.Random, 1, drainFor, &bench.Share{Hospital: hospital, Start: m.Start}
+	config.Surge = m.Surge
 	config.Profile = func(string) (*client.Profile, error) { return m.profile(name) }
 	m.sleepUntil(ctx, -connectBefore)
 	load, err := bench.Start(ctx, config)

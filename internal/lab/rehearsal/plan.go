@@ -6,6 +6,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,10 +38,14 @@ type Plan struct {
 	Rate     float64
 	Writers  int // in all
 	Duration time.Duration
+	Surge    bench.Surge
 
 	ReplaceEvery time.Duration // the leader and one more; 0 is never
 	RestartEvery time.Duration // one hospital's node, each in turn; 0 is never
 	Retain       config.Size   `json:"-"` // the nodes' settings have it
+	Preallocate  config.Size   `json:"-"` // by acceptors and spares
+	Link         config.Size   `json:"-"` // bytes a second; 0 is the nodes' default
+	OneCopy      bool          `json:"-"`
 	Expire       time.Duration // of the archive's entries
 	Port         int           // the first of those used
 }
@@ -89,7 +94,12 @@ func (p *Plan) settings(n node) *config.File {
 	f := config.Defaults()
 	_, f.Site, _ = strings.Cut(n.machine, "@")
 	f.Replica, f.History.RetainBytes = !n.seatable, p.Retain
+	if n.seatable {
+		f.History.PreallocateBytes = p.Preallocate
+	}
 	f.History.Archive = fmt.Sprintf("%s&expire=%v", bucket.URL(net.JoinHostPort(hostOf(p.Desk), p.bucketPort())), p.Expire)
+	f.Link.Bytes = cmp.Or(p.Link, f.Link.Bytes)
+	f.Link.OneCopy = p.OneCopy
 	f.Peer.Advertise, f.Peer.Listen = n.address(0), fmt.Sprint(":", n.port)
 	f.Client.Advertise, f.Client.Listen = n.address(1), fmt.Sprint(":", n.port+1)
 	for i := range p.Seats {

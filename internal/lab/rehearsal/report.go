@@ -24,6 +24,9 @@ type Report struct {
 	Problems     []string      `json:"problems"`
 	Silent       []string      `json:"silent_replicas"`
 
+	Usage map[string]*Usage `json:"usage"` // by role
+	Archive
+
 	missing error
 }
 
@@ -31,6 +34,8 @@ type Report struct {
 func (p *Plan) Gather(dir string) (*Report, error) {
 	var desk Desk
 	var shares []*bench.Result
+	var usages []*Usage
+	var archives []*Archive
 	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
 		var into any
 		switch name := filepath.Base(path); {
@@ -39,6 +44,12 @@ func (p *Plan) Gather(dir string) (*Report, error) {
 		case strings.HasPrefix(name, "hospital-") && filepath.Ext(name) == ".json":
 			shares = append(shares, new(bench.Result))
 			into = shares[len(shares)-1]
+		case strings.HasPrefix(name, usagePrefix):
+			usages = append(usages, new(Usage))
+			into = usages[len(usages)-1]
+		case strings.HasPrefix(name, archivePrefix):
+			archives = append(archives, new(Archive))
+			into = archives[len(archives)-1]
 		default:
 			return err
 		}
@@ -48,7 +59,7 @@ func (p *Plan) Gather(dir string) (*Report, error) {
 	if err != nil || len(shares) == 0 {
 		return nil, errors.Join(err, fmt.Errorf("no hospital's results could be read below %s", dir))
 	}
-	r := &Report{Sum: bench.Add(shares), Replacements: desk.Replacements}
+	r := &Report{Sum: bench.Add(shares), Replacements: desk.Replacements, Usage: byRole(usages), Archive: joinArchives(archives)}
 	if len(shares) != len(p.Hospitals) || desk.Last == nil {
 		r.missing = fmt.Errorf("there are results from %d of %d hospitals, and from the desk: %v", len(shares), len(p.Hospitals), desk.Last != nil)
 	} else {

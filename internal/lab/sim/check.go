@@ -15,9 +15,11 @@ import (
 type checker struct {
 	err error // the first failure
 
-	log        []*ledger.Block   // each block that anyone has committed, from height 1
-	next       map[string]uint64 // each writer's next sequence number in that log
-	membership *state.Membership // at its end
+	log        []*ledger.Block             // each block that anyone has committed, from height 1
+	next       map[string]uint64           // each writer's next sequence number in that log
+	tails      map[string]tail             // each writer's, in that log
+	sentAfter  map[ledger.Hash]ledger.Hash // for each entry's leaf, that of the entry that its writer sent before it
+	membership *state.Membership           // at its end
 	charter    *ledger.Charter
 
 	lineage  *ledger.Lineage
@@ -29,10 +31,17 @@ type checker struct {
 	diverged bool // two nodes have committed different blocks
 }
 
+// A tail is the last entry of a writer, and the link after it.
+type tail struct {
+	leaf ledger.Hash
+	link ledger.WriterLink
+}
+
 func newChecker(genesis *ledger.Genesis) checker {
 	lineage := ledger.NewLineage(genesis)
 	return checker{
 		next: map[string]uint64{}, membership: state.New(lineage).Membership, charter: lineage.Charter(lineage.ID()),
+		tails: map[string]tail{}, sentAfter: map[ledger.Hash]ledger.Hash{},
 		lineage: lineage, syncedBy: map[ledger.Hash][]*Machine{}, record: newRecord(lineage),
 	}
 }
@@ -64,6 +73,10 @@ func (w *World) synced(m *Machine, hash ledger.Hash) {
 
 // observe checks a node's commits against everyone else's.
 func (w *World) observe(m *Machine, commits []chain.Commit) {
+	if m.hide != nil {
+		m.hide(commits)
+		return
+	}
 	for _, commit := range commits {
 		if commit.Skipped && commit.Blocks[0].Height > 1 && !m.booting {
 			w.Counts["snapshot install"]++
@@ -80,9 +93,6 @@ func (w *World) observe(m *Machine, commits []chain.Commit) {
 			}
 		}
 		w.read(m, commit)
-		for _, writer := range w.writers {
-			writer.observe(m, commit)
-		}
 	}
 	if len(commits) == 0 || w.err != nil {
 		return
@@ -111,6 +121,13 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 			w.fail("%v holds entry %d of %s after entry %d", b.Tip(), e.Sequence, e.Writer, w.next[e.Writer])
 		}
 		w.next[e.Writer] = e.Sequence
+		w.Counts[bytesCommitted] += len(w.entryAt(b.Block, position))
+		leaf := ledger.LeafHash(w.entryAt(b.Block, position))
+		before := w.tails[e.Writer]
+		if previous, honest := w.sentAfter[leaf]; honest && previous != before.leaf {
+			w.fail("%v holds entry %d of %s behind another than the one that was sent before it", b.Tip(), e.Sequence, e.Writer)
+		}
+		w.tails[e.Writer] = tail{leaf, before.link.Add(leaf)}
 	}
 	for i := range b.Changes {
 		membership, err := w.membership.With(&b.Changes[i], state.Place{Lineage: m.lineage, Charter: m.lineage.Charter(b.Charter), Height: b.Height})

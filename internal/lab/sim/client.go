@@ -1,98 +1,15 @@
 package sim
 
 import (
-	"crypto/ed25519"
-	"fmt"
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
-	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
-const (
-	maxInFlight   = 8
-	resendAfter   = 200 * time.Millisecond
-	oneEntryBytes = 60
-)
-
-// A writer stands in for a client that signs its own packs: it sends them to one
-// home, learns from that machine's commits, and moves on when they stop.
-type writer struct {
-	w           *World
-	id          string
-	key         ed25519.PrivateKey
-	header      ledger.PackHeader // of its last pack
-	gateway     *Machine
-	sent, acked uint64
-	movedAt     time.Duration
-}
-
-func (w *World) newWriter() *writer {
-	wr := &writer{w: w, id: fmt.Sprintf("w%d", len(w.writers)), key: w.newKey()}
-	wr.header.Signer = ledger.Enrolment{Role: ledger.RoleWriter, Name: "ward", Hospital: "mercy", Key: ledger.KeyOf(wr.key)}.Sign(w.root)
-	w.writers = append(w.writers, wr)
-	wr.resend()
-	return wr
-}
-
-func (wr *writer) append(n uint64) {
-	if wr.sent == wr.acked {
-		wr.movedAt = wr.w.now
-	}
-	wr.sent += n
-	wr.submit(wr.sent - n + 1)
-}
-
-func (wr *writer) resend() {
-	w := wr.w
-	w.after(resendAfter/4, wr.resend)
-	if wr.gateway == nil || wr.acked < wr.sent && w.now >= wr.movedAt+resendAfter {
-		// Now and then it tries a spare, or a node that has left.
-		choice := w.Members()
-		if w.chance(0.1) {
-			choice = w.machines
-		}
-		wr.gateway, wr.movedAt = choice[w.rng.IntN(len(choice))], w.now
-		wr.submit(wr.acked + 1)
-		// The log may hold all the entries already. A barrier brings the gateway a commit all the same.
-		m := wr.gateway
-		m.act(func() { m.toLeader(&paxos.Barrier{Barrier: state.Barrier{Gateway: m.Status().Seat}}) })
-	}
-}
-
-// submit signs a pack of the entries from first on, and gives it to the writer's home.
-func (wr *writer) submit(first uint64) {
-	w, m := wr.w, wr.gateway
-	var entries [][]byte
-	for sequence := first; sequence <= wr.sent; sequence++ {
-		entries = append(entries, ledger.Marshal(&ledger.Entry{Origin: "mercy", System: "ward", Writer: wr.id, Sequence: sequence, Payload: []byte(w.payload)}))
-	}
-	if len(entries) == 0 {
-		return
-	}
-	wr.header.Number, wr.header.Last = wr.header.Number+1, ledger.Height(len(w.log))+ledger.PackWindow/2
-	p, tree, err := pack.Make(w.lineage.ID(), wr.key, wr.header, entries, nil)
-	if err != nil {
-		panic(err)
-	}
-	w.made[p.ID()] = madePack{entries, tree}
-	m.act(func() { m.core.Submit(p) })
-}
-
-func (m *Machine) toLeader(message paxos.Message) {
-	m.w.send(m, paxos.Envelope{To: []ledger.Key{m.core.Leader().Node}, Message: message})
-}
-
-// observe takes any commit at the gateway as news of the log up to it.
-func (wr *writer) observe(m *Machine, commit chain.Commit) {
-	if m == wr.gateway && int(commit.Certificate.Tip.Height) == len(wr.w.log) && wr.w.next[wr.id] > wr.acked {
-		wr.acked, wr.movedAt = wr.w.next[wr.id], wr.w.now
-	}
-}
+// resendAfter is how often the operator repeats a request.
+const resendAfter = 200 * time.Millisecond
 
 // Append appends one entry, and reports whether it was acknowledged within the limit.
 func (w *World) Append(limit time.Duration) bool {

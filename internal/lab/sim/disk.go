@@ -76,7 +76,7 @@ func (d *disk) keep(write chain.Write) {
 }
 
 // read returns a few committed blocks, ending on a certified one.
-func (d *disk) read(from ledger.Height) (*ledger.Span, error) {
+func (d *disk) read(from ledger.Height, _ int) (*ledger.Span, error) {
 	var span *ledger.Span
 	var blocks []*ledger.Block
 	for height := from; d.committed[height] != nil && (span == nil || len(blocks) < 8); height++ {
@@ -108,7 +108,7 @@ func (d *disk) open() *chain.Disk {
 	if found.Snapshot != nil {
 		next = found.Snapshot.Height
 	}
-	for span, err := d.read(next); err == nil; span, err = d.read(next) {
+	for span, err := d.read(next, 0); err == nil; span, err = d.read(next, 0) {
 		found.Committed, next = append(found.Committed, *span), span.Certificate.Tip.Height+1
 	}
 	for _, write := range d.durable {

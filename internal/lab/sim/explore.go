@@ -46,6 +46,7 @@ func exploreWith(o Options, resizing bool) (counts map[string]int, err error) {
 	if shape.IntN(2) == 0 {
 		o.InlineBytes = 1
 	}
+	o.OneCopy = shape.IntN(3) == 0
 	e := &explorer{World: New(o), resizing: resizing}
 	for range 1 + e.rng.IntN(3) {
 		e.keepWriting(e.newWriter())
@@ -54,6 +55,7 @@ func exploreWith(o Options, resizing bool) (counts map[string]int, err error) {
 		e.storm()
 		e.calm()
 	}
+	e.sever()
 	e.maim()
 	e.checkDurability()
 	return e.Counts, e.Err()
@@ -85,11 +87,15 @@ func (e *explorer) storm() {
 		return true
 	}
 	e.writing = true
+	e.steady = e.chance(0.3)
 	gap := 50*time.Millisecond + e.upTo(time.Second)
 	for end := e.now + stormLasts; e.now < end && e.err == nil; {
 		e.Run(e.upTo(gap))
 		e.tidy()
 		e.fault()
+		if e.chance(0.15) {
+			e.cutSome(e.writers[e.rng.IntN(len(e.writers))], e.rng.Float64())
+		}
 		if e.resizing && e.chance(0.3) {
 			e.resize()
 		}
@@ -226,6 +232,7 @@ func (e *explorer) tidy() {
 func (e *explorer) calm() {
 	e.trace("calm")
 	e.weather, e.writing = fair, false
+	e.steady = true
 	e.Heal()
 	for _, m := range e.machines {
 		m.crashAtWrite = 0
@@ -273,7 +280,7 @@ func (e *explorer) maim() {
 			}
 		}
 	}
-	if !e.Append(healWithin) {
+	if !e.appendEverywhere(healWithin) {
 		e.fail("no progress in %v with a sound majority\n%s", healWithin, e.describe())
 	}
 }
@@ -290,6 +297,9 @@ func (w *World) describe() string {
 				fmt.Fprintf(&b, "    %q\n", s.Problems)
 			}
 		}
+	}
+	for _, wr := range w.writers {
+		fmt.Fprintln(&b, wr)
 	}
 	return b.String()
 }

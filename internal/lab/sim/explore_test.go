@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"runtime"
@@ -11,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/lab/slowtest"
 )
 
 var (
@@ -51,6 +54,7 @@ func explore(t *testing.T, play func(Options) (map[string]int, error)) map[strin
 }
 
 func TestExplore(t *testing.T) {
+	slowtest.Mark(t)
 	total := explore(t, Explore)
 	for _, what := range []string{"entry", "round", "snapshot install", "erase", "roll back", "released", "partition", "pause"} {
 		if total[what] == 0 && *seeds >= 100 {
@@ -59,7 +63,20 @@ func TestExplore(t *testing.T) {
 	}
 }
 
+// These are the first of TestExplore's histories, which are too few to hold a case of everything.
+func TestAFewHistories(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := Explore(Options{Seed: seed}); err != nil {
+				t.Errorf("%v\nreplay: go test ./internal/lab/sim -run 'TestExplore$' -seed %d -seeds 1 -narrate", err, seed)
+			}
+		})
+	}
+}
+
 func TestExploreResizing(t *testing.T) {
+	slowtest.Mark(t)
 	total := explore(t, func(o Options) (map[string]int, error) {
 		if *seeds == 100 && o.Seed >= 25 { // enough for every run of the tests
 			return map[string]int{}, nil
@@ -90,6 +107,26 @@ func TestRogues(t *testing.T) {
 	if total := explore(t, ExploreRogue); total["trick"] == 0 && *seeds >= 100 {
 		t.Error("no rogue played a trick")
 	}
+}
+
+func TestGhosts(t *testing.T) {
+	total := explore(t, ExploreGhost)
+	for _, what := range []string{"twin", "dropped, and committed by no honest node", "dropped, and committed by an honest node"} {
+		if total[what] == 0 && *seeds >= 100 {
+			t.Errorf("no history had a case of %q", what)
+		}
+	}
+}
+
+func TestANodeThatBelievesAGhostIsCaught(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(400) {
+		if _, err := ExploreGhost(Options{Seed: seed, Bug: BelieveCertificates}); err != nil {
+			t.Logf("seed %d: %.200v", seed, err)
+			return
+		}
+	}
+	t.Error("no check noticed")
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

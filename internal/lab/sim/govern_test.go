@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/ledger"
 )
 
@@ -83,7 +84,23 @@ var sitsOnIt = map[string]func(s story, liar, spare *Machine){
 // clings are the other ways in which a seated node can try to stay.
 var clings = map[string]func(s story, liar, spare *Machine){
 	"claims rounds, the lead and false tips": func(s story, liar, _ *Machine) { s.usurp(liar) },
-	"restarts without end":                   func(s story, liar, _ *Machine) { s.every(150*time.Millisecond, liar.restart) },
+	"shows the operator a commit that it hides from the acceptors": func(s story, liar, _ *Machine) {
+		var last *paxos.Heartbeat
+		height := ledger.Height(len(s.log))
+		s.Intercept = func(from, to *Machine, m paxos.Message) bool {
+			if heartbeat, ok := m.(*paxos.Heartbeat); ok && from == liar && heartbeat.IsLearner && heartbeat.Committed == height {
+				last = heartbeat
+			}
+			return from != liar || to == liar || is[*paxos.Propose](m)
+		}
+		s.await("a heartbeat", func() bool { return last != nil })
+		s.every(40*time.Millisecond, func() { s.tellAll(liar, last) })
+		liar.act(func() { liar.toLeader(&paxos.Barrier{Barrier: state.Barrier{Gateway: liar.Status().Seat}}) })
+		s.await("the hidden commit", func() bool { return len(s.log) > int(height) })
+		liar.PowerOff()
+		liar.refuses = false
+	},
+	"restarts without end": func(s story, liar, _ *Machine) { s.every(150*time.Millisecond, liar.restart) },
 	"takes the lead back, and keeps the request out": func(s story, liar, _ *Machine) {
 		s.censor(liar, func(_ *Machine, m paxos.Message) bool { return is[*paxos.Request](m) || is[*paxos.Transfer](m) })
 		s.every(20*time.Millisecond, func() {
@@ -91,6 +108,20 @@ var clings = map[string]func(s story, liar, spare *Machine){
 				s.transferLeadership(leader, liar)
 			}
 		})
+	},
+	"has had the others use up their bookings": func(s story, liar, _ *Machine) {
+		status := liar.Status()
+		transfer := &paxos.Transfer{Certified: status.Committed.Charter, Generation: status.Membership.Generation, Acceptors: s.charter.Acceptors.Nodes()}
+		liar.PowerOff()
+		s.every(100*time.Millisecond, func() { s.tellAll(liar, transfer) })
+		s.Intercept = func(from, to *Machine, m paxos.Message) bool {
+			if book, ok := m.(*paxos.Book); ok && to == liar {
+				higher := ledger.Round{Generation: book.Round.Generation, Number: book.Round.Number + 1}
+				s.after(0, func() { from.step(liar, &paxos.Heartbeat{NodeInfo: liar.nodeInfo, Highest: higher, Reply: true}) })
+			}
+			return true
+		}
+		s.Run(2 * time.Minute)
 	},
 	"opens round after round": func(s story, liar, _ *Machine) {
 		s.censor(liar, func(_ *Machine, m paxos.Message) bool { return is[*paxos.Transfer](m) })
@@ -114,6 +145,7 @@ func replaceDespite(t *testing.T, tricks map[string]func(story, *Machine, *Machi
 	for name, trick := range tricks {
 		for seed, acceptors := range []int{3, 5, 7, 3, 7} {
 			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
+				slowtest.MarkUnless(t, seed == 0)
 				s := tell(t, Options{Seed: uint64(seed), Acceptors: acceptors})
 				spare, liar, old := s.readySpare(), s.Leader(), pick(s)
 				s.liars[liar.Key()] = true
@@ -140,6 +172,36 @@ func TestALeaderCannotPreventItsOwnReplacement(t *testing.T) {
 
 func TestALeaderThatSitsOnAnothersReplacementIsDeposed(t *testing.T) {
 	replaceDespite(t, sitsOnIt, func(s story) *Machine { return s.followers()[0] })
+}
+
+// Of the two honest nodes, one has restarted and is behind, and the liar answers no fetch and names a tip that it never sends.
+// They need a vouch, and the operator takes a while over it, by when a campaign has tried the liar's answers.
+func TestALiarAmongThreeIsReplacedAfterALateVouch(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := tell(t, Options{Seed: seed, Acceptors: 3})
+			spare, liar, restarted := s.readySpare(), s.Leader(), s.followers()[0]
+			s.liars[liar.Key()] = true
+			restarted.PowerOff()
+			s.append()
+			s.censor(liar, func(to *Machine, m paxos.Message) bool {
+				withheld := is[*paxos.Fetch](m) || is[*paxos.Propose](m) || is[*paxos.PreVote](m) && to != liar
+				return withheld || is[*paxos.Request](m)
+			})
+			liar.act(func() { liar.toLeader(&paxos.Barrier{Barrier: state.Barrier{Gateway: liar.Status().Seat}}) })
+			restarted.Start()
+			request := s.Command(ledger.Replacing(liar.Name + "=" + spare.Name))
+			s.every(resendAfter, func() { s.hand(request) })
+			if s.Run(time.Duration(7+seed) * time.Second); !s.hasSeat(liar) {
+				t.Fatal("two nodes went on, though one disk of the two could be old")
+			}
+			s.every(200*time.Millisecond, func() { s.Vouch(restarted) })
+			if !s.Await(unseatWithin, func() bool { return !s.hasSeat(liar) }) {
+				t.Fatalf("%s still has a seat\n%s", liar.Name, s.describe())
+			}
+			s.append()
+		})
+	}
 }
 
 // Suspicion must cost nothing when nobody lies and a newcomer is merely absent.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -34,13 +35,19 @@ type Machine struct {
 	resumeAt     time.Duration
 	tickAt       time.Duration
 	skew         time.Duration // of its clock
+	gateway      *gateway      // of its process
 
-	behind       bool          // it says that it is seconds behind in gathering
+	behind       bool          // it says that it is seconds behind in fetching
+	reach        time.Duration // how far it says that it is from a majority; 0 is unknown
 	dispensable  ledger.Height // what it has verified in an archive, which is not simulated
 	crashAtWrite int           // if above 0, counts down the writes until it loses power
 	destroyed    bool
 	refuses      bool // connections while it is off, as a machine does whose process has ended
 	elsewhere    bool // it lives on in the other world of a fork
+
+	// Only a liar has these.
+	keepsSeat bool                 // across a restart
+	hide      func([]chain.Commit) // takes its commits, in place of the checker
 }
 
 // Key returns the node's identity.
@@ -67,7 +74,7 @@ func (m *Machine) Start() {
 	if w.Bug == GuessOldSeats && found.HardState == nil && len(m.incarnations) > 0 {
 		found.HardState = safety.NewHardState(m.incarnations[len(m.incarnations)-1])
 	}
-	if w.Bug != KeepSeat || len(m.incarnations) == 0 {
+	if w.Bug != KeepSeat && !m.keepsSeat || len(m.incarnations) == 0 {
 		m.incarnations = append(m.incarnations, ledger.Incarnation(w.rng.Uint64()))
 	}
 	m.lineage = ledger.NewLineage(w.genesis)
@@ -79,6 +86,7 @@ func (m *Machine) Start() {
 		core.Introduce(other.Key())
 	}
 	m.core, m.booting, m.resumeAt, m.tickAt = core, true, 0, 0
+	m.gateway = newGateway()
 	first := core.Effects()
 	w.observe(m, first.Commits)
 	m.write(first.Write, func() {
@@ -132,7 +140,9 @@ func (m *Machine) NoteEnded(other *Machine) { m.act(func() { m.core.NoteEnded(ot
 
 func (m *Machine) step(from *Machine, message paxos.Message) {
 	m.act(func() {
-		if err := m.core.Step(from.Key(), message); err != nil {
+		err := m.core.Step(from.Key(), message)
+		excused := errors.Is(err, paxos.ErrClock) && (from.skew-m.skew).Abs() > 24*time.Hour
+		if err != nil && !excused {
 			m.w.fail("%s refused a message of honest %s: %v", m.Name, from.Name, err)
 		}
 	})
@@ -159,6 +169,7 @@ func (m *Machine) act(f func()) {
 	w.signed(m, &effects)
 	w.reported(m, effects.Proofs)
 	w.observe(m, effects.Commits)
+	m.answerStreams(&effects)
 	if w.Bug == ForgetHardState {
 		effects.Write = slices.DeleteFunc(effects.Write, func(write chain.Write) bool { return write.HardState != nil })
 	}
@@ -250,16 +261,19 @@ func (m *Machine) backfill(core *paxos.Core) {
 	if self == nil || !self.HasRole() || w.now < m.resumeAt {
 		return
 	}
-	for height, n := m.holding().Through+1, 0; height <= m.disk.top && n < gatherBlocks && w.Bug != ClaimOutlines; height, n = height+1, n+1 {
-		m.gather(m.disk.committed[height])
+	for height, n := m.holding().Through+1, 0; height <= m.disk.top && n < fetchBlocks && w.Bug != ClaimOutlines; height, n = height+1, n+1 {
+		m.fetchBodies(m.disk.committed[height])
 	}
 	height := m.disk.from - 1
 	for n := 0; n < 16 && height > 0 && int(height) <= len(w.log); n, height = n+1, height-1 {
 		block := w.log[height-1]
+		if w.Bug == BelieveCertificates && w.ghost != nil && w.ghost.Height == height {
+			block = w.ghost
+		}
 		hash := block.Hash()
 		if !slices.ContainsFunc(w.machines, func(from *Machine) bool {
 			return from.core != nil && !w.cut[[2]*Machine{from, m}] && from.disk.blocks[hash] != nil
-		}) || !m.gather(block) {
+		}) || !m.fetchBodies(block) {
 			return
 		}
 		m.write([]chain.Write{{Block: block}, {Commit: &ledger.Span{Blocks: []*ledger.Block{block}}}}, func() {})

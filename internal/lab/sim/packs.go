@@ -7,12 +7,12 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// This file stands in for a machine's pack store, and for package gather.
+// This file stands in for a machine's pack store, and for the fetching of bodies.
 
-// gatherBlocks is how many blocks' packs a machine gathers at a time.
-const gatherBlocks = 16
+// fetchBlocks is how many blocks' packs a machine fetches at a time.
+const fetchBlocks = 16
 
-// A madePack is a pack as its maker knows it.
+// A madePack is a pack as its packer knows it.
 type madePack struct {
 	entries [][]byte
 	tree    ledger.Tree
@@ -59,8 +59,8 @@ func (m *Machine) canCopy(from *Machine, id ledger.Hash) bool {
 	return from != nil && from.core != nil && !m.w.cut[[2]*Machine{from, m}] && from.hasPack(id)
 }
 
-// gather copies the packs of a block that this machine lacks from machines in reach, and reports whether it has them all.
-func (m *Machine) gather(b *ledger.Block) bool {
+// fetchBodies copies the packs of a block that this machine lacks from machines in reach, and reports whether it has them all.
+func (m *Machine) fetchBodies(b *ledger.Block) bool {
 	whole := true
 	for i := range b.Packs {
 		if id := b.Packs[i].ID(); slices.ContainsFunc(m.w.machines, func(from *Machine) bool { return m.canCopy(from, id) }) {
@@ -82,5 +82,5 @@ func (m *Machine) holding() paxos.Holding {
 	for d.wholeThrough < d.top && !slices.ContainsFunc(d.committed[d.wholeThrough+1].Packs, lacks) {
 		d.wholeThrough++
 	}
-	return paxos.Holding{From: d.from, Through: d.wholeThrough, Evidence: true, Dispensable: m.dispensable, Behind: m.behind}
+	return paxos.Holding{From: d.from, Through: d.wholeThrough, Evidence: true, Dispensable: m.dispensable, Behind: m.behind, Reach: m.reach}
 }

@@ -27,6 +27,7 @@ type record struct {
 type reading struct {
 	chain.Commit
 	lineage *ledger.Lineage
+	by      *Machine
 }
 
 func newRecord(lineage *ledger.Lineage) *record {
@@ -58,11 +59,12 @@ func (r *record) reported(m *Machine, proofs ledger.Verdict) {
 	}
 }
 
-// checkProofs requires that those proofs hold, and accuse only liars.
+// checkProofs requires that those proofs hold, and accuse only liars, or an old disk of what is no lie.
 func (r *record) checkProofs(lineage *ledger.Lineage) error {
 	for _, proof := range r.proofs {
-		// Lost state and a wrong vouch may name an old disk or an operator, as judge allows.
-		if err := lineage.CheckProof(proof); err != nil || proof.Offence.Lie() && !r.liars[proof.Accused[0].Key] {
+		accused := proof.Accused[0].Key
+		guilty := r.liars[accused] || r.oldDisks[accused] && !proof.Offence.Lie()
+		if err := lineage.CheckProof(proof); err != nil || !guilty {
 			return errors.Join(fmt.Errorf("an honest node reports %s for %s", proof.Accused[0].Name, proof.Offence), err)
 		}
 	}
@@ -95,7 +97,7 @@ func (r *record) sent(from *Machine, message paxos.Message) {
 
 func (r *record) read(m *Machine, commit chain.Commit) {
 	if len(r.liars) > 0 && !r.liars[m.Key()] {
-		r.readings = append(r.readings, reading{commit, m.lineage})
+		r.readings = append(r.readings, reading{commit, m.lineage, m})
 	}
 }
 

@@ -3,14 +3,17 @@
 // and durability at every step, and a failure replays exactly.
 //
 // [Explore] plays a random history of crashes, [ExploreFork] one with two-faced nodes,
-// and [ExploreRogue] one with a node that sends arbitrary messages. The methods of [World] tell short stories.
+// [ExploreGhost] one with a leader that drops certified blocks, and [ExploreRogue] one with a node
+// that sends arbitrary messages. The methods of [World] tell short stories.
 //
 //	world.go, machine.go, disk.go   the network, the clock, and each node's process and disk
-//	packs.go                        each node's pack store, and gathering
-//	client.go                       the writers and the operator
+//	packs.go                        each node's pack store, and fetching
+//	writer.go, stream.go            the writers, which run the production router, and their streams to the acceptors
+//	client.go                       the operator
 //	check.go, record.go             what is checked at every step, and every statement ever signed
-//	explore.go                      random faults
+//	explore.go, sever.go            random faults, and the cuts across which every writer must go on
 //	fork.go, judge.go               random lies, and whether the audit names the right nodes
+//	ghost.go                        a leader that has blocks certified, and then drops them
 //	rogue.go, garble.go             one member that says anything at all
 package sim
 
@@ -25,9 +28,9 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/safety"
-	"example.com/kestrel/internal/datapath/mempool"
 	"example.com/kestrel/ledger"
 )
 
@@ -36,7 +39,8 @@ type Options struct {
 	Seed         uint64
 	Acceptors    int // each is a matchmaker too
 	ReplaceAfter time.Duration
-	InlineBytes  int // packs up to this size ride in their blocks; 0 means those of one entry
+	InlineBytes  int  // packs up to this size ride in their blocks; 0 means those of one entry
+	OneCopy      bool // writers send each pack to one acceptor, which makes the other copies
 	Bug          Bug
 	Trace        io.Writer // if set, is told what happens
 }
@@ -54,10 +58,14 @@ const (
 	HoldBeforeSync   Bug = "say that a pack is held before it is synced"
 	ClaimOutlines    Bug = "count a block as held without its packs"
 	LoseAnswers      Bug = "lose every stop"
+	SendNoLinks      Bug = "send entries without their links"
+
+	// BelieveCertificates does harm only with a liar, so it is for [ExploreGhost].
+	BelieveCertificates Bug = "copy any certified block as history"
 )
 
-// Bugs lists every planted bug.
-var Bugs = []Bug{SendBeforeSync, KeepSeat, ForgetHardState, GuessOldSeats, OverstateHolding, HoldBeforeSync, ClaimOutlines, LoseAnswers}
+// Bugs lists the planted bugs that need no liar.
+var Bugs = []Bug{SendBeforeSync, KeepSeat, ForgetHardState, GuessOldSeats, OverstateHolding, HoldBeforeSync, ClaimOutlines, LoseAnswers, SendNoLinks}
 
 // A World is a cluster and all around it.
 type World struct {
@@ -73,7 +81,9 @@ type World struct {
 	machines []*Machine
 	byKey    map[ledger.Key]*Machine
 	writers  []*writer
-	payload  string // of every entry
+	steady   bool          // writers do not crash, so only the router can end a stall
+	payload  string        // of every entry
+	ghost    *ledger.Block // a block that a liar has had certified, and has dropped
 
 	weather weather
 	cut     map[[2]*Machine]bool
@@ -222,13 +232,21 @@ func (w *World) Isolate(side ...*Machine) {
 }
 
 // Heal mends every cut.
-func (w *World) Heal() { clear(w.cut) }
+func (w *World) Heal() {
+	clear(w.cut)
+	for _, wr := range w.writers {
+		clear(wr.cuts)
+	}
+}
 
 // send carries a message as its bytes, so that the codecs are under test too.
 func (w *World) send(from *Machine, e paxos.Envelope) {
 	w.sent(from, e.Message)
 	if a, ok := e.Message.(*paxos.Answer); ok && w.Bug == LoseAnswers && a.Statement.Kind == ledger.KindStop {
 		return
+	}
+	if c, ok := e.Message.(*mempool.Copy); ok {
+		w.Counts[bytesSent] += len(e.To) * len(c.Pack.Body)
 	}
 	frame := paxos.Encode(e.Message)
 	for _, key := range e.To {

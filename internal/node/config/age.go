@@ -25,7 +25,13 @@ func (a *Age) Set(text string) error {
 	return nil
 }
 
-func (a Age) String() string { return time.Duration(a).String() }
+// String gives no age as "0", which a command's help knows not to show as a default.
+func (a Age) String() string {
+	if a == 0 {
+		return "0"
+	}
+	return time.Duration(a).String()
+}
 
 // Type names the value in a command's help.
 func (*Age) Type() string { return "age" }
@@ -34,4 +40,4 @@ func (*Age) Type() string { return "age" }
 func (a *Age) UnmarshalText(text []byte) error { return a.Set(string(text)) }
 
 // MarshalText writes an age in a file.
-func (a Age) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+func (a Age) MarshalText() ([]byte, error) { return []byte(time.Duration(a).String()), nil }

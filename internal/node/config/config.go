@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/kestrel/internal/cluster/budget"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/ledger"
 )
 
@@ -34,12 +34,20 @@ type Node struct {
 	Site         string        // replicas prefer parents of their own; empty means the hospital
 	ReplaceAfter time.Duration // how long a member may be dead before a spare takes over; 0 is never
 
-	Rates budget.Rates // of each client's key; a zero stands for the default
+	AccessFile      string // the record of access; empty if none is kept
+	AccessBytes     int64  // how much of it to keep
+	OneCopy         bool   // send each pack to one acceptor, which makes the other copies
+	ForwardNone     bool   // pass no bodies on to other replicas
+	LinkBytes       int64  // a second, each way
+	BackgroundBytes int64  // a second, at most
 
-	RetainBytes int64         // 0 is no limit
-	RetainAge   time.Duration // 0 is no limit
-	Discard     bool          // entries beyond retention may be lost for good
-	Archive     string        // a URL, or empty
+	Rates budget.Rates // of each key; a zero stands for the default
+
+	PreallocateBytes int64         // of files that a new node writes in advance
+	RetainBytes      int64         // 0 is no limit
+	RetainAge        time.Duration // 0 is no limit
+	Discard          bool          // entries beyond retention may be lost for good
+	Archive          string        // a URL, or empty
 
 	IndexEntries uint64 // how many of the latest entries the index of keys covers; 0 is all
 }
@@ -86,14 +94,24 @@ func (f *File) load(dir string) (*Node, error) {
 	case credentials.Teach(ledger.NewLineage(genesis)) != nil:
 		return nil, errors.New("genesis and root are of different consortiums: use the files that were issued together")
 	}
+	accessFile := f.Access.File
+	if accessFile != "" {
+		accessFile = resolve(accessFile)
+	}
 	return &Node{
 		Name: credentials.Name, Genesis: genesis, Credentials: credentials, DataDir: dataDir,
 		PeerListen: f.Peer.Listen, PeerAdvertise: f.Peer.Advertise,
 		ClientListen: f.Client.Listen, ClientAdvertise: f.Client.Advertise,
 		MetricsListen: f.Metrics.Listen, Seeds: f.Peer.Seeds,
+		AccessFile: accessFile, AccessBytes: int64(f.Access.MaxBytes),
 		Replica: f.Replica, GatewayOnly: f.GatewayOnly, Site: f.Site, ReplaceAfter: f.ReplaceAfter,
-		Rates:       budget.Rates{AppendBytes: int(f.Limits.AppendBytes), ReadBytes: int(f.Limits.ReadBytes), Calls: f.Limits.Calls},
-		RetainBytes: int64(f.History.RetainBytes), RetainAge: time.Duration(f.History.RetainAge),
+		OneCopy: f.Link.OneCopy, ForwardNone: f.Link.ForwardNone, LinkBytes: int64(f.Link.Bytes), BackgroundBytes: int64(f.Link.BackgroundBytes),
+		Rates: budget.Rates{
+			AppendBytes: int(f.Limits.AppendBytes), ReadBytes: int(f.Limits.ReadBytes), Calls: f.Limits.Calls, Packs: f.Limits.Packs,
+			NodeMessages: f.Limits.NodeMessages, NodeFetchBytes: int(f.Limits.NodeFetchBytes),
+		},
+		PreallocateBytes: int64(f.History.PreallocateBytes),
+		RetainBytes:      int64(f.History.RetainBytes), RetainAge: time.Duration(f.History.RetainAge),
 		Discard: f.History.Discard, Archive: f.History.Archive, IndexEntries: f.Index.RetainEntries,
 	}, nil
 }

@@ -21,7 +21,9 @@ func TestEverySettingSurvivesTheFile(t *testing.T) {
 	f.Peer.Seeds, f.Metrics.Listen = []string{"a:1", "[::1]:2"}, "127.0.0.1:7402"
 	f.History.RetainBytes, f.History.RetainAge = 3<<30+1, Age(72*time.Hour)
 	f.History.Archive, f.History.Discard = "s3://bucket/log", true
-	if got, err := parse(f.Encode()); err != nil || !reflect.DeepEqual(got, f) {
+	f.Limits.NodeMessages = 7
+	f.Limits.NodeFetchBytes = 1 << 20
+	if got, err := Parse(f.Encode()); err != nil || !reflect.DeepEqual(got, f) {
 		t.Errorf("read back %+v, %v\nwant %+v", got, err, f)
 	}
 }
@@ -41,7 +43,7 @@ func TestAMistakeIsNamedWithItsCure(t *testing.T) {
 		{`archive = ""`, `archive = "/mnt/archive"`, "file:///PATH"},
 		{`discard = false`, `discard = true`, "set retain_bytes"},
 	} {
-		_, err := parse([]byte(strings.Replace(string(sample().Encode()), c.old, c.mistake, 1)))
+		_, err := Parse([]byte(strings.Replace(string(sample().Encode()), c.old, c.mistake, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.says) {
 			t.Errorf("%s: got %v, want %q", c.mistake, err, c.says)
 		}
@@ -65,8 +67,8 @@ func TestSizes(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(sample().Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if file, err := parse(data); err == nil {
-			if _, err := parse(file.Encode()); err != nil {
+		if file, err := Parse(data); err == nil {
+			if _, err := Parse(file.Encode()); err != nil {
 				t.Errorf("a file that passed does not when written again: %v", err)
 			}
 		}

@@ -21,6 +21,9 @@ import (
 // leastDuration catches a number without a unit, which would be nanoseconds.
 const leastDuration = 100 * time.Millisecond
 
+// defaultReplaceAfter outlasts a reboot, so that a node is not replaced for one.
+const defaultReplaceAfter = 5 * time.Minute
+
 // File is a configuration file as written. Relative paths start from its folder.
 type File struct {
 	Genesis     string `toml:"genesis"`
@@ -47,16 +50,31 @@ type File struct {
 	Metrics struct {
 		Listen string `toml:"listen"`
 	} `toml:"metrics"`
+	Access struct {
+		File     string `toml:"file"`
+		MaxBytes Size   `toml:"max_bytes"`
+	} `toml:"access"`
+	Link struct {
+		Bytes           Size `toml:"bytes_per_second"`
+		BackgroundBytes Size `toml:"background_bytes_per_second"`
+		OneCopy         bool `toml:"one_copy"`
+		ForwardNone     bool `toml:"forward_none"`
+	} `toml:"link"`
 	Limits struct {
 		AppendBytes Size `toml:"append_bytes_per_second"`
 		ReadBytes   Size `toml:"read_bytes_per_second"`
 		Calls       int  `toml:"calls_per_second"`
+		Packs       int  `toml:"packs_per_second"`
+
+		NodeMessages   int  `toml:"node_messages_per_second"`
+		NodeFetchBytes Size `toml:"node_fetch_bytes_per_second"`
 	} `toml:"limits"`
 	History struct {
-		RetainBytes Size   `toml:"retain_bytes"`
-		RetainAge   Age    `toml:"retain_age"`
-		Archive     string `toml:"archive"`
-		Discard     bool   `toml:"discard"`
+		PreallocateBytes Size   `toml:"preallocate_bytes"`
+		RetainBytes      Size   `toml:"retain_bytes"`
+		RetainAge        Age    `toml:"retain_age"`
+		Archive          string `toml:"archive"`
+		Discard          bool   `toml:"discard"`
 	} `toml:"history"`
 	Index struct {
 		RetainEntries uint64 `toml:"retain_entries"`
@@ -67,8 +85,11 @@ type File struct {
 func Defaults() *File {
 	f := &File{
 		Genesis: "genesis.json", Root: "root.pem", Certificate: "certificate.pem", Key: "key.pem", Enrolment: "enrolment.json",
-		DataDir: "data", ReplaceAfter: 5 * time.Minute,
+		DataDir: "data", ReplaceAfter: defaultReplaceAfter,
 	}
+	f.Access.MaxBytes = 1 << 30 // a quarter of an hour of one key's lookups at its limit
+	f.Link.Bytes = 280 << 20    // what 2.5 Gbit/s carries
+	f.Link.BackgroundBytes = 48 << 20
 	f.Index.RetainEntries = 20e9 // two days of an unbroken peak
 	return f
 }
@@ -79,14 +100,15 @@ func Read(path string) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: `kestrel node init` writes a configuration file", err)
 	}
-	f, err := parse(data)
+	f, err := Parse(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return f, nil
 }
 
-func parse(data []byte) (*File, error) {
+// Parse reads and checks the text of a configuration file.
+func Parse(data []byte) (*File, error) {
 	f := Defaults()
 	meta, err := toml.Decode(string(data), f)
 	if err != nil {
@@ -123,8 +145,20 @@ func (f *File) Check() error {
 	if len(f.Site) > ledger.MaxStringBytes {
 		report("site", fmt.Errorf("it may have %d bytes", ledger.MaxStringBytes))
 	}
+	if f.Access.File != "" && f.Access.MaxBytes < 1<<20 {
+		report("access.max_bytes", errors.New("it must be at least 1MiB"))
+	}
+	if f.Link.Bytes <= 0 || f.Link.BackgroundBytes <= 0 {
+		report("link", errors.New(`its rates must be above zero, as in "280MiB"`))
+	}
 	if f.Limits.Calls < 0 {
 		report("limits.calls_per_second", errors.New("it is negative"))
+	}
+	if f.Limits.Packs < 0 {
+		report("limits.packs_per_second", errors.New("it is negative"))
+	}
+	if f.Limits.NodeMessages < 0 {
+		report("limits.node_messages_per_second", errors.New("it is negative"))
 	}
 	report("replace_after", checkDuration(f.ReplaceAfter))
 	report("history.retain_age", checkDuration(time.Duration(f.History.RetainAge)))

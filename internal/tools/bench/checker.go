@@ -110,7 +110,8 @@ func (c *checker) ack(t *track, sequence uint64, at ledger.Position) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a := t.pending[sequence]
-	a.acked, a.ackedAt = true, at
+	a.acked = true
+	a.ackedAt = at
 	c.update(t, sequence, a)
 }
 
@@ -142,7 +143,9 @@ func (c *checker) see(e *client.Entry) {
 	case e.Sequence < t.seen:
 		c.fault(t, e.Sequence, &a, "out of order: position %d holds it, after entry %d", e.Position, t.seen)
 	}
-	a.seen, a.seenAt, t.seen = true, e.Position, max(t.seen, e.Sequence)
+	a.seen = true
+	a.seenAt = e.Position
+	t.seen = max(t.seen, e.Sequence)
 	c.update(t, e.Sequence, a)
 }
 

@@ -27,6 +27,7 @@ type Config struct {
 	// Conditional gives half of the appends a condition, and puts a tenth of those on a few keys. A refusal counts as an acknowledgement.
 	Conditional bool
 	Clients     int // among which the hospitals are shared out
+	Surge       Surge
 
 	// Drain is how long the last appends may take once the load has ended. It
 	// also bounds connecting, and any pause in the reading that follows.
@@ -68,7 +69,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.Rate, "rate", c.Rate, "mean appends a second; 0 is as fast as it will go")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "how long to offer load")
 	flags.StringVar((*string)(&c.Payload), "payload", string(c.Payload), "orders (JSON) or random (incompressible)")
-	flags.BoolVar(&c.Conditional, "conditional", c.Conditional, "give half of the appends a condition, with a few keys very busy; a refusal counts as an answer")
+	flags.BoolVar(&c.Conditional, "conditional", c.Conditional,
+		"give half of the appends a condition, with a few keys very busy; a refusal counts as an answer")
 	flags.IntVar(&c.Writers, "writers", c.Writers, "ordered sequences of appends, shared out among the hospitals")
 	flags.IntVar(&c.Clients, "clients", c.Clients, "connections to the cluster, among which the hospitals are shared out")
 	flags.BoolVar(&c.ReadLater, "read-later", c.ReadLater, "check the answers after the load instead of during it; the log must keep them all")

@@ -44,7 +44,8 @@ func (d dialled) newWriter(ctx context.Context) (writerName, sendFunc, error) {
 // no timeout: an append waits for as long as the run lasts, and its wait is counted.
 func connect(ctx context.Context, config *Config) (_ []connection, log ledger.Hash, _ error) {
 	connections := make([]connection, config.Clients+1+len(config.Watch))
-	profiles, origins := make([]*client.Profile, len(connections)), make([]string, len(connections))
+	profiles := make([]*client.Profile, len(connections))
+	origins := make([]string, len(connections))
 	for i := range profiles {
 		profile, err := config.Profile(HospitalName(i % config.Clients))
 		if err != nil {
@@ -54,8 +55,13 @@ func connect(ctx context.Context, config *Config) (_ []connection, log ledger.Ha
 		if err != nil {
 			return nil, log, err
 		}
-		profiles[i], origins[i], log = profile, identity.Hospital, profile.Genesis.ID()
+		profiles[i] = profile
+		origins[i] = identity.Hospital
+		log = profile.Genesis.ID()
 	}
+	// The cluster's time to answer begins only now. The lab enrols a hospital to get its profile, which takes many syncs.
+	ctx, cancel := context.WithTimeout(ctx, config.Drain)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for i, profile := range profiles {
 		group.Go(func() error {

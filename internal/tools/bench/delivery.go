@@ -170,7 +170,8 @@ func (l *Load) awaitWatchers(ctx context.Context) {
 		since := time.Now()
 		await(ctx, func() bool {
 			if next := l.delivery.readers[i].next.Load(); next > reached {
-				reached, since = next, time.Now()
+				reached = next
+				since = time.Now()
 			}
 			return reached >= end || time.Since(since) > l.config.Drain
 		})

@@ -31,14 +31,16 @@ func ceilingOf(bucket int) time.Duration {
 
 func (h *histogram) add(wait time.Duration, times uint64) {
 	*grown(&h.buckets, bucketOf(wait)) += times
-	h.count, h.longest = h.count+times, max(h.longest, wait)
+	h.count += times
+	h.longest = max(h.longest, wait)
 }
 
 func (h *histogram) merge(other *histogram) {
 	for bucket, times := range other.buckets {
 		*grown(&h.buckets, bucket) += times
 	}
-	h.count, h.longest = h.count+other.count, max(h.longest, other.longest)
+	h.count += other.count
+	h.longest = max(h.longest, other.longest)
 }
 
 // percentile returns the least wait that the given percentage of waits do not exceed.

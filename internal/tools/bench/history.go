@@ -55,7 +55,8 @@ func (h *history) answered(line *appendLine, receipt *ledger.Receipt, err error)
 	if h == nil {
 		return
 	}
-	line.End, line.Error = h.file.Now(), historyfile.Word(err)
+	line.End = h.file.Now()
+	line.Error = historyfile.Word(err)
 	if err == nil {
 		line.Position = &receipt.Position
 	}

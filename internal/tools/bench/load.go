@@ -31,6 +31,7 @@ type Load struct {
 	end         atomic.Int64 // nothing is due from this time on
 
 	offered, acked, failed atomic.Uint64
+	readerLag              atomic.Int64 // the greatest age of a block when the checking reader came to it
 
 	meter    meter
 	checker  *checker
@@ -51,9 +52,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	if err := config.Check(); err != nil {
 		return nil, err
 	}
-	dialling, cancel := context.WithTimeout(ctx, config.Drain)
-	defer cancel()
-	connections, log, err := connect(dialling, &config)
+	connections, log, err := connect(ctx, &config)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +66,8 @@ func start(ctx context.Context, config Config, connections []connection, log led
 	var lanes []*lane
 	from, err := l.findEnd(preparing)
 	if err == nil {
-		l.checker, l.delivery = newChecker(from), newDelivery(&config, from)
+		l.checker = newChecker(from)
+		l.delivery = newDelivery(&config, from)
 		lanes, err = l.newLanes(preparing)
 	}
 	if err != nil {
@@ -156,7 +156,9 @@ func (l *Load) run(ctx context.Context, lanes []*lane, from ledger.Position) *Re
 	}
 	r := &Result{Verdict: l.checker.finish(whole), failure: l.failure}
 	r.Figures, r.Series = l.meter.figures(l.duration(), l.deadline())
-	r.FreshReads, r.FreshP99MS = l.freshWaits.count, Milliseconds(l.freshWaits.percentile(99))
+	r.FreshP99MS = Milliseconds(l.freshWaits.percentile(99))
+	r.FreshReads = l.freshWaits.count
+	r.ReaderLagMaxMS = Milliseconds(time.Duration(l.readerLag.Load()))
 	if l.config.Share != nil {
 		r.Tally = l.tally(r)
 		return r

@@ -73,20 +73,25 @@ func (m *meter) ack(due, at time.Duration) {
 	t := grown(&m.ticks, int(at/tickLength))
 	t.acked++
 	if t.acked == 1 {
-		t.first, t.oldest = at, due
+		t.first = at
+		t.oldest = due
 	}
-	t.first, t.last, t.oldest = min(t.first, at), max(t.last, at), min(t.oldest, due)
+	t.first = min(t.first, at)
+	t.last = max(t.last, at)
+	t.oldest = min(t.oldest, due)
 }
 
 // second describes second n. An append that is still unacknowledged has waited until now.
 func (m *meter) second(n int, now time.Duration) (Second, *histogram) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s, waits := Second{Second: n}, new(histogram)
+	s := Second{Second: n}
+	waits := new(histogram)
 	waits.merge(grown(&m.waits, n))
 	for i := n * ticksPerSec; i < min((n+1)*ticksPerSec, len(m.ticks)); i++ {
 		t := &m.ticks[i]
-		s.Offered, s.Acked = s.Offered+uint64(t.offered), s.Acked+uint64(t.acked)
+		s.Offered += uint64(t.offered)
+		s.Acked += uint64(t.acked)
 		if t.offered > t.served {
 			waits.add(now-time.Duration(i)*tickLength, uint64(t.offered-t.served))
 		}
@@ -105,7 +110,8 @@ func (m *meter) figures(duration, deadline time.Duration) (Figures, []Second) {
 	)
 	for n := 0; time.Duration(n)*time.Second < duration; n++ {
 		s, waits := m.second(n, deadline)
-		seconds, f.WorstSecondP99MS = append(seconds, s), max(f.WorstSecondP99MS, s.P99MS)
+		seconds = append(seconds, s)
+		f.WorstSecondP99MS = max(f.WorstSecondP99MS, s.P99MS)
 		all.merge(waits)
 	}
 	m.mu.Lock()
@@ -127,16 +133,19 @@ type runningTotal []uint64
 func (r runningTotal) before(t time.Duration) uint64 { return r[min(int(t/tickLength), len(r)-1)] }
 
 func (m *meter) totals() (offered, acked runningTotal) {
-	offered, acked = make(runningTotal, len(m.ticks)+1), make(runningTotal, len(m.ticks)+1)
+	offered = make(runningTotal, len(m.ticks)+1)
+	acked = make(runningTotal, len(m.ticks)+1)
 	for i, t := range m.ticks {
-		offered[i+1], acked[i+1] = offered[i]+uint64(t.offered), acked[i]+uint64(t.acked)
+		offered[i+1] = offered[i] + uint64(t.offered)
+		acked[i+1] = acked[i] + uint64(t.acked)
 	}
 	return offered, acked
 }
 
 // worstWindow compares what was due in each window with what was acknowledged one median wait later.
 func worstWindow(offered, acked runningTotal, duration, median time.Duration) float64 {
-	width, worst := min(window, duration), math.Inf(1)
+	width := min(window, duration)
+	worst := math.Inf(1)
 	for from := time.Duration(0); from+width <= duration; from += windowStep {
 		if due := offered.before(from+width) - offered.before(from); due > 0 {
 			worst = min(worst, float64(acked.before(from+median+width)-acked.before(from+median))/float64(due))
@@ -161,7 +170,8 @@ func (m *meter) longestGap(deadline time.Duration) (longest time.Duration) {
 	for i := len(m.ticks) - 1; i >= 0; i-- {
 		if t := &m.ticks[i]; t.acked > 0 {
 			longest = max(longest, end-max(t.last, oldest))
-			end, oldest = t.first, min(oldest, t.oldest)
+			end = t.first
+			oldest = min(oldest, t.oldest)
 		}
 	}
 	return max(longest, end-oldest)

@@ -77,7 +77,8 @@ func (s *source) document(b []byte, size int, e event, hospital int, patient str
 		b = append(number(number(b, `.`, s.random.IntN(10)), `,"minutes_ago":`, s.random.IntN(1440)), '}')
 	}
 	b = append(b, `],"note":"`...)
-	for end -= len(`"}`); len(b) < end; {
+	end -= len(`"}`)
+	for len(b) < end {
 		remark := s.pick(remarks)
 		b = append(b, remark[:min(len(remark), end-len(b))]...)
 	}

@@ -27,10 +27,15 @@ func (l *Load) follow(ctx context.Context, from ledger.Position) {
 	if share := l.config.Share; share != nil {
 		query.Origin = HospitalName(share.Hospital)
 	}
+	var blockTime time.Time
 	for e, err := range reader.Read(ctx, query) {
 		if err != nil {
 			cause = err
 			break
+		}
+		if !e.Time.Equal(blockTime) {
+			blockTime = e.Time
+			l.readerLag.Store(max(l.readerLag.Load(), int64(time.Since(blockTime))))
 		}
 		l.history.read(&e)
 		l.checker.see(&e)
@@ -120,7 +125,8 @@ func (l *Load) catchUp(ctx context.Context, followed <-chan struct{}) bool {
 		case read >= end:
 			return true
 		case read > reached:
-			reached, since = read, time.Now()
+			reached = read
+			since = time.Now()
 		case time.Since(since) > l.config.Drain:
 			l.fail(fmt.Errorf("the reader stopped at position %d of %d", read, end))
 			return false

@@ -22,11 +22,14 @@ func schedule(random *rand.Rand, rate float64, duration time.Duration) iter.Seq[
 	return func(yield func(time.Duration) bool) {
 		total := math.Round(rate * duration.Seconds())
 		periods := max(1, math.Round(float64(duration)/float64(burstPeriod)))
-		current, burstAt, bursts := -1.0, 0.0, rand.New(rand.NewPCG(random.Uint64(), 0))
+		current := -1.0
+		burstAt := 0.0
+		bursts := rand.New(rand.NewPCG(random.Uint64(), 0))
 		for i := 0.0; i < total; i++ {
 			period, share := math.Modf((i + random.Float64()) / total * periods)
 			if period != current {
-				current, burstAt = period, bursts.Float64()*(1-burstShare)
+				current = period
+				burstAt = bursts.Float64() * (1 - burstShare)
 			}
 			due := time.Duration((period + warp(share, burstAt)) / periods * float64(duration))
 			if !yield(min(due, duration-1)) {
@@ -46,5 +49,24 @@ func warp(share, burstAt float64) float64 {
 		return burstAt + (share-before)/burstRate
 	default:
 		return burstAt + burstShare + (share-before-during)/calmRate
+	}
+}
+
+// A Surge multiplies the rate for a part of a run.
+type Surge struct {
+	At, For time.Duration
+	Times   float64
+}
+
+func (s Surge) schedule(random *rand.Rand, rate float64, duration time.Duration) iter.Seq[time.Duration] {
+	edges := []time.Duration{0, min(s.At, duration), min(s.At+s.For, duration), duration}
+	return func(yield func(time.Duration) bool) {
+		for i, times := range []float64{1, s.Times, 1} {
+			for due := range schedule(random, times*rate, edges[i+1]-edges[i]) {
+				if !yield(edges[i] + due) {
+					return
+				}
+			}
+		}
 	}
 }

@@ -96,7 +96,8 @@ func (l *Load) tally(r *Result) *Tally {
 	}
 	for n := range r.Series {
 		_, waits := l.meter.second(n, l.deadline())
-		t.Waits, t.Delivery = append(t.Waits, countsOf(waits)), append(t.Delivery, countsOf(grown(&l.markWaits, n)))
+		t.Waits = append(t.Waits, countsOf(waits))
+		t.Delivery = append(t.Delivery, countsOf(grown(&l.markWaits, n)))
 	}
 	if r.failure != nil {
 		t.Failure = r.failure.Error()
@@ -121,25 +122,36 @@ func Add(shares []*Result) *Sum {
 	for _, r := range shares {
 		t := r.Tally
 		duration = max(duration, t.Duration)
-		sum.Offered, sum.Acked, sum.Unacked, sum.FreshReads = sum.Offered+r.Offered, sum.Acked+r.Acked, sum.Unacked+r.Unacked, sum.FreshReads+r.FreshReads
-		sum.Wrong, sum.Unchecked, sum.StaleReads = sum.Wrong+r.Wrong, sum.Unchecked+r.Unchecked, sum.StaleReads+r.StaleReads
-		sum.OfferedPerS, sum.AckedPerS, sum.Findings = sum.OfferedPerS+r.OfferedPerS, sum.AckedPerS+r.AckedPerS, append(sum.Findings, r.Findings...)
+		sum.Offered += r.Offered
+		sum.Acked += r.Acked
+		sum.Unacked += r.Unacked
+		sum.FreshReads += r.FreshReads
+		sum.Wrong += r.Wrong
+		sum.Unchecked += r.Unchecked
+		sum.StaleReads += r.StaleReads
+		sum.OfferedPerS += r.OfferedPerS
+		sum.AckedPerS += r.AckedPerS
+		sum.Findings = append(sum.Findings, r.Findings...)
 		for step := range t.Offered {
 			tick := grown(&m.ticks, step*int(windowStep/tickLength))
-			tick.offered, tick.served, tick.acked = tick.offered+t.Offered[step], tick.served+t.Offered[step], tick.acked+t.Acked[step]
+			tick.offered += t.Offered[step]
+			tick.served += t.Offered[step]
+			tick.acked += t.Acked[step]
 		}
 		for n := range t.Waits { // these count the appends that were never acknowledged too
 			t.Waits[n].addTo(grown(&m.waits, n))
 			t.Delivery[n].addTo(grown(&delivery, n))
 		}
-		if t.Fresh.addTo(&fresh); t.Failure != "" {
+		t.Fresh.addTo(&fresh)
+		if t.Failure != "" {
 			sum.failure = errors.Join(sum.failure, errors.New(t.Failure))
 		}
 	}
 	for n := range m.waits {
 		s, waits := m.second(n, 0)
 		s.DeliveryMaxMS = Milliseconds(delivery[n].longest)
-		sum.Series, sum.WorstSecondP99MS = append(sum.Series, s), max(sum.WorstSecondP99MS, s.P99MS)
+		sum.Series = append(sum.Series, s)
+		sum.WorstSecondP99MS = max(sum.WorstSecondP99MS, s.P99MS)
 		all.merge(waits)
 		allDelivery.merge(&delivery[n])
 	}

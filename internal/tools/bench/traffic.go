@@ -40,7 +40,8 @@ var hospitalNames, hospitalShares = func() (names [Hospitals]string, running [Ho
 	total := 0.0
 	for i := range Hospitals {
 		total += 1 / float64(i+1)
-		names[i], running[i] = fmt.Sprintf("hospital-%02d", i+1), total
+		names[i] = fmt.Sprintf("hospital-%02d", i+1)
+		running[i] = total
 	}
 	return names, running
 }()
@@ -99,7 +100,8 @@ func (s *source) nextEvent(hospital int) (event, order) {
 	}
 	i, last := s.random.IntN(len(open)), len(open)-1
 	o := open[i]
-	open[i], s.open[hospital] = open[last], open[:last]
+	s.open[hospital] = open[:last]
+	open[i] = open[last]
 	if s.random.IntN(10) == 0 {
 		return cancelled, o
 	}

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"example.com/kestrel/ledger"
 )
 
@@ -22,8 +20,8 @@ const (
 	maxInFlight = 1 << 14
 	maxLag      = 1 << 17
 
-	// minNap keeps the schedule from making a system call for each append.
-	minNap = 200 * time.Microsecond
+	// minNap keeps the schedule from waking threads for each append. An append that it delays is timed from when it was due.
+	minNap = time.Millisecond
 )
 
 // A lane sends the appends of one client's hospitals.
@@ -78,6 +76,9 @@ func (l *Load) pace(ctx context.Context, lanes []*lane) {
 		timing = rand.New(rand.NewPCG(uint64(share.Start.Unix()), 0))
 	}
 	times := schedule(timing, l.config.Rate, l.config.Duration)
+	if l.config.Surge.For > 0 {
+		times = l.config.Surge.schedule(timing, l.config.Rate, l.config.Duration)
+	}
 	if l.config.Rate == 0 {
 		times = func(yield func(time.Duration) bool) {
 			for l.awaitRoom(ctx) && yield(l.Elapsed()) {
@@ -94,7 +95,9 @@ func (l *Load) pace(ctx context.Context, lanes []*lane) {
 		w := pickWriter(random, hospital, l.config.Writers)
 		marked := l.delivery.marks(due)
 		if share := l.config.Share; share != nil {
-			hospital, w, marked = share.Hospital, random.IntN(l.config.Writers), share.marks(due)
+			hospital = share.Hospital
+			w = random.IntN(l.config.Writers)
+			marked = share.marks(due)
 		}
 		lanes[laneOf(w, len(lanes))].jobs <- job{due, hospital, w, marked}
 	}
@@ -124,12 +127,18 @@ func (l *Load) awaitDue(ctx context.Context, due time.Duration) bool {
 		case wait > 2*time.Millisecond:
 			time.Sleep(min(wait-1500*time.Microsecond, 10*pollInterval))
 		default:
-			// Go's timers may be a millisecond late, which is about a whole append's wait.
-			nap := unix.NsecToTimeval(int64(max(wait, minNap)))
-			_, _ = unix.Select(0, nil, nil, nil, &nap) // an interrupted nap is only shorter
+			nap(max(wait, l.leastNap()))
 		}
 	}
 	return false
+}
+
+// leastNap is zero if appends are further apart than minNap in any case.
+func (l *Load) leastNap() time.Duration {
+	if l.config.Rate*minNap.Seconds() < 1 {
+		return 0
+	}
+	return minNap
 }
 
 func (l *Load) send(ctx context.Context, lane *lane) {
@@ -145,7 +154,8 @@ func (l *Load) send(ctx context.Context, lane *lane) {
 		key, payload = source.next(payload[:0], j.hospital, l.start.Add(j.due))
 		var since *ledger.Mark
 		if j.marked {
-			key, payload = markKey, binary.BigEndian.AppendUint64(payload, uint64(l.start.Add(j.due).UnixNano()))
+			key = markKey
+			payload = binary.BigEndian.AppendUint64(payload, uint64(l.start.Add(j.due).UnixNano()))
 		} else if l.config.Conditional {
 			key, since = l.condition(source.random, key)
 		}

@@ -3,7 +3,7 @@
 // A browser cannot easily present a Kestrel certificate, so the console runs on
 // the viewer's own machine, with their profile, and listens only on loopback.
 // Its address holds a secret, which keeps out the machine's other users and
-// other sites' scripts. It never asks a node for an entry.
+// other sites' scripts. It asks a node for entries only when the viewer looks a key up (lookup.go).
 package console
 
 import (
@@ -76,6 +76,7 @@ func (c *Console) handler() http.Handler {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(c.watcher.view.Load()) // it fails only if the browser has gone
 	})
+	mux.HandleFunc("POST /lookup", c.lookup)
 	inside := http.StripPrefix("/"+c.secret, mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		secret, _, whole := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")

@@ -54,7 +54,8 @@ func (w *watcher) fetchFork(ctx context.Context, status *client.Status) *fork {
 }
 
 func newBranch(lineage *ledger.Lineage, commit *ledger.Commit) branch {
-	block, certified := &commit.Proposals[0], &commit.Proposals[len(commit.Proposals)-1]
+	block := &commit.Proposals[0]
+	certified := &commit.Proposals[len(commit.Proposals)-1]
 	names := map[ledger.Key]string{}
 	for _, charter := range lineage.Path(certified.Charter, ledger.Round{}) {
 		for _, e := range charter.Enrolments {

@@ -39,7 +39,8 @@ func (w *watcher) gatherWaits(ctx context.Context, status *client.Status) histog
 	}
 	scrapes.Wait()
 
-	recent, last := histogram{}, w.waits
+	recent := histogram{}
+	last := w.waits
 	w.waits = map[string]histogram{}
 	for i, m := range members {
 		w.waits[m.Name] = totals[i]
@@ -87,7 +88,8 @@ func (h histogram) quantile(q float64) float64 {
 		case h[bound] >= rank:
 			return low + (bound-low)*(rank-below)/(h[bound]-below)
 		}
-		low, below = bound, h[bound]
+		low = bound
+		below = h[bound]
 	}
 	return 0
 }

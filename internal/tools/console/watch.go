@@ -27,6 +27,7 @@ type view struct {
 	Samples []sample       `json:"samples"`
 	Marks   []mark         `json:"marks"`
 	Fork    *fork          `json:"fork"`
+	MayRead bool           `json:"may_read"`
 }
 
 // A sample covers the time since the one before it. Its waits are 0 if there were none.
@@ -63,7 +64,7 @@ func newWatcher(ctx context.Context, p *client.Profile, options client.Options) 
 	credentials.RenewFrom(p.CertificateFile)
 	transport := &http.Transport{TLSClientConfig: credentials.ClientTLS(), IdleConnTimeout: time.Minute, MaxConnsPerHost: 2}
 	w := &watcher{client: c, http: &http.Client{Transport: transport, Timeout: pollTimeout}, genesis: p.Genesis}
-	w.view.Store(&view{Log: p.Root.Subject.CommonName})
+	w.view.Store(&view{Log: p.Root.Subject.CommonName, MayRead: credentials.Reader})
 	return w, nil
 }
 
@@ -93,7 +94,8 @@ func (w *watcher) poll(ctx context.Context, v view) *view {
 		v.Trouble = err.Error()
 		return &v
 	}
-	now, before := time.Now(), v.Status
+	now := time.Now()
+	before := v.Status
 	waits := w.gatherWaits(ctx, status)
 	if before != nil {
 		appended := status.NextPosition - min(status.NextPosition, before.NextPosition)
@@ -109,7 +111,9 @@ func (w *watcher) poll(ctx context.Context, v view) *view {
 	} else if v.Fork == nil {
 		v.Fork = w.fetchFork(ctx, status)
 	}
-	v.Status, v.Trouble, w.polledAt = status, "", now
+	v.Status = status
+	v.Trouble = ""
+	w.polledAt = now
 	return &v
 }
 

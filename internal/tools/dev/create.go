@@ -36,8 +36,10 @@ func (s settings) config(addresses []string) *config.File {
 	f.Peer.Listen, f.Peer.Advertise = addresses[0], addresses[0]
 	f.Client.Listen, f.Client.Advertise = addresses[1], addresses[1]
 	f.Metrics.Listen = addresses[2]
+	f.Link.Bytes = 4 << 30 // loopback
 	f.ReplaceAfter = s.ReplaceAfter
-	f.History.RetainBytes, f.History.Archive = config.Size(s.Retain), s.Archive
+	f.History.RetainBytes = config.Size(s.Retain)
+	f.History.Archive = s.Archive
 	f.History.Discard = s.Retain > 0 && s.Archive == ""
 	return f
 }

@@ -92,7 +92,9 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.binary, c.dieWithParent, c.prepare = cmp.Or(o.Binary, c.binary), o.DieWithParent, o.Prepare
+	c.binary = cmp.Or(o.Binary, c.binary)
+	c.dieWithParent = o.DieWithParent
+	c.prepare = o.Prepare
 	names, err := c.names()
 	if err != nil {
 		return nil, err

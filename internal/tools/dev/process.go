@@ -104,7 +104,9 @@ func (c *Cluster) launch(name string) error {
 	}
 
 	cmd := exec.Command(c.binary, "node", "run", "--config", c.configPath(name))
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.ExtraFiles = []*os.File{pidFile}
 	cmd.SysProcAttr = detached(c.dieWithParent)
 	if c.prepare != nil {
 		c.prepare(name, cmd)
@@ -129,7 +131,8 @@ func startAndReap(cmd *exec.Cmd) error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := cmd.Start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			_ = cmd.Wait() // its log says why it ended
 		}
 	}()

@@ -11,7 +11,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/internal/tools/setup"
 )
@@ -41,12 +41,13 @@ func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
 			return nil, fmt.Errorf("%s is running, and the log may still be able to commit: run `kestrel dev down` first", n.Name)
 		}
 		found := errors.New("found")
-		if err := store.ReadEvidence(n.DataDir, genesis.ID(), func(*store.Evidence) error { return found }); errors.Is(err, found) {
+		if err := blockstore.ReadEvidence(n.DataDir, genesis.ID(), func(*blockstore.Evidence) error { return found }); errors.Is(err, found) {
 			r.Folders = append(r.Folders, n.DataDir)
 		}
 	}
 	restored, err := c.consortium.Recover(ctx, r)
-	if r.DeclareLost = errors.Is(err, recovery.ErrNoBase); r.DeclareLost {
+	r.DeclareLost = errors.Is(err, recovery.ErrNoBase)
+	if r.DeclareLost {
 		restored, err = c.consortium.Recover(ctx, r)
 	}
 	if err != nil {
@@ -65,7 +66,8 @@ func (c *Cluster) chooseSeats(nodes []Node, membership *state.Membership, holder
 	} {
 		for _, n := range nodes {
 			m := membership.Named(n.Name)
-			if m != nil && wanted(n, m) && !membership.IsRevoked(m.Key()) && len(seated) < size && !slices.Contains(seated, n.Name) {
+			suits := m != nil && wanted(n, m) && !membership.IsRevoked(m.Key())
+			if suits && len(seated) < size && !slices.Contains(seated, n.Name) {
 				seated = append(seated, n.Name)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/node/config"
 )
 
@@ -98,10 +99,8 @@ func (c *Cluster) poll(ctx context.Context, try func(context.Context) error) err
 		if obstacle == nil || ctx.Err() == nil {
 			obstacle = err
 		}
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, pollEvery) {
 			return fmt.Errorf("gave up waiting (%w): %w. The nodes' logs are in %s", ctx.Err(), obstacle, c.path(runDir))
-		case <-time.After(pollEvery):
 		}
 	}
 }

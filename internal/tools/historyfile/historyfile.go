@@ -50,6 +50,8 @@ func Word(err error) string {
 		return "invalid"
 	case errors.Is(err, client.ErrConflict):
 		return "conflict"
+	case errors.Is(err, client.ErrUnlinked):
+		return "unlinked"
 	case errors.Is(err, client.ErrDenied):
 		return "denied"
 	case errors.Is(err, client.ErrConditionFailed):

@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-var inboundTypes = []string{"RDE", "RDS", "ORM"}
+var inboundTypes = []string{"RDE", "RDS", "ORM", "OMP"}
 
 // An order is a message that is fit for the log.
 type order struct {
@@ -36,27 +36,54 @@ type chart struct {
 	mark ledger.Mark
 }
 
-// take answers one frame. After an error, the message may or may not be in the log.
-func (s *server) take(ctx context.Context, m message, payload []byte) (answer, error) {
-	if !slices.Contains(inboundTypes, m.code()) {
-		return refuse(codeType, "MSH-9 must be RDE, RDS or ORM"), nil
-	} else if m.header(mshControlID) == "" {
-		return refuse(codeMissing, "MSH-10 has no control id"), nil
+// check returns the order in a message, or why it is not fit for the log.
+func (s *server) check(payload []byte) (order, *answer) {
+	m, malformed := parse(payload)
+	o := order{message: m, payload: payload}
+	unfit := func(code, format string, args ...any) (order, *answer) {
+		refusal := refuse(code, format, args...)
+		return o, &refusal
 	}
-	key, err := m.patient(s.Authority)
+	switch {
+	case malformed != nil:
+		return unfit(codeSegment, "%v", malformed)
+	case s.RequireFinalCR && !terminated(payload):
+		return unfit(codeSegment, "the last segment must end with a carriage return, or the message may have been cut short")
+	case len(m.segments("MRG")) > 0:
+		s.Metrics.merges.Inc()
+		return unfit(codeType, "merges (MRG) are not taken, because an entry has one patient for good: "+
+			"if the shared identifier changes, cancel the open orders under the old one, and order them again under the survivor")
+	case !slices.Contains(inboundTypes, m.code()):
+		return unfit(codeType, "MSH-9 must be one of %s", strings.Join(inboundTypes, ", "))
+	case m.header(mshControlID) == "":
+		return unfit(codeMissing, "MSH-10 has no control id")
+	case m.training() && !s.AllowTraining:
+		return unfit(codeProcessing, "MSH-11 marks a training or test message, and this bridge was not started with --allow-training")
+	case !m.training() && m.processing() != "P":
+		return unfit(codeProcessing, "MSH-11 must be P, for production")
+	case m.fragment():
+		return unfit(codeSegment, "a message in fragments (MSH-14, DSC) is not taken: send it whole")
+	}
+	var err error
+	o.key, err = m.patient(s.Authority)
 	if err != nil {
-		return refuse(codeMissing, "%v", err), nil
+		return unfit(codeMissing, "%v", err)
 	}
-	since, err := m.condition()
+	o.since, err = m.condition()
 	if err != nil {
-		return refuse(codeDataType, "%v", err), nil
+		return unfit(codeDataType, "%v", err)
 	}
+	return o, nil
+}
+
+// take appends an order, unless it is a resend or its condition fails. After an error, it may or may not be in the log.
+func (s *server) take(ctx context.Context, o order) (answer, error) {
 	if s.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, s.Timeout)
 		defer cancel()
 	}
-	slot := &s.slots[maphash.String(s.seed, key)%patientSlots]
+	slot := &s.slots[maphash.String(s.seed, o.key)%patientSlots]
 	select {
 	case slot.lock <- struct{}{}:
 		defer func() { <-slot.lock }()
@@ -64,7 +91,7 @@ func (s *server) take(ctx context.Context, m message, payload []byte) (answer, e
 		return answer{}, client.ErrUnavailable
 	}
 	for {
-		a, err := s.attempt(ctx, order{m, payload, key, since}, slot)
+		a, err := s.attempt(ctx, o, slot)
 		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrExpired) {
 			return a, err
 		}
@@ -75,9 +102,11 @@ func (s *server) take(ctx context.Context, m message, payload []byte) (answer, e
 // Every copy of a message is appended in this way. So the first copy to take a position fails the condition of each
 // copy whose lookup missed it, even one that a dead bridge left in flight.
 func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, error) {
-	id, known := maphash.Comparable(s.seed, o.id()), slot.last
+	id := maphash.Comparable(s.seed, o.id())
+	known := slot.last
 	slot.last = nil
-	if known == nil || known.key != o.key || slices.Contains(known.ids, id) || o.since != nil && *o.since != known.mark {
+	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id)
+	if !usable || o.since != nil && *o.since != known.mark {
 		history, err := s.lookup(ctx, o)
 		if err != nil {
 			return answer{}, err
@@ -86,7 +115,8 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 			return a, nil
 		}
 		if seen := uint64(history.AsOf.Position - history.CompleteFrom); history.CompleteFrom > 0 && seen < s.ResendWindow {
-			return answer{}, fmt.Errorf("%w: a resend can be recognised only in the last %d entries, which is less than the bridge's resend window", client.ErrIncomplete, seen)
+			return answer{}, fmt.Errorf("%w: a resend can be recognised only in the last %d entries, which is less than the bridge's resend window",
+				client.ErrIncomplete, seen)
 		}
 		known = &chart{key: strings.Clone(o.key), mark: history.AsOf}
 		for _, e := range history.Entries {
@@ -98,7 +128,9 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	if err != nil {
 		return answer{}, err
 	}
-	if known.ids, known.mark.Position = append(known.ids, id), position+1; len(known.ids) <= maxChartIDs {
+	known.ids = append(known.ids, id)
+	known.mark.Position = position + 1
+	if len(known.ids) <= maxChartIDs {
 		slot.last = known
 	}
 	return accept("appended", known.mark.Era, position, s.Client.Hospital()), nil
@@ -156,8 +188,10 @@ func (o order) judge(history *client.History, hospital string) (_ answer, decide
 		return refuse(codeDuplicate, "the sender used this control id for a different message, at position %d", clash.Position), true
 	case o.since == nil:
 		return answer{}, false
-	case o.since.Era != era || o.since.Position > history.AsOf.Position:
-		return refuse(codeLocked, "the condition failed: ZKC-1 is beyond the end of the log, or of another era"), true
+	case o.since.Era != era && o.since.Position > 0: // "no entry at all" means the same in every era
+		return refuse(codeLocked, "the condition failed: ZKC-1 is of another era, and the log is in era %d: look the patient up again", era), true
+	case o.since.Position > history.AsOf.Position:
+		return refuse(codeLocked, "the condition failed: ZKC-1 is beyond the end of the log"), true
 	}
 	for _, e := range history.Entries {
 		if e.Position >= o.since.Position {

@@ -7,8 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -34,28 +34,43 @@ func loadCursor(path string, first cursor, end ledger.Position) (cursor, error) 
 		return c, fmt.Errorf("the cursor %s is of another log", path)
 	case c.Era != first.Era:
 		return c, fmt.Errorf("the cursor %s is of era %d, and the log is in era %d: messages that were delivered may be lost. "+
-			"Settle those, remove the cursor, and start from the era's first position", path, c.Era, first.Era)
+			"Settle those and the undelivered ones, remove the cursor, and start from the era's first position", path, c.Era, first.Era)
 	case c.Next > end:
 		return c, fmt.Errorf("delivery would start at position %d, and the log has only %d entries", c.Next, end)
 	}
 	return c, nil
 }
 
-// save replaces the file in one step, and syncs it.
-func (c cursor) save(path string) error {
-	file, err := os.Create(path + ".new") //nolint:gosec // the operator names it
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(json.NewEncoder(file).Encode(c), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil || runtime.GOOS == "windows" { // which cannot sync a folder
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+// cursorBytes is the size of every cursor file. It is less than a sector, so a write in place is never torn.
+const cursorBytes = 256
+
+func (c cursor) encode() []byte {
+	text, _ := json.Marshal(c) // strings and numbers cannot fail
+	return fmt.Appendf(nil, "%-*s\n", cursorBytes-1, text)
 }
+
+// create saves the cursor, and returns its file open for writing in place.
+func (c cursor) create(path string) (*os.File, error) {
+	if err := replaceFile(path, c.encode()); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_WRONLY, 0) //nolint:gosec // the operator names it
+}
+
+// replaceFile writes a file in one step, and syncs it.
+func replaceFile(path string, data []byte) error {
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) //nolint:gosec // the operator names it
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+func syncFolder(path string) error { return vfs.OS{}.SyncDir(path) }

@@ -27,18 +27,21 @@ const (
 
 // Inbound appends the messages that senders give it, as its client's hospital.
 type Inbound struct {
-	Client       *client.Client // a writer and a reader
-	Authority    string         // the assigning authority of the PID-3 identifier that is the key; empty takes the first identifier
-	ResendWindow uint64         // a resend is recognised until the log has grown by this many entries
-	Timeout      time.Duration  // for one message, after which the sender is asked to send it again; 0 is never
-	Logger       *slog.Logger
+	Client         *client.Client // a writer and a reader
+	Authority      string         // the assigning authority of the PID-3 identifier that is the key; empty takes the first identifier
+	ResendWindow   uint64         // a resend is recognised until the log has grown by this many entries
+	Timeout        time.Duration  // for one message, after which the sender is asked to send it again; 0 is never
+	AllowTraining  bool           // take training and test messages too
+	RequireFinalCR bool           // refuse a message whose last segment is not terminated
+	Metrics        *Metrics
+	Logger         *slog.Logger
 }
 
 type server struct {
 	Inbound
 	stop    context.CancelCauseFunc
 	end     atomic.Uint64       // a length that the log has had
-	writers chan *client.Writer // idle ones; there is at most one for each connection
+	writers chan *client.Writer // idle ones; there is at most one for each order in flight
 	seed    maphash.Seed
 	slots   [patientSlots]slot
 }
@@ -46,7 +49,7 @@ type server struct {
 // Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
 func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
-	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections), seed: maphash.MakeSeed()}
+	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
 	for i := range s.slots {
 		s.slots[i].lock = make(chan struct{}, 1)
 	}
@@ -80,7 +83,7 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	return context.Cause(serving)
 }
 
-// converse answers one connection's messages, one at a time and in order. A connection may be idle between frames for ever.
+// converse answers one connection's frames, one at a time and in order. A connection may be idle between frames for ever.
 func (s *server) converse(ctx context.Context, conn net.Conn) {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
@@ -92,36 +95,55 @@ func (s *server) converse(ctx context.Context, conn net.Conn) {
 			return
 		}
 	}
-	reply := func(m message, a answer) bool {
-		if a.status != "AA" {
-			logger.Warn("a message was not accepted", "status", a.status, "why", a.text)
-		}
+	reply := func(text string) bool {
 		_ = conn.SetDeadline(time.Now().Add(frameTimeout))
-		return writeFrame(conn, m.ack(a)) == nil
+		return writeFrame(conn, text) == nil
 	}
 	for r := bufio.NewReader(conn); ; {
 		_ = conn.SetDeadline(time.Time{})
 		var payload []byte
 		broken := awaitFrame(r)
 		if broken == nil {
-			_ = conn.SetDeadline(time.Now().Add(frameTimeout))
-			payload, broken = readFrame(r)
+			payload, broken = readMessage(conn, r)
 		}
-		m, malformed := parse(payload)
-		if errors.Is(broken, errFraming) && reply(m, refuse(codeSegment, "%v", broken)) {
-			_, _ = r.Discard(maxMessageBytes) // closing with bytes unread would reset the connection, and could lose the answer
+		if errors.Is(broken, errFraming) {
+			m, _ := parse(payload)
+			if reply(s.ack(logger, m, refuse(codeSegment, "%v", broken))) {
+				_, _ = r.Discard(maxMessageBytes) // closing with bytes unread would reset the connection, and could lose the answer
+			}
 		}
-		if broken != nil || !reply(m, s.answer(ctx, m, malformed, payload)) {
+		if broken != nil {
+			return
+		}
+		if !reply(s.answerFrame(ctx, logger, payload)) {
 			return
 		}
 	}
 }
 
-func (s *server) answer(ctx context.Context, m message, malformed error, payload []byte) answer {
-	if malformed != nil {
-		return refuse(codeSegment, "%v", malformed)
+func (s *server) answerFrame(ctx context.Context, logger *slog.Logger, payload []byte) string {
+	if isBatch(payload) {
+		return s.answerBatch(ctx, logger, payload)
 	}
-	a, err := s.take(ctx, m, payload)
+	o, refusal := s.check(payload)
+	if refusal != nil {
+		return s.ack(logger, o.message, *refusal)
+	}
+	return s.ack(logger, o.message, s.settle(ctx, o))
+}
+
+// ack counts an answer, and returns its acknowledgement.
+func (s *server) ack(logger *slog.Logger, m message, a answer) string {
+	s.Metrics.answers.WithLabelValues(a.status).Inc()
+	if a.status != "AA" {
+		logger.Warn("a message was not accepted", "status", a.status, "why", a.text)
+	}
+	return m.ack(a)
+}
+
+// settle answers an order, with AR if its outcome is unknown.
+func (s *server) settle(ctx context.Context, o order) answer {
+	a, err := s.take(ctx, o)
 	if err == nil {
 		return a
 	}
@@ -133,5 +155,5 @@ func (s *server) answer(ctx context.Context, m message, malformed error, payload
 		s.stop(err)
 		why = "the bridge has stopped"
 	}
-	return answer{status: "AR", code: codeInternal, text: "send the same message again: " + why}
+	return sendAgain(why)
 }

@@ -18,30 +18,42 @@ const (
 	mshReceivingApplication, mshReceivingFacility = 5, 6
 	mshTime, mshType, mshControlID                = 7, 9, 10
 	mshProcessingID, mshVersion                   = 11, 12
+	mshSequence, mshContinuation                  = 13, 14
+	mshAcceptAck, mshApplicationAck               = 15, 16
 )
+
+// delimiters follow the name of a header segment. Only the standard ones are taken.
+const delimiters = `|^~\&`
 
 // A message is the segments of an HL7v2 message, with its MSH first. Nothing in it is unescaped.
 type message []string
 
+// parse returns, with an error, as much of the message as an acknowledgement may safely quote.
 func parse(data []byte) (message, error) {
 	text := string(data)
-	if !strings.HasPrefix(text, `MSH|^~\&`) {
+	if !strings.HasPrefix(text, "MSH"+delimiters) {
 		return nil, errors.New("the message must begin with an MSH segment that has the standard delimiters")
 	}
-	m := message(strings.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' }))
-	switch {
-	case strings.ContainsAny(text, "\x0b\x1c"):
-		return nil, errors.New("the message holds an MLLP framing byte")
-	case len(m.segments("MSH")) > 1:
+	stray := strings.IndexAny(text, "\x0b\x1c")
+	if stray >= 0 {
+		return split(text[:stray]), fmt.Errorf("the message holds an MLLP framing byte (0x0B or 0x1C) at offset %d: remove or escape it", stray)
+	}
+	m := split(text)
+	if len(m.segments("MSH")) > 1 {
 		return m, errors.New("a frame must hold one message, and this has a second MSH segment")
 	}
 	return m, nil
 }
 
+func split(text string) message {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' })
+}
+
 // piece returns the part of text with the given index, or "".
 func piece(text, separator string, index int) string {
 	for part := range strings.SplitSeq(text, separator) {
-		if index--; index < 0 {
+		index--
+		if index < 0 {
 			return part
 		}
 	}
@@ -67,6 +79,16 @@ func (m message) segments(name string) (found []string) {
 
 func (m message) code() string    { return piece(m.header(mshType), "^", 0) }
 func (m message) trigger() string { return piece(m.header(mshType), "^", 1) }
+
+func (m message) processing() string { return piece(m.header(mshProcessingID), "^", 0) }
+
+// training reports whether the message is for training or debugging, and so is about no real order.
+func (m message) training() bool { return m.processing() == "T" || m.processing() == "D" }
+
+// fragment reports whether the message is one part of a longer one.
+func (m message) fragment() bool {
+	return m.header(mshContinuation) != "" || len(m.segments("DSC")) > 0
+}
 
 func (m message) id() [3]string {
 	return [3]string{m.header(mshSendingApplication), m.header(mshSendingFacility), m.header(mshControlID)}
@@ -95,7 +117,8 @@ func (m message) patient(authority string) (string, error) {
 			}
 		}
 	}
-	switch ids = slices.Compact(ids); {
+	ids = slices.Compact(ids)
+	switch {
 	case len(ids) > 1:
 		return "", errors.New("PID-3 names more than one patient")
 	case len(ids) == 0 && authority != "":
@@ -123,13 +146,14 @@ func (m message) condition() (*ledger.Mark, error) {
 
 // Error codes, from HL7's table 0357.
 const (
-	codeSegment   = "100^Segment sequence error"
-	codeMissing   = "101^Required field missing"
-	codeDataType  = "102^Data type error"
-	codeType      = "200^Unsupported message type"
-	codeDuplicate = "205^Duplicate key identifier"
-	codeLocked    = "206^Application record locked"
-	codeInternal  = "207^Application internal error"
+	codeSegment    = "100^Segment sequence error"
+	codeMissing    = "101^Required field missing"
+	codeDataType   = "102^Data type error"
+	codeType       = "200^Unsupported message type"
+	codeProcessing = "202^Unsupported processing id"
+	codeDuplicate  = "205^Duplicate key identifier"
+	codeLocked     = "206^Application record locked"
+	codeInternal   = "207^Application internal error"
 )
 
 // An answer is what an acknowledgement says.
@@ -144,27 +168,46 @@ func refuse(code, format string, args ...any) answer {
 	return answer{status: "AE", code: code, text: fmt.Sprintf(format, args...)}
 }
 
+func sendAgain(why string) answer {
+	return answer{status: "AR", code: codeInternal, text: "send the same message again: " + why}
+}
+
 var escape = strings.NewReplacer(`\`, `\E\`, "|", `\F\`, "^", `\S\`, "~", `\R\`, "&", `\T\`, "\r", " ", "\n", " ", "\x0b", " ", "\x1c", " ").Replace
 
 // placeSegment says where an entry is: its position, the mark just after it, and its hospital.
 func placeSegment(name string, era uint64, position ledger.Position, origin string) string {
-	return fmt.Sprintf("%s|%d|%v|%s\r", name, position, ledger.Mark{Era: era, Position: position + 1}, escape(origin))
+	return fmt.Sprintf("%s|%d|%v|%s", name, position, ledger.Mark{Era: era, Position: position + 1}, escape(origin))
 }
 
 // ack returns the acknowledgement of m, which may be nil.
 func (m message) ack(a answer) string {
-	const controlIDLetters = 20 // the most that MSH-10 holds before version 2.7
-	processing, version := m.header(mshProcessingID), m.header(mshVersion)
+	processing := m.header(mshProcessingID)
+	version := m.header(mshVersion)
 	if version == "" {
-		processing, version = "P", "2.5"
+		processing = "P"
+		version = "2.5"
 	}
 	text := strings.Join([]string{
-		`MSH|^~\&`, m.header(mshReceivingApplication), m.header(mshReceivingFacility), m.header(mshSendingApplication), m.header(mshSendingFacility),
-		time.Now().Format("20060102150405-0700"), "", "ACK^" + m.trigger() + "^ACK", rand.Text()[:controlIDLetters], processing, version,
+		m.replyHeader("MSH"), "", "ACK^" + m.trigger() + "^ACK", newControlID(), processing, version,
 	}, "|")
 	text += fmt.Sprintf("\rMSA|%s|%s|%s\r", a.status, m.header(mshControlID), escape(a.text))
 	if a.code != "" {
 		text += fmt.Sprintf("ERR|||%s^HL70357|E||||%s\r", a.code, escape(a.text))
 	}
-	return text + a.segment
+	if a.segment != "" {
+		text += a.segment + "\r"
+	}
+	return text
 }
+
+// replyHeader returns the first seven fields of the header that answers m's. MSH, BHS and FHS all begin alike.
+func (m message) replyHeader(name string) string {
+	return strings.Join([]string{
+		name + delimiters,
+		m.header(mshReceivingApplication), m.header(mshReceivingFacility),
+		m.header(mshSendingApplication), m.header(mshSendingFacility),
+		time.Now().Format("20060102150405-0700"),
+	}, "|")
+}
+
+func newControlID() string { return rand.Text()[:controlIDLetters] }

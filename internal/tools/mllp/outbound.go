@@ -1,91 +1,164 @@
 package mllp
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
 const (
+	// DefaultRetryEvery gives a listener half a minute to get over one patient's locked record.
+	DefaultRetryEvery = 10 * time.Second
+
 	minBackoff, maxBackoff = 50 * time.Millisecond, 5 * time.Second
-	// saveEvery is how often the cursor is saved while entries are only passed over.
-	saveEvery = time.Second
+	// syncEvery bounds the deliveries that a power loss repeats. A sync for each would take most of its time.
+	syncEvery = time.Second
 	lagEvery  = 2 * time.Second
+
+	// maxTries is how often a message may fail before it waits, and then how many strikes it may have before it is given up.
+	maxTries = 3
+	// maxWaiting is how many messages may wait before delivery slows to one new message for each round of retries.
+	maxWaiting = 1024
+
+	// MaxDeliveryConnections bounds the messages in memory, with groupPerConnection.
+	MaxDeliveryConnections = 32
+	// groupPerConnection is how many messages each of several connections carries, on average, before the cursor moves.
+	groupPerConnection = 8
 )
 
 // Outbound delivers the log's HL7 messages to one listener. It reads and verifies
 // every entry and applies the filters itself, so no node can leave a message out.
 type Outbound struct {
-	Client      *client.Client
-	Dial        func(context.Context) (net.Conn, error) // connects to the listener
-	CursorFile  string
-	From        ledger.Position // where to start if there is no cursor file yet
-	Origin, Key string          // if set, only one hospital's messages, or one patient's
-	Types       []string        // if set, only these, each as "RDE" or "RDE^O11"
-	Annotate    bool            // end each message with a ZKR segment
-	Reconnect   bool            // use a new connection for each message
-	OnLag       func(Lag)       // is called every two seconds, while the log can be reached
-	Logger      *slog.Logger
+	Client        *client.Client
+	Dial          func(context.Context) (net.Conn, error) // connects to the listener
+	CursorFile    string                                  // undelivered messages are kept in two folders beside it
+	From          ledger.Position                         // where to start if there is no cursor file yet
+	Origin, Key   string                                  // if set, only one hospital's messages, or one patient's
+	Types         []string                                // if set, only these, each as "RDE" or "RDE^O11"
+	AllowTraining bool                                    // deliver training and test messages too
+	Annotate      bool                                    // end each message with a ZKR segment
+	Reconnect     bool                                    // use a new connection for each message
+	Connections   int                                     // how many patients' messages may be on their way at once; 0 is one
+	RetryEvery    time.Duration                           // the pause between rounds of retries of the waiting messages
+	OnLag         func(Lag)                               // is called every two seconds, while the log can be reached
+	Metrics       *Metrics
+	Logger        *slog.Logger
 }
 
 // Lag says how far the listener is behind the log.
 type Lag struct {
-	Next      uint64 `json:"next_position"` // the first entry that is neither acknowledged nor passed over
+	Next      uint64 `json:"next_position"` // the first entry that is not acknowledged, passed over, or kept as undelivered
 	Entries   uint64 `json:"lag_entries"`   // from there to the end of the log
+	Waiting   uint64 `json:"waiting"`       // undelivered messages that will be tried again
+	GivenUp   uint64 `json:"given_up"`      // undelivered messages that need a person
 	Delivered uint64 `json:"delivered"`     // since the bridge started
 	NotHL7    uint64 `json:"not_hl7"`       // entries since then that were passed over because they are not HL7 messages
+	Training  uint64 `json:"training"`      // and those passed over because they are training or test messages
 }
 
 type delivery struct {
 	Outbound
-	cursor                  cursor
-	savedAt                 time.Time
-	conn                    net.Conn
-	reader                  *bufio.Reader
-	next, delivered, notHL7 atomic.Uint64
+	cursor     cursor
+	cursorFile *os.File
+	retried    chan struct{} // is offered a value after each round of retries
+
+	queue   chan outgoing // wanted messages, from the reader to the sender
+	readTo  atomic.Uint64 // every wanted message before this position has been queued
+	read    await.Signal  // is raised when readTo has moved
+	savedAt time.Time     // when the cursor's file was last written
+
+	next, end, delivered, notHL7, training atomic.Uint64
+
+	mu          sync.Mutex     // held for one group of new messages, or for one round of retries
+	listeners   []listenerConn // retries use the first
+	groupMu     sync.Mutex     // guards the next two among the connections of one group
+	undelivered undelivered
+	failures    map[string]failure // of waiting messages, by name
 }
 
-// Run delivers messages until ctx ends or the log cannot be read on. It sends a message only once the one
-// before is acknowledged and the cursor synced, so a crash repeats at most one. It never skips a message that is refused.
+// An outgoing is a message as it is sent.
+type outgoing struct {
+	position ledger.Position
+	name     string // of its file, should it have to wait
+	text     string
+}
+
+// A failure is what is known against a waiting message. A strike is a failed retry although the listener had
+// accepted another message since the last try. So a listener that fails everything gets nothing given up.
+type failure struct {
+	strikes   int
+	delivered uint64 // at the last try
+}
+
+// Run delivers messages until ctx ends or the log cannot be read on. It moves the cursor past a message
+// only once the listener has accepted it, or it is synced in the folder of those that wait.
 func (out Outbound) Run(ctx context.Context) error {
-	running, stop := context.WithCancel(ctx)
-	d := &delivery{Outbound: out}
-	var reporter sync.WaitGroup
-	defer reporter.Wait()
-	defer stop()
-	defer d.hangUp()
-	err := d.retry(running, "cannot reach the log", client.Retryable, d.open)
-	if err == nil {
-		reporter.Go(func() { d.reportLag(running) })
-		err = d.retry(running, "cannot read the log", client.Retryable, d.follow)
+	d := &delivery{Outbound: out, retried: make(chan struct{}), failures: map[string]failure{}}
+	for range max(out.Connections, 1) {
+		d.listeners = append(d.listeners, listenerConn{dial: out.Dial, reconnect: out.Reconnect})
 	}
+	d.queue = make(chan outgoing, len(d.listeners)*groupPerConnection)
+	d.read = await.NewSignal()
+	d.Metrics.watch(d.lag)
+	err := d.run(ctx)
 	if ctx.Err() != nil {
 		return nil
 	}
 	return err
 }
 
+func (d *delivery) run(ctx context.Context) error {
+	if err := d.retry(ctx, "cannot reach the log", client.Retryable, d.open); err != nil {
+		return err
+	}
+	for i := range d.listeners {
+		defer d.listeners[i].hangUp()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.retry(ctx, "cannot read the log", client.Retryable, d.follow) })
+	group.Go(func() error { return d.sendQueued(ctx) })
+	group.Go(func() error { return every(ctx, d.RetryEvery, d.retryWaiting) })
+	group.Go(func() error { return every(ctx, lagEvery, d.reportLag) })
+	group.Go(func() error { return every(ctx, syncEvery, func(context.Context) error { return d.cursorFile.Sync() }) })
+	return errors.Join(group.Wait(), d.cursorFile.Sync(), d.cursorFile.Close())
+}
+
+// every does the work now, and again after each pause, until it fails or ctx ends.
+func every(ctx context.Context, pause time.Duration, work func(context.Context) error) error {
+	for {
+		if err := work(ctx); err != nil {
+			return err
+		}
+		if !await.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
 func (d *delivery) retry(ctx context.Context, what string, retryable func(error) bool, try func(context.Context) error) error {
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	backoff := pace.NewBackoff(minBackoff, maxBackoff)
+	for {
 		err := try(ctx)
 		if err == nil || ctx.Err() != nil || !retryable(err) {
 			return err
 		}
 		d.Logger.Warn(what, "position", d.next.Load(), "error", err)
-		select {
-		case <-time.After(backoff):
-		case <-ctx.Done():
+		if !await.Sleep(ctx, backoff.Next()) {
 			return ctx.Err()
 		}
 	}
@@ -101,123 +174,143 @@ func (d *delivery) open(ctx context.Context) error {
 		return err
 	}
 	first := cursor{Log: d.Client.Genesis().ID().String(), Era: head.Proposals[0].Round.Generation.Era(), Next: d.From}
-	if d.cursor, err = loadCursor(d.CursorFile, first, end); err != nil {
+	d.cursor, err = loadCursor(d.CursorFile, first, end)
+	if err != nil {
 		return err
 	}
+	if err := d.undelivered.open(d.CursorFile); err != nil {
+		return err
+	}
+	_, err = os.Stat(d.CursorFile)
+	if err != nil && d.undelivered.waiting.Load() > 0 {
+		return fmt.Errorf("%s holds messages, and no cursor says of which log or era: settle them, and move them away", d.undelivered.waitingDir)
+	}
 	d.next.Store(uint64(d.cursor.Next))
-	return d.cursor.save(d.CursorFile)
+	d.readTo.Store(uint64(d.cursor.Next))
+	d.cursorFile, err = d.cursor.create(d.CursorFile)
+	return err
 }
 
+// follow reads the log, and queues the messages that are wanted.
 func (d *delivery) follow(ctx context.Context) error {
-	for e, err := range d.Client.Read(ctx, client.Query{From: d.cursor.Next, Follow: true}) {
+	for e, err := range d.Client.Read(ctx, client.Query{From: ledger.Position(d.readTo.Load()), Follow: true}) {
 		if err != nil {
 			return err
 		}
-		m, wanted := d.choose(&e)
+		text, wanted := d.choose(&e)
 		if wanted {
-			send := func(ctx context.Context) error { return d.send(ctx, m, &e) }
-			if err := d.retry(ctx, "the listener has not taken a message", func(error) bool { return true }, send); err != nil {
-				return err
+			select {
+			case d.queue <- outgoing{e.Position, fileName(&e), text}:
+			case <-ctx.Done():
+				return ctx.Err()
 			}
-			d.delivered.Add(1)
 		}
-		d.cursor.Next = e.Position + 1
-		if wanted || time.Since(d.savedAt) > saveEvery {
-			if err := d.cursor.save(d.CursorFile); err != nil {
-				return err
-			}
-			d.savedAt = time.Now()
-		}
-		d.next.Store(uint64(d.cursor.Next))
+		d.readTo.Store(uint64(e.Position + 1))
+		d.read.Raise()
 	}
 	return ctx.Err()
 }
 
-func (d *delivery) choose(e *client.Entry) (_ message, wanted bool) {
+// choose returns the text to send for an entry, if it is wanted.
+func (d *delivery) choose(e *client.Entry) (text string, wanted bool) {
 	if d.Origin != "" && e.Origin != d.Origin || d.Key != "" && e.Key != d.Key {
-		return nil, false
+		return "", false
 	}
 	m, err := parse(e.Payload)
-	if err != nil || m.header(mshControlID) == "" {
+	switch {
+	case err != nil:
 		d.notHL7.Add(1)
-		return nil, false
+		return "", false
+	case len(d.Types) > 0 && !slices.Contains(d.Types, m.code()) && !slices.Contains(d.Types, m.code()+"^"+m.trigger()):
+		return "", false
+	case m.training() && !d.AllowTraining:
+		d.training.Add(1)
+		return "", false
+	case d.Annotate:
+		return annotate(forDelivery(m, e), placeSegment("ZKR", d.cursor.Era, e.Position, e.Origin)+"|"+m.header(mshControlID)), true
 	}
-	return m, len(d.Types) == 0 || slices.Contains(d.Types, m.code()) || slices.Contains(d.Types, m.code()+"^"+m.trigger())
+	return forDelivery(m, e), true
 }
 
-// send returns nil once the listener has accepted the message.
-func (d *delivery) send(ctx context.Context, m message, e *client.Entry) (err error) {
-	if d.conn == nil {
-		dialling, cancel := context.WithTimeout(ctx, frameTimeout)
-		defer cancel()
-		conn, err := d.Dial(dialling)
-		if err != nil {
-			return err
-		}
-		d.conn, d.reader = conn, bufio.NewReader(conn)
-	}
-	var status string
-	defer func() {
-		if err != nil || status == "CA" || d.Reconnect { // an AA may follow a CA
-			d.hangUp() // so that a late answer is not taken for the next one
-		}
-	}()
-	conn := d.conn
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	text := string(e.Payload)
-	if d.Annotate {
-		forged := func(segment string) bool { return piece(segment, "|", 0) == "ZKR" }
-		text = strings.Join(slices.DeleteFunc(slices.Clone(m), forged), "\r") + "\r" + placeSegment("ZKR", d.cursor.Era, e.Position, e.Origin)
-	}
-	_ = conn.SetDeadline(time.Now().Add(frameTimeout))
-	if err := writeFrame(conn, text); err != nil {
-		return err
-	}
-	if err := awaitFrame(d.reader); err != nil {
-		return err
-	}
-	reply, err := readFrame(d.reader)
+// retryWaiting sends each patient's waiting messages in order, as far as the first that must wait on.
+func (d *delivery) retryWaiting(ctx context.Context) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	names, err := d.undelivered.scan()
 	if err != nil {
 		return err
 	}
-	status, err = checkAck(reply, m.header(mshControlID))
+	failures := map[string]failure{}
+	stuck := map[string]bool{}
+	for _, name := range names {
+		if stuck[patientOf(name)] {
+			continue
+		}
+		stays, err := d.retryOne(ctx, name)
+		if errors.Is(err, errNoConnection) {
+			d.Logger.Warn("the listener has not taken the waiting messages", "error", err)
+			return nil
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a person has moved the file
+			return err
+		}
+		if stays {
+			stuck[patientOf(name)] = true
+			failures[name] = d.failures[name]
+		}
+	}
+	d.failures = failures
+	_, err = d.undelivered.scan()
+	select {
+	case d.retried <- struct{}{}:
+	default:
+	}
 	return err
 }
 
-func checkAck(reply []byte, controlID string) (status string, _ error) {
-	ack, _ := parse(reply)
-	msa := ack.segments("MSA")
-	if len(msa) != 1 || piece(msa[0], "|", 2) != controlID {
-		return "", errors.New("its answer is not an acknowledgement of this message")
+func (d *delivery) retryOne(ctx context.Context, name string) (stays bool, _ error) {
+	text, err := d.undelivered.read(name)
+	if err != nil {
+		return false, err
 	}
-	switch status = piece(msa[0], "|", 1); status {
-	case "AA", "CA":
-		return status, nil
-	case "AE", "AR", "CE", "CR":
-		return "", fmt.Errorf("it answered %s", status) // its reason may name the patient
+	err = d.listeners[0].send(ctx, text)
+	switch {
+	case err == nil:
+		d.delivered.Add(1)
+		return false, d.undelivered.remove(name)
+	case ctx.Err() != nil, errors.Is(err, errNoConnection):
+		return true, err
 	}
-	return "", errors.New("its answer has an unknown acknowledgement code")
+	f, known := d.failures[name]
+	if known && d.delivered.Load() > f.delivered {
+		f.strikes++
+	}
+	f.delivered = d.delivered.Load()
+	d.failures[name] = f
+	if f.strikes < maxTries {
+		return true, nil
+	}
+	d.Logger.Error("a message is given up, because the listener takes others and not this one: a person must settle it",
+		"position", positionOf(name), "error", err, "folder", d.undelivered.givenUpDir)
+	return false, d.undelivered.giveUp(name)
 }
 
-func (d *delivery) hangUp() {
-	if d.conn != nil {
-		_ = d.conn.Close()
-		d.conn = nil
+func (d *delivery) lag() Lag {
+	next := d.next.Load()
+	return Lag{
+		Next: next, Entries: max(d.end.Load(), next) - next,
+		Waiting: d.undelivered.waiting.Load(), GivenUp: d.undelivered.givenUp.Load(),
+		Delivered: d.delivered.Load(), NotHL7: d.notHL7.Load(), Training: d.training.Load(),
 	}
 }
 
-func (d *delivery) reportLag(ctx context.Context) {
-	for {
-		if end, err := d.Client.End(ctx, true); err == nil {
-			next := d.next.Load()
-			d.OnLag(Lag{Next: next, Entries: max(uint64(end), next) - next, Delivered: d.delivered.Load(), NotHL7: d.notHL7.Load()})
-		} else if ctx.Err() == nil {
-			d.Logger.Warn("the lag is unknown", "error", err)
-		}
-		select {
-		case <-time.After(lagEvery):
-		case <-ctx.Done():
-			return
-		}
+func (d *delivery) reportLag(ctx context.Context) error {
+	end, err := d.Client.End(ctx, true)
+	if err == nil {
+		d.end.Store(uint64(end))
+		d.OnLag(d.lag())
+	} else if ctx.Err() == nil {
+		d.Logger.Warn("the lag is unknown", "error", err)
 	}
+	return nil
 }

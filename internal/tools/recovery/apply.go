@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/chain"
-	"example.com/kestrel/internal/storage/disk/vfs"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -46,7 +46,8 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, 
 	if f.era >= p.Era() {
 		return Outcome{Already: true}, f.Close()
 	}
-	if outcome.Seated = seated; !p.extends(f.Inventory()) {
+	outcome.Seated = seated
+	if !p.extends(f.Inventory()) {
 		if err := f.Close(); err != nil {
 			return outcome, err
 		}
@@ -62,7 +63,8 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, 
 		return outcome, err
 	}
 	if aside := asideName(dir, p.Era(), 1); exists(aside) {
-		outcome.SetAside, history = aside, append(history, aside)
+		outcome.SetAside = aside
+		history = append(history, aside)
 	}
 	for _, other := range history {
 		if err := p.copyHistory(log, other, f); err != nil {
@@ -86,8 +88,8 @@ func (p *Plan) names(block ledger.Tip) bool {
 }
 
 // extends reports whether all that a disk has committed is shown to be on the kept branch.
-func (p *Plan) extends(disk store.Inventory) bool {
-	whole := len(disk.Proven.Holes(store.Range{Low: 1, High: disk.Top.Height})) == 0 // a hole can hide a change of branch
+func (p *Plan) extends(disk blockstore.Inventory) bool {
+	whole := len(disk.Proven.Holes(blockstore.Range{Low: 1, High: disk.Top.Height})) == 0 // a hole can hide a change of branch
 	return disk.Top.Height == 0 || whole && p.names(disk.Top)
 }
 
@@ -102,14 +104,16 @@ func (p *Plan) write(f *folder) error {
 		if err != nil {
 			return err
 		}
-		if span.Blocks = slices.DeleteFunc(outlines, func(b *ledger.Block) bool { return b.Height <= top }); len(span.Blocks) == 0 {
+		span.Blocks = slices.DeleteFunc(outlines, func(b *ledger.Block) bool { return b.Height <= top })
+		if len(span.Blocks) == 0 {
 			continue
 		}
 		var writes []chain.Write
 		for _, b := range span.Blocks {
 			writes = append(writes, chain.Write{Block: b})
 		}
-		if writes = append(writes, chain.Write{Commit: &span}); p.Snapshot != nil && span.Blocks[0].Height == p.Snapshot.Height {
+		writes = append(writes, chain.Write{Commit: &span})
+		if p.Snapshot != nil && span.Blocks[0].Height == p.Snapshot.Height {
 			writes = append(writes, chain.Write{Snapshot: p.Snapshot})
 		}
 		if err := f.sync(writes...); err != nil {
@@ -117,7 +121,7 @@ func (p *Plan) write(f *folder) error {
 		}
 	}
 	for _, span := range slices.Concat(p.Earlier, p.Spans) {
-		if err := f.fill(&store.Chain{Blocks: span.Blocks, Certificates: []ledger.Certificate{span.Certificate}}); err != nil {
+		if err := f.fill(&blockstore.Chain{Blocks: span.Blocks, Certificates: []ledger.Certificate{span.Certificate}}); err != nil {
 			return err
 		}
 	}
@@ -132,7 +136,7 @@ func (p *Plan) copyHistory(log ledger.Hash, dir string, f *folder) error {
 		return err
 	}
 	defer old.Close()
-	for rest := (store.Range{Low: 1, High: p.Base().Height}); ; {
+	for rest := (blockstore.Range{Low: 1, High: p.Base().Height}); ; {
 		holes := f.Inventory().Held.Holes(rest)
 		if len(holes) == 0 {
 			return nil
@@ -147,7 +151,7 @@ func (p *Plan) copyHistory(log ledger.Hash, dir string, f *folder) error {
 }
 
 // copyTop copies the top of a hole, or failing that its evidence. It returns the highest height that is still worth trying.
-func copyTop(old, f *folder, hole store.Range) (ledger.Height, error) {
+func copyTop(old, f *folder, hole blockstore.Range) (ledger.Height, error) {
 	if above, err := f.Proposal(hole.High + 1); err == nil {
 		if chain, err := old.ReadChain(hole, above.Parent, readBytes); err == nil {
 			for i, b := range chain.Blocks {
@@ -168,7 +172,7 @@ func copyTop(old, f *folder, hole store.Range) (ledger.Height, error) {
 }
 
 // copyEvidence copies the proposals of blocks whose entries are gone, down from the one with the given hash.
-func copyEvidence(old, f *folder, heights store.Range, hash ledger.Hash) error {
+func copyEvidence(old, f *folder, heights blockstore.Range, hash ledger.Hash) error {
 	for heights.Len() > 0 {
 		e, err := old.Evidence(heights)
 		if err != nil || e.Proposals[len(e.Proposals)-1].Hash() != hash {
@@ -177,7 +181,8 @@ func copyEvidence(old, f *folder, heights store.Range, hash ledger.Hash) error {
 		if err := f.FillEvidence(e); err != nil {
 			return err
 		}
-		heights.High, hash = e.Proposals[0].Height-1, e.Proposals[0].Parent
+		heights.High = e.Proposals[0].Height - 1
+		hash = e.Proposals[0].Parent
 	}
 	return nil
 }

@@ -3,8 +3,8 @@ package recovery
 import (
 	"context"
 
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/storage/archive"
 	"example.com/kestrel/ledger"
 )
 

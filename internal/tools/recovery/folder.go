@@ -6,15 +6,15 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/chain"
-	"example.com/kestrel/internal/storage/disk"
-	"example.com/kestrel/internal/storage/packstore"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
 
 // A folder is a stopped node's data, opened.
 type folder struct {
-	*store.Store
+	*blockstore.Store
 	dir   string
 	packs *packstore.Store
 	found *chain.Disk
@@ -24,7 +24,7 @@ type folder struct {
 // openFolder opens a data folder, which may be missing or empty.
 func openFolder(dir string, log ledger.Hash) (*folder, error) {
 	segmentBytes := disk.SegmentBytesFor(64 << 20) // small, since usually little is written
-	s, found, err := store.Open(dir, store.Options{Log: log, Logger: slog.New(slog.DiscardHandler), SegmentBytes: segmentBytes})
+	s, found, err := blockstore.Open(dir, blockstore.Options{Log: log, Logger: slog.New(slog.DiscardHandler), SegmentBytes: segmentBytes})
 	if err != nil {
 		return nil, err
 	}
@@ -37,10 +37,10 @@ func openFolder(dir string, log ledger.Hash) (*folder, error) {
 	return &folder{s, dir, packs, found, era}, nil
 }
 
-// openExisting is openFolder for a folder that must be a node's. It fails with store.ErrNoData for any other, and leaves that alone.
+// openExisting is openFolder for a folder that must be a node's. It fails with blockstore.ErrNoData for any other, and leaves that alone.
 func openExisting(dir string, log ledger.Hash) (*folder, error) {
 	found := errors.New("found")
-	if err := store.ReadEvidence(dir, log, func(*store.Evidence) error { return found }); !errors.Is(err, found) {
+	if err := blockstore.ReadEvidence(dir, log, func(*blockstore.Evidence) error { return found }); !errors.Is(err, found) {
 		return nil, err
 	}
 	return openFolder(dir, log)
@@ -50,18 +50,18 @@ func (f *folder) Close() error { return errors.Join(f.packs.Close(), f.Store.Clo
 
 // teach verifies the folder's charters, and adds them to the lineage. It passes over any that fail.
 func (f *folder) teach(lineage *ledger.Lineage) {
-	for _, link := range f.found.Shelved {
+	for _, link := range f.found.StoredCharters {
 		if lineage.Has(link) {
 			continue
 		}
-		if c := f.found.Shelf.Load(link.Hash); c != nil {
+		if c := f.found.CharterStore.Load(link.Hash); c != nil {
 			_ = lineage.Add(c) // if it matters, a block fails its check
 		}
 	}
 }
 
 // whole returns the heights of which the folder is known to have the outline and every body.
-func (f *folder) whole(within store.Range) (whole store.Ranges) {
+func (f *folder) whole(within blockstore.Range) (whole blockstore.Ranges) {
 	for _, held := range f.Inventory().Held {
 		for _, bodies := range f.packs.Whole() {
 			if both := held.Overlap(bodies).Overlap(within); both.Len() > 0 {
@@ -87,7 +87,8 @@ func (f *folder) keep(blocks []*ledger.Block) (outlines []*ledger.Block, _ error
 				synced = make(chan struct{})
 				done = func() { close(synced) }
 			}
-			if f.packs.Put(&b.Packs[i].Pack, done); synced != nil {
+			f.packs.Put(&b.Packs[i].Pack, done)
+			if synced != nil {
 				select {
 				case err := <-f.packs.Failed():
 					return nil, err
@@ -101,12 +102,12 @@ func (f *folder) keep(blocks []*ledger.Block) (outlines []*ledger.Block, _ error
 }
 
 // fill stores committed blocks with the bodies that they carry.
-func (f *folder) fill(chain *store.Chain) error {
+func (f *folder) fill(chain *blockstore.Chain) error {
 	outlines, err := f.keep(chain.Blocks)
-	if err != nil || len(f.Inventory().Held.Holes(store.Range{Low: outlines[0].Height, High: outlines[len(outlines)-1].Height})) == 0 {
+	if err != nil || len(f.Inventory().Held.Holes(blockstore.Range{Low: outlines[0].Height, High: outlines[len(outlines)-1].Height})) == 0 {
 		return err
 	}
-	return f.Fill(&store.Chain{Blocks: outlines, Certificates: chain.Certificates})
+	return f.Fill(&blockstore.Chain{Blocks: outlines, Certificates: chain.Certificates})
 }
 
 // sync makes the writes durable.
@@ -126,7 +127,8 @@ func withBodies(b *ledger.Block, folders ...*folder) *ledger.Block {
 	filled := &ledger.Block{Proposal: b.Proposal, Packs: slices.Clone(b.Packs), Records: b.Records}
 	for i := range filled.Packs {
 		for l, next := &filled.Packs[i], 0; l.Body == nil && next < len(folders); next++ {
-			if l.Body, _ = folders[next].packs.Body(&l.PackHeader); l.CheckHashes() != nil {
+			l.Body, _ = folders[next].packs.Body(&l.PackHeader)
+			if l.CheckHashes() != nil {
 				l.Body = nil
 			}
 		}

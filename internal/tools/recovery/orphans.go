@@ -13,8 +13,8 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/pack"
-	"example.com/kestrel/internal/storage/packstore"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -121,7 +121,7 @@ func (o *Orphans) add(position ledger.Position, e ledger.Entry) {
 	o.found[placed{ledger.LeafHash(ledger.Marshal(&e)), position}] = &Orphan{Position: position, Fate: Lost, Entry: e}
 }
 
-// AddFolder takes a data folder that is not in use. It fails with store.ErrNoData for any other folder.
+// AddFolder takes a data folder that is not in use. It fails with blockstore.ErrNoData for any other folder.
 func (o *Orphans) AddFolder(dir string) error {
 	f, err := openExisting(dir, o.lineage.ID())
 	if err != nil {
@@ -129,7 +129,8 @@ func (o *Orphans) AddFolder(dir string) error {
 	}
 	defer f.Close()
 	f.teach(o.lineage)
-	s, packs := f.Store, f.packs
+	s := f.Store
+	packs := f.packs
 	inventory := s.Inventory()
 	for _, run := range inventory.Proven { // one by one, because a node may have skipped from one branch to another
 		abandoned, err := o.abandoned(s, run)
@@ -151,7 +152,7 @@ func (o *Orphans) AddFolder(dir string) error {
 			o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks the entries of the abandoned %v", dir, hole))
 		}
 		for _, held := range inventory.Held {
-			if err := o.addBlocks(dir, s, packs, store.Range{Low: max(held.Low, abandoned.Low), High: min(held.High, abandoned.High)}); err != nil {
+			if err := o.addBlocks(dir, s, packs, blockstore.Range{Low: max(held.Low, abandoned.Low), High: min(held.High, abandoned.High)}); err != nil {
 				return err
 			}
 		}
@@ -160,16 +161,16 @@ func (o *Orphans) AddFolder(dir string) error {
 }
 
 // abandoned returns the part of a run of blocks that lies above the last kept one.
-func (o *Orphans) abandoned(s *store.Store, run store.Range) (store.Range, error) {
+func (o *Orphans) abandoned(s *blockstore.Store, run blockstore.Range) (blockstore.Range, error) {
 	for height := run.High; height >= run.Low; height-- {
 		if p, err := s.Proposal(height); err != nil || o.kept[p.Hash()] {
-			return store.Range{Low: height + 1, High: run.High}, err
+			return blockstore.Range{Low: height + 1, High: run.High}, err
 		}
 	}
 	return run, nil
 }
 
-func (o *Orphans) addBlocks(dir string, s *store.Store, packs *packstore.Store, heights store.Range) error {
+func (o *Orphans) addBlocks(dir string, s *blockstore.Store, packs *packstore.Store, heights blockstore.Range) error {
 	for heights.Low <= heights.High {
 		span, err := s.Read(heights.Low, readBytes)
 		if err == nil {
@@ -195,7 +196,8 @@ func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store) (missing uin
 	end := b.First
 	for _, l := range b.Packs {
 		first := end
-		if end += ledger.Position(l.Taken()); l.Body == nil {
+		end += ledger.Position(l.Taken())
+		if l.Body == nil {
 			if l.Body, err = packs.Body(&l.PackHeader); errors.Is(err, packstore.ErrMissing) {
 				missing += l.Taken()
 				continue
@@ -253,7 +255,8 @@ func (o *Orphans) search(ctx context.Context, from ledger.Position, byLeaf map[l
 			return err
 		}
 		for _, orphan := range byLeaf[ledger.LeafHash(ledger.Marshal(&e.Entry))] {
-			orphan.Fate, orphan.Now = Moved, new(e.Position)
+			orphan.Fate = Moved
+			orphan.Now = new(e.Position)
 		}
 	}
 	return nil

@@ -17,7 +17,7 @@ import (
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -29,6 +29,7 @@ type Plan struct {
 	Snapshot *state.Snapshot // nil means genesis
 	Spans    []ledger.Span   // from there to the base, with every body that survives
 	Earlier  []ledger.Span   // blocks before those, which the holder lacks
+	Links    []ledger.Header // lead from the base to those
 
 	// Holder is the data folder that has the rest of the history, or empty if only the archive has. It is not encoded.
 	Holder string
@@ -38,14 +39,15 @@ type Plan struct {
 type Draft struct {
 	Plan
 	Membership *state.Membership // at the base
-	Lost       store.Range       // from the first block that is declared lost to the last, or zero
+	Lost       blockstore.Range  // from the first block that is declared lost to the last, or zero
 	lineage    *ledger.Lineage
 }
 
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
 // their positions, and reading them is an error. The log then answers only for what follows the last of them, as if it had discarded the rest.
 func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error) {
-	s.declaring, s.lost = declareLost, store.Range{}
+	s.declaring = declareLost
+	s.lost = blockstore.Range{}
 	p, base, err := s.salvage(ctx)
 	if err != nil {
 		return nil, err
@@ -76,7 +78,8 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	for _, r := range d.lineage.Recoveries() {
 		choice.LeastEra = max(choice.LeastEra, r.Era()+1)
 	}
-	p, base := d.Plan, d.Base()
+	p := d.Plan
+	base := d.Base()
 	r := ledger.Recovery{Base: base.Tip(), End: base.End(), Generation: d.Membership.Generation.NextEra(), Root: choice.Root}
 	for r.Era() < choice.LeastEra {
 		r.Generation = r.Generation.NextEra()
@@ -145,7 +148,7 @@ func (p *Plan) Check(genesis *ledger.Genesis) (*ledger.Lineage, error) {
 	}
 	replay := chain.NewReplay(lineage, p.Snapshot)
 	for i := range p.Spans {
-		if err := errors.Join(lineage.CheckSpan(&p.Spans[i]), replay.Take(&p.Spans[i])); err != nil {
+		if err := errors.Join(lineage.JudgeSpan(&p.Spans[i]), replay.Take(&p.Spans[i])); err != nil {
 			return nil, err
 		}
 	}
@@ -154,12 +157,12 @@ func (p *Plan) Check(genesis *ledger.Genesis) (*ledger.Lineage, error) {
 		return nil, errors.New("its blocks do not lead to the recovery's base")
 	}
 	for i := range p.Earlier {
-		span := &p.Earlier[i]
-		if err := lineage.CheckSpan(span); err != nil {
+		if err := lineage.JudgeSpan(&p.Earlier[i]); err != nil {
 			return nil, err
-		} else if last := span.Blocks[len(span.Blocks)-1]; lineage.Diverge(&last.Header, &base.Header) {
-			return nil, fmt.Errorf("its block %d is of another branch", last.Height)
 		}
+	}
+	if err := p.checkLinks(); err != nil {
+		return nil, err
 	}
 	return lineage, p.checkRecovery(lineage, membership)
 }
@@ -186,6 +189,7 @@ func (p *Plan) Code(c *ledger.Codec) {
 	ledger.Optional(c, &p.Snapshot)
 	ledger.List(c, &p.Spans)
 	ledger.List(c, &p.Earlier)
+	ledger.List(c, &p.Links)
 	if len(p.Spans) == 0 || slices.ContainsFunc(slices.Concat(p.Spans, p.Earlier), func(s ledger.Span) bool { return len(s.Blocks) == 0 }) {
 		c.Reject("a plan with no blocks")
 	}

@@ -48,7 +48,8 @@ func Probe(ctx context.Context, profile *client.Profile, nodes []string, top led
 			asking.Wait()
 			mu.Lock()
 			defer mu.Unlock()
-			if answered = append(answered, node); freshErr == nil {
+			answered = append(answered, node)
+			if freshErr == nil {
 				committed = fmt.Errorf("%w: it has just committed a block, by way of %s. Replace its dead members instead, or stop every node", ErrAlive, node)
 			} else if err == nil && status.Height > top {
 				ahead = append(ahead, node)
@@ -57,7 +58,8 @@ func Probe(ctx context.Context, profile *client.Profile, nodes []string, top led
 	}
 	probes.Wait()
 	slices.Sort(answered)
-	if slices.Sort(ahead); committed == nil && len(ahead) > 0 {
+	slices.Sort(ahead)
+	if committed == nil && len(ahead) > 0 {
 		committed = fmt.Errorf("%w: %s may hold more than block %d. Stop each and add its data folder, or pass over it with --despite",
 			ErrAlive, strings.Join(ahead, ", "), top)
 	}

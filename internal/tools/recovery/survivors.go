@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -21,13 +22,17 @@ type Survivors struct {
 	lineage *ledger.Lineage
 	folders []*folder // the one that has got furthest comes first
 	archive *archived // or nil
+	linker  archive.Linker
+	last    ledger.Header // of the branch to keep
 
 	// If declaring is set, a block that does not survive whole is declared lost, and is no obstacle.
 	declaring bool
-	lost      store.Range // from the first such block to the last
+	lost      blockstore.Range // from the first such block to the last
 
 	// Top is the highest block that any of them shows to be committed.
 	Top ledger.Header
+	// Rival is the archive's last block if that is on another branch than the folders, and otherwise nil.
+	Rival *ledger.Header
 }
 
 // Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
@@ -51,7 +56,13 @@ func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveUR
 			return nil, fmt.Errorf("the archive: %w", err)
 		}
 	}
-	return s, s.compare()
+	if err := s.compare(); err != nil {
+		return nil, err
+	}
+	if err := s.chooseBranch(ctx); err != nil {
+		return nil, fmt.Errorf("the archive: %w", err)
+	}
+	return s, nil
 }
 
 // Close unlocks the folders.
@@ -69,7 +80,8 @@ func (s *Survivors) compare() error {
 	for _, f := range s.folders {
 		top, err := f.Proposal(f.Inventory().Top.Height)
 		if err == nil && s.lineage.CheckProposal(top) == nil && s.lineage.Overrider(&top.Header) == nil {
-			tops[f], usable = top, append(usable, f)
+			tops[f] = top
+			usable = append(usable, f)
 		} else if err := f.Close(); err != nil { // it is empty, or an earlier recovery has given up its branch
 			return err
 		}
@@ -95,10 +107,17 @@ func (s *Survivors) compare() error {
 // spans calls take with the span from a height that each survivor has, until it returns true.
 func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int, take func(span *ledger.Span, archived bool) bool) (bool, error) {
 	for _, f := range s.folders {
-		if span, err := f.ReadBy(store.AsWhole, from, maxBytes); err == nil && take(span, false) {
-			return true, nil
-		} else if err != nil && !errors.Is(err, store.ErrMissing) {
+		span, err := f.ReadBy(blockstore.AsWhole, from, maxBytes)
+		if errors.Is(err, blockstore.ErrMissing) {
+			continue
+		} else if err != nil {
 			return false, fmt.Errorf("%s: %w", f.dir, err)
+		}
+		apart, err := s.apart(ctx, &span.Blocks[len(span.Blocks)-1].Header)
+		if err != nil {
+			return false, fmt.Errorf("the archive: %w", err)
+		} else if !apart && take(span, false) {
+			return true, nil
 		}
 	}
 	if s.archive == nil {
@@ -138,7 +157,8 @@ func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, ch
 			return next, err
 		}
 	}
-	if partial = s.declaring; partial {
+	partial = s.declaring
+	if partial {
 		_, err = s.spans(ctx, from, 1, take)
 	}
 	return next, err
@@ -179,7 +199,8 @@ func (s *Survivors) salvage(ctx context.Context) (*Plan, *base, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	hole, why := errHole{at: 1 << 62}, errors.New("the survivors hold no committed block")
+	hole := errHole{at: 1 << 62}
+	why := errors.New("the survivors hold no committed block")
 	var best *base
 	for _, start := range starts {
 		if start.height >= hole.at {
@@ -234,9 +255,16 @@ func (s *Survivors) replay(ctx context.Context, from start) (*base, error) {
 		return &base{}, ctx.Err() // an older one may do
 	}
 	replay := chain.NewReplay(s.lineage, snapshot)
+	var tooOld error // a switch of the protocol must not pass for the end of the log
+	take := func(span *ledger.Span) error {
+		if err := state.CheckProtocol(span.Blocks[len(span.Blocks)-1]); err != nil && s.lineage.JudgeSpan(span) == nil {
+			tooOld = err
+		}
+		return replay.Take(span)
+	}
 	for next := from.height; ; {
-		span, err := s.next(ctx, next, false, replay.Take)
-		if err = cmp.Or(err, ctx.Err()); span == nil || err != nil {
+		span, err := s.next(ctx, next, false, take)
+		if err = cmp.Or(err, tooOld, ctx.Err()); span == nil || err != nil {
 			b := new(base)
 			b.Proposal, b.membership, b.snapshot = replay.At()
 			return b, err
@@ -249,16 +277,22 @@ func (s *Survivors) replay(ctx context.Context, from start) (*base, error) {
 // kept and that the best folder lacks.
 func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 	p = &Plan{Snapshot: b.snapshot, Charters: s.lineage.Path(b.Charter, ledger.Round{})}
-	earlier := store.Range{Low: b.membership.KeepFrom, High: b.checkpoint() - 1}
-	var held store.Ranges
+	earlier := blockstore.Range{Low: b.membership.KeepFrom, High: b.checkpoint() - 1}
+	var held blockstore.Ranges
 	most := -1
 	for _, f := range s.folders {
-		whole, count := f.whole(earlier), 0
+		whole, err := s.wholeOnBranch(ctx, f, earlier)
+		if err != nil {
+			return nil, err
+		}
+		count := 0
 		for _, r := range whole {
 			count += r.Len()
 		}
 		if count > most {
-			held, most, p.Holder = whole, count, f.dir
+			held = whole
+			most = count
+			p.Holder = f.dir
 		}
 	}
 	room := maxCarriedBytes
@@ -269,19 +303,19 @@ func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 		}
 		p.Earlier = append(p.Earlier, spans...)
 	}
-	if p.Spans, err = s.read(ctx, store.Range{Low: b.checkpoint(), High: b.Height}, &room); err != nil {
+	if p.Spans, err = s.read(ctx, blockstore.Range{Low: b.checkpoint(), High: b.Height}, &room); err != nil {
 		return nil, err
 	}
 	if *p.Base() != b.Header {
 		return nil, fmt.Errorf("the survivors disagree about block %d", b.Height)
 	}
-	return p, nil
+	return p, s.link(ctx, p)
 }
 
 // read returns whole spans that cover the heights, and takes their size from room.
-func (s *Survivors) read(ctx context.Context, heights store.Range, room *int) (spans []ledger.Span, _ error) {
+func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *int) (spans []ledger.Span, _ error) {
 	for heights.Len() > 0 {
-		span, err := s.next(ctx, heights.Low, true, s.lineage.CheckSpan)
+		span, err := s.next(ctx, heights.Low, true, s.lineage.JudgeSpan)
 		if err = cmp.Or(err, ctx.Err()); err != nil || span == nil && !s.declaring {
 			return nil, cmp.Or(err, error(errHole{heights.Low}))
 		} else if span == nil {
@@ -294,14 +328,17 @@ func (s *Survivors) read(ctx context.Context, heights store.Range, room *int) (s
 				s.lose(b.Height)
 			}
 		}
-		if *room -= ledger.Size(span); *room < 0 {
-			return nil, fmt.Errorf("no one folder has all but %d GiB of the entries that must be kept: add the folder of an acceptor of long standing", maxCarriedBytes>>30)
+		*room -= ledger.Size(span)
+		if *room < 0 {
+			return nil, fmt.Errorf("no one folder has all but %d GiB of the entries that must be kept: add the folder of an acceptor of long standing",
+				maxCarriedBytes>>30)
 		}
-		spans, heights.Low = append(spans, *span), span.Certificate.Tip.Height+1
+		spans = append(spans, *span)
+		heights.Low = span.Certificate.Tip.Height + 1
 	}
 	return spans, nil
 }
 
 func (s *Survivors) lose(h ledger.Height) {
-	s.lost = store.Range{Low: min(cmp.Or(s.lost.Low, h), h), High: max(s.lost.High, h)}
+	s.lost = blockstore.Range{Low: min(cmp.Or(s.lost.Low, h), h), High: max(s.lost.High, h)}
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -9,7 +10,7 @@ import (
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -88,7 +89,7 @@ func TestTheBaseIsTheLastBlockUpToWhichEveryPackSurvives(t *testing.T) {
 			f, err := openExisting(plan.Holder, l.ID)
 			check(t, err)
 			defer f.Close()
-			if held := f.Inventory().Held; !slices.Equal(held, store.Ranges{{Low: 1, High: c.base}}) || f.era != 1 {
+			if held := f.Inventory().Held; !slices.Equal(held, blockstore.Ranges{{Low: 1, High: c.base}}) || f.era != 1 {
 				t.Fatalf("it holds %v, in era %d", held, f.era)
 			}
 			for h := ledger.Height(1); h <= c.base; h++ {
@@ -107,6 +108,11 @@ func planFrom(t *testing.T, l *ledgertest.Log, dirs ...string) *Plan {
 	draft, err := survivors.Draft(t.Context(), false)
 	check(t, err)
 	check(t, survivors.Close())
+	return signed(t, l, draft)
+}
+
+func signed(t *testing.T, l *ledgertest.Log, draft *Draft) *Plan {
+	t.Helper()
 	choice := Choice{Root: l.Genesis.Root}
 	for _, m := range draft.Membership.Members {
 		choice.Nodes = append(choice.Nodes, m.NodeInfo)
@@ -134,7 +140,35 @@ func TestDeclaringPacksLostKeepsTheRest(t *testing.T) {
 	defer survivors.Close()
 	draft, err := survivors.Draft(t.Context(), true)
 	check(t, err)
-	if draft.Base().Height != 10 || draft.Lost != (store.Range{Low: 3, High: 8}) {
+	if draft.Base().Height != 10 || draft.Lost != (blockstore.Range{Low: 3, High: 8}) {
 		t.Errorf("the base is block %d, and %v are lost", draft.Base().Height, draft.Lost)
+	}
+}
+
+// Taking the switch for the end of the log would give up every entry after it.
+func TestAnOldProgramPlansNoRecoveryOfASwitchedLog(t *testing.T) {
+	l := ledgertest.New(1, 1, 0)
+	l.Append("before")
+	node := l.Nodes[0]
+	l.Change(l.Admission(state.NodeInfo{Enrolment: node.Enrolment, Protocol: ledger.LatestProtocol + 1}, node.Private))
+	before := l.Head().Height
+	operator := l.Enrol(ledger.RoleOperator, "own")
+	operator.Enrolment.Hospital = node.Enrolment.Hospital
+	operator.Enrolment = operator.Enrolment.Sign(l.Root)
+	for p := ledger.FirstProtocol; p <= ledger.LatestProtocol; p++ {
+		l.Change(l.Request(operator, ledger.Upgrading(p+1)))
+	}
+	l.Append("after")
+
+	_, address := newArchive(t, l, l.Span(1, before), l.Span(before+1, l.Head().Height))
+	survivors, err := Open(t.Context(), l.Genesis, nil, address)
+	check(t, err)
+	defer survivors.Close()
+	if _, err := survivors.Draft(t.Context(), false); !errors.Is(err, ledger.ErrOldProgram) {
+		t.Errorf("from the archive: got %v", err)
+	}
+	dir := survivor{top: l.Head().Height}.write(t, l, new(state.Snapshot))
+	if _, err := Open(t.Context(), l.Genesis, []string{dir}, ""); !errors.Is(err, ledger.ErrOldProgram) {
+		t.Errorf("from a folder: got %v", err)
 	}
 }

@@ -18,7 +18,7 @@ const clockTick = 10 * time.Millisecond
 func (c *Cluster) CPU() (total time.Duration) {
 	nodes, _ := c.Nodes() // without them, what was sampled before still stands
 	for _, node := range nodes {
-		if used, ok := cpuOf(node.PID); ok {
+		if used, ok := CPUOf(node.PID); ok {
 			c.cpu[node.PID] = used
 		}
 	}
@@ -28,7 +28,8 @@ func (c *Cluster) CPU() (total time.Duration) {
 	return total
 }
 
-func cpuOf(pid int) (time.Duration, bool) {
+// CPUOf returns the user and system time of a live process.
+func CPUOf(pid int) (time.Duration, bool) {
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	// The program's name may hold spaces, so count fields from the bracket that ends it.
 	const userField, systemField = 11, 12

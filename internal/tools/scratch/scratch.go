@@ -37,7 +37,13 @@ func Start(ctx context.Context, options dev.Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Dir, options.DieWithParent = dir, true
+	return StartIn(ctx, dir, options)
+}
+
+// StartIn is Start in a folder that the caller has made. The cluster takes the folder over.
+func StartIn(ctx context.Context, dir string, options dev.Options) (*Cluster, error) {
+	options.Dir = dir
+	options.DieWithParent = true
 	c := &Cluster{dir: dir, cpu: map[int]time.Duration{}}
 	if err := c.start(ctx, options); err != nil {
 		return nil, errors.Join(err, c.Remove())

@@ -32,7 +32,8 @@ func MetricsThrough(ctx context.Context, client *http.Client, node dev.Node) (ma
 		return nil, fmt.Errorf("the metrics of %s: %w", node.Name, err)
 	}
 	defer response.Body.Close()
-	metrics, lines := map[string]float64{}, bufio.NewScanner(response.Body)
+	metrics := map[string]float64{}
+	lines := bufio.NewScanner(response.Body)
 	for lines.Scan() {
 		name, text, _ := strings.Cut(lines.Text(), " ")
 		if value, err := strconv.ParseFloat(text, 64); err == nil {
@@ -55,7 +56,7 @@ const listeners = 3
 // UsageOf looks at a node from outside, which costs it nothing.
 func UsageOf(node dev.Node) (u Usage) {
 	dir := fmt.Sprint("/proc/", node.PID)
-	u.CPU, _ = cpuOf(node.PID)
+	u.CPU, _ = CPUOf(node.PID)
 	if statm, err := os.ReadFile(filepath.Join(dir, "statm")); err == nil {
 		var size int64
 		_, _ = fmt.Sscan(string(statm), &size, &u.ResidentBytes) // it stays 0 on failure

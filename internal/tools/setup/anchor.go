@@ -8,8 +8,8 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/storage/disk/vfs"
-	"example.com/kestrel/internal/storage/shelf"
+	"example.com/kestrel/internal/store/charterstore"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -17,7 +17,9 @@ import (
 const lineageDir = "lineage"
 
 // LineagePath returns the evidence bundle of every charter from genesis to the last anchor.
-func (c *Consortium) LineagePath() string { return filepath.Join(c.dir, lineageDir, shelf.BundleFile) }
+func (c *Consortium) LineagePath() string {
+	return filepath.Join(c.dir, lineageDir, charterstore.BundleFile)
+}
 
 // Reader returns the profile of a reader whose key exists only in this process.
 func (c *Consortium) Reader() (*client.Profile, error) {
@@ -51,8 +53,9 @@ func (c *Consortium) Anchor(ctx context.Context, options client.Options) (_ *led
 		return nil, 0, err
 	}
 	profile.LineageDir = filepath.Join(c.dir, "lineage-cache")
-	lineage, dir := ledger.NewLineage(profile.Genesis), filepath.Join(c.dir, lineageDir)
-	published, err := shelf.Open(vfs.OS{}, dir, lineage.ID())
+	lineage := ledger.NewLineage(profile.Genesis)
+	dir := filepath.Join(c.dir, lineageDir)
+	published, err := charterstore.Open(vfs.OS{}, dir, lineage.ID())
 	if err != nil {
 		return nil, 0, err
 	}
@@ -111,7 +114,7 @@ func confirmedHead(ctx context.Context, profile *client.Profile, options client.
 // checkAnchorable requires a commit whose line goes back to genesis by way of the last anchor, unless a new era has given that up.
 func checkAnchorable(lineage *ledger.Lineage, commit *ledger.Commit, last ledger.Link) error {
 	head := &commit.Proposals[0].Header
-	if err := lineage.CheckCommit(commit); err != nil {
+	if err := lineage.JudgeCommit(commit); err != nil {
 		return err
 	}
 	if missing, gap := lineage.Gap(head.Charter, ledger.Round{}); gap {

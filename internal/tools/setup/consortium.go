@@ -96,7 +96,7 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	case request.Node != nil && !id.Node:
 		return inputf("the request of %s is a node's: its rights must be node, or node,seat", id.Name)
 	case request.Node == nil && id.Node:
-		return inputf("the request of %s is a client's: choose its rights from writer, reader and operator", id.Name)
+		return inputf("the request of %s is a client's: choose its rights from writer, reader, operator and monitor", id.Name)
 	}
 	if err := c.checkUnclaimed(id); err != nil {
 		return err
@@ -105,7 +105,17 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	if err != nil {
 		return inputError{err}
 	}
+	twin, err := c.authority.IssueP256(id, request.P256Key, request.Hosts()...)
+	if err != nil {
+		return inputError{err}
+	}
+	p256Root, err := enrol.P256Root(grant.Root)
+	if err != nil {
+		return err
+	}
 	files := []file{
+		{enrol.P256CertificateFile, enrol.EncodeCertificate(twin), public},
+		{enrol.P256RootFile, enrol.EncodeCertificate(p256Root), public},
 		{certificateFile, enrol.EncodeCertificate(grant.Certificate), public},
 		{rootFile, enrol.EncodeCertificate(grant.Root), public},
 	}
@@ -140,28 +150,52 @@ func (c *Consortium) CheckSpelling(hospital string) error {
 // oneSlipApart reports whether two names differ by one letter, or by two that are swapped. Names that differ in a number do not.
 func oneSlipApart(a, b string) bool {
 	for a != "" && b != "" && a[0] == b[0] {
-		a, b = a[1:], b[1:]
+		a = a[1:]
+		b = b[1:]
 	}
 	for a != "" && b != "" && a[len(a)-1] == b[len(b)-1] {
-		a, b = a[:len(a)-1], b[:len(b)-1]
+		a = a[:len(a)-1]
+		b = b[:len(b)-1]
 	}
 	swapped := len(a) == 2 && len(b) == 2 && a[0] == b[1] && a[1] == b[0]
 	return (len(a) <= 1 && len(b) <= 1 || swapped) && !strings.ContainsAny(a+b, "0123456789")
 }
 
-// checkUnclaimed keeps a name with one key and hospital for good, because
+// checkUnclaimed keeps a name with one key and hospital for good, and a key with one name, because
 // verdicts and the record of operators' actions go by name.
 func (c *Consortium) checkUnclaimed(id enrol.Identity) error {
 	earlier, err := c.holder(id.Name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil
+		return c.checkKeyIsNew(id)
 	case err != nil:
 		return err
 	case earlier.Key != id.Key:
 		return inputf("the name %s belongs to another key, of %s: make a request with a new name", id.Name, earlier.Hospital)
 	case earlier.Hospital != id.Hospital:
 		return inputf("%s belongs to %s: for another hospital, make a new key with a new name", id.Name, earlier.Hospital)
+	}
+	return nil
+}
+
+// checkKeyIsNew reads only certificates. Reading holders would verify every request, for each new name.
+func (c *Consortium) checkKeyIsNew(id enrol.Identity) error {
+	entries, err := os.ReadDir(filepath.Join(c.dir, issuedDir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() || entry.Name() == id.Name {
+			continue
+		}
+		certificate, err := enrol.ReadCertificate(filepath.Join(c.Issued(entry.Name()), certificateFile))
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return err
+		case ed25519.PublicKey(id.Key[:]).Equal(certificate.PublicKey):
+			return inputf("the key of %s is enrolled as %s: make a new key", id.Name, entry.Name())
+		}
 	}
 	return nil
 }

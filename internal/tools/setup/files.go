@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/store/disk/vfs"
 )
 
 const (
@@ -36,19 +36,31 @@ func WriteFile(path string, data []byte) error {
 
 // Deliver copies an issued folder's files to the folder that the request came from.
 func Deliver(issued, dir string) error {
-	entries, err := os.ReadDir(issued)
+	contents, err := readFolder(issued)
 	if err != nil {
 		return err
 	}
 	var files []file
-	for _, entry := range entries {
-		data, err := os.ReadFile(filepath.Join(issued, entry.Name()))
-		if err != nil {
-			return err
-		}
-		files = append(files, file{entry.Name(), data, public})
+	for name, data := range contents {
+		files = append(files, file{name, data, public})
 	}
 	return writeFiles(dir, files...)
+}
+
+// readFolder returns the contents of a folder's files, by name.
+func readFolder(dir string) (map[string][]byte, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	contents := map[string][]byte{}
+	for _, entry := range entries {
+		contents[entry.Name()], err = os.ReadFile(filepath.Join(dir, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return contents, nil
 }
 
 // writeFiles makes dir if need be. A crash leaves each file old or new, never partial.

@@ -66,12 +66,11 @@ func (c *Consortium) newGenesis(founders Founders) (*ledger.Genesis, error) {
 	if len(founders.Matchmakers) == 0 {
 		founders.Matchmakers = founders.Acceptors
 	}
-	genesis := &ledger.Genesis{Root: c.RootKey()}
-	if data, err := os.ReadFile(filepath.Join(c.dir, recoveryPublicFile)); err != nil {
+	recoveryKey, err := c.recoveryKey()
+	if err != nil {
 		return nil, err
-	} else if err := json.Unmarshal(data, &genesis.Recovery); err != nil {
-		return nil, fmt.Errorf("%s: %w", recoveryPublicFile, err)
 	}
+	genesis := &ledger.Genesis{Root: c.RootKey(), Recovery: recoveryKey}
 	seen := map[string]bool{}
 	for _, name := range slices.Concat(founders.Acceptors, founders.Matchmakers, founders.Spares) {
 		if seen[name] {
@@ -82,7 +81,8 @@ func (c *Consortium) newGenesis(founders Founders) (*ledger.Genesis, error) {
 		if err != nil {
 			return nil, err
 		}
-		f.Acceptor, f.Matchmaker = slices.Contains(founders.Acceptors, name), slices.Contains(founders.Matchmakers, name)
+		f.Acceptor = slices.Contains(founders.Acceptors, name)
+		f.Matchmaker = slices.Contains(founders.Matchmakers, name)
 		if (f.Acceptor || f.Matchmaker) && slices.Contains(founders.Spares, name) {
 			return nil, inputf("%s cannot be a spare and also an acceptor or a matchmaker", name)
 		}
@@ -94,6 +94,19 @@ func (c *Consortium) newGenesis(founders Founders) (*ledger.Genesis, error) {
 		return nil, inputError{err}
 	}
 	return genesis, nil
+}
+
+// recoveryKey returns the public half of the recovery key.
+func (c *Consortium) recoveryKey() (key ledger.Key, _ error) {
+	data, err := os.ReadFile(filepath.Join(c.dir, recoveryPublicFile))
+	if err != nil {
+		return key, err
+	}
+	err = json.Unmarshal(data, &key)
+	if err != nil {
+		return key, fmt.Errorf("%s: %w", recoveryPublicFile, err)
+	}
+	return key, nil
 }
 
 func (c *Consortium) founder(name string) (ledger.Founder, error) {

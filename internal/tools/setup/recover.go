@@ -14,7 +14,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/storage/disk"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
@@ -51,6 +51,7 @@ type Restoration struct {
 type Restored struct {
 	Restoration
 	Base, Top ledger.Header  // the last block kept, and the highest known to have been committed
+	Rival     *ledger.Header // the archive's last block, if it is on another branch than the folders
 	Lost      disk.Range     // the blocks among which entries are declared lost, or zero
 	Answered  []string       // the nodes of the old log that are still running
 	Plan      *recovery.Plan // nil after a dry run
@@ -76,7 +77,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err = errors.Join(err, survivors.Close()); err != nil {
 		return nil, err
 	}
-	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Lost: draft.Lost}
+	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost}
 	if restored.Answered, err = c.probe(ctx, r, survivors.Top.Height); err != nil || r.DryRun {
 		return restored, err
 	}
@@ -119,7 +120,8 @@ func (c *Consortium) probe(ctx context.Context, r Restoration, top ledger.Height
 	var nodes []string
 	for _, h := range holders {
 		if h.Node && !slices.Contains(r.Despite, h.Name) {
-			nodes, profile.Addresses = append(nodes, h.Name), append(profile.Addresses, h.request.Node.ClientAddress)
+			nodes = append(nodes, h.Name)
+			profile.Addresses = append(profile.Addresses, h.request.Node.ClientAddress)
 		}
 	}
 	return recovery.Probe(ctx, &profile, nodes, top)

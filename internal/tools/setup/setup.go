@@ -3,6 +3,9 @@
 //
 // Private keys stay in the folders where they are made. Only a request travels to
 // the consortium, and only the files of one issued folder travel back.
+//
+// Usually a [Description] says who is to be enrolled. A [Registrar] invites each member, and a [Joiner]
+// makes the key and that exchange. A registrar that stays off the network has the files carried by hand.
 package setup
 
 import (
@@ -15,7 +18,7 @@ import (
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/storage/store"
+	"example.com/kestrel/internal/store/blockstore"
 )
 
 // The files of a node's or a client's folder.
@@ -49,8 +52,10 @@ func InitNode(dir, name string, settings *config.File) error {
 	if err := settings.Check(); err != nil {
 		return inputError{err}
 	}
-	key, incarnation := enrol.NewKey(), enrol.NewIncarnation()
-	request, err := enrol.NewRequest(name, key,
+	key := enrol.NewKey()
+	incarnation := enrol.NewIncarnation()
+	twin := enrol.NewP256Key()
+	request, err := enrol.NewRequest(name, key, twin,
 		&enrol.NodeRequest{Incarnation: incarnation, PeerAddress: settings.Peer.Advertise, ClientAddress: settings.Client.Advertise})
 	if err != nil {
 		return inputError{err}
@@ -59,11 +64,12 @@ func InitNode(dir, name string, settings *config.File) error {
 		return err
 	}
 	// The incarnation is on the disk before any request names it.
-	if err := store.Create(dataDir, safety.NewHardState(incarnation)); err != nil {
+	if err := blockstore.Create(dataDir, safety.NewHardState(incarnation)); err != nil {
 		return err
 	}
 	return writeFiles(dir,
 		file{keyFile, enrol.EncodeKey(key), secret},
+		file{enrol.P256KeyFile, enrol.EncodeKey(twin), secret},
 		file{ConfigFile, settings.Encode(), public},
 		jsonFile(RequestFile, request))
 }
@@ -71,14 +77,18 @@ func InitNode(dir, name string, settings *config.File) error {
 // InitClient makes the key and request of a hospital's system or operator.
 func InitClient(dir, name string) error {
 	key := enrol.NewKey()
-	request, err := enrol.NewRequest(name, key, nil)
+	twin := enrol.NewP256Key()
+	request, err := enrol.NewRequest(name, key, twin, nil)
 	if err != nil {
 		return inputError{err}
 	}
 	if err := refuseToOverwrite(filepath.Join(dir, keyFile)); err != nil {
 		return err
 	}
-	return writeFiles(dir, file{keyFile, enrol.EncodeKey(key), secret}, jsonFile(RequestFile, request))
+	return writeFiles(dir,
+		file{keyFile, enrol.EncodeKey(key), secret},
+		file{enrol.P256KeyFile, enrol.EncodeKey(twin), secret},
+		jsonFile(RequestFile, request))
 }
 
 // ReadRequest reads and checks a request.

@@ -110,7 +110,7 @@ func TestKeysStayWhereTheyAreMade(t *testing.T) {
 		}
 		return err
 	}))
-	if want := []string{w.path("consortium", RecoveryKeyFile), w.path("consortium", rootKeyFile), w.path("n1", keyFile)}; !slices.Equal(keys, want) {
+	if want := []string{w.path("consortium", RecoveryKeyFile), w.path("consortium", rootKeyFile), w.path("n1", keyFile), w.path("n1/p256-key.pem")}; !slices.Equal(keys, want) {
 		t.Errorf("keys are in %v, want %v", keys, want)
 	}
 }

@@ -19,6 +19,17 @@ type Conditions struct {
 	Resets map[Route]int // a connection breaks when this changes
 	Disks  map[string]Disk
 	Clocks map[string]time.Duration
+
+	Ceiling time.Time // every clock stands still there, unless it is zero
+}
+
+// Below returns the time, or the ceiling if that is earlier and is not zero.
+func Below(ceiling time.Time) time.Time {
+	now := time.Now()
+	if !ceiling.IsZero() && ceiling.Before(now) {
+		return ceiling
+	}
+	return now
 }
 
 // The other end of a client's connection is named Clients, or Strangers if it comes from StrangerIP.
@@ -36,7 +47,7 @@ func RouteOf(from, to string) Route { return Route(from + ">" + to) }
 
 // A Link is as in package faults.
 type Link struct {
-	Cut            bool
+	Cut, Refuse    bool
 	Delay, Jitter  time.Duration
 	Loss           float64
 	BytesPerSecond int
@@ -93,7 +104,7 @@ func NewControl(clusterDir string) (*Control, error) {
 	if err != nil {
 		return nil, err
 	}
-	none := &Conditions{map[Route]Link{}, map[Route]int{}, map[string]Disk{}, map[string]time.Duration{}}
+	none := &Conditions{map[Route]Link{}, map[Route]int{}, map[string]Disk{}, map[string]time.Duration{}, time.Time{}}
 	return &Control{clusterDir: clusterDir, version: version, current: none}, nil
 }
 
@@ -112,7 +123,7 @@ func (c *Control) Change(change func(*Conditions)) error {
 		return errors.New("the cluster has been removed")
 	}
 	old := c.current
-	c.current = &Conditions{maps.Clone(old.Links), maps.Clone(old.Resets), maps.Clone(old.Disks), maps.Clone(old.Clocks)}
+	c.current = &Conditions{maps.Clone(old.Links), maps.Clone(old.Resets), maps.Clone(old.Disks), maps.Clone(old.Clocks), old.Ceiling}
 	change(c.current)
 	defer c.version.count().Add(1)
 	return writeJSON(filepath.Join(c.clusterDir, conditionsFile), c.current)

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/store/disk/vfs"
 )
 
 // syncTime leaves writes unsynced for long enough that a loss of power finds some.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/store/disk/vfs"
 )
 
 func must(t *testing.T, err error) {

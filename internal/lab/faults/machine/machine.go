@@ -17,7 +17,7 @@ import (
 func For(c *config.Node) (node.Machine, error) {
 	clusterDir := filepath.Dir(filepath.Dir(c.DataDir))
 	if _, err := os.Stat(filepath.Join(clusterDir, versionFile)); errors.Is(err, fs.ErrNotExist) {
-		return node.RealMachine(), nil
+		return realMachine(), nil
 	}
 	conditions, err := watch(clusterDir)
 	if err != nil {
@@ -25,6 +25,9 @@ func For(c *config.Node) (node.Machine, error) {
 	}
 	disk, err := newDisk(c.DataDir, func() Disk { return conditions().Disks[c.Name] })
 	network := &network{self: c.Name, clusterDir: clusterDir, conditions: conditions}
-	now := func() time.Time { return time.Now().Add(conditions().Clocks[c.Name]) }
+	now := func() time.Time {
+		present := conditions()
+		return Below(present.Ceiling).Add(present.Clocks[c.Name])
+	}
 	return node.Machine{FS: disk, Dial: network.dial, Listen: network.listen, Now: now}, err
 }

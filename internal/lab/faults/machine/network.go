@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/kestrel/internal/cluster/peer"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/internal/tools/setup"
 )
 
@@ -25,16 +25,17 @@ type network struct {
 	clusterDir string
 	conditions func() *Conditions
 
-	names    sync.Map // by address
-	limiters sync.Map // by Route, so that its connections share a thin link
+	names       sync.Map // by address
+	clientPorts sync.Map // the set of those addresses
+	limiters    sync.Map // by Route, so that its connections share a thin link
 }
 
-// dial does not shape the way back. A peer's connection carries frames one way only,
-// so a one-way cut leaves the other direction working, which is the harder case.
+// dial shapes the way back only from a client port, which answers. A peer's connection carries frames
+// one way only, so a one-way cut leaves the other direction working, which is the harder case.
 func (n *network) dial(ctx context.Context, address string) (net.Conn, error) {
 	route := RouteOf(n.self, n.nameAt(address))
 	for deadline := time.Now().Add(connectTimeout); n.conditions().Links[route].Cut; time.Sleep(pollEvery) {
-		if ctx.Err() != nil || time.Now().After(deadline) {
+		if ctx.Err() != nil || n.conditions().Links[route].Refuse || time.Now().After(deadline) {
 			return nil, fmt.Errorf("dial %s: the link is cut", address)
 		}
 	}
@@ -42,7 +43,11 @@ func (n *network) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.shape(raw, route, ""), nil
+	var back Route
+	if _, answers := n.clientPorts.Load(address); answers {
+		back = RouteOf(n.nameAt(address), n.self)
+	}
+	return n.shape(raw, route, back), nil
 }
 
 // nameAt is empty for an address that is not one of the cluster's nodes'.
@@ -51,6 +56,7 @@ func (n *network) nameAt(address string) string {
 		paths, _ := filepath.Glob(filepath.Join(n.clusterDir, "*", setup.ConfigFile))
 		for _, path := range paths {
 			if f, err := config.Read(path); err == nil {
+				n.clientPorts.Store(f.Client.Advertise, true)
 				n.names.Store(f.Peer.Advertise, filepath.Base(filepath.Dir(path)))
 				n.names.Store(f.Client.Advertise, filepath.Base(filepath.Dir(path))) // replicas pass calls on
 			}

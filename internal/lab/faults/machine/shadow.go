@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"syscall"
 
-	"example.com/kestrel/internal/storage/disk/vfs"
+	"example.com/kestrel/internal/store/disk/vfs"
 )
 
 // A shadow lies beside a data folder, whose path it holds, and knows what was synced:

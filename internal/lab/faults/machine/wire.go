@@ -149,7 +149,7 @@ func (w *wire) deliver(data []byte, to net.Conn, route Route) bool {
 // awaitLink reports whether the route is open, or opened before TCP would have given up.
 func (w *wire) awaitLink(route Route) bool {
 	for deadline := time.Now().Add(giveUpAfter); w.conditions().Links[route].Cut; {
-		if !w.wait(pollEvery) || time.Now().After(deadline) {
+		if w.conditions().Links[route].Refuse || !w.wait(pollEvery) || time.Now().After(deadline) {
 			w.end()
 			return false
 		}

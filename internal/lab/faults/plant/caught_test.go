@@ -34,6 +34,7 @@ var hunts = map[string]hunt{
 	"empty-disk-promises":       {story: "stranger-empty-disks", rules: []check.Rule{check.OnePosition}},
 	"resend-applied-twice":      {story: "lost-batches", rules: []check.Rule{check.Once}},
 	"gap-ignored":               {story: "lost-batches", rules: []check.Rule{check.WriterOrder}},
+	"link-ignored":              {only: []string{"kill"}, rules: []check.Rule{check.Predecessor}},
 	"keys-forgotten":            {only: []string{"kill"}, rules: []check.Rule{check.OneWinner}},
 	"mark-ignored":              {only: []string{"kill"}, rules: []check.Rule{check.Refusal}},
 	"mark-moved-blindly":        {only: []string{"kill"}, rules: []check.Rule{check.OneWinner}},

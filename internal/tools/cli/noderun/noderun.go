@@ -3,6 +3,7 @@
 package noderun
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"runtime"
@@ -14,6 +15,8 @@ import (
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/heap"
+	"example.com/kestrel/ledger"
 )
 
 // Divert runs a node and exits, if the program's arguments begin with `node run`.
@@ -50,12 +53,17 @@ func command(machineFor MachineFor) *cobra.Command {
 			if err != nil {
 				return cli.Exit(cli.ExitUsage, err)
 			}
-			tuneRuntime(c)
+			tuneRuntime()
 			machine, err := machineFor(c)
 			if err != nil {
 				return err
 			}
-			return node.Run(cmd.Context(), machine, c, logger)
+			machine.Version = cli.Version()
+			err = node.Run(cmd.Context(), machine, c, logger)
+			if errors.Is(err, ledger.ErrOldProgram) {
+				return cli.Exit(cli.ExitUsage, err) // so that systemd does not try again
+			}
+			return err
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")
@@ -64,19 +72,23 @@ func command(machineFor MachineFor) *cobra.Command {
 	return cmd
 }
 
-// tuneRuntime sets what the environment has not. A node is many short hops
-// between goroutines, and every idle processor makes each hop wake a thread. Its
-// heap is mostly payloads that live for a moment, and cost nothing to scan.
-func tuneRuntime(c *config.Node) {
-	const gcPercent, softLimitBytes = 200, 768 << 20
-	maxProcessors := 8
-	if c.Replica {
-		maxProcessors = 4
-	}
+const (
+	// A node runs this many goroutines at once, however many cores it has. With more, each hop between goroutines wakes
+	// a thread. With fewer, an append waits in Go's queue behind copying, and behind threads that the kernel has paused.
+	processors = 8
+
+	// The heap is mostly payloads that live for a moment, and cost nothing to scan.
+	gcPercent      = 200
+	softLimitBytes = 768 << 20
+)
+
+// tuneRuntime sets what the environment has not.
+func tuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
+		runtime.GOMAXPROCS(processors)
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		heap.PreferHugePages(softLimitBytes)
 		debug.SetGCPercent(gcPercent)
 		debug.SetMemoryLimit(softLimitBytes)
 	}

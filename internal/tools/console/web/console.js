@@ -37,6 +37,7 @@ function showFigures({ status: s, samples }) {
   $("figures").replaceChildren(...[
     ["Entries", count(s.next_position)], ["Appends a second", last ? count(last.rate) : "–"],
     ["Median wait", ms(last?.p50)], ["99th percentile", ms(last?.p99)], ["Leader", s.leader || "none"], ["Round", s.round],
+    ...(s.archive ? [["Archive's lag", `${s.archive.lag_s.toFixed(1)} s`]] : []),
   ].map(([name, value]) => h("div", "", h("dt", "", name), h("dd", "", value))));
 }
 
@@ -52,6 +53,7 @@ function condition(s, m) {
   if (s.fresh && m.replica && !s.acceptors.includes(m.name) && !s.matchmakers.includes(m.name)) {
     return s.silent_replicas.includes(m.name) ? ["bad", "not following"] : ["good", "following"];
   }
+  if (s.fresh && m.gateway_only) return s.silent_replicas.includes(m.name) ? ["bad", "down"] : ["good", "up"];
   if (!m.heartbeat && (s.node !== s.leader || m.gateway_only || m.replica)) return ["", "unknown"];
   if (!m.heartbeat?.alive) return ["bad", "down"];
   if (s.spares.includes(m.name)) return ["good", "idle"];
@@ -67,12 +69,12 @@ function showMembers(s) {
   const rows = [...sites].flatMap(([site, members]) => members.map((m, i) => {
     const [tone, lag] = condition(s, m);
     return h("tr", "", h("td", "faint", i === 0 && site), h("td", `name ${tone}`, m.name), h("td", "roles", rolesOf(s, m)),
-      h("td", tone === "good" ? "" : tone, lag));
+      h("td", "faint version", m.version), h("td", tone === "good" ? "" : tone, lag));
   }));
-  $("members").replaceChildren(table(["Site", "Node", "Roles", "Lag"], rows));
+  $("members").replaceChildren(table(["Site", "Node", "Roles", "Version", "Lag"], rows));
 }
 
-function showCustody(s) {
+function showCopies(s) {
   const keepers = s.members.filter((m) => s.acceptors.includes(m.name) || m.standing === "leaving");
   const known = s.node === s.leader;
   const rows = keepers.map(({ name, heartbeat: p }) => {
@@ -86,7 +88,7 @@ function showCustody(s) {
   const summary = known
     ? `${whole} of ${s.acceptors.length} acceptors hold all the history that they should. A member is released only when a majority does.`
     : "Only a leader hears what every acceptor holds.";
-  $("custody").replaceChildren(h("p", "faint", summary), table(["Node", `Blocks on its disk, of 1 to ${count(s.height)}`, "Copy"], rows));
+  $("copies").replaceChildren(h("p", "faint", summary), table(["Node", `Blocks on its disk, of 1 to ${count(s.height)}`, "Copy"], rows));
 }
 
 function showFork(fork) {
@@ -104,6 +106,30 @@ function showFork(fork) {
     list(fork.findings.map((f) => f.sentence)) || h("p", "", "These two blocks alone convict no one. Run kestrel audit on the nodes' evidence."));
 }
 
+function describeFound(key, found) {
+  const word = found.sources.length > 0 ? `, on the word of ${found.sources.join(" and ")}` : "";
+  const rows = found.entries.map((e) => h("tr", "", h("td", "", count(e.position)), h("td", "faint", new Date(e.time).toLocaleString()),
+    h("td", "", e.origin), h("td", "payload", h("code", "", e.text))));
+  return [
+    h("p", "", `${key} has ${count(found.total)} ${found.total === 1 ? "entry" : "entries"}${word}.`),
+    found.complete_from > 0 && h("p", "failure", `It may have had more before position ${count(found.complete_from)}, which are discarded or no longer indexed.`),
+    rows.length < found.total && h("p", "failure", `These are only the latest ${count(rows.length)}. Run kestrel lookup for all.`),
+    rows.length > 0 && table(["Position", "Time", "Hospital", "Entry"], rows),
+  ].filter(Boolean);
+}
+
+// The form waits for its answer, so that a slow one cannot be shown under a later key.
+async function lookUp(event) {
+  event.preventDefault();
+  const key = $("key").value;
+  $("find").disabled = true;
+  $("found").replaceChildren();
+  const found = await fetch("lookup", { method: "POST", body: key }).then((response) => response.json())
+    .catch(() => ({ error: "The console has stopped." }));
+  $("found").replaceChildren(...(found.error ? [h("p", "failure", found.error)] : describeFound(key, found)));
+  $("find").disabled = false;
+}
+
 function show(view) {
   const s = view.status;
   $("log").textContent = view.log.replace(/^Kestrel /, "");
@@ -117,7 +143,8 @@ function show(view) {
   $("rate").replaceChildren(plot(view.samples, ["rate"], view.marks ?? []));
   $("wait").replaceChildren(plot(view.samples, ["p50", "p99"], view.marks ?? []));
   showMembers(s);
-  showCustody(s);
+  showCopies(s);
+  $("lookup").hidden = !view.may_read;
 }
 
 async function refresh() {
@@ -127,4 +154,5 @@ async function refresh() {
   else showHealth("bad", "The console has stopped.", "What is shown below is out of date.");
 }
 
+$("lookup").addEventListener("submit", lookUp);
 refresh();

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Some answers have no proof: that a history is complete, that entries are discarded, that a call is denied.
+// Such an answer takes the word of a node of the client's own hospital, or of two hospitals' nodes.
+//
+// Only a member has a word, for old keys are thrown out with their machines. A node is known to be a member
+// if the latest verified charter seats it, or if acceptors list it (members.go). Its own list never counts.
+
+// hasWord reports whether a node is known to be a member. The node that the caller names is taken for one.
+func (c *Client) hasWord(n *node) bool { return c.options.Node != "" || n.member.Load() }
+
+// believesAlone reports whether a node's refusal needs no second opinion.
+func (c *Client) believesAlone(n *node) bool {
+	return c.options.Node != "" || c.hasWord(n) && n.info.Enrolment.Hospital == c.credentials.Hospital
+}
+
+// pickBelieved asks one node after another, until it has an answer from a node that is believed alone, or the same answer from two hospitals.
+func pickBelieved[T comparable](ctx context.Context, c *Client, try func(context.Context, *node) (T, error)) (none T, _ error) {
+	var said []answer[T]
+	mayAnswer := func(n *node) bool { return c.believesAlone(n) || c.hasOwnWord(n) }
+	unasked := func(n *node) bool {
+		return mayAnswer(n) && !slices.ContainsFunc(said, func(a answer[T]) bool { return a.node == n })
+	}
+	for {
+		asking := ctx
+		cancel := func() {}
+		if len(said) > 1 {
+			asking, cancel = context.WithTimeout(ctx, attemptTimeout)
+		}
+		a := pick(asking, c.nodes, unasked, try)
+		noThird := a.err != nil && asking.Err() != nil && ctx.Err() == nil
+		cancel()
+		if noThird { // the truth may have moved on between the answers, so the earlier nodes are asked again
+			said = said[len(said)-1:]
+			continue
+		} else if a.err != nil && len(said) > 0 && !final(a.err) {
+			return none, noting(a.err, fmt.Errorf("no second hospital has borne out the answer of %s", said[0].node.name()))
+		} else if a.err != nil {
+			return none, a.err
+		}
+		agrees := func(earlier answer[T]) bool {
+			return earlier.value == a.value && earlier.node.info.Enrolment.Hospital != a.node.info.Enrolment.Hospital
+		}
+		if c.believesAlone(a.node) || c.nodes.enoughHospitals() == 1 || slices.ContainsFunc(said, agrees) {
+			return a.value, nil
+		}
+		said = append(said, a)
+	}
+}
+
+// hearsayError reports whether err would end a call for good, and is only what a node has said.
+func hearsayError(err error) bool {
+	return final(err) && !isAny(err, ErrForked, ErrNewEra, ErrEvidence)
+}
+
+// refusals are the final errors that nodes have given for one call, in order.
+type refusals []answer[struct{}]
+
+func (r *refusals) add(n *node, err error) { *r = append(*r, answer[struct{}]{node: n, err: err}) }
+
+// lacks is a filter for the nodes that have not refused.
+func (r refusals) lacks(n *node) bool {
+	return !slices.ContainsFunc(r, func(a answer[struct{}]) bool { return a.node == n })
+}
+
+// agreed returns a refusal that enough hospitals have given, or nil.
+func (r refusals) agreed(c *Client) error {
+	enough := c.nodes.enoughHospitals()
+	r = slices.DeleteFunc(slices.Clone(r), func(a answer[struct{}]) bool { return !c.hasWord(a.node) })
+	for i, a := range r {
+		if enough == 1 {
+			return a.err
+		}
+		for _, b := range r[i+1:] {
+			if err := commonRefusal(a.err, b.err); err != nil && a.node.info.Enrolment.Hospital != b.node.info.Enrolment.Hospital {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// believed returns a refusal that is enough to end the call, or nil.
+func (r refusals) believed(c *Client) error {
+	for _, a := range r {
+		if c.believesAlone(a.node) {
+			return a.err
+		}
+	}
+	return r.agreed(c)
+}
+
+// doubt explains the last refusal, if there is one, in an error that is not final.
+func (r refusals) doubt() error {
+	if len(r) == 0 {
+		return nil
+	}
+	last := r[len(r)-1]
+	return unconfirmed(last.node.name(), last.err)
+}
+
+func unconfirmed(node string, refusal error) error {
+	return fmt.Errorf("%s refused, and no second hospital has confirmed it: %s", node, refusal.Error())
+}
+
+// commonRefusal returns what two refusals agree on, or nil.
+func commonRefusal(a, b error) error {
+	goneA, isGoneA := errors.AsType[*GoneError](a)
+	goneB, isGoneB := errors.AsType[*GoneError](b)
+	if isGoneA && isGoneB {
+		return &GoneError{min(goneA.First, goneB.First)}
+	}
+	if said, ok := errors.AsType[refusal](a); ok && errors.Is(b, said.kind) {
+		return a
+	}
+	return nil
+}

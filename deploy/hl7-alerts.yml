@@ -1,0 +1,44 @@
+# Prometheus alert rules for `kestrel bridge mllp --metrics`, scraped as job "kestrel-hl7".
+groups:
+  - name: kestrel-hl7
+    rules:
+      - alert: KestrelHL7GivenUp
+        expr: kestrel_hl7_given_up > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The listener of {{ $labels.instance }} will not take a message, and has not got it."
+          action: Settle each message in the given-up folder beside the cursor, and move it away.
+      - alert: KestrelHL7Waiting
+        expr: kestrel_hl7_waiting > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The listener of {{ $labels.instance }} is failing some patients' messages."
+          action: Read the listener's log. The bridge goes on trying.
+      - alert: KestrelHL7Stalled
+        expr: kestrel_hl7_lag_entries > 0 and changes(kestrel_hl7_next_position[1m]) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is delivering nothing."
+          action: Check that the listener is up, and read the bridge's log.
+      - alert: KestrelHL7NotSettling
+        expr: rate(kestrel_hl7_answers_total{status="AR"}[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is asking senders to send their messages again."
+          action: Run kestrel status, and read the bridge's log.
+      - alert: KestrelHL7MergeRefused
+        expr: increase(kestrel_hl7_merges_refused_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has refused a merge, so one patient may have orders under two identifiers."
+          action: Find it in the sender's queue of errors, and settle it as docs/hl7.md says.
+      - alert: KestrelHL7Down
+        expr: up{job="kestrel-hl7"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped."
+          action: Read the end of its log, and start it again.

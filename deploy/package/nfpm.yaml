@@ -1,0 +1,20 @@
+# The Debian package. deploy/release sets the variables.
+name: kestrel
+version: ${VERSION}
+arch: ${ARCH}
+section: database
+maintainer: The Kestrel authors
+description: A replicated, accountable order log
+license: Apache-2.0
+depends: [ca-certificates, systemd | systemd-sysusers]
+contents:
+  - {src: "${STAGE}/context/kestrel", dst: /usr/bin/kestrel, expand: true}
+  - {src: deploy/kestrel.service, dst: /usr/lib/systemd/system/kestrel.service}
+  - {src: deploy/package/sysusers.conf, dst: /usr/lib/sysusers.d/kestrel.conf}
+  - {src: deploy/*alerts.yml, dst: /usr/share/kestrel/}
+  - {src: deploy/consortium.toml, dst: /usr/share/kestrel/consortium.toml}
+  - {src: deploy/dashboard.json, dst: /usr/share/kestrel/dashboard.json}
+  - {src: docs/*.md, dst: /usr/share/doc/kestrel/}
+  - {src: LICENSE, dst: /usr/share/doc/kestrel/copyright}
+scripts:
+  postinstall: deploy/package/postinst

@@ -1,0 +1,294 @@
+// Package archive keeps the log in a folder or an S3-compatible bucket, and reads it back with no cluster.
+// docs/storage.md gives the layout. Package archiver decides who writes what, and when a copy may go.
+//
+// Objects are never changed, and each one's name holds its size and its hash. Every node can write
+// to the archive, so all of it is hostile input: each read is bounded in bytes and ends with
+// its context, and a [Reader] returns only what it has verified against genesis.
+//
+//	archive.go   the address, and objects by name
+//	marker.go    which archive this is, and whether its store protects it
+//	segment.go   a run of blocks, as three objects
+//	reader.go    finding and verifying the segment for a height
+//	read.go      pages of blocks, with all their packs or only some
+//	cache.go     segments in memory, and reading ahead
+//	snapshot.go  the replicated state, and the recoveries that begin eras
+//	folder.go, s3.go   the two kinds of store
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+var (
+	// ErrNotArchived reports a block that no object's name claims.
+	ErrNotArchived = errors.New("the archive does not have it")
+	// ErrDamaged reports an object that is missing, or is not what its name says. Other errors say nothing of the object.
+	ErrDamaged = errors.New("damaged or missing")
+	// ErrWithheld reports an object that the store has and will not give. Its writer may have locked it, or it may be in cold storage.
+	ErrWithheld = errors.New("the store will not give it")
+
+	errShort = fmt.Errorf("%w: it is cut short", ErrDamaged)
+)
+
+const (
+	// ReadTimeout bounds one read that may reach the archive. It is ample for the largest object.
+	ReadTimeout = time.Minute
+	// MaxLag is how far the archive may be behind the log. Beyond it, the acceptors report that, and each copies what the archive lacks.
+	MaxLag = 30 * time.Second
+)
+
+// A bucket keeps one log's objects by name.
+type bucket interface {
+	// put is atomic, and durable once it has returned. Unless it may replace, it fails with fs.ErrExist
+	// if the name is taken. After any other failure the object may or may not be there.
+	put(ctx context.Context, name string, data []byte, replace bool) error
+	// get fails with fs.ErrNotExist, with ErrWithheld, or with ErrDamaged if the name is not that of a plain object of at most maxBytes.
+	get(ctx context.Context, name string, maxBytes uint64) ([]byte, error)
+	// getPart is get for some bytes of an object. It fails with ErrDamaged if the object ends before them.
+	getPart(ctx context.Context, name string, p part) ([]byte, error)
+	// list returns, in order, up to limit objects under dir whose names sort after the given one.
+	list(ctx context.Context, dir, after string, limit int) ([]listed, error)
+	remove(ctx context.Context, name string) error
+}
+
+// A part is a run of an object's bytes.
+type part struct{ offset, bytes uint64 }
+
+func (p part) end() uint64 { return p.offset + p.bytes }
+
+type listed struct {
+	name  string
+	bytes int64
+}
+
+// An Archive is one log's place in a store.
+type Archive struct {
+	// Expire, if it is not zero, is how old outlines and bodies must be before the store may delete them.
+	Expire time.Duration
+	// From is the height below which the operators have written the archive off.
+	From ledger.Height
+
+	bucket bucket
+	log    ledger.Hash
+}
+
+// Open takes file:///PATH or s3://BUCKET/PREFIX, with the settings of docs/storage.md as
+// its query. It does not touch the archive, which may be down.
+func Open(address string, log ledger.Hash) (*Archive, error) { return OpenThrough(nil, address, log) }
+
+// A Dial makes a connection to an S3 store.
+type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// OpenThrough is Open with another way than TCP to reach a store, unless dial is nil.
+func OpenThrough(dial Dial, address string, log ledger.Hash) (*Archive, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.User != nil {
+		return nil, errors.New("the archive's address must be a URL with no password in it")
+	}
+	a := &Archive{log: log}
+	settings := []string{"expire", "from"}
+	switch dir := fmt.Sprintf("%x", log[:]); {
+	case u.Scheme == "file" && u.Host == "" && strings.HasPrefix(u.Path, "/"):
+		a.bucket = newFolder(u.Path + "/" + dir)
+	case u.Scheme == "s3" && u.Host != "":
+		settings = append(settings, s3Settings...)
+		a.bucket, err = openS3(u, dir, dial)
+	default:
+		err = errors.New("want file:///PATH or s3://BUCKET/PREFIX")
+	}
+	if err == nil {
+		err = a.configure(u.RawQuery, settings)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("archive %s: %w", address, err)
+	}
+	return a, nil
+}
+
+// configure refuses a setting that it does not know, since a mistyped one might have asked for encryption.
+func (a *Archive) configure(rawQuery string, known []string) error {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return err
+	}
+	for setting := range query {
+		if !slices.Contains(known, setting) {
+			return fmt.Errorf("it has no setting %q: there are %s", setting, strings.Join(known, ", "))
+		}
+	}
+	if query.Has("expire") {
+		if a.Expire, err = time.ParseDuration(query.Get("expire")); err != nil || a.Expire <= 0 {
+			return errors.New("expire must be a length of time, such as 720h")
+		}
+	}
+	if query.Has("from") {
+		if _, err := fmt.Sscan(query.Get("from"), &a.From); err != nil {
+			return errors.New("from must be the height of a block")
+		}
+	}
+	return nil
+}
+
+// MayHaveExpired reports whether the store may have deleted a block's outline and bodies. An object
+// is younger than its blocks. A tenth of the time is allowed for clocks, and for the time that a look takes.
+func (a *Archive) MayHaveExpired(block *ledger.Header) bool {
+	return a.Expire > 0 && time.Since(time.UnixMilli(int64(block.Time))) > a.Expire-a.Expire/10 //nolint:gosec // a time
+}
+
+// A Kind of object has a folder of its own, so that a store can give each kind its own rights and lifetime.
+type Kind string
+
+// Only bodies hold entries. Outlines hold hashes of their keys, and evidence holds nothing of any patient.
+const (
+	Evidence  Kind = "evidence"
+	Outlines  Kind = "outlines"
+	Bodies    Kind = "bodies"
+	snapshots Kind = "snapshots"
+	chunks    Kind = "chunks"
+	eras      Kind = "eras"
+)
+
+// maxBytes bounds what is read on the strength of a name. Bodies are also bounded by their verified outlines.
+var maxBytes = map[Kind]uint64{
+	Evidence: 32 << 20, Outlines: ledger.MaxObjectBytes, Bodies: ledger.MaxObjectBytes,
+	snapshots: 2 * partBytes, chunks: 2 * partBytes, eras: 32 << 20,
+}
+
+// A Name says which blocks an object is of, and exactly what it holds.
+type Name struct {
+	disk.Range
+	Era   uint64 // of the last block
+	Bytes uint64
+	Hash  ledger.Hash
+}
+
+// A name begins with its last height, so that one listing finds the object for
+// any height. The digits are split so that no folder grows large.
+func heightPath(kind Kind, h ledger.Height) string {
+	return fmt.Sprintf("%s/%06d/%03d/%03d/%03d", kind, h/1e9, h/1e6%1e3, h/1e3%1e3, h%1e3)
+}
+
+func (n Name) path(kind Kind) string {
+	return fmt.Sprintf("%s-%d-%d-%d-%x", heightPath(kind, n.High), n.Low, n.Era, n.Bytes, n.Hash[:])
+}
+
+func parseName(kind Kind, path string) (n Name, ok bool) {
+	fields := strings.Split(strings.ReplaceAll(strings.TrimPrefix(path, string(kind)), "/", ""), "-")
+	var numbers [4]uint64
+	if len(fields) != len(numbers)+1 {
+		return n, false
+	}
+	for i := range numbers {
+		numbers[i], _ = strconv.ParseUint(fields[i], 10, 63) // what does not parse does not print the same
+	}
+	n = Name{Range: disk.Range{High: ledger.Height(numbers[0]), Low: ledger.Height(numbers[1])}, Era: numbers[2], Bytes: numbers[3]}
+	ok = n.Hash.UnmarshalText([]byte(fields[4])) == nil && n.path(kind) == path
+	hasBlocks := n.Low > 0 && n.Len() > 0
+	bounded := n.Len() <= maxSegmentBlocks && n.Bytes <= maxBytes[kind]
+	return n, ok && hasBlocks && bounded
+}
+
+// label begins every object: the project's name, the format's version and the log's id.
+func (a *Archive) label() []byte { return append([]byte("kestrel\x02"), a.log[:]...) }
+
+// After its label an object has random bytes. So no one can foresee a name, and take it
+// first in a store that refuses overwrites, and a damaged object's replacement has a name of its own.
+const saltBytes = 16
+
+const (
+	headBytes   = len("kestrel") + 1 + len(ledger.Hash{}) + saltBytes // before an object's content
+	lengthBytes = 4                                                   // before a list, and before each body in one
+)
+
+// put stores a value under the given heights and era, and returns its whole name.
+func (a *Archive) put(ctx context.Context, kind Kind, n Name, v ledger.Coder) (Name, error) {
+	salt := make([]byte, saltBytes)
+	rand.Read(salt)
+	data := ledger.Append(append(a.label(), salt...), v)
+	n.Bytes = uint64(len(data))
+	n.Hash = sha256.Sum256(data)
+	if n.Bytes > maxBytes[kind] || n.Len() > maxSegmentBlocks {
+		return n, fmt.Errorf("the %s of %v take %d bytes, which is more than an object may hold", kind, n.Range, n.Bytes)
+	}
+	return n, a.bucket.put(ctx, n.path(kind), data, false)
+}
+
+// get requires the object that the name describes. It verifies nothing else.
+func (a *Archive) get(ctx context.Context, kind Kind, n Name, v ledger.Coder) error {
+	if n.Bytes > maxBytes[kind] {
+		return damaged(kind, n, errors.New("it is too large"))
+	}
+	data, err := a.bucket.get(ctx, n.path(kind), n.Bytes)
+	if err != nil {
+		return explain(kind, n, err)
+	}
+	body, ok := bytes.CutPrefix(data, a.label())
+	if !ok || len(body) < saltBytes || uint64(len(data)) != n.Bytes || sha256.Sum256(data) != n.Hash {
+		return damaged(kind, n, errors.New("it differs from its name"))
+	}
+	return damaged(kind, n, ledger.Unmarshal(body[saltBytes:], v))
+}
+
+// explain says which object a bucket has failed to give.
+func explain(kind Kind, n Name, err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return damaged(kind, n, fs.ErrNotExist)
+	case errors.Is(err, ErrWithheld):
+		return fmt.Errorf("object %s: %w; restore it, or have it removed if it is a stray", n.path(kind), err)
+	}
+	return fmt.Errorf("the %s of %v: %w", kind, n.Range, err)
+}
+
+// damaged returns nil if why is nil.
+func damaged(kind Kind, n Name, why error) error {
+	if why == nil {
+		return nil
+	}
+	return fmt.Errorf("the %s of %v: %w: %w", kind, n.Range, ErrDamaged, why)
+}
+
+// A listing starts small, since most want one name, and grows.
+const (
+	firstListed = 16
+	maxListed   = 1000
+)
+
+// each visits, by where they end, the objects that end at or after a height, until visit returns false.
+// It passes over what is not named as an object, or has not the size that its name says.
+func (a *Archive) each(ctx context.Context, kind Kind, from ledger.Height, visit func(Name) bool) error {
+	after := heightPath(kind, from)
+	for limit := firstListed; ; limit = min(2*limit, maxListed) {
+		page, err := a.bucket.list(ctx, string(kind), after, limit)
+		if err != nil {
+			return fmt.Errorf("the archive cannot be listed: %w", err)
+		}
+		for _, object := range page {
+			if object.name <= after {
+				return errors.New("the archive lists its objects out of order")
+			}
+			after = object.name
+			if n, ok := parseName(kind, object.name); ok && int64(n.Bytes) == object.bytes && !visit(n) { //nolint:gosec // bounded
+				return nil
+			}
+		}
+		if len(page) < limit {
+			return nil
+		}
+	}
+}

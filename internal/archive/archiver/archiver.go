@@ -1,0 +1,287 @@
+// Package archiver moves the log into the archive, and says when nodes may drop their copies.
+// docs/storage.md describes it. No append waits for anything here.
+//
+// Every node cuts the committed log into the same segments, and the membership gives each segment an uploader and
+// a checker of different hospitals. Each signs a [ledger.Attestation]. An acceptor can do without the blocks that an
+// unbroken run of such pairs covers, if each pair ends on its own chain. So no one hospital can have anything
+// dropped. Who does the work is only an agreement among honest nodes: where it fails, a stand-in does the segment again.
+//
+//	cut.go        segments
+//	archivers.go  who takes part, and in which order for each segment
+//	rota.go       whose turn it is, and when the next stands in
+//	claims.go     the signatures, and how they travel
+//	work.go       uploading and checking
+//	ends.go       the certificates that keep segments from overlapping
+//	marker.go     whether the place is the log's archive
+//	scrub.go      looking at the archive before each drop, and for ever after; mending it
+//	snapshot.go   archiving the replicated state
+package archiver
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	busyTick = 20 * time.Millisecond // while there is work: short beside one upload
+	// choreEvery is how often the keeper looks at the marker and at gaps, and tries a failed task again: each is a call to the store.
+	// A node that takes no part looks this often for a change of its role.
+	choreEvery = time.Second
+	idleTick   = 100 * time.Millisecond // while there is none: short beside the time that a segment stays open
+
+)
+
+// Config is what a Keeper needs of its node.
+type Config struct {
+	Archive *archive.Archive
+	Lineage *ledger.Lineage
+	Key     ed25519.PrivateKey
+	Discard bool // the operator lets entries go that the archive has not taken, so gaps are no fault
+	Logger  *slog.Logger
+
+	Status   func() *paxos.Status
+	Outline  func(ledger.Height) (*ledger.Block, error)    // a committed block, from this node alone
+	Proposal func(ledger.Height) (*ledger.Proposal, error) // likewise
+	Send     func(to ledger.Key, frame []byte)             // never blocks, and may lose the frame
+
+	// Certificate returns that of a committed block, or nil if this node has none for just that block.
+	Certificate func(ledger.Height) *ledger.Certificate
+
+	// Read returns whole committed blocks, up to a certified one, from any node but never from the archive.
+	Read func(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)
+}
+
+// A Keeper is one node's part in archiving. It is safe for concurrent use.
+type Keeper struct {
+	config  Config
+	self    ledger.Key
+	archive *archive.Archive
+	reader  *archive.Reader
+	wake    await.Signal
+	tasks   sync.WaitGroup
+
+	marker   atomic.Pointer[ledger.Hash] // set while the place is known to be the log's archive
+	marked   bool                        // findMarker has found one before
+	standing atomic.Pointer[Standing]
+	scrub    scrub
+	kept     kept
+	reports  reports
+
+	mu        sync.Mutex
+	archivers *archivers
+	cut       cutter
+	claims
+	work
+}
+
+// A Standing is what a node knows of the archive's progress.
+type Standing struct {
+	// IsArchiver says that the node takes part. If it does not, it knows none of the rest.
+	IsArchiver bool
+	// Below is the end of the unbroken run of checked segments from KeepFrom, in the archive
+	// with that Marker. Both are zero while this node cannot find the log's archive.
+	Below  ledger.Height
+	Marker ledger.Hash
+	// Lag is the age of the oldest entry that KeepFrom has not passed.
+	Lag time.Duration
+	// Faulty says that Problems is not empty.
+	Faulty bool
+}
+
+// New does no I/O.
+func New(config Config) *Keeper {
+	k := &Keeper{config: config, archive: config.Archive, self: ledger.KeyOf(config.Key), wake: await.NewSignal()}
+	k.reader = archive.NewReader(k.archive, config.Lineage.Branch())
+	k.reader.Accept = k.checkBranch
+	k.scrub.budget = rate.NewLimiter(guardBytesPerSecond, guardBurstBytes)
+	k.scrub.budget.ReserveN(time.Now(), guardBurstBytes-segmentBytes) // the rest is earned, or each replacement would cost the store a burst
+	k.reports.logger = config.Logger
+	k.archivers = newArchivers(config.Status())
+	k.standing.Store(new(Standing))
+	k.forget()
+	return k
+}
+
+// checkBranch requires that this node has committed a segment's last block.
+func (k *Keeper) checkBranch(_ context.Context, p *archive.Segment) error {
+	own, err := k.config.Proposal(p.Name.High)
+	if err != nil {
+		return fmt.Errorf("this node cannot yet compare %v with its own: %w", p.Name.Range, err)
+	}
+	return p.CheckBranch(&own.Header)
+}
+
+// Run does this node's part until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	for _, chore := range []func(context.Context) time.Duration{k.findMarker, k.probeStore, k.listAll, k.readAll, k.mend, k.keepSnapshots} {
+		k.tasks.Go(func() { repeat(ctx, nil, chore) })
+	}
+	repeat(ctx, k.wake, k.tick)
+	k.tasks.Wait()
+}
+
+// repeat runs a chore again after the rest that it asks for, or when it is woken.
+func repeat(ctx context.Context, wake <-chan struct{}, chore func(context.Context) time.Duration) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-wake:
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		timer.Reset(chore(ctx))
+	}
+}
+
+// tick decides all that there is to decide about the segments from KeepFrom up. It does no slow I/O.
+func (k *Keeper) tick(ctx context.Context) time.Duration {
+	status := k.config.Status()
+	now := time.Now()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.archivers.suits(status) {
+		k.archivers = newArchivers(status)
+	}
+	if !status.Following || !k.archivers.has(k.self) {
+		k.cut = cutter{}
+		k.busy = false
+		k.standing.Store(new(Standing))
+		k.report(behind, nil)
+		k.report(failing, nil)
+		if status.Relayed {
+			return choreEvery
+		}
+		return idleTick
+	}
+	keepFrom := status.Membership.KeepFrom
+	k.cut.advance(keepFrom, status.Committed.Height, k.config.Outline, now)
+	busy := k.cut.waiting()
+	if !k.busy {
+		k.busySince = now
+	}
+	k.busy = busy
+
+	standing := &Standing{IsArchiver: true, Lag: k.cut.lag(&status.Committed, now)}
+	if marker := k.foundMarker(status); marker != k.claimsMarker {
+		k.forget()
+		k.claimsMarker = marker
+		k.busySince = now
+	}
+	covered := k.review(status)
+	if k.claimsMarker != (ledger.Hash{}) {
+		standing.Marker = k.claimsMarker
+		standing.Below = keepFrom
+		if run, ok := covered.Around(keepFrom); ok {
+			standing.Below = run.High + 1
+		}
+		k.assign(ctx, keepFrom, covered, now)
+	}
+	// A node that still fails would have failed again by now, unless it is given no work.
+	if k.uploads+k.checks == 0 && now.Sub(k.backoffUntil) > forgiveAfter {
+		k.report(failing, nil)
+	}
+	standing.Faulty = len(k.Problems()) > 0
+	k.standing.Store(standing)
+
+	var late error
+	if standing.Lag > archive.MaxLag {
+		late = fmt.Errorf("the archive is over %v behind the log, so disks are filling", archive.MaxLag)
+	}
+	k.report(behind, late)
+	if !busy {
+		k.report(failing, nil)
+		return idleTick
+	}
+	k.tell(standing.Below, now)
+	return busyTick
+}
+
+// Standing is cheap.
+func (k *Keeper) Standing() Standing { return *k.standing.Load() }
+
+// Failing reports whether the archive is away, behind, or short of what was left to it. It is cheap.
+func (k *Keeper) Failing() bool { return k.Standing().Faulty }
+
+// A topic has at most one sentence at a time.
+type topic int
+
+const (
+	unmarked topic = iota
+	failing
+	behind
+	unlisted
+	gapped
+	problemTopics
+
+	// The rest are lacks that no node can put right, and that leave the cluster healthy.
+	unprotected = problemTopics
+	topics      = unprotected + 1
+)
+
+type reports struct {
+	logger *slog.Logger
+	mu     sync.Mutex
+	open   [topics]string
+}
+
+// report opens a topic, or closes it if err is nil.
+func (k *Keeper) report(t topic, err error) {
+	sentence := ""
+	if err != nil {
+		sentence = err.Error()
+	}
+	r := &k.reports
+	r.mu.Lock()
+	before := r.open[t]
+	r.open[t] = sentence
+	r.mu.Unlock()
+	if before == "" && sentence != "" && t < problemTopics {
+		r.logger.Warn("the archive needs attention", "problem", sentence)
+	} else if before != "" && sentence == "" && t < problemTopics {
+		r.logger.Info("the archive is in order again", "was", before)
+	}
+}
+
+func (r *reports) list(from, to topic) (list []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, sentence := range r.open[from:to] {
+		if sentence != "" {
+			list = append(list, sentence)
+		}
+	}
+	return list
+}
+
+// Problems says, in sentences, what is wrong with the archive as this node sees it. It is cheap.
+func (k *Keeper) Problems() []string { return k.reports.list(0, problemTopics) }
+
+// Caveats says what the archive, though it is sound, does not protect against.
+func (k *Keeper) Caveats() []string {
+	caveats := k.reports.list(problemTopics, topics)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if caveat := k.archivers.caveat(); caveat != "" {
+		caveats = append(caveats, caveat)
+	}
+	if expire := k.archive.Expire; expire > 0 {
+		caveats = append(caveats, fmt.Sprintf("entries may expire from the archive after %v", expire))
+	}
+	return caveats
+}

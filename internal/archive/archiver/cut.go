@@ -1,0 +1,151 @@
+package archiver
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	segmentBytes  = 8 << 20
+	segmentBlocks = 1024
+	segmentMillis = 2000
+
+	// A segment with entries that the log has not closed in this time is closed here, for the log has gone idle.
+	flushAfter = (segmentMillis + segmentMillis/8) * time.Millisecond
+
+	// windowSegments is how far beyond KeepFrom the work goes: six seconds of the peak.
+	windowSegments = 96
+	// maxCutBlocks bounds the outlines that one tick reads.
+	maxCutBlocks = 256
+)
+
+// A segment is the blocks that go into the archive together.
+type segment struct {
+	disk.Range
+	number uint64 // its place in the rota
+	closed bool
+
+	time   uint64    // of its first block with entries, as in a header
+	seenAt time.Time // when this node met that block; zero if there is none
+
+	upload  duty
+	offer   *claim // the upload that it is waiting on, or nil
+	covered bool   // by pairs of signatures
+
+	endSentTo ledger.Key // the last uploader that this node has sent its last certificate
+}
+
+// A cutter cuts the committed log into segments, as every other node does, with no messages.
+//
+// A segment ends when it is full, which depends on where it began. It also ends at each of the log's own seams:
+// a new round, every segmentBlocks, and every segmentMillis by the headers' times if it has entries. Two nodes
+// that began at different heights therefore agree again from the next seam.
+//
+// Nodes flush at different moments, so a flush changes no number: the blocks after it keep the number of those before.
+// Otherwise each node could be waiting for another to archive them.
+type cutter struct {
+	segments []*segment // from KeepFrom up; all but the last are closed
+	last     ledger.Header
+	next     ledger.Height
+
+	// These are of the last segment as the log alone would cut it, with no flush.
+	number     uint64
+	bytes      int
+	hasEntries bool
+}
+
+// advance forgets the segments below keepFrom, and cuts the blocks up to top as far as the window allows.
+func (c *cutter) advance(keepFrom, top ledger.Height, outline func(ledger.Height) (*ledger.Block, error), now time.Time) {
+	if c.next < keepFrom {
+		*c = cutter{next: keepFrom}
+	}
+	c.segments = slices.DeleteFunc(c.segments, func(p *segment) bool { return p.High < keepFrom })
+	for range maxCutBlocks {
+		if c.next > top || len(c.segments) > windowSegments {
+			break
+		}
+		b, err := outline(c.next)
+		if err != nil {
+			return // backfill will bring it, or the other nodes will archive it
+		}
+		c.add(b, now)
+	}
+	if p := c.open(); p != nil && c.next > top && !p.seenAt.IsZero() && now.Sub(p.seenAt) > flushAfter {
+		p.closed = true
+	}
+}
+
+func (c *cutter) open() *segment {
+	if n := len(c.segments); n > 0 && !c.segments[n-1].closed {
+		return c.segments[n-1]
+	}
+	return nil
+}
+
+func (c *cutter) add(b *ledger.Block, now time.Time) {
+	late := b.Time/segmentMillis != c.last.Time/segmentMillis
+	newRound := c.last.Height == 0 || b.Round != c.last.Round
+	seam := newRound || b.Height%segmentBlocks == 1 || late && c.hasEntries
+	if seam || c.bytes >= segmentBytes {
+		// Between seams the segments go round in turn. Each seam starts the numbers at a place of its own.
+		c.number++
+		if seam {
+			hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(b.Height)))
+			c.number = uint64(binary.BigEndian.Uint32(hash[:]))
+		}
+		c.bytes = 0
+		c.hasEntries = false
+		if p := c.open(); p != nil {
+			p.closed = true
+		}
+	}
+	p := c.open()
+	if p == nil {
+		p = &segment{Range: disk.Range{Low: b.Height}, number: c.number}
+		c.segments = append(c.segments, p)
+	}
+	p.High = b.Height
+	c.bytes += blockstore.WholeBytes(b.Outline())
+	c.hasEntries = c.hasEntries || len(b.Packs) > 0
+	if len(b.Packs) > 0 && p.seenAt.IsZero() {
+		p.time = b.Time
+		p.seenAt = now
+	}
+	c.last = b.Header
+	c.next = b.Height + 1
+}
+
+// waiting reports whether there is something to archive. Empty blocks alone are not: archiving
+// one raises KeepFrom, which makes another, without end.
+func (c *cutter) waiting() bool {
+	return slices.ContainsFunc(c.segments, func(p *segment) bool { return p.closed || !p.seenAt.IsZero() })
+}
+
+// lag returns the age of the oldest entry that is waiting.
+func (c *cutter) lag(committed *ledger.Header, now time.Time) time.Duration {
+	for _, p := range c.segments {
+		if !p.seenAt.IsZero() {
+			const maxMillis = 1 << 40 // a Duration holds that
+			lag := now.Sub(p.seenAt)
+			if c.next <= committed.Height { // the segment may have waited long before this node came to it
+				lag = max(lag, time.Duration(min(committed.Time-p.time, maxMillis))*time.Millisecond)
+			}
+			return lag
+		}
+	}
+	return 0
+}
+
+// at returns the segment that has the block, or nil.
+func (c *cutter) at(h ledger.Height) *segment {
+	if i := slices.IndexFunc(c.segments, func(p *segment) bool { return p.Has(h) }); i >= 0 {
+		return c.segments[i]
+	}
+	return nil
+}

@@ -1,0 +1,367 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// Before a drop an acceptor reads back as much of what it will drop as these allow, and lists the rest.
+	guardBytesPerSecond = 1 << 20
+	guardBurstBytes     = 64 << 20
+	// A node holds outlines long after their bodies, and at the peak it drops something every second.
+	// So a listing is good for this long, or all the nodes together would list a fifth as many bytes as the log has.
+	listingLasts = 30 * time.Second
+
+	listBlocks = 1 << 15 // at a time
+	// The acceptors share this rate, which adds under a fiftieth to what the store sends at the peak.
+	scrubBytesPerSecond = 2 << 20
+	// A scrub rests this many times as long as it worked, after each listing and after each pass of reading.
+	restFactor = 10
+
+	// maxGaps bounds what is remembered. The scrub finds the rest again when these are mended.
+	maxGaps = 1024
+)
+
+// scrub is what a Keeper knows of the archive below KeepFrom.
+type scrub struct {
+	budget   *rate.Limiter // for reading before a drop
+	listed   atomic.Bool   // the beginning of the archive has been listed
+	refusing atomic.Bool   // the last drop was refused
+
+	// Each of these belongs to one goroutine.
+	cleared              ledger.Height // the last block that Release last let go
+	refusedAt            time.Time
+	inspectedAt          time.Time     // when Release last listed all that it was given
+	inspectedFrom        ledger.Height // and where that began
+	guardNext            ledger.Height // Release has read, or had no budget for, the blocks below
+	listNext, readNext   ledger.Height // zero between passes
+	readBegan, gapsSince time.Time
+
+	mu   sync.Mutex
+	gaps disk.Ranges
+}
+
+// Release returns the height below which this node may drop blocks, given those that it has and would drop.
+// KeepFrom passed them when they were in the archive, perhaps long ago, so it looks again. One goroutine may call it.
+func (k *Keeper) Release(ctx context.Context, heights disk.Range) ledger.Height {
+	status := k.config.Status()
+	s := &k.scrub
+	owed := k.owed(status, archive.Evidence).Overlap(heights)
+	switch {
+	case owed.Len() == 0, heights.High == s.cleared && len(k.Problems()) == 0:
+		s.refusing.Store(false)
+		return heights.High + 1
+	case time.Since(s.refusedAt) < choreEvery:
+		return 0
+	}
+	unlisted := owed
+	lasts := s.cleared > 0 && owed.Low >= s.inspectedFrom && time.Since(s.inspectedAt) < listingLasts
+	if lasts && len(k.Problems()) == 0 {
+		unlisted.Low = max(owed.Low, s.cleared+1)
+	} else {
+		s.inspectedAt = time.Now()
+		s.inspectedFrom = owed.Low
+	}
+	below := heights.High + 1
+	if k.inspect(ctx, status, unlisted) != nil {
+		below = 0
+	}
+	for _, gap := range k.gaps(status) {
+		if lacking := gap.Overlap(owed); lacking.Len() > 0 {
+			below = min(below, lacking.Low)
+		}
+	}
+	s.cleared = heights.High
+	s.refusing.Store(below <= heights.High)
+	if below <= heights.High {
+		s.cleared = 0
+		s.refusedAt = time.Now()
+	}
+	return below
+}
+
+// inspect looks for gaps among blocks that are about to be dropped. An error means that it could not tell.
+func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, heights disk.Range) error {
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	if err := k.checkMarker(ctx, status.Membership.Archive, false); err != nil {
+		return err
+	}
+	if self := status.Membership.Member(k.self); self == nil || !self.Acceptor {
+		k.setGaps(func(disk.Ranges) disk.Ranges { return nil }) // only acceptors mend, so others go by the listing alone
+	} else if err := k.readBack(ctx, status, heights); err != nil {
+		return err
+	}
+	return k.list(ctx, status, heights)
+}
+
+// readBack reads as much of the blocks as its budget and its time allow. So false objects cannot hold a drop up by being slow to read.
+func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, heights disk.Range) error {
+	s := &k.scrub
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	hadBudget := s.budget.Tokens() > 0
+	for s.guardNext = max(s.guardNext, heights.Low); s.guardNext <= heights.High && s.budget.Tokens() > 0 && ctx.Err() == nil; {
+		next, bytes, err := k.readAt(ctx, status, s.guardNext)
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+		s.guardNext = next
+		s.budget.ReserveN(time.Now(), min(bytes, guardBurstBytes))
+	}
+	if hadBudget && s.guardNext <= heights.High && ctx.Err() == nil {
+		// The log is too busy to be read back. A sample is worth little, and the scrub takes one anyway, so the next is put off.
+		s.budget.ReserveN(time.Now(), guardBurstBytes)
+	}
+	s.guardNext = max(s.guardNext, heights.High+1)
+	return nil
+}
+
+// owed returns the blocks that the archive must have objects of a kind for.
+func (k *Keeper) owed(status *paxos.Status, kind archive.Kind) disk.Range {
+	membership := status.Membership
+	owed := disk.Range{Low: max(membership.ArchivedFrom, k.archive.From, 1), High: membership.KeepFrom - 1}
+	if k.config.Discard || membership.Archive == (ledger.Hash{}) {
+		return disk.Range{Low: 1}
+	}
+	if k.archive.Expire > 0 && kind != archive.Evidence {
+		owed.Low += ledger.Height(sort.Search(owed.Len(), func(i int) bool { //nolint:gosec // not negative
+			p, err := k.config.Proposal(owed.Low + ledger.Height(i)) //nolint:gosec // not negative
+			return err == nil && !k.archive.MayHaveExpired(&p.Header)
+		}))
+	}
+	return owed
+}
+
+// list notes the blocks that no name claims.
+func (k *Keeper) list(ctx context.Context, status *paxos.Status, heights disk.Range) error {
+	var found disk.Ranges
+	var err error
+	for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
+		gaps, listErr := k.reader.Gaps(ctx, kind, heights.Overlap(k.owed(status, kind)))
+		found = append(found, gaps...)
+		err = errors.Join(err, listErr)
+	}
+	k.report(unlisted, err)
+	if err == nil && len(found) > 0 {
+		err = k.noteGaps(ctx, status, found...)
+	}
+	return err
+}
+
+// readAt verifies the segment that has a block, or notes a gap. It returns the next block to read.
+func (k *Keeper) readAt(ctx context.Context, status *paxos.Status, h ledger.Height) (next ledger.Height, bytes int, err error) {
+	p, err := k.reader.Find(ctx, h, k.depth(status, h))
+	if err == nil {
+		return p.Name.High + 1, int(p.Bytes()), nil //nolint:gosec // bounded
+	} else if !archive.Unusable(err) {
+		return h, 0, err
+	}
+	// The gap ends where the next segment begins.
+	gap := disk.Range{Low: h, High: status.Membership.KeepFrom - 1}
+	if next, err := k.reader.After(ctx, h); err == nil {
+		gap.High = min(gap.High, next-1)
+	} else if !archive.Lacks(err) {
+		return h, 0, err
+	}
+	return max(gap.High, h) + 1, segmentBytes, k.noteGaps(ctx, status, gap)
+}
+
+// depth says how much of a block the archive must still have.
+func (k *Keeper) depth(status *paxos.Status, h ledger.Height) archive.Depth {
+	if h < k.owed(status, archive.Bodies).Low {
+		return archive.EvidenceOnly
+	}
+	return archive.WithBodies
+}
+
+// noteGaps remembers gaps, unless the whole archive is away, which is another problem.
+func (k *Keeper) noteGaps(ctx context.Context, status *paxos.Status, found ...disk.Range) error {
+	if err := k.checkMarker(ctx, status.Membership.Archive, false); err != nil {
+		return err
+	}
+	k.setGaps(func(gaps disk.Ranges) disk.Ranges {
+		for _, gap := range found {
+			gaps = gaps.With(gap)
+		}
+		return gaps
+	})
+	return nil
+}
+
+func (k *Keeper) setGaps(change func(disk.Ranges) disk.Ranges) disk.Ranges {
+	s := &k.scrub
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gaps = change(s.gaps)
+	if n := len(s.gaps); n > maxGaps { // the lowest are joined, so that none is forgotten
+		s.gaps = s.gaps.With(disk.Range{Low: s.gaps[0].Low, High: s.gaps[n-maxGaps].High})
+	}
+	var err error
+	if n := len(s.gaps); n > 0 {
+		err = fmt.Errorf("the archive has lost %v (gaps in all: %d); nodes keep and upload again what they hold", s.gaps[n-1], n)
+	}
+	k.report(gapped, err)
+	return s.gaps
+}
+
+// gaps returns the known gaps that still matter.
+func (k *Keeper) gaps(status *paxos.Status) disk.Ranges {
+	owed := k.owed(status, archive.Evidence)
+	return k.setGaps(func(gaps disk.Ranges) disk.Ranges { return gaps.Without(disk.Range{Low: 0, High: owed.Low - 1}) })
+}
+
+// Whole reports whether the archive stands in for all the evidence below KeepFrom, as far as this node knows.
+func (k *Keeper) Whole() bool {
+	status, watching := k.watching()
+	k.scrub.mu.Lock()
+	defer k.scrub.mu.Unlock()
+	gapless := k.scrub.listed.Load() && len(k.scrub.gaps) == 0
+	fromStart := max(status.Membership.ArchivedFrom, k.archive.From) <= 1
+	return watching && gapless && fromStart && !k.config.Discard
+}
+
+// listAll lists the whole archive, over and over. That finds what has been deleted or cut short.
+func (k *Keeper) listAll(ctx context.Context) time.Duration {
+	status, watching := k.watching()
+	s := &k.scrub
+	owed := k.owed(status, archive.Evidence)
+	began := time.Now()
+	if !watching || owed.Len() == 0 {
+		return k.rest(status)
+	}
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	heights := disk.Range{Low: max(s.listNext, owed.Low), High: owed.High}.Bottom(listBlocks)
+	if k.list(ctx, status, heights) != nil {
+		return disk.LeastScrubPause
+	}
+	s.listed.Store(true)
+	s.listNext = heights.High + 1
+	if heights.High == owed.High {
+		s.listNext = 0
+		return max(disk.LeastScrubPause, restFactor*time.Since(began))
+	}
+	return max(busyTick, restFactor*time.Since(began))
+}
+
+// readAll reads and verifies the whole archive, over and over. A large one takes long, so each node begins at a place of its own.
+func (k *Keeper) readAll(ctx context.Context) time.Duration {
+	status, watching := k.watching()
+	s := &k.scrub
+	owed := k.owed(status, archive.Evidence)
+	if !watching || owed.Len() == 0 {
+		return k.rest(status)
+	}
+	if s.readBegan.IsZero() {
+		s.readBegan = time.Now()
+		s.readNext = owed.Low + rand.N(owed.High-owed.Low+1) //nolint:gosec // any place will do
+	} else if s.readNext == 0 {
+		s.readBegan = time.Now()
+	}
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	next, bytes, err := k.readAt(ctx, status, max(s.readNext, owed.Low))
+	s.readNext = next
+	if err != nil {
+		return disk.LeastScrubPause
+	} else if next > owed.High {
+		s.readNext = 0
+		return min(max(disk.LeastScrubPause, restFactor*time.Since(s.readBegan)), disk.LongestScrubPause)
+	}
+	return max(busyTick, pace.TimeFor(float64(bytes*len(status.Charter.Acceptors)), scrubBytesPerSecond))
+}
+
+// mend closes each gap that the archive no longer has, and uploads again what the nodes still hold of the others.
+// The acceptors come to it one after another, so that the later ones find it mended.
+func (k *Keeper) mend(ctx context.Context) time.Duration {
+	status, watching := k.watching()
+	s := &k.scrub
+	if !watching {
+		return max(k.rest(status), choreEvery)
+	}
+	gaps := k.gaps(status)
+	if len(gaps) == 0 {
+		s.gapsSince = time.Time{}
+		return choreEvery / 4
+	} else if s.gapsSince.IsZero() {
+		s.gapsSince = time.Now()
+	}
+	k.mu.Lock()
+	place := slices.Index(k.archivers.acceptors, k.self)
+	k.mu.Unlock()
+	mayUpload := time.Since(s.gapsSince) >= time.Duration(place)*choreEvery
+	for _, gap := range slices.Backward(gaps) {
+		// The newest blocks are the likeliest to be on nodes, so it goes down until it meets one that is not.
+		for gap.Len() > 0 && ctx.Err() == nil {
+			sound, err := k.mendAt(ctx, status, gap, mayUpload)
+			if err != nil {
+				break
+			}
+			k.setGaps(func(gaps disk.Ranges) disk.Ranges { return gaps.Without(sound) })
+			gap.High = sound.Low - 1
+		}
+	}
+	return choreEvery
+}
+
+// mendAt returns blocks that have the top of a gap, once it has read them back from the archive.
+func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Range, mayUpload bool) (disk.Range, error) {
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	depth := k.depth(status, gap.High)
+	p, err := k.reader.Find(ctx, gap.High, depth)
+	if archive.Unusable(err) && mayUpload {
+		// It tries a whole segment, and then ever fewer blocks, down to the oldest that any node holds.
+		for heights := k.topSegment(gap); heights.Len() > 0 && ctx.Err() == nil; heights = heights.Top(heights.Len() / 2) {
+			if _, err = k.upload(ctx, status.Membership.Archive, heights); !errors.Is(err, errUnreadable) {
+				break
+			}
+		}
+		if err == nil {
+			p, err = k.reader.Find(ctx, gap.High, depth)
+		}
+	}
+	if err == nil {
+		err = k.archive.CheckMarker(ctx, status.Membership.Archive)
+	}
+	if err != nil {
+		return disk.Range{}, err
+	}
+	return p.Name.Range, nil
+}
+
+// topSegment returns about a segment from the top of a gap.
+func (k *Keeper) topSegment(gap disk.Range) disk.Range {
+	gap = gap.Top(segmentBlocks)
+	bytes := 0
+	for h := gap.High; h > gap.Low; h-- {
+		b, err := k.config.Outline(h)
+		if err == nil {
+			bytes += blockstore.WholeBytes(b)
+		} else {
+			bytes += spanBytes // a guess: another node may hold the block
+		}
+		if bytes >= segmentBytes {
+			return disk.Range{Low: h, High: gap.High}
+		}
+	}
+	return gap
+}

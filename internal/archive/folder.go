@@ -1,0 +1,266 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// maxFolderCalls bounds the threads that a file server can hold by hanging.
+	maxFolderCalls = 32
+	// An honest folder has about a thousand names, and objects lie this many folders deep.
+	maxFolderNames = 1 << 16
+	folderDepth    = 4
+)
+
+// A folder is a bucket in a file system that every node shares. No link leads out of it, and
+// only plain files count. Each call stays in the folder that it opened, whatever is mounted meanwhile.
+type folder struct {
+	dir   string
+	calls chan struct{}
+	sync  func(*os.File) error
+}
+
+func newFolder(dir string) *folder {
+	return &folder{dir: dir, calls: make(chan struct{}, maxFolderCalls), sync: (*os.File).Sync}
+}
+
+// within runs a call on the open folder. It returns when ctx ends, even if the file system never answers.
+func within[T any](ctx context.Context, f *folder, create bool, call func(*os.Root) (T, error)) (T, error) {
+	var value, none T
+	select {
+	case f.calls <- struct{}{}:
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+	done := make(chan error, 1)
+	go func() {
+		defer func() { <-f.calls }()
+		root, err := f.open(create)
+		if err == nil {
+			value, err = call(root)
+			root.Close()
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+func (f *folder) open(create bool) (*os.Root, error) {
+	if create {
+		if err := (vfs.OS{}).MkdirAll(f.dir); err != nil {
+			return nil, err
+		}
+	}
+	return os.OpenRoot(f.dir + "/") // with the slash, a pipe of that name is refused and not waited for
+}
+
+func (f *folder) put(ctx context.Context, name string, data []byte, replace bool) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	_, err := within(ctx, f, name == markerName, func(root *os.Root) (struct{}, error) {
+		return struct{}{}, f.write(root, name, data, replace)
+	})
+	return err
+}
+
+func (f *folder) write(root *os.Root, name string, data []byte, replace bool) error {
+	if err := root.MkdirAll(path.Dir(name), 0o700); err != nil {
+		return fmt.Errorf("making a folder: %v", err) //nolint:errorlint // fs.ErrExist would say that the object is there
+	}
+	partial := path.Join(path.Dir(name), ".partial-"+rand.Text())
+	file, err := root.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer root.Remove(partial) //nolint:errcheck // it may have been renamed
+	_, err = file.Write(data)
+	if err := errors.Join(err, f.sync(file), file.Close()); err != nil {
+		return err
+	}
+	if !replace {
+		err = root.Link(partial, name)
+	}
+	if replace || err != nil && !errors.Is(err, fs.ErrExist) { // some file systems have no hard links
+		err = root.Rename(partial, name)
+	}
+	if err != nil {
+		return err
+	}
+	return f.syncPath(root, name)
+}
+
+// syncPath makes a name durable, and those of the folders above it, which another node may have made and not yet synced.
+func (f *folder) syncPath(root *os.Root, name string) error {
+	for name != "." {
+		name = path.Dir(name)
+		dir, err := root.OpenFile(name, os.O_RDONLY|onlyFolder, 0)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(f.sync(dir), dir.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *folder) get(ctx context.Context, name string, maxBytes uint64) ([]byte, error) {
+	return f.fetch(ctx, func(root *os.Root) ([]byte, error) { return f.read(root, name, maxBytes) })
+}
+
+func (f *folder) getPart(ctx context.Context, name string, p part) ([]byte, error) {
+	return f.fetch(ctx, func(root *os.Root) ([]byte, error) {
+		file, _, err := openPlain(root, name, ledger.MaxObjectBytes)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		data := make([]byte, p.bytes)
+		_, err = file.ReadAt(data, int64(p.offset)) //nolint:gosec // bounded
+		if errors.Is(err, io.EOF) {
+			return nil, errShort
+		}
+		return data, err
+	})
+}
+
+func (f *folder) fetch(ctx context.Context, read func(*os.Root) ([]byte, error)) ([]byte, error) {
+	data, err := within(ctx, f, false, read)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, fmt.Errorf("%w: %w", ErrWithheld, err)
+	}
+	return data, err
+}
+
+// openPlain opens a plain file of at most maxBytes, and returns its size too.
+func openPlain(root *os.Root, name string, maxBytes uint64) (*os.File, int64, error) {
+	// Merely opening a device can do harm. The name may change hands after this look, so the open file gets one too.
+	info, err := root.Lstat(name)
+	if err := plain(info, err, maxBytes); err != nil {
+		return nil, 0, err
+	}
+	file, err := root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err = file.Stat()
+	if err := plain(info, err, maxBytes); err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
+}
+
+func (f *folder) read(root *os.Root, name string, maxBytes uint64) ([]byte, error) {
+	file, size, err := openPlain(root, name, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, size)
+	if _, err := io.ReadFull(file, data); err != nil {
+		return nil, err
+	}
+	// A checker vouches for what it reads, and cannot trust the uploader to have synced it.
+	err = errors.Join(f.sync(file), f.syncPath(root, name))
+	if err != nil && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+		return nil, err
+	}
+	return data, nil
+}
+
+func plain(info fs.FileInfo, err error, maxBytes uint64) error {
+	if err == nil && (!info.Mode().IsRegular() || uint64(info.Size()) > maxBytes) { //nolint:gosec // not negative
+		return fmt.Errorf("%w: it is not a plain file of at most %d bytes", ErrDamaged, maxBytes)
+	}
+	return err
+}
+
+func (f *folder) remove(ctx context.Context, name string) error {
+	_, err := within(ctx, f, false, func(root *os.Root) (struct{}, error) { return struct{}{}, root.Remove(name) })
+	return err
+}
+
+func (f *folder) list(ctx context.Context, dir, after string, limit int) ([]listed, error) {
+	found, err := within(ctx, f, false, func(root *os.Root) ([]listed, error) {
+		w := walk{root: root, after: after, limit: limit}
+		err := w.visit(ctx, dir, 1)
+		return w.found, err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return found, err
+}
+
+// A walk lists the plain files at the depth of objects.
+type walk struct {
+	root  *os.Root
+	after string
+	limit int
+	found []listed
+}
+
+func (w *walk) visit(ctx context.Context, dir string, depth int) error {
+	names, err := w.names(dir)
+	if err != nil {
+		return err
+	}
+	for _, base := range names {
+		name := dir + "/" + base
+		if len(w.found) == w.limit || ctx.Err() != nil {
+			break
+		} else if name <= w.after && !strings.HasPrefix(w.after, name+"/") {
+			continue
+		}
+		switch info, err := w.root.Lstat(name); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return err
+		case depth == folderDepth && info.Mode().IsRegular():
+			w.found = append(w.found, listed{name, info.Size()})
+		case depth < folderDepth && info.IsDir():
+			if err := w.visit(ctx, name, depth+1); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// names returns a folder's names in the order of the whole paths.
+func (w *walk) names(dir string) ([]string, error) {
+	file, err := w.root.OpenFile(dir, os.O_RDONLY|onlyFolder, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	names, err := file.Readdirnames(maxFolderNames)
+	if len(names) == maxFolderNames {
+		return nil, fmt.Errorf("the folder %s has more names than an archive puts in one", dir)
+	} else if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	slices.SortFunc(names, func(a, b string) int { return strings.Compare(a+"/", b+"/") })
+	return names, nil
+}

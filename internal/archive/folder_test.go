@@ -1,0 +1,32 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestAnObjectAndItsNameAreSyncedByItsWriterAndByItsReader(t *testing.T) {
+	dir := t.TempDir()
+	f, name := newFolder(dir), "log/bodies/1"
+	if err := f.sync(nil); err == nil {
+		t.Error("the folder's own sync does not reach the file")
+	}
+	var synced []string
+	f.sync = func(file *os.File) error {
+		path, err := filepath.Rel(dir, file.Name())
+		if _, absent := os.Stat(filepath.Join(dir, name)); absent != nil && strings.Contains(path, ".partial-") {
+			path = name // before it has its name
+		}
+		synced = append(synced, path)
+		return err
+	}
+	check(t, f.put(t.Context(), name, []byte("an order"), false))
+	_, err := f.get(t.Context(), name, 100)
+	check(t, err)
+	if want := slices.Repeat([]string{name, "log/bodies", "log", "."}, 2); !slices.Equal(synced, want) {
+		t.Errorf("it synced %v, want %v", synced, want)
+	}
+}

@@ -1,0 +1,340 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// maxSearches is how many of a Reader's searches may download at once.
+const maxSearches = 4
+
+// A Depth says how much of a segment to read.
+type Depth int
+
+// Each depth includes those before it.
+const (
+	EvidenceOnly Depth = iota
+	WithOutlines
+	WithBodies
+)
+
+// A Reader returns only blocks that it has verified. It is safe for concurrent use.
+type Reader struct {
+	// Accept, if it is set, may refuse a certified segment. It sees the evidence. A node must set it,
+	// since a certified block may have been left out of the log: see [Segment.CheckBranch].
+	Accept func(context.Context, *Segment) error
+
+	archive   *Archive
+	lineage   *ledger.Lineage
+	downloads *semaphore.Weighted
+	cache     cache
+}
+
+// NewReader returns a reader that adds to the lineage the charters that it needs from the archive.
+func NewReader(a *Archive, lineage *ledger.Lineage) *Reader {
+	return &Reader{archive: a, lineage: lineage, downloads: semaphore.NewWeighted(maxSearches)}
+}
+
+// Find reads the first sound segment that has the block at h. If there is none, [Lacks] is true of the error.
+func (r *Reader) Find(ctx context.Context, h ledger.Height, depth Depth) (*Segment, error) {
+	if err := r.downloads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.downloads.Release(1)
+	return r.first(ctx, h, func(n Name) (*Segment, error) { return r.Get(ctx, n, depth) })
+}
+
+// first tries get on the segments that claim a height, until one is sound. No failure hides the segments after it.
+// A segment that is bare of certificates is returned only if there is no other. If none is sound,
+// it returns the failure that leaves the most doubt.
+func (r *Reader) first(ctx context.Context, h ledger.Height, get func(Name) (*Segment, error)) (*Segment, error) {
+	var found, bare *Segment
+	failure := ErrNotArchived
+	listErr := r.archive.each(ctx, Evidence, h, func(n Name) bool {
+		if !n.Has(h) || r.givenUp(n) {
+			return n.High < h+maxSegmentBlocks
+		}
+		p, err := get(n)
+		switch {
+		case err == nil && p.Evidence.Bare():
+			bare = p
+		case err == nil:
+			found = p
+		case Lacks(failure), Unusable(failure) && !Unusable(err):
+			failure = err
+		}
+		return found == nil && ctx.Err() == nil
+	})
+	if found != nil {
+		return found, nil
+	} else if bare != nil && listErr == nil && Unusable(failure) {
+		return bare, nil
+	}
+	return nil, cmp.Or(listErr, ctx.Err(), failure)
+}
+
+// Lacks reports whether an error shows that the archive has no sound copy, rather than that it could not be asked.
+func Lacks(err error) bool { return errors.Is(err, ErrNotArchived) || errors.Is(err, ErrDamaged) }
+
+// Unusable reports whether the store has answered, and has given no sound copy. Unless [Lacks] is true too, it may be withholding one.
+func Unusable(err error) bool { return Lacks(err) || errors.Is(err, ErrWithheld) }
+
+// givenUp reports whether a later era has given up the object's last block. A new era archives again whatever of it is left.
+func (r *Reader) givenUp(n Name) bool {
+	return slices.ContainsFunc(r.lineage.Recoveries(), func(recovery *ledger.Recovery) bool {
+		return n.Era < recovery.Era() && n.High > recovery.Base.Height
+	})
+}
+
+// Get reads and verifies the segment with the given evidence object.
+func (r *Reader) Get(ctx context.Context, n Name, depth Depth) (*Segment, error) {
+	p, err := r.archive.getEvidence(ctx, n)
+	if err == nil {
+		err = r.learnAncestors(ctx, p)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Anyone can make endless valid variants of a charter, so the lineage gets none until the segment is known to be certified.
+	if err = p.checkEvidence(r.lineage.Branch()); err == nil {
+		err = r.lineage.Add(p.Evidence.Charters...)
+	}
+	if err != nil {
+		return nil, damaged(Evidence, n, err)
+	}
+	err = r.accept(ctx, p)
+	if err == nil && depth >= WithOutlines {
+		err = r.archive.getOutlines(ctx, r.lineage, p)
+	}
+	if err == nil && depth >= WithBodies {
+		err = r.archive.getBodies(ctx, p)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// accept also runs when a segment comes from the cache, and so repeats the part of [ledger.Lineage.JudgeCommit] that a new recovery can change.
+func (r *Reader) accept(ctx context.Context, p *Segment) error {
+	if recovery := r.lineage.Overrider(&p.Proposal(p.Name.High).Header); recovery != nil {
+		return damaged(Evidence, p.Name, fmt.Errorf("era %d has given it up", recovery.Era()))
+	} else if r.Accept != nil {
+		return r.Accept(ctx, p)
+	}
+	return nil
+}
+
+// learnAncestors adds to the lineage the charters that come before those in the segment, back to one that is known or anchored.
+func (r *Reader) learnAncestors(ctx context.Context, p *Segment) error {
+	var missing []*ledger.Charter
+	hash := p.Evidence.Proposals[0].Charter
+	height := p.Name.Low
+	for !r.lineage.Has(ledger.Link{Hash: hash}) {
+		charter := p.charter(hash)
+		if charter == nil {
+			var err error
+			if charter, err = r.findCharter(ctx, hash, height); err != nil {
+				return err
+			}
+			missing = append(missing, charter)
+		}
+		if charter.Anchor != nil || charter.Base.Height >= height {
+			break
+		}
+		hash = charter.Base.Charter
+		height = charter.Base.Height
+	}
+	slices.Reverse(missing)
+	return damaged(Evidence, p.Name, r.lineage.Add(missing...))
+}
+
+func (p *Segment) charter(hash ledger.Hash) *ledger.Charter {
+	if i := slices.IndexFunc(p.Evidence.Charters, func(c *ledger.Charter) bool { return c.Hash() == hash }); i >= 0 {
+		return p.Evidence.Charters[i]
+	}
+	return nil
+}
+
+// findCharter returns the charter with the given hash, which is that of the block at height. The hash is all that is trusted.
+func (r *Reader) findCharter(ctx context.Context, hash ledger.Hash, height ledger.Height) (*ledger.Charter, error) {
+	var search func(h ledger.Height, hop bool) (*Segment, error)
+	search = func(h ledger.Height, hop bool) (*Segment, error) {
+		return r.first(ctx, h, func(n Name) (*Segment, error) {
+			p, err := r.archive.getEvidence(ctx, n)
+			if err != nil {
+				return nil, err
+			}
+			// A charter's hash does not cover its anchor, so a false one must not hide the true copy.
+			if c := p.charter(hash); c != nil && (c.Anchor == nil || r.lineage.Branch().Add(c) == nil) {
+				return p, nil
+			} else if hop && p.began < n.Low {
+				return search(p.began, false)
+			}
+			return nil, damaged(Evidence, n, ledger.ErrUnknownCharter)
+		})
+	}
+	p, err := search(height, true)
+	if err != nil {
+		return nil, fmt.Errorf("the charter of block %d: %w", height, err)
+	}
+	return p.charter(hash), nil
+}
+
+// Proposals returns the proposal at heights[0] that has the given hash, and then those at as many of the
+// next heights as its segment has. Nothing is verified but that one hash.
+func (r *Reader) Proposals(ctx context.Context, hash ledger.Hash, heights []ledger.Height) ([]ledger.Proposal, error) {
+	p, err := r.first(ctx, heights[0], func(n Name) (*Segment, error) {
+		p, err := r.archive.getEvidence(ctx, n)
+		if err == nil && p.Proposal(heights[0]).Hash() != hash {
+			err = damaged(Evidence, n, errors.New("it is of another branch"))
+		}
+		return p, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var proposals []ledger.Proposal
+	for _, h := range heights {
+		if p.Name.Has(h) {
+			proposals = append(proposals, *p.Proposal(h))
+		}
+	}
+	return proposals, nil
+}
+
+// Gaps returns the heights that no object of the kind claims. It reads only names and sizes.
+func (r *Reader) Gaps(ctx context.Context, kind Kind, heights disk.Range) (disk.Ranges, error) {
+	gaps := disk.Ranges{}.With(heights)
+	if len(gaps) == 0 {
+		return nil, nil
+	}
+	err := r.archive.each(ctx, kind, heights.Low, func(n Name) bool {
+		if !r.givenUp(n) {
+			gaps = gaps.Without(n.Range)
+		}
+		return len(gaps) > 0 && n.High < heights.High+maxSegmentBlocks
+	})
+	return gaps, err
+}
+
+// Next returns the first block at or after from that the archive has sound evidence of. The error is ErrNotArchived at the end.
+func (r *Reader) Next(ctx context.Context, from ledger.Height) (ledger.Height, error) {
+	var p *Segment
+	err := ErrNotArchived
+	listErr := r.archive.each(ctx, Evidence, from, func(n Name) bool {
+		if !r.givenUp(n) {
+			if p, err = r.Get(ctx, n, EvidenceOnly); Unusable(err) {
+				err = ErrNotArchived
+			}
+		}
+		return Lacks(err)
+	})
+	if listErr != nil {
+		return 0, listErr
+	} else if err != nil {
+		return 0, err
+	}
+	return max(from, p.Name.Low), nil
+}
+
+// After returns where, by its name, the first segment begins that lies wholly above h. The error is ErrNotArchived if there is none.
+func (r *Reader) After(ctx context.Context, h ledger.Height) (next ledger.Height, err error) {
+	err = r.archive.each(ctx, Evidence, h, func(n Name) bool {
+		if n.Low > h && !r.givenUp(n) {
+			next = n.Low
+		}
+		return next == 0
+	})
+	if err == nil && next == 0 {
+		err = ErrNotArchived
+	}
+	return next, err
+}
+
+// maxHeight is the highest that a name can hold.
+const maxHeight = 1e15 - 1
+
+// Top returns the highest block that the archive has sound evidence of, or 0.
+func (r *Reader) Top(ctx context.Context) (ledger.Height, error) { return r.topThrough(ctx, maxHeight) }
+
+func (r *Reader) topThrough(ctx context.Context, high ledger.Height) (top ledger.Height, _ error) {
+	for top < high {
+		middle := top + (high-top+1)/2
+		switch next, err := r.Next(ctx, middle); {
+		case err == nil && next <= high:
+			top = next
+		case err == nil, Lacks(err):
+			high = middle - 1
+		default:
+			return 0, err
+		}
+	}
+	return top, nil
+}
+
+// Locate returns the height of the block that has an entry at the position, by bisecting the segments up to top.
+func (r *Reader) Locate(ctx context.Context, position ledger.Position, top ledger.Height) (ledger.Height, error) {
+	for left := (disk.Range{Low: 1, High: top}); left.Len() > 0; {
+		middle := left.Low + (left.High-left.Low)/2
+		next, err := r.Next(ctx, middle)
+		if Lacks(err) {
+			left.High = middle - 1
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		p, err := r.Find(ctx, next, EvidenceOnly)
+		if err != nil {
+			return 0, err
+		}
+		all := p.Evidence.Proposals
+		switch i := slices.IndexFunc(all, func(b ledger.Proposal) bool { return position < b.End() }); {
+		case i < 0:
+			left.Low = p.Name.High + 1
+		case position < all[i].First:
+			left.High = min(middle, p.Name.Low) - 1
+		default:
+			return all[i].Height, nil
+		}
+	}
+	return 0, ErrNotArchived
+}
+
+// ReadEvidence hands visit the evidence of each segment, by height, of every era and branch. It reads no
+// entries. No signature is checked, and an object that is damaged is left out.
+// If the store withholds an object, the rest are visited, and then the error is ErrWithheld.
+func ReadEvidence(ctx context.Context, address string, log ledger.Hash, visit func(*blockstore.Evidence) error) error {
+	a, err := Open(address, log)
+	if err != nil {
+		return err
+	}
+	found := false
+	var withheld error
+	listErr := a.each(ctx, Evidence, 0, func(n Name) bool {
+		var p *Segment
+		if p, err = a.getEvidence(ctx, n); err == nil {
+			err = visit(&p.Evidence)
+			found = true
+		} else if errors.Is(err, ErrWithheld) {
+			withheld = err
+			err = nil
+		} else if Lacks(err) {
+			err = nil
+		}
+		return err == nil
+	})
+	if err = errors.Join(err, listErr, withheld); err == nil && !found {
+		return fmt.Errorf("the archive %s holds nothing of log %v", address, log)
+	}
+	return err
+}

@@ -1,0 +1,66 @@
+package chain
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/consensus/state"
+)
+
+// A collection is the parts of snapshots that a node has been sent. Each snapshot is named by a certified checkpoint.
+//
+// The log goes on while a large state is fetched, so each source sends its latest snapshot. That shares most of its chunks
+// with the one before, and so the node catches up whenever its link is faster than the state changes.
+type collection struct {
+	highest *state.Snapshot
+	older   *state.Snapshot // the last from a source that is behind, which must not displace the highest
+	gains   uint64
+}
+
+// Collecting is how far a node has got with a snapshot that comes in parts.
+type Collecting struct {
+	Have  state.ChunkIDs // all the chunks that it has, or none if it collects no snapshot
+	Gains uint64         // counts the parts that have brought it closer
+}
+
+// Collecting says what to tell a source.
+func (ch *Chain) Collecting() Collecting {
+	if ch.collection.highest == nil {
+		return Collecting{Gains: ch.collection.gains}
+	}
+	return Collecting{state.IDsOf(ch.heldChunks()), ch.collection.gains}
+}
+
+func (ch *Chain) heldChunks() []state.Chunk {
+	return slices.Concat(ch.snapshot.Held(), ch.collection.highest.Held(), ch.collection.older.Held())
+}
+
+// collect returns a snapshot with all the chunks of it that the node has. If that is not the whole, it keeps them.
+func (ch *Chain) collect(part *state.Snapshot) *state.Snapshot {
+	c := &ch.collection
+	held := ch.heldChunks()
+	snapshot := part.With(slices.Concat(held, part.Held()))
+	if snapshot.Lacks() == 0 {
+		return snapshot
+	}
+	gained := snapshot.Lacks() < part.With(held).Lacks()
+	if c.highest == nil || snapshot.Height >= c.highest.Height {
+		c.highest = snapshot
+	} else {
+		// A liar could send parts of ever other old snapshots, so a change of snapshot is no gain.
+		gained = gained && c.older != nil && c.older.Height == snapshot.Height
+		c.older = snapshot
+	}
+	if gained {
+		c.gains++
+		ch.out.Writes = append(ch.out.Writes, Write{Chunks: slices.Concat(c.highest.Held(), c.older.Held())})
+	}
+	return snapshot
+}
+
+// writePages has each page of keys written as it fills, so that a checkpoint finds little left to write.
+func (ch *Chain) writePages() {
+	if last := ch.state.Keys.LastPage(); last != ch.lastPage {
+		ch.lastPage = last
+		ch.out.Writes = append(ch.out.Writes, Write{Chunks: ch.state.Keys.Pages()})
+	}
+}

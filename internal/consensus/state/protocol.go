@@ -1,0 +1,57 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/ledger"
+)
+
+// The log's protocol version is in the membership, and every block begins with it. No rule here depends on
+// which versions this program has. A program that is too old cannot open the block that makes the switch, so it never votes for it.
+
+// CheckProtocol requires a block of a version that this program has. It reads only what every version keeps in place.
+func CheckProtocol(b *ledger.Block) error {
+	if len(b.Records) == 0 {
+		return nil
+	}
+	if err := ledger.Protocol(b.Records[0]).Check(); err != nil {
+		return fmt.Errorf("block %d: %w", b.Height, err)
+	}
+	return nil
+}
+
+// HasProtocol reports whether the member has signed that its program has the version. Every program has the first.
+func (m *Member) HasProtocol(p ledger.Protocol) bool {
+	return p <= max(m.Protocol, ledger.FirstProtocol)
+}
+
+// Outdated reports whether the member's program cannot follow the log. Such a member is given no role.
+func (r *Membership) Outdated(m *Member) bool { return !m.HasProtocol(r.Protocol) }
+
+// upgrade records one hospital's word that the log should go to its next version. There is no way back, so the switch
+// takes operators of two hospitals, unless one hospital has all the acceptors.
+func (r *Membership) upgrade(to ledger.Protocol, hospital string) Refusal {
+	var lacking []string
+	for i := range r.Members {
+		if m := &r.Members[i]; m.Seated() && !m.HasProtocol(to) {
+			lacking = append(lacking, m.Name())
+		}
+	}
+	seconded := r.UpgradeAskedBy != "" && r.UpgradeAskedBy != hospital
+	alone := !slices.ContainsFunc(r.Acceptors(), func(m *Member) bool { return m.Enrolment.Hospital != hospital })
+	switch {
+	case to == r.Protocol:
+	case to != r.Protocol+1:
+		return refuse(notNextProtocol, fmt.Sprint(r.Protocol))
+	case len(lacking) > 0:
+		return refuse(lacksProtocol, strings.Join(lacking, ", "))
+	case seconded, alone:
+		r.Protocol = to
+		r.UpgradeAskedBy = ""
+	default:
+		r.UpgradeAskedBy = hospital
+	}
+	return Refusal{}
+}

@@ -1,8 +1,0 @@
-package maker
-
-const (
-	PackInterval     = minPackInterval
-	MinTimeout       = minTimeout
-	FirstWindowBytes = firstWindowBytes
-	MaxHeldBytes     = maxHeldBytes
-)

@@ -1,0 +1,289 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	followEvery = 200 * time.Millisecond // unless a lookup waits
+	flushEvery  = 10 * time.Second       // bounds what a power loss undoes
+
+	spanBytes         = 2 << 20 // of outlines, read at once
+	backfillPositions = 1 << 19 // in one write, which is one run
+	// While no lookup waits, the backfill rests this many times as long as it works.
+	backfillRest = 4
+)
+
+// askedFile marks an index that has been used, so that it is kept after a restart too.
+const askedFile = "-asked"
+
+var errOtherLog = errors.New("it is of another log or era, or too far behind")
+
+// Run keeps the index, whenever it is wanted or has been asked, until ctx ends.
+func (x *Index) Run(ctx context.Context) {
+	fs := x.config.fs
+	dir := x.config.Dir
+	if _, err := fs.Stat(dir + askedFile); err == nil {
+		x.asked.Store(true)
+	}
+	for ctx.Err() == nil {
+		if head, _ := x.config.Head(); head.Height == 0 || !x.needed() {
+			x.rest(ctx, followEvery)
+			continue
+		}
+		err := x.keep(ctx)
+		if err == nil || ctx.Err() != nil {
+			continue
+		}
+		x.problem.Store(&err)
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			x.config.Logger.Warn("building the index again", "why", err)
+			_ = fs.RemoveAll(dir) // if it fails, so does the next open
+		}
+		await.Sleep(ctx, pace.SlowestRetry)
+	}
+}
+
+func (x *Index) needed() bool { return x.asked.Load() || x.config.Wanted() }
+
+// rest ends early for a lookup.
+func (x *Index) rest(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-x.hurry:
+	case <-ctx.Done():
+	}
+}
+
+// A feeder extends one open table, upward as blocks are committed and downward to the retention's start.
+type feeder struct {
+	*Index
+	table *table
+
+	writing  sync.Mutex
+	coverage coverage
+	gone     ledger.Position // the blocks before this position have been discarded
+}
+
+// keep opens the table and feeds it, until it fails or is no longer needed.
+func (x *Index) keep(ctx context.Context) error {
+	t, err := openTable(x.config.fs, x.config.Dir)
+	if err != nil {
+		return err
+	}
+	defer t.close()
+	f := &feeder{Index: x, table: t}
+	if err := f.begin(); err != nil {
+		return err
+	}
+	x.use(t)
+	defer x.use(nil)
+	defer x.publish(coverage{}, 0)
+	x.publish(f.coverage, f.lowest(f.coverage))
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(t.failed, cancel)()
+	var backfill sync.WaitGroup
+	backfill.Go(func() { f.backfill(ctx) })
+	f.follow(ctx)
+	cancel()
+	backfill.Wait()
+	return context.Cause(t.failed)
+}
+
+func (x *Index) use(t *table) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.table = t
+}
+
+// begin reads the coverage. A new table starts at the head, since the latest entries are wanted most.
+func (f *feeder) begin() (err error) {
+	_, f.coverage, err = f.table.find(pack.KeyHash{}, 0, 0, 0)
+	switch {
+	case err != nil:
+		return err
+	case f.coverage.From == f.coverage.End:
+		head, _ := f.config.Head()
+		f.coverage = coverage{f.config.LogID, head.Round.Generation.Era(), head.End(), head.End(), head.Height, head.Hash()}
+		return f.table.write(nil, f.coverage, f.coverage)
+	case f.coverage.Log != f.config.LogID:
+		return errOtherLog
+	}
+	return nil
+}
+
+// lowest returns the first position that should be covered.
+func (f *feeder) lowest(c coverage) ledger.Position {
+	if retain := ledger.Position(f.config.Retain); retain > 0 && c.End > retain {
+		return max(f.gone, c.End-retain)
+	}
+	return f.gone
+}
+
+// write adds rows, and makes a change to the coverage that they justify.
+func (f *feeder) write(rows []row, change func(*coverage)) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	c := f.coverage
+	change(&c)
+	if retain := ledger.Position(f.config.Retain); retain > 0 && c.End > retain {
+		// From stays exactly where the rows begin, so that a longer retention adds none of them twice.
+		c.From = max(c.From, startOf(stretchOf(c.End-retain)))
+	}
+	rows = slices.DeleteFunc(rows, func(r row) bool { return r.Position < c.From })
+	if err := f.table.write(rows, f.coverage, c); err != nil {
+		return err
+	}
+	f.coverage = c
+	f.publish(c, f.lowest(c))
+	return nil
+}
+
+func (f *feeder) follow(ctx context.Context) {
+	var flushed coverage
+	for marked, flushedAt := false, time.Now(); ctx.Err() == nil && f.needed(); {
+		if !marked && f.asked.Load() {
+			file, err := f.config.fs.Create(f.config.Dir+askedFile, vfs.WriteCategoryUnspecified)
+			marked = err == nil && file.Close() == nil
+		}
+		c := f.progress.Load().coverage
+		if time.Since(flushedAt) > flushEvery && c != flushed {
+			flushed = c
+			flushedAt = time.Now()
+			_, _ = f.table.flush() // a failure ends the table
+		}
+		switch head, moved := f.config.Head(); {
+		case head.Round.Generation.Era() > c.Era: // a recovery may have given the same positions to other entries
+			f.table.fail(errOtherLog)
+			return
+		case head.Height == c.Height && head.Hash() != c.Tip:
+			f.table.fail(errOtherLog)
+			return
+		case head.Height <= c.Height:
+			select {
+			case <-moved:
+			case <-time.After(flushEvery):
+			case <-ctx.Done():
+			}
+		case f.note(ctx, f.extend(ctx, c)) && f.progress.Load().Height >= head.Height:
+			f.rest(ctx, followEvery)
+		}
+	}
+}
+
+// note records how a step went, and waits after a failure.
+func (f *feeder) note(ctx context.Context, err error) (ok bool) {
+	f.problem.Store(&err)
+	if err != nil {
+		await.Sleep(ctx, pace.SlowestRetry)
+	}
+	return err == nil
+}
+
+// extend adds the blocks that follow the coverage.
+func (f *feeder) extend(ctx context.Context, c coverage) error {
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	span, err := f.config.Log.Outlines(ctx, c.Height+1, spanBytes)
+	if _, gone := errors.AsType[*replicate.GoneError](err); gone || err == nil && span.Blocks[0].Parent != c.Tip {
+		f.table.fail(errOtherLog)
+		return errOtherLog
+	} else if err != nil {
+		return err
+	}
+	rows, err := appendRows(nil, span)
+	if err != nil {
+		return err
+	}
+	last := span.Blocks[len(span.Blocks)-1]
+	return f.write(rows, func(c *coverage) {
+		c.End = last.End()
+		c.Height = last.Height
+		c.Tip = last.Hash()
+	})
+}
+
+func (f *feeder) backfill(ctx context.Context) {
+	for p := f.progress.Load(); ctx.Err() == nil && p.From > p.lowest; p = f.progress.Load() {
+		began := time.Now()
+		err := f.extendDown(ctx, p.From-min(p.From-p.lowest, backfillPositions), p.From)
+		if gone, ok := errors.AsType[*replicate.GoneError](err); ok && gone.First > p.lowest {
+			err = f.write(nil, func(c *coverage) { f.gone = min(gone.First, c.From) })
+		}
+		if f.note(ctx, err) && f.waiting.Load() == 0 {
+			await.Sleep(ctx, min(backfillRest*time.Since(began), pace.SlowestRetry))
+		}
+	}
+}
+
+// extendDown adds the positions from one up to the start of the coverage.
+func (f *feeder) extendDown(ctx context.Context, from, until ledger.Position) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*archive.ReadTimeout)
+	defer cancel()
+	height, err := f.config.Log.Locate(ctx, from)
+	if err != nil {
+		return err
+	}
+	var rows []row
+	for end := from; end < until; {
+		span, err := f.config.Log.Outlines(ctx, height, spanBytes)
+		if err == nil {
+			rows, err = appendRows(rows, span)
+		}
+		if err != nil {
+			return err
+		}
+		last := span.Blocks[len(span.Blocks)-1]
+		end = last.End()
+		height = last.Height + 1
+	}
+	rows = slices.DeleteFunc(rows, func(r row) bool { return r.Position < from || r.Position >= until })
+	return f.write(rows, func(c *coverage) {
+		if c.From == until { // or else retention has passed these meanwhile
+			c.From = from
+		}
+	})
+}
+
+// appendRows adds a row for each entry that has a key and a position.
+func appendRows(rows []row, span *ledger.Span) ([]row, error) {
+	rows = slices.Grow(rows, int(span.Blocks[len(span.Blocks)-1].End()-span.Blocks[0].First))
+	for _, b := range span.Blocks {
+		next := b.First
+		for i := range b.Packs {
+			summary, err := pack.ParseSummary(&b.Packs[i].Pack)
+			if err != nil {
+				return nil, fmt.Errorf("block %d: %w", b.Height, err)
+			}
+			for index, skips := uint64(0), b.Packs[i].Skips; index < uint64(len(summary.Keys)); {
+				if len(skips) > 0 && skips[0].Index == index {
+					index += skips[0].Count
+					skips = skips[1:]
+					continue
+				}
+				if k := &summary.Keys[index]; k.Kind != pack.NoKey {
+					rows = append(rows, row{k.Hash, Hit{next, b.Height}})
+				}
+				index++
+				next++
+			}
+		}
+	}
+	return rows, nil
+}

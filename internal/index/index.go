@@ -1,0 +1,177 @@
+// Package index maps each key to the positions of its entries. It answers lookups, and lets a
+// hospital's node judge a condition whose mark is older than the acceptors' window of keys.
+//
+// The index is derived from the summaries of committed blocks, so nothing waits for it and nothing
+// is lost with it. It covers one unbroken range of positions, which follow.go extends at both ends.
+// The range is stored in the same atomic write as the keys, and is read together with them (table.go).
+// So every answer is complete over the range that it states, even after a power loss.
+// An index that is damaged, or is of another log or era, is deleted and built again.
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+// RecentPositions suits [Config.Recent]. It is a fifth of the acceptors' window of keys.
+const RecentPositions = 1 << 18
+
+// Folder is where in a data folder the index is. Nothing else may be in it, since a rebuild deletes it.
+const Folder = "keys"
+
+// ErrNotReady reports that the index does not yet cover what was asked.
+var ErrNotReady = errors.New("this node's index is not ready")
+
+// A Log reads committed blocks, as history.History does.
+type Log interface {
+	Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)
+	Locate(ctx context.Context, position ledger.Position) (ledger.Height, error)
+	Holds(height ledger.Height, hash ledger.Hash) bool // asks no other node
+}
+
+// Config is what an index needs of its node.
+type Config struct {
+	Dir   string
+	LogID ledger.Hash
+	Log   Log
+	// Head returns the last committed block, and a channel that is closed once there is a later one.
+	Head func() (*ledger.Header, <-chan struct{})
+	// Wanted says whether to keep the index though it has never been asked anything.
+	Wanted func() bool
+	Retain uint64 // how many of the latest positions to cover; 0 is all
+	// A mark within Recent positions of the head is left to the acceptors, and costs no read.
+	Recent ledger.Position
+	Logger *slog.Logger
+
+	fs vfs.FS // for tests
+}
+
+// An Index is safe for concurrent use.
+type Index struct {
+	config  Config
+	asked   atomic.Bool
+	waiting atomic.Int64 // lookups
+	hurry   await.Signal // wakes the follower for a lookup
+	problem atomic.Pointer[error]
+
+	mu    sync.RWMutex // held for reading while the table is used
+	table *table       // nil unless the index is being kept
+
+	progress atomic.Pointer[progress]
+}
+
+// A progress is how far the index had got at some moment.
+type progress struct {
+	coverage
+	lowest ledger.Position // the index will never reach below this
+	moved  chan struct{}
+}
+
+// New does no I/O.
+func New(config Config) *Index {
+	if config.fs == nil {
+		config.fs = vfs.Default
+	}
+	x := &Index{config: config, hurry: await.NewSignal()}
+	x.progress.Store(&progress{moved: make(chan struct{})})
+	return x
+}
+
+func (x *Index) publish(c coverage, lowest ledger.Position) {
+	close(x.progress.Swap(&progress{c, lowest, make(chan struct{})}).moved)
+}
+
+// A Hit is one entry that has the key.
+type Hit struct {
+	Position ledger.Position
+	Height   ledger.Height
+}
+
+// Find returns the key's first entries from a position up to a mark, in order, and at most limit of them.
+// None is left out at or after completeFrom, which is later than from only if the index will never reach that far back.
+// Find waits, as long as ctx allows, for an index that is behind or is being built.
+func (x *Index) Find(ctx context.Context, key pack.KeyHash, from ledger.Position, until ledger.Mark, limit int) (_ []Hit, completeFrom ledger.Position, _ error) {
+	x.asked.Store(true)
+	x.waiting.Add(1)
+	defer x.waiting.Add(-1)
+	for {
+		p := x.progress.Load()
+		ready := func(c coverage) bool {
+			return c.Log == x.config.LogID && c.Era == until.Era && c.End >= until.Position && c.From <= max(from, p.lowest)
+		}
+		if ready(p.coverage) {
+			if hits, c, ok := x.find(key, max(from, p.lowest), until.Position, limit); ok && ready(c) {
+				return hits, min(max(from, p.lowest), until.Position), nil
+			}
+		}
+		x.hurry.Raise()
+		select {
+		case <-p.moved:
+		case <-time.After(followEvery): // the node may reach the index's last block, and the index not move
+		case <-ctx.Done():
+			return nil, 0, errors.Join(fmt.Errorf("%w: it covers positions %d to %d of era %d so far", ErrNotReady, p.From, p.End, p.Era), x.Problem())
+		}
+	}
+}
+
+// find answers only if the index's last block is on the node's chain now.
+// The node may have lost that block in a power cut, or have skipped from it to another branch.
+func (x *Index) find(key pack.KeyHash, from, until ledger.Position, limit int) (_ []Hit, _ coverage, ok bool) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if x.table == nil {
+		return nil, coverage{}, false
+	}
+	hits, c, err := x.table.find(key, from, until, limit)
+	if err != nil {
+		x.table.fail(err)
+	}
+	return hits, c, err == nil && x.config.Log.Holds(c.Height, c.Tip)
+}
+
+// Advance is a [pack.Advance]. It never waits for the index.
+func (x *Index) Advance(key pack.KeyHash, since ledger.Mark) (position ledger.Position, lost bool) {
+	if head, _ := x.config.Head(); head.End()-min(head.End(), since.Position) < x.config.Recent {
+		return since.Position, false
+	}
+	x.asked.Store(true)
+	return x.advance(key, since)
+}
+
+func (x *Index) advance(key pack.KeyHash, since ledger.Mark) (position ledger.Position, lost bool) {
+	hits, c, ok := x.find(key, since.Position, noEnd, 1)
+	switch {
+	case !ok || c.Era != since.Era || since.Position > c.End:
+		return since.Position, false
+	case len(hits) > 0:
+		return hits[0].Position, true
+	case since.Position < c.From: // the key may be in between
+		return since.Position, false
+	}
+	return c.End, false
+}
+
+// Covered returns the positions that the index covers. Both are 0 while it is not kept.
+func (x *Index) Covered() (from, end ledger.Position) {
+	p := x.progress.Load()
+	return min(max(p.From, p.lowest), p.End), p.End
+}
+
+// Problem returns what has kept the index from growing, if its last step failed.
+func (x *Index) Problem() error {
+	if err := x.problem.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

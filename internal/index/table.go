@@ -1,0 +1,230 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// Rows are grouped by stretches of positions, of some 5 GB each. Retention drops a whole stretch, and
+	// compaction never rewrites an old one. A lookup seeks in each.
+	stretchBits = 28
+
+	// The buffer is saved at every flush, or once it has this many rows, which is a little over flushEvery of the peak.
+	runRows = 1_250_000
+	// It is also saved once one bucket has this many, since a lookup walks them all.
+	chainRows = 8192
+	// rowBytes is a little more than a row takes in a batch, as a rule.
+	rowBytes = 21
+
+	memTableBytes   = 4 << 20                  // a larger run goes straight to a file
+	unflushedBytes  = 64 << 20                 // writes wait beyond this, which is over two runs
+	cacheBytes      = 4*memTableBytes + 16<<20 // Pebble counts memtables against its cache
+	blockBytes      = 32 << 10                 // a bucket has 80 KB in a full stretch
+	indexBlockBytes = 4 << 10
+	maxOpenFiles    = 256
+	closeTimeout    = 2 * time.Second // for the last flush
+
+	noEnd = ledger.Position(math.MaxUint64)
+)
+
+// coverageKey sorts before every row.
+var coverageKey = []byte{0}
+
+// A coverage says which entries a table has: every one that has a key, from From up to End.
+type coverage struct {
+	Log       ledger.Hash
+	Era       uint64
+	From, End ledger.Position
+	Height    ledger.Height // of the block that ends at End
+	Tip       ledger.Hash   // of that block
+}
+
+func (v *coverage) Code(c *ledger.Codec) {
+	v.Log.Code(c)
+	ledger.Uint64(c, &v.Era)
+	ledger.Uint64(c, &v.From)
+	ledger.Uint64(c, &v.End)
+	ledger.Uint64(c, &v.Height)
+	v.Tip.Code(c)
+}
+
+// A table is the index's Pebble database, and a buffer of its latest rows. It has no write-ahead log: the Kestrel log is one.
+// A power loss takes it back to its last flush, which ends between two writes.
+type table struct {
+	db     *pebble.DB
+	failed context.Context // ends, with its cause, at the first error
+	fail   context.CancelCauseFunc
+
+	writing sync.Mutex // held for any change, so its holder may read what follows without mu
+	saved   coverage   // of the database alone
+
+	mu       sync.RWMutex // never held while the disk is used
+	coverage coverage     // of the database and the buffer together
+	buffer   buffer
+	buffered ledger.Position // the database answers below this position, and the buffer from it on
+}
+
+// Pebble would end the process on a disk error. Here that ends only the table.
+func (t *table) Fatalf(format string, args ...any) { t.fail(fmt.Errorf(format, args...)) }
+func (t *table) Errorf(string, ...any)             {}
+func (t *table) Infof(string, ...any)              {}
+
+func openTable(fs vfs.FS, dir string) (_ *table, err error) {
+	t := new(table)
+	t.failed, t.fail = context.WithCancelCause(context.Background())
+	options := &pebble.Options{
+		FS: fs, Logger: t, DisableWAL: true, FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: unflushedBytes / memTableBytes, MaxOpenFiles: maxOpenFiles,
+		L0CompactionThreshold: 8, L0StopWritesThreshold: 24, LBaseMaxBytes: 128 << 20, DisableTableStats: true,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { t.fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { t.fail(info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].BlockSize = blockBytes // the other levels inherit both sizes
+	options.Levels[0].IndexBlockSize = indexBlockBytes
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // hashes do not compress
+	if t.db, err = pebble.Open(dir, options); err != nil {
+		return nil, err
+	}
+	if err := t.load(); err != nil {
+		_ = t.db.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// load reads the coverage. That of a new table is zero.
+func (t *table) load() error {
+	value, closer, err := t.db.Get(coverageKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	err = ledger.Unmarshal(value, &t.saved)
+	t.coverage = t.saved
+	t.buffered = t.saved.End
+	return err
+}
+
+// close saves what it can.
+func (t *table) close() {
+	if flushed, err := t.flush(); err == nil {
+		select {
+		case <-flushed:
+		case <-t.failed.Done():
+		case <-time.After(closeTimeout):
+		}
+	}
+	_ = t.db.Close() // whatever is wrong, the next open finds it
+}
+
+// flush starts to make every write so far durable. The channel is closed once they are.
+func (t *table) flush() (<-chan struct{}, error) {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	if t.coverage != t.saved {
+		if err := t.save(nil, t.coverage); err != nil {
+			return nil, err
+		}
+	}
+	if t.failed.Err() != nil {
+		return nil, context.Cause(t.failed)
+	}
+	return t.db.AsyncFlush()
+}
+
+// write adds rows, and replaces one coverage with another, all at once. It drops the stretches that From has left.
+// The rows are in order of position, and are all below the old coverage or all above it. No row may be written twice.
+func (t *table) write(rows []row, old, c coverage) error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	if t.failed.Err() != nil {
+		return context.Cause(t.failed)
+	}
+	if c.From < old.From {
+		return t.save(rows, c)
+	}
+	t.mu.Lock()
+	t.buffer.add(rows)
+	t.coverage = c // before any stretch is dropped
+	t.mu.Unlock()
+	if c.From != t.saved.From || t.buffer.full() {
+		return t.save(nil, c)
+	}
+	return nil
+}
+
+// save moves the buffer into the database, in one batch with some earlier rows and the coverage.
+func (t *table) save(earlier []row, c coverage) error {
+	if t.failed.Err() != nil { // a write might now wait for ever for a flush
+		return context.Cause(t.failed)
+	}
+	batch := t.db.NewBatchWithSize(rowBytes * (len(earlier) + len(t.buffer.rows)))
+	defer batch.Close()
+	w := recordWriter{batch: batch, err: batch.Set(coverageKey, ledger.Marshal(&c), nil)}
+	w.addRun(earlier)
+	w.addRun(t.buffer.rows)
+	err := w.err
+	if stretchOf(c.From) > stretchOf(t.saved.From) {
+		err = cmp.Or(err, batch.DeleteRange(appendStretch(nil, 0), appendStretch(nil, stretchOf(c.From)), nil))
+	}
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	if err != nil {
+		t.fail(err)
+		return err
+	}
+	t.saved = c
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.coverage = c
+	t.buffered = c.End
+	t.buffer.reset()
+	return nil
+}
+
+// find returns the key's first entries in a range, as far as the table covers it, and the coverage, from one snapshot.
+func (t *table) find(key pack.KeyHash, from, until ledger.Position, limit int) (hits []Hit, c coverage, err error) {
+	t.mu.RLock()
+	c = t.coverage
+	from = max(from, c.From)
+	latest := t.buffer.find(key, from, until, limit)
+	until = min(until, t.buffered)
+	records, err := t.db.NewIter(nil)
+	t.mu.RUnlock()
+	if err != nil {
+		return nil, c, err
+	}
+	defer func() { err = cmp.Or(err, records.Close(), context.Cause(t.failed)) }()
+	for ; from < until && len(hits) < limit; from = startOf(stretchOf(from) + 1) {
+		before := len(hits)
+		for _, l := range []layout{byBucket, byKey} {
+			found, err := l.find(records, key, from, until, limit-before)
+			if err != nil {
+				return nil, c, err
+			}
+			hits = append(hits, found...)
+		}
+		slices.SortFunc(hits[before:], func(a, b Hit) int { return cmp.Compare(a.Position, b.Position) })
+	}
+	hits = append(hits, latest...)
+	return hits[:min(len(hits), limit)], c, nil
+}

@@ -1,0 +1,242 @@
+package kept
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/ledger"
+)
+
+// Each process appends what it keeps to an evidence bundle of its own, which it holds locked, in a folder that
+// any number may share. Now and then it writes a new bundle with only what must still be kept, and removes the
+// old one. A new process takes over the bundles that no one holds, so they do not pile up.
+//
+// No call waits for the disk. A kill can lose the commits of the last writeEvery, and a power
+// cut those of the last few seconds. Lost commits are lost evidence, and never a wrong answer.
+
+// NodeFolder is the name of a node's folder, inside its data folder.
+const NodeFolder = "kept"
+
+const (
+	// writeEvery is the least time between writes, so that a busy holder makes few system calls.
+	writeEvery = 10 * time.Millisecond
+	// A commit that is confirmed at its first turn is never synced. The file is synced only while one has waited longer.
+	syncEvery = ConfirmEvery
+
+	// slackBytes is how much of a bundle may be of no more use, beyond as much as is of use.
+	slackBytes = 1 << 20
+	// tailBytes is how much is read of a bundle that another process holds. That shows how far that one has got.
+	tailBytes = 64 << 10
+)
+
+// A Folder writes a set to the disk. Only Save and Abandon may be called while another method runs.
+type Folder struct {
+	set    *Set
+	dir    string // empty if nothing is to be written
+	prefix string // of the names of this log's bundles
+
+	file      *os.File
+	size      int
+	unsynced  bool
+	replaced  map[string]int64 // bundles to remove once a new one is synced, with their sizes
+	failure   error            // of the last write
+	abandoned atomic.Bool
+}
+
+// Open adds to the set what earlier processes kept in a folder, which may be "" for none. If the folder cannot be made, writes fail.
+func Open(k *Set, dir string, log ledger.Hash) *Folder {
+	w := &Folder{set: k, dir: dir, prefix: hex.EncodeToString(log[:8]) + "-", replaced: map[string]int64{}}
+	if dir == "" {
+		return w
+	}
+	w.failure = os.MkdirAll(dir, 0o700)
+	// A bundle that vanishes meanwhile has a successor, which a second look finds.
+	read := map[string]bool{}
+	for range 2 {
+		entries, _ := os.ReadDir(w.dir) // a write will fail too, and that is reported
+		for _, entry := range entries {
+			if name := entry.Name(); strings.HasPrefix(name, w.prefix) && entry.Type().IsRegular() && !read[name] {
+				read[name] = true
+				w.load(filepath.Join(w.dir, name))
+			}
+		}
+	}
+	return w
+}
+
+func (w *Folder) load(path string) {
+	file, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	free := !isLocked(file)
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 { // its owner may be about to lock it
+		return
+	}
+	if free {
+		if _, err := audit.ReadBundle(file, w.set.Inherit); err == nil {
+			w.replaced[path] = info.Size()
+		}
+		return
+	}
+	var highest audit.Record
+	_, _ = audit.ReadBundle(io.NewSectionReader(file, max(0, info.Size()-tailBytes), tailBytes), func(r audit.Record) { // its owner keeps it
+		if IsWhole(r.Commit) && tipOf(r.Commit).Height > tipOf(highest.Commit).Height {
+			highest = r
+		}
+	})
+	w.set.Inherit(highest)
+}
+
+// Run writes until ctx ends. It tells failed when writes begin to fail, and tries again each second.
+func (w *Folder) Run(ctx context.Context, failed func(error)) {
+	ticker := time.NewTicker(syncEvery)
+	defer ticker.Stop()
+	for failing := false; ; failing = w.failure != nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.set.news:
+			w.Write()
+			time.Sleep(writeEvery)
+		case <-ticker.C:
+			w.sync()
+		}
+		if w.failure != nil && !failing {
+			failed(w.failure)
+		}
+	}
+}
+
+func (w *Folder) sync() {
+	_, waited := w.set.Backlog()
+	switch {
+	case w.failure != nil, w.file != nil && len(w.replaced) > 0:
+		w.rewrite()
+	case w.unsynced && waited >= syncEvery:
+		w.unsynced = false
+		w.failure = errors.Join(w.file.Sync(), syncFolder(w.dir))
+	}
+}
+
+// Save syncs evidence to a bundle of its own, which no later process takes over. It returns the path, or "" if there is no folder.
+func (w *Folder) Save(kind string, bundle []byte) (string, error) {
+	if w.dir == "" {
+		return "", nil
+	}
+	id := sha256.Sum256(bundle)
+	file, err := os.Create(filepath.Join(w.dir, fmt.Sprintf("%s-%x%s", kind, id[:8], audit.BundleSuffix)))
+	if err != nil {
+		return "", err
+	}
+	_, err = file.Write(bundle)
+	if err = errors.Join(err, file.Sync(), file.Close(), syncFolder(w.dir)); err != nil {
+		return "", err
+	}
+	return file.Name(), nil
+}
+
+// Abandon has Close remove what is kept, once a recovery has left it behind and its evidence is saved.
+func (w *Folder) Abandon() { w.abandoned.Store(true) }
+
+// Write appends the new records. After a failure they are left to the next rewrite.
+func (w *Folder) Write() {
+	records, useful := w.set.takeRecords(false)
+	if w.dir == "" || w.failure != nil || len(records) == 0 {
+		return
+	}
+	bundle := Bundle(records)
+	if w.size+len(bundle) > slackBytes+2*useful {
+		w.rewrite()
+		return
+	}
+	if w.file == nil {
+		w.file, w.failure = w.create()
+	}
+	if w.failure == nil {
+		_, w.failure = w.file.Write(bundle)
+		w.size += len(bundle)
+		w.unsynced = true
+	}
+}
+
+// Bundle encodes records as an evidence bundle.
+func Bundle(records []audit.Record) (bundle []byte) {
+	for _, r := range records {
+		bundle = audit.AppendRecord(bundle, r)
+	}
+	return bundle
+}
+
+func (w *Folder) create() (*os.File, error) {
+	file, err := os.OpenFile(filepath.Join(w.dir, w.prefix+rand.Text()+audit.BundleSuffix), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		lock(file)
+	}
+	return file, err
+}
+
+// rewrite puts all that is kept in a new bundle. Only once that is synced does it remove the old ones.
+func (w *Folder) rewrite() {
+	records, _ := w.set.takeRecords(true)
+	bundle := Bundle(records)
+	file, err := w.create()
+	w.failure = err
+	if err != nil {
+		return
+	}
+	_, err = file.Write(bundle)
+	w.failure = errors.Join(err, file.Sync(), syncFolder(w.dir))
+	if w.failure != nil {
+		_, _ = file.Close(), os.Remove(file.Name()) // the old ones stand
+		return
+	}
+	w.removeOld()
+	w.file = file
+	w.size = len(bundle)
+	w.unsynced = false
+}
+
+// removeOld removes this process's bundle, and those that it took over. One that stays is taken over again.
+func (w *Folder) removeOld() {
+	if w.file != nil {
+		_ = w.file.Close()
+		_ = os.Remove(w.file.Name())
+		w.file = nil
+	}
+	for path, size := range w.replaced {
+		if info, err := os.Stat(path); err == nil && info.Size() == size { // where there are no locks, its owner may have been alive
+			_ = os.Remove(path)
+		}
+	}
+	clear(w.replaced)
+}
+
+// Close leaves one small bundle, and returns its path. It writes none if the process has verified nothing new.
+func (w *Folder) Close() (string, error) {
+	w.Write()
+	switch {
+	case w.dir == "":
+	case w.abandoned.Load():
+		w.removeOld()
+	case w.file != nil || w.failure != nil:
+		w.rewrite()
+	}
+	if w.file == nil {
+		return "", w.failure
+	}
+	return w.file.Name(), errors.Join(w.failure, w.file.Close())
+}

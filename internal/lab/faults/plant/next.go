@@ -1,0 +1,50 @@
+package plant
+
+import "context"
+
+// NextVersion is what the program that BuildNext makes says of itself.
+const NextVersion = "v0.0.0-next"
+
+// next is the program as a later release might be. It differs in each way that a protocol version may,
+// and each difference waits for the log's switch. docs/protocol.md, "Upgrades", has the rules that it follows.
+var next = []Edit{
+	{"ledger/protocol.go", "LatestProtocol Protocol = 5", "LatestProtocol Protocol = 6"},
+
+	// A message: heartbeats end in the sender's uptime. The status shows that the leader has heard it.
+	{"internal/consensus/paxos/message.go", "type Heartbeat struct {", "type Heartbeat struct {\nUptime uint64"},
+	{"internal/consensus/paxos/wire.go", "c.Bool(&p.Reply)", `c.Bool(&p.Reply)
+		if p.Uptime > 0 || c.Decoding() && c.Left() > 0 {
+			ledger.Uint64(c, &p.Uptime)
+			if c.Decoding() {
+				p.Problems = append(p.Problems, "gives its uptime")
+			}
+		}`},
+	{"internal/consensus/paxos/heartbeat.go", "func (v *view) ownHeartbeat() *Heartbeat {", `func (v *view) ownHeartbeat() *Heartbeat {
+		p := v.firstHeartbeat()
+		if v.membership().Protocol >= 6 {
+			p.Uptime = uint64(v.now) + 1
+		}
+		return p
+	}
+
+	func (v *view) firstHeartbeat() *Heartbeat {`},
+
+	// An encoding: a block's control records have one more field.
+	{"internal/consensus/state/block.go", "ledger.Byte(c, &r.Protocol)", `ledger.Byte(c, &r.Protocol)
+		if r.Protocol >= 6 {
+			ledger.Uint64(c, new(uint64))
+		}`},
+
+	// A rule of the replicated state: acceptors are added in pairs.
+	{"internal/consensus/state/request.go", "func (r *Membership) add(names []string, at Place) Refusal {", `func (r *Membership) add(names []string, at Place) Refusal {
+		if r.Protocol >= 6 && len(names)%2 == 1 {
+			return refuse(outdated+1, "")
+		}`},
+	{"internal/consensus/state/actions.go", "var sentences = map[reason]string{", `var sentences = map[reason]string{
+		outdated + 1: "acceptors are added in pairs",`},
+}
+
+// BuildNext compiles the kestrel program with one more protocol version than this tree has.
+func BuildNext(ctx context.Context, binary string) error {
+	return Go(ctx, next, "build", "-buildvcs=false", "-ldflags", "-X "+Module+"/internal/tools/cli.release="+NextVersion, "-o", binary, Module+"/cmd/kestrel")
+}

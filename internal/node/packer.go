@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+
+	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/internal/packer/route"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// copiesPercent is the part of the link that the hospital's packs may take. The rest is for outlines, readers, the archive and slack.
+	copiesPercent = 60
+	// The window of packs is a twelfth of a second of the link. One hospital can then send the whole peak, while an answer takes 150 ms.
+	windowsPerSecond = 12
+	maxWindowBytes   = 32 << 20
+	// A backlog makes full packs. With room for only two of those, a narrow link would stand idle between answers, and never catch up.
+	leastWindowBytes = 4 << 20
+)
+
+// packerConfig is the node's part of its packer's configuration. The server sets the rest.
+func (n *node) packerConfig() packer.Config {
+	link := int(n.config.LinkBytes)
+	config := packer.Config{
+		Uplink:      route.Uplink{OneCopy: n.config.OneCopy, BytesPerSecond: link / 100 * copiesPercent},
+		WindowBytes: min(max(link/windowsPerSecond, leastWindowBytes), maxWindowBytes),
+		Meter:       &n.waits,
+		Advance:     n.index.Advance,
+	}
+	if n.config.Replica { // it would otherwise fetch its own packs back
+		config.Made = func(p *ledger.Pack) { n.packs.Put(p, nil) }
+	}
+	return config
+}
+
+// Learn adds to the lineage the charters that the proposals name.
+func (n *node) Learn(ctx context.Context, charters []*ledger.Charter, proposals []ledger.Proposal) error {
+	return n.teach(ctx, charters, proposals)
+}

@@ -1,0 +1,105 @@
+package packer_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/ledger"
+)
+
+func (c *cluster) sendWithNoLinks(m *packer.Packer, entries ...*ledger.Entry) *batch {
+	b := &batch{cluster: c, stream: m.Open("pharmacy"), keepsNoLinks: true}
+	b.add(entries...)
+	return b
+}
+
+// The log has one life of a writer. The other life has a different second entry, and the same third.
+func TestNoEntryLandsBehindAnotherLifeOfItsWriter(t *testing.T) {
+	type life = []*ledger.Entry
+	answered := func(b *batch) func() bool {
+		return func() bool { return len(b.stream.Ready()) > 0 }
+	}
+	for name, send := range map[string]func(*cluster, *packer.Packer, life) *batch{
+		"with links": func(c *cluster, m *packer.Packer, other life) *batch { return c.send(m, other...) },
+		"with a link, on another stream": func(c *cluster, m *packer.Packer, other life) *batch {
+			c.send(m, other[:3]...).answers()
+			return c.send(m, other[3])
+		},
+		"in one request": func(c *cluster, m *packer.Packer, other life) *batch { return c.sendWithNoLinks(m, other[1:]...) },
+		"out of order": func(c *cluster, m *packer.Packer, other life) *batch {
+			return c.sendWithNoLinks(m, other[2], other[1], other[3])
+		},
+		"in a later pack": func(c *cluster, m *packer.Packer, other life) *batch {
+			var signed int
+			c.do(func() { c.stalled, signed = true, len(c.signed) })
+			b := c.sendWithNoLinks(m, other[1:3]...)
+			c.waitFor("a pack", func() bool { return len(c.signed) > signed })
+			b.add(other[3])
+			c.do(func() { c.stalled = false })
+			return b
+		},
+		"after the refusal": func(c *cluster, m *packer.Packer, other life) *batch {
+			b := c.sendWithNoLinks(m, other[1])
+			c.waitFor("the refusal", answered(b))
+			b.add(other[2:]...)
+			return b
+		},
+		"behind an invalid entry": func(c *cluster, m *packer.Packer, other life) *batch {
+			return c.sendWithNoLinks(m, c.entry("w", 3, ""), other[3])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			m := c.newPacker()
+			c.send(m, c.entry("w", 1, "admit"), c.entry("w", 2, "morphine"), c.entry("w", 3, "check the last order")).positions()
+			answers := send(c, m, life{
+				c.entry("w", 1, "admit"), c.entry("w", 2, "warfarin"), c.entry("w", 3, "check the last order"), c.entry("w", 4, "dispense it"),
+			}).answers()
+			if err := answers[len(answers)-1].Err; !errors.Is(err, packer.ErrUnlinked) || c.end() != 3 {
+				t.Errorf("the last entry got %v, and the log has %d entries", err, c.end())
+			}
+		})
+	}
+}
+
+func TestAWriterMayKeepItsLinkOnlyAtTimes(t *testing.T) {
+	c := newCluster(t, 1)
+	m, orders := c.newPacker(), c.orders("w", 1, 300, 10<<10)
+	c.sendWithNoLinks(m, orders[:10]...).positions()
+	c.sendWithNoLinks(m, orders[5:200]...).positions() // a resend with more behind it, in several packs
+	if positions := c.send(m, orders...).positions(); positions[299] != 299 {
+		t.Errorf("the last entry is at %d", positions[299])
+	}
+}
+
+func TestALinkThatTheLogIsKnownToHaveIsLeftOut(t *testing.T) {
+	c := newCluster(t, 1)
+	b := c.send(c.newPacker(), c.entry("w", 1, "one"))
+	c.waitFor("the answer", func() bool { return len(b.stream.Ready()) > 0 })
+	b.add(c.entry("w", 2, "two"))
+	b.wantPositions(0, 1)
+	c.leader.Lock()
+	defer c.leader.Unlock()
+	for _, block := range c.leader.Blocks {
+		for _, summary := range block.Summaries {
+			if run := summary.Runs[0]; run.Writer == pack.HashWriter("w") && run.Before != 0 {
+				t.Errorf("the run from %d gives a link", run.First)
+			}
+		}
+	}
+}
+
+func TestAStreamRemembersOnlySoManyFailedWriters(t *testing.T) {
+	c := newCluster(t, 1)
+	stream := c.newPacker().Open("pharmacy")
+	defer stream.Close()
+	for i := range 10_000 {
+		if stream.Send(t.Context(), [][]byte{ledger.Marshal(c.entry(fmt.Sprint(i), 1, ""))}, nil) != nil {
+			return
+		}
+	}
+	t.Error("the stream goes on")
+}

@@ -1,0 +1,209 @@
+package packer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/ledger"
+)
+
+// The duplicate lookup. An entry that is skipped as resent is answered from the block that first used its sequence
+// number. An acceptor finds that block, and proves which entry is there. So no answer says that an entry is in the log unless it is.
+//
+// That the block cannot be found has no proof, and stops the writer for good. So it takes the word of
+// the packer's own hospital, or of two others.
+
+const (
+	maxLookups = 4
+	// An acceptor answers within a second, and remembers how far it got. The rest is for the response to travel.
+	lookupTimeout = 3 * api.DuplicateLookupFor
+)
+
+var errStillSearching = errors.New("the sequence number is used, and the search for the entry that used it is not over: send the entry again")
+
+// A lookupTarget is an acceptor that can be asked now.
+type lookupTarget struct {
+	Contact
+	ctx    context.Context // ends with the connection
+	conn   Conn
+	height ledger.Height // that it has committed, by its own word
+}
+
+// connectedTargets is all that the lookup needs to know of the packer's connections.
+func (m *Packer) connectedTargets() (targets []lookupTarget) {
+	for _, h := range m.acceptors {
+		if s := h.session; s != nil {
+			targets = append(targets, lookupTarget{h.Contact, s.ctx, s.conn, s.height})
+		}
+	}
+	return targets
+}
+
+// startLookups runs under the lock.
+func (m *Packer) startLookups() {
+	for len(m.duplicates) > 0 && m.lookups < maxLookups {
+		t, ok := m.targetFor(m.duplicates[0])
+		if !ok {
+			return
+		}
+		n := min(len(m.duplicates), api.MaxResponseAnswers)
+		entries := slices.Clone(m.duplicates[:n])
+		m.duplicates = slices.Delete(m.duplicates, 0, n)
+		m.lookups++
+		m.tasks.Go(func() { m.lookUp(t, entries) })
+	}
+}
+
+// targetFor returns the acceptor to ask next about an entry. Every other call goes to the first in the order, so
+// that a long search is mostly done once. The calls between go to the others in turn, in case the first is lying.
+func (m *Packer) targetFor(e *entry) (_ lookupTarget, ok bool) {
+	all := m.connectedTargets()
+	others := slices.DeleteFunc(slices.Clone(all), func(t lookupTarget) bool { return t.conn.Hospital() == e.deniedBy })
+	if len(others) > 0 {
+		all = others
+	}
+	slices.SortFunc(all, func(a, b lookupTarget) int { return bytes.Compare(m.place(a, e), m.place(b, e)) })
+	switch {
+	case len(all) == 0:
+		return lookupTarget{}, false
+	case len(all) == 1 || e.lookups%2 == 0:
+		return all[0], true
+	}
+	return all[1+e.lookups/2%(len(all)-1)], true
+}
+
+// place is an acceptor's place in the order. The packer's own node is first, and those that may lack the
+// entry's block are last. Before them come those that have not seen it skipped: one that is cut off from the log may have
+// the block and never get its bodies, and a caller may time out before the next is asked.
+// The rest of the order is the same for all of one hospital's packers.
+func (m *Packer) place(t lookupTarget, e *entry) []byte {
+	const (
+		local byte = iota
+		upToDate
+		behindSkip
+		behindBlock
+	)
+	class := upToDate
+	switch {
+	case t.height < e.height:
+		class = behindBlock
+	case t.height < e.skippedAt:
+		class = behindSkip
+	case t.Local:
+		class = local
+	}
+	order := sha256.Sum256([]byte(m.config.Signer.Hospital + " " + t.Address))
+	return append([]byte{class}, order[:]...)
+}
+
+// lookUp makes one call, and queues again the entries that it leaves unsettled.
+func (m *Packer) lookUp(t lookupTarget, entries []*entry) {
+	answers, err := m.ask(t, entries)
+	hospital := t.conn.Hospital()
+	believed := hospital == m.config.Signer.Hospital || m.config.OneWordWillDo != nil && m.config.OneWordWillDo()
+
+	m.lock()
+	var unsettled []*entry
+	for i, e := range entries {
+		a, answered := answers[uint64(i)]
+		denied := errors.Is(a.Err, ErrUntraceable)
+		switch {
+		case e.stream.closed:
+			m.answer(e, Answer{Err: ErrStopped})
+		case !answered:
+			unsettled = append(unsettled, e)
+		case denied && !believed && (e.deniedBy == "" || e.deniedBy == hospital):
+			e.deniedBy = hospital
+			unsettled = append(unsettled, e)
+		default:
+			m.answer(e, a)
+		}
+	}
+	if len(unsettled) > 0 {
+		m.trouble = fmt.Errorf("%s: %w", t.Address, cmp.Or(err, errStillSearching))
+	}
+	m.reviewLookedUp(entries)
+	m.unlock()
+
+	if len(unsettled) == len(entries) {
+		await.Sleep(t.ctx, tickInterval)
+	}
+	m.lock()
+	defer m.unlock()
+	for _, e := range unsettled {
+		e.lookups++
+	}
+	m.duplicates = append(m.duplicates, unsettled...)
+	m.lookups--
+}
+
+// ask returns an acceptor's checked answers, by their entries' indexes.
+func (m *Packer) ask(t lookupTarget, entries []*entry) (map[uint64]Answer, error) {
+	request := new(api.TraceRequest)
+	for _, e := range entries {
+		leaf := ledger.LeafHash(e.encoded)
+		request.Entries = append(request.Entries, &api.Resent{
+			System: e.writer.id.system, Writer: e.writer.id.id, Sequence: e.sequence, Leaf: leaf[:], Height: uint64(e.height),
+		})
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, lookupTimeout)
+	defer cancel()
+	response, err := t.conn.Trace(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return m.readLookup(ctx, t.conn, request, response)
+}
+
+// readLookup checks a response, and returns the answers by their indexes in the request.
+func (m *Packer) readLookup(ctx context.Context, conn Conn, request *api.TraceRequest, response *api.TraceResponse) (map[uint64]Answer, error) {
+	found, err := ReadAcknowledgements(ctx, response.GetAcknowledgements(), func(ctx context.Context, commit *ledger.Commit) error {
+		return m.check(ctx, conn, commit)
+	})
+	if err != nil {
+		return nil, err
+	}
+	answers := map[uint64]Answer{}
+	for _, index := range response.GetUntraceable() {
+		if index < uint64(len(request.Entries)) {
+			answers[index] = Answer{Err: ErrUntraceable}
+		}
+	}
+	for _, a := range found {
+		if a.Index >= uint64(len(request.Entries)) {
+			return nil, errors.New("it answered for an entry that was not asked for")
+		}
+		asked := request.Entries[a.Index]
+		if other, differs := response.GetOthers()[a.Index]; differs {
+			if !m.usedBy(asked, other) || !a.Proves(ledger.LeafHash(other)) {
+				return nil, errors.New("it sent a bad proof of a conflict")
+			}
+			a = Answer{Index: a.Index, Err: conflict(&a)}
+		} else if !a.Proves(ledger.Hash(asked.Leaf)) {
+			return nil, errors.New("it sent a bad proof of a resent entry")
+		}
+		answers[a.Index] = a
+	}
+	return answers, nil
+}
+
+// usedBy reports whether other is a different entry with the writer and the sequence number that were asked about.
+func (m *Packer) usedBy(asked *api.Resent, other []byte) bool {
+	var e ledger.Entry
+	return e.Decode(other) == nil && ledger.LeafHash(other) != ledger.Hash(asked.Leaf) &&
+		e.Origin == m.config.Signer.Hospital && e.System == asked.System && e.Writer == asked.Writer && e.Sequence == asked.Sequence
+}
+
+func conflict(other *Answer) error {
+	if position, skip := other.Position(); skip == nil {
+		return fmt.Errorf("%w, at position %d", ErrConflict, position)
+	}
+	return fmt.Errorf("%w, whose condition failed", ErrConflict)
+}

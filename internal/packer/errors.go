@@ -1,0 +1,92 @@
+package packer
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+// An answer's error is final if it is, or wraps, one of these or ledger.ErrEntry.
+// After any other the entry may be sent again.
+var (
+	// ErrConflict reports a sequence number that another entry has used.
+	ErrConflict = errors.New("the log holds a different entry under this sequence number")
+	// ErrUnlinked reports an entry that would have landed behind other entries than those that were sent before it.
+	ErrUnlinked = errors.New("the writer's earlier entries in the log are not the ones that were sent before this entry")
+	// ErrUntraceable reports a sequence number that is used, by this entry or by another.
+	ErrUntraceable = errors.New("the sequence number is used, too far back to tell whether by this entry or by another")
+	// ErrExpired reports a writer that the log may have forgotten, so that a resend could not be told from a new entry.
+	ErrExpired = errors.New("the writer's session has expired")
+)
+
+// ErrFull reports entries that were not taken, because no memory quota came free for them in time.
+var ErrFull = errors.New("this node is offered more than the log can take: try again shortly")
+
+// ErrStopped reports that the packer has stopped. It says nothing of whether an unanswered entry is in the log.
+var ErrStopped = errors.New("the node or the client is stopping")
+
+// A GapError reports an entry that a block has skipped, because earlier entries of its writer are not in the log.
+type GapError struct {
+	Next uint64           // the first sequence number that is missing
+	Era  *ledger.Recovery // that began the present era, or nil
+}
+
+func (e *GapError) Error() string {
+	text := fmt.Sprintf("the writer's entry %d is missing: send it, and those after it, in order", e.Next)
+	if e.Era != nil {
+		text += fmt.Sprintf("; if it was acknowledged at position %d or later, before era %d began there, that era gave it up", e.Era.End, e.Era.Era())
+	}
+	return text
+}
+
+func (m *Packer) gap(next uint64) *GapError {
+	e := &GapError{Next: next}
+	if m.config.Recovery != nil && m.head != nil {
+		e.Era = m.config.Recovery(m.head.Round.Generation.Era())
+	}
+	return e
+}
+
+// Failure returns what the API says of an answer's error. Whatever is not known to be a refusal is an unknown outcome.
+func Failure(err error) *api.Failure {
+	f := &api.Failure{Message: err.Error()}
+	gap, isGap := errors.AsType[*GapError](err)
+	switch {
+	case errors.Is(err, ledger.ErrEntry):
+		f.Reason = api.Reason_REASON_INVALID
+	case errors.Is(err, ErrConflict):
+		f.Reason = api.Reason_REASON_CONFLICT
+	case errors.Is(err, ErrUnlinked):
+		f.Reason = api.Reason_REASON_UNLINKED
+		f.Message += ": stop, and read what this writer has appended"
+	case errors.Is(err, ErrUntraceable):
+		f.Reason = api.Reason_REASON_UNTRACEABLE
+		f.Message += ": stop, and find out how far this writer had got"
+	case errors.Is(err, ErrExpired):
+		f.Reason = api.Reason_REASON_EXPIRED
+		f.Message += ": an entry that was sent before may be in the log; go on under a new id that ends in @POSITION"
+	case errors.Is(err, ErrFull):
+		f.Reason = api.Reason_REASON_BUSY
+	case isGap:
+		f.Reason = api.Reason_REASON_GAP
+		f.NextSequence = gap.Next
+	default:
+		f.Reason = api.Reason_REASON_OUTCOME_UNKNOWN
+		f.Message = "outcome unknown, and safe to try again: " + f.Message
+	}
+	return f
+}
+
+// Explain says in a sentence why an entry's condition failed.
+func Explain(r *ledger.Refusal) string {
+	switch mark := r.Listing.Entry.Condition; r.Reason { //nolint:exhaustive // the others are no refusals
+	case ledger.Conflict:
+		return fmt.Sprintf("the condition failed: the key has changed since %v, by the entry at position %d", mark, r.Detail)
+	case ledger.TooOld:
+		return fmt.Sprintf("the condition failed: %v is too old to judge, being before position %d: read the key again", mark, r.Detail)
+	default:
+		return fmt.Sprintf("the condition failed: %v is beyond the end of the log, or of another era: read the key again", mark)
+	}
+}

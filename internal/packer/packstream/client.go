@@ -1,0 +1,188 @@
+package packstream
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/api"
+)
+
+const (
+	// syscallBytes is how much is gathered for one write. TLS alone would make one for each 16 KiB.
+	syscallBytes    = 128 << 10
+	maxRefusalBytes = 16 << 10
+)
+
+// A Client is the packer's end of a stream. One goroutine may send while another receives.
+type Client struct {
+	socket *socket
+	conn   *tls.Conn
+	reader *bufio.Reader
+}
+
+// Open opens a stream, which ends with ctx. It dials as the transport does, and with its TLS settings. Header may be nil.
+func Open(ctx context.Context, transport *http.Transport, address string, header http.Header) (*Client, error) {
+	dial := transport.DialContext
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	raw, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	forget := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	config := transport.TLSClientConfig.Clone()
+	config.NextProtos = []string{"http/1.1"}
+	config.DynamicRecordSizingDisabled = true
+	c := &Client{socket: &socket{Conn: raw}}
+	c.conn = tls.Client(c.socket, config)
+	c.reader = bufio.NewReader(c.conn)
+	if err := c.upgrade(ctx, address, header); err != nil {
+		forget()
+		_ = raw.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Client) upgrade(ctx context.Context, address string, header http.Header) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+Path, nil)
+	if err != nil {
+		return err
+	}
+	for name, values := range header {
+		request.Header[name] = values
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", protocol)
+	if err := request.Write(c.conn); err != nil {
+		return err
+	}
+	c.socket.unread = maxRefusalBytes
+	response, err := http.ReadResponse(c.reader, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		return refusal(response)
+	}
+	c.socket.unread = 0
+	return nil
+}
+
+// refusal returns the error of a node that would not open the stream, as a call would have returned it.
+func refusal(response *http.Response) error {
+	var refused struct {
+		Code    connect.Code
+		Message string
+		Details []struct{ Value string }
+	}
+	if err := json.NewDecoder(response.Body).Decode(&refused); err != nil {
+		return fmt.Errorf("it answered %s", response.Status)
+	}
+	failure := new(api.Failure)
+	for _, detail := range refused.Details {
+		encoded, _ := base64.RawStdEncoding.DecodeString(strings.TrimRight(detail.Value, "="))
+		_ = proto.Unmarshal(encoded, failure) // without it the reason is unspecified
+	}
+	failure.Message = refused.Message
+	return asError(refused.Code, failure)
+}
+
+func asError(code connect.Code, failure *api.Failure) error {
+	failed := connect.NewWireError(code, errors.New(failure.GetMessage()))
+	if detail, err := connect.NewErrorDetail(failure); err == nil {
+		failed.AddDetail(detail)
+	}
+	return failed
+}
+
+// Send sends a request.
+func (c *Client) Send(request *api.PackStreamRequest) error {
+	rest := &api.PackStreamRequest{
+		Header: request.Header, Summary: request.Summary,
+		Offer: request.Offer, Probe: request.Probe, Forward: request.Forward, Except: request.Except,
+	}
+	c.socket.cork()
+	return errors.Join(writeFrame(c.conn, rest, request.Body), c.socket.uncork())
+}
+
+// Receive returns the next response. It fails if the acceptor has fallen silent, or has ended the stream.
+func (c *Client) Receive() (*api.PackStreamResponse, error) {
+	if err := c.socket.SetReadDeadline(time.Now().Add(silentAfter)); err != nil {
+		return nil, err
+	}
+	response := new(api.PackStreamResponse)
+	if _, err := readFrame(c.reader, response, maxResponseBytes, nil); err != nil {
+		return nil, err
+	}
+	if response.Failure != nil {
+		return nil, asError(connect.Code(response.FailureCode), response.Failure)
+	}
+	return response, nil
+}
+
+// A socket gathers writes beneath TLS.
+type socket struct {
+	net.Conn
+	unread int // if above 0, reads fail once about this much more has come
+
+	mu     sync.Mutex    // TLS may also write as it reads
+	buffer *bufio.Writer // nil unless it is corked
+}
+
+var buffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, syscallBytes) }}
+
+func (s *socket) Read(b []byte) (int, error) {
+	n, err := s.Conn.Read(b)
+	if s.unread == 0 {
+		return n, err
+	}
+	s.unread -= n
+	if s.unread <= 0 {
+		s.unread = -1
+		return 0, io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.buffer == nil {
+		return s.Conn.Write(b)
+	}
+	return s.buffer.Write(b)
+}
+
+func (s *socket) cork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.buffer = buffers.Get().(*bufio.Writer)
+	s.buffer.Reset(s.Conn)
+}
+
+func (s *socket) uncork() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := s.buffer.Flush()
+	s.buffer.Reset(nil)
+	buffers.Put(s.buffer)
+	s.buffer = nil
+	return err
+}

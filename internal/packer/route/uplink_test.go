@@ -1,0 +1,81 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	testPackBytes = 128 << 10
+	testBudget    = 100 * testPackBytes // a second
+)
+
+// A sender is a router with seven acceptors, which list each pack at once.
+type sender struct {
+	*Router
+	links []*Link
+	now   time.Duration
+}
+
+func newSender() *sender {
+	s := &sender{Router: New(Uplink{BytesPerSecond: testBudget})}
+	for i := range 7 {
+		standing := Standing{Key: ledger.Key{byte(i)}, Group: 7, Leads: i == 0}
+		s.links = append(s.links, s.Connect(standing, uint64(i), func() {}))
+	}
+	return s
+}
+
+// send adds so many packs in a second. It returns how many copies left, and how many packs each acceptor was to forward.
+func (s *sender) send(packs int) (copies int, forwarded map[*Link]int) {
+	forwarded = map[*Link]int{}
+	for range packs {
+		s.now += time.Second / time.Duration(packs)
+		s.SetTime(s.now)
+		p := &ledger.Pack{PackHeader: ledger.PackHeader{Bytes: testPackBytes}, Body: make([]byte, testPackBytes)}
+		s.Add(p)
+		for _, l := range s.links {
+			for request, ok := l.Next(); ok; request, ok = l.Next() {
+				if request.Body {
+					copies++
+				}
+				if request.Forward {
+					forwarded[l]++
+				}
+			}
+		}
+		s.Listed(p, nil)
+	}
+	return copies, forwarded
+}
+
+func TestFiveCopiesAreSentWhileTheyFit(t *testing.T) {
+	copies, forwarded := newSender().send(19)
+	if copies != 5*19 || len(forwarded) > 0 {
+		t.Errorf("19 packs made %d copies, and %d acceptors forwarded", copies, len(forwarded))
+	}
+}
+
+func TestCopiesKeepToTheBudget(t *testing.T) {
+	for _, packs := range []int{30, 50, 90} {
+		copies, forwarded := newSender().send(packs)
+		if copies > 110 || copies < packs {
+			t.Errorf("%d packs made %d copies, where the budget is 100", packs, copies)
+		}
+		if len(forwarded) < 5 {
+			t.Errorf("of %d packs, only %d acceptors forwarded any", packs, len(forwarded))
+		}
+	}
+}
+
+func TestALongOverdraftIsNotPaidForAfterwards(t *testing.T) {
+	s := newSender()
+	for range 10 {
+		s.send(300)
+	}
+	if copies, _ := s.send(10); copies != 5*10 {
+		t.Errorf("10 packs made %d copies", copies)
+	}
+}

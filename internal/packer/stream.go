@@ -1,0 +1,301 @@
+package packer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/quota"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// maxHeldBytes bounds the unanswered entries. One system may have half, which
+	// carries the whole peak while an answer takes a fifth of a second.
+	maxHeldBytes = 64 << 20
+	// entryOverheadBytes stands for an entry's bookkeeping.
+	entryOverheadBytes = 256
+	// maxStreamEntries bounds a stream's entries whose answers have not been taken.
+	maxStreamEntries = 1 << 16
+	// Quota is taken in steps of about stepBytes, so that streams take turns.
+	stepBytes = 256 << 10
+	// maxQuotaWait is how long [Packer.Append] waits for memory quota. A stream waits for as long
+	// as it takes: it holds back its own sender, and refusals would only bring resends.
+	maxQuotaWait = time.Second
+)
+
+// cost is the quota that an encoded entry takes.
+func cost(encoded []byte) int { return len(encoded) + entryOverheadBytes }
+
+// An entry is one that has not been answered.
+type entry struct {
+	encoded  []byte
+	sequence uint64
+	link     ledger.WriterLink // of the writer's entries before it, or 0 if the caller gave none
+	writer   *writer
+	chain    *chain // nil if the entry names no writer of the stream's system
+	stream   *Stream
+	index    uint64 // on its stream
+	arrived  time.Time
+
+	signings   int
+	signedLink ledger.WriterLink // that its latest pack gives
+	gap        uint64            // the sequence number that was missing when a block last skipped the entry for a gap
+	overdue    bool              // and the entry had by then waited for gapHold
+	height     ledger.Height     // where its duplicate lookup starts
+	skippedAt  ledger.Height     // the block that skipped it as resent
+	lookups    int               // calls that have not settled it
+	deniedBy   string            // a hospital that could not find its first use
+}
+
+// A Stream carries one caller's entries in, and an answer to each back out. One
+// goroutine may send while another takes answers. Answers that are not taken
+// hold up this stream alone.
+type Stream struct {
+	packer   *Packer
+	system   string
+	share    quota.Share
+	inFlight *semaphore.Weighted
+	ready    await.Signal
+
+	mu          sync.Mutex
+	answers     []Answer
+	sent, taken uint64
+
+	// These are guarded by the packer's lock.
+	closed bool
+	resent bool              // a block has skipped one of its entries as resent
+	chains map[string]*chain // by writer
+	open   int               // unanswered entries that are in a chain
+	staged []Answer
+	freed  int
+}
+
+// Open starts a stream for a caller that is known to be the named system of the packer's hospital.
+func (m *Packer) Open(system string) *Stream {
+	m.mu.Lock()
+	m.streams++
+	m.mu.Unlock()
+	m.wanted.Raise()
+	return &Stream{
+		packer: m, system: system, share: m.quota.Share(system), chains: map[string]*chain{},
+		inFlight: semaphore.NewWeighted(maxStreamEntries), ready: await.NewSignal(),
+	}
+}
+
+// Append sends a few megabytes of encoded entries at most, and returns an answer to each, in order. Links is as for [Stream.Send].
+// Entries that have no answer when ctx ends get its cause. After an error, none was sent.
+func (m *Packer) Append(ctx context.Context, system string, entries [][]byte, links []ledger.WriterLink) ([]Answer, error) {
+	s := m.Open(system)
+	defer s.Close()
+	quotaCtx, cancel := context.WithTimeoutCause(ctx, maxQuotaWait, ErrFull)
+	defer cancel()
+	if links == nil {
+		links = make([]ledger.WriterLink, len(entries))
+	}
+	if err := s.admit(quotaCtx, entries, links); err != nil {
+		return nil, err
+	}
+	answers := make([]Answer, len(entries))
+	var err error
+	for err == nil && !s.Settled() {
+		select {
+		case <-s.Ready():
+		case <-ctx.Done():
+			err = s.whyUnanswered(ctx)
+		case <-m.stopped:
+			err = ErrStopped
+		}
+		for _, a := range s.Take() {
+			answers[a.Index] = a
+		}
+	}
+	for i := range answers {
+		if a := &answers[i]; a.Listed == nil && a.Err == nil {
+			a.Index = uint64(i)
+			a.Err = err
+		}
+	}
+	return answers, nil
+}
+
+// whyUnanswered is the cause of ctx's end, unless the time ran out in a duplicate lookup.
+func (s *Stream) whyUnanswered(ctx context.Context) error {
+	s.packer.mu.Lock()
+	defer s.packer.mu.Unlock()
+	if s.resent && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return errStillSearching
+	}
+	return context.Cause(ctx)
+}
+
+// Send takes encoded entries, which must not be changed afterwards. Links is nil, or has the link before each
+// entry, or 0. It waits while the packer is full. After an error the stream can only be closed.
+func (s *Stream) Send(ctx context.Context, entries [][]byte, links []ledger.WriterLink) error {
+	if links == nil {
+		links = make([]ledger.WriterLink, len(entries))
+	}
+	for len(entries) > 0 {
+		n := 0
+		for bytes := 0; n < len(entries) && bytes < stepBytes; n++ {
+			bytes += cost(entries[n])
+		}
+		if err := s.admit(ctx, entries[:n], links[:n]); err != nil {
+			return err
+		}
+		entries = entries[n:]
+		links = links[n:]
+	}
+	return nil
+}
+
+// SendRequest is Send for entries that have come from another process.
+func (s *Stream) SendRequest(ctx context.Context, request *api.AppendStreamRequest) error {
+	entries := request.GetEntries()
+	if n := len(request.GetLinks()); n != 0 && n != len(entries) {
+		return fmt.Errorf("%w: a request has %d entries and %d links: give a link for each, or none", ledger.ErrEntry, len(entries), n)
+	}
+	links := make([]ledger.WriterLink, len(entries))
+	for i, link := range request.GetLinks() {
+		links[i] = ledger.WriterLink(link)
+	}
+	return s.Send(ctx, entries, links)
+}
+
+func (s *Stream) admit(ctx context.Context, encoded [][]byte, links []ledger.WriterLink) error {
+	bytes := 0
+	for _, e := range encoded {
+		bytes += cost(e)
+	}
+	if s.inFlight.Acquire(ctx, int64(len(encoded))) != nil || s.share.Take(ctx, bytes) != nil {
+		return context.Cause(ctx)
+	}
+	s.mu.Lock()
+	first := s.sent
+	s.sent += uint64(len(encoded))
+	s.mu.Unlock()
+
+	m := s.packer
+	m.lock()
+	defer m.unlock()
+	if err := s.trimChains(); err != nil {
+		s.share.Free(bytes)
+		return err
+	}
+	m.stirred = true
+	if !m.ticking {
+		m.wanted.Raise()
+	}
+	m.unpackedBytes += bytes
+	m.meter.heldBytes.Add(int64(bytes))
+	var decoded ledger.Entry
+	entries := make([]entry, len(encoded))
+	for i := range entries {
+		e := &entries[i]
+		*e = entry{encoded: encoded[i], link: links[i], stream: s, index: first + uint64(i), arrived: m.now}
+		err := s.decode(e.encoded, &decoded)
+		if err == nil {
+			e.sequence = decoded.Sequence
+			s.join(decoded.Writer, e)
+			err = decoded.Check()
+		}
+		if err != nil {
+			m.answer(e, Answer{Err: err})
+			continue
+		}
+		m.enqueue(writerID{s.system, decoded.Writer}, e)
+	}
+	return nil
+}
+
+func (s *Stream) decode(encoded []byte, e *ledger.Entry) error {
+	switch err, hospital := e.Decode(encoded), s.packer.config.Signer.Hospital; {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ledger.ErrEntry, err)
+	case e.Origin != hospital || e.System != s.system:
+		return fmt.Errorf("%w: its origin and system must be %q and %q, as in the client's certificate", ledger.ErrEntry, hospital, s.system)
+	case e.Sequence > math.MaxInt64:
+		return fmt.Errorf("%w: the sequence number must be below 2^63", ledger.ErrEntry)
+	}
+	return nil
+}
+
+// Ready receives a value when there may be answers to take.
+func (s *Stream) Ready() <-chan struct{} { return s.ready }
+
+// Take returns the answers that have come. Those of one pack are together.
+func (s *Stream) Take() []Answer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	answers := s.answers
+	s.answers = nil
+	s.taken += uint64(len(answers))
+	s.inFlight.Release(int64(len(answers)))
+	return answers
+}
+
+// Settled reports whether every entry sent has had its answer taken.
+func (s *Stream) Settled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.taken == s.sent
+}
+
+// Close gives up on the unanswered entries, which may or may not reach the log.
+func (s *Stream) Close() {
+	settled := s.Settled()
+	m := s.packer
+	m.lock()
+	defer m.unlock()
+	if s.closed {
+		return
+	}
+	s.closed = true
+	m.streams--
+	if !settled {
+		m.dropAbandoned()
+	}
+}
+
+// answer ends an entry. Its stream gets the answer when the lock is released.
+func (m *Packer) answer(e *entry, a Answer) {
+	s := e.stream
+	if len(s.staged) == 0 {
+		m.answered = append(m.answered, s)
+	}
+	a.Index = e.index
+	if e.chain != nil {
+		s.settle(e, a.Err != nil)
+	}
+	m.meter.note(e.arrived, m.now, a.Err)
+	s.staged = append(s.staged, a)
+	s.freed += cost(e.encoded)
+	e.encoded = nil // the entries that arrived with it would keep the payload alive
+}
+
+func (m *Packer) handOver() {
+	m.meter.flush(m.now)
+	for _, s := range m.answered {
+		s.share.Free(s.freed)
+		m.meter.heldBytes.Add(-int64(s.freed))
+		s.mu.Lock()
+		if s.answers == nil {
+			s.answers = s.staged
+		} else {
+			s.answers = append(s.answers, s.staged...)
+		}
+		s.mu.Unlock()
+		s.ready.Raise()
+		s.staged = nil
+		s.freed = 0
+	}
+	clear(m.answered)
+	m.answered = m.answered[:0]
+}

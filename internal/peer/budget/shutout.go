@@ -1,0 +1,66 @@
+package budget
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// MaxShutOut is the longest that a key is shut out for. Revocation is the lasting cure.
+	MaxShutOut = 24 * time.Hour
+	// maxOrders bounds the keys that one hospital's operators have shut out at a node.
+	maxOrders = 256
+)
+
+// ShutOuts holds operators' orders to one node to refuse keys. They need no quorum, and are not kept on disk. A node
+// obeys its own hospital about any key, and another hospital about that hospital's keys.
+// It is safe for concurrent use. The zero value is empty.
+type ShutOuts struct {
+	mu     sync.Mutex
+	orders atomic.Pointer[map[order]time.Time] // when each ends; replaced whole, since every frame and call looks
+}
+
+type order struct {
+	key ledger.Key
+	by  string // the operator's hospital
+}
+
+// Order replaces a hospital's order about a key. No time at all lifts it.
+func (s *ShutOuts) Order(key ledger.Key, by string, lasts time.Duration) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	orders := map[order]time.Time{}
+	theirs := 0
+	if old := s.orders.Load(); old != nil {
+		orders = maps.Clone(*old)
+	}
+	for o, until := range orders {
+		if o == (order{key, by}) || time.Now().After(until) {
+			delete(orders, o)
+		} else if o.by == by {
+			theirs++
+		}
+	}
+	if theirs == maxOrders {
+		return fmt.Errorf("%s has shut out %d keys here already: revoke some", by, maxOrders)
+	} else if lasts > 0 {
+		orders[order{key, by}] = time.Now().Add(min(lasts, MaxShutOut))
+	}
+	s.orders.Store(&orders)
+	return nil
+}
+
+// Has reports whether a key of one hospital is shut out at a node of the host hospital.
+func (s *ShutOuts) Has(key ledger.Key, hospital, host string) bool {
+	orders := s.orders.Load()
+	if orders == nil || len(*orders) == 0 {
+		return false
+	}
+	now := time.Now()
+	return now.Before((*orders)[order{key, host}]) || now.Before((*orders)[order{key, hospital}])
+}

@@ -1,0 +1,117 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"time"
+
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second // so that a connection that says nothing soon gives up its place
+	maxHelloBytes    = 1 << 10
+
+	// greeting stands for the lane in a hello that no frames will follow.
+	greeting Lane = 255
+)
+
+type hello struct {
+	version ledger.Protocol // the log's, as far as the sender knows
+	log     ledger.Hash
+	lane    Lane
+	address string
+}
+
+func (h *hello) Code(c *ledger.Codec) {
+	ledger.Byte(c, &h.version)
+	h.log.Code(c)
+	ledger.Byte(c, &h.lane)
+	c.String(&h.address)
+}
+
+func (n *Network) hello(lane Lane) hello {
+	return hello{version: n.config.Protocol(), log: n.config.Log, lane: lane, address: n.config.Advertise}
+}
+
+// parseHello requires a hello from a node of the given log whose messages this program can read.
+func parseHello(frame []byte, log ledger.Hash) (hello, error) {
+	var h hello
+	switch err := ledger.Unmarshal(frame, &h); {
+	case h.version > ledger.LatestProtocol: // whether or not the rest makes sense
+		return h, fmt.Errorf("by its word, %w", h.version.Check())
+	case h.version < ledger.FirstProtocol:
+		return h, fmt.Errorf("it speaks protocol version %d, and this node none below %d: upgrade it", h.version, ledger.FirstProtocol)
+	case err != nil:
+		return h, err
+	case h.log != log:
+		return h, fmt.Errorf("it belongs to log %v and this node to %v: give both the same genesis", h.log, log)
+	case h.lane >= laneCount && h.lane != greeting:
+		return h, fmt.Errorf("it asks for lane %d, which does not exist", uint8(h.lane))
+	}
+	return h, enrol.CheckAddress(h.address)
+}
+
+func newTLS(credentials *enrol.Credentials) (server, client *tls.Config) {
+	server = credentials.ServerTLS()
+	client = credentials.ClientTLS()
+	server.VerifyConnection = func(state tls.ConnectionState) error {
+		id, err := enrol.IdentityOf(state.PeerCertificates[0])
+		if err == nil && !id.Node {
+			return fmt.Errorf("%s is not enrolled as a node: clients use the client port", id.Name)
+		}
+		return err
+	}
+	client.DynamicRecordSizingDisabled = true
+	return server, client
+}
+
+// dial returns a connection to whichever node is at address.
+func (n *Network) dial(ctx context.Context, address string, lane Lane) (*conn, error) {
+	raw, err := n.config.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	c := n.newConn(raw, true)
+	defer context.AfterFunc(ctx, c.close)()
+	if _, err := c.shakeHands(n.hello(lane)); err != nil {
+		c.close()
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	return c, nil
+}
+
+// shakeHands is the same at both ends. Each sends its hello before it judges
+// the other's, so that both can say what is wrong.
+func (c *conn) shakeHands(ours hello) (hello, error) {
+	timeout := time.AfterFunc(handshakeTimeout, c.close)
+	frame, err := c.swapHellos(ours)
+	if !timeout.Stop() {
+		err = fmt.Errorf("no handshake within %v", handshakeTimeout)
+	}
+	if err != nil {
+		return hello{}, err
+	}
+	theirs, err := parseHello(frame, ours.log)
+	if err != nil {
+		return hello{}, fmt.Errorf("node %s: %w", c.peer.Name, err)
+	}
+	return theirs, nil
+}
+
+func (c *conn) swapHellos(ours hello) ([]byte, error) {
+	err := c.tls.Handshake()
+	if err != nil {
+		return nil, err
+	}
+	if c.peer, err = enrol.IdentityOf(c.tls.ConnectionState().PeerCertificates[0]); err != nil {
+		return nil, err
+	}
+	c.socket.reads.Known()
+	if err := c.writeHello(ledger.Marshal(&ours)); err != nil {
+		return nil, err
+	}
+	return readSized(c.tls, maxHelloBytes)
+}

@@ -1,0 +1,186 @@
+package replicate
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/peer/budget"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/packstore"
+	"example.com/kestrel/ledger"
+)
+
+// historyConfig is what a History needs of its node.
+type historyConfig struct {
+	Store   *blockstore.Store
+	Packs   *packstore.Store
+	Lineage *ledger.Lineage
+	Link    *budget.Link // gives copying and scrubbing their turns at the background rate
+	Health  *health
+	Self    ledger.Key
+	Status  func() *paxos.Status
+	Parents func() []ledger.Key               // a replica's, which are asked first; may be nil
+	Send    func(to ledger.Key, frame []byte) // never blocks, and may lose the frame
+
+	// Fill returns copies of committed blocks with the bodies that are needed, from the pack store or from peers.
+	Fill func(context.Context, []*ledger.Block, Choice) ([]*ledger.Block, error)
+
+	// The node's own retention ends at whichever of these comes first. Zero is no limit.
+	RetainBytes int64
+	RetainAge   time.Duration
+	Discard     bool // entries beyond the retention may be lost for good
+
+	// Both are nil if the log has no archive.
+	Archive  *archive.Archive
+	Archiver Archiver
+
+	Logger *slog.Logger
+}
+
+// Archiver is this node's part in archiving.
+type Archiver interface {
+	// Release returns the height below which the node may drop the given blocks, which KeepFrom has passed.
+	Release(context.Context, blockstore.Range) ledger.Height
+	// Whole reports whether the archive stands in for all the evidence below KeepFrom.
+	Whole() bool
+	// Failing reports whether the archive is away, behind, or short of what was left to it.
+	Failing() bool
+}
+
+// A History is safe for concurrent use.
+type History struct {
+	config   historyConfig
+	store    *blockstore.Store
+	packs    *packstore.Store
+	archive  *archive.Reader // nil if there is none
+	peers    peers
+	headers  headers
+	requests chan incoming
+	problems problems
+	stock    stock
+	filling  sync.Mutex // so that chains which are fetched together are judged with each other
+
+	checked        atomic.Bool   // the store's files have been found to be there
+	lineageWhole   atomic.Bool   // every charter from genesis is here
+	peersLackBelow atomic.Uint64 // the height below which peers have probably dropped their bodies
+	discardable    atomic.Uint64 // the height below which the operator lets entries go
+}
+
+// newHistory does no I/O.
+func newHistory(c historyConfig) *History {
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	h := &History{config: c, store: c.Store, packs: c.Packs, requests: make(chan incoming, maxWaitingRequests)}
+	h.problems.logger = c.Logger
+	for _, hole := range c.Store.Inventory().Held.Holes(blockstore.Range{Low: 1, High: maxHeight}) {
+		c.Packs.Doubt(hole)
+	}
+	if c.Archive != nil {
+		// The node's own lineage gets its charters only by way of its disk.
+		h.archive = archive.NewReader(c.Archive, c.Lineage.Branch())
+		h.archive.Accept = h.checkSegment
+	}
+	return h
+}
+
+// Run does the background work until ctx ends.
+func (h *History) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for range serveWorkers {
+		tasks.Go(func() { h.serve(ctx) })
+	}
+	chores := []chore{
+		h.check,
+		h.retain,
+		(&lineageFill{History: h}).step,
+		(&backfill{History: h}).step,
+		(&scrub{History: h}).step,
+		(&scrub{History: h, bodies: true}).step,
+	}
+	chores = append(chores, h.takeStock, (&restock{backfill: backfill{History: h}}).step)
+	for _, c := range chores {
+		tasks.Go(func() { c.repeat(ctx) })
+	}
+	tasks.Wait()
+}
+
+// A chore does a little work, and says how long to rest before the next.
+type chore func(context.Context) time.Duration
+
+func (c chore) repeat(ctx context.Context) {
+	for rest := time.Duration(0); await.Sleep(ctx, rest); {
+		rest = c(ctx)
+	}
+}
+
+// Checking signatures is the cost of small blocks and of evidence.
+const (
+	// leastBlockBytes is the least that a copied outline costs of the background rate. By default that allows
+	// 5,000 blocks a second, which is about one core's work, and 20 times what a quiet log makes. A release waits for these.
+	leastBlockBytes = 10 << 10
+	// Evidence is small, and would hold up the bodies if it took turns with them. So it has a rate of its own.
+	evidenceBlocksPerSecond = 1500
+)
+
+// outlineCost is what a chain costs of the background rate. The bodies that it lacks are paid for when they are fetched.
+func outlineCost(chain *blockstore.Chain) int {
+	return max(ledger.Size(chain), len(chain.Blocks)*leastBlockBytes)
+}
+
+// pay charges copied bytes to the background rate, and waits for their turn.
+func (h *History) pay(ctx context.Context, bytes int) {
+	await.Sleep(ctx, h.config.Link.In.Reserve(bytes))
+}
+
+// unhurried lengthens a chore's rest on a replica. No vote or release waits for a
+// replica's chores, and an idle replica should cost next to nothing.
+func (h *History) unhurried(rest time.Duration) time.Duration {
+	if h.config.Status().Relayed {
+		return max(rest, idleRest)
+	}
+	return rest
+}
+
+// Holding says what this node can be counted on for. It is cheap, and never
+// claims what is known to be damaged or gone. From and Through count outlines: the
+// caller narrows them to the blocks whose bodies are here too.
+func (h *History) Holding() paxos.Holding {
+	if !h.checked.Load() {
+		return paxos.Holding{From: 1}
+	}
+	inventory := h.store.Inventory()
+	holding := paxos.Holding{From: 1, Dispensable: ledger.Height(h.discardable.Load())}
+	if n := len(inventory.Held); n > 0 {
+		holding.From = inventory.Held[n-1].Low
+		holding.Through = inventory.Held[n-1].High
+	}
+	needed := blockstore.Range{Low: 1, High: holding.Through}
+	archived := h.config.Archiver != nil && h.config.Archiver.Whole()
+	if archived {
+		// Two hospitals verified the evidence with the entries before KeepFrom passed them.
+		needed.Low = h.keepFrom()
+	}
+	holding.Evidence = len(inventory.Proven.Holes(needed)) == 0 && (h.lineageWhole.Load() || archived || holding.Through == 0)
+	return holding
+}
+
+// Problems says, in sentences, what an operator should know. It is cheap.
+func (h *History) Problems() []string { return h.problems.list() }
+
+func (h *History) keepFrom() ledger.Height { return h.config.Status().Membership.KeepFrom }
+
+// self returns this node as a member, if it is one and is following the log.
+func (h *History) self() *state.Member {
+	if status := h.config.Status(); status.Following {
+		return status.Membership.Member(h.config.Self)
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// anchorPoll is how often a node asks a peer for a newer anchor. The registrar tells only a few nodes.
+	anchorPoll       = 10 * time.Second
+	charterPageBytes = 512 << 10
+)
+
+// A lineageFill keeps the node's lineage whole. A newcomer starts from an anchor, and copies the charters before
+// it here, newest first: each is named by the one after, so no signature needs checking and no peer is trusted.
+type lineageFill struct {
+	*History
+	below   ledger.Hash  // the lowest charter so far, while a gap is being filled
+	whole   ledger.Round // the lineage has no gap up to this round
+	askedAt time.Time    // for an anchor
+}
+
+func (f *lineageFill) step(ctx context.Context) time.Duration {
+	lineage := f.config.Lineage
+	head := f.config.Status().Committed
+	if head.Height == 0 {
+		return f.unhurried(busyRest)
+	}
+	for _, hash := range f.store.CharterStore().Lost() {
+		if c := lineage.Charter(hash); c == nil || f.store.FillCharters(c) != nil { // it may still be in memory
+			f.whole = ledger.Round{}
+			f.below = ledger.Hash{}
+		}
+	}
+	if f.below == (ledger.Hash{}) {
+		f.below = head.Charter
+	}
+	missing, gap := lineage.Gap(f.below, f.whole)
+	f.lineageWhole.Store(!gap)
+	if self := f.self(); self == nil || !self.HasRole() && !self.Replica {
+		return f.unhurried(busyRest)
+	}
+	if gap {
+		if f.fill(ctx, missing) != nil {
+			return slowPoll
+		}
+		return f.config.Link.In.Reserve(charterPageBytes)
+	}
+	if f.below == head.Charter {
+		f.whole = head.Round
+	}
+	f.below = (ledger.Hash{})
+	if time.Since(f.askedAt) > anchorPoll && lineage.LatestAnchor().Round.Less(head.Round) {
+		f.askedAt = time.Now()
+		f.askForAnchor(ctx)
+	}
+	return f.unhurried(slowPoll)
+}
+
+func (f *lineageFill) fill(ctx context.Context, missing ledger.Hash) error {
+	lineage := f.config.Lineage
+	r := request{Heights: blockstore.Range{Low: 1, High: 1}, Hash: missing, MaxBytes: charterPageBytes}
+	page, err := ask(ctx, f.History, askCharters, r, func(page *blockstore.Evidence) error {
+		if len(page.Charters) == 0 {
+			return errors.New("it holds no charter")
+		}
+		return lineage.CheckAncestors(missing, page.Charters)
+	})
+	if err == nil {
+		err = f.store.FillCharters(page.Charters...)
+	}
+	if err != nil {
+		return err
+	}
+	links := make([]ledger.Link, len(page.Charters))
+	for i, c := range page.Charters {
+		links[i] = c.Link()
+	}
+	lineage.Recall(f.store.CharterStore(), links...)
+	f.below = links[len(links)-1].Hash
+	return nil
+}
+
+// askForAnchor asks one peer, which answers with its latest anchor unless that is this node's.
+func (f *lineageFill) askForAnchor(ctx context.Context) {
+	r := request{Heights: blockstore.Range{Low: 1, High: 1}, Hash: f.config.Lineage.LatestAnchor().Hash}
+	_, _ = ask(ctx, f.History, askAnchor, r, func(page *blockstore.Evidence) error { // it asks again at the next poll
+		if len(page.Charters) == 0 {
+			return nil
+		}
+		return f.AddAnchor(page.Charters[0]) // a peer that is ahead, or lying, must not stay the one that is asked
+	})
+}
+
+// AddAnchor verifies the anchor of a charter that this node has, and keeps it.
+func (h *History) AddAnchor(c *ledger.Charter) error {
+	link := c.Link()
+	switch lineage := h.config.Lineage; {
+	case !link.Anchored:
+		return errors.New("the charter has no anchor")
+	case !lineage.Has(ledger.Link{Hash: link.Hash}):
+		return fmt.Errorf("%w %v: this node may be behind", ledger.ErrUnknownCharter, link.Hash)
+	default:
+		if err := lineage.Add(c); err != nil {
+			return err
+		}
+	}
+	return h.store.FillCharters(c)
+}
+
+// charters answers askCharters and askAnchor.
+func (h *History) charters(in *incoming, maxBytes int) (*blockstore.Evidence, error) {
+	lineage := h.config.Lineage
+	e := new(blockstore.Evidence)
+	if in.Kind == askCharters {
+		e.Charters = lineage.Ancestors(in.Hash, maxBytes)
+		if len(e.Charters) == 0 {
+			return nil, blockstore.ErrMissing
+		}
+	} else if latest := lineage.LatestAnchor().Hash; latest != in.Hash {
+		if c := lineage.Charter(latest); c != nil {
+			e.Charters = append(e.Charters, c)
+		}
+	}
+	return e, nil
+}

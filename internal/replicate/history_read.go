@@ -1,0 +1,304 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// A GoneError reports entries that the operators have chosen to discard.
+type GoneError struct {
+	First ledger.Position // the first that can still be read
+}
+
+func (e *GoneError) Error() string {
+	return fmt.Sprintf("the entries before position %d have been discarded for good", e.First)
+}
+
+// A Choice says whether a reader needs the body of one of a block's packs, whose first entry that takes a position has the given one.
+type Choice = archive.Choice
+
+func everyPack(*ledger.Listing, ledger.Position) bool { return true }
+
+// Outlines returns committed blocks from the given height, as blockstore.Store.Read does, from this
+// node's disk or else, verified, from a peer or the archive. Any of their bodies may be left out.
+func (h *History) Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	span, err := h.readAnywhere(ctx, from, maxBytes, nil)
+	return span, h.explain(ctx, from, err)
+}
+
+// Read is Outlines with every body. The entries count against maxBytes, unpacked.
+func (h *History) Read(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	return h.ReadSome(ctx, from, maxBytes, everyPack)
+}
+
+// ReadSome is Read, but gets only the bodies that are needed. It may return others too.
+func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed Choice) (*ledger.Span, error) {
+	span, err := h.readAnywhere(ctx, from, maxBytes, needed)
+	if err != nil {
+		return nil, h.explain(ctx, from, err)
+	}
+	// It takes seconds to learn that no peer has a body, so peers come second for what they are likely to have dropped.
+	archiveFirst := h.archive != nil && uint64(from) < h.peersLackBelow.Load() && h.lacksBody(span, needed)
+	if archiveFirst {
+		archived, err := h.readArchive(ctx, from, maxBytes, needed)
+		if err == nil {
+			return archived, nil
+		} else if span, peersErr := h.withBodies(ctx, span, needed); peersErr == nil {
+			return span, nil
+		}
+		return nil, h.explain(ctx, from, err)
+	}
+	if span, err = h.withBodies(ctx, span, needed); err != nil && h.archive != nil && ctx.Err() == nil {
+		h.notePeersLack(min(from+lackMarginBlocks, h.keepFrom()))
+		span, err = h.readArchive(ctx, from, maxBytes, needed)
+	}
+	return span, h.explain(ctx, from, err)
+}
+
+// Peers that lack one block's bodies are taken to lack those of this many more.
+const lackMarginBlocks = 1024
+
+func (h *History) notePeersLack(below ledger.Height) {
+	h.peersLackBelow.Store(max(h.peersLackBelow.Load(), uint64(below))) // a hint, so a race does no harm
+}
+
+func (h *History) lacksBody(span *ledger.Span, needed Choice) bool {
+	for _, b := range span.Blocks {
+		first := b.First
+		for i := range b.Packs {
+			l := &b.Packs[i]
+			if l.Body == nil && needed(l, first) && !h.packs.Has(&l.PackHeader) {
+				return true
+			}
+			first += ledger.Position(l.Taken())
+		}
+	}
+	return false
+}
+
+// ReadFromNodes is Read, but never from the archive.
+func (h *History) ReadFromNodes(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	span, err := h.readOwn(ctx, blockstore.AsWhole, from, maxBytes)
+	if err != nil {
+		if span, err = h.askSpan(ctx, blockstore.AsWhole, from, maxBytes); err != nil {
+			return nil, err
+		}
+	}
+	return h.withBodies(ctx, span, everyPack)
+}
+
+// withBodies returns a copy of a span that has the bodies which are needed.
+func (h *History) withBodies(ctx context.Context, span *ledger.Span, needed Choice) (*ledger.Span, error) {
+	blocks, err := h.config.Fill(ctx, span.Blocks, needed)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoPeer, err)
+	}
+	return &ledger.Span{Blocks: blocks, Certificate: span.Certificate}, nil
+}
+
+// explain turns the failure of a read into what its reader should be told.
+func (h *History) explain(ctx context.Context, from ledger.Height, err error) error {
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	if h.archive == nil && h.config.Status().Membership.HasArchive() {
+		return fmt.Errorf("block %d cannot be read here, since this node has no address for the log's archive: %w", from, err)
+	}
+	discarded := errors.Is(err, errNoPeer)
+	if h.archive != nil {
+		discarded = archive.Lacks(err) && h.writtenOff(from)
+	}
+	if discarded && from < h.keepFrom() {
+		return h.gone(ctx)
+	}
+	return fmt.Errorf("block %d cannot be read now: %w", from, err)
+}
+
+// readAnywhere returns outlines. Unless needed is nil the bodies count against maxBytes, and those from the archive come at once.
+func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes int, needed Choice) (*ledger.Span, error) {
+	m := blockstore.AsWhole
+	if needed == nil {
+		m = blockstore.AsStored
+	}
+	span, err := h.readOwn(ctx, m, from, maxBytes)
+	if err == nil || errors.Is(err, errUnlinked) || from == 0 || from > h.config.Status().Committed.Height {
+		return span, err
+	}
+	// Peers need not keep what is below KeepFrom, and have appends to serve, so try the archive first for that.
+	var archiveErr error
+	archiveFirst := h.archive != nil && from < h.keepFrom()
+	if archiveFirst {
+		span, archiveErr = h.readArchive(ctx, from, maxBytes, needed)
+		if archiveErr == nil {
+			return span, nil
+		}
+	}
+	span, err = h.askSpan(ctx, m, from, maxBytes)
+	switch {
+	case err == nil || h.archive == nil:
+		return span, err
+	case archiveFirst:
+		return nil, archiveErr
+	default:
+		return h.readArchive(ctx, from, maxBytes, needed)
+	}
+}
+
+// Blocks come from three places, by way of readOwn, askSpan and readArchive. Each returns only what is linked.
+
+func (h *History) readOwn(ctx context.Context, m blockstore.Measure, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	span, err := h.store.ReadBy(m, from, maxBytes)
+	if err != nil || h.store.Unbroken().Has(from) {
+		return span, err
+	}
+	return h.linked(ctx, span)
+}
+
+func (h *History) askSpan(ctx context.Context, m blockstore.Measure, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	r := request{Heights: blockstore.Range{Low: from, High: from}, MaxBytes: uint64(max(maxBytes, 0)), Measure: m}
+	var span *ledger.Span
+	var linkErr error
+	_, err := ask(ctx, h, askSpan, r, func(answer *ledger.Span) error {
+		if err := h.checkSpan(answer, from); err != nil {
+			return err
+		}
+		span, linkErr = h.linked(ctx, answer)
+		if errors.Is(linkErr, errOtherBranch) {
+			return linkErr
+		}
+		return nil // any other failure is not this peer's, and the next would fare no better
+	})
+	if err != nil {
+		return nil, err
+	}
+	return span, linkErr
+}
+
+func (h *History) readArchive(ctx context.Context, from ledger.Height, maxBytes int, needed Choice) (span *ledger.Span, err error) {
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	if needed == nil {
+		span, err = h.archive.Outlines(ctx, from, maxBytes)
+	} else {
+		span, err = h.archive.ReadSome(ctx, from, maxBytes, needed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h.linked(ctx, span)
+}
+
+// writtenOff reports whether the operators have said that the archive need not have a block's entries.
+func (h *History) writtenOff(height ledger.Height) bool {
+	a := h.config.Archive
+	if h.config.Discard || height < max(h.config.Status().Membership.ArchivedFrom, a.From) {
+		return true
+	}
+	if a.Expire == 0 {
+		return false
+	}
+	p, err := h.store.Proposal(height)
+	return err == nil && a.MayHaveExpired(&p.Header)
+}
+
+// gone returns a GoneError, unless the first position that is left cannot be found.
+func (h *History) gone(ctx context.Context) error {
+	first := h.keepFrom()
+	if held, ok := h.store.Inventory().Held.Around(first); ok {
+		if whole, ok := h.packs.Whole().Around(first); ok {
+			first = max(held.Low, whole.Low)
+		}
+	}
+	if p, err := h.Proposal(first); err == nil {
+		return &GoneError{p.First}
+	}
+	span, err := h.readAnywhere(ctx, first, 1, nil)
+	if err != nil {
+		return fmt.Errorf("the entries before block %d have been discarded, and that block cannot be read now: %w", first, err)
+	}
+	return &GoneError{span.Blocks[0].First}
+}
+
+// Header returns that of a committed block. The evidence has it even if the block is discarded.
+func (h *History) Header(ctx context.Context, height ledger.Height) (*ledger.Header, error) {
+	if header, err := h.committed(ctx, height); err == nil {
+		return header, nil
+	}
+	span, err := h.Outlines(ctx, height, 1)
+	if err != nil {
+		return nil, err
+	}
+	return &span.Blocks[0].Header, nil
+}
+
+// Locate returns the height of the committed block that has an entry at p.
+func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height, error) {
+	height, err := h.locateOwn(ctx, p)
+	committed := h.config.Status().Committed
+	switch {
+	case err == nil && (height >= h.keepFrom() || h.archive != nil && !h.writtenOff(height) || h.store.Inventory().Held.Has(height)):
+		return height, nil
+	case err == nil:
+		return height, h.confirm(ctx, height, p)
+	case p >= committed.End():
+		return 0, fmt.Errorf("position %d is not committed yet: %w", p, blockstore.ErrMissing)
+	}
+	// A peer's answer is only a hint. The block itself is the proof, and without it there is nothing to read.
+	var unreadable error
+	r := request{Heights: blockstore.Range{Low: 1, High: committed.Height}, Position: p}
+	hint, err := ask(ctx, h, askHeight, r, func(hint *blockstore.Range) error {
+		unreadable = h.confirm(ctx, hint.Low, p)
+		if errors.Is(unreadable, errElsewhere) {
+			return unreadable
+		}
+		return nil
+	})
+	switch {
+	case err == nil:
+		return hint.Low, unreadable
+	case h.archive != nil:
+		if height, err = h.archive.Locate(ctx, p, committed.Height); err != nil { // no peer has the old evidence
+			return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
+		}
+		return height, nil
+	default:
+		return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
+	}
+}
+
+// locateOwn is Locate, by the evidence on this disk.
+func (h *History) locateOwn(ctx context.Context, p ledger.Position) (ledger.Height, error) {
+	height, err := h.store.Locate(p)
+	if err != nil || h.store.Unbroken().Has(height) {
+		return height, err
+	}
+	own, err := h.committed(ctx, height)
+	if err == nil && (p < own.First || p >= own.End()) {
+		err = errElsewhere
+	}
+	return height, err
+}
+
+var errElsewhere = errors.New("the position is in another block")
+
+// confirm reads the block at height, and requires that it has an entry at p.
+func (h *History) confirm(ctx context.Context, height ledger.Height, p ledger.Position) error {
+	span, err := h.Outlines(ctx, height, 1)
+	gone, isGone := errors.AsType[*GoneError](err)
+	switch {
+	case isGone && p >= gone.First:
+		return errElsewhere
+	case err != nil:
+		return err
+	case !holds(span.Blocks[0], p):
+		return errElsewhere
+	}
+	return nil
+}
+
+func holds(b *ledger.Block, p ledger.Position) bool { return b.First <= p && p < b.End() }

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/internal/packer/packstream"
+	"example.com/kestrel/ledger"
+)
+
+// This file is the way from the node's packer to the acceptors, which may include the node's own gateway.
+
+func (s *server) newPacker(config *Config) *packer.Packer {
+	c := config.Packer
+	c.Log = s.lineage.ID()
+	c.Signer = *s.credentials.Signer()
+	c.Key = s.credentials.PrivateKey
+	c.Acceptors = s.acceptors
+	c.Dial = func(ctx context.Context, to packer.Contact) packer.Conn {
+		if to.Local {
+			return s.gateway.Local(s.passBarrier, s.credentials.Hospital)
+		}
+		return s.dialAcceptor(ctx, config, to.Address)
+	}
+	c.OneWordWillDo = s.oneHospitalVotes
+	c.Recovery = s.lineage.Recovery
+	return packer.New(c)
+}
+
+// acceptors lists the acceptors that the membership wants, and those that are still in office.
+func (s *server) acceptors() (contacts []packer.Contact) {
+	status := s.node.Status()
+	add := func(key ledger.Key, address string) {
+		contact := packer.Contact{Address: address, Local: key == status.Seat.Node && !s.gatewayOnly}
+		if !s.forkDetector.Barred(key) && !slices.Contains(contacts, contact) {
+			contacts = append(contacts, contact)
+		}
+	}
+	for _, contact := range s.node.Acceptors() {
+		add(contact.Key, contact.ClientAddress)
+	}
+	for _, key := range status.Charter.Acceptors.Nodes() {
+		if m := status.Membership.Member(key); m != nil && !s.gatewayOnly {
+			add(key, m.ClientAddress)
+		}
+	}
+	return contacts
+}
+
+// dialAcceptor returns a connection whose sockets are closed when ctx ends. Only closing them frees a stream whose node has stopped reading.
+// It notes the hospital whose node answers first, and lets no other's answer after that.
+func (s *server) dialAcceptor(ctx context.Context, config *Config, address string) remoteAcceptor {
+	hospital := new(atomic.Pointer[string])
+	transport := newTransport(config)
+	verify := transport.TLSClientConfig.VerifyConnection
+	transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verify(state); err != nil {
+			return err
+		}
+		return pinHospital(hospital, &state)
+	}
+	transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		conn, err := config.Dial(ctx, address)
+		if err == nil {
+			context.AfterFunc(ctx, func() { _ = conn.Close() })
+		}
+		return conn, err
+	}
+	client := api.NewLogClient(&http.Client{Transport: transport}, "https://"+address,
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes))
+	return remoteAcceptor{s, client, hospital, transport, address}
+}
+
+type remoteAcceptor struct {
+	server *server
+	api.LogClient
+	hospital  *atomic.Pointer[string]
+	transport *http.Transport
+	address   string
+}
+
+func (h remoteAcceptor) Hospital() string { return *h.hospital.Load() }
+
+func (h remoteAcceptor) Open(ctx context.Context) (packer.PackStream, error) {
+	return packstream.Open(ctx, h.transport, h.address, nil)
+}
+
+func (h remoteAcceptor) Learn(ctx context.Context, charter *ledger.Charter, commit *ledger.Commit) {
+	if h.server.lineage.Charter(charter.Hash()) == nil {
+		_ = h.server.node.Learn(ctx, []*ledger.Charter{charter}, commit.Proposals) // Check then fetches what it lacks
+	}
+}
+
+func (h remoteAcceptor) Check(ctx context.Context, commit *ledger.Commit) error {
+	return h.server.keepFrom(ctx, h, commit)
+}

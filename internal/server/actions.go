@@ -1,0 +1,53 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/api"
+)
+
+// maxVouchSearchBytes is how much of the lineage is searched for vouches: about the last 1,500 charters.
+const maxVouchSearchBytes = 8 << 20
+
+func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.ActionsResponse, error) {
+	res := new(api.ActionsResponse)
+	if req.OnlyHeight {
+		return res, s.outlast(func() error {
+			res.Height = uint64(s.node.Status().Committed.Height)
+			return nil
+		})
+	}
+	return res, s.use(ctx, func(ctx context.Context) error {
+		status, err := s.freshStatus(ctx)
+		if err != nil {
+			return err
+		}
+		membership := status.Membership
+		res.Height = uint64(status.Committed.Height)
+		res.Forgotten = membership.Actions.Forgotten
+		actions := membership.Actions.Latest
+		if membership.Actions.Trims > 0 {
+			actions = append(slices.Clip(actions), membership.Actions.LastTrim)
+		}
+		for i := range actions {
+			a := &actions[i]
+			res.Actions = append(res.Actions, &api.Action{
+				UnixMs: a.Time, Operator: a.Operator, Command: membership.Describe(a), Refusal: a.Refusal.String(), Witnesses: a.Witnesses,
+			})
+		}
+		// A vouch counts only if a round was opened with it, and is then in that round's charter.
+		for _, charter := range s.lineage.Ancestors(status.Committed.Charter, maxVouchSearchBytes) {
+			for _, v := range charter.Vouches {
+				res.Actions = append(res.Actions, &api.Action{
+					UnixMs: charter.Base.Time, Operator: v.Operator.Name,
+					Command: fmt.Sprintf("vouch for the disk of %s, in round %v", membership.NameOf(v.Seat.Node), v.Round),
+				})
+			}
+		}
+		slices.SortStableFunc(res.Actions, func(a, b *api.Action) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
+		return nil
+	})
+}

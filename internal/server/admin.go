@@ -1,0 +1,161 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// Submit needs no barrier, so it works while a corrupt leader commits nothing.
+func (s *server) Submit(ctx context.Context, req *api.SubmitRequest, client *connect.ServerStream[api.SubmitResponse]) error {
+	request := new(ledger.AdminRequest)
+	switch err := cmp.Or(ledger.Unmarshal(req.AdminRequest, request), s.lineage.CheckAdminRequest(request, s.lineage.Latest())); {
+	case err != nil:
+		return wire(invalid("admin request: %w", err))
+	case request.Operator.Key != caller(ctx).Key:
+		return wire(invalid("the admin request is signed by %s, who must hand it in", request.Operator.Name))
+	}
+	return s.outlast(func() error { return s.report(ctx, request, client) })
+}
+
+// report hands a request to the core until the log has decided it, and streams its progress until it is over.
+func (s *server) report(ctx context.Context, request *ledger.AdminRequest, client *connect.ServerStream[api.SubmitResponse]) error {
+	beat := s.newHeartbeat()
+	defer beat.Stop()
+	var asked time.Time
+	for last := (*api.SubmitResponse)(nil); last.GetStage() != api.Stage_STAGE_DONE; {
+		var res *api.SubmitResponse
+		var ended error
+		_, err := s.await(ctx, func(status *paxos.Status) bool {
+			res, ended = s.progress(status, request, last.GetStage())
+			due := res.GetStage() == api.Stage_STAGE_SUBMITTED
+			if status.Committed.Height < request.Seen {
+				// A node that is behind hands the request in too, unless the log might refuse it for a newcomer that is still joining.
+				_, lacking := unadmitted(status.Membership, state.Parse(request.Command))
+				due = !lacking
+			}
+			if due && time.Since(asked) > api.RepeatEvery {
+				asked = time.Now()
+				s.node.Request(request)
+			}
+			if ended != nil || last == nil || res.Stage > last.Stage {
+				return true
+			}
+			if status.Released() { // it hears no more of the log, and would report this stage for ever
+				ended = errReleased
+				return true
+			}
+			select {
+			case <-beat.C:
+				ended = beat.check()
+				return true
+			default:
+				return false
+			}
+		})
+		if err = cmp.Or(err, ended); err != nil {
+			return err
+		}
+		res.Stage = max(res.Stage, last.GetStage())
+		last = res
+		if err := client.Send(res); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// progress says how far a request has got and what it waits for, given the stage that it had reached before.
+func (s *server) progress(status *paxos.Status, request *ledger.AdminRequest, before api.Stage) (*api.SubmitResponse, error) {
+	membership := status.Membership
+	order := state.Parse(request.Command)
+	switch outcome := membership.Actions.Outcome(request); {
+	case status.Committed.Height < request.Seen:
+		return &api.SubmitResponse{Detail: s.credentials.Name + " is catching up"}, nil
+	case outcome != nil && outcome.Refusal.Refused():
+		return nil, invalid("%v", outcome.Refusal)
+	case membership.Satisfies(request):
+		return effect(status, order), nil
+	case outcome != nil, before >= api.Stage_STAGE_COMMITTED:
+		return nil, invalid("the change was cancelled, or undone by a later one")
+	}
+	if err := membership.CheckRequest(request, state.Place{Lineage: s.lineage, Charter: status.Charter, Height: status.Committed.Height + 1}); err != nil {
+		return nil, invalid("%w", err)
+	}
+	unknown := func(name string) bool { return membership.Named(name) == nil }
+	if name, lacking := unadmitted(membership, order); lacking && !slices.ContainsFunc(order.Old, unknown) {
+		detail := fmt.Sprintf("no member is named %.255q yet: enrol and start that node, and it joins by itself", name)
+		return &api.SubmitResponse{Stage: api.Stage_STAGE_UNADMITTED, Detail: detail}, nil
+	}
+	return &api.SubmitResponse{Stage: api.Stage_STAGE_SUBMITTED, Detail: "waiting for the leader to commit the request"}, nil
+}
+
+// unadmitted returns the first of an order's newcomers that the membership lacks.
+func unadmitted(membership *state.Membership, order state.Order) (name string, lacking bool) {
+	for _, name := range order.New {
+		if order.Verb != ledger.VerbCancel && membership.Named(name) == nil {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// effect says how far the certified groups have followed an order that the membership satisfies.
+func effect(status *paxos.Status, order state.Order) *api.SubmitResponse {
+	membership := status.Membership
+	seated := slices.Concat(status.Charter.Acceptors.Nodes(), status.Charter.Matchmakers().Nodes())
+	those := func(names []string, test func(*state.Member) bool) string {
+		return strings.Join(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !test(membership.Named(name)) }), ", ")
+	}
+	waiting := func(stage api.Stage, what, who string) *api.SubmitResponse {
+		if len(status.Problems) > 0 {
+			who += ": " + strings.Join(status.Problems, "; ")
+		}
+		return &api.SubmitResponse{Stage: stage, Detail: "waiting " + what + " " + who}
+	}
+	if who := those(order.Old, func(m *state.Member) bool { return slices.Contains(seated, m.Key()) }); who != "" {
+		return waiting(api.Stage_STAGE_COMMITTED, "for a round without", who)
+	}
+	if who := those(order.New, func(m *state.Member) bool { return !slices.Contains(seated, m.Key()) }); who != "" && order.Verb == ledger.VerbAdd {
+		return waiting(api.Stage_STAGE_COMMITTED, "for a round with", who)
+	}
+	if who := those(order.Old, (*state.Member).IsLeaver); who != "" {
+		return waiting(api.Stage_STAGE_SWITCHED, "until the log no longer needs", who)
+	}
+	if order.Verb == ledger.VerbUpgrade {
+		return &api.SubmitResponse{Stage: api.Stage_STAGE_DONE, Seconded: membership.Protocol == order.Protocol}
+	}
+	if order.Verb == ledger.VerbWaive {
+		leaver := membership.Named(order.Leaver)
+		return &api.SubmitResponse{Stage: api.Stage_STAGE_DONE, Seconded: !leaver.IsLeaver() || membership.Waived(leaver)}
+	}
+	return &api.SubmitResponse{Stage: api.Stage_STAGE_DONE, Seconded: membership.Deposed(order.Key)}
+}
+
+func (s *server) Vouch(ctx context.Context, req *api.VouchRequest) (*api.VouchResponse, error) {
+	var vouch ledger.Vouch
+	err := ledger.Unmarshal(req.Vouch, &vouch)
+	if err == nil {
+		err = s.lineage.CheckVouch(&vouch, vouch.Round)
+	}
+	switch {
+	case err != nil:
+		return nil, wire(invalid("vouch: %w", err))
+	case vouch.Operator.Key != caller(ctx).Key:
+		return nil, wire(invalid("the vouch is signed by %s, who must hand it in", vouch.Operator.Name))
+	}
+	if err := s.node.Vouch(ctx, vouch); err != nil {
+		return nil, connect.NewError(connect.CodeAborted, fmt.Errorf("the vouch was not used: %w", err))
+	}
+	return &api.VouchResponse{}, nil
+}

@@ -1,0 +1,86 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/ledger"
+)
+
+// A ForkDetector is what a server needs of [forkdetector.Detector].
+type ForkDetector interface {
+	Alarm() *forkdetector.Alarm
+	Barred(ledger.Key) bool
+	Compare(seen []ledger.Header) (exhibit []byte)
+	Holds(*ledger.Header) bool
+	Heads(ctx context.Context, atLeast ledger.Height) []*ledger.Head
+	Descent(heights, known []ledger.Height) (headers []*ledger.Header, whole bool)
+	Report(exhibit []byte, proofs ledger.Verdict) error
+}
+
+var errForked = errors.New("the log has forked, and this node serves no appends or reads until operators have recovered it: see `kestrel status`")
+
+func (s *server) halted() bool { return s.forkDetector.Alarm().Fork != nil }
+
+// barred reports whether a key is refused. One hospital's revocation holds only against its own keys, and not against an operator.
+func (s *server) barred(id enrol.Identity) bool {
+	membership := s.node.Status().Membership
+	if id.Operator {
+		return membership.Deposed(id.Key)
+	}
+	return s.forkDetector.Barred(id.Key) || membership.Revokes(id.Key, id.Hospital)
+}
+
+// checkKey is asked at each call and each write, so that a revocation or a release reaches calls that are open.
+func (s *server) checkKey(ctx context.Context) error {
+	if c := callOf(ctx); s.barred(c.caller) || s.barred(c.sender) {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
+	} else if c.passedOn() && s.node.Status().Membership.Released(c.sender.Key) {
+		return wire(errReleased)
+	} else if s.isShutOut(c.caller) || c.passedOn() && s.isShutOut(c.sender) {
+		return wire(errShutOut) // no refusal, since another node may serve the key
+	}
+	return nil
+}
+
+func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
+	turn := s.allowance(ctx, reports) // the fork detector judges one at a time, and word of a fork waits behind them
+	if err := turn.await(ctx); err != nil {
+		return nil, wire(err)
+	}
+	defer turn.release(1)
+	if len(req.Anchor) > 0 {
+		return &api.ReportResponse{}, s.takeAnchor(req.Anchor)
+	}
+	proofs := make(ledger.Verdict, len(req.Proofs))
+	for i := range proofs {
+		proofs[i] = new(ledger.Proof)
+		if err := ledger.Unmarshal(req.Proofs[i], proofs[i]); err != nil {
+			return nil, wire(invalid("proof: %w", err))
+		}
+	}
+	if err := s.forkDetector.Report(req.Exhibit, proofs); err != nil {
+		return nil, wire(invalid("%w", err))
+	}
+	return &api.ReportResponse{}, nil
+}
+
+// addAlarm completes a status with what the node has proof of, and whom it refuses.
+func (s *server) addAlarm(res *api.StatusResponse, membership *state.Membership) {
+	alarm := s.forkDetector.Alarm()
+	res.Problems = append(alarm.Problems(membership), res.Problems...)
+	for _, f := range alarm.Findings(membership) {
+		if n := len(res.Convicted); n == 0 || res.Convicted[n-1] != f.Node {
+			res.Convicted = append(res.Convicted, f.Node)
+		}
+	}
+	res.Fork = alarm.Fork != nil
+	res.Healthy = res.Healthy && !res.Fork
+}

@@ -1,0 +1,312 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/ledger"
+)
+
+type appendStream = connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]
+
+func (s *server) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
+	res := new(api.AppendResponse)
+	return res, s.appendAll(ctx, []*api.AppendRequest{req}, func(entry *ledger.Entry, a *packer.Answer) (err error) {
+		if a.Err != nil {
+			return a.Err
+		}
+		var o *api.Outcome
+		write := func() error {
+			o, err = s.outcome(entry, a, true, req.WithLineage)
+			return err
+		}
+		if req.WithLineage {
+			err = s.allowance(ctx, receipts).during(ctx, write)
+		} else {
+			err = write()
+		}
+		if o.GetFailure() != nil {
+			return wireFailure(o.Failure)
+		}
+		res.Position, res.Receipt = o.GetPosition(), o.GetReceipt()
+		return err
+	})
+}
+
+func (s *server) AppendBatch(ctx context.Context, req *api.AppendBatchRequest) (*api.AppendBatchResponse, error) {
+	if len(req.Entries) == 0 || len(req.Entries) > api.MaxBatchEntries {
+		return nil, wire(invalid("give 1 to %d entries", api.MaxBatchEntries))
+	}
+	conditional := map[string]bool{}
+	for i, e := range req.Entries {
+		if e.GetWithLineage() {
+			return nil, wire(invalid("entry %d: a batch gives no lineage: ask for it once, with Lineage", i))
+		} else if conditional[e.GetWriter()] && !req.PastConditions {
+			return nil, wire(invalid("entry %d would be appended even if its writer's condition before it failed: send it later, or set past_conditions", i))
+		}
+		conditional[e.GetWriter()] = e.GetUnchangedSince() != ""
+	}
+	res := new(api.AppendBatchResponse)
+	return res, s.appendAll(ctx, req.Entries, func(entry *ledger.Entry, a *packer.Answer) error {
+		o, err := s.outcome(entry, a, req.WithReceipts, false)
+		res.Outcomes = append(res.Outcomes, o)
+		return err
+	})
+}
+
+// appendAll has the node's packer append the caller's entries, and then visits their answers in order.
+func (s *server) appendAll(ctx context.Context, reqs []*api.AppendRequest, visit func(*ledger.Entry, *packer.Answer) error) error {
+	return s.use(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
+		defer cancel()
+		entries := make([]ledger.Entry, len(reqs))
+		encoded := make([][]byte, len(reqs))
+		links := make([]ledger.WriterLink, len(reqs))
+		for i, req := range reqs {
+			if err := cmp.Or(readEntry(ctx, req, &entries[i]), readLink(req, &links[i])); err != nil && len(reqs) > 1 {
+				return fmt.Errorf("entry %d: %w", i, err)
+			} else if err != nil {
+				return err
+			}
+			encoded[i] = ledger.Marshal(&entries[i])
+		}
+		if err := cmp.Or(s.meters.appendBytes.spend(ctx, entriesCost(encoded)), s.checkWriter(ctx)); err != nil {
+			return err
+		}
+		answers, err := s.packer.Append(ctx, caller(ctx).Name, encoded, links)
+		for i := 0; i < len(answers) && err == nil; i++ {
+			err = visit(&entries[i], &answers[i])
+		}
+		return err
+	})
+}
+
+func readEntry(ctx context.Context, req *api.AppendRequest, e *ledger.Entry) error {
+	*e = ledger.Entry{
+		Origin: caller(ctx).Hospital, System: caller(ctx).Name,
+		Writer: req.GetWriter(), Sequence: req.GetSequence(), Key: req.GetKey(), Payload: req.GetPayload(),
+	}
+	if text := req.GetUnchangedSince(); text != "" {
+		mark, err := ledger.ParseMark(text)
+		if err != nil {
+			return invalid("unchanged_since: %w", err)
+		}
+		e.Condition = &mark
+	}
+	return e.Check()
+}
+
+func readLink(req *api.AppendRequest, link *ledger.WriterLink) error {
+	if req.GetLink() == "" {
+		return nil
+	}
+	if err := link.UnmarshalText([]byte(req.GetLink())); err != nil {
+		return invalid("link: %w", err)
+	}
+	return nil
+}
+
+// outcome puts an answer in the form that JSON callers get. A refusal always comes with its proof.
+func (s *server) outcome(entry *ledger.Entry, a *packer.Answer, withReceipt, withLineage bool) (o *api.Outcome, err error) {
+	o = new(api.Outcome)
+	if a.Err != nil {
+		o.Failure = classify(a.Err)
+		return o, nil
+	}
+	receipt, refusal := a.Outcome(entry)
+	if receipt != nil {
+		o.Position = new(uint64(receipt.Position))
+		if withReceipt {
+			o.Receipt, err = s.document(receipt, withLineage)
+		}
+		return o, err
+	}
+	if withLineage {
+		s.addLineage(&refusal.Listing)
+	}
+	document, err := json.Marshal(refusal)
+	o.Failure = &api.Failure{Reason: api.Reason_REASON_CONDITION_FAILED, Message: packer.Explain(refusal), Refusal: string(document)}
+	if refusal.Reason == ledger.Conflict {
+		o.Failure.ConflictPosition = &refusal.Detail
+	}
+	return o, err
+}
+
+// document returns a receipt's JSON form.
+func (s *server) document(receipt *ledger.Receipt, withLineage bool) (string, error) {
+	if withLineage {
+		s.addLineage(receipt)
+	}
+	data, err := json.Marshal(receipt)
+	return string(data), err
+}
+
+func (s *server) addLineage(receipt *ledger.Receipt) {
+	receipt.Lineage = s.lineage.For(&receipt.Commit)
+}
+
+// checkWriter requires a caller that this node may sign for. The acceptors see only the node's
+// signature, so the node must judge the caller's key, by a membership that is up to date.
+func (s *server) checkWriter(ctx context.Context) error {
+	if caller(ctx).Hospital != s.credentials.Hospital {
+		return errOtherHospital
+	} else if s.relayed() {
+		return s.confirmKey(ctx)
+	}
+	if _, err := s.head(ctx, false); err != nil {
+		return err
+	}
+	return s.checkKey(ctx)
+}
+
+// confirmKey has an acceptor judge the caller's key.
+func (s *server) confirmKey(ctx context.Context) error {
+	_, err := forwardCall(ctx, s, upstreamTimeout, api.LogClient.Head, &api.HeadRequest{}) // the head goes no further
+	return err
+}
+
+// watchKey ends a stream at a node with no membership, soon after the caller's key is revoked.
+func (s *server) watchKey(ctx context.Context, end context.CancelCauseFunc) {
+	ticker := time.NewTicker(api.Heartbeat)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if err := s.confirmKey(ctx); err != nil {
+			end(err)
+		}
+	}
+}
+
+func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
+	return s.use(ctx, func(ctx context.Context) error {
+		ctx, end := context.WithCancelCause(ctx)
+		defer end(nil)
+		if err := s.checkWriter(ctx); err != nil {
+			return err
+		} else if s.gatewayOnly {
+			go s.watchKey(ctx, end)
+		}
+		stream := s.packer.Open(caller(ctx).Name)
+		defer stream.Close()
+		// This goroutine ends with the call, which closes the request's body.
+		received := make(chan error, 1)
+		go func() { received <- s.receiveEntries(ctx, client, stream) }()
+		err := s.answerEntries(ctx, client, stream, received)
+		if err != nil {
+			_ = sendAnswers(client, stream.Take()) // each one saves the client a resend
+		}
+		return err
+	})
+}
+
+// receiveEntries returns nil once the client has closed its side.
+func (s *server) receiveEntries(ctx context.Context, client *appendStream, stream *packer.Stream) error {
+	for {
+		req, err := client.Receive()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		}
+		if err := cmp.Or(err, s.checkKey(ctx)); err != nil {
+			return err
+		}
+		if err := s.meters.appendBytes.spend(ctx, entriesCost(req.Entries)); err != nil {
+			return err
+		}
+		if err := stream.SendRequest(ctx, req); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *server) answerEntries(ctx context.Context, client *appendStream, stream *packer.Stream, received <-chan error) error {
+	beat := s.newHeartbeat()
+	defer beat.Stop()
+	beat.Reset(api.LifeInterval)
+	err := client.Send(&api.AppendStreamResponse{})
+	spokeAt := time.Now()
+	for warned := false; err == nil && (received != nil || !stream.Settled()); {
+		if !warned && s.node.Status().Replaced() {
+			warned = true
+			err = client.Send(&api.AppendStreamResponse{Leaving: true})
+			continue
+		}
+		select {
+		case err = <-received:
+			received = nil
+		case <-stream.Ready():
+			beat.excuse()
+			err = sendAnswers(client, stream.Take())
+			spokeAt = time.Now()
+		case now := <-beat.C:
+			if !s.relayed() && s.packer.Reaches() > s.node.Status().Committed.Height {
+				beat.excuse()
+			}
+			quiet := now.Sub(spokeAt)
+			err = cmp.Or(beat.check(), s.checkKey(ctx))
+			heartbeatDue := quiet > api.Heartbeat-api.LifeInterval
+			if err == nil && (heartbeatDue || quiet > api.LifeInterval/2 && !stream.Settled()) {
+				err = client.Send(&api.AppendStreamResponse{})
+				spokeAt = now
+			}
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	return err
+}
+
+func sendAnswers(client *appendStream, answers []packer.Answer) error {
+	for some := range slices.Chunk(answers, api.MaxResponseAnswers) {
+		res := &api.AppendStreamResponse{Acknowledgements: packer.Acknowledgements(some)}
+		for i := range some {
+			if a := &some[i]; a.Err != nil {
+				res.Refusals = append(res.Refusals, &api.Refusal{Index: a.Index, Failure: classify(a.Err)})
+			}
+		}
+		if err := client.Send(res); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) LastSequence(ctx context.Context, req *api.LastSequenceRequest) (*api.LastSequenceResponse, error) {
+	if s.gatewayOnly {
+		return s.passLastSequence(ctx, req)
+	}
+	res := new(api.LastSequenceResponse)
+	return res, s.use(ctx, func(ctx context.Context) error {
+		var sample ledger.Entry
+		if err := readEntry(ctx, &api.AppendRequest{Writer: req.Writer, Sequence: 1, Payload: []byte{0}}, &sample); err != nil {
+			return err
+		}
+		if _, err := s.freshStatus(ctx); err != nil {
+			return err
+		}
+		session, err := s.node.Session(ctx, state.WriterOf(&sample))
+		if errors.Is(err, state.ErrExpired) {
+			return packer.ErrExpired
+		}
+		res.Sequence = session.Next - 1
+		res.Link = session.Link.String()
+		return err
+	})
+}

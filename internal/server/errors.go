@@ -1,0 +1,86 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/server/barrier"
+)
+
+var (
+	errInvalid       = errors.New("invalid request")
+	errBusy          = errors.New("too much at once from this client or its hospital: try again shortly")
+	errReleased      = errors.New("this node has left the cluster: use another, and send unanswered appends again")
+	errOtherHospital = errors.New("this node is another hospital's, so it cannot sign your entries: use a node of your own hospital, or the Go client")
+	errNoQuorum      = errors.New("this node has not reached a leader and a quorum in time")
+)
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", errInvalid, fmt.Errorf(format, args...))
+}
+
+var codes = map[api.Reason]connect.Code{
+	api.Reason_REASON_INVALID:          connect.CodeInvalidArgument,
+	api.Reason_REASON_CONFLICT:         connect.CodeAlreadyExists,
+	api.Reason_REASON_UNLINKED:         connect.CodeAlreadyExists,
+	api.Reason_REASON_UNTRACEABLE:      connect.CodeFailedPrecondition,
+	api.Reason_REASON_EXPIRED:          connect.CodeFailedPrecondition,
+	api.Reason_REASON_CONDITION_FAILED: connect.CodeFailedPrecondition,
+	api.Reason_REASON_GONE:             connect.CodeNotFound,
+	api.Reason_REASON_GAP:              connect.CodeAborted,
+	api.Reason_REASON_BUSY:             connect.CodeResourceExhausted,
+	api.Reason_REASON_OUTCOME_UNKNOWN:  connect.CodeUnavailable,
+	api.Reason_REASON_RELEASED:         connect.CodeUnavailable,
+	api.Reason_REASON_OTHER_HOSPITAL:   connect.CodePermissionDenied,
+	api.Reason_REASON_FORKED:           connect.CodeFailedPrecondition,
+}
+
+// classify says what a client should make of err. Whatever is not known to be a
+// refusal is an unknown outcome.
+func classify(err error) *api.Failure {
+	f := &api.Failure{Message: err.Error()}
+	gone, isGone := errors.AsType[*replicate.GoneError](err)
+	switch {
+	case errors.Is(err, errInvalid):
+		f.Reason = api.Reason_REASON_INVALID
+	case isGone:
+		f.Reason = api.Reason_REASON_GONE
+		f.FirstPosition = uint64(gone.First)
+	case errors.Is(err, errBusy), errors.Is(err, errReadsWait), errors.Is(err, barrier.ErrFull):
+		f.Reason = api.Reason_REASON_BUSY
+	case errors.Is(err, errForked):
+		f.Reason = api.Reason_REASON_FORKED
+	case errors.Is(err, errReleased):
+		f.Reason = api.Reason_REASON_RELEASED
+	case errors.Is(err, errOtherHospital):
+		f.Reason = api.Reason_REASON_OTHER_HOSPITAL
+	default:
+		return packer.Failure(err)
+	}
+	return f
+}
+
+// wire returns a call's error as its client should get it.
+func wire(err error) error {
+	if _, ready := errors.AsType[*connect.Error](err); ready || err == nil {
+		return err
+	}
+	return wireFailure(classify(err))
+}
+
+func wireFailure(failure *api.Failure) error {
+	code := codes[failure.Reason]
+	wired := connect.NewError(code, errors.New(failure.Message))
+	if detail, err := connect.NewErrorDetail(failure); err == nil {
+		wired.AddDetail(detail)
+	}
+	if code == connect.CodeAborted || code == connect.CodeResourceExhausted || code == connect.CodeUnavailable {
+		wired.Meta().Set("Retry-After", "1")
+	}
+	return wired
+}

@@ -1,0 +1,246 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/ledger"
+)
+
+var errNoLog = errors.New("this node is a gateway only: ask one that holds the log")
+
+// A forwarder is a server that passes on what its node cannot answer, or only
+// late. It keeps each commit that comes back (passed.go), and a client may check the rest as it would from any node.
+type forwarder struct{ *server }
+
+func (s *server) relayed() bool { return s.gatewayOnly || s.node.Status().Relayed }
+
+// A method is a call that has one response.
+type method[Req, Res any] = func(api.LogClient, context.Context, *Req) (*Res, error)
+
+// pass makes a call upstream, and keeps the commits in its response.
+func pass[Req, Res any](ctx context.Context, s *server, timeout time.Duration, call method[Req, Res], req *Req) (*Res, error) {
+	return forwardCall(ctx, s, timeout, keeping(s, call), req)
+}
+
+// keeping returns a call that also keeps the commits in its response.
+func keeping[Req, Res any](s *server, call method[Req, Res]) method[Req, Res] {
+	return func(from api.LogClient, ctx context.Context, req *Req) (*Res, error) {
+		res, err := call(from, ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		return res, s.keepAll(ctx, from, res)
+	}
+}
+
+// forwardCall is pass for a caller that keeps the commits itself, or does not use them.
+func forwardCall[Req, Res any](ctx context.Context, s *server, timeout time.Duration, call method[Req, Res], req *Req) (res *Res, err error) {
+	err = s.use(ctx, func(ctx context.Context) error {
+		res, err = forward(ctx, s.upstream, timeout, func(ctx context.Context, a *acceptor) (*Res, error) { return call(a, ctx, req) })
+		return err
+	})
+	return res, err
+}
+
+// confirmed has an acceptor judge the caller's key first, if this node has no membership to do it by.
+func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if s.gatewayOnly {
+			if _, err := pass(r.Context(), s, upstreamTimeout, api.LogClient.Members, &api.MembersRequest{}); err != nil {
+				_ = connect.NewErrorWriter().Write(w, r, err) // it fails only if the client has gone
+				return
+			}
+		}
+		handler(w, r)
+	}
+}
+
+func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
+	cutOff := len(req.Nonce) > 0 && f.staysCutOff(ctx)
+	needsUpstream := f.gatewayOnly || cutOff || isFresh(req) && f.relayed()
+	if !needsUpstream || f.halted() {
+		return f.server.Head(ctx, req)
+	}
+	seen, err := decodeSeen(req.Seen)
+	if exhibit := f.compare(seen); err != nil || exhibit != nil { // this node's branch may not be the upstream's
+		return &api.HeadResponse{Exhibit: exhibit}, err
+	}
+	res, err := pass(ctx, f.server, upstreamTimeout, provedHead, req)
+	if cutOff && api.FailureOf(err).GetReason() == api.Reason_REASON_OUTCOME_UNKNOWN {
+		return nil, wire(errNoQuorum)
+	}
+	return res, err
+}
+
+// staysCutOff reports whether this is an acceptor that hears no leader, or cannot reach the one that it hears.
+// Another must then have a nonce committed. It first waits, which also lets a client that has a choice find a better node.
+func (s *server) staysCutOff(ctx context.Context) bool {
+	if s.relayed() || !s.takesPacks() || s.halted() || callOf(ctx).passedOn() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, upstreamTimeout)
+	defer cancel()
+	_, err := s.await(ctx, func(status *paxos.Status) bool { return status.Leader.Node != ledger.Key{} && !s.unheard(status) })
+	return err != nil
+}
+
+// unheard reports whether this node follows a leader that it cannot reach. Its blocks then come, and its barriers never arrive.
+func (s *server) unheard(status *paxos.Status) bool {
+	leader := status.Leader.Node
+	return leader != ledger.Key{} && leader != status.Seat.Node && s.node.Unreachable(leader)
+}
+
+// Lineage may be asked for the charter of a receipt that has outrun the relay.
+func (f forwarder) Lineage(ctx context.Context, req *api.LineageRequest) (*api.LineageResponse, error) {
+	if !f.gatewayOnly {
+		if res, err := f.server.Lineage(ctx, req); err == nil || !f.relayed() && f.takesPacks() || f.node.Status().Released() {
+			return res, err
+		}
+	}
+	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Lineage, req)
+}
+
+func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
+	if !f.gatewayOnly {
+		return f.server.Members(ctx, req)
+	}
+	res, err := pass(ctx, f.server, upstreamTimeout, api.LogClient.Members, req)
+	if err == nil {
+		res.Node = f.credentials.Name
+	}
+	return res, err
+}
+
+// Status needs the leader's verdict on this moment, which the relay would bring too late.
+func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
+	if !f.relayed() {
+		return f.server.Status(ctx, req)
+	}
+	const timeout = statusTimeout + verdictTimeout + upstreamTimeout
+	asking, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	res, err := pass(asking, f.server, timeout, api.LogClient.Status, req)
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return nil, err
+	} else if err != nil {
+		return f.server.Status(ctx, req)
+	}
+	res.Node = f.credentials.Name
+	res.Campaign = nil
+	res.Problems = append(res.Problems, ownProblems(f.node.Status())...)
+	return res, nil
+}
+
+func (f forwarder) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
+	if !f.gatewayOnly {
+		return f.server.Report(ctx, req)
+	}
+	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Report, req)
+}
+
+func (f forwarder) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.ReceiptResponse, error) {
+	if !f.gatewayOnly {
+		return f.server.Receipt(ctx, req)
+	}
+	return forwardCall(ctx, f.server, logTimeout, f.provedReceipt, req)
+}
+
+func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
+	if !f.gatewayOnly {
+		return f.server.ReadPage(ctx, req)
+	}
+	err = f.use(ctx, func(ctx context.Context) error {
+		read, err := f.pinRead(ctx, req)
+		if err != nil {
+			return err
+		}
+		res, err = forward(ctx, f.upstream, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
+			page, err := f.provedPage(a, ctx, read.ReadRequest)
+			if err != nil {
+				return nil, err
+			}
+			return page, read.checkPage(page)
+		})
+		return err
+	})
+	return res, err
+}
+
+func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
+	if !f.gatewayOnly {
+		return f.server.Read(ctx, req, client)
+	}
+	return f.use(ctx, func(ctx context.Context) error {
+		read, err := f.pinRead(ctx, req)
+		if err != nil {
+			return err
+		}
+		return f.passRead(ctx, read, client)
+	})
+}
+
+// passRead streams a read from the upstream, and checks each page.
+func (f forwarder) passRead(ctx context.Context, read passedRead, client *connect.ServerStream[api.ReadResponse]) error {
+	from, call, err := forwardNamed(ctx, f.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (*connect.ServerStreamForClient[api.ReadResponse], error) {
+		call, err := a.Read(ctx, withProofs(read.ReadRequest))
+		if err == nil && !call.Receive() {
+			err = cmp.Or(call.Err(), io.ErrUnexpectedEOF)
+		}
+		return call, err
+	})
+	if err != nil {
+		return err
+	}
+	defer call.Close() //nolint:errcheck // the stream is over
+	reject := func(fault error) error {
+		err, _ := f.upstream.judge(from, errors.New(fault.Error())) // whatever it said, that is no answer to the read
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	first := call.Msg().From
+	rest := proto.CloneOf(read.ReadRequest) // what the next page must answer
+	var sentAt time.Time
+	for more := true; more; more = call.Receive() {
+		page := call.Msg()
+		if err := f.takePage(ctx, from, rest, page); err != nil {
+			return reject(err)
+		}
+		rest.From = page.Next
+		rest.Last = 0
+		rest.SinceUnixMs = 0
+		if !read.Spans && page.From == page.Next && time.Since(sentAt) < api.Heartbeat-spansHeartbeat {
+			continue // a plain reader expects fewer signs of life
+		}
+		sentAt = time.Now()
+		page.End = max(page.End, read.end)
+		if err := client.Send(page); err != nil {
+			return err
+		}
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if call.Err() == nil {
+		if err := read.checkEnd(first, rest.From); err != nil {
+			return reject(err)
+		}
+		return nil
+	}
+	err, answered := f.upstream.judge(from, call.Err())
+	if !answered {
+		return err
+	}
+	_, err = confirm(ctx, f.upstream, from, err, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
+		return a.ReadPage(ctx, &api.ReadRequest{From: rest.From, Limit: 1})
+	})
+	return cmp.Or(err, errUnconfirmed)
+}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"sync/atomic"
+
+	"example.com/kestrel/internal/api"
+)
+
+// A frameQuota counts the message that a stream is reading, or working on, against its client's frameBytes.
+// Quota for a whole message is taken before any of it is read, so streams that wait never hold any.
+type frameQuota struct {
+	ctx   context.Context
+	limit allowance
+	held  atomic.Int64
+
+	overLimit func()
+}
+
+// newFrameQuota returns one stream's quota, which is freed when ctx ends.
+func (s *server) newFrameQuota(ctx context.Context) *frameQuota {
+	r := &frameQuota{ctx: ctx, limit: s.allowance(ctx, frameBytes)}
+	r.overLimit = func() {
+		if c := callOf(ctx); !c.passedOn() {
+			noteNoise(s.noisy, c.sender, "messages of streams at once")
+		}
+	}
+	context.AfterFunc(ctx, r.free)
+	return r
+}
+
+func (r *frameQuota) take(bytes int64) error {
+	if r.limit.ownLacks(bytes) {
+		r.overLimit()
+	}
+	if err := r.limit.awaitMany(r.ctx, bytes); err != nil {
+		return err
+	}
+	r.held.Add(bytes)
+	if r.ctx.Err() != nil {
+		r.free()
+	}
+	return context.Cause(r.ctx)
+}
+
+func (r *frameQuota) free() { r.limit.release(r.held.Swap(0)) }
+
+// prefixBytes is what comes before each message of a gRPC or Connect stream: a byte of flags, and the length in four.
+const prefixBytes = 5
+
+// A framedBody takes quota for each message of a streaming request. It keeps that until the next message is asked for.
+type framedBody struct {
+	io.ReadCloser
+	quota  *frameQuota
+	prefix []byte // of the next message, so far
+	left   int64  // of the present message
+}
+
+func (b *framedBody) Read(p []byte) (int, error) {
+	if b.left > 0 {
+		n, err := b.ReadCloser.Read(p[:min(int64(len(p)), b.left)])
+		b.left -= int64(n)
+		return n, err
+	}
+	b.quota.free()
+	n, err := b.ReadCloser.Read(p[:min(len(p), prefixBytes-len(b.prefix))])
+	b.prefix = append(b.prefix, p[:n]...)
+	if len(b.prefix) < prefixBytes || err != nil {
+		return n, err
+	}
+	b.left = int64(binary.BigEndian.Uint32(b.prefix[1:]))
+	b.prefix = b.prefix[:0]
+	if err := b.quota.take(min(b.left, api.MaxRequestBytes)); err != nil { // a larger one is refused
+		return 0, err
+	}
+	return n, nil
+}

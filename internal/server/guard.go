@@ -1,0 +1,233 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/packer/packstream"
+)
+
+// stallTimeout ends a call whose client does not finish its request, or does
+// not read. That also bounds how long it keeps blocks and proofs in memory.
+const stallTimeout = 30 * time.Second
+
+// Answers count against a limit while they are written. Small ones are bounded well enough
+// by the number of calls, and the largest counts as no more than one key may have.
+const (
+	smallAnswerBytes      = 16 << 10
+	maxCountedAnswerBytes = 64 << 20
+)
+
+// rule returns what a call counts against, the right that it needs,
+// and whether the caller has that. A call that is not listed is for operators.
+func rule(procedure string, c *call) (uses resource, right string, has bool) {
+	id := &c.caller
+	switch procedure {
+	case api.LogAppendProcedure, api.LogAppendBatchProcedure:
+		return appendCalls, "a writer, on its own connection", id.Writer && !c.passedOn()
+	case api.LogAppendStreamProcedure:
+		return appendStreams, "a writer, on its own connection", id.Writer && !c.passedOn()
+	case packstream.Path:
+		return appendStreams, "a writer or a node", id.Writer || id.Node
+	case api.LogTraceProcedure:
+		return appendCalls, "a writer or a node", id.Writer || id.Node
+	case api.LogLastSequenceProcedure:
+		return appendCalls, "a writer", id.Writer
+	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogLookupProcedure, api.LogReceiptProcedure:
+		return readCalls, "a reader", id.Reader
+	case api.LogReportProcedure, api.LogEvidenceProcedure:
+		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator || id.Node
+	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
+		"/metrics", "/healthz", "/readyz", healthProcedure, reflectionProcedure, alphaReflectionProcedure:
+		return otherCalls, "a member", id.Writer || id.Reader || id.Operator || id.Node || id.Monitor
+	default:
+		return otherCalls, "an operator", id.Operator && !c.passedOn()
+	}
+}
+
+type connKey struct{}
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// guard checks rights and limits before any of a request's body is read.
+func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.Handler {
+	return http.HandlerFunc(func(plain http.ResponseWriter, r *http.Request) {
+		conn := r.Context().Value(connKey{}).(net.Conn)
+		entrant, admitted := s.connLimiter.admitted(conn)
+		if !admitted {
+			return // it has been hung up on
+		}
+		w := &timedWriter{ResponseWriter: plain, control: http.NewResponseController(plain), timeout: s.stallTimeout}
+		if r.ProtoMajor > 1 {
+			w.unread = r.Body
+		}
+		err := s.serve(mux, w, r)
+		if err == nil {
+			return
+		}
+		// HTTP/1.1 waits for the body before it answers. That wait must not use up the answer's time.
+		// These calls fail only if the client has gone.
+		_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout))
+		if r.ProtoMajor > 1 || r.Header.Get("Expect") == "" {
+			_ = r.Body.Close()
+		}
+		turn := s.usages.allowance(entrant, refusals)
+		if !turn.try(1) {
+			hangUp(conn)
+			return
+		}
+		defer turn.release(1)
+		_ = s.meters.calls.charge(r.Context(), entrant, 1) // or refusals would be free; if it fails, so will the write
+		_ = w.control.SetWriteDeadline(time.Now().Add(2 * s.stallTimeout))
+		_ = failures.Write(plain, r, wire(err))
+		w.finish(r)
+	})
+}
+
+// serve answers a request, or says why it is refused.
+func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) error {
+	c, err := s.identify(r)
+	if err != nil {
+		return err
+	}
+	ctx := context.WithValue(r.Context(), callKey{}, c)
+	if err := s.checkKey(ctx); err != nil {
+		if s.barred(c.sender) {
+			w.Header().Set("Connection", "close") // it may date from when the key was its hospital's
+		}
+		s.recorder.noteDenial(c, r.URL.Path, err)
+		return err
+	}
+	uses, right, has := rule(r.URL.Path, c)
+	switch {
+	case !has:
+		s.recorder.record.Note(c.event("denied", r.URL.Path), 0, 1)
+		return connect.NewError(connect.CodePermissionDenied,
+			fmt.Errorf("%s is for %s, and the certificate of %s does not give that right", r.URL.Path, right, c.caller.Name))
+	case r.ContentLength > api.MaxRequestBytes && uses != appendStreams:
+		return invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes)
+	}
+	limit := s.allowance(ctx, uses)
+	if !limit.try(1) {
+		if !c.passedOn() && limit.ownLacks(1) {
+			noteNoise(s.noisy, c.sender, "calls at once")
+		}
+		return errBusy
+	}
+	defer limit.release(1)
+	appends := r.URL.Path == api.LogAppendProcedure || r.URL.Path == api.LogAppendBatchProcedure
+	switch {
+	case appends && c.caller.Hospital == s.credentials.Hospital:
+		err = s.meters.appendBytes.spend(ctx, messageCostBytes) // there may be one for each entry
+	case r.URL.Path == api.LogLookupProcedure && !c.passedOn() && c.sender.Hospital == s.credentials.Hospital:
+		err = s.meters.calls.charge(ctx, c.sender, ownLookupCalls)
+	default:
+		err = s.meters.calls.spend(ctx, 1)
+	}
+	if err != nil {
+		return err
+	}
+
+	r = r.WithContext(ctx)
+	if r.URL.Path == packstream.Path {
+		return s.servePacks(w.ResponseWriter, r)
+	}
+	if uses == appendStreams {
+		w.unread = nil // it reads as it answers, and there are few of them
+		r.Body = &framedBody{ReadCloser: r.Body, quota: s.newFrameQuota(ctx)}
+	} else if r.ContentLength != 0 {
+		body := &meteredBody{ReadCloser: r.Body, limit: s.allowance(ctx, bodyBytes)}
+		defer func() { body.limit.release(body.bytes) }()
+		r.Body = body
+		_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines
+	}
+	if isReflection(r.URL.Path) {
+		w.unread = nil // it too reads as it answers, though only until the deadline
+	}
+	w.check = func() error { return s.checkKey(ctx) }
+	w.answers = s.allowance(ctx, answerBytes)
+	mux.ServeHTTP(w, r)
+	w.finish(r)
+	return nil
+}
+
+// A meteredBody counts what is read of it against a limit.
+type meteredBody struct {
+	io.ReadCloser
+	limit allowance
+	bytes int64
+}
+
+func (b *meteredBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if !b.limit.try(int64(n)) {
+		return 0, wire(errBusy)
+	}
+	b.bytes += int64(n)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return n, wire(fmt.Errorf("reading the request: %w", err))
+	}
+	return n, err
+}
+
+// A timedWriter keeps its write deadline ahead for as long as writes succeed, and
+// bounds what a client that does not read can make the node hold meanwhile.
+type timedWriter struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	check   func() error // whether the caller may still be written to
+	answers allowance
+	unread  io.Closer // an HTTP/2 request's body, until the answer begins
+	timeout time.Duration
+	renewed time.Time
+}
+
+func (w *timedWriter) Write(p []byte) (int, error) {
+	if err := w.check(); err != nil {
+		return 0, err
+	}
+	if held := min(int64(len(p)), maxCountedAnswerBytes); held > smallAnswerBytes {
+		if !w.answers.try(held) {
+			// The status may have gone already, so only a break can tell the client.
+			w.check = func() error { return errBusy }
+			return 0, cmp.Or(w.control.SetWriteDeadline(time.Unix(1, 0)), errBusy)
+		}
+		defer w.answers.release(held)
+	}
+	const renewals = 32 // at most, in each timeout, since each costs a timer
+	if now := time.Now(); now.Sub(w.renewed) > w.timeout/renewals {
+		w.renewed = now
+		_ = w.control.SetWriteDeadline(now.Add(w.timeout)) // if it fails, so will the write
+	}
+	w.dropUnread()
+	return w.ResponseWriter.Write(p)
+}
+
+func (w *timedWriter) Flush() { _ = w.control.Flush() } // if it fails, so will the next write
+
+// dropUnread frees what has come of the request, which may be a whole window.
+func (w *timedWriter) dropUnread() {
+	if w.unread != nil {
+		_ = w.unread.Close() // that cannot fail
+		w.unread = nil
+	}
+}
+
+// finish waits until an HTTP/2 client has taken the answer. Otherwise the web server
+// would wait after the call had ceased to count, for each stream of each connection.
+func (w *timedWriter) finish(r *http.Request) {
+	if r.ProtoMajor > 1 {
+		w.Flush()
+	}
+}

@@ -1,0 +1,124 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+// Head answers from this node's log. A node that lacks old headers, as a spare or a newcomer may, asks an acceptor.
+func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
+	seen, err := decodeSeen(req.Seen)
+	if err != nil {
+		return nil, err
+	} else if n := len(req.Nonce); n != 0 && n != len(ledger.Nonce{}) {
+		return nil, wire(invalid("a nonce has %d bytes", len(ledger.Nonce{})))
+	}
+	res := &api.HeadResponse{Exhibit: s.compare(seen)}
+	whole := true
+	if res.Exhibit != nil {
+		return res, nil
+	}
+	err = s.use(ctx, func(ctx context.Context) error {
+		commit, err := s.headCommit(ctx, req, res)
+		if err != nil {
+			return err
+		}
+		whole = s.addDescent(ctx, req, res, commit, seen)
+		if isFresh(req) || req.Confirm == api.Confirm_CONFIRM_SOON { // it may only now have reached their heights
+			if exhibit := s.compare(seen); exhibit != nil {
+				res = &api.HeadResponse{Exhibit: exhibit}
+				whole = true
+			}
+		}
+		return nil
+	})
+	if err == nil && !whole && !callOf(ctx).passedOn() {
+		return pass(ctx, s, upstreamTimeout, provedHead, req)
+	}
+	return res, err
+}
+
+func isFresh(req *api.HeadRequest) bool { return req.Fresh || len(req.Nonce) > 0 }
+
+// headCommit puts the commit in the response, with the path of the request's nonce if it has one.
+func (s *server) headCommit(ctx context.Context, req *api.HeadRequest, res *api.HeadResponse) (*ledger.Commit, error) {
+	var commit *ledger.Commit
+	if len(req.Nonce) > 0 {
+		proof, err := s.passNonce(ctx, ledger.Nonce(req.Nonce))
+		if err != nil {
+			return nil, err
+		}
+		commit = &proof.Commit
+		res.NoncePath = ledger.Marshal(&proof.Path)
+	} else {
+		head, err := s.head(ctx, req.Fresh)
+		if err != nil {
+			return nil, err
+		}
+		commit = &head.Commit
+	}
+	if len(commit.Proposals) == 0 {
+		return nil, errors.New("this node has no block yet")
+	}
+	res.Commit = ledger.Marshal(commit)
+	res.NextPosition = uint64(commit.Proposals[len(commit.Proposals)-1].End())
+	return commit, nil
+}
+
+// addDescent links the commit, and any signed heads, to what the caller has seen. It reports false if the node lacks a header.
+func (s *server) addDescent(ctx context.Context, req *api.HeadRequest, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) bool {
+	tops := []ledger.Height{commit.Certificate.Tip.Height}
+	theirs := []ledger.Height{}
+	for i := range seen {
+		if seen[i].Height > 0 {
+			theirs = append(theirs, seen[i].Height)
+		}
+	}
+	if len(theirs) == 0 {
+		return true
+	}
+	highest := slices.Max(theirs)
+	if req.Confirm == api.Confirm_CONFIRM_UNSPECIFIED {
+		theirs = []ledger.Height{highest}
+	} else {
+		if req.Confirm != api.Confirm_CONFIRM_SOON {
+			highest = 0
+		}
+		for _, head := range s.forkDetector.Heads(ctx, highest) {
+			res.Heads = append(res.Heads, ledger.Marshal(head))
+			tops = append(tops, head.Tip.Height)
+		}
+	}
+	top := slices.Max(tops)
+	theirs = slices.DeleteFunc(theirs, func(h ledger.Height) bool { return h > top })
+	headers, whole := s.forkDetector.Descent(slices.Concat(tops, theirs), append(theirs, tops[0]))
+	for _, h := range headers {
+		res.Descent = append(res.Descent, ledger.Marshal(h))
+	}
+	return whole
+}
+
+func decodeSeen(seen [][]byte) ([]ledger.Header, error) {
+	if len(seen) > api.MaxSeenHeaders {
+		return nil, wire(invalid("give at most %d headers", api.MaxSeenHeaders))
+	}
+	headers := make([]ledger.Header, len(seen))
+	for i := range seen {
+		if err := ledger.Unmarshal(seen[i], &headers[i]); err != nil {
+			return nil, wire(invalid("seen: %w", err))
+		}
+	}
+	return headers, nil
+}
+
+// compare returns an exhibit if a client's blocks are not this node's, or the log is known to have forked.
+func (s *server) compare(seen []ledger.Header) []byte {
+	if len(seen) == 0 {
+		return nil
+	}
+	return s.forkDetector.Compare(seen)
+}

@@ -1,0 +1,184 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/index"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// indexTimeout is how long a lookup waits for the index. It is under the Go client's limit on one attempt.
+	indexTimeout = 3 * time.Second
+	// A page of a lookup ends at whichever of these, or pageBytes, comes first.
+	lookupEntries = 256
+	lookupTime    = 500 * time.Millisecond // before a lookup answers with what it has, so that one call cannot hold the disk
+	// lookupReads is how many of its blocks are read at once. Each may be in the archive.
+	lookupReads = 4
+)
+
+// An Index finds a key's entries, as index.Index does.
+type Index interface {
+	Find(ctx context.Context, key pack.KeyHash, from ledger.Position, until ledger.Mark, limit int) (_ []index.Hit, completeFrom ledger.Position, _ error)
+}
+
+func (f forwarder) Lookup(ctx context.Context, req *api.LookupRequest) (res *api.LookupResponse, err error) {
+	if f.gatewayOnly {
+		return f.passLookup(ctx, req)
+	}
+	err = f.reading(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, logTimeout)
+		defer cancel()
+		return f.allowance(ctx, heldPages).during(ctx, func() error {
+			res, err = f.lookup(ctx, req)
+			return err
+		})
+	})
+	return res, err
+}
+
+func (s *server) lookup(ctx context.Context, req *api.LookupRequest) (*api.LookupResponse, error) {
+	if req.Key == "" || len(req.Key) > ledger.MaxStringBytes {
+		return nil, invalid("the key must have 1 to %d bytes", ledger.MaxStringBytes)
+	}
+	until, err := s.lookupEnd(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.LookupResponse{Next: uint64(until.Position), Node: s.credentials.Name}
+	if ledger.Position(req.From) >= until.Position {
+		res.CompleteFrom = res.Next
+		res.AsOf = until.String()
+		return res, nil
+	}
+	waiting, cancel := context.WithTimeout(ctx, indexTimeout)
+	defer cancel()
+	want := newFilter("", req.Key)
+	hits, completeFrom, err := s.index.Find(waiting, want.keyHash, ledger.Position(req.From), until, lookupEntries+1)
+	if err != nil {
+		return nil, err
+	}
+	res.CompleteFrom = uint64(completeFrom)
+	if len(hits) > lookupEntries {
+		res.Next = uint64(hits[lookupEntries].Position)
+		hits = hits[:lookupEntries]
+	}
+	if err := s.readHits(ctx, req, want, hits, res); err != nil {
+		return nil, err
+	}
+	if res.Next == uint64(until.Position) { // a caller that overlooks the later pages gets no mark to append with
+		res.AsOf = until.String()
+	}
+	return res, nil
+}
+
+// lookupEnd returns the mark that a lookup is as of.
+func (s *server) lookupEnd(ctx context.Context, req *api.LookupRequest) (ledger.Mark, error) {
+	if req.AsOf != "" {
+		mark, err := ledger.ParseMark(req.AsOf)
+		if err != nil || req.Fresh {
+			return mark, invalid("as_of must be a mark, and does not go with fresh")
+		}
+		return mark, nil
+	}
+	head, err := s.head(ctx, req.Fresh)
+	if err != nil {
+		return ledger.Mark{}, err
+	}
+	return markAfter(&head.Header), nil
+}
+
+// readHits adds the entries to a response. If it leaves some for the next page, it lowers Next.
+func (s *server) readHits(ctx context.Context, req *api.LookupRequest, want filter, hits []index.Hit, res *api.LookupResponse) error {
+	for began := time.Now(); len(hits) > 0; {
+		if proto.Size(res) > pageBytes || time.Since(began) > lookupTime {
+			res.Next = uint64(hits[0].Position)
+			break
+		}
+		var reads sync.WaitGroup
+		var blocks [lookupReads]struct {
+			end   ledger.Position
+			found *api.LookupResponse
+			err   error
+		}
+		for i := 0; i < lookupReads && len(hits) > 0; i++ {
+			n := slices.IndexFunc(hits, func(h index.Hit) bool { return h.Height != hits[0].Height })
+			if n < 0 {
+				n = len(hits)
+			}
+			b := &blocks[i]
+			inBlock := hits[:n]
+			b.end = hits[n-1].Position + 1
+			hits = hits[n:]
+			reads.Go(func() { b.found, b.err = s.readBlockHits(ctx, req, want, inBlock) })
+		}
+		reads.Wait()
+		for _, b := range blocks {
+			if _, gone := errors.AsType[*replicate.GoneError](b.err); gone { // so the history is complete only after that entry
+				res.CompleteFrom = uint64(b.end)
+				res.Entries = nil
+				res.Selections = nil
+				res.Receipts = nil
+			} else if b.err != nil {
+				return b.err
+			}
+			res.Entries = append(res.Entries, b.found.GetEntries()...)
+			res.Receipts = append(res.Receipts, b.found.GetReceipts()...)
+			res.Selections = append(res.Selections, b.found.GetSelections()...)
+		}
+	}
+	return nil
+}
+
+// readBlockHits reads some entries of one block, and requires that they are those which the index names.
+func (s *server) readBlockHits(ctx context.Context, req *api.LookupRequest, f filter, hits []index.Hit) (*api.LookupResponse, error) {
+	want := choice{f, hits[0].Position, hits[len(hits)-1].Position + 1}
+	span, err := s.blocks.ReadSome(ctx, hits[0].Height, 1, want.needs)
+	if err != nil {
+		return nil, err
+	}
+	var res *api.LookupResponse
+	err = s.inTurn(ctx, func() (err error) {
+		res, err = s.hitsIn(span, req, want, hits)
+		return err
+	})
+	return res, cmp.Or(err, s.pay(ctx, span))
+}
+
+func (s *server) hitsIn(span *ledger.Span, req *api.LookupRequest, want choice, hits []index.Hit) (_ *api.LookupResponse, err error) {
+	res := new(api.LookupResponse)
+	count := 0
+	if req.Selections {
+		selection, failed := want.selection(span)
+		for _, p := range selection.GetPacks() {
+			count += len(p.GetEntries())
+		}
+		res.Selections = []*api.Selection{selection}
+		err = failed
+	} else {
+		res.Entries, err = want.decoded(span)
+		count = len(res.Entries)
+	}
+	for i := 0; req.WithReceipts && i < len(hits) && err == nil; i++ {
+		var receipt *ledger.Receipt
+		if receipt, err = receiptIn(span, hits[i].Position); err == nil {
+			res.Receipts = append(res.Receipts, "")
+			res.Receipts[i], err = s.document(receipt, false)
+		}
+	}
+	if err == nil && count != len(hits) {
+		err = fmt.Errorf("this node's index names %d entries in block %d, which has %d", len(hits), hits[0].Height, count)
+	}
+	return res, err
+}

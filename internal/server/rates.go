@@ -1,0 +1,163 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/packer/packstream"
+	"example.com/kestrel/internal/peer/budget"
+	"example.com/kestrel/ledger"
+)
+
+// An append is charged its entries' size unpacked, and these for the work that does not depend on size.
+const (
+	entryCostBytes   = 256
+	messageCostBytes = 1 << 10
+	packCostBytes    = 16 << 10
+
+	// A pack that is to be forwarded is also charged for the usual number of copies.
+	forwardedCopies = 4
+)
+
+// ownLookupCalls is how many calls a lookup counts as, at a node of the caller's own hospital. An HL7 bridge makes one
+// for each message. A key gains nothing by this at other hospitals' nodes.
+const ownLookupCalls = 0.5
+
+var errShutOut = errors.New("an operator has shut this key out of this node for now")
+
+// A meter holds each key to one rate.
+type meter struct {
+	*budget.Accounts
+	name  string // as the status and the log give it
+	noisy *budget.Noisy
+}
+
+type meters struct{ appendBytes, readBytes, calls, packs meter }
+
+func newMeters(r budget.Rates, noisy *budget.Noisy) meters {
+	return meters{
+		appendBytes: meter{budget.New(cmp.Or(r.AppendBytes, budget.DefaultRates.AppendBytes)), "bytes appended a second", noisy},
+		readBytes:   meter{budget.New(cmp.Or(r.ReadBytes, budget.DefaultRates.ReadBytes)), "bytes read a second", noisy},
+		calls:       meter{budget.New(cmp.Or(r.Calls, budget.DefaultRates.Calls)), "calls a second", noisy},
+		packs:       meter{budget.New(cmp.Or(r.Packs, budget.DefaultRates.Packs)), "packs a second", noisy},
+	}
+}
+
+// spend charges the call that ctx belongs to, and waits while its key is in debt. A node pays for the calls that it passes on,
+// at a discount, having held each client to the full rate itself. Were the client to pay, any node could put it in debt.
+func (m meter) spend(ctx context.Context, cost int) error {
+	c := callOf(ctx)
+	if c.passedOn() {
+		return m.charge(ctx, c.sender, float64(cost)/relayShares)
+	}
+	return m.charge(ctx, c.sender, float64(cost))
+}
+
+func (m meter) charge(ctx context.Context, id enrol.Identity, cost float64) error {
+	if m.ChargeFraction(id.Key, cost) == 0 {
+		return nil
+	}
+	noteNoise(m.noisy, id, m.name)
+	if !m.Await(id.Key, ctx.Done()) {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func noteNoise(noisy *budget.Noisy, id enrol.Identity, limit string) {
+	if id.Name != "" { // a barred key's connection counts against nobody
+		noisy.Note(id.Key, id.Name+" of "+id.Hospital, limit)
+	}
+}
+
+func entriesCost(entries [][]byte) int {
+	cost := messageCostBytes + entryCostBytes*len(entries)
+	for _, e := range entries {
+		cost += len(e)
+	}
+	return cost
+}
+
+// spanCost is what the bodies that were read for a page unpack to, with the page's own size.
+func spanCost(span *ledger.Span) int {
+	cost := pageCost + ledger.Size(span)
+	for _, b := range span.Blocks {
+		for i := range b.Packs {
+			if p := &b.Packs[i]; p.Body != nil {
+				cost += max(0, int(p.Bytes)-len(p.Body))
+			}
+		}
+	}
+	return cost
+}
+
+// A guardedPacks is a pack stream under its key's rate, and ends when the key is barred.
+type guardedPacks struct {
+	*packstream.Server
+	server *server
+	ctx    context.Context
+	quota  *frameQuota
+}
+
+// Receive has each pack paid for before it is unpacked, at the size that its header gives. It unpacks to that or is refused.
+func (g guardedPacks) Receive() (*api.PackStreamRequest, error) {
+	g.quota.free()
+	req, err := g.Server.Receive()
+	if errors.Is(err, packstream.ErrMalformed) {
+		return nil, invalid("%w", err)
+	} else if err != nil {
+		return nil, err
+	}
+	cost := messageCostBytes + proto.Size(req)
+	if h := new(ledger.PackHeader); len(req.Header) > 0 && ledger.Unmarshal(req.Header, h) == nil {
+		cost = packCostBytes + max(cost, int(min(h.Bytes, ledger.MaxPackBytes)+entryCostBytes*min(h.Count, ledger.MaxPackEntries)))
+	}
+	g.server.recorder.noteRequest(callOf(g.ctx), packstream.Path, req)
+	if req.Forward {
+		cost += forwardedCopies * len(req.Body)
+	}
+	return req, cmp.Or(g.server.meters.packs.spend(g.ctx, 1), g.server.meters.appendBytes.spend(g.ctx, cost))
+}
+
+func (g guardedPacks) Send(res *api.PackStreamResponse) error {
+	if err := g.server.checkKey(g.ctx); err != nil {
+		return err
+	}
+	return g.Server.Send(res)
+}
+
+// isShutOut spares operators, who must be able to revoke, and the nodes that the log needs.
+func (s *server) isShutOut(id enrol.Identity) bool {
+	if id.Operator || !s.shutOuts.Has(id.Key, id.Hospital, s.credentials.Hospital) {
+		return false
+	}
+	m := s.node.Status().Membership.Member(id.Key)
+	return m == nil || !m.Seated()
+}
+
+// ShutOut needs no leader and no quorum.
+func (s *server) ShutOut(ctx context.Context, req *api.ShutOutRequest) (*api.ShutOutResponse, error) {
+	var key ledger.Key
+	if err := ledger.Unmarshal(req.Key, &key); err != nil {
+		return nil, wire(invalid("key: %w", err))
+	} else if m := s.node.Status().Membership.Member(key); m != nil && m.Seated() && req.Seconds > 0 {
+		return nil, wire(invalid("%s has a seat: replace it, or revoke it", m.Name()))
+	}
+	operator := caller(ctx)
+	lasts := time.Duration(req.Seconds) * time.Second
+	if err := s.shutOuts.Order(key, operator.Hospital, lasts); err != nil {
+		return nil, wire(invalid("%w", err))
+	}
+	own := operator.Hospital == s.credentials.Hospital
+	s.logs.Do(func() {
+		s.logger.Warn("an operator shuts a key out", "operator", operator.Name, "hospital", operator.Hospital, "key", fmt.Sprintf("%x", key[:]), "for", lasts)
+	})
+	return &api.ShutOutResponse{AnyHospital: own}, nil
+}

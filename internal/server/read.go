@@ -1,0 +1,372 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/server/gateway"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// A response holds about pageBytes of entries, or fewer if few entries of
+	// typicalEntryBytes are wanted. A filter looks through more, and reads only the packs that may match.
+	pageBytes         = 1 << 20
+	filteredPageBytes = 4 << 20
+	typicalEntryBytes = 1 << 10
+	// longPoll is how long a page that follows the log waits for an entry.
+	longPoll = 20 * time.Second
+	// logTimeout bounds one read from a disk, a peer or the archive. It is under stallTimeout.
+	logTimeout = 25 * time.Second
+	// spansHeartbeat lets a verifying reader tell within half a second that this node has gone silent.
+	spansHeartbeat = 150 * time.Millisecond
+)
+
+// A Log reads committed blocks, as replicate.History does.
+type Log interface {
+	ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed replicate.Choice) (*ledger.Span, error)
+	Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)
+	Header(ctx context.Context, height ledger.Height) (*ledger.Header, error)
+	Locate(ctx context.Context, position ledger.Position) (ledger.Height, error)
+}
+
+// A cursor is a read in progress.
+type cursor struct {
+	server     *server
+	request    *api.ReadRequest
+	filter     filter
+	next, stop ledger.Position
+	height     ledger.Height // of the block to read next; 0 until the first entry exists
+	before     []byte        // for the first response
+	pages      allowance     // one for each page that the client has yet to take
+}
+
+func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor, error) {
+	if min(req.From, 1)+min(req.Last, 1)+min(req.SinceUnixMs, 1) > 1 {
+		return nil, invalid("give only one of from, last and since")
+	}
+	head, err := s.head(ctx, req.Fresh)
+	if err != nil {
+		return nil, err
+	}
+	c := &cursor{
+		server: s, request: req, filter: newFilter(req.Origin, req.Key),
+		next: ledger.Position(req.From), stop: head.End(), pages: s.allowance(ctx, heldPages),
+	}
+	if req.Last > 0 {
+		c.next = head.End() - min(head.End(), ledger.Position(req.Last))
+	} else if req.SinceUnixMs > 0 {
+		if err := c.seek(ctx, head.Height); err != nil {
+			return nil, err
+		}
+	}
+	if req.Follow {
+		c.stop = math.MaxUint64
+	}
+	if c.next < c.stop && req.Limit > 0 {
+		c.stop = c.next + min(c.stop-c.next, ledger.Position(req.Limit))
+	}
+	return c, nil
+}
+
+// seek moves the cursor past the blocks that are earlier than the time asked for. Blocks' times never fall.
+func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	var earlier ledger.Height // the highest that is known to be
+	for later := top + 1; earlier+1 < later; {
+		middle := earlier + (later-earlier)/2
+		header, err := c.server.blocks.Header(ctx, middle)
+		gone, isGone := errors.AsType[*replicate.GoneError](err)
+		switch {
+		case isGone && middle+1 == later:
+			return gone // that block may be late enough
+		case isGone:
+			earlier = middle
+		case err != nil:
+			return err
+		case header.Time < c.request.SinceUnixMs:
+			earlier = middle
+			c.next = header.End()
+		default:
+			later = middle
+		}
+	}
+	if earlier == 0 {
+		return nil
+	}
+	span, err := c.server.blocks.Outlines(ctx, earlier, 1)
+	if err == nil && c.request.Spans {
+		c.before = ledger.Marshal(new(span.Commit(0)))
+	}
+	return err
+}
+
+func (c *cursor) done() bool { return c.next >= c.stop }
+
+// ready reports whether there is a block to read at head.
+func (c *cursor) ready(head *gateway.Head) bool {
+	if c.height == 0 {
+		return c.next < head.End()
+	}
+	return c.height <= head.Height
+}
+
+// emptyPage returns a response that delivers nothing.
+func (s *server) emptyPage(at ledger.Position) *api.ReadResponse {
+	status := s.node.Status()
+	self := status.Membership.Member(status.Seat.Node)
+	return &api.ReadResponse{From: uint64(at), Next: uint64(at), End: uint64(s.gateway.Head().End()), Leaving: self != nil && self.IsLeaver()}
+}
+
+// step waits for the next span and reads it. The caller releases one of c.pages once the response is written.
+func (c *cursor) step(ctx context.Context) (*api.ReadResponse, error) {
+	for head := c.server.gateway.Head(); !c.ready(head); head = c.server.gateway.Head() {
+		select {
+		case <-head.Moved():
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	if c.pages.await(ctx) != nil {
+		return nil, errBusy
+	}
+	res, err := c.read(ctx)
+	if err != nil {
+		c.pages.release(1)
+	}
+	return res, err
+}
+
+func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
+	if c.height == 0 {
+		if c.height, err = c.server.blocks.Locate(ctx, c.next); err != nil {
+			return nil, err
+		}
+	}
+	want := choice{c.filter, c.next, c.stop}
+	room := ledger.Position(pageBytes)
+	needed := want.needs
+	if c.filter.any() && c.request.Follow && c.server.isFetching(c.height) {
+		// A replica fetches every pack in any case. A follower waits for that, and has nothing fetched twice.
+		// One that is further behind reads only its own packs. It would never catch up by reading the whole log from the archive.
+		needed = choice{from: c.next, stop: c.stop}.needs
+	} else if c.filter.any() {
+		room = filteredPageBytes
+	}
+	span, err := c.server.blocks.ReadSome(ctx, c.height, int(min(c.stop-c.next, room/typicalEntryBytes))*typicalEntryBytes, needed)
+	if err != nil {
+		return nil, err
+	}
+	res := c.server.emptyPage(c.next)
+	last := span.Blocks[len(span.Blocks)-1]
+	c.next = min(last.End(), c.stop)
+	c.height = last.Height + 1
+	res.Next = uint64(c.next)
+	res.End = max(res.End, uint64(last.End()))
+	switch {
+	case !c.request.Spans:
+		err = c.server.inTurn(ctx, func() (err error) {
+			res.Entries, err = want.decoded(span)
+			return err
+		})
+	case c.filter.any() || c.request.Selections:
+		err = c.server.inTurn(ctx, func() (err error) {
+			res.Selection, err = want.selection(span)
+			return err
+		})
+	default:
+		res.Span = ledger.Marshal(want.trimmed(span))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return res, c.server.pay(ctx, span)
+}
+
+// isFetching reports whether this node is a replica, and a block's bodies are on their way to it.
+func (s *server) isFetching(height ledger.Height) bool {
+	status := s.node.Status()
+	if s.fetched == nil || !status.Relayed || height < status.Membership.KeepFrom {
+		return false
+	}
+	_, through := s.fetched()
+	return height > through
+}
+
+type pageOrError struct {
+	page *api.ReadResponse
+	err  error
+}
+
+// readAhead reads each page while the one before it is being sent. The channel is closed after the last page or an error.
+func (c *cursor) readAhead(ctx context.Context) <-chan pageOrError {
+	pages := make(chan pageOrError)
+	go func() {
+		defer close(pages)
+		for next := (pageOrError{}); next.err == nil && !c.done(); {
+			next.page, next.err = c.step(ctx)
+			pages <- next
+		}
+	}()
+	return pages
+}
+
+// follow sends each page, or an empty one when there has been none for the interval.
+func (c *cursor) follow(ctx context.Context, interval time.Duration, send func(*api.ReadResponse) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	at := c.next // before the cursor is another goroutine's
+	pages := c.readAhead(ctx)
+	beat := c.server.newHeartbeat()
+	defer func() {
+		beat.Stop()
+		cancel()
+		for unsent := range pages {
+			if unsent.err == nil {
+				c.pages.release(1)
+			}
+		}
+	}()
+	for {
+		var err error
+		beat.Reset(interval)
+		select {
+		case next, open := <-pages:
+			if !open || next.err != nil {
+				return next.err
+			}
+			at = ledger.Position(next.page.Next)
+			err = send(next.page)
+			c.pages.release(1)
+		case <-beat.C:
+			if err = beat.check(); err == nil {
+				err = send(c.server.emptyPage(at))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
+	return s.reading(ctx, func(ctx context.Context) error {
+		c, err := s.openCursor(ctx, req)
+		if err != nil {
+			return err
+		}
+		first := s.emptyPage(c.next)
+		interval := api.Heartbeat
+		first.Before = c.before
+		if req.Spans {
+			interval = spansHeartbeat
+		}
+		if err := client.Send(first); err != nil {
+			return err
+		}
+		return c.follow(ctx, interval, client.Send)
+	})
+}
+
+func (s *server) ReadPage(request context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
+	err = s.reading(request, func(ctx context.Context) error {
+		c, err := s.openCursor(ctx, req)
+		if err != nil {
+			return err
+		}
+		beat := s.newHeartbeat()
+		start := time.Now()
+		defer beat.Stop()
+		res = s.emptyPage(c.next)
+		for err == nil && res.From == res.Next && !c.done() && time.Since(start) < longPoll {
+			if head := s.gateway.Head(); !c.ready(head) {
+				select {
+				case <-head.Moved():
+				case <-beat.C:
+					err = beat.check()
+				case <-ctx.Done():
+					err = context.Cause(ctx)
+				}
+			} else if res, err = c.step(ctx); err == nil && res.From == res.Next {
+				c.pages.release(1)
+			} else if err == nil {
+				context.AfterFunc(request, func() { c.pages.release(1) }) // the page is held until it has been written
+			}
+		}
+		if err == nil {
+			res.Before = c.before
+		}
+		return err
+	})
+	return res, err
+}
+
+func (s *server) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.ReceiptResponse, error) {
+	res := new(api.ReceiptResponse)
+	position := ledger.Position(req.Position)
+	return res, s.reading(ctx, func(ctx context.Context) error {
+		// Only a fresh head can show that a position is not there yet.
+		head, err := s.head(ctx, position >= s.gateway.Head().End())
+		if err != nil {
+			return err
+		}
+		if position >= head.End() {
+			return connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the log has only %d entries so far", head.End()))
+		}
+		ctx, cancel := context.WithTimeout(ctx, logTimeout)
+		defer cancel()
+		return s.allowance(ctx, receipts).during(ctx, func() error {
+			receipt, err := s.receiptAt(ctx, position)
+			if err == nil {
+				res.Receipt, err = s.document(receipt, req.WithLineage)
+			}
+			return err
+		})
+	})
+}
+
+// receiptAt proves which entry holds a committed position, from that entry's pack alone. It leaves the lineage out.
+func (s *server) receiptAt(ctx context.Context, position ledger.Position) (*ledger.Receipt, error) {
+	height, err := s.blocks.Locate(ctx, position)
+	if err != nil {
+		return nil, err
+	}
+	span, err := s.blocks.ReadSome(ctx, height, 1, choice{from: position, stop: position + 1}.needs)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.pay(ctx, span); err != nil {
+		return nil, err
+	}
+	var receipt *ledger.Receipt
+	err = s.inTurn(ctx, func() (err error) {
+		receipt, err = receiptIn(span, position)
+		return err
+	})
+	return receipt, err
+}
+
+// receiptIn proves an entry of a span's first block, which has the body of that entry's pack.
+func receiptIn(span *ledger.Span, position ledger.Position) (*ledger.Receipt, error) {
+	b := span.Blocks[0]
+	listing, index := b.Find(position)
+	entries, tree, err := pack.Open(&b.Packs[listing].Pack)
+	if err != nil {
+		return nil, err
+	}
+	receipt := &ledger.Receipt{
+		Position: position, Index: index, Path: tree.Path(int(index)),
+		Pack: ledger.NewPackTree(b.Packs).Place(listing), Commit: span.Commit(0),
+	}
+	return receipt, receipt.Entry.Decode(entries[index])
+}

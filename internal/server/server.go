@@ -1,0 +1,273 @@
+// Package server serves the API of proto/kestrel/v1 to clients and operators,
+// as gRPC and as plain HTTP and JSON. It checks who is asking and how much. Entries go to the node's
+// packer (append.go, acceptors.go), and packers' packs to its gateway (packs.go). What a node cannot answer
+// itself it passes on to an acceptor (forward.go). It keeps each commit that it has from another node (keep.go).
+//
+// A connection comes in through connlimiter.go. For each call, origin.go works out whose it is,
+// and guard.go checks its rights and its limits (limits.go, rates.go). Only then does it reach its
+// handler, in append.go, read.go, status.go, admin.go and their like. record.go notes it in the record of access.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/kept"
+	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/internal/peer/budget"
+	"example.com/kestrel/internal/peer/handshake"
+	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/server/access"
+	"example.com/kestrel/internal/server/barrier"
+	"example.com/kestrel/internal/server/gateway"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	maxHeaderBytes = 16 << 10
+	idleTimeout    = 4 * api.IdleTimeout // longer than a client's own, so that the client closes first
+	pingAfter      = 15 * time.Second    // of silence, to find a client whose machine has gone
+	shutdownGrace  = time.Second         // for calls that are under way to be answered
+
+	// After the first lines, failed calls are logged only now and then, so that a client cannot fill the disk.
+	firstLogLines = 100
+	logEvery      = time.Second
+
+	// A stream's window carries the peak rate over a 30 ms round trip. Its
+	// connection's is larger, so that a stream that is pushed back blocks no other.
+	streamWindowBytes     = 4 << 20
+	connectionWindowBytes = 4 * streamWindowBytes
+	maxFrameBytes         = 256 << 10
+	maxConnectionStreams  = 1 << 10
+)
+
+// Config is what a server needs of its node.
+type Config struct {
+	Credentials  *enrol.Credentials
+	Lineage      *ledger.Lineage
+	Gateway      *gateway.Gateway
+	Log          Log
+	Index        Index
+	Spare        func(bytes int) time.Duration // claims what appends leave of the link, and says how long to wait for it
+	Barriers     *barrier.Queue
+	Clock        *Clock // or nil
+	Node         Node
+	ForkDetector ForkDetector
+	Evidence     func(io.Writer) error // writes the disk's evidence as a bundle
+	Kept         *kept.Set             // the commits that the node has passed on; may be nil
+	KeptDir      string                // where they are saved; empty to hold them only in memory
+	AddAnchor    func(*ledger.Charter) error
+	Archive      func(*paxos.Status) *api.ArchiveStatus // may be nil, or return nil
+	Fetched      func() (from, through ledger.Height)   // blocks whose bodies are all here; may be nil
+	Monitor      http.Handler                           // serves metrics and health checks
+	Ready        func() error                           // says why clients should not be sent here; may be nil
+	Logger       *slog.Logger
+
+	Rates    budget.Rates     // beyond these a key's calls wait; a zero stands for the default
+	Noisy    *budget.Noisy    // may be nil
+	ShutOuts *budget.ShutOuts // may be nil
+	Access   *access.Record   // may be nil
+
+	Packer packer.Config // of which the node sets only Uplink, WindowBytes, Advance, Made and Meter
+
+	GatewayOnly bool                                                        // the node holds no log
+	Dial        func(ctx context.Context, address string) (net.Conn, error) // to an acceptor's client port
+
+	stallTimeout time.Duration // for tests
+}
+
+// A Node is the consensus core, as far as a server can see it. Only the methods with a context block.
+type Node interface {
+	Status() *paxos.Status
+	Request(*ledger.AdminRequest) // for the leader; may be lost
+	Vouch(context.Context, ledger.Vouch) error
+	Session(context.Context, state.Writer) (state.Session, error)      // as of the last committed block
+	Learn(context.Context, []*ledger.Charter, []ledger.Proposal) error // adds the charters that the proposals name to the lineage
+	Wake()                                                             // makes an idle node follow the log for some seconds
+	Heard() func(member int) bool                                      // which replicas are following, by their places in the membership
+	Unreachable(ledger.Key) bool                                       // this node has failed to connect to that one, even if it hears it
+	Acceptors() []replicate.Contact                                    // to pass calls on to; a newcomer is where its leaver was
+}
+
+type server struct {
+	credentials  *enrol.Credentials
+	lineage      *ledger.Lineage
+	addAnchor    func(*ledger.Charter) error
+	archive      func(*paxos.Status) *api.ArchiveStatus
+	fetched      func() (from, through ledger.Height)
+	gateway      *gateway.Gateway
+	blocks       Log
+	index        Index
+	reads        *readQueue
+	barriers     *barrier.Queue
+	packer       *packer.Packer
+	node         Node
+	forkDetector ForkDetector
+	evidence     func(io.Writer) error
+	upstream     *upstream
+	kept         *kept.Set
+	keptFolder   *kept.Folder
+	gatewayOnly  bool
+
+	stallTimeout time.Duration
+	usages       usages
+	meters       meters
+	noisy        *budget.Noisy
+	shutOuts     *budget.ShutOuts
+	recorder     recorder
+	logger       *slog.Logger
+	logs         rate.Sometimes // for what a caller can cause
+	vetted       sync.Map       // certificates that nodes have shown, by their base64
+	connLimiter  connLimiter
+
+	exports  chan struct{} // holds one item for each Evidence call that is reading the disk
+	users    atomic.Int64  // calls that need the node to follow the log
+	used     await.Signal
+	caughtUp atomic.Bool // a barrier has come back since the node started or idled
+	service  atomic.Pointer[service]
+}
+
+// Serve answers clients on listener, which it closes, until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	s := &server{
+		credentials:  config.Credentials,
+		lineage:      config.Lineage,
+		addAnchor:    config.AddAnchor,
+		archive:      config.Archive,
+		fetched:      config.Fetched,
+		gateway:      config.Gateway,
+		barriers:     config.Barriers,
+		blocks:       config.Log,
+		index:        config.Index,
+		reads:        newReadQueue(config.Spare),
+		node:         config.Node,
+		forkDetector: config.ForkDetector,
+		evidence:     config.Evidence,
+		upstream:     newUpstream(&config),
+		gatewayOnly:  config.GatewayOnly,
+		used:         await.NewSignal(),
+		exports:      make(chan struct{}, maxExports),
+	}
+	s.upstream.oneWordWillDo = s.oneHospitalVotes
+	defer s.upstream.close()
+	s.kept = cmp.Or(config.Kept, kept.New())
+	s.keptFolder = kept.Open(s.kept, config.KeptDir, s.lineage.ID())
+	defer s.closeKept()
+	s.noisy = cmp.Or(config.Noisy, new(budget.Noisy))
+	s.shutOuts = cmp.Or(config.ShutOuts, new(budget.ShutOuts))
+	s.meters = newMeters(config.Rates, s.noisy)
+	s.logger = config.Logger
+	s.logs = rate.Sometimes{First: firstLogLines, Interval: logEvery}
+	s.recorder = recorder{config.Access}
+	s.packer = s.newPacker(&config)
+	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
+	s.connLimiter = connLimiter{
+		usages:     &s.usages,
+		barred:     s.barred,
+		noisy:      s.noisy,
+		handshakes: handshake.New(maxPendingHandshakes, hangUp),
+		inside:     map[net.Conn]entrant{},
+	}
+	s.service.Store(newService())
+	calls, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	web := &http.Server{
+		Handler:           s.handler(config.Monitor, config.Ready),
+		ConnState:         s.connLimiter.onState,
+		ConnContext:       withConn,
+		TLSConfig:         config.Credentials.ServerTLS(),
+		BaseContext:       func(net.Listener) context.Context { return calls },
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: api.HandshakeTimeout,
+		IdleTimeout:       idleTimeout,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxConnectionStreams,
+			MaxReadFrameSize:              maxFrameBytes,
+			MaxReceiveBufferPerStream:     streamWindowBytes,
+			MaxReceiveBufferPerConnection: connectionWindowBytes,
+			SendPingTimeout:               pingAfter,
+			WriteByteTimeout:              s.stallTimeout,
+		},
+	}
+	web.TLSConfig.DynamicRecordSizingDisabled = true
+
+	failed := make(chan error, 1)
+	go func() { failed <- web.ServeTLS(handshake.Listener{Listener: listener}, "", "") }()
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() { s.watch(calls) })
+	watcher.Go(func() { s.packer.Run(calls) })
+	watcher.Go(func() { s.keptFolder.Run(calls, s.warnUnsaved) })
+	watcher.Go(func() { s.keepSettling(calls) })
+	watcher.Go(func() { s.keepConfirming(calls) })
+	watcher.Go(func() { s.watchClock(calls, config.Clock) })
+
+	select {
+	case err := <-failed:
+		stop(gateway.ErrStopped)
+		return errors.Join(err, web.Close())
+	case <-ctx.Done():
+	}
+	stop(gateway.ErrStopped)
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
+	defer cancel()
+	if web.Shutdown(grace) != nil {
+		_ = web.Close() // only clients that do not read their last words are left
+	}
+	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// explainStop gives a call that arrives while the node is stopping an error that invites a retry.
+// Connect would answer "canceled", without calling the handler.
+func explainStop(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		res, err := next(ctx, req)
+		if cause := context.Cause(ctx); errors.Is(err, context.Canceled) && errors.Is(cause, gateway.ErrStopped) {
+			return nil, wire(cause)
+		}
+		return res, err
+	}
+}
+
+func (s *server) handler(monitor http.Handler, ready func() error) http.Handler {
+	options := connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(api.MaxRequestBytes),
+		connect.WithCompression("gzip", nil, nil), // it would cost more than all the rest
+		connect.WithCodec(protoCodec{}),
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+	)
+	if s.recorder.record != nil {
+		options = connect.WithHandlerOptions(options, connect.WithInterceptors(s.recorder))
+	}
+	options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(explainStop)))
+	mux := http.NewServeMux()
+	mux.Handle(api.NewLogHandler(forwarder{s}, options))
+	mux.Handle(api.NewAdminHandler(s, options))
+	handleStandardCalls(mux, ready)
+	mux.Handle("/", monitor)
+	mux.HandleFunc("GET /debug/pprof/", s.confirmed(pprof.Index))
+	mux.HandleFunc("GET /debug/pprof/profile", s.confirmed(pprof.Profile))
+	mux.HandleFunc("GET /debug/pprof/trace", s.confirmed(pprof.Trace))
+	return s.guard(mux, connect.NewErrorWriter(options))
+}

@@ -1,0 +1,238 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// statusTimeout is how long Status tries for a quorum before it answers without.
+	statusTimeout = 1500 * time.Millisecond
+	// verdictTimeout is how long it then waits for the leader's verdict on that moment.
+	verdictTimeout = 500 * time.Millisecond
+
+	maxOwnProblems = 32 // of all members together
+)
+
+func (s *server) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
+	status := s.node.Status()
+	log := s.lineage.ID()
+	id := caller(ctx)
+	res := &api.MembersResponse{
+		Node: s.credentials.Name, Log: log[:], Height: uint64(status.Committed.Height),
+		Leader: s.leaderName(status), Charter: status.Committed.Charter[:],
+	}
+	for i := range status.Membership.Members {
+		m := &status.Membership.Members[i]
+		useful := m.Standing != state.Released && (!m.Relayed() || m.Enrolment.Hospital == id.Hospital)
+		named := m.Name() == req.Also || m.Name() == res.Node
+		if !req.Brief || useful || named || s.forkDetector.Barred(m.Key()) {
+			member := s.member(status, m)
+			member.NodeInfo = ledger.Marshal(&m.NodeInfo)
+			res.Members = append(res.Members, member)
+		}
+	}
+	return res, nil
+}
+
+func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.StatusResponse, err error) {
+	err = s.use(ctx, func(ctx context.Context) error {
+		status, height, fresh := s.verdict(ctx)
+		res = s.describe(status)
+		res.Fresh = fresh
+		res.Healthy = fresh && healthyAt(status, height)
+		if fresh && status.Leads() {
+			res.Tolerates = new(uint32(status.Tolerates()))
+		}
+		if fresh {
+			res.SilentReplicas = s.silentReplicas(status.Membership)
+		}
+		switch {
+		case !fresh:
+			res.Problems = append(res.Problems, res.Node+" could not reach a quorum, so what it says may be out of date")
+		case !res.Healthy && len(res.Problems) == 0:
+			res.Problems = awaited(status, height)
+		}
+		res.Problems = append(res.Problems, ownProblems(status)...)
+		return context.Cause(ctx)
+	})
+	status := s.node.Status()
+	if s.halted() {
+		res = s.describe(status)
+		err = nil
+		res.Problems, res.Peers, res.Campaign = nil, nil, nil // they are as of the halt
+	}
+	if err == nil {
+		s.addAlarm(res, status.Membership)
+	}
+	return res, err
+}
+
+// verdict commits a block, and waits for the leader's verdict on that height. An older verdict may predate a failure.
+// Members that are whole, and only late with the block, have the rest of statusTimeout if that is longer.
+func (s *server) verdict(ctx context.Context) (status *paxos.Status, height ledger.Height, fresh bool) {
+	call, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	head, err := s.head(call, true)
+	if err != nil || s.relayed() { // one that is relayed to gives its own view only when no acceptor would
+		return s.node.Status(), 0, false
+	}
+	verdict, cancel := context.WithTimeout(ctx, verdictTimeout)
+	defer cancel()
+	status, err = s.await(verdict, func(status *paxos.Status) bool { return healthyAt(status, head.Height) })
+	if err != nil {
+		status, _ = s.await(call, func(status *paxos.Status) bool { // if time runs out, the status says who is late
+			return healthyAt(status, head.Height) || status.HealthyThrough == 0
+		})
+	}
+	return status, head.Height, true
+}
+
+func healthyAt(status *paxos.Status, height ledger.Height) bool {
+	return min(status.Committed.Height, status.HealthyThrough) >= height
+}
+
+// awaited says why the leader has no verdict on a height, though it has found no fault.
+func awaited(status *paxos.Status, height ledger.Height) (problems []string) {
+	for i := range status.Membership.Members {
+		m := &status.Membership.Members[i]
+		p := status.Peers[m.Key()]
+		firstHand := status.Leads() || m.Key() == status.Seat.Node
+		if synced := p.Synced(m); firstHand && m.HasRole() && p.Alive && synced < height {
+			problems = append(problems, fmt.Sprintf(
+				"%s is late: it has synced block %d, but not block %d, which was committed for this status; its disk or its link may be slow",
+				m.Name(), synced, height))
+		}
+	}
+	switch {
+	case len(problems) > 0:
+		return problems
+	case status.Leads() || status.Leader == ledger.Seat{}:
+		return []string{"the leadership has just changed, and there is no verdict yet"}
+	default:
+		return []string{fmt.Sprintf("the leader has not yet heard that every member has synced block %d, and only it knows which is late: kestrel status --node %s",
+			height, status.Membership.NameOf(status.Leader.Node))}
+	}
+}
+
+func (s *server) describe(status *paxos.Status) *api.StatusResponse {
+	membership := status.Membership
+	charter := status.Charter
+	head := s.gateway.Head()
+	usable := func(m *state.Member) bool { return m.Spare() && !membership.LacksArchive(m) && !membership.Outdated(m) }
+	res := &api.StatusResponse{
+		Node: s.credentials.Name, Problems: slices.Clone(status.Problems), Routine: status.Routine, Leader: s.leaderName(status),
+		Acceptors:   names(membership, charter.Acceptors.Nodes()),
+		Matchmakers: names(membership, charter.Matchmakers().Nodes()),
+		Spares:      names(membership, membership.Keys(usable)),
+		Members:     s.members(status),
+		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
+	}
+	if s.archive != nil {
+		res.Archive = s.archive(status)
+	}
+	last := status.Committed
+	if head.Height > 0 {
+		last = head.Header
+		res.Commit = ledger.Marshal(&head.Commit)
+	}
+	res.NextPosition = uint64(last.End())
+	res.Height = uint64(last.Height)
+	res.Round = last.Round.String()
+	for i := range membership.Members {
+		m := &membership.Members[i]
+		if p, ok := status.Peers[m.Key()]; ok {
+			res.Peers = append(res.Peers, &api.Peer{
+				Name: m.Name(), Alive: p.Alive, Committed: uint64(p.Committed),
+				HoldsFrom: uint64(p.Holding.From), HoldsThrough: uint64(p.Holding.Through),
+				Current: status.Current(m.Key()), Whole: status.Whole(m.Key()), Stuck: p.Stuck,
+			})
+		}
+	}
+	if campaign := status.Campaign; campaign != (ledger.Round{}) {
+		res.Campaign = &api.Campaign{Round: ledger.Marshal(&campaign)}
+		for _, seat := range status.Recalled {
+			res.Campaign.Recalled = append(res.Campaign.Recalled, &api.Seat{Name: membership.NameOf(seat.Node), Seat: ledger.Marshal(&seat)})
+		}
+	}
+	return res
+}
+
+func (s *server) silentReplicas(membership *state.Membership) (names []string) {
+	heard := s.node.Heard()
+	for i := range membership.Members {
+		if m := &membership.Members[i]; m.Relayed() && !heard(i) {
+			names = append(names, m.Name())
+		}
+	}
+	return names
+}
+
+// ownProblems gathers what members say of themselves. It is each one's word, so
+// it is put under its name and cannot steer a terminal.
+func ownProblems(status *paxos.Status) (problems []string) {
+	for i := range status.Membership.Members {
+		m := &status.Membership.Members[i]
+		for _, problem := range status.Peers[m.Key()].Problems {
+			problem = strings.Join(strings.FieldsFunc(strings.ToValidUTF8(problem, ""), func(r rune) bool { return !unicode.IsPrint(r) }), " ")
+			problems = append(problems, m.Name()+": "+strings.TrimPrefix(problem, m.Name()+": "))
+		}
+	}
+	return problems[:min(len(problems), maxOwnProblems)]
+}
+
+func (s *server) leaderName(status *paxos.Status) string {
+	if status.Leader == (ledger.Seat{}) || s.halted() {
+		return ""
+	}
+	return status.Membership.NameOf(status.Leader.Node)
+}
+
+// names lists the given members in order of admission, which reads better than the order of keys.
+func names(membership *state.Membership, keys []ledger.Key) []string {
+	var names []string
+	for i := range membership.Members {
+		if m := &membership.Members[i]; slices.Contains(keys, m.Key()) {
+			names = append(names, m.Name())
+		}
+	}
+	return names
+}
+
+var standings = map[state.Standing]api.Standing{
+	state.Serving:     api.Standing_STANDING_SERVING,
+	state.Leaving:     api.Standing_STANDING_LEAVING,
+	state.Withdrawing: api.Standing_STANDING_WITHDRAWING,
+	state.Released:    api.Standing_STANDING_RELEASED,
+}
+
+func (s *server) members(status *paxos.Status) []*api.Member {
+	list := make([]*api.Member, len(status.Membership.Members))
+	for i := range list {
+		list[i] = s.member(status, &status.Membership.Members[i])
+	}
+	return list
+}
+
+func (s *server) member(status *paxos.Status, m *state.Member) *api.Member {
+	_, voting := status.Charter.Acceptors.SeatOf(m.Key())
+	member := &api.Member{
+		Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
+		Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
+		GatewayOnly: m.GatewayOnly, Barred: s.forkDetector.Barred(m.Key()), Voting: voting,
+		Version: m.Version, Protocol: uint32(max(m.Protocol, ledger.FirstProtocol)),
+	}
+	if m.Successor != (ledger.Key{}) {
+		member.Successor = status.Membership.NameOf(m.Successor)
+	}
+	return member
+}

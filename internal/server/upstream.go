@@ -1,0 +1,332 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/packer/packstream"
+	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/ledger"
+)
+
+// A node passes on what it cannot answer to one acceptor, its upstream: every call if it holds
+// no log, fresh heads and the status if it is relayed to, and the packs of a client that
+// may use no other node. deal.go says which acceptor, and origin.go whose such a call is.
+
+const (
+	// When an acceptor has not answered for this long, another is asked as well.
+	upstreamTimeout = time.Second
+	// When a stall of the whole log ends, all acceptors answer at about once. An upstream that is no later than this is kept.
+	tieWithin = 250 * time.Millisecond
+)
+
+var (
+	errBarred = errors.New("its key is revoked or convicted")
+	errSilent = errors.New("it did not answer")
+)
+
+// An upstream is the way to one acceptor at a time.
+type upstream struct {
+	acceptors     func() []replicate.Contact
+	rank          func() int
+	barred        func(ledger.Key) bool
+	oneWordWillDo func() bool   // there is no second hospital to ask
+	turn          atomic.Uint64 // of the acceptors that are asked for a second opinion
+
+	// Each hospital has a transport, and so a connection of its own. Streams
+	// that are pushed back use up their connection's window, and hold up all the others.
+	newTransport func() *http.Transport
+	transports   sync.Map
+
+	mu      sync.Mutex
+	current *acceptor
+	left    int // how many acceptors, since the one that it was dealt to
+	hedges  int // how many it has asked besides the current one
+}
+
+type acceptor struct {
+	api.LogClient
+	replicate.Contact
+	hospital atomic.Pointer[string] // by its certificate, once it has answered
+}
+
+func newUpstream(config *Config) *upstream {
+	return &upstream{
+		acceptors: config.Node.Acceptors, barred: config.ForkDetector.Barred,
+		rank:         func() int { return rankOf(config.Node.Status().Membership, config.Credentials.Key) },
+		newTransport: func() *http.Transport { return newTransport(config) },
+	}
+}
+
+// newTransport builds each afresh, because clones share a list that each one's first call writes to.
+func newTransport(config *Config) *http.Transport {
+	transport := &http.Transport{
+		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) },
+		TLSClientConfig:     config.Credentials.ClientTLS(),
+		TLSHandshakeTimeout: api.HandshakeTimeout,
+		IdleConnTimeout:     pingAfter,
+		Protocols:           new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: streamWindowBytes - 1,
+			SendPingTimeout: leaderlessTimeout, PingTimeout: leaderlessTimeout,
+		},
+	}
+	transport.TLSClientConfig.DynamicRecordSizingDisabled = true
+	transport.Protocols.SetHTTP2(true)
+	return transport
+}
+
+func (u *upstream) close() {
+	for _, transport := range u.transports.Range {
+		transport.(*http.Transport).CloseIdleConnections()
+	}
+}
+
+// Do sends a request in the name of the client whose call led to it.
+func (u *upstream) Do(r *http.Request) (*http.Response, error) {
+	id := caller(r.Context())
+	callOf(r.Context()).passOn(r.Header)
+	transport, ok := u.transports.Load(id.Hospital)
+	if !ok {
+		transport, _ = u.transports.LoadOrStore(id.Hospital, u.newTransport())
+	}
+	return transport.(*http.Transport).RoundTrip(r)
+}
+
+// openPacks opens a pack stream in the name of the client whose call led to it.
+func (u *upstream) openPacks(ctx context.Context, a *acceptor) (*packstream.Client, error) {
+	header := http.Header{}
+	callOf(ctx).passOn(header)
+	return packstream.Open(ctx, u.newTransport(), a.ClientAddress, header)
+}
+
+// pick keeps to one acceptor until it fails or is replaced.
+func (u *upstream) pick() *acceptor {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	all := u.acceptors()
+	if u.current != nil && !slices.Contains(all, u.current.Contact) {
+		u.current = nil
+		u.left = 0
+	}
+	if u.current == nil {
+		u.current = u.reach(dealt(all, u.rank(), u.left))
+	}
+	return u.current
+}
+
+// hedge returns an acceptor to ask besides a silent one, and a function that puts it in that one's place, unless another call has filled it.
+// All calls share the turn, so that calls which end early still get round to every acceptor.
+func (u *upstream) hedge(silent *acceptor) (_ *acceptor, adopt func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.hedges++
+	turn := u.left + u.hedges
+	a := u.reach(dealt(u.acceptors(), u.rank(), turn))
+	return a, func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if u.current == silent {
+			u.current = a
+			u.left = turn
+			u.hedges = 0
+		}
+	}
+}
+
+func (u *upstream) reach(contact replicate.Contact) *acceptor {
+	a := &acceptor{Contact: contact}
+	a.LogClient = api.NewLogClient(identifying{u, a}, "https://"+contact.ClientAddress,
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes))
+	return a
+}
+
+func (u *upstream) leave(a *acceptor) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.current != nil && u.current.Contact == a.Contact {
+		u.current = nil
+		u.left++
+	}
+}
+
+// judge returns an acceptor's error if it is an answer to the call. Otherwise it
+// leaves that acceptor, and returns one that makes the outcome unknown.
+func (u *upstream) judge(a *acceptor, err error) (_ error, outcome bool) { //nolint:staticcheck // the error is the result
+	reason := api.FailureOf(err).GetReason()
+	switch {
+	case reason != api.Reason_REASON_UNSPECIFIED && reason != api.Reason_REASON_OUTCOME_UNKNOWN && reason != api.Reason_REASON_RELEASED,
+		connect.IsWireError(err) && (connect.CodeOf(err) == connect.CodeOutOfRange || connect.CodeOf(err) == connect.CodePermissionDenied):
+		return err, true
+	default:
+		u.leave(a)
+		return fmt.Errorf("the acceptor at %s: %v", a.ClientAddress, err), false //nolint:errorlint // its code is not this node's
+	}
+}
+
+// forward puts a call to the upstream, and to one more acceptor after each failure or timeout. So the call must be safe
+// to repeat, and to run beside itself. A slow try goes on, and its acceptor is left only for one that answers sooner:
+// the whole log may be slow, and that acceptor the only one in reach.
+//
+// The context of the try that succeeds lasts as long as ctx. A refusal is passed on only if it is confirmed (word.go).
+func forward[T any](ctx context.Context, u *upstream, timeout time.Duration, call func(context.Context, *acceptor) (T, error)) (none T, _ error) {
+	tries := newTries(ctx, u, call)
+	defer tries.end()
+	giveUp := time.NewTimer(max(quorumTimeout, timeout))
+	defer giveUp.Stop()
+	tries.start()
+	next := time.NewTimer(timeout)
+	defer next.Stop()
+	var failure error
+	for {
+		select {
+		case <-ctx.Done():
+			return none, context.Cause(ctx)
+		case <-giveUp.C:
+			for _, t := range tries.open {
+				failure, _ = u.judge(t.to, errSilent)
+			}
+			return none, failure
+		case <-next.C:
+			tries.start()
+			next.Reset(timeout)
+		case t := <-tries.done:
+			delete(tries.open, t.to.Contact)
+			if t.err == nil {
+				context.AfterFunc(ctx, t.cancel)
+				if !tries.tied() {
+					t.adopt()
+				}
+				return t.value, nil
+			}
+			t.cancel()
+			if ctx.Err() != nil {
+				return none, context.Cause(ctx)
+			}
+			err, answered := u.judge(t.to, t.err)
+			if answered {
+				tries.end()
+				return confirm(ctx, u, t.to, err, timeout, call)
+			}
+			failure = err
+			next.Reset(pace.FirstRetry)
+		}
+	}
+}
+
+// A try is one call to one acceptor.
+type try[T any] struct {
+	to     *acceptor
+	adopt  func()
+	cancel context.CancelFunc
+	value  T
+	err    error
+}
+
+// tries are the tries of one forwarded call. No acceptor has two at once.
+type tries[T any] struct {
+	ctx      context.Context
+	upstream *upstream
+	call     func(context.Context, *acceptor) (T, error)
+	open     map[replicate.Contact]*try[T]
+	done     chan *try[T]
+	silent   *acceptor // the first upstream that kept the call waiting
+}
+
+func newTries[T any](ctx context.Context, u *upstream, call func(context.Context, *acceptor) (T, error)) *tries[T] {
+	return &tries[T]{ctx: ctx, upstream: u, call: call, open: map[replicate.Contact]*try[T]{}, done: make(chan *try[T])}
+}
+
+// start asks the upstream, or else the next in turn that is not being asked already.
+func (ts *tries[T]) start() {
+	t := &try[T]{to: ts.upstream.pick(), adopt: func() {}, err: errBarred}
+	for range ts.upstream.acceptors() {
+		if ts.open[t.to.Contact] == nil {
+			break
+		}
+		ts.silent = cmp.Or(ts.silent, t.to)
+		t.to, t.adopt = ts.upstream.hedge(ts.silent)
+	}
+	if ts.open[t.to.Contact] != nil {
+		return
+	}
+	var ctx context.Context
+	ctx, t.cancel = context.WithCancel(ts.ctx)
+	ts.open[t.to.Contact] = t
+	go func() {
+		if !ts.upstream.barred(t.to.Key) {
+			t.value, t.err = ts.call(ctx, t.to)
+		}
+		select {
+		case ts.done <- t:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// tied reports whether the silent upstream, if it is still being asked, answers just after the winner.
+func (ts *tries[T]) tied() bool {
+	if ts.silent == nil || ts.open[ts.silent.Contact] == nil {
+		return false
+	}
+	for late := time.After(tieWithin); ; {
+		select {
+		case <-late:
+			return false
+		case t := <-ts.done:
+			if t.to.Contact == ts.silent.Contact {
+				return t.err == nil
+			}
+		}
+	}
+}
+
+// end cancels the tries that are still open.
+func (ts *tries[T]) end() {
+	for _, t := range ts.open {
+		t.cancel()
+	}
+}
+
+// A named is a result, with the acceptor that gave it.
+type named[T any] struct {
+	from  *acceptor
+	value T
+}
+
+// forwardNamed is forward, and says which acceptor answered.
+func forwardNamed[T any](ctx context.Context, u *upstream, timeout time.Duration, call func(context.Context, *acceptor) (T, error)) (*acceptor, T, error) {
+	result, err := forward(ctx, u, timeout, func(ctx context.Context, a *acceptor) (named[T], error) {
+		value, err := call(ctx, a)
+		return named[T]{a, value}, err
+	})
+	return result.from, result.value, err
+}
+
+// within ends a call that fails, or has not returned in time. Otherwise its context lasts as long as ctx.
+func within[T any](ctx context.Context, timeout time.Duration, call func(context.Context) (T, error)) (T, error) {
+	try, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(timeout, cancel)
+	value, err := call(try)
+	if !timer.Stop() {
+		err = errSilent
+	}
+	if err != nil {
+		cancel()
+	} else {
+		context.AfterFunc(ctx, cancel)
+	}
+	return value, err
+}

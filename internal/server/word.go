@@ -1,0 +1,276 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
+)
+
+// A client believes its own hospital's node when that refuses a call for good, or says that a history is complete.
+// So a node that passes a call on gives such an answer only on the word of an acceptor of the caller's hospital, or of two hospitals.
+
+// duplicateLookupTimeout is a little more than an acceptor takes over one call of a duplicate lookup.
+const duplicateLookupTimeout = 7 * api.DuplicateLookupFor / 5
+
+var errUnconfirmed = errors.New("no second hospital has borne out an acceptor's answer: ask again")
+
+// identifying notes which hospital answers for an acceptor, and lets no other answer after that.
+type identifying struct {
+	upstream *upstream
+	acceptor *acceptor
+}
+
+func (i identifying) Do(r *http.Request) (*http.Response, error) {
+	response, err := i.upstream.Do(r)
+	if err != nil {
+		return nil, err
+	}
+	if err := pinHospital(&i.acceptor.hospital, response.TLS); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
+	}
+	return response, nil
+}
+
+// pinHospital stores the hospital in the certificate of a connection's other end. It refuses
+// another than the first, or one node's word could pass for another's.
+func pinHospital(hospital *atomic.Pointer[string], state *tls.ConnectionState) error {
+	id, err := enrol.IdentityOf(state.PeerCertificates[0])
+	if err != nil {
+		return err
+	}
+	hospital.CompareAndSwap(nil, &id.Hospital)
+	if first := *hospital.Load(); id.Hospital != first {
+		return fmt.Errorf("a node of %s answered in place of one of %s", id.Hospital, first)
+	}
+	return nil
+}
+
+// believedAlone reports whether the word of an acceptor that has answered is enough for the caller.
+func (u *upstream) believedAlone(ctx context.Context, a *acceptor) bool {
+	return *a.hospital.Load() == caller(ctx).Hospital || u.oneWordWillDo()
+}
+
+// differ reports whether both acceptors have answered, and are two hospitals'.
+func differ(a, b *acceptor) bool {
+	x, y := a.hospital.Load(), b.hospital.Load()
+	return x != nil && y != nil && *x != *y
+}
+
+// besides lists the other acceptors that may be spoken to, from the one after first.
+func (u *upstream) besides(first *acceptor) (others []*acceptor) {
+	all := u.acceptors()
+	after := slices.Index(all, first.Contact) + 1
+	for _, contact := range slices.Concat(all[after:], all[:after]) {
+		if contact != first.Contact && !u.barred(contact.Key) {
+			others = append(others, u.reach(contact))
+		}
+	}
+	return others
+}
+
+// confirm puts a call that one acceptor has refused to the others. It returns
+// the first success, or a refusal that another hospital repeats, or an error that is not final.
+func confirm[T any](ctx context.Context, u *upstream, first *acceptor, refusal error, timeout time.Duration,
+	call func(context.Context, *acceptor) (T, error),
+) (none T, _ error) {
+	if api.FailureOf(refusal).GetReason() == api.Reason_REASON_BUSY || u.believedAlone(ctx, first) {
+		return none, refusal
+	}
+	for _, a := range u.besides(first) {
+		value, err := within(ctx, timeout, func(ctx context.Context) (T, error) { return call(ctx, a) })
+		if err == nil {
+			u.leave(first)
+			return value, nil
+		} else if ctx.Err() != nil {
+			return none, context.Cause(ctx)
+		}
+		said, again := api.FailureOf(refusal), api.FailureOf(err)
+		if !differ(first, a) || !connect.IsWireError(err) || connect.CodeOf(err) != connect.CodeOf(refusal) || again.GetReason() != said.GetReason() {
+			continue
+		}
+		if again.GetFirstPosition() < said.GetFirstPosition() { // they agree only on the fewer discarded entries
+			return none, err
+		}
+		return none, refusal
+	}
+	u.leave(first)
+	return none, fmt.Errorf("the acceptor at %s refused, and no second hospital has confirmed it: %s", first.ClientAddress, refusal.Error())
+}
+
+// passNamed forwards a call that has one response, and says which acceptor answered.
+func passNamed[Req, Res any](ctx context.Context, u *upstream, timeout time.Duration, call method[Req, Res], req *Req) (from *acceptor, res *Res, err error) {
+	return forwardNamed(ctx, u, timeout, func(ctx context.Context, a *acceptor) (*Res, error) { return call(a, ctx, req) })
+}
+
+// passTrace passes on one call of a duplicate lookup. What the upstream leaves unproved goes to one more acceptor, a different one each time.
+func (s *server) passTrace(ctx context.Context, req *api.TraceRequest) (res *api.TraceResponse, err error) {
+	err = s.use(ctx, func(ctx context.Context) error {
+		var first *acceptor
+		trace := keeping(s, api.LogClient.Trace)
+		first, res, err = passNamed(ctx, s.upstream, duplicateLookupTimeout, trace, req)
+		if err != nil || len(res.Untraceable) > 0 && s.upstream.believedAlone(ctx, first) {
+			return err
+		}
+		denied := res.Untraceable
+		others := s.upstream.besides(first)
+		res.Untraceable = nil
+		if len(res.Acknowledgements) > 0 || len(others) == 0 { // the packer asks again for the rest
+			return nil
+		}
+		second := others[s.upstream.turn.Add(1)%uint64(len(others))]
+		again, err := within(ctx, duplicateLookupTimeout, func(ctx context.Context) (*api.TraceResponse, error) { return trace(second, ctx, req) })
+		if err == nil {
+			res = again
+			res.Untraceable = agreedIndexes(denied, again.Untraceable, differ(first, second))
+		}
+		return nil
+	})
+	return res, err
+}
+
+// agreedIndexes returns those that are in both lists, if the lists are two hospitals'.
+func agreedIndexes(a, b []uint64, twoHospitals bool) []uint64 {
+	slices.Sort(a)
+	return slices.DeleteFunc(b, func(index uint64) bool {
+		_, found := slices.BinarySearch(a, index)
+		return !found || !twoHospitals
+	})
+}
+
+// passLookup passes on a lookup, and returns a page only if another hospital's acceptor bears it out.
+func (f forwarder) passLookup(ctx context.Context, req *api.LookupRequest) (res *api.LookupResponse, err error) {
+	err = f.use(ctx, func(ctx context.Context) error {
+		u := f.upstream
+		req, err = f.pinLookup(ctx, req)
+		if err != nil {
+			return err
+		}
+		var first *acceptor
+		first, res, err = passNamed(ctx, u, logTimeout, f.provedLookup, req)
+		if err != nil || u.believedAlone(ctx, first) {
+			return err
+		}
+		same := proto.CloneOf(req)
+		if res.AsOf != "" {
+			same.AsOf = res.AsOf
+		}
+		ctx, cancel := context.WithTimeout(ctx, logTimeout)
+		defer cancel()
+		for _, second := range u.besides(first) {
+			again, err := within(ctx, indexTimeout+upstreamTimeout, func(ctx context.Context) (*api.LookupResponse, error) { return f.provedLookup(second, ctx, same) })
+			switch {
+			case ctx.Err() != nil:
+				return context.Cause(ctx)
+			case err != nil || !differ(first, second):
+			case bearsOut(again, res):
+				return nil
+			case bearsOut(res, again):
+				res = again
+				return nil
+			}
+		}
+		u.leave(first)
+		return errUnconfirmed
+	})
+	return res, err
+}
+
+// passLastSequence returns a writer's last number and link once two hospitals' acceptors have given the same.
+// Honest acceptors differ only while the writer has entries on their way.
+func (s *server) passLastSequence(ctx context.Context, req *api.LastSequenceRequest) (res *api.LastSequenceResponse, err error) {
+	err = s.use(ctx, func(ctx context.Context) error {
+		u := s.upstream
+		var first *acceptor
+		first, res, err = passNamed(ctx, u, upstreamTimeout, api.LogClient.LastSequence, req)
+		if err != nil || u.believedAlone(ctx, first) {
+			return err
+		}
+		said := []named[*api.LastSequenceResponse]{{first, res}}
+		for _, next := range u.besides(first) {
+			res, err = within(ctx, upstreamTimeout, func(ctx context.Context) (*api.LastSequenceResponse, error) { return next.LastSequence(ctx, req) })
+			if err != nil {
+				continue
+			}
+			agrees := func(earlier named[*api.LastSequenceResponse]) bool {
+				return differ(earlier.from, next) && proto.Equal(earlier.value, res)
+			}
+			if u.believedAlone(ctx, next) || slices.ContainsFunc(said, agrees) {
+				return nil
+			}
+			said = append(said, named[*api.LastSequenceResponse]{next, res})
+		}
+		return cmp.Or(context.Cause(ctx), errUnconfirmed)
+	})
+	return res, err
+}
+
+// bearsOut reports whether witness covers all the positions that page does, and has no entry there that page lacks.
+func bearsOut(witness, page *api.LookupResponse) bool {
+	if witness.CompleteFrom > page.CompleteFrom || witness.Next < page.Next {
+		return false
+	}
+	if page.AsOf != "" && (page.AsOf != witness.AsOf || page.Next != witness.Next) { // a mark must not reach past what is borne out
+		return false
+	}
+	seen, okSeen := positionsOf(witness)
+	given, okGiven := positionsOf(page)
+	seen = slices.DeleteFunc(seen, func(p uint64) bool { return p < page.CompleteFrom || p >= page.Next })
+	return okSeen && okGiven && slices.Equal(seen, given)
+}
+
+// positionsOf returns the positions that a page gives for its entries. Whether they are true is for the client to check.
+func positionsOf(page *api.LookupResponse) (positions []uint64, ok bool) {
+	for _, e := range page.Entries {
+		positions = append(positions, e.GetPosition())
+	}
+	for _, selection := range page.Selections {
+		var commit ledger.Commit
+		if ledger.Unmarshal(selection.GetCommit(), &commit) != nil {
+			return nil, false
+		}
+		for _, p := range selection.GetPacks() {
+			var placement ledger.Placement
+			if int(p.GetBlock()) >= len(commit.Proposals) || ledger.Unmarshal(p.GetPlacement(), &placement) != nil {
+				return nil, false
+			}
+			first, err := placement.Locate(&commit.Proposals[p.GetBlock()].Header)
+			if err != nil {
+				return nil, false
+			}
+			for _, index := range p.GetIndexes() {
+				offset, _ := placement.Skips.Find(index)
+				positions = append(positions, uint64(first)+offset)
+			}
+		}
+	}
+	return positions, true
+}
+
+// oneHospitalVotes reports whether all the acceptors are one hospital's, so that there is no second to ask.
+func (s *server) oneHospitalVotes() bool {
+	charter := s.node.Status().Charter
+	enrolments := slices.Clone(charter.Enrolments)
+	for _, f := range s.lineage.Genesis().Founders {
+		enrolments = append(enrolments, f.Enrolment)
+	}
+	hospitals := map[string]bool{}
+	for _, e := range enrolments {
+		if slices.ContainsFunc(charter.Acceptors, func(seat ledger.Seat) bool { return seat.Node == e.Key }) {
+			hospitals[e.Hospital] = true
+		}
+	}
+	return len(hospitals) == 1
+}

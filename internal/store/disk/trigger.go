@@ -1,0 +1,45 @@
+package disk
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/await"
+)
+
+// lingerBytes is how much may wait for a sync that no one has asked for.
+const lingerBytes = 1 << 20
+
+// A Trigger tells the goroutine that owns a journal when to write and sync all that is queued (group commit).
+// A write that someone waits for goes at once. Others linger, in the hope of riding on its sync.
+type Trigger struct{ queued, due await.Signal }
+
+// NewTrigger returns the trigger of an empty queue.
+func NewTrigger() Trigger { return Trigger{await.NewSignal(), await.NewSignal()} }
+
+// Queued says that a write has joined the queue, whether someone waits for it, and how many bytes are now waiting. It never blocks.
+func (t Trigger) Queued(awaited bool, bytes int) {
+	if awaited || bytes >= lingerBytes {
+		t.due.Raise()
+	} else {
+		t.queued.Raise()
+	}
+}
+
+// Await returns when a sync is due, and reports whether that is because the store is closing.
+// linger gives the longest that a write may wait, as of when it is queued.
+func (t Trigger) Await(linger func() time.Duration, closing <-chan struct{}) (closed bool) {
+	var lingered <-chan time.Time
+	for queued := t.queued; ; {
+		select {
+		case <-queued:
+			lingered = time.After(linger())
+			queued = nil // later writes do not put the sync off
+		case <-lingered:
+			return false
+		case <-t.due:
+			return false
+		case <-closing:
+			return true
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package mllp
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxBatchMessages bounds the answer, and the time that a sender waits for it.
+	maxBatchMessages    = 1000
+	batchPatientsAtOnce = 16
+
+	// envelopeControlID is the field of BHS and FHS that an answer quotes, in the field after its own.
+	envelopeControlID = 11
+)
+
+// A batch is the messages of one frame, between BHS and BTS, and perhaps between FHS and FTS too.
+type batch struct {
+	fileHeader, header message // one segment each; there may be no file header
+	payloads           [][]byte
+}
+
+func isBatch(frame []byte) bool {
+	return bytes.HasPrefix(frame, []byte("FHS")) || bytes.HasPrefix(frame, []byte("BHS"))
+}
+
+// partStart finds each segment that begins a message, or belongs to the envelope.
+var partStart = regexp.MustCompile(`(?:^|[\r\n])(FHS|BHS|MSH|BTS|FTS)\b`)
+
+// batchShape matches the names of a whole batch's parts.
+var batchShape = regexp.MustCompile(`^(BHS(MSH)*BTS|FHSBHS(MSH)*BTSFTS)$`)
+
+// parseBatch requires the trailers, because only they show that the batch was not cut short. Its errors quote nothing.
+func parseBatch(frame []byte) (*batch, error) {
+	const envelopeSegments = 4
+	starts := partStart.FindAllSubmatchIndex(frame, maxBatchMessages+envelopeSegments+1)
+	b := new(batch)
+	var shape, count string
+	for i, start := range starts {
+		name := string(frame[start[2]:start[3]])
+		part := frame[start[2]:]
+		if i+1 < len(starts) {
+			part = frame[start[2]:starts[i+1][2]]
+		}
+		shape += name
+		if name == "MSH" {
+			b.payloads = append(b.payloads, part)
+			continue
+		}
+		segment := split(string(part))
+		switch {
+		case len(segment) > 1:
+			return nil, fmt.Errorf("a segment after %s belongs to no message", name)
+		case name == "FHS":
+			b.fileHeader = segment
+		case name == "BHS":
+			b.header = segment
+		case name == "BTS":
+			count = piece(segment[0], "|", 1)
+		}
+	}
+	switch {
+	case bytes.ContainsAny(frame, "\x0b\x1c"):
+		return nil, errors.New("it holds an MLLP framing byte (0x0B or 0x1C): remove or escape it")
+	case len(b.payloads) > maxBatchMessages:
+		return nil, fmt.Errorf("batches may have at most %d messages", maxBatchMessages)
+	case !batchShape.MatchString(shape) || starts[0][2] != 0:
+		return nil, errors.New("batches must come one to a frame, as BHS, the messages and BTS, with or without FHS and FTS around them")
+	case !bytes.HasPrefix(frame[len("BHS"):], []byte(delimiters)):
+		return nil, errors.New("it must have the standard delimiters")
+	case count != "" && !isNumber(count, len(b.payloads)):
+		return nil, fmt.Errorf("it has %d messages, and BTS-1 gives another count", len(b.payloads))
+	}
+	return b, nil
+}
+
+func isNumber(text string, want int) bool {
+	n, err := strconv.Atoi(text)
+	return err == nil && n == want
+}
+
+// answerBatch returns a batch with an acknowledgement for each message or, if the envelope is wrong, one refusal.
+func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []byte) string {
+	b, err := parseBatch(frame)
+	if err != nil {
+		return s.ack(logger, nil, refuse(codeSegment, "none of the batch was taken: %v", err))
+	}
+	orders, answers := s.checkBatch(b)
+	if answers == nil {
+		answers = settleBatch(orders, func(o order) answer { return s.settle(ctx, o) })
+	}
+	var acks []string
+	for i, o := range orders {
+		acks = append(acks, s.ack(logger, o.message, answers[i]))
+	}
+	return b.wrap(acks)
+}
+
+// checkBatch refuses every message if any is unfit. That one's patient may be unknown, so any other might depend on it.
+func (s *server) checkBatch(b *batch) (_ []order, refusals []answer) {
+	orders := make([]order, len(b.payloads))
+	unfit := map[int]answer{}
+	first := len(orders)
+	for i, payload := range b.payloads {
+		var refusal *answer
+		orders[i], refusal = s.check(payload)
+		if refusal != nil {
+			unfit[i] = *refusal
+			first = min(first, i)
+		}
+	}
+	if len(unfit) == 0 {
+		return orders, nil
+	}
+	for i := range orders {
+		refusal, isUnfit := unfit[i]
+		if !isUnfit {
+			refusal = refuse(codeSegment, "none of the batch was taken, because its message %d is refused", first+1)
+		}
+		refusals = append(refusals, refusal)
+	}
+	return orders, refusals
+}
+
+// settleBatch takes each patient's orders in turn, as far as the first that is not accepted: a dispense must not land without its order.
+// Once the log has failed to answer, it begins no other order, or the sender would wait out a timeout for each.
+func settleBatch(orders []order, settle func(order) answer) []answer {
+	answers := make([]answer, len(orders))
+	var logFailed atomic.Bool
+	var patients errgroup.Group
+	patients.SetLimit(batchPatientsAtOnce)
+	for _, indexes := range byPatient(len(orders), func(i int) string { return orders[i].key }) {
+		patients.Go(func() error {
+			refused := 0 // the number, from 1, of the patient's message that was refused
+			for _, i := range indexes {
+				switch {
+				case refused > 0:
+					answers[i] = refuse(codeSegment, "it was not tried, because message %d of the batch is about the same patient, and is refused", refused)
+					continue
+				case logFailed.Load():
+					answers[i] = sendAgain("it was not tried, because the log did not settle another message of the batch")
+					continue
+				}
+				answers[i] = settle(orders[i])
+				switch answers[i].status {
+				case "AE":
+					refused = i + 1
+				case "AR":
+					logFailed.Store(true)
+				}
+			}
+			return nil
+		})
+	}
+	_ = patients.Wait() // none returns an error
+	return answers
+}
+
+// byPatient sorts the indexes of some messages into a list for each patient. Both levels keep the messages' order.
+func byPatient(messages int, patient func(index int) string) (lists [][]int) {
+	listOf := map[string]int{}
+	for i := range messages {
+		list, known := listOf[patient(i)]
+		if !known {
+			list = len(lists)
+			listOf[patient(i)] = list
+			lists = append(lists, nil)
+		}
+		lists[list] = append(lists[list], i)
+	}
+	return lists
+}
+
+// wrap puts acknowledgements in an envelope like the batch's own.
+func (b *batch) wrap(acks []string) string {
+	text := envelopeReply("BHS", b.header) + strings.Join(acks, "") + fmt.Sprintf("BTS|%d\r", len(acks))
+	if b.fileHeader == nil {
+		return text
+	}
+	return envelopeReply("FHS", b.fileHeader) + text + "FTS|1\r"
+}
+
+func envelopeReply(name string, header message) string {
+	return fmt.Sprintf("%s||||%s|%s\r", header.replyHeader(name), newControlID(), header.header(envelopeControlID))
+}

@@ -1,0 +1,91 @@
+package mllp
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+const (
+	batchHeader = "BHS|^~\\&|CPOE|NORTH\r"
+	anOrder     = "MSH|^~\\&|CPOE|NORTH|||20270104||RDE^O11|17|P|2.5\rPID|||ann\r"
+)
+
+func TestABatchThatIsCutShortAnywhereIsRefused(t *testing.T) {
+	whole := "FHS|^~\\&\r" + batchHeader + anOrder + anOrder + "BTS|2\rFTS"
+	for end := range len(whole) + 1 {
+		_, err := parseBatch([]byte(whole[:end]))
+		if (err == nil) != (end == len(whole)) {
+			t.Errorf("with %d of %d bytes, the error is %v", end, len(whole), err)
+		}
+	}
+}
+
+func TestABatchsEnvelope(t *testing.T) {
+	full := batchHeader + strings.Repeat(anOrder, maxBatchMessages)
+	for frame, why := range map[string]string{
+		batchHeader + "BTS|0\r":                                    "",
+		batchHeader + anOrder + "BTS\r":                            "",
+		"FHS|^~\\&\r" + full + "BTS\rFTS\r":                        "",
+		full + anOrder + "BTS\r":                                   "at most 1000 messages",
+		batchHeader + anOrder + "BTS|2\r":                          "it has 1 messages",
+		batchHeader + "RXE||warfarin\r" + anOrder + "BTS\r":        "belongs to no message",
+		batchHeader + anOrder + "BTS\rRXE||warfarin\r":             "belongs to no message",
+		batchHeader + anOrder + "BTS\r" + anOrder:                  "one to a frame",
+		strings.Repeat(batchHeader+anOrder+"BTS\r", 2):             "one to a frame",
+		"BHSX\r" + batchHeader + anOrder + "BTS\r":                 "one to a frame",
+		batchHeader + anOrder + "NTE|\x1c\r" + anOrder + "BTS|2\r": "framing byte",
+		"BHS|$~\\&\r" + anOrder + "BTS\r":                          "standard delimiters",
+	} {
+		_, err := parseBatch([]byte(frame))
+		if (err == nil) != (why == "") || !strings.Contains(fmt.Sprint(err), why) {
+			t.Errorf("for %.200q the error is %v, want %q", frame, err, why)
+		}
+	}
+}
+
+// Every byte of a batch that is taken is in its envelope, or unchanged in one of its messages.
+func FuzzParseBatch(f *testing.F) {
+	f.Add([]byte(batchHeader + anOrder + strings.ReplaceAll(anOrder, "\r", "\r\n") + "BTS|2\r"))
+	f.Add([]byte("FHS|^~\\&\r" + batchHeader + anOrder + "BTS\rFTS"))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		b, err := parseBatch(frame)
+		if err != nil {
+			return
+		}
+		messages := bytes.Join(b.payloads, nil)
+		envelope := split(string(bytes.Replace(frame, messages, nil, 1)))
+		if !bytes.Contains(frame, messages) || len(envelope) != 2+2*len(b.fileHeader) {
+			t.Errorf("%q is taken as %q", frame, b.payloads)
+		}
+	})
+}
+
+func TestNoOrderOfABatchPassesOneThatWasNotAccepted(t *testing.T) {
+	for _, failure := range []string{"AE", "AR"} {
+		var orders []order
+		for _, text := range []string{"ann order", "bob order", "ann fails", "bob dispense", "ann dispense"} {
+			orders = append(orders, order{key: text[:3], payload: []byte(text)})
+		}
+		var mu sync.Mutex
+		tried := map[string][]string{}
+		answers := settleBatch(orders, func(o order) answer {
+			mu.Lock()
+			defer mu.Unlock()
+			tried[o.key] = append(tried[o.key], string(o.payload))
+			if string(o.payload) == "ann fails" {
+				return answer{status: failure}
+			}
+			return answer{status: "AA"}
+		})
+		if !slices.Equal(tried["ann"], []string{"ann order", "ann fails"}) || answers[4].status != failure {
+			t.Errorf("after %s, it tried %q and answered %+v", failure, tried["ann"], answers[4])
+		}
+		if failure == "AE" && !slices.Equal(tried["bob"], []string{"bob order", "bob dispense"}) {
+			t.Errorf("of another patient's orders it tried %q", tried["bob"])
+		}
+	}
+}

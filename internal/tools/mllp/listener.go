@@ -1,0 +1,120 @@
+package mllp
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strings"
+	"time"
+
+	"example.com/kestrel/client"
+)
+
+// controlIDLetters is the most that MSH-10 holds before version 2.7.
+const controlIDLetters = 20
+
+// deliveryID is the control id under which an entry is delivered. Senders' ids can clash, by chance or on purpose,
+// and a listener would take the second message for a repeat. This id is the entry's position, which no
+// sender chooses, and then a hash that tells it from what another log or era had there.
+func deliveryID(e *client.Entry) string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %d %s", e.Origin, e.System, e.Writer, e.Sequence, e.Payload))
+	return fmt.Sprintf("%d-%s", e.Position, base32.StdEncoding.EncodeToString(hash[:]))[:controlIDLetters]
+}
+
+// forDelivery returns an entry's message with the bridge's own control id. It empties the other fields of MSH that
+// govern the exchange and not the order, so that no sender can tell the listener not to answer.
+func forDelivery(m message, e *client.Entry) string {
+	fields := strings.Split(m[0], "|")
+	for len(fields) < mshControlID {
+		fields = append(fields, "")
+	}
+	fields[mshControlID-1] = deliveryID(e)
+	for _, field := range []int{mshSequence, mshAcceptAck, mshApplicationAck} {
+		if field <= len(fields) {
+			fields[field-1] = ""
+		}
+	}
+	return strings.Join(fields, "|") + string(e.Payload[len(m[0]):])
+}
+
+var forgedPlace = regexp.MustCompile(`[\r\n]+ZKR\b[^\r\n]*`)
+
+// annotate ends a message with the given ZKR segment, and removes any that its sender wrote.
+func annotate(text, place string) string {
+	return strings.TrimRight(forgedPlace.ReplaceAllString(text, ""), "\r\n") + "\r" + place + "\r"
+}
+
+// errNoConnection is a failure that no message can have caused.
+var errNoConnection = errors.New("no connection")
+
+// A listenerConn is the connection to the listener, which is made when it is needed.
+type listenerConn struct {
+	dial      func(context.Context) (net.Conn, error)
+	reconnect bool
+	conn      net.Conn
+	reader    *bufio.Reader
+}
+
+// send returns nil once the listener has accepted the message.
+func (l *listenerConn) send(ctx context.Context, text string) error {
+	if l.conn == nil {
+		dialling, cancel := context.WithTimeout(ctx, frameTimeout)
+		defer cancel()
+		conn, err := l.dial(dialling)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errNoConnection, err)
+		}
+		l.conn = conn
+		l.reader = bufio.NewReader(conn)
+	}
+	status, err := l.exchange(ctx, text)
+	if err != nil || status == "CA" || l.reconnect { // an AA may follow a CA
+		l.hangUp() // so that a late answer is not taken for the next one
+	}
+	return err
+}
+
+func (l *listenerConn) exchange(ctx context.Context, text string) (status string, _ error) {
+	conn := l.conn
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	_ = conn.SetDeadline(time.Now().Add(frameTimeout))
+	if err := writeFrame(conn, text); err != nil {
+		return "", err
+	}
+	if err := awaitFrame(l.reader); err != nil {
+		return "", err
+	}
+	reply, err := readFrame(l.reader, nil)
+	if err != nil {
+		return "", err
+	}
+	return checkAck(reply, split(text).header(mshControlID))
+}
+
+func checkAck(reply []byte, controlID string) (status string, _ error) {
+	ack, _ := parse(reply)
+	msa := ack.segments("MSA")
+	if len(msa) != 1 || piece(msa[0], "|", 2) != controlID {
+		return "", errors.New("its answer is not an acknowledgement of this message")
+	}
+	status = piece(msa[0], "|", 1)
+	switch status {
+	case "AA", "CA":
+		return status, nil
+	case "AE", "AR", "CE", "CR":
+		return "", fmt.Errorf("it answered %s", status) // its reason may name the patient
+	}
+	return "", errors.New("its answer has an unknown acknowledgement code")
+}
+
+func (l *listenerConn) hangUp() {
+	if l.conn != nil {
+		_ = l.conn.Close()
+		l.conn = nil
+	}
+}

@@ -1,0 +1,172 @@
+package mllp
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/ledger"
+)
+
+// sendQueued delivers the queue in groups, and moves the cursor over the entries that are not wanted.
+func (d *delivery) sendQueued(ctx context.Context) error {
+	for ctx.Err() == nil {
+		readTo := ledger.Position(d.readTo.Load()) // before the queue is looked at, or a message could slip in below it
+		queued := d.takeQueued()
+		for group := range slices.Chunk(queued, d.groupSize()) {
+			err := d.sendGroup(ctx, group)
+			if err != nil {
+				return err
+			}
+		}
+		if len(queued) > 0 {
+			continue
+		}
+		err := d.passOver(readTo)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-d.read:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// takeQueued empties the queue, so that the reader is not woken for each message. It waits for no more.
+func (d *delivery) takeQueued() []outgoing {
+	queued := make([]outgoing, len(d.queue))
+	for i := range queued {
+		queued[i] = <-d.queue
+	}
+	return queued
+}
+
+// groupSize is one for one connection, so that the log's order is kept.
+func (d *delivery) groupSize() int {
+	if len(d.listeners) == 1 || d.tooManyWait() {
+		return 1
+	}
+	return cap(d.queue)
+}
+
+func (d *delivery) tooManyWait() bool { return d.undelivered.waiting.Load() >= maxWaiting }
+
+// sendGroup moves the cursor past a group once each of its messages is accepted or waiting.
+func (d *delivery) sendGroup(ctx context.Context, group []outgoing) error {
+	err := d.passOver(group[0].position)
+	if err != nil {
+		return err
+	}
+	err = d.deliverByPatient(ctx, group)
+	if err != nil {
+		return err
+	}
+	d.cursor.Next = group[len(group)-1].position + 1
+	err = d.saveCursor()
+	if err != nil || !d.tooManyWait() {
+		return err
+	}
+	select {
+	case <-d.retried:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// passOver moves the cursor over entries that are not wanted. Reading those again does no harm, so it seldom writes the file.
+func (d *delivery) passOver(next ledger.Position) error {
+	if next <= d.cursor.Next {
+		return nil
+	}
+	d.cursor.Next = next
+	if time.Since(d.savedAt) > syncEvery {
+		return d.saveCursor()
+	}
+	d.next.Store(uint64(next))
+	return nil
+}
+
+func (d *delivery) saveCursor() error {
+	_, err := d.cursorFile.WriteAt(d.cursor.encode(), 0)
+	if err != nil {
+		return err
+	}
+	d.savedAt = time.Now()
+	d.next.Store(uint64(d.cursor.Next))
+	return nil
+}
+
+// deliverByPatient gives all of one patient's messages to one connection, in order.
+func (d *delivery) deliverByPatient(ctx context.Context, group []outgoing) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(group) == 1 { // which needs no goroutine
+		return d.deliver(ctx, &d.listeners[0], group[0])
+	}
+	patients := byPatient(len(group), func(i int) string { return patientOf(group[i].name) })
+	idle := make(chan *listenerConn, len(d.listeners))
+	for i := range d.listeners {
+		idle <- &d.listeners[i]
+	}
+	senders, ctx := errgroup.WithContext(ctx)
+	for _, indexes := range patients {
+		listener := <-idle
+		senders.Go(func() error {
+			defer func() { idle <- listener }()
+			for _, i := range indexes {
+				err := d.deliver(ctx, listener, group[i])
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return senders.Wait()
+}
+
+// deliver returns nil once a new message is accepted or waiting. It waits for as long as the listener takes no connection.
+func (d *delivery) deliver(ctx context.Context, listener *listenerConn, m outgoing) error {
+	held, err := d.holdBehindEarlier(m)
+	if held {
+		return err
+	}
+	tries := 0
+	again := func(err error) bool {
+		if errors.Is(err, errNoConnection) {
+			return true
+		}
+		tries++
+		return tries < maxTries && !errors.Is(err, os.ErrDeadlineExceeded) // silence has held up the rest for long enough
+	}
+	err = d.retry(ctx, "the listener has not taken a message", again, func(ctx context.Context) error { return listener.send(ctx, m.text) })
+	switch {
+	case err == nil:
+		d.delivered.Add(1)
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	}
+	d.Logger.Warn("a message waits, and its patient's later ones will wait behind it",
+		"position", uint64(m.position), "error", err, "folder", d.undelivered.waitingDir)
+	d.groupMu.Lock()
+	defer d.groupMu.Unlock()
+	d.failures[m.name] = failure{delivered: d.delivered.Load()}
+	return d.undelivered.add(m.name, m.text)
+}
+
+// holdBehindEarlier makes a message wait if one of its patient's does, so that a cancellation does not overtake its order.
+func (d *delivery) holdBehindEarlier(m outgoing) (held bool, _ error) {
+	d.groupMu.Lock()
+	defer d.groupMu.Unlock()
+	if !d.undelivered.patients[patientOf(m.name)] {
+		return false, nil
+	}
+	return true, d.undelivered.add(m.name, m.text)
+}

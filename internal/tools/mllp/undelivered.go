@@ -1,0 +1,97 @@
+package mllp
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"example.com/kestrel/client"
+)
+
+// undelivered is the two folders of messages that the listener has not taken. A person may move or remove their files at any time.
+// Each file is one message, exactly as it is sent. Its name is POSITION-PATIENT.hl7, so names sort in the log's order.
+type undelivered struct {
+	waitingDir, givenUpDir string
+	patients               map[string]bool // those with a message waiting
+	waiting, givenUp       atomic.Uint64   // how many files each folder has
+}
+
+func (u *undelivered) open(cursorFile string) error {
+	u.waitingDir = cursorFile + ".waiting"
+	u.givenUpDir = cursorFile + ".given-up"
+	if err := errors.Join(os.MkdirAll(u.waitingDir, 0o700), os.MkdirAll(u.givenUpDir, 0o700)); err != nil {
+		return err
+	}
+	_, err := u.scan()
+	return err
+}
+
+// fileName hashes the key, which may hold any character.
+func fileName(e *client.Entry) string {
+	hash := sha256.Sum256([]byte(e.Key))
+	return fmt.Sprintf("%016d-%x.hl7", e.Position, hash[:16])
+}
+
+func positionOf(name string) string { return cmp.Or(strings.TrimLeft(piece(name, "-", 0), "0"), "0") }
+func patientOf(name string) string  { return piece(name, "-", 1) }
+
+// scan reads both folders again, and returns the names of the waiting messages in order.
+func (u *undelivered) scan() ([]string, error) {
+	waiting, err := messagesIn(u.waitingDir)
+	if err != nil {
+		return nil, err
+	}
+	givenUp, err := messagesIn(u.givenUpDir)
+	if err != nil {
+		return nil, err
+	}
+	u.patients = map[string]bool{}
+	for _, name := range waiting {
+		u.patients[patientOf(name)] = true
+	}
+	u.waiting.Store(uint64(len(waiting)))
+	u.givenUp.Store(uint64(len(givenUp)))
+	return waiting, nil
+}
+
+func messagesIn(dir string) (names []string, _ error) {
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		if strings.HasSuffix(file.Name(), ".hl7") {
+			names = append(names, file.Name())
+		}
+	}
+	return names, err
+}
+
+// add returns once the message is synced, so the cursor may pass it.
+func (u *undelivered) add(name, text string) error {
+	u.patients[patientOf(name)] = true
+	u.waiting.Add(1)
+	return replaceFile(filepath.Join(u.waitingDir, name), []byte(text))
+}
+
+func (u *undelivered) read(name string) (string, error) {
+	text, err := os.ReadFile(filepath.Join(u.waitingDir, name)) //nolint:gosec // the name is from that folder
+	return string(text), err
+}
+
+func (u *undelivered) remove(name string) error {
+	if err := os.Remove(filepath.Join(u.waitingDir, name)); err != nil {
+		return err
+	}
+	return syncFolder(u.waitingDir)
+}
+
+// giveUp syncs the move. Undone by a power loss, it would send the message after its patient's later ones.
+func (u *undelivered) giveUp(name string) error {
+	if err := os.Rename(filepath.Join(u.waitingDir, name), filepath.Join(u.givenUpDir, name)); err != nil {
+		return err
+	}
+	return errors.Join(syncFolder(u.givenUpDir), syncFolder(u.waitingDir))
+}

@@ -1,0 +1,148 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// A certificate does not show that a block is in the log, and a survivor may hold one that is not.
+// So a plan has only blocks that hashes link to its base, and the base is on the branch that the folders end on.
+// With no folder, that is the branch on which the archive gets to the latest round.
+
+// chooseBranch finds the last block of the branch to keep.
+func (s *Survivors) chooseBranch(ctx context.Context) error {
+	for _, f := range s.folders {
+		s.linker.Local = append(s.linker.Local, f.Header)
+	}
+	s.last = s.Top
+	if s.archive == nil {
+		return nil
+	}
+	s.linker.Reader = s.archive.reader
+	highest, err := s.archive.reader.Last(ctx)
+	if err != nil || highest == nil {
+		return err
+	}
+	if err := s.noteLongerBranch(ctx, highest); err != nil {
+		return err
+	}
+	apart, err := s.apart(ctx, highest)
+	if err != nil {
+		return err
+	}
+	if apart {
+		s.Rival = highest
+		if highest.Height > s.Top.Height {
+			s.Top = *highest // so that the operator is told how much is given up
+		}
+		s.linker.KeepTo(new(s.last))
+		highest, err = s.archive.reader.Last(ctx)
+	}
+	if highest != nil && highest.Height > s.last.Height {
+		s.last = *highest
+	}
+	if s.last.Height > 0 {
+		s.linker.KeepTo(&s.last)
+	}
+	return err
+}
+
+// noteLongerBranch raises Top if the archive has a branch of an earlier round that goes further than its last block.
+func (s *Survivors) noteLongerBranch(ctx context.Context, last *ledger.Header) error {
+	height, err := s.archive.reader.Top(ctx)
+	if err != nil || height <= max(last.Height, s.Top.Height) {
+		return err
+	}
+	p, err := s.archive.reader.Find(ctx, height, archive.EvidenceOnly)
+	if err == nil && p.Proposal(height).End() > max(last.End(), s.Top.End()) {
+		s.Top = p.Proposal(height).Header
+	}
+	return err
+}
+
+// apart reports whether a block is shown to be off the branch that is kept.
+func (s *Survivors) apart(ctx context.Context, block *ledger.Header) (bool, error) {
+	if s.last.Height == 0 {
+		return false, nil
+	}
+	return s.linker.Apart(ctx, block, &s.last)
+}
+
+// wholeOnBranch is [folder.whole], without the runs that the folder's node has left behind on another branch.
+func (s *Survivors) wholeOnBranch(ctx context.Context, f *folder, within blockstore.Range) (whole blockstore.Ranges, _ error) {
+	for _, run := range f.whole(within) {
+		top, err := f.Header(run.High)
+		if err != nil {
+			continue // it is damaged
+		}
+		apart, err := s.apart(ctx, top)
+		if err != nil {
+			return nil, err
+		} else if !apart {
+			whole = append(whole, run)
+		}
+	}
+	return whole, nil
+}
+
+// link gives the plan the headers that lead from its base to each of its earlier spans.
+func (s *Survivors) link(ctx context.Context, p *Plan) error {
+	above := p.Base()
+	var linked []ledger.Span
+	for _, span := range slices.Backward(p.Earlier) {
+		last := &span.Blocks[len(span.Blocks)-1].Header
+		if last.Height >= above.Height { // spans may overlap
+			above = p.Base()
+		}
+		way, err := s.linker.Descend(ctx, above, last.Height)
+		unlinked, isUnlinked := errors.AsType[*archive.UnlinkedError](err)
+		switch {
+		case isUnlinked && s.declaring:
+			s.lose(span.Blocks[0].Height)
+			s.lose(unlinked.Height)
+			continue
+		case isUnlinked:
+			return errHole{unlinked.Height}
+		case err != nil:
+			return err
+		case *way[len(way)-1] != *last:
+			return fmt.Errorf("the survivors disagree about block %d", last.Height)
+		}
+		for i := 1; i < len(way)-1; i++ {
+			p.Links = append(p.Links, *way[i])
+		}
+		linked = append(linked, span)
+		above = &span.Blocks[0].Header
+	}
+	slices.Reverse(linked)
+	p.Earlier = linked
+	return nil
+}
+
+// checkLinks requires that every block of the plan is its base, or an ancestor of it.
+func (p *Plan) checkLinks() error {
+	headers := ledger.Headers{}
+	for i := range p.Links {
+		headers[p.Links[i].Hash()] = &p.Links[i]
+	}
+	var blocks []*ledger.Block
+	for _, span := range slices.Concat(p.Earlier, p.Spans) {
+		blocks = append(blocks, span.Blocks...)
+	}
+	for _, b := range blocks {
+		headers[b.Hash()] = &b.Header
+	}
+	ancestors := headers.Ancestry(p.Recovery.Signed.Base.Hash)
+	for _, b := range blocks {
+		if !ancestors[b.Hash()] {
+			return fmt.Errorf("its block %d is of another branch", b.Height)
+		}
+	}
+	return nil
+}

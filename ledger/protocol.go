@@ -1,0 +1,29 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A Protocol is a version of all that nodes must agree on: their messages, the control records and the
+// replicated state. A log is at one version, which only rises. No rule for receipts or proofs depends on it.
+type Protocol uint8
+
+const (
+	// FirstProtocol is the version at which every log begins. The lower numbers were never released.
+	FirstProtocol Protocol = 5
+	// LatestProtocol is the highest version that this program has. It has every one from the first.
+	LatestProtocol Protocol = 5
+)
+
+// ErrOldProgram reports a protocol version that is later than this program's.
+var ErrOldProgram = errors.New("this program is too old")
+
+// Check requires that the version is not beyond this program.
+func (p Protocol) Check() error {
+	if p > LatestProtocol {
+		return fmt.Errorf("%w: the log has been switched to protocol version %d, and this program goes up to %d: install a release that has version %[2]d",
+			ErrOldProgram, p, LatestProtocol)
+	}
+	return nil
+}
