@@ -40,7 +40,7 @@ func TestOldListsAloneDoNotDenyTheOnlyNode(t *testing.T) {
 	})
 	f.dial(client.Options{Node: "n2"})
 
-	_, err := client.Dial(deadline(t), f.profile, client.Options{Node: "n9", DialContext: dialFake})
+	_, err := client.Dial(deadline(t), f.profile, client.Options{Node: "n9", DialContext: f.dialNode})
 	wantError(t, err, client.ErrInvalid, false, false)
 }
 
