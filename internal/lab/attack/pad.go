@@ -32,6 +32,8 @@ const (
 	padBytes        = 2 << 20
 	maxLineageBytes = 256 << 10 // a dozen honest rounds take a tenth of this
 
+	campaignTime = 2 * time.Second
+
 	churnTries = 100
 	churnBurst = 32 // rounds that one leader may open at once; after that, one a second
 )
@@ -88,9 +90,16 @@ func playPad(ctx context.Context, s *Scene) error {
 		}
 		return !padded
 	}})
-	reopen(rogue)
-	if err := rogue.Await(ctx, "it has sent the charter", func(*paxos.Status) bool { return padded }); err != nil {
-		return err
+	// On a busy machine a campaign may be given up, or lose to another node's. So the rogue stands until it opens a round.
+	for sent := false; !sent; {
+		reopen(rogue)
+		soon, cancel := context.WithTimeout(ctx, campaignTime)
+		err := rogue.Await(soon, "it has sent the charter", func(*paxos.Status) bool { return padded })
+		cancel()
+		sent = err == nil
+		if !sent && ctx.Err() != nil {
+			return err
+		}
 	}
 	lineage, err := lineageNow(ctx, s)
 	bytes := 0

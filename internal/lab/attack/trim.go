@@ -14,9 +14,10 @@ import (
 
 func init() {
 	register(Attack{
-		Name:  "trim",
-		Story: "a leader records that the whole log may be discarded, though every other node is set to keep it",
-		Play:  playTrim,
+		Name:     "trim",
+		Story:    "a leader records that the whole log may be discarded, though every other node is set to keep it",
+		Lockstep: true,
+		Play:     playTrim,
 		WithoutFix: []plant.Edit{
 			{File: "internal/consensus/state/deed.go", Old: "if len(witnesses) < enough {", New: "if len(witnesses) < min(1, enough) {"},
 		},
@@ -28,7 +29,11 @@ func playTrim(ctx context.Context, s *Scene) error {
 	if err != nil {
 		return err
 	}
-	if err := rogue.Lead(ctx); err != nil {
+	clocks := newLockstep(ctx, s, rogue)
+	hearAll := func(ledger.Key, paxos.Message) bool { return true }
+	sayAll := func(*paxos.Envelope) bool { return true }
+	rogue.Play(clocks.wrap(liar.Tricks{Hear: hearAll, Say: sayAll}))
+	if err := clocks.begin(ctx, "n1", "n2", "n3", "n4"); err != nil {
 		return err
 	}
 	status := rogue.Status()
@@ -44,13 +49,13 @@ func playTrim(ctx context.Context, s *Scene) error {
 		}
 		return true
 	}
-	rogue.Play(liar.Tricks{Hear: hear})
+	rogue.Play(clocks.wrap(liar.Tricks{Hear: hear, Say: sayAll}))
 	rogue.Send(&paxos.Petition{Round: round, Deed: deed}, status.Charter.Acceptors.Nodes()...)
 	if err := rogue.Await(ctx, "some more blocks are committed", func(s *paxos.Status) bool { return s.Committed.Height > height+20 }); err != nil {
 		return err
 	}
 
-	rogue.Play(liar.Tricks{Say: func(e *paxos.Envelope) bool {
+	rogue.Play(clocks.wrap(liar.Tricks{Hear: hearAll, Say: func(e *paxos.Envelope) bool {
 		if m, ok := e.Message.(*paxos.Propose); ok {
 			if proposed++; proposed == 1 {
 				s.Say("n5 puts the trim in its next block, with %d witnesses", len(trim.Witnesses))
@@ -59,11 +64,12 @@ func playTrim(ctx context.Context, s *Scene) error {
 			return proposed == 1
 		}
 		return true
-	}})
+	}}))
 	if err := rogue.Await(ctx, "the trim is proposed", func(*paxos.Status) bool { return proposed > 0 }); err != nil {
 		return err
 	}
 	pause(ctx, settleFor)
+	clocks.end()
 	rogue.Close() // whoever leads next builds on the trim, if the acceptors have taken it
 	actions, _, err := s.Operator.Actions(ctx)
 	for _, a := range actions {
