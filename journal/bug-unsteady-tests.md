@@ -1,0 +1,18 @@
+# Tests that failed only now and then
+
+**How it showed.** CI refused two large changes, each for one test. An independent check then found more, and forced each to happen.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestReadOfDiscardedEntriesNamesTheFirstAvailable` read `"abcdefgh"` | Only the first node said "discarded". A reader rightly leaves a node that is silent for 300 ms, and the others had the entries. Holding the first node up gave the same words every time. The client was right: those entries were the log's | The others are silent, and the test waits until the first is known to be a member. A second case holds it up for a second |
+| `TestReadNeverCrossesToAnotherBranch` | The same | The same silence |
+| `TestACrashDuringADropLeavesNoDamage` | Two goroutines called the test's hook with no lock | `vfs.Mem.CrashesDuring` has the lock |
+| Tests that kill a fake node | Its port could go to another test's node, with the same keys | No address is given twice in a process, and a killed one is refused |
+| `TestAGatewaysUpstream…` | The fake's list did not say which node was a gateway, so one slow call lost it its place for good | It says so, as the real server does |
+| The attacks `frame`, `jam` and `ghost-…` | The nodes rightly replace a rogue that a busy machine holds up, and the script then waited in vain | The nodes' clocks wait for the rogue (`attack/lockstep.go`) |
+| The attacks `trim` and `pad` (by reading) | The same | `trim` uses the lockstep. `pad` stands again until it opens a round. Each still does its harm with its fix out |
+
+One case was the product's: the archive's nodes waited out an idle liar one after another, which took 8.35 s against a limit of 8. The fixed rota replaced that code.
+With the first lie placed at ten different instants, it now takes 6.3 to 6.6 s.
+
+**Cost.** None. No limit, workload or seed changed.
