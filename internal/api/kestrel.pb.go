@@ -317,7 +317,8 @@ type Failure struct {
 	FirstPosition uint64 `protobuf:"varint,4,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// With REASON_CONDITION_FAILED: the position of the entry that won. Unset if the mark was too old or bad.
 	ConflictPosition *uint64 `protobuf:"varint,5,opt,name=conflict_position,json=conflictPosition,proto3,oneof" json:"conflict_position,omitempty"`
-	// With REASON_CONDITION_FAILED: the JSON document that `kestrel verify` reads.
+	// With REASON_CONDITION_FAILED: the JSON document that `kestrel verify` reads. A gRPC call's error leaves out
+	// one that would not fit in its trailers. To get it, send the entry again with AppendBatch.
 	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -409,7 +410,8 @@ type AppendRequest struct {
 	Payload []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Optional; needs a key. The entry takes a position only if no entry with its key is at or
 	// after this mark: the log's length as of the read that the caller decided on, as text.
-	UnchangedSince string `protobuf:"bytes,5,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	// For no condition, leave it out: an empty mark is invalid, and so is null.
+	UnchangedSince *string `protobuf:"bytes,5,opt,name=unchanged_since,json=unchangedSince,proto3,oneof" json:"unchanged_since,omitempty"`
 	// Include the lineage in the receipt or the refusal, so that genesis alone can check it.
 	WithLineage bool `protobuf:"varint,6,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
 	// Optional. The link of the writer's entries before this one, as sixteen hexadecimal digits: see docs/api.md.
@@ -478,8 +480,8 @@ func (x *AppendRequest) GetPayload() []byte {
 }
 
 func (x *AppendRequest) GetUnchangedSince() string {
-	if x != nil {
-		return x.UnchangedSince
+	if x != nil && x.UnchangedSince != nil {
+		return *x.UnchangedSince
 	}
 	return ""
 }
@@ -4273,15 +4275,16 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x120\n" +
 	"\x11conflict_position\x18\x05 \x01(\x04H\x00R\x10conflictPosition\x88\x01\x01\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusalB\x14\n" +
-	"\x12_conflict_position\"\xcf\x01\n" +
+	"\x12_conflict_position\"\xe8\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
-	"\apayload\x18\x04 \x01(\fR\apayload\x12'\n" +
-	"\x0funchanged_since\x18\x05 \x01(\tR\x0eunchangedSince\x12!\n" +
+	"\apayload\x18\x04 \x01(\fR\apayload\x12,\n" +
+	"\x0funchanged_since\x18\x05 \x01(\tH\x00R\x0eunchangedSince\x88\x01\x01\x12!\n" +
 	"\fwith_lineage\x18\x06 \x01(\bR\vwithLineage\x12\x12\n" +
-	"\x04link\x18\a \x01(\tR\x04link\"F\n" +
+	"\x04link\x18\a \x01(\tR\x04linkB\x12\n" +
+	"\x10_unchanged_since\"F\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\"\x97\x01\n" +
@@ -4780,6 +4783,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 		return
 	}
 	file_kestrel_v1_kestrel_proto_msgTypes[0].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[40].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[41].OneofWrappers = []any{}

@@ -37,7 +37,7 @@ func (s *server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 			err = write()
 		}
 		if o.GetFailure() != nil {
-			return wireFailure(o.Failure)
+			return wireFailure(fitTrailers(ctx, o.Failure))
 		}
 		res.Position, res.Receipt = o.GetPosition(), o.GetReceipt()
 		return err
@@ -48,20 +48,34 @@ func (s *server) AppendBatch(ctx context.Context, req *api.AppendBatchRequest) (
 	if len(req.Entries) == 0 || len(req.Entries) > api.MaxBatchEntries {
 		return nil, wire(invalid("give 1 to %d entries", api.MaxBatchEntries))
 	}
-	conditional := map[string]bool{}
 	for i, e := range req.Entries {
 		if e.GetWithLineage() {
 			return nil, wire(invalid("entry %d: a batch gives no lineage: ask for it once, with Lineage", i))
-		} else if conditional[e.GetWriter()] && !req.PastConditions {
-			return nil, wire(invalid("entry %d would be appended even if its writer's condition before it failed: send it later, or set past_conditions", i))
 		}
-		conditional[e.GetWriter()] = e.GetUnchangedSince() != ""
+	}
+	if i := behindCondition(req.Entries); i >= 0 && !req.PastConditions {
+		return nil, wire(invalid("entry %d would be appended even if its writer's condition before it failed: send it later, or set past_conditions", i))
 	}
 	res := new(api.AppendBatchResponse)
 	return res, s.appendAll(ctx, req.Entries, func(entry *ledger.Entry, a *packer.Answer) error {
 		o, err := s.outcome(entry, a, req.WithReceipts, false)
 		res.Outcomes = append(res.Outcomes, o)
 		return err
+	})
+}
+
+// behindCondition returns the index of an entry that follows a conditional one of its writer, or -1.
+// The log takes a writer's entries by their sequence numbers, whatever their order in the request.
+func behindCondition(entries []*api.AppendRequest) int {
+	first := map[string]*api.AppendRequest{} // each writer's lowest conditional entry
+	for _, e := range entries {
+		if e.UnchangedSince != nil && (first[e.Writer] == nil || e.Sequence < first[e.Writer].Sequence) {
+			first[e.Writer] = e
+		}
+	}
+	return slices.IndexFunc(entries, func(e *api.AppendRequest) bool {
+		conditional := first[e.Writer]
+		return conditional != nil && e != conditional && e.Sequence >= conditional.Sequence
 	})
 }
 
@@ -97,8 +111,8 @@ func readEntry(ctx context.Context, req *api.AppendRequest, e *ledger.Entry) err
 		Origin: caller(ctx).Hospital, System: caller(ctx).Name,
 		Writer: req.GetWriter(), Sequence: req.GetSequence(), Key: req.GetKey(), Payload: req.GetPayload(),
 	}
-	if text := req.GetUnchangedSince(); text != "" {
-		mark, err := ledger.ParseMark(text)
+	if req.UnchangedSince != nil {
+		mark, err := ledger.ParseMark(*req.UnchangedSince)
 		if err != nil {
 			return invalid("unchanged_since: %w", err)
 		}

@@ -2,8 +2,11 @@ package server_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
@@ -68,7 +71,7 @@ func TestConditionalAppendWithPlainJSON(t *testing.T) {
 	c.post("Log/Append", conditional("a", 1, "0"), 200, `"position":"1"`)
 	for range 2 { // a resend gets the same answer
 		_, err := c.grpc().log.Append(t.Context(), &api.AppendRequest{
-			Writer: "b", Sequence: 1, Key: "patient 7", UnchangedSince: "0", Payload: []byte("warfarin"), WithLineage: true,
+			Writer: "b", Sequence: 1, Key: "patient 7", UnchangedSince: new("0"), Payload: []byte("warfarin"), WithLineage: true,
 		})
 		c.wantReason(err, api.Reason_REASON_CONDITION_FAILED)
 		var refusal ledger.Refusal
@@ -84,6 +87,49 @@ func TestConditionalAppendWithPlainJSON(t *testing.T) {
 	c.post("Log/Append", conditional("b", 3, "99"), 400, "REASON_CONDITION_FAILED", "beyond the end")
 	c.post("Log/Append", conditional("b", 4, "soon"), 400, "REASON_INVALID", "not a mark")
 	c.post("Log/Append", `{"writer":"b","sequence":4,"unchanged_since":"0","payload":"AAAA"}`, 400, "needs a key")
+}
+
+// A lookup that has another page gives an empty mark, and a script that finds none has null.
+func TestAMissingMarkIsNotAPlainAppend(t *testing.T) {
+	c := start(t).curl()
+	for _, mark := range []string{`"unchanged_since":""`, `"unchanged_since":null`, `"unchangedSince" : null`, `"unchanged\u005fsince":null`} {
+		entry := `{"writer":"w","sequence":1,"key":"patient 7","payload":"AAAA",` + mark + `}`
+		c.post("Log/Append", entry, 400, "not a mark")
+		c.post("Log/AppendBatch", `{"entries":[`+entry+`]}`, 400, "not a mark")
+	}
+	_, err := c.grpc().log.Append(t.Context(), &api.AppendRequest{Writer: "w", Sequence: 1, Key: "patient 7", UnchangedSince: new(""), Payload: []byte("5 mg")})
+	c.wantReason(err, api.Reason_REASON_INVALID)
+	c.post("Log/Append", `{"writer":"w","sequence":1,"key":"null","link":null,"payload":"AAAA"}`, 200, `"position":"0"`)
+}
+
+func TestABatchTakesNoEntryBehindAConditionInAnyOrder(t *testing.T) {
+	c := start(t).curl()
+	c.post("Log/Append", conditional("winner", 1, "0"), 200)
+	dispense := `{"writer":"a","sequence":2,"payload":"AAAA"}`
+	c.post("Log/AppendBatch", `{"entries":[`+dispense+`,`+conditional("a", 1, "0")+`]}`, 400, "entry 0", "past_conditions")
+	c.post("Log/Head", `{"fresh":true}`, 200, `"next_position":"1"`)
+}
+
+func TestAFailedConditionFitsInGRPCsTrailers(t *testing.T) {
+	const commonLimit = 8 << 10
+	c := start(t).grpc()
+	c.post("Log/Append", conditional("winner", 1, "0"), 200)
+	for size := 1; size < 1<<14; size += 500 {
+		loser := &api.AppendRequest{Writer: fmt.Sprint(size), Sequence: 1, Key: "patient 7", UnchangedSince: new("0"), Payload: make([]byte, size)}
+		_, err := c.log.Append(t.Context(), loser)
+		c.wantReason(err, api.Reason_REASON_CONDITION_FAILED)
+		failed, _ := errors.AsType[*connect.Error](err)
+		trailers := 0
+		for name, values := range failed.Meta() {
+			trailers += len(name) + len(values[0]) + 32 // as HTTP/2 counts
+		}
+		if trailers > commonLimit || api.FailureOf(err).ConflictPosition == nil {
+			t.Fatalf("an order of %d bytes is refused in %d bytes of trailers: %v", size, trailers, err)
+		}
+		again, err := c.log.AppendBatch(t.Context(), &api.AppendBatchRequest{Entries: []*api.AppendRequest{loser}})
+		c.must(err)
+		c.must(json.Unmarshal([]byte(again.GetOutcomes()[0].GetFailure().GetRefusal()), new(ledger.Refusal)))
+	}
 }
 
 func TestAppendBatch(t *testing.T) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -83,4 +84,18 @@ func wireFailure(failure *api.Failure) error {
 		wired.Meta().Set("Retry-After", "1")
 	}
 	return wired
+}
+
+// maxTrailerRefusalBytes keeps a failure, in base64, within the 8 KiB of trailers that common gRPC libraries allow.
+const maxTrailerRefusalBytes = 5000
+
+// fitTrailers leaves a large refusal out of a gRPC call's error. A library that
+// met too many trailers would report a broken call in place of the failed condition.
+func fitTrailers(ctx context.Context, failure *api.Failure) *api.Failure {
+	call, ok := connect.CallInfoForHandlerContext(ctx)
+	if ok && call.Peer().Protocol == connect.ProtocolGRPC && len(failure.Refusal) > maxTrailerRefusalBytes {
+		failure.Refusal = ""
+		failure.Message += "; the proof is too large for gRPC's trailers: send the entry again with AppendBatch to get it"
+	}
+	return failure
 }

@@ -2,17 +2,21 @@ package server
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/api"
 )
 
-// A jsonCodec differs from the usual one in three ways. It writes zeros, so that
+// A jsonCodec differs from the usual one in four ways. It writes zeros, so that
 // position 0 is there to be read. It refuses unknown fields, so that a misspelt
-// "fresh" is not a stale read. And its errors never quote a value, which may be
-// a payload.
+// "fresh" is not a stale read. It refuses a null mark, so that a missing value
+// is not a plain append. And its errors never quote a value, which may be a payload.
 type jsonCodec string
 
 // jsonFault matches the place of a fault, and then its field if it names one.
@@ -34,6 +38,35 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	}
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
 		return fmt.Errorf("want a JSON object of the request's fields, with bytes in base64 %s", jsonFault.FindString(err.Error()))
+	}
+	switch message.(type) {
+	case *api.AppendRequest, *api.AppendBatchRequest:
+		return refuseNullMarks(data)
+	}
+	return nil
+}
+
+// jsonMarks is the marks of an append or a batch, under both names that protojson takes.
+type jsonMarks struct {
+	Snake   json.RawMessage `json:"unchanged_since"`
+	Camel   json.RawMessage `json:"unchangedSince"`
+	Entries []jsonMarks     `json:"entries"`
+}
+
+// refuseNullMarks looks at the text, because protojson reads null as a field that was left out.
+func refuseNullMarks(data []byte) error {
+	const null = "null"
+	if !bytes.Contains(data, []byte(null)) {
+		return nil
+	}
+	var request jsonMarks
+	if json.Unmarshal(data, &request) != nil {
+		return errors.New("want a JSON object of the request's fields")
+	}
+	for _, marks := range append(request.Entries, request) {
+		if string(marks.Snake) == null || string(marks.Camel) == null {
+			return errors.New("unchanged_since is null, which is not a mark: give the as_of of a lookup's last page, or leave it out")
+		}
 	}
 	return nil
 }

@@ -140,8 +140,9 @@ class Client:
     def _append(self, entry, link, timeout):
         request = {
             "writer": entry.writer, "sequence": entry.sequence, "link": link or "", "key": entry.key,
-            "payload": base64.b64encode(entry.payload).decode(),
-            "unchanged_since": str(entry.condition or "")}
+            "payload": base64.b64encode(entry.payload).decode()}
+        if entry.condition is not None:
+            request["unchanged_since"] = str(entry.condition)
 
         def attempt(node, seconds):
             try:
