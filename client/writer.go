@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -50,6 +51,8 @@ type Writer struct {
 	restarts       int
 	unknown        []unsettled // whose outcomes are, since the writer stopped
 	resumeAt       Bookmark    // after the last entry with a result that may have used its sequence number
+
+	unheard unheard
 }
 
 // An unsettled is an entry to send again, and the link that it was sent with.
@@ -144,7 +147,7 @@ func (w *Writer) ID() string { return w.id }
 
 // Append sends one entry and waits for its verified receipt. The key may be
 // empty. If ctx ends after the entry was accepted, the error is
-// [ErrOutcomeUnknown]: the entry keeps its place, and the client goes on sending it.
+// [ErrOutcomeUnknown]: the entry keeps its place, and the client goes on sending it. [Writer.Resume] gives its result.
 func (w *Writer) Append(ctx context.Context, key string, payload []byte) (*ledger.Receipt, error) {
 	return w.append(ctx, w.entry(key, nil, payload))
 }
@@ -166,6 +169,7 @@ func (w *Writer) append(ctx context.Context, entry ledger.Entry) (*ledger.Receip
 	case r := <-results:
 		return r.value, r.err
 	case <-ctx.Done():
+		w.unheard.add(results, int64(len(entry.Payload)+pendingBytes))
 		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx))
 	}
 }
@@ -219,22 +223,41 @@ func (w *Writer) Flush(ctx context.Context) error {
 	return w.stopped
 }
 
-// Resume starts a writer again that a timeout or a failed condition has stopped. First it sends again the
-// entries that ended in [ErrOutcomeUnknown], and waits until done, which may be nil, has had the result of each.
-// Entries that ended in other errors added nothing and are not sent; later entries take their sequence numbers.
+// Resume settles the entries that ended in [ErrOutcomeUnknown], and starts a writer again that a timeout or a failed condition has stopped.
+// It waits until done, which may be nil, has had the result of each: of those that the client gave up on, which it sends again,
+// and of those whose caller's context ended first. Entries that ended in other errors added nothing and are not sent; later entries take their sequence numbers.
 //
-// If Resume fails with a retryable error, call it again. For a writer that has not stopped, it is Flush.
+// If Resume fails with a retryable error, call it again. If an entry that it settles took no position, it fails with
+// an error that is not retryable, such as [ErrConditionFailed]. To go on with the writer after that, call it again too.
 func (w *Writer) Resume(ctx context.Context, done func(*ledger.Receipt, error)) error {
-	if err := w.Flush(ctx); !errors.As(err, new(stopError)) || !isAny(err, ErrUnavailable, ErrConditionFailed) {
-		return err
-	}
 	if done == nil {
 		done = func(*ledger.Receipt, error) {}
 	}
-	if err := w.restart(ctx, done); err != nil {
+	err := w.Flush(ctx)
+	if err != nil && !errors.As(err, new(stopError)) {
 		return err
 	}
-	return w.Flush(ctx)
+	if failure := w.unheard.tell(done); failure != nil {
+		return failure
+	}
+	switch {
+	case errors.Is(err, ErrGap): // sending the later entries again would not bring the missing ones
+		return fmt.Errorf("a writer that has met a gap cannot go on, so make it again with ResumeWriterAt: %s", err.Error())
+	case !isAny(err, ErrUnavailable, ErrConditionFailed):
+		return err
+	}
+	err = w.restart(ctx, func(receipt *ledger.Receipt, err error) {
+		w.unheard.note(err) // for the next call, should this one's context end first
+		done(receipt, err)
+	})
+	if err != nil {
+		return err
+	}
+	err = w.Flush(ctx)
+	if err != nil && !errors.As(err, new(stopError)) {
+		return err
+	}
+	return cmp.Or(w.unheard.tell(done), err)
 }
 
 // restart queues the entries of unknown outcome before any other can be accepted.
