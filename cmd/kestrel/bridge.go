@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -73,6 +74,8 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		return cli.Usagef("--connections must be from 1 to %d", mllp.MaxDeliveryConnections)
 	case f.out.RetryEvery <= 0:
 		return cli.Usagef("--retry-every must be more than 0")
+	case slices.ContainsFunc(f.out.Types, func(text string) bool { return !mllp.ValidType(text) }):
+		return cli.Usagef("--type takes message types in capitals, such as RDE,RDS^O13: any other would match nothing")
 	}
 	secure, err := f.tlsConfig()
 	if err != nil {

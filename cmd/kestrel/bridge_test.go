@@ -142,6 +142,7 @@ func TestBridgeAnswers(t *testing.T) {
 	if found := c.run("", "lookup SECRET-ann --fresh").exits(cli.ExitDone).stdout; strings.Count(found, "warfarin") != 2 {
 		t.Errorf("the patient's key has:\n%s", found)
 	}
+	c.run("", "bridge mllp --deliver 192.0.2.1:2575 --cursor c --type rde").exits(cli.ExitUsage, "would match nothing")
 	c.run("", "bridge mllp --listen 0.0.0.0:0").exits(cli.ExitUsage, "not a loopback address")
 	c.run("", "bridge mllp --deliver 192.0.2.1:2575 --cursor c").exits(cli.ExitUsage, "not a loopback address")
 

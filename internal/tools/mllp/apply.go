@@ -63,6 +63,8 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeProcessing, "MSH-11 must be P, for production")
 	case m.fragment():
 		return unfit(codeSegment, "a message in fragments (MSH-14, DSC) is not taken: send it whole")
+	case placeInDoubt(payload):
+		return unfit(codeSegment, "a line begins with ZKR, and may be part of a field that holds a line feed: escape the line feed, or leave the line out")
 	}
 	var err error
 	o.key, err = m.patient(s.Authority)

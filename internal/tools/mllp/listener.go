@@ -2,6 +2,7 @@ package mllp
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
@@ -42,11 +43,24 @@ func forDelivery(m message, e *client.Entry) string {
 	return strings.Join(fields, "|") + string(e.Payload[len(m[0]):])
 }
 
-var forgedPlace = regexp.MustCompile(`[\r\n]+ZKR\b[^\r\n]*`)
+var (
+	// forgedPlace takes a line feed for the end of a segment too, as some listeners do.
+	forgedPlace = regexp.MustCompile(`[\r\n]+ZKR\b[^\r\n]*`)
+	lastLineEnd = regexp.MustCompile(`(\r[\r\n]*|\n+)$`)
+	loneFeed    = regexp.MustCompile(`[^\r\n]\n`)
+)
+
+// placeInDoubt reports whether [annotate] might cut a field: where carriage returns end the segments, a lone line feed is a field's text.
+func placeInDoubt(payload []byte) bool {
+	if !bytes.Contains(payload, []byte("ZKR")) || !bytes.Contains(payload, []byte("\r")) {
+		return false
+	}
+	return forgedPlace.Match(payload) && loneFeed.Match(payload)
+}
 
 // annotate ends a message with the given ZKR segment, and removes any that its sender wrote.
 func annotate(text, place string) string {
-	return strings.TrimRight(forgedPlace.ReplaceAllString(text, ""), "\r\n") + "\r" + place + "\r"
+	return lastLineEnd.ReplaceAllString(forgedPlace.ReplaceAllString(text, ""), "") + "\r" + place + "\r"
 }
 
 // errNoConnection is a failure that no message can have caused.

@@ -4,9 +4,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"example.com/kestrel/ledger"
@@ -80,6 +82,17 @@ func (m message) segments(name string) (found []string) {
 func (m message) code() string    { return piece(m.header(mshType), "^", 0) }
 func (m message) trigger() string { return piece(m.header(mshType), "^", 1) }
 
+var typeForm = regexp.MustCompile(`^[A-Z][A-Z0-9]{2}(\^[A-Z0-9]{3}(\^[A-Z0-9_]+)?)?$`)
+
+// ValidType reports whether text has the form of MSH-9: "RDE", "RDE^O11" or "RDE^O11^RDE_O11".
+func ValidType(text string) bool { return typeForm.MatchString(text) }
+
+// isOfType ignores the third component, the structure, which follows from the other two and which older senders leave out.
+func (m message) isOfType(want string) bool {
+	trigger := piece(want, "^", 1)
+	return m.code() == piece(want, "^", 0) && (trigger == "" || trigger == m.trigger())
+}
+
 func (m message) processing() string { return piece(m.header(mshProcessingID), "^", 0) }
 
 // training reports whether the message is for training or debugging, and so is about no real order.
@@ -133,15 +146,22 @@ func (m message) patient(authority string) (string, error) {
 
 // condition returns the mark in ZKC-1, or nil if there is no ZKC segment.
 func (m message) condition() (*ledger.Mark, error) {
-	segments := m.segments("ZKC")
+	segments := slices.DeleteFunc(slices.Clone(m), func(segment string) bool { return !meantAsCondition(segment) })
 	if len(segments) == 0 {
 		return nil, nil
 	}
 	mark, err := ledger.ParseMark(piece(segments[0], "|", 1))
-	if err != nil || len(segments) > 1 { // err quotes the field
+	if err != nil || len(segments) > 1 || piece(segments[0], "|", 0) != "ZKC" { // err quotes the field
 		return nil, errors.New("there must be one ZKC segment, and ZKC-1 must be a mark: POSITION or ERA:POSITION")
 	}
 	return &mark, nil
+}
+
+// meantAsCondition also finds a ZKC segment that is misspelt, which would otherwise leave its order with no condition.
+func meantAsCondition(segment string) bool {
+	const name = "ZKC"
+	text := strings.TrimLeftFunc(segment, func(r rune) bool { return !unicode.IsLetter(r) })
+	return len(text) >= len(name) && strings.EqualFold(text[:len(name)], name)
 }
 
 // Error codes, from HL7's table 0357.

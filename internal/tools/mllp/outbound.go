@@ -49,7 +49,7 @@ type Outbound struct {
 	CursorFile    string                                  // undelivered messages are kept in two folders beside it
 	From          ledger.Position                         // where to start if there is no cursor file yet
 	Origin, Key   string                                  // if set, only one hospital's messages, or one patient's
-	Types         []string                                // if set, only these, each as "RDE" or "RDE^O11"
+	Types         []string                                // if set, only these, each as [ValidType] requires
 	AllowTraining bool                                    // deliver training and test messages too
 	Annotate      bool                                    // end each message with a ZKR segment
 	Reconnect     bool                                    // use a new connection for each message
@@ -221,7 +221,7 @@ func (d *delivery) choose(e *client.Entry) (text string, wanted bool) {
 	case err != nil:
 		d.notHL7.Add(1)
 		return "", false
-	case len(d.Types) > 0 && !slices.Contains(d.Types, m.code()) && !slices.Contains(d.Types, m.code()+"^"+m.trigger()):
+	case len(d.Types) > 0 && !slices.ContainsFunc(d.Types, m.isOfType):
 		return "", false
 	case m.training() && !d.AllowTraining:
 		d.training.Add(1)

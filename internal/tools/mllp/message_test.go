@@ -1,0 +1,49 @@
+package mllp
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/kestrel/client"
+)
+
+func entryOf(payload string) *client.Entry {
+	e := new(client.Entry)
+	e.Origin = "north"
+	e.Payload = []byte(payload)
+	return e
+}
+
+func TestWhatIsAcceptedIsDeliveredWhole(t *testing.T) {
+	d := &delivery{Outbound: Outbound{Annotate: true}}
+	for segment, accepted := range map[string]bool{
+		"RXE||methotrexate|Take once\na WEEK, not daily|4": true,
+		"RXE||methotrexate|Take once a week\n":             true,
+		"RXE||methotrexate|Follow protocol\nZKR-7|4":       false,
+		"RXE||methotrexate|4\rZKR|forged\n0":               false,
+	} {
+		payload := anOrder + segment + "\r"
+		_, refusal := new(server).check([]byte(payload))
+		text, _ := d.choose(entryOf(payload))
+		if (refusal == nil) != accepted || accepted && !strings.Contains(text, "\r"+segment+"\rZKR|") {
+			t.Errorf("%q is refused with %v, or else delivered as %q", segment, refusal, text)
+		}
+	}
+}
+
+func TestAMalformedConditionIsNotAPlainOrder(t *testing.T) {
+	for _, segment := range []string{"ZKC", "ZKC|", `ZKC|""`, "ZKC||5", " ZKC|5", "\ufeffZKC|5", "zkc|5", "ZKC |5", "ZKC^5", "ZKC5", "ZKC|5\rZKC|6"} {
+		if o, refusal := new(server).check([]byte(anOrder + segment + "\r")); refusal == nil {
+			t.Errorf("%q is taken, with the condition %v", segment, o.since)
+		}
+	}
+}
+
+func TestATypeChoosesItsMessagesHoweverMuchOfItIsGiven(t *testing.T) {
+	for text, want := range map[string]bool{"RDE": true, "RDE^O11": true, "RDE^O11^RDE_O11": true, "RDE^O25": false, "RDS": false} {
+		d := &delivery{Outbound: Outbound{Types: []string{text}}}
+		if _, wanted := d.choose(entryOf(anOrder)); wanted != want || !ValidType(text) {
+			t.Errorf("--type %s chooses RDE^O11: %v", text, wanted)
+		}
+	}
+}
