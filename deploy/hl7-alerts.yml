@@ -6,7 +6,7 @@ groups:
         expr: kestrel_hl7_given_up > 0
         labels: {severity: page}
         annotations:
-          summary: "The listener of {{ $labels.instance }} will not take a message, and has not got it."
+          summary: "The listener of {{ $labels.instance }} will not take a message, and has not got it. That patient's later messages wait."
           action: Settle each message in the given-up folder beside the cursor, and move it away.
       - alert: KestrelHL7Waiting
         expr: kestrel_hl7_waiting > 0

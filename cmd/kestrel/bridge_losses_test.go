@@ -201,22 +201,27 @@ func TestBridgeNeverLetsOneMessageBlockTheRest(t *testing.T) {
 	out.reaches(mllp.Lag{Next: 3, Delivered: 3})
 	d.has(t, "insulin", "order", "cancel")
 
-	// A message that it will never take is given up, which frees its patient.
+	// A message that it will never take is given up, and holds up only its own patient.
 	order("ann", "poison")
 	order("ann", "after")
-	for ctx := deadline(t); !slices.Contains(d.filed(), "after"); time.Sleep(20 * time.Millisecond) {
+	givenUp := func() bool {
+		files, err := os.ReadDir(cursor + ".given-up")
+		check(t, err)
+		return len(files) > 0
+	}
+	for ctx := deadline(t); !givenUp(); time.Sleep(20 * time.Millisecond) {
 		check(t, ctx.Err())
 		order("bob", "more")
 	}
-	out.reaches(mllp.Lag{Next: uint64(sent), GivenUp: 1, Delivered: uint64(sent - 1)})
-	wantBridgeMetrics(t, started.Metrics, "kestrel_hl7_given_up 1\n", fmt.Sprintf("kestrel_hl7_delivered_total %d\n", sent-1))
+	out.reaches(mllp.Lag{Next: uint64(sent), Waiting: 1, GivenUp: 1, Delivered: uint64(sent - 2)})
+	wantBridgeMetrics(t, started.Metrics, "kestrel_hl7_given_up 1\n", fmt.Sprintf("kestrel_hl7_delivered_total %d\n", sent-2))
 
 	d.refuse(nil)
 	files, err := os.ReadDir(cursor + ".given-up")
 	check(t, err)
 	check(t, os.Rename(filepath.Join(cursor+".given-up", files[0].Name()), filepath.Join(cursor+".waiting", files[0].Name())))
 	out.reaches(mllp.Lag{Next: uint64(sent), Delivered: uint64(sent)})
-	if filed := d.filed(); len(filed) != sent || filed[sent-1] != "poison" {
+	if filed := d.filed(); len(filed) != sent || filed[sent-2] != "poison" || filed[sent-1] != "after" {
 		t.Errorf("of %d messages, the listener has %q", sent, filed)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -89,10 +90,10 @@ func isNumber(text string, want int) bool {
 }
 
 // answerBatch returns a batch with an acknowledgement for each message or, if the envelope is wrong, one refusal.
-func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []byte) string {
+func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []byte) (_ string, settled bool) {
 	b, err := parseBatch(frame)
 	if err != nil {
-		return s.ack(logger, nil, refuse(codeSegment, "none of the batch was taken: %v", err))
+		return s.ack(logger, nil, refuse(codeSegment, "none of the batch was taken: %v", err)), true
 	}
 	orders, answers := s.checkBatch(b)
 	if answers == nil {
@@ -102,7 +103,7 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 	for i, o := range orders {
 		acks = append(acks, s.ack(logger, o.message, answers[i]))
 	}
-	return b.wrap(acks)
+	return b.wrap(acks), !slices.ContainsFunc(answers, answer.unsettled)
 }
 
 // checkBatch refuses every message if any is unfit. That one's patient may be unknown, so any other might depend on it.

@@ -99,6 +99,7 @@ func (s *server) converse(ctx context.Context, conn net.Conn) {
 		_ = conn.SetDeadline(time.Now().Add(frameTimeout))
 		return writeFrame(conn, text) == nil
 	}
+	var unsettled message // the segments of the last frame, if any of it got AR
 	for r := bufio.NewReader(conn); ; {
 		_ = conn.SetDeadline(time.Time{})
 		var payload []byte
@@ -115,21 +116,33 @@ func (s *server) converse(ctx context.Context, conn net.Conn) {
 		if broken != nil {
 			return
 		}
-		if !reply(s.answerFrame(ctx, logger, payload)) {
+		if unsettled != nil && !unsettled.same(split(string(payload))) {
+			// It may have been sent before the AR was read. Taken now, a cancellation would overtake its order.
+			logger.Warn("hanging up, because the sender went on past a message that got AR")
 			return
+		}
+		text, settled := s.answerFrame(ctx, logger, payload)
+		if !reply(text) {
+			return
+		}
+		unsettled = nil
+		if !settled {
+			unsettled = split(string(payload))
 		}
 	}
 }
 
-func (s *server) answerFrame(ctx context.Context, logger *slog.Logger, payload []byte) string {
+// answerFrame also reports whether every message of the frame has a final answer.
+func (s *server) answerFrame(ctx context.Context, logger *slog.Logger, payload []byte) (_ string, settled bool) {
 	if isBatch(payload) {
 		return s.answerBatch(ctx, logger, payload)
 	}
 	o, refusal := s.check(payload)
 	if refusal != nil {
-		return s.ack(logger, o.message, *refusal)
+		return s.ack(logger, o.message, *refusal), true
 	}
-	return s.ack(logger, o.message, s.settle(ctx, o))
+	a := s.settle(ctx, o)
+	return s.ack(logger, o.message, a), !a.unsettled()
 }
 
 // ack counts an answer, and returns its acknowledgement.

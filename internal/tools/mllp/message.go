@@ -109,6 +109,9 @@ func (m message) id() [3]string {
 
 // same ignores MSH-7, because some engines stamp a message again when they resend it.
 func (m message) same(other message) bool {
+	if len(m) != len(other) {
+		return false
+	}
 	a, b := strings.Split(m[0], "|"), strings.Split(other[0], "|")
 	if len(a) >= mshTime && len(b) >= mshTime {
 		a[mshTime-1] = b[mshTime-1]
@@ -183,6 +186,8 @@ type answer struct {
 	text    string // never quotes the message
 	segment string // a last segment, if any
 }
+
+func (a answer) unsettled() bool { return a.status == "AR" }
 
 func refuse(code, format string, args ...any) answer {
 	return answer{status: "AE", code: code, text: fmt.Sprintf(format, args...)}

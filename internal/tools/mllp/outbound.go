@@ -32,7 +32,7 @@ const (
 
 	// maxTries is how often a message may fail before it waits, and then how many strikes it may have before it is given up.
 	maxTries = 3
-	// maxWaiting is how many messages may wait before delivery slows to one new message for each round of retries.
+	// maxWaiting is how many messages may wait for a retry before delivery slows to one new message for each round of retries.
 	maxWaiting = 1024
 
 	// MaxDeliveryConnections bounds the messages in memory, with groupPerConnection.
@@ -64,7 +64,7 @@ type Outbound struct {
 type Lag struct {
 	Next      uint64 `json:"next_position"` // the first entry that is not acknowledged, passed over, or kept as undelivered
 	Entries   uint64 `json:"lag_entries"`   // from there to the end of the log
-	Waiting   uint64 `json:"waiting"`       // undelivered messages that will be tried again
+	Waiting   uint64 `json:"waiting"`       // undelivered messages that will be tried, in their turn
 	GivenUp   uint64 `json:"given_up"`      // undelivered messages that need a person
 	Delivered uint64 `json:"delivered"`     // since the bridge started
 	NotHL7    uint64 `json:"not_hl7"`       // entries since then that were passed over because they are not HL7 messages
@@ -243,10 +243,10 @@ func (d *delivery) retryWaiting(ctx context.Context) error {
 	failures := map[string]failure{}
 	stuck := map[string]bool{}
 	for _, name := range names {
-		if stuck[patientOf(name)] {
+		if stuck[patientOf(name)] || d.undelivered.behindGivenUp(name) {
 			continue
 		}
-		stays, err := d.retryOne(ctx, name)
+		taken, err := d.retryOne(ctx, name)
 		if errors.Is(err, errNoConnection) {
 			d.Logger.Warn("the listener has not taken the waiting messages", "error", err)
 			return nil
@@ -254,7 +254,7 @@ func (d *delivery) retryWaiting(ctx context.Context) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a person has moved the file
 			return err
 		}
-		if stays {
+		if !taken {
 			stuck[patientOf(name)] = true
 			failures[name] = d.failures[name]
 		}
@@ -268,7 +268,7 @@ func (d *delivery) retryWaiting(ctx context.Context) error {
 	return err
 }
 
-func (d *delivery) retryOne(ctx context.Context, name string) (stays bool, _ error) {
+func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ error) {
 	text, err := d.undelivered.read(name)
 	if err != nil {
 		return false, err
@@ -277,9 +277,9 @@ func (d *delivery) retryOne(ctx context.Context, name string) (stays bool, _ err
 	switch {
 	case err == nil:
 		d.delivered.Add(1)
-		return false, d.undelivered.remove(name)
+		return true, d.undelivered.remove(name)
 	case ctx.Err() != nil, errors.Is(err, errNoConnection):
-		return true, err
+		return false, err
 	}
 	f, known := d.failures[name]
 	if known && d.delivered.Load() > f.delivered {
@@ -288,9 +288,10 @@ func (d *delivery) retryOne(ctx context.Context, name string) (stays bool, _ err
 	f.delivered = d.delivered.Load()
 	d.failures[name] = f
 	if f.strikes < maxTries {
-		return true, nil
+		return false, nil
 	}
-	d.Logger.Error("a message is given up, because the listener takes others and not this one: a person must settle it",
+	delete(d.failures, name) // if it is moved back, it starts afresh
+	d.Logger.Error("a message is given up, because the listener takes others and not this one: its patient's later ones wait until a person settles it",
 		"position", positionOf(name), "error", err, "folder", d.undelivered.givenUpDir)
 	return false, d.undelivered.giveUp(name)
 }

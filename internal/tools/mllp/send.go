@@ -55,7 +55,7 @@ func (d *delivery) groupSize() int {
 	return cap(d.queue)
 }
 
-func (d *delivery) tooManyWait() bool { return d.undelivered.waiting.Load() >= maxWaiting }
+func (d *delivery) tooManyWait() bool { return d.undelivered.retrying.Load() >= maxWaiting }
 
 // sendGroup moves the cursor past a group once each of its messages is accepted or waiting.
 func (d *delivery) sendGroup(ctx context.Context, group []outgoing) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -17,8 +18,10 @@ import (
 // Each file is one message, exactly as it is sent. Its name is POSITION-PATIENT.hl7, so names sort in the log's order.
 type undelivered struct {
 	waitingDir, givenUpDir string
-	patients               map[string]bool // those with a message waiting
-	waiting, givenUp       atomic.Uint64   // how many files each folder has
+	patients               map[string]bool   // those with a message in either folder
+	firstGivenUp           map[string]string // its name, by patient
+	waiting, givenUp       atomic.Uint64     // how many files each folder has
+	retrying               atomic.Uint64     // how many waiting messages are not behind one that is given up
 }
 
 func (u *undelivered) open(cursorFile string) error {
@@ -42,21 +45,37 @@ func patientOf(name string) string  { return piece(name, "-", 1) }
 
 // scan reads both folders again, and returns the names of the waiting messages in order.
 func (u *undelivered) scan() ([]string, error) {
-	waiting, err := messagesIn(u.waitingDir)
-	if err != nil {
-		return nil, err
-	}
-	givenUp, err := messagesIn(u.givenUpDir)
-	if err != nil {
+	// One folder is read before and after the other, so that a file which a person moves meanwhile is seen somewhere.
+	before, errBefore := messagesIn(u.givenUpDir)
+	waiting, errWaiting := messagesIn(u.waitingDir)
+	givenUp, errAfter := messagesIn(u.givenUpDir)
+	if err := cmp.Or(errBefore, errWaiting, errAfter); err != nil {
 		return nil, err
 	}
 	u.patients = map[string]bool{}
+	u.firstGivenUp = map[string]string{}
+	for _, name := range slices.Concat(before, givenUp) {
+		patient := patientOf(name)
+		u.patients[patient] = true
+		u.firstGivenUp[patient] = min(name, cmp.Or(u.firstGivenUp[patient], name))
+	}
+	retrying := uint64(0)
 	for _, name := range waiting {
 		u.patients[patientOf(name)] = true
+		if !u.behindGivenUp(name) {
+			retrying++
+		}
 	}
+	u.retrying.Store(retrying)
 	u.waiting.Store(uint64(len(waiting)))
 	u.givenUp.Store(uint64(len(givenUp)))
 	return waiting, nil
+}
+
+// behindGivenUp reports whether a message must wait for a person to settle an earlier one of its patient.
+func (u *undelivered) behindGivenUp(name string) bool {
+	first, found := u.firstGivenUp[patientOf(name)]
+	return found && first < name
 }
 
 func messagesIn(dir string) (names []string, _ error) {
@@ -73,6 +92,9 @@ func messagesIn(dir string) (names []string, _ error) {
 func (u *undelivered) add(name, text string) error {
 	u.patients[patientOf(name)] = true
 	u.waiting.Add(1)
+	if !u.behindGivenUp(name) {
+		u.retrying.Add(1)
+	}
 	return replaceFile(filepath.Join(u.waitingDir, name), []byte(text))
 }
 
@@ -88,7 +110,7 @@ func (u *undelivered) remove(name string) error {
 	return syncFolder(u.waitingDir)
 }
 
-// giveUp syncs the move. Undone by a power loss, it would send the message after its patient's later ones.
+// giveUp syncs the move. Undone by a power loss, it would send a message that a person has settled.
 func (u *undelivered) giveUp(name string) error {
 	if err := os.Rename(filepath.Join(u.waitingDir, name), filepath.Join(u.givenUpDir, name)); err != nil {
 		return err
