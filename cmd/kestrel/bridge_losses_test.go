@@ -265,3 +265,24 @@ func TestBridgeAfterARestore(t *testing.T) {
 	wantAck(t, after.insist(hl7("RDE", "m3", "ann", "ZKC|1")), "\rMSA|AE|", "the log is in era 1")
 	wantAck(t, after.insist(hl7("RDE", "m3", "ann", "ZKC|1:1")), "\rMSA|AA|")
 }
+
+func TestBridgeDeliversItsBacklogAfterARestore(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	var pharmacy dispensary
+	to := []string{"--deliver", listen(t, pharmacy.handle), "--cursor", filepath.Join(t.TempDir(), "cursor")}
+	order := func(note string) {
+		d.run(hl7("RDE", note, "ann", "NTE|"+note)+"\n", "append --key ann").exits(cli.ExitDone)
+	}
+	order("delivered")
+	out := d.bridge(d.ProfilePath(), to...)
+	out.reaches(mllp.Lag{Next: 1, Delivered: 1})
+	out.kill()
+	order("backlog")
+	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
+	check(t, d.Stop("n2"))
+	d.strike("n2")
+	d.restore()
+	order("new")
+	d.bridge(d.ProfilePath(), to...).reaches(mllp.Lag{Next: 3, Delivered: 2})
+	pharmacy.has(t, "delivered", "backlog", "new")
+}

@@ -20,6 +20,7 @@ type cursor struct {
 }
 
 // loadCursor returns the saved cursor, or first if there is no file. The log has end entries.
+// The saved cursor may be of an earlier era.
 func loadCursor(path string, first cursor, end ledger.Position) (cursor, error) {
 	c := first
 	data, err := os.ReadFile(path) //nolint:gosec // the operator names it
@@ -32,13 +33,30 @@ func loadCursor(path string, first cursor, end ledger.Position) (cursor, error) 
 		return c, fmt.Errorf("reading the cursor %s: %w", path, err)
 	case c.Log != first.Log:
 		return c, fmt.Errorf("the cursor %s is of another log", path)
-	case c.Era != first.Era:
-		return c, fmt.Errorf("the cursor %s is of era %d, and the log is in era %d: messages that were delivered may be lost. "+
-			"Settle those and the undelivered ones, remove the cursor, and start from the era's first position", path, c.Era, first.Era)
-	case c.Next > end:
+	case c.Era > first.Era:
+		return c, fmt.Errorf("the cursor %s is of era %d, and these nodes are in era %d", path, c.Era, first.Era)
+	case c.Era == first.Era && c.Next > end:
 		return c, fmt.Errorf("delivery would start at position %d, and the log has only %d entries", c.Next, end)
 	}
 	return c, nil
+}
+
+// enterEra takes the cursor into a later era, which has the first so many entries of the cursor's own. It refuses while the
+// bridge has anything from beyond those, and then says how to go on so that no entry is passed over.
+func (d *delivery) enterEra(era uint64, survived ledger.Position) error {
+	lost, err := d.undelivered.countFrom(survived)
+	if err != nil {
+		return err
+	}
+	if d.cursor.Next > survived || lost > 0 {
+		return fmt.Errorf("the cursor %s is at position %d of era %d, and era %d is known to have only the entries before position %d: "+
+			"later messages may be lost, though they were delivered. Settle those, move away the %d undelivered files from position %[5]d on, "+
+			"and set next_position in the cursor to %[7]d", d.CursorFile, d.cursor.Next, d.cursor.Era, era, survived, lost, min(d.cursor.Next, survived))
+	}
+	d.Logger.Warn("the log has been restored, and delivery goes on: any message that the listener has from the given position on, under the earlier era, may be lost",
+		"era", era, "position", uint64(survived))
+	d.cursor.Era = era
+	return nil
 }
 
 // cursorBytes is the size of every cursor file. It is less than a sector, so a write in place is never torn.

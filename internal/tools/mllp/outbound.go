@@ -181,6 +181,11 @@ func (d *delivery) open(ctx context.Context) error {
 	if err := d.undelivered.open(d.CursorFile); err != nil {
 		return err
 	}
+	if d.cursor.Era != first.Era {
+		if err := d.enterEra(first.Era, d.Client.Survived(d.cursor.Era)); err != nil {
+			return err
+		}
+	}
 	_, err = os.Stat(d.CursorFile)
 	if err != nil && d.undelivered.waiting.Load() > 0 {
 		return fmt.Errorf("%s holds messages, and no cursor says of which log or era: settle them, and move them away", d.undelivered.waitingDir)

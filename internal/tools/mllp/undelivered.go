@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
 )
 
 // undelivered is the two folders of messages that the listener has not taken. A person may move or remove their files at any time.
@@ -76,6 +78,19 @@ func (u *undelivered) scan() ([]string, error) {
 func (u *undelivered) behindGivenUp(name string) bool {
 	first, found := u.firstGivenUp[patientOf(name)]
 	return found && first < name
+}
+
+// countFrom returns how many messages in the two folders are at or after a position.
+func (u *undelivered) countFrom(position ledger.Position) (count int, _ error) {
+	waiting, errWaiting := messagesIn(u.waitingDir)
+	givenUp, errGivenUp := messagesIn(u.givenUpDir)
+	for _, name := range slices.Concat(waiting, givenUp) {
+		at, err := strconv.ParseUint(positionOf(name), 10, 64)
+		if err != nil || ledger.Position(at) >= position {
+			count++
+		}
+	}
+	return count, cmp.Or(errWaiting, errGivenUp)
 }
 
 func messagesIn(dir string) (names []string, _ error) {

@@ -1,0 +1,31 @@
+package mllp
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/ledger"
+)
+
+func TestACursorEntersAnEraOnlyWithNothingThatWasLost(t *testing.T) {
+	for _, c := range []struct {
+		next             ledger.Position
+		waiting, refusal string
+	}{
+		{3, "2-ann.hl7", ""},
+		{5, "4-ann.hl7", ""},
+		{6, "4-ann.hl7", "the 0 undelivered files from position 5 on, and set next_position in the cursor to 5"},
+		{3, "5-ann.hl7", "the 1 undelivered files from position 5 on, and set next_position in the cursor to 3"},
+	} {
+		d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, cursor: cursor{Next: c.next}}
+		check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
+		check(t, d.undelivered.add(c.waiting, anOrder))
+		err := d.enterEra(1, 5)
+		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) || (d.cursor.Era == 1) != (err == nil) || d.cursor.Next != c.next {
+			t.Errorf("%+v: the cursor is %+v: %v", c, d.cursor, err)
+		}
+	}
+}
