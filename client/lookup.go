@@ -31,6 +31,11 @@ var errNoStanding = errors.New("no acceptors have confirmed that this hospital's
 type LookupOptions struct {
 	Fresh bool            // include every append that was acknowledged before the lookup began
 	From  ledger.Position // leave out earlier entries
+
+	// Origin, if set, leaves out other hospitals' entries, however many they are. The history's AsOf still covers them.
+	Origin string
+	// Until, if set, ends the lookup at the first page that has such an entry. The history is then as of that page's end.
+	Until func(Entry) bool
 }
 
 // A History is a key's entries from CompleteFrom up to AsOf.
@@ -62,7 +67,7 @@ func (c *Client) Lookup(ctx context.Context, key string, options LookupOptions) 
 	h := &History{Entries: []Entry{}, Sources: []string{}, AsOf: ledger.Mark{Era: head.Round.Generation.Era(), Position: head.End()}}
 	h.CompleteFrom = min(options.From, h.AsOf.Position)
 	for from := h.CompleteFrom; from < h.AsOf.Position; dog.feed() {
-		page, err := c.believedPage(ctx, key, from, h.AsOf)
+		page, err := c.believedPage(ctx, pageRequest{from: from, origin: options.Origin, key: key}, h.AsOf)
 		if err != nil {
 			return nil, err
 		}
@@ -73,6 +78,9 @@ func (c *Client) Lookup(ctx context.Context, key string, options LookupOptions) 
 		h.Entries = append(h.Entries, page.Entries...)
 		h.Sources = append(h.Sources, page.Sources...)
 		from = page.AsOf.Position
+		if options.Until != nil && slices.ContainsFunc(page.Entries, options.Until) {
+			h.AsOf.Position = from
+		}
 	}
 	slices.Sort(h.Sources)
 	h.Sources = slices.Compact(h.Sources)
@@ -89,11 +97,11 @@ func (c *Client) learnEnd(ctx context.Context, fresh bool) error {
 }
 
 // believedPage returns the start of a key's history, on the word of a trusted node or of two hospitals.
-func (c *Client) believedPage(ctx context.Context, key string, from ledger.Position, asOf ledger.Mark) (*History, error) {
+func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledger.Mark) (*History, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ask := func(ctx context.Context, n *node) (*History, error) {
-		return c.verifier.lookupPage(ctx, n, key, from, asOf)
+		return c.verifier.lookupPage(ctx, n, asked, asOf)
 	}
 	first := pickAfter(ctx, c.nodes, lookupHedge, c.hasOwnWord, ask)
 	if first.err != nil && c.ownNodeInDoubt() {
@@ -146,8 +154,9 @@ func (c *Client) hasOwnWord(n *node) bool {
 }
 
 // lookupPage asks one node. The page is as of a position after from, and at most the given mark.
-func (v *verifier) lookupPage(ctx context.Context, n *node, key string, from ledger.Position, asOf ledger.Mark) (*History, error) {
-	res, err := n.link().Lookup(ctx, &api.LookupRequest{Key: key, From: uint64(from), AsOf: asOf.String(), Selections: true})
+func (v *verifier) lookupPage(ctx context.Context, n *node, wanted pageRequest, asOf ledger.Mark) (*History, error) {
+	from := wanted.from
+	res, err := n.link().Lookup(ctx, &api.LookupRequest{Key: wanted.key, Origin: wanted.origin, From: uint64(from), AsOf: asOf.String(), Selections: true})
 	if err != nil {
 		return nil, callError(err)
 	}
@@ -156,7 +165,7 @@ func (v *verifier) lookupPage(ctx context.Context, n *node, key string, from led
 	if next := h.AsOf.Position; next <= from || next > asOf.Position || h.CompleteFrom < from || h.CompleteFrom > next {
 		return nil, errors.New("it answered for other positions than were asked for")
 	}
-	asked := pageRequest{from: h.CompleteFrom, stop: h.AsOf.Position, key: key}
+	asked := pageRequest{from: h.CompleteFrom, stop: h.AsOf.Position, origin: wanted.origin, key: wanted.key}
 	for _, selection := range res.GetSelections() {
 		p, err := v.checkPage(ctx, n.link(), asked, &api.ReadResponse{Selection: selection})
 		if err != nil {

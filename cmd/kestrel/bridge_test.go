@@ -319,9 +319,9 @@ func TestBridgeDelivers(t *testing.T) {
 	home := c.hospital()
 	c.bridge(south, "--deliver", listener.Addr().String(), "--cursor", cursor+"2", "--hospital", home, "--key", "SECRET-bob", "--annotate", "--reconnect")
 	p.accept()
-	p.gets(messages[2]+"ZKR|2|3|"+home+"|m2\r", "AA|m2")
+	p.gets(messages[2]+"ZKR|2||"+home+"|m2\r", "AA|m2")
 	p.accept()
-	p.gets(hl7("RDE", "m6", "bob", "ZKR|6|7|"+home+"|m6"), "AA|m6")
+	p.gets(hl7("RDE", "m6", "bob", "ZKR|6||"+home+"|m6"), "AA|m6")
 
 	check(t, os.WriteFile(cursor, []byte(`{"log": "another", "next_position": 1}`), 0o600))
 	c.run("", "bridge mllp "+strings.Join(to, " ")).exits(cli.ExitFailed, "of another log")

@@ -71,6 +71,30 @@ func TestLookupGivesTheHistoryAndTheMarkToAppendWith(t *testing.T) {
 	}
 }
 
+func TestALookupCanLeaveOutOtherHospitalsAndEndEarly(t *testing.T) {
+	t.Parallel()
+	const buried, own = 20_000, 600 // each is more than one page looks through
+	c := startCluster(t, 3, 0)
+	south, err := c.ProfileFor("south")
+	check(t, err)
+	kestrel(t, strings.Repeat("x\n", buried), "append", "--key", "ann", "--profile", south).exits(0)
+	c.run(numbered("order %d", 0, own), "append --key ann").exits(0)
+	kestrel(t, "x\n", "append", "--key", "ann", "--profile", south).exits(0)
+	for _, hospital := range []string{c.hospital(), "south"} { // on one node's word, and on two hospitals'
+		reader := c.dialAs(hospital)
+		h, err := reader.Lookup(deadline(t), "ann", client.LookupOptions{Fresh: true, Origin: c.hospital()})
+		check(t, err)
+		if len(h.Entries) != own || h.Entries[0].Position != buried || h.CompleteFrom != 0 || h.AsOf.Position != buried+own+1 {
+			t.Errorf("%s found %d entries, from %d up to %v", hospital, len(h.Entries), h.CompleteFrom, h.AsOf)
+		}
+		h, err = reader.Lookup(deadline(t), "ann", client.LookupOptions{Until: func(e client.Entry) bool { return e.Position == 7 }})
+		check(t, err)
+		if len(h.Entries) <= 7 || len(h.Entries) >= own || int(h.AsOf.Position) != len(h.Entries) {
+			t.Errorf("%s ended early with %d entries, as of %v", hospital, len(h.Entries), h.AsOf)
+		}
+	}
+}
+
 // outgrow appends until the nodes have dropped enough.
 func (c cluster) outgrow(dropped func() bool) {
 	for ctx := deadline(c.t); !dropped(); time.Sleep(100 * time.Millisecond) {

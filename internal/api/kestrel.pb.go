@@ -2150,7 +2150,10 @@ type LookupRequest struct {
 	// Send selections, which the client can verify, in place of decoded entries.
 	Selections bool `protobuf:"varint,5,opt,name=selections,proto3" json:"selections,omitempty"`
 	// Give each entry's receipt too.
-	WithReceipts  bool `protobuf:"varint,6,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	WithReceipts bool `protobuf:"varint,6,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	// If set, give only this hospital's entries. Such a lookup gives no mark, which would cover entries that it leaves
+	// out. So it needs as_of, and its last page is the one whose next reaches that.
+	Origin        string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2225,6 +2228,13 @@ func (x *LookupRequest) GetWithReceipts() bool {
 		return x.WithReceipts
 	}
 	return false
+}
+
+func (x *LookupRequest) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
 }
 
 // A LookupResponse has every entry of the key from complete_from up to, but not, next.
@@ -4410,7 +4420,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xa5\x01\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xbd\x01\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -4419,7 +4429,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"selections\x18\x05 \x01(\bR\n" +
 	"selections\x12#\n" +
-	"\rwith_receipts\x18\x06 \x01(\bR\fwithReceipts\"\xf2\x01\n" +
+	"\rwith_receipts\x18\x06 \x01(\bR\fwithReceipts\x12\x16\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\"\xf2\x01\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\tR\x04asOf\x12#\n" +

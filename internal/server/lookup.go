@@ -24,6 +24,8 @@ const (
 	// A page of a lookup ends at whichever of these, or pageBytes, comes first.
 	lookupEntries = 256
 	lookupTime    = 500 * time.Millisecond // before a lookup answers with what it has, so that one call cannot hold the disk
+	// lookupScan is how many of a key's entries one page looks through, if it wants only one hospital's. It reads no other's.
+	lookupScan = 1 << 14
 	// lookupReads is how many of its blocks are read at once. Each may be in the archive.
 	lookupReads = 4
 )
@@ -52,6 +54,9 @@ func (s *server) lookup(ctx context.Context, req *api.LookupRequest) (*api.Looku
 	if req.Key == "" || len(req.Key) > ledger.MaxStringBytes {
 		return nil, invalid("the key must have 1 to %d bytes", ledger.MaxStringBytes)
 	}
+	if req.Origin != "" && req.AsOf == "" {
+		return nil, invalid("origin needs as_of")
+	}
 	until, err := s.lookupEnd(ctx, req)
 	if err != nil {
 		return nil, err
@@ -59,28 +64,36 @@ func (s *server) lookup(ctx context.Context, req *api.LookupRequest) (*api.Looku
 	res := &api.LookupResponse{Next: uint64(until.Position), Node: s.credentials.Name}
 	if ledger.Position(req.From) >= until.Position {
 		res.CompleteFrom = res.Next
-		res.AsOf = until.String()
-		return res, nil
+		return withMark(req, res, until), nil
 	}
 	waiting, cancel := context.WithTimeout(ctx, indexTimeout)
 	defer cancel()
-	want := newFilter("", req.Key)
-	hits, completeFrom, err := s.index.Find(waiting, want.keyHash, ledger.Position(req.From), until, lookupEntries+1)
+	want := newFilter(req.Origin, req.Key)
+	limit := lookupEntries
+	if req.Origin != "" {
+		limit = lookupScan
+	}
+	hits, completeFrom, err := s.index.Find(waiting, want.keyHash, ledger.Position(req.From), until, limit+1)
 	if err != nil {
 		return nil, err
 	}
 	res.CompleteFrom = uint64(completeFrom)
-	if len(hits) > lookupEntries {
-		res.Next = uint64(hits[lookupEntries].Position)
-		hits = hits[:lookupEntries]
+	if len(hits) > limit {
+		res.Next = uint64(hits[limit].Position)
+		hits = hits[:limit]
 	}
 	if err := s.readHits(ctx, req, want, hits, res); err != nil {
 		return nil, err
 	}
-	if res.Next == uint64(until.Position) { // a caller that overlooks the later pages gets no mark to append with
+	return withMark(req, res, until), nil
+}
+
+// withMark gives no mark to append with to a caller that has not been shown all that the mark covers.
+func withMark(req *api.LookupRequest, res *api.LookupResponse, until ledger.Mark) *api.LookupResponse {
+	if res.Next == uint64(until.Position) && req.Origin == "" {
 		res.AsOf = until.String()
 	}
-	return res, nil
+	return res
 }
 
 // lookupEnd returns the mark that a lookup is as of.
@@ -136,24 +149,58 @@ func (s *server) readHits(ctx context.Context, req *api.LookupRequest, want filt
 			res.Entries = append(res.Entries, b.found.GetEntries()...)
 			res.Receipts = append(res.Receipts, b.found.GetReceipts()...)
 			res.Selections = append(res.Selections, b.found.GetSelections()...)
+			if next := b.found.GetNext(); next > 0 {
+				res.Next = next
+				return nil
+			}
 		}
 	}
 	return nil
 }
 
 // readBlockHits reads some entries of one block, and requires that they are those which the index names.
+// If it leaves some for the next page, it sets Next.
 func (s *server) readBlockHits(ctx context.Context, req *api.LookupRequest, f filter, hits []index.Hit) (*api.LookupResponse, error) {
 	want := choice{f, hits[0].Position, hits[len(hits)-1].Position + 1}
 	span, err := s.blocks.ReadSome(ctx, hits[0].Height, 1, want.needs)
 	if err != nil {
 		return nil, err
 	}
+	if f.origin != "" {
+		hits = hitsFrom(f.origin, span, hits)
+	}
+	if len(hits) == 0 {
+		return nil, s.pay(ctx, span)
+	}
+	next := uint64(0)
+	if len(hits) > lookupEntries {
+		want.stop = hits[lookupEntries].Position
+		next = uint64(want.stop)
+		hits = hits[:lookupEntries]
+	}
 	var res *api.LookupResponse
 	err = s.inTurn(ctx, func() (err error) {
 		res, err = s.hitsIn(span, req, want, hits)
+		res.Next = next
 		return err
 	})
 	return res, cmp.Or(err, s.pay(ctx, span))
+}
+
+// hitsFrom leaves out the hits that lie in other hospitals' packs. It needs only the outlines.
+func hitsFrom(origin string, span *ledger.Span, hits []index.Hit) (own []index.Hit) {
+	for _, b := range span.Blocks {
+		end := b.First
+		for i := range b.Packs {
+			end += ledger.Position(b.Packs[i].Taken())
+			for ; len(hits) > 0 && hits[0].Position < end; hits = hits[1:] {
+				if b.Packs[i].Signer.Hospital == origin {
+					own = append(own, hits[0])
+				}
+			}
+		}
+	}
+	return append(own, hits...) // any that lie beyond the span show that the index is wrong
 }
 
 func (s *server) hitsIn(span *ledger.Span, req *api.LookupRequest, want choice, hits []index.Hit) (_ *api.LookupResponse, err error) {

@@ -190,7 +190,7 @@ func (s *server) provedLookup(from api.LogClient, ctx context.Context, req *api.
 	if err != nil || req.Selections {
 		return res, err
 	}
-	want := choice{newFilter("", req.Key), ledger.Position(req.From), ledger.Position(res.Next)}
+	want := choice{newFilter(req.Origin, req.Key), ledger.Position(req.From), ledger.Position(res.Next)}
 	res.Entries = nil
 	for i := 0; i < len(res.Selections) && err == nil; i++ {
 		res.Entries, err = want.proved(res.Entries, res.Selections[i])

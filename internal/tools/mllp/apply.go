@@ -19,7 +19,7 @@ type order struct {
 	message
 	payload []byte
 	key     string
-	since   *ledger.Mark // the sender's condition, if any
+	since   *condition // the sender's, if any
 }
 
 // A slot is shared by the patients whose keys hash to it. It saves work, and safety does not need it.
@@ -108,17 +108,13 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	known := slot.last
 	slot.last = nil
 	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id)
-	if !usable || o.since != nil && *o.since != known.mark {
-		history, err := s.lookup(ctx, o)
+	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
+		history, err := s.lookup(ctx, s.Client, o)
 		if err != nil {
 			return answer{}, err
 		}
-		if a, decided := o.judge(history, s.Client.Hospital()); decided {
-			return a, nil
-		}
-		if seen := uint64(history.AsOf.Position - history.CompleteFrom); history.CompleteFrom > 0 && seen < s.ResendWindow {
-			return answer{}, fmt.Errorf("%w: a resend can be recognised only in the last %d entries, which is less than the bridge's resend window",
-				client.ErrIncomplete, seen)
+		if a, decided, err := s.decide(o, history, s.Client.Hospital()); decided || err != nil {
+			return a, err
 		}
 		known = &chart{key: strings.Clone(o.key), mark: history.AsOf}
 		for _, e := range history.Entries {
@@ -138,18 +134,59 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	return accept("appended", known.mark.Era, position, s.Client.Hospital()), nil
 }
 
-// lookup returns the patient's entries in the resend window, and any earlier ones that the order's condition covers.
-func (s *server) lookup(ctx context.Context, o order) (*client.History, error) {
+// decide is judge, if the history reaches back far enough. Otherwise the order may be in the log out of sight,
+// where it would be the very entry that fails its condition.
+func (s *server) decide(o order, history *client.History, hospital string) (_ answer, decided bool, _ error) {
+	a, decided := o.judge(history, hospital)
+	seen := uint64(history.AsOf.Position - min(history.CompleteFrom, history.AsOf.Position))
+	found := decided && a.code != codeLocked
+	if !found && history.CompleteFrom > 0 && seen < s.ResendWindow {
+		return answer{}, false, fmt.Errorf("%w: a resend can be recognised only in the last %d entries, which is less than the bridge's resend window",
+			client.ErrIncomplete, seen)
+	}
+	return a, decided, nil
+}
+
+// A keyIndex finds a patient's entries, as [client.Client] does.
+type keyIndex interface {
+	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
+	Hospital() string
+}
+
+// lookup returns the first entry that fails the order's condition, if any does, and then the hospital's own entries for the patient
+// in the resend window or under the condition. It reads no more, or another hospital could bury the patient in entries.
+func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.History, error) {
 	end := s.end.Load()
-	from := ledger.Position(end - min(end, s.ResendWindow))
+	own := client.LookupOptions{Fresh: true, From: ledger.Position(end - min(end, s.ResendWindow)), Origin: index.Hospital()}
+	var covered *client.History
 	if o.since != nil {
-		from = min(from, o.since.Position)
+		// This lookup comes first. So if the winner is a copy of the order, the second lookup finds that too.
+		var err error
+		covered, err = index.Lookup(ctx, o.key, client.LookupOptions{Fresh: true, From: o.since.from(), Until: o.since.failedBy})
+		if err != nil {
+			return nil, err
+		}
+		own.Fresh = false
+		own.From = min(own.From, o.since.Position)
 	}
-	history, err := s.Client.Lookup(ctx, o.key, client.LookupOptions{Fresh: true, From: from})
-	if err == nil {
-		s.end.Store(uint64(history.AsOf.Position))
+	history, err := index.Lookup(ctx, o.key, own)
+	if err != nil {
+		return nil, err
 	}
-	return history, err
+	s.end.Store(uint64(history.AsOf.Position))
+	if covered == nil {
+		return history, nil
+	}
+	if covered.CompleteFrom > o.since.Position {
+		history.CompleteFrom = max(history.CompleteFrom, covered.CompleteFrom)
+	}
+	winner := slices.IndexFunc(covered.Entries, o.since.failedBy)
+	if winner < 0 {
+		history.AsOf = covered.AsOf // the condition is known to hold no further
+	} else {
+		history.Entries = slices.Insert(history.Entries, 0, covered.Entries[winner])
+	}
+	return history, nil
 }
 
 func (s *server) appendIf(ctx context.Context, o order, mark ledger.Mark) (_ ledger.Position, err error) {
@@ -196,11 +233,16 @@ func (o order) judge(history *client.History, hospital string) (_ answer, decide
 		return refuse(codeLocked, "the condition failed: ZKC-1 is beyond the end of the log"), true
 	}
 	for _, e := range history.Entries {
-		if e.Position >= o.since.Position {
-			a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, came first", e.Position, e.Origin)
-			a.segment = placeSegment("ZKW", era, e.Position, e.Origin)
-			return a, true
+		if !o.since.failedBy(e) {
+			continue
 		}
+		why := "came first"
+		if e.Position < o.since.Position {
+			why = "was never delivered with that mark: look the patient up"
+		}
+		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.Position, e.Origin, why)
+		a.segment = placeSegment("ZKW", era, e.Position, e.Origin)
+		return a, true
 	}
 	if o.since.Position < history.CompleteFrom {
 		return refuse(codeLocked, "the condition failed: ZKC-1 is too old to judge"), true

@@ -17,6 +17,7 @@ type cursor struct {
 	Log  string          `json:"log"`
 	Era  uint64          `json:"era"`
 	Next ledger.Position `json:"next_position"`
+	From ledger.Position `json:"from,omitempty"` // where delivery began
 }
 
 // loadCursor returns the saved cursor, or first if there is no file. The log has end entries.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 	"unicode/utf8"
 
 	"example.com/kestrel/ledger"
@@ -145,26 +144,6 @@ func (m message) patient(authority string) (string, error) {
 		return "", fmt.Errorf("the identifier in PID-3 must be at most %d bytes of UTF-8", ledger.MaxStringBytes)
 	}
 	return ids[0], nil
-}
-
-// condition returns the mark in ZKC-1, or nil if there is no ZKC segment.
-func (m message) condition() (*ledger.Mark, error) {
-	segments := slices.DeleteFunc(slices.Clone(m), func(segment string) bool { return !meantAsCondition(segment) })
-	if len(segments) == 0 {
-		return nil, nil
-	}
-	mark, err := ledger.ParseMark(piece(segments[0], "|", 1))
-	if err != nil || len(segments) > 1 || piece(segments[0], "|", 0) != "ZKC" { // err quotes the field
-		return nil, errors.New("there must be one ZKC segment, and ZKC-1 must be a mark: POSITION or ERA:POSITION")
-	}
-	return &mark, nil
-}
-
-// meantAsCondition also finds a ZKC segment that is misspelt, which would otherwise leave its order with no condition.
-func meantAsCondition(segment string) bool {
-	const name = "ZKC"
-	text := strings.TrimLeftFunc(segment, func(r rune) bool { return !unicode.IsLetter(r) })
-	return len(text) >= len(name) && strings.EqualFold(text[:len(name)], name)
 }
 
 // Error codes, from HL7's table 0357.

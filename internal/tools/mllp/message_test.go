@@ -32,7 +32,7 @@ func TestWhatIsAcceptedIsDeliveredWhole(t *testing.T) {
 }
 
 func TestAMalformedConditionIsNotAPlainOrder(t *testing.T) {
-	for _, segment := range []string{"ZKC", "ZKC|", `ZKC|""`, "ZKC||5", " ZKC|5", "\ufeffZKC|5", "zkc|5", "ZKC |5", "ZKC^5", "ZKC5", "ZKC|5\rZKC|6"} {
+	for _, segment := range []string{"ZKC", "ZKC|", `ZKC|""`, "ZKC||5", " ZKC|5", "\ufeffZKC|5", "zkc|5", "ZKC |5", "ZKC^5", "ZKC5", "ZKC|H", "ZKC|5-1", "ZKC|H5-", "ZKC|5\rZKC|6"} {
 		if o, refusal := new(server).check([]byte(anOrder + segment + "\r")); refusal == nil {
 			t.Errorf("%q is taken, with the condition %v", segment, o.since)
 		}

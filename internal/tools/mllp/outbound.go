@@ -173,7 +173,7 @@ func (d *delivery) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	first := cursor{Log: d.Client.Genesis().ID().String(), Era: head.Proposals[0].Round.Generation.Era(), Next: d.From}
+	first := cursor{Log: d.Client.Genesis().ID().String(), Era: head.Proposals[0].Round.Generation.Era(), Next: d.From, From: d.From}
 	d.cursor, err = loadCursor(d.CursorFile, first, end)
 	if err != nil {
 		return err
@@ -232,9 +232,18 @@ func (d *delivery) choose(e *client.Entry) (text string, wanted bool) {
 		d.training.Add(1)
 		return "", false
 	case d.Annotate:
-		return annotate(forDelivery(m, e), placeSegment("ZKR", d.cursor.Era, e.Position, e.Origin)+"|"+m.header(mshControlID)), true
+		return annotate(forDelivery(m, e), d.placeOf(m, e)), true
 	}
 	return forDelivery(m, e), true
+}
+
+// placeOf returns a delivered message's ZKR segment. It has no mark if a filter may have hidden some of the patient's messages.
+func (d *delivery) placeOf(m message, e *client.Entry) string {
+	mark := ""
+	if d.Origin == "" && len(d.Types) == 0 {
+		mark = condition{Mark: ledger.Mark{Era: d.cursor.Era, Position: e.Position + 1}, delivered: true, shownFrom: d.cursor.From}.String()
+	}
+	return fmt.Sprintf("ZKR|%d|%s|%s|%s", e.Position, mark, escape(e.Origin), m.header(mshControlID))
 }
 
 // retryWaiting sends each patient's waiting messages in order, as far as the first that must wait on.

@@ -1,0 +1,12 @@
+# The HL7 bridge judged conditions on too little, and looked up too much
+
+| How it showed | Cause | Fix | Test, in `internal/tools/mllp` |
+|---|---|---|---|
+| An order under the mark of a delivered message was taken, though the patient had a warfarin order in JSON that no listener is shown | The mark covered every earlier entry | A delivered mark begins with `H`. It fails if the patient has an earlier entry that is not HL7, or is before where delivery began. A filtered delivery gives no mark | `TestADeliveredMarkCoversOnlyWhatWasDelivered` |
+| The resend of an acknowledged conditional order got `AE`, once its entry was discarded | The condition was judged before the window was checked | It gets `AR`, as the guide says | `TestAResendThatIsOutOfSightIsNotToldThatItsConditionFailed` |
+| A writer put a million entries under one patient, and other hospitals' bridges then answered `AR` to every order for that patient | Each message read the patient's whole history within one timeout | `Lookup` takes an `origin`, and passes over other hospitals' packs by their outlines. A condition reads only as far as the first entry that fails it | `TestAnotherHospitalCannotBuryAPatient`; and `TestALookupCanLeaveOutOtherHospitalsAndEndEarly` in `cmd/kestrel` |
+
+Withholding the mark at delivery was reasoned about and not built. It needs a lookup for each message, or a table of patients that outlives a restart.
+
+**Cost.** A listener must copy the mark as text. A conditional message takes two lookups in place of one; that was not measured.
+`LookupRequest` has a new field. Like any lookup, an `H` mark sees only as far back as the index does, and it reads all of the patient's HL7 messages.
