@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"log/slog"
 	"net"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/mllp"
 )
@@ -186,6 +188,9 @@ func (f *bridgeFlags) tlsConfig() (*tls.Config, error) {
 	if !pool.AppendCertsFromPEM(authorities) {
 		return nil, cli.Usagef("%s holds no certificate", f.ca)
 	}
+	if holdsConsortiumRoot(authorities) {
+		return nil, cli.Usagef("%s holds a consortium's root, so every hospital's keys, even revoked ones, could write as yours: give --tls-ca an authority of your own", f.ca)
+	}
 	return &tls.Config{
 		Certificates: []tls.Certificate{pair},
 		RootCAs:      pool,
@@ -193,4 +198,14 @@ func (f *bridgeFlags) tlsConfig() (*tls.Config, error) {
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		MinVersion:   tls.VersionTLS12,
 	}, nil
+}
+
+func holdsConsortiumRoot(authorities []byte) bool {
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err == nil && enrol.IsRoot(certificate) {
+			return true
+		}
+	}
+	return false
 }

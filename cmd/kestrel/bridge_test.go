@@ -407,3 +407,14 @@ func TestBridgeWithNodeHL7(t *testing.T) {
 	says("answered AA heparin", "delivered heparin")
 	c.wantMessages(2)
 }
+
+func TestBridgeRefusesTheConsortiumsRootAsItsAuthority(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Dir(startCluster(t, 1, 0).ProfilePath())
+	for _, root := range []string{"root.pem", "p256-root.pem"} {
+		f := bridgeFlags{certificate: filepath.Join(dir, "certificate.pem"), key: filepath.Join(dir, "key.pem"), ca: filepath.Join(dir, root)}
+		if _, err := f.tlsConfig(); !strings.Contains(fmt.Sprint(err), "an authority of your own") {
+			t.Errorf("with %s as --tls-ca, the error is %v", root, err)
+		}
+	}
+}

@@ -77,9 +77,9 @@ func TestALookupCanLeaveOutOtherHospitalsAndEndEarly(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	south, err := c.ProfileFor("south")
 	check(t, err)
-	kestrel(t, strings.Repeat("x\n", buried), "append", "--key", "ann", "--profile", south).exits(0)
+	kestrel(t, strings.Repeat("x\n", buried), "append", "--key", "ann", "--profile", south, "--timeout", "1m").exits(0)
 	c.run(numbered("order %d", 0, own), "append --key ann").exits(0)
-	kestrel(t, "x\n", "append", "--key", "ann", "--profile", south).exits(0)
+	kestrel(t, "x\n", "append", "--key", "ann", "--profile", south, "--timeout", "1m").exits(0)
 	for _, hospital := range []string{c.hospital(), "south"} { // on one node's word, and on two hospitals'
 		reader := c.dialAs(hospital)
 		h, err := reader.Lookup(deadline(t), "ann", client.LookupOptions{Fresh: true, Origin: c.hospital()})

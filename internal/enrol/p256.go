@@ -30,6 +30,7 @@ import (
 const (
 	twinOfScheme   = "kestrel-key"
 	p256RootScheme = "kestrel-p256-root"
+	p256RootUnit   = "P-256"
 
 	// These files lie beside the key and the certificate whose twins they are.
 	P256KeyFile         = "p256-key.pem"
@@ -59,7 +60,7 @@ func p256RootKey(root ed25519.PrivateKey) *ecdsa.PrivateKey {
 // newP256Root returns the P-256 root's certificate, as a name for the root certificate.
 func newP256Root(name string, root ed25519.PrivateKey) (*url.URL, error) {
 	key := p256RootKey(root)
-	template := newRootTemplate(pkix.Name{CommonName: name, OrganizationalUnit: []string{"P-256"}})
+	template := newRootTemplate(pkix.Name{CommonName: name, OrganizationalUnit: []string{p256RootUnit}})
 	certificate, err := certify(template, key.Public(), template, key)
 	if err != nil {
 		return nil, err
@@ -74,6 +75,12 @@ func P256Root(root *x509.Certificate) (*x509.Certificate, error) {
 		return nil, errors.New("the root certificate holds no P-256 root")
 	}
 	return x509.ParseCertificate(der)
+}
+
+// IsRoot reports whether a certificate has the form of a consortium's root, or of its twin.
+func IsRoot(certificate *x509.Certificate) bool {
+	twin := certificate.IsCA && slices.Equal(certificate.Subject.OrganizationalUnit, []string{p256RootUnit})
+	return twin || uriOf(certificate, p256RootScheme) != ""
 }
 
 func uriOf(certificate *x509.Certificate, scheme string) string {

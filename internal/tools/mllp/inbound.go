@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/peer/handshake"
 )
 
 const (
@@ -56,6 +57,7 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(serving, func() { _ = listener.Close() })
 	var connections sync.WaitGroup
 	open := make(chan struct{}, maxConnections)
+	strangers := handshake.New(maxConnections, func(conn net.Conn) { _ = conn.Close() })
 	for serving.Err() == nil {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -66,15 +68,22 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 			time.Sleep(acceptBackoff)
 			continue
 		}
-		select {
-		case open <- struct{}{}:
-			connections.Go(func() {
+		secure, isTLS := conn.(*tls.Conn)
+		if isTLS {
+			strangers.Enter(secure.NetConn())
+		}
+		connections.Go(func() {
+			defer func() { _ = conn.Close() }()
+			if isTLS && !s.admit(serving, secure, strangers) {
+				return
+			}
+			select {
+			case open <- struct{}{}:
 				s.converse(serving, conn)
 				<-open
-			})
-		default:
-			_ = conn.Close()
-		}
+			default:
+			}
+		})
 	}
 	connections.Wait()
 	if ctx.Err() != nil {
@@ -83,18 +92,22 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	return context.Cause(serving)
 }
 
+// admit reports whether a stranger has shown a sender's certificate. Until then it takes none of the senders' room.
+func (s *server) admit(ctx context.Context, conn *tls.Conn, strangers *handshake.Pending) bool {
+	_ = conn.SetDeadline(time.Now().Add(frameTimeout))
+	err := conn.HandshakeContext(ctx)
+	stayed := strangers.Leave(conn.NetConn())
+	if err != nil && stayed { // a flood of those that are turned out would fill the log
+		s.Logger.Warn("the TLS handshake failed", "sender", conn.RemoteAddr().String(), "error", err)
+	}
+	return err == nil && stayed
+}
+
 // converse answers one connection's frames, one at a time and in order. A connection may be idle between frames for ever.
 func (s *server) converse(ctx context.Context, conn net.Conn) {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	logger := s.Logger.With("sender", conn.RemoteAddr().String())
-	if secure, ok := conn.(*tls.Conn); ok {
-		_ = conn.SetDeadline(time.Now().Add(frameTimeout))
-		if err := secure.HandshakeContext(ctx); err != nil {
-			logger.Warn("the TLS handshake failed", "error", err)
-			return
-		}
-	}
 	reply := func(text string) bool {
 		_ = conn.SetDeadline(time.Now().Add(frameTimeout))
 		return writeFrame(conn, text) == nil

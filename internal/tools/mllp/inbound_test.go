@@ -2,6 +2,8 @@ package mllp
 
 import (
 	"bufio"
+	"context"
+	"crypto/tls"
 	"errors"
 	"hash/maphash"
 	"io"
@@ -10,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/kestrel/internal/enrol"
 )
 
 // ask sends a frame, and returns the answer.
@@ -36,5 +40,45 @@ func TestNothingOvertakesAMessageThatGotAR(t *testing.T) {
 		if ack, err := ask(ours, cancellation); !errors.Is(err, io.EOF) {
 			t.Errorf("the cancellation was tried before its order was settled: %q, %v", ack, err)
 		}
+	}
+}
+
+// A pipeListener takes connections that need no socket.
+type pipeListener struct {
+	net.Listener
+	ctx   context.Context
+	conns chan net.Conn
+}
+
+func (l pipeListener) Close() error { return nil }
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l pipeListener) dial() net.Conn {
+	ours, theirs := net.Pipe()
+	l.conns <- theirs
+	return ours
+}
+
+func TestSilentStrangersKeepNoSenderOut(t *testing.T) {
+	authority, err := enrol.NewAuthority("engine", enrol.NewKey())
+	check(t, err)
+	config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{authority.Root.Raw}, PrivateKey: authority.PrivateKey}}, SessionTicketsDisabled: true}
+	listener := pipeListener{ctx: t.Context(), conns: make(chan net.Conn)}
+	in := Inbound{Metrics: NewMetrics(), Logger: slog.New(slog.DiscardHandler)}
+	go func() { _ = in.Serve(t.Context(), tls.NewListener(listener, config)) }()
+	for range maxConnections + 1 {
+		listener.dial()
+	}
+	sender := tls.Client(listener.dial(), &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // the bridge is not in question
+	if ack, err := ask(sender, "not HL7\r"); !strings.Contains(ack, "\rMSA|AE|") {
+		t.Errorf("the sender got %q, %v", ack, err)
 	}
 }
