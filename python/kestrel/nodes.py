@@ -239,6 +239,12 @@ class Nodes:
         names = {name for w in witnesses for name, hospital in w.names.items() if hospital == self._profile.hospital}
         return any(standing_of(name, witnesses) is Standing.UNKNOWN for name in names)
 
+    def _is_superseded(self, node, lists):
+        """Reports whether a list has a member at the address of a node that would never be tried again. It is then asked for its certificate anew."""
+        hospitals = {members.hospitals[node.address] for members in lists if node.address in members.hospitals}
+        now_own = self._profile.hospital in hospitals and node.hospital not in ("", self._profile.hospital)
+        return now_own or (bool(hospitals) and node.name in self._barred)
+
     def _learn(self, lists):
         if len(lists) == 2:
             self._barred |= lists[0].barred & lists[1].barred
@@ -247,6 +253,9 @@ class Nodes:
             changed = listed != {node.address for node in self._known.values() if node.listed}
             for address in sorted(listed - self._known.keys(), key=hash):  # clients differ in their order
                 self._known[address] = Node(address)
+            for node in [node for node in self._known.values() if self._is_superseded(node, lists)]:
+                hang_up(node)
+                self._known[node.address] = Node(node.address)
             for node in self._known.values():
                 node.listed = node.address in listed
                 if node.listed:
