@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -14,6 +15,7 @@ import (
 type fakeIndex struct {
 	entries      []client.Entry
 	completeFrom ledger.Position
+	archivedTo   ledger.Position // the entries before it are only in an archive that is away
 	given        int
 	afterLookup  func()
 }
@@ -33,6 +35,9 @@ func (x *fakeIndex) Lookup(_ context.Context, _ string, options client.LookupOpt
 	h := &client.History{AsOf: ledger.Mark{Position: end}, CompleteFrom: min(max(options.From, x.completeFrom), end)}
 	for _, e := range x.entries[h.CompleteFrom:] {
 		if options.Origin == "" || options.Origin == e.Origin {
+			if e.Position < x.archivedTo {
+				return nil, client.ErrUnavailable
+			}
 			h.Entries = append(h.Entries, e)
 			x.given++
 		}
@@ -126,4 +131,14 @@ func TestAnEntryBetweenTheTwoLookupsIsNotMissed(t *testing.T) {
 		}
 		x.wants(t, anOrder+"ZKC|0", want)
 	}
+}
+
+// The bridge must read a patient's earlier messages to know that this one is no resend, since no index has their control ids.
+func TestKnownBugAnOrderWaitsForTheArchive(t *testing.T) {
+	x := &fakeIndex{archivedTo: 1}
+	x.add("north", anOrder)
+	s := &server{Inbound: Inbound{ResendWindow: DefaultResendWindow}}
+	cancellation, _ := s.check([]byte(strings.Replace(anOrder, "|17|", "|18|", 1)))
+	_, err := s.lookup(t.Context(), x, cancellation)
+	knownbug.Expect(t, err, client.ErrUnavailable.Error())
 }
