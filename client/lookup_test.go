@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -65,4 +67,22 @@ func TestOneOtherHospitalCannotFalsifyALookup(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only an index that is authenticated could show that an answer is whole.
+func TestKnownBugOwnNodeCanLeaveAnEntryOutOfALookup(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 1)
+	f.do(func() {
+		e := ledgertest.Entry(1, "warfarin")
+		e.Key = "ann"
+		f.log.Add(state.Controls{}, e)
+		f.nodes[0].onLookup = func(r *api.LookupResponse) { r.Selections = nil }
+	})
+	h, err := f.dial(client.Options{}).Lookup(deadline(t), "ann", client.LookupOptions{})
+	var broken error
+	if err == nil && len(h.Entries) == 0 {
+		broken = errors.New("the lookup left an order out")
+	}
+	knownbug.Expect(t, broken, "left an order out")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -20,7 +21,8 @@ func lookupCommand() *cobra.Command {
 		Short: "Print a key's verified entries, and the mark to append with",
 		Long: "Print a key's verified entries, and the mark to give to `kestrel append --unchanged-since`.\n\n" +
 			"Each entry is proved to hold its position. That none is left out is the word of your own hospital's node,\n" +
-			"or else of two other hospitals' nodes. The answer names them, and says from which position it is complete.",
+			"or else of two other hospitals' nodes. The answer names them, and says from which position it is complete.\n" +
+			"If that is later than --from, it gives no mark, and fails.",
 		Example: "  kestrel lookup patient-17 --fresh\n  kestrel lookup patient-17 --receipts proofs --json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -42,10 +44,24 @@ func lookupCommand() *cobra.Command {
 			return err
 		}
 		if history.CompleteFrom > options.From {
-			cli.Progress(cmd, "warning: the key may have had entries before position %d, which are discarded or no longer indexed", history.CompleteFrom)
+			return showIncomplete(cmd, history)
 		}
 		return showHistory(cmd, history)
 	})
+}
+
+// showIncomplete prints the entries, but no mark: a script would append with it, on a history that may lack an order.
+func showIncomplete(cmd *cobra.Command, history *client.History) error {
+	out := cmd.OutOrStdout()
+	var err error
+	if cli.JSON(cmd) {
+		err = json.NewEncoder(out).Encode(map[string]any{"entries": history.Entries, "complete_from": history.CompleteFrom, "sources": history.Sources})
+	}
+	for i := 0; !cli.JSON(cmd) && err == nil && i < len(history.Entries); i++ {
+		err = showEntry(out, &history.Entries[i])
+	}
+	return cmp.Or(err, fmt.Errorf("%w: it may have had entries before position %d, which are discarded or no longer indexed. "+
+		"If none of those can matter, look it up with --from %[2]d", client.ErrIncomplete, history.CompleteFrom))
 }
 
 func showHistory(cmd *cobra.Command, history *client.History) error {

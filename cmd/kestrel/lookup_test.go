@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -167,9 +168,13 @@ func TestUpdateDecidesAgainAndRefusesAShortHistory(t *testing.T) {
 	c.lookup("counter --fresh", numbered("%d", 0, hospitals*each))
 
 	c.run(numbered("other %d", 0, indexed-4), "append").exits(0)
-	if h := c.lookup("counter --fresh", numbered("%d", hospitals*each-4, hospitals*each)); h.CompleteFrom != hospitals*each-4 {
-		t.Errorf("it is complete from %d", h.CompleteFrom)
+	var h client.History
+	short := c.run("", "lookup counter --fresh --json").exits(cli.ExitFailed, fmt.Sprint("--from ", hospitals*each-4))
+	check(t, json.Unmarshal([]byte(short.stdout), &h))
+	if h.CompleteFrom != hospitals*each-4 || len(h.Entries) != 4 || strings.Contains(short.stdout, "as_of") {
+		t.Errorf("a history that is cut short is printed as %s", short.stdout)
 	}
+	c.lookup(fmt.Sprint("counter --fresh --from ", h.CompleteFrom), numbered("%d", hospitals*each-4, hospitals*each))
 	if err := update(deadline(t), c.dialAs("hospital-01"), 1); !errors.Is(err, client.ErrIncomplete) {
 		t.Errorf("an update on a short history ended in %v", err)
 	}

@@ -16,7 +16,7 @@ from .log import Log
 from .nodes import Nodes
 from .profile import Profile
 from .receipts import check_entry, check_listed, check_placement, is_valid, position_of
-from .structures import Charter, Commit, Entry, NoncePath, Placement, Receipt, Refusal, end_of
+from .structures import Charter, Commit, Entry, Mark, NoncePath, Placement, Receipt, Refusal, end_of, era_of
 
 TIMEOUT_SECONDS = 30  # for a whole call, over all the nodes that it tries
 QUIET_SECONDS = 5  # after which a follower asks a second node; longer than a node serves without a leader
@@ -75,11 +75,13 @@ class Client:
         return end_of(self._nodes.retry(self._fresh_block, timeout))
 
     def lookup(self, key, start=0, timeout=TIMEOUT_SECONDS):
-        """Returns the History of a key from a position on, as a node of the client's hospital gives it."""
+        """Returns the History of a key from a position on, as a node of the client's hospital gives it. Its mark is proved to be fresh."""
         def attempt(node, seconds):
             receipts, position, complete_from = [], start, start
+            head = self._fresh_block(node, seconds)
+            as_of = Mark(era_of(head.round), end_of(head))
             while time.monotonic() < deadline:
-                request = {"key": key, "from": position, "fresh": True, "selections": True}
+                request = {"key": key, "from": position, "as_of": str(as_of), "selections": True}
                 answer = self._nodes.call(node, "Lookup", request, seconds, own=True)
                 self._nodes.require_word(node, seconds)
                 page = [r for s in answer["selections"] for r in self._receipts(s, node, seconds)]
@@ -91,7 +93,7 @@ class Client:
                     position = receipt.position + 1
                 receipts += page
                 if answer["as_of"]:
-                    as_of = json_mark(answer["as_of"])
+                    require(json_mark(answer["as_of"]) == as_of, "it answered as of another mark than the fresh one")
                     require(not page or position <= as_of.position, "an entry lies beyond the mark")
                     return History(receipts, as_of, complete_from, answer["node"])
                 require(int(answer["next"]) >= max(position, request["from"] + 1), "a page makes no headway")

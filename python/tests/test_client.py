@@ -8,12 +8,13 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import kestrel
-from kestrel.nodes import TryAnother
+from kestrel.nodes import TryAnother, hang_up
 
 from .cluster import HANG_SECONDS, HOSPITAL, Cluster, needs_cluster, wait_until
 
@@ -345,6 +346,26 @@ class ClientTest(unittest.TestCase):
         receipt = self.writer.append(b"order")
         untold = self.lie_once("Head", lambda answer: answer.update(heads[0]))
         self.assertEqual((self.client.end(), untold), (receipt.position + 1, []))
+
+    def test_an_old_history_does_not_pass_for_a_fresh_one(self):
+        answers = []
+        intercept(self.client, "Lookup", lambda answer, _: answers.append(answer) or answer)
+        self.client.lookup(self.key)
+        receipt = self.writer.append(b"order", key=self.key)
+        untold = self.lie_once("Lookup", lambda answer: answer.update(answers[0]))
+        self.assertEqual((facts(self.client.lookup(self.key).receipts), untold), (facts([receipt]), []))
+
+    def test_a_new_node_is_used_at_the_address_of_one_that_is_not(self):
+        nodes = self.client._nodes
+        nodes._barred.add("revoked")
+        for name, hospital in (("revoked", HOSPITAL), ("released", "another-hospital")):
+            self.writer.append(b"order")
+            for node in nodes._known.values():
+                if node.name == "n1":  # the hospital's only node
+                    hang_up(node)
+                    node.name, node.hospital = name, hospital  # as its address last showed
+                    node.failed_at = time.monotonic()  # so that other nodes are asked for the members
+            self.writer.append(b"order", timeout=HANG_SECONDS)
 
     def test_two_hospitals_are_believed_only_as_far_as_they_agree(self):
         claims = {"n2": 900, "n3": 5}
