@@ -1800,7 +1800,12 @@ type ReadResponse struct {
 	// first block is earlier than that time, and ends at `from`. Empty if no block is earlier.
 	Before []byte `protobuf:"bytes,7,opt,name=before,proto3" json:"before,omitempty"`
 	// This node is being replaced. It goes on serving until it is released, so there is time to move.
-	Leaving       bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The log's era. A follower that finds it one higher than on its last page drops this page, and goes on from
+	// the lower of its own position and era_from. If it is higher still, it goes on from 0.
+	Era uint64 `protobuf:"varint,9,opt,name=era,proto3" json:"era,omitempty"`
+	// What the era before had from this position on may be lost. It is 0 if that may be anything, as after a fork.
+	EraFrom       uint64 `protobuf:"varint,10,opt,name=era_from,json=eraFrom,proto3" json:"era_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1889,6 +1894,20 @@ func (x *ReadResponse) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *ReadResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetEraFrom() uint64 {
+	if x != nil {
+		return x.EraFrom
+	}
+	return 0
 }
 
 // A Selection is the entries of a span that were picked, in order, each with its proof.
@@ -4392,7 +4411,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"selections\x18\n" +
 	" \x01(\bR\n" +
-	"selections\"\xf0\x01\n" +
+	"selections\"\x9d\x02\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
@@ -4401,7 +4420,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04span\x18\x05 \x01(\fR\x04span\x123\n" +
 	"\tselection\x18\x06 \x01(\v2\x15.kestrel.v1.SelectionR\tselection\x12\x16\n" +
 	"\x06before\x18\a \x01(\fR\x06before\x12\x18\n" +
-	"\aleaving\x18\b \x01(\bR\aleaving\"S\n" +
+	"\aleaving\x18\b \x01(\bR\aleaving\x12\x10\n" +
+	"\x03era\x18\t \x01(\x04R\x03era\x12\x19\n" +
+	"\bera_from\x18\n" +
+	" \x01(\x04R\aeraFrom\"S\n" +
 	"\tSelection\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12.\n" +
 	"\x05packs\x18\x02 \x03(\v2\x18.kestrel.v1.SelectedPackR\x05packs\"\x8c\x01\n" +

@@ -124,7 +124,13 @@ func (c *cursor) ready(head *gateway.Head) bool {
 func (s *server) emptyPage(at ledger.Position) *api.ReadResponse {
 	status := s.node.Status()
 	self := status.Membership.Member(status.Seat.Node)
-	return &api.ReadResponse{From: uint64(at), Next: uint64(at), End: uint64(s.gateway.Head().End()), Leaving: self != nil && self.IsLeaver()}
+	head := s.gateway.Head()
+	res := &api.ReadResponse{From: uint64(at), Next: uint64(at), End: uint64(head.End()), Leaving: self != nil && self.IsLeaver()}
+	res.Era = head.Round.Generation.Era()
+	if r := s.lineage.Recovery(res.Era); r != nil && len(r.Proof) == 0 && r.Base.Round.Generation.Era()+1 == res.Era {
+		res.EraFrom = uint64(r.End)
+	}
+	return res
 }
 
 // step waits for the next span and reads it. The caller releases one of c.pages once the response is written.
