@@ -18,8 +18,8 @@ func (s *Store) FillCharters(charters ...*ledger.Charter) error {
 	return s.withFiles(func() error { return s.charterStore.Put(charters...) })
 }
 
-// eachCharter visits every charter that the charter store or the journals hold, in pieces.
-func (s *Store) eachCharter(visit func(*Evidence) error) error {
+// EachCharter visits every charter that the charter store or the journals hold, in pieces. It is for a store that is only read.
+func (s *Store) EachCharter(visit func(*Evidence) error) error {
 	for links := range slices.Chunk(s.charterStore.Links(), chartersAtOnce) {
 		e := new(Evidence)
 		for _, link := range links {

@@ -91,8 +91,8 @@ func (s *Store) readProposals(heights Range) ([]*ledger.Proposal, error) {
 			damaged = damaged.With(Range{Low: h, High: h})
 		}
 	}
-	s.lose(&s.Proven, "evidence", damaged...)
-	return proposals, err
+	s.suspect(s.provenClaim(), damaged...)
+	return proposals, disk.UnlessUnreadable(err)
 }
 
 func (s *Store) readCertificates(heights Range) ([]ledger.Certificate, error) {
@@ -103,7 +103,7 @@ func (s *Store) readCertificates(heights Range) ([]ledger.Certificate, error) {
 	s.mu.Unlock()
 	for p := pageOf(heights.Low); p <= pageOf(heights.High); p++ {
 		filed, _, err := disk.ReadItems[ledger.Certificate](s.folder, certificatesFile(p))
-		if err != nil {
+		if disk.UnlessUnreadable(err) != nil {
 			return nil, err
 		}
 		all = append(all, filed...)
@@ -193,7 +193,7 @@ func (s *Store) eachEvidence(visit func(*Evidence) error) error {
 		for ; rest.Len() > 0; rest.Low += MaxEvidenceBlocks {
 			part := rest.Bottom(MaxEvidenceBlocks)
 			e := new(Evidence)
-			proposals, err := s.readProposals(part)
+			proposals, err := lookUp(s, s.proposals, s.unfiled.proposals, part)
 			if err != nil {
 				return err
 			}
@@ -236,7 +236,7 @@ func ReadEvidence(dir string, log ledger.Hash, visit func(*Evidence) error) erro
 	if found.rebuilt && len(found.segments) == 0 && len(s.charterStore.Links()) == 0 {
 		return fmt.Errorf("%s is %w", dir, ErrNoData)
 	}
-	if err := s.eachCharter(visit); err != nil {
+	if err := s.EachCharter(visit); err != nil {
 		return err
 	}
 	if err := s.eachEvidence(visit); err != nil {

@@ -46,6 +46,12 @@ func (s *Store) file() error {
 		return nil
 	}
 	catalog := s.clone()
+	for _, r := range s.unreadHeld {
+		catalog.Held = catalog.Held.With(r)
+	}
+	for _, r := range s.unreadProven {
+		catalog.Proven = catalog.Proven.With(r)
+	}
 	work := s.unfiled.clone()
 	s.changed = false
 	s.mu.Unlock()

@@ -130,7 +130,7 @@ func (s *Store) readUndecided(heights Range, hash ledger.Hash, maxBytes int) (*C
 	}
 	s.mu.Unlock()
 	blocks, err := s.readBlocks(locations)
-	if err != nil {
+	if disk.UnlessUnreadable(err) != nil {
 		return nil, err
 	}
 	if damaged := slices.Index(blocks, nil); damaged >= 0 {

@@ -49,11 +49,16 @@ func CreateOn(on vfs.FS, dir string, hardState []byte) error {
 
 // Open locks a data folder and returns what it holds. A missing or empty folder
 // is an empty disk. Damage does not stop it, and a folder that it refuses with
-// ErrForeign is left untouched.
+// ErrForeign is left untouched. It fails rather than give up anything that the disk would not read.
 func Open(dir string, o Options) (*Store, *chain.Disk, error) {
 	s := newStore(dir, o)
 	var err error
-	if s.lock, err = s.folder.Lock(); err != nil {
+	if o.ReadOnly {
+		s.lock, err = s.folder.FS.Lock(dir)
+	} else {
+		s.lock, err = s.folder.Lock()
+	}
+	if err != nil {
 		return nil, nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
 	durable, err := s.open(o.BlankBytes)
@@ -72,9 +77,6 @@ func (s *Store) open(blankBytes int64) (*chain.Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.tidy(found); err != nil {
-		return nil, err
-	}
 	if found.rebuilt {
 		if err := s.findEvidence(); err != nil {
 			return nil, err
@@ -91,12 +93,18 @@ func (s *Store) open(blankBytes int64) (*chain.Disk, error) {
 	if err := durable.CheckProtocol(); err != nil {
 		return nil, err
 	}
+	durable.HardState = s.HardState
+	durable.CharterStore = s.charterStore
+	if s.readOnly {
+		return durable, nil
+	}
+	if err := s.tidy(found); err != nil {
+		return nil, err
+	}
 	if err := s.pool.MakeBlanks(blankBytes); err != nil {
 		return nil, err
 	}
-	durable.HardState = s.HardState
 	err = s.begin(found, next) // which puts the journals' charters in the charter store
-	durable.CharterStore = s.charterStore
 	durable.StoredCharters = s.charterStore.Links()
 	return durable, err
 }
@@ -148,6 +156,9 @@ func (s *Store) readCommitted(durable *chain.Disk) (next ledger.Height, err erro
 		next = span.Certificate.Tip.Height + 1
 	}
 	if durable.Snapshot != nil && len(durable.Committed) == 0 {
+		if err := s.refuseIfUnread(); err != nil {
+			return 0, err
+		}
 		s.logger.Warn("the snapshot is of no use without its checkpoint", "height", s.start)
 		durable.Snapshot = nil
 		return s.readCommitted(durable)
@@ -169,7 +180,7 @@ func (s *Store) readPending(durable *chain.Disk, next, doubt ledger.Height) erro
 		locations[i] = u.At
 	}
 	blocks, err := s.readBlocks(locations)
-	if err != nil {
+	if err != nil && (!disk.Unreadable(err) || slices.Contains(blocks, nil)) {
 		return err
 	}
 	durable.Pending = stranded
@@ -189,6 +200,9 @@ func (s *Store) readPending(durable *chain.Disk, next, doubt ledger.Height) erro
 	top := s.Top.Tip
 	knowsTip := top.Height < next || slices.ContainsFunc(durable.Pending, func(b *ledger.Block) bool { return !top.Above(b.Tip()) })
 	if doubt > top.Height || !knowsTip {
+		if err := s.refuseIfUnread(); err != nil {
+			return err
+		}
 		s.logger.Warn("a block that this node may have voted for is lost, so it will not speak for its old seats")
 		s.HardState = nil
 	}

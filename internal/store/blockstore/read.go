@@ -169,7 +169,7 @@ func (s *Store) readPlaces(low ledger.Height, places []*place) (stretch, error) 
 		}
 	}
 	blocks, err := s.readBlocks(locations)
-	if err != nil {
+	if disk.UnlessUnreadable(err) != nil {
 		return stretch{}, err
 	}
 	var damaged Ranges
@@ -179,22 +179,31 @@ func (s *Store) readPlaces(low ledger.Height, places []*place) (stretch, error) 
 			damaged = damaged.With(Range{Low: h, High: h})
 		}
 	}
-	s.lose(&s.Held, "entries", damaged...)
+	s.suspect(s.heldClaim(), damaged...)
 	return stretch{low, places, blocks}, nil
 }
 
 // readCertificate makes a hole of a certified block whose certificate it cannot read.
 func (s *Store) readCertificate(read *stretch, i int) (*ledger.Certificate, error) {
-	bodies, err := s.readBodies([]location{read.places[i].Commit})
-	if err != nil {
+	h := read.low + ledger.Height(i)
+	certificate, err := s.certificateAt(read.places[i].Commit, h)
+	if certificate == nil && disk.UnlessUnreadable(err) == nil {
+		s.suspect(s.heldClaim(), Range{Low: h, High: h})
+		return nil, nil
+	}
+	return certificate, err
+}
+
+// certificateAt returns nil unless a sound commit of the given height is there.
+func (s *Store) certificateAt(at location, h ledger.Height) (*ledger.Certificate, error) {
+	bodies, err := s.readBodies([]location{at})
+	if disk.UnlessUnreadable(err) != nil {
 		return nil, err
 	}
-	h := read.low + ledger.Height(i)
 	if commit := new(ledger.Commit); ledger.Unmarshal(bodies[0], commit) == nil && commit.Certificate.Tip.Height == h {
 		return &commit.Certificate, nil
 	}
-	s.lose(&s.Held, "entries", Range{Low: h, High: h})
-	return nil, nil
+	return nil, err
 }
 
 // lose takes heights out of Held or Proven, so that they are no longer claimed and get repaired.
@@ -212,8 +221,10 @@ func (s *Store) lose(set *Ranges, what string, damaged ...Range) {
 	}
 }
 
+// places returns nil for each that is damaged or cannot be read.
 func (s *Store) places(heights Range) ([]*place, error) {
-	return lookUp(s, s.index, s.unfiled.places, heights)
+	places, err := lookUp(s, s.index, s.unfiled.places, heights)
+	return places, disk.UnlessUnreadable(err)
 }
 
 // lookUp reads a table, with the values that are still to be filed in it.
@@ -245,7 +256,8 @@ func (s *Store) readBlocks(locations []location) ([]*ledger.Block, error) {
 
 // readBodies returns the body of each record, nil where it is damaged. It reads
 // past the page cache, so that old data evicts nothing and a scrub sees the disk itself.
-func (s *Store) readBodies(locations []location) ([][]byte, error) {
+// The bodies may come with a [disk.UnreadableError].
+func (s *Store) readBodies(locations []location) (_ [][]byte, unreadable error) {
 	bodies := make([][]byte, 0, len(locations))
 	for len(locations) > 0 {
 		first := locations[0]
@@ -254,7 +266,9 @@ func (s *Store) readBodies(locations []location) ([][]byte, error) {
 			n++
 		}
 		data, err := s.pool.Read(first.Segment, int(first.Offset), int(locations[n-1].end()-first.Offset))
-		if err != nil {
+		if disk.Unreadable(err) {
+			unreadable = err
+		} else if err != nil {
 			return nil, err
 		}
 		for _, at := range locations[:n] {
@@ -266,5 +280,5 @@ func (s *Store) readBodies(locations []location) ([][]byte, error) {
 		}
 		locations = locations[n:]
 	}
-	return bodies, nil
+	return bodies, unreadable
 }

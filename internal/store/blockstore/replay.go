@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +26,10 @@ type replay struct {
 
 	// doubt is the greatest height that a block lost to rot can have had.
 	doubt ledger.Height
+
+	// A start goes on past sectors that it cannot read only if they held nothing but hard states that have been replaced.
+	unreadable error
+	lostMore   bool
 }
 
 type replayed struct {
@@ -48,6 +53,9 @@ func (r *replay) run(segments []disk.SegmentID) error {
 			return err
 		}
 	}
+	if r.unreadable != nil && (r.lostMore || len(r.waiting) > 0 || r.store.HardState == nil) {
+		return r.unreadable
+	}
 	if len(r.waiting) > 0 && r.synced > r.tally().Records {
 		r.lose(r.waiting[0].before) // rot that runs on into the torn tail
 	}
@@ -57,9 +65,13 @@ func (r *replay) run(segments []disk.SegmentID) error {
 func (r *replay) readSegment(id disk.SegmentID, offset int) error {
 	f := r.store.folder
 	records, err := f.ScanSegment(id, offset)
-	if err != nil {
+	unreadable, isUnreadable := errors.AsType[*disk.UnreadableError](err)
+	if isUnreadable {
+		r.unreadable = unreadable
+	} else if err != nil {
 		return err
 	}
+	last := 0 // where the last record begins
 	now := uint64(time.Now().Unix())
 	for at, record := range records {
 		e, err := decodeEvent(&record)
@@ -70,6 +82,10 @@ func (r *replay) readSegment(id disk.SegmentID, offset int) error {
 		e.written = now
 		e.after = tallyAfter(record.Before, &e)
 		r.take(replayed{e, record.Before}, record.Synced)
+		last = at
+	}
+	if isUnreadable && last < unreadable.End { // it would pass for a torn tail
+		return unreadable
 	}
 	return nil
 }
@@ -98,6 +114,9 @@ func (r *replay) lose(until disk.Tally) {
 	t := r.tally()
 	r.store.logger.Warn("synced records are missing from the disk",
 		"journal", r.journal.String(), "first", t.Records, "count", until.Records-t.Records)
+	if until.Records-t.Records > until.HardStates-t.HardStates {
+		r.lostMore = true
+	}
 	if until.HardStates > t.HardStates {
 		r.store.HardState = nil
 	}

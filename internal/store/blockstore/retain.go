@@ -103,6 +103,7 @@ func (s *Store) forgetSegments(below ledger.Height) (dropped map[disk.SegmentID]
 	})
 	if len(dropped) > 0 {
 		s.Held = s.Held.Without(Range{Low: 1, High: heights.High})
+		s.unreadHeld = s.unreadHeld.Without(Range{Low: 1, High: heights.High})
 		s.changed = true
 		s.recent.trim(heights.High)
 		s.Undecided = slices.DeleteFunc(s.Undecided, func(u undecided) bool {

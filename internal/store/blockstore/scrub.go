@@ -10,13 +10,15 @@ import (
 )
 
 // Check takes out of the inventory whatever was in files that have vanished or
-// shrunk. It lists the folder and reads no blocks.
+// shrunk. It lists the folder, and reads only what the disk would not read before.
 func (s *Store) Check() error {
 	s.filing.Lock()
 	defer s.filing.Unlock()
 	if err := s.failure.Err(); err != nil {
 		return err
 	}
+	s.reread(s.provenClaim())
+	s.reread(s.heldClaim())
 	// The files must hold all that the saved catalog says, since it is saved last.
 	sizes := map[string]int64{}
 	for _, dir := range []string{disk.SegmentsDir, indexDir, evidenceDir} {
@@ -144,6 +146,14 @@ const certificateCost = 32 << 10
 func (s *Store) scrubCertificates(p page) error {
 	certificates, whole, err := disk.ReadItems[ledger.Certificate](s.folder, certificatesFile(p))
 	expected := slices.ContainsFunc(s.saved.Proven, func(r Range) bool { return r.Overlap(p.heights()).Len() > 0 })
+	if disk.Unreadable(err) {
+		// The file stays, and what is fetched is added to it. Once is enough.
+		if !s.unreadPages[p] {
+			s.unreadPages[p] = true
+			s.lose(&s.Proven, "certificates", p.heights())
+		}
+		return nil
+	}
 	if err != nil || whole || !expected {
 		return err
 	}
@@ -156,7 +166,7 @@ func (s *Store) scrubCertificates(p page) error {
 
 // mendSmallFiles writes again, if they are damaged, the files whose content is also in memory.
 func (s *Store) mendSmallFiles() error {
-	if saved, err := disk.ReadItem[catalog](s.folder, catalogFile); err != nil {
+	if saved, err := disk.ReadItem[catalog](s.folder, catalogFile); disk.UnlessUnreadable(err) != nil {
 		return err
 	} else if saved == nil {
 		s.logger.Warn("damage found on the disk", "what", catalogFile)

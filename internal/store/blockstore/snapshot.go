@@ -127,6 +127,9 @@ func (s *Store) readSnapshot() (*state.Snapshot, error) {
 func (s *Store) readChunk(hash ledger.Hash) ([]byte, error) {
 	name := chunkFile(hash)
 	data, err := s.folder.Read(name, 0, 0, disk.ToEnd)
+	if disk.Unreadable(err) {
+		delete(s.chunkFiles, name)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +150,7 @@ func (s *Store) mendSnapshot() error {
 		return nil
 	}
 	list, err := disk.ReadItem[state.Snapshot](s.folder, snapshotFile)
-	if err != nil {
+	if disk.UnlessUnreadable(err) != nil {
 		return err
 	}
 	sound := list != nil
@@ -156,7 +159,7 @@ func (s *Store) mendSnapshot() error {
 	}
 	for _, chunk := range s.savedSnapshot.Chunks {
 		data, err := s.readChunk(chunk.Hash)
-		if err != nil {
+		if disk.UnlessUnreadable(err) != nil {
 			return err
 		}
 		sound = sound && data != nil

@@ -11,6 +11,7 @@
 //	snapshot.go                       the replicated state, as chunks
 //	open.go, replay.go                starting, and judging what a crash or rot has left
 //	read.go, recent.go, evidence.go   reading blocks and evidence
+//	unread.go                         what the disk would not read, which is never taken for damage
 //	spacing.go                        how far apart certificates may be
 //	fill.go, retain.go, scrub.go      adding old blocks, dropping them, and finding damage
 package blockstore
@@ -63,6 +64,7 @@ type Store struct {
 	logger       *slog.Logger
 	pool         *disk.Pool
 	lock         io.Closer
+	readOnly     bool
 
 	// mu is never held across I/O, so that Write never blocks.
 	mu sync.Mutex
@@ -74,16 +76,19 @@ type Store struct {
 	upcoming []state.Chunk   // likely to be in the next
 	start    ledger.Height   // where the next start would begin, by what is on disk
 
+	unreadHeld, unreadProven Ranges // see unread.go
+
 	backlog   atomic.Int64
 	unhurried atomic.Bool
 	trigger   disk.Trigger
 	offered   await.Signal // there are chunks or a snapshot to save
 
 	// filing orders all that changes files outside the live journal and the snapshot.
-	filing     sync.Mutex
-	saved      *catalog
-	fill       journal
-	unscrubbed []ledger.Link // the charters that this pass has yet to read
+	filing      sync.Mutex
+	saved       *catalog
+	fill        journal
+	unscrubbed  []ledger.Link // the charters that this pass has yet to read
+	unreadPages map[page]bool // those whose certificates have been fetched again because they could not be read
 
 	snapshotting  sync.Mutex
 	savedSnapshot *state.Snapshot
@@ -99,17 +104,19 @@ func newStore(dir string, o Options) *Store {
 	o = o.WithDefaults()
 	f := disk.Folder{FS: o.FS, Dir: dir, Log: o.Log}
 	s := &Store{
-		folder:     f,
-		index:      table[place, *place]{f, indexDir, "places"},
-		proposals:  table[ledger.Proposal, *ledger.Proposal]{f, evidenceDir, "proposals"},
-		logger:     o.Logger,
-		pool:       disk.NewPool(f, o.SegmentBytes),
-		contents:   contents{unfiled: newUnfiled()},
-		trigger:    disk.NewTrigger(),
-		offered:    await.NewSignal(),
-		chunkFiles: map[string]bool{},
-		failure:    disk.NewFailure(dir),
-		closing:    make(chan struct{}),
+		folder:      f,
+		index:       table[place, *place]{f, indexDir, "places"},
+		proposals:   table[ledger.Proposal, *ledger.Proposal]{f, evidenceDir, "proposals"},
+		logger:      o.Logger,
+		readOnly:    o.ReadOnly,
+		pool:        disk.NewPool(f, o.SegmentBytes),
+		contents:    contents{unfiled: newUnfiled()},
+		trigger:     disk.NewTrigger(),
+		offered:     await.NewSignal(),
+		unreadPages: map[page]bool{},
+		chunkFiles:  map[string]bool{},
+		failure:     disk.NewFailure(dir),
+		closing:     make(chan struct{}),
 	}
 	s.close = sync.OnceValue(s.shutDown)
 	return s
@@ -128,7 +135,7 @@ func (s *Store) shutDown() error {
 	s.filing.Lock()
 	defer s.filing.Unlock()
 	var err error
-	if s.failure.Err() == nil {
+	if s.failure.Err() == nil && !s.readOnly {
 		err = errors.Join(s.file(), s.saveSnapshot())
 	}
 	s.fill.Close()

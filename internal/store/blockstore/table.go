@@ -52,14 +52,16 @@ func (t table[T, P]) beyond(p page, size int64) Range {
 	return Range{Low: ledger.Height(p)*pageHeights + ledger.Height(slots), High: p.heights().High}
 }
 
-// read returns a value for each height, nil where there is none or it is damaged.
-func (t table[T, P]) read(heights Range) ([]*T, error) {
+// read returns a value for each height, nil where there is none or it is damaged. They may come with a [disk.UnreadableError].
+func (t table[T, P]) read(heights Range) (_ []*T, unreadable error) {
 	values := make([]*T, heights.Len())
 	size := t.slotBytes()
 	for h := heights.Low; h <= heights.High; h = pageOf(h).heights().High + 1 {
 		part := Range{Low: h, High: min(heights.High, pageOf(h).heights().High)}
 		data, err := t.folder.Read(t.file(pageOf(h)), 0, t.offset(h), part.Len()*size)
-		if err != nil {
+		if disk.Unreadable(err) {
+			unreadable = err
+		} else if err != nil {
 			return nil, err
 		}
 		for at := h; len(data) >= size; at, data = at+1, data[size:] {
@@ -68,7 +70,7 @@ func (t table[T, P]) read(heights Range) ([]*T, error) {
 			}
 		}
 	}
-	return values, nil
+	return values, unreadable
 }
 
 // write makes the values durable.

@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -66,12 +67,12 @@ type Store struct {
 
 	mu    sync.Mutex
 	slots map[ledger.Hash]slot
-	lost  map[ledger.Hash]bool
+	lost  map[ledger.Hash]slot
 }
 
 // Open reads the store in a folder, and changes nothing. Missing files are an empty store.
 func Open(files vfs.FS, dir string, log ledger.Hash) (*Store, error) {
-	s := &Store{fs: files, dir: dir, log: log, slots: map[ledger.Hash]slot{}, lost: map[ledger.Hash]bool{}}
+	s := &Store{fs: files, dir: dir, log: log, slots: map[ledger.Hash]slot{}, lost: map[ledger.Hash]slot{}}
 	return s, s.catchUp()
 }
 
@@ -102,21 +103,34 @@ func (s *Store) Lost() []ledger.Hash {
 	return slices.Collect(maps.Keys(s.lost))
 }
 
-// Load returns a charter, or nil. One that is damaged is lost from then on.
+// Load returns a charter, or nil. One that is damaged, or that the disk will not read, is lost until it is put back or can be read.
 func (s *Store) Load(hash ledger.Hash) *ledger.Charter {
 	s.mu.Lock()
 	at, ok := s.slots[hash]
+	if !ok {
+		at, ok = s.lost[hash]
+	}
 	s.mu.Unlock()
 	if !ok {
 		return nil
 	}
 	data, err := s.read(BundleFile, at.Offset, at.Size)
 	if c, _ := parseRecord(data); c != nil && c.Link() == at.Link {
+		s.regain(at)
 		return c
-	} else if err == nil { // a passing failure, such as too many open files, loses nothing
+	} else if err == nil || errors.Is(err, syscall.EIO) { // another failure, such as too many open files, loses nothing
 		s.lose(func(o slot) bool { return o == at })
 	}
 	return nil
+}
+
+func (s *Store) regain(at slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lost[at.Hash] == at {
+		delete(s.lost, at.Hash)
+		s.slots[at.Hash] = at
+	}
 }
 
 func (s *Store) lose(gone func(slot) bool) {
@@ -125,7 +139,7 @@ func (s *Store) lose(gone func(slot) bool) {
 	for hash, at := range s.slots {
 		if gone(at) {
 			delete(s.slots, hash)
-			s.lost[hash] = true
+			s.lost[hash] = at
 		}
 	}
 }
@@ -200,13 +214,16 @@ func (s *Store) catchUp() error {
 	}
 	if len(s.unindexed) == 0 {
 		index, err := s.read(IndexFile, uint64(s.indexed), uint64(indexBytes-s.indexed))
-		if err != nil {
+		if err != nil && !errors.Is(err, syscall.EIO) { // the bundle has all that the index does
 			return err
 		}
 		s.readIndex(index, bundleBytes)
 	}
 	start := s.end
 	tail, err := s.read(BundleFile, start, bundleBytes-start)
+	if err != nil { // the next Put would write over what was not read
+		return err
+	}
 	for at := 0; at < len(tail); {
 		c, size := parseRecord(tail[at:])
 		if c != nil {
@@ -215,7 +232,7 @@ func (s *Store) catchUp() error {
 		}
 		at += max(size, 1)
 	}
-	return err
+	return nil
 }
 
 // readIndex takes slots for as long as they are sound, in order, and within the bundle.
@@ -249,7 +266,7 @@ func parseRecord(data []byte) (*ledger.Charter, int) {
 	return r.Charter, end + crc32.Size
 }
 
-// read returns as much of a part of a file as is there and readable.
+// read returns as much of a part of a file as is there, up to any failure.
 func (s *Store) read(name string, offset, size uint64) ([]byte, error) {
 	if size == 0 {
 		return nil, nil
@@ -262,8 +279,11 @@ func (s *Store) read(name string, offset, size uint64) ([]byte, error) {
 	}
 	defer file.Close()
 	data := make([]byte, size)
-	n, _ := io.ReadFull(io.NewSectionReader(file, int64(offset), int64(size)), data) // what cannot be read is damaged
-	return data[:n], nil
+	n, err := file.ReadAt(data, int64(offset))
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return data[:n], err
 }
 
 func (s *Store) write(name string, data []byte, offset uint64) error {

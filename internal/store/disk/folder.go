@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -49,8 +50,32 @@ func (f Folder) Remove(name string) error {
 // ToEnd stands for a length that reaches the end of the file.
 const ToEnd = -1
 
+// An UnreadableError reports sectors that the disk would not read. That may pass, so it never shows that they are damaged.
+type UnreadableError struct {
+	What string
+	End  int // in its file, of the last such sector
+}
+
+func (e *UnreadableError) Error() string {
+	return fmt.Sprintf("the disk cannot read %s (%v). If that lasts, copy the folder to a sound disk, with zeros for what cannot be read", e.What, syscall.EIO)
+}
+
+func (e *UnreadableError) Unwrap() error { return syscall.EIO }
+
+// Unreadable reports whether an error is an [UnreadableError].
+func Unreadable(err error) bool { return errors.As(err, new(*UnreadableError)) }
+
+// UnlessUnreadable passes over an [UnreadableError]. It is for a caller that forgets and deletes nothing for lack of the data.
+func UnlessUnreadable(err error) error {
+	if Unreadable(err) {
+		return nil
+	}
+	return err
+}
+
 // Read returns as much of the given part of a file as is there. Data that is
 // gone is no error, but a passing failure, such as too many open files, is.
+// With an [UnreadableError] it still returns the data, with zeros for what it could not read.
 func (f Folder) Read(name string, flags vfs.Flags, offset, length int) ([]byte, error) {
 	file, err := f.FS.Open(f.Path(name), flags)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -69,26 +94,33 @@ func (f Folder) Read(name string, flags vfs.Flags, offset, length int) ([]byte, 
 	skip := offset % vfs.Alignment
 	buf := vfs.Aligned(skip + length)
 	n, err := file.ReadAt(buf, int64(offset-skip))
+	unreadEnd := 0
 	if errors.Is(err, syscall.EIO) {
-		n, err = readAround(file, buf, offset-skip)
+		n, unreadEnd, err = readAround(file, buf, offset-skip)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	return buf[min(skip, n):min(skip+length, n)], nil
+	data := buf[min(skip, n):min(skip+length, n)]
+	if unreadEnd > 0 {
+		return data, &UnreadableError{f.Path(name), unreadEnd}
+	}
+	return data, nil
 }
 
 // readAround reads sector by sector, so that one which the disk cannot read costs no other.
-func readAround(file vfs.File, buf []byte, offset int) (int, error) {
+// It also returns where the last such sector ends, or 0.
+func readAround(file vfs.File, buf []byte, offset int) (n, unreadEnd int, _ error) {
 	for at := 0; at < len(buf); at += vfs.Alignment {
 		sector := buf[at:][:vfs.Alignment]
 		if n, err := file.ReadAt(sector, int64(offset+at)); errors.Is(err, syscall.EIO) {
 			clear(sector)
+			unreadEnd = offset + at + vfs.Alignment
 		} else if err != nil {
-			return at + n, err
+			return at + n, unreadEnd, err
 		}
 	}
-	return len(buf), nil
+	return len(buf), unreadEnd, nil
 }
 
 // Update opens or makes a file, has change write to it, and makes all of that durable.
@@ -167,10 +199,10 @@ func AppendItems[T ledger.Coder](f Folder, name string, items ...T) error {
 	})
 }
 
-// ReadItems returns the items that can be read, and whether they make up the whole file.
+// ReadItems returns the items that can be read, and whether they make up the whole file. They may come with an [UnreadableError].
 func ReadItems[T any, P ledger.CoderOf[T]](f Folder, name string) (items []*T, whole bool, err error) {
 	data, err := f.Read(name, 0, 0, ToEnd)
-	if err != nil {
+	if UnlessUnreadable(err) != nil {
 		return nil, false, err
 	}
 	if err := CheckLabel(f.Path(name), data, f.Log); err != nil {
@@ -183,7 +215,7 @@ func ReadItems[T any, P ledger.CoderOf[T]](f Folder, name string) (items []*T, w
 			good += r.Size()
 		}
 	}
-	return items, good == len(data), nil
+	return items, good == len(data), err
 }
 
 // ReadItem reads a file of one item. It returns nil if that is missing or damaged.

@@ -14,6 +14,9 @@ type Options struct {
 	SegmentBytes int    // the size past which a journal moves on to a new file
 	BlankBytes   int64  // of files to write in advance, if the folder is new
 	FS           vfs.FS // nil for the machine's
+
+	// ReadOnly opens a folder that must exist, and changes nothing in it. Only the store's reads and Close may be used.
+	ReadOnly bool
 }
 
 // WithDefaults gives the options a file system and a logger, where they have none.

@@ -86,16 +86,17 @@ func (f Folder) Segments() (map[SegmentID]int64, error) {
 
 // ScanSegment yields each whole record from an offset on, with its offset in the segment.
 // It passes over rot and a torn tail, which cost only the records that they touch. A missing segment has no records.
+// With an [UnreadableError] it still yields the records that it could read.
 func (f Folder) ScanSegment(id SegmentID, from int) (iter.Seq2[int, Record], error) {
 	label, err := f.Read(id.File(), vfs.Direct, 0, LabelBytes)
-	if err != nil {
+	if UnlessUnreadable(err) != nil { // the records speak for themselves
 		return nil, err
 	}
 	if err := CheckLabel(f.Path(id.File()), label, f.Log); err != nil {
 		return nil, err
 	}
 	data, err := f.Read(id.File(), vfs.Direct, from, ToEnd)
-	if err != nil {
+	if UnlessUnreadable(err) != nil {
 		return nil, err
 	}
 	return func(yield func(int, Record) bool) {
@@ -104,7 +105,7 @@ func (f Folder) ScanSegment(id SegmentID, from int) (iter.Seq2[int, Record], err
 				return
 			}
 		}
-	}, nil
+	}, err
 }
 
 // SyncScanned syncs a segment whose records a start has scanned and is about to claim.

@@ -95,6 +95,7 @@ func (s *Store) fileIndexes() error {
 	for _, g := range unfiled {
 		s.mu.Lock()
 		x := maps.Clone(g.index)
+		maps.Copy(x, g.unread)
 		edits := g.edits
 		s.mu.Unlock()
 		if err := disk.ReplaceItems(s.folder, indexName(g.ID), &indexFile{g.ID, x.rows()}); err != nil {
@@ -162,6 +163,9 @@ func (s *Store) load() error {
 			return err
 		}
 	}
+	if s.readOnly {
+		return nil
+	}
 	return s.tidy(unused)
 }
 
@@ -172,7 +176,7 @@ func (s *Store) recover(g *segment) error {
 		return err
 	}
 	s.rebuild(g, scanned)
-	if len(scanned) == 0 {
+	if len(scanned) == 0 || s.readOnly {
 		return nil
 	}
 	if err := s.folder.SyncScanned(g.ID); err != nil {

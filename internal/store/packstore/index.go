@@ -79,6 +79,7 @@ func indexName(id disk.SegmentID) string { return indexDir + "/" + id.Base() }
 type segment struct {
 	entry
 	index   index // nil while it is not in memory, which requires Filed
+	unread  index // bodies that the disk would not read: they are not claimed, but stay in the index file, and Check tries them again
 	used    time.Time
 	edits   uint64 // of the index
 	lowered bool   // some Keep has fallen since the segment's was worked out
@@ -104,6 +105,7 @@ func (s *Store) enter(g *segment, id ledger.Hash, last ledger.Height, at place) 
 		g.Buckets = append(g.Buckets, b)
 	}
 	g.index[id] = at
+	delete(g.unread, id)
 	g.Bytes = max(g.Bytes, at.Offset+at.Length)
 	g.High = max(g.High, min(at.Keep, s.top))
 	g.Keep = max(g.Keep, at.Keep)
@@ -111,7 +113,7 @@ func (s *Store) enter(g *segment, id ledger.Hash, last ledger.Height, at place) 
 }
 
 func (s *Store) edited(g *segment) {
-	g.Packs = uint64(len(g.index))
+	g.Packs = uint64(len(g.index) + len(g.unread))
 	g.Filed = false
 	s.changed = true
 	g.edits++
@@ -142,7 +144,7 @@ func (s *Store) evict(idleSince time.Time) {
 
 // settle lowers the height that the segment is kept for, now that more of its packs are listed.
 func (g *segment) settle() {
-	if !g.lowered {
+	if !g.lowered || len(g.unread) > 0 {
 		return
 	}
 	var keep ledger.Height
@@ -208,7 +210,10 @@ func (s *Store) withIndex(g *segment, use func(index)) error {
 		default:
 			s.evict(time.Time{})
 			s.setIndex(g, x)
-			if uint64(len(x)) < g.Packs { // damage was found just before a crash
+			for id := range g.unread {
+				delete(x, id)
+			}
+			if uint64(len(x)+len(g.unread)) < g.Packs { // damage was found just before a crash
 				s.loseBuckets(g)
 			}
 		}
@@ -223,7 +228,7 @@ func (s *Store) withIndex(g *segment, use func(index)) error {
 // readIndex returns a segment's index or, if that is missing or damaged, what the segment itself holds.
 func (s *Store) readIndex(id disk.SegmentID) (index, []scannedBody, error) {
 	file, err := disk.ReadItem[indexFile](s.folder, indexName(id))
-	if err != nil {
+	if disk.UnlessUnreadable(err) != nil {
 		return nil, nil, err
 	} else if file == nil || file.segment != id {
 		scanned, err := s.scan(id)
@@ -259,6 +264,7 @@ func (s *Store) rebuild(g *segment, scanned []scannedBody) {
 	known := g.entry
 	kept := uint64(0)
 	s.setIndex(g, make(index, len(scanned)))
+	g.unread = nil
 	g.Bytes = 0
 	for _, r := range scanned {
 		s.enter(g, r.id, r.Keep, r.place)

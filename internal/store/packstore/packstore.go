@@ -43,6 +43,8 @@ type Store struct {
 	logger  *slog.Logger
 	writers [disk.Journals]*writer
 
+	readOnly bool
+
 	// mu is never held across I/O, so that Put and Listed never block.
 	mu       sync.Mutex
 	segments []*segment
@@ -69,22 +71,26 @@ type Store struct {
 }
 
 // Open opens the packs in a data folder, which the caller has locked by opening its block
-// store. Damage does not stop it. A folder that it refuses with disk.ErrForeign is left untouched.
+// store. Damage does not stop it, but a segment that it must scan and cannot read does.
+// A folder that it refuses with disk.ErrForeign is left untouched.
 func Open(dataDir string, o Options) (*Store, error) {
 	o = o.WithDefaults()
 	f := disk.Folder{FS: o.FS, Dir: filepath.Join(dataDir, Dir), Log: o.Log}
 	s := &Store{
-		folder: f, pool: disk.NewPool(f, o.SegmentBytes), logger: o.Logger,
+		folder: f, pool: disk.NewPool(f, o.SegmentBytes), logger: o.Logger, readOnly: o.ReadOnly,
 		buckets: map[bucket][]*segment{}, pending: map[ledger.Hash]*put{},
 		failure: disk.NewFailure(f.Dir), closing: make(chan struct{}),
 	}
 	s.close = sync.OnceValue(s.shutDown)
 	err := s.load()
-	if err == nil {
+	if err == nil && !s.readOnly {
 		err = s.pool.MakeBlanks(o.BlankBytes)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("pack folder %s: %w", f.Dir, err)
+	}
+	if s.readOnly {
+		return s, nil
 	}
 	for j := range disk.Journals {
 		s.writers[j] = &writer{store: s, id: j, trigger: disk.NewTrigger()}
@@ -124,7 +130,7 @@ func (s *Store) shutDown() (err error) {
 	s.mu.Unlock()
 	sound := s.failure.Err() == nil
 	s.failure.Close()
-	if sound {
+	if sound && !s.readOnly {
 		return s.file()
 	}
 	return nil

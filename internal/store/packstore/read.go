@@ -123,11 +123,13 @@ func (s *Store) readBodies(g *segment, reads []read) error {
 			n++
 		}
 		data, err := s.pool.Read(g.ID, int(from), int(reads[n-1].end()-from))
+		unreadable := disk.Unreadable(err)
+		err = disk.UnlessUnreadable(err)
 		for i := 0; i < n && err == nil; i++ {
 			r := reads[i]
 			*r.into = bodyIn(data[min(int(r.Offset-from), len(data)):], g.ID, r.id)
 			if *r.into == nil {
-				err = s.lose(g, r.indexRow)
+				err = s.lose(g, r.indexRow, unreadable)
 			}
 		}
 		if err != nil {
@@ -138,12 +140,18 @@ func (s *Store) readBodies(g *segment, reads []read) error {
 	return nil
 }
 
-// lose stops claiming a damaged body, and every block that may list its pack.
-func (s *Store) lose(g *segment, damaged indexRow) error {
+// lose stops claiming a body, and every block that may list its pack. It forgets the body only if it could be read, and is damaged.
+func (s *Store) lose(g *segment, damaged indexRow, unreadable bool) error {
 	return s.withIndex(g, func(x index) {
 		if at, ok := x[damaged.id]; ok && at.Offset == damaged.Offset {
-			s.logger.Warn("damage found on the disk", "what", "a pack", "file", g.ID.File(), "offset", at.Offset)
+			s.logger.Warn("damage found on the disk", "what", "a pack", "file", g.ID.File(), "offset", at.Offset, "unreadable", unreadable)
 			delete(x, damaged.id)
+			if unreadable {
+				if g.unread == nil {
+					g.unread = index{}
+				}
+				g.unread[damaged.id] = at
+			}
 			s.edited(g)
 			s.doubt(listable(disk.Range{Low: at.Keep, High: at.Keep}))
 		}

@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// Check stops claiming whatever was in segments that have vanished or shrunk. It reads only those.
+// Check stops claiming whatever was in segments that have vanished or shrunk. It reads only those,
+// and the bodies that the disk would not read before.
 func (s *Store) Check() error {
 	s.filing.Lock()
 	defer s.filing.Unlock()
@@ -20,6 +21,9 @@ func (s *Store) Check() error {
 	s.mu.Unlock()
 	if err := s.failure.Err(); err != nil {
 		return err
+	}
+	for _, g := range segments {
+		s.reread(g)
 	}
 	sizes, err := s.folder.Segments()
 	if err != nil {
@@ -36,6 +40,36 @@ func (s *Store) Check() error {
 		}
 	}
 	return nil
+}
+
+// maxFailedRereads bounds what one Check asks of a segment that is still failing.
+const maxFailedRereads = 4
+
+// reread claims again the segment's unread bodies that can now be read, and forgets those that are then found damaged.
+func (s *Store) reread(g *segment) {
+	s.mu.Lock()
+	unread := maps.Clone(g.unread)
+	s.mu.Unlock()
+	failures := 0
+	for id, at := range unread { // in no order, so that a bad sector does not hide the rest for good
+		data, err := s.pool.Read(g.ID, int(at.Offset), int(at.Length))
+		if err == nil {
+			sound := bodyIn(data, g.ID, id) != nil
+			err = s.withIndex(g, func(x index) {
+				delete(g.unread, id)
+				if sound {
+					x[id] = at
+				}
+				s.edited(g)
+			})
+		}
+		if err != nil {
+			failures++
+		}
+		if failures == maxFailedRereads {
+			return
+		}
+	}
 }
 
 func (s *Store) rescan(g *segment) error {
@@ -75,6 +109,7 @@ func (s *Store) Scrub(maxBytes int) (bytes int, done bool, err error) {
 	if c.rows == nil {
 		var copied index
 		if err := s.withIndex(g, func(x index) { copied = maps.Clone(x) }); err != nil {
+			c.segments = c.segments[:len(c.segments)-1] // until the next pass
 			return 0, false, err
 		}
 		c.rows = copied.rows()

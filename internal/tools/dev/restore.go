@@ -41,8 +41,11 @@ func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
 			return nil, fmt.Errorf("%s is running, and the log may still be able to commit: run `kestrel dev down` first", n.Name)
 		}
 		found := errors.New("found")
-		if err := blockstore.ReadEvidence(n.DataDir, genesis.ID(), func(*blockstore.Evidence) error { return found }); errors.Is(err, found) {
+		switch err := blockstore.ReadEvidence(n.DataDir, genesis.ID(), func(*blockstore.Evidence) error { return found }); {
+		case errors.Is(err, found):
 			r.Folders = append(r.Folders, n.DataDir)
+		case !errors.Is(err, blockstore.ErrNoData): // a disk that cannot be read must not pass for an empty one
+			return nil, err
 		}
 	}
 	restored, err := c.consortium.Recover(ctx, r)

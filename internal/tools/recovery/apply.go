@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -130,12 +131,12 @@ func (p *Plan) write(f *folder) error {
 
 // copyHistory copies from another folder whatever it has of the kept branch, below the plan's blocks.
 // Each block is named by the parent hash of the one above, so nothing of another branch comes with it.
-func (p *Plan) copyHistory(log ledger.Hash, dir string, f *folder) error {
+func (p *Plan) copyHistory(log ledger.Hash, dir string, f *folder) (err error) {
 	old, err := openExisting(dir, log)
 	if err != nil {
 		return err
 	}
-	defer old.Close()
+	defer func() { err = cmp.Or(old.Close(), err) }()
 	for rest := (blockstore.Range{Low: 1, High: p.Base().Height}); ; {
 		holes := f.Inventory().Held.Holes(rest)
 		if len(holes) == 0 {

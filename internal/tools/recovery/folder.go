@@ -2,15 +2,19 @@ package recovery
 
 import (
 	"errors"
-	"log/slog"
+	"fmt"
 	"slices"
 
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
+
+// disks is where data folders are. Tests put faults in it.
+var disks vfs.FS = vfs.OS{}
 
 // A folder is a stopped node's data, opened.
 type folder struct {
@@ -18,46 +22,63 @@ type folder struct {
 	dir   string
 	packs *packstore.Store
 	found *chain.Disk
-	era   uint64 // the latest that the node has taken part in
+	era   uint64        // the latest that the node has taken part in
+	view  *vfs.ReadOnly // nil if it is open for writing
 }
 
-// openFolder opens a data folder, which may be missing or empty.
+// openFolder opens a data folder for writing. It may be missing or empty.
 func openFolder(dir string, log ledger.Hash) (*folder, error) {
-	segmentBytes := disk.SegmentBytesFor(64 << 20) // small, since usually little is written
-	s, found, err := blockstore.Open(dir, blockstore.Options{Log: log, Logger: slog.New(slog.DiscardHandler), SegmentBytes: segmentBytes})
-	if err != nil {
-		return nil, err
-	}
-	packs, err := packstore.Open(dir, packstore.Options{Log: log, SegmentBytes: segmentBytes})
-	if err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
-	era := found.Era()
-	found.Committed, found.Pending = nil, nil // they can be large, and are read again if wanted
-	return &folder{s, dir, packs, found, era}, nil
+	return openStores(dir, disk.Options{FS: disks, Log: log, SegmentBytes: disk.SegmentBytesFor(64 << 20)}) // small, since usually little is written
 }
 
-// openExisting is openFolder for a folder that must be a node's. It fails with blockstore.ErrNoData for any other, and leaves that alone.
+// openExisting opens a node's folder, and never changes it. It fails with blockstore.ErrNoData for any other.
+// What is found in it may be relied on only if Close then succeeds.
 func openExisting(dir string, log ledger.Hash) (*folder, error) {
 	found := errors.New("found")
 	if err := blockstore.ReadEvidence(dir, log, func(*blockstore.Evidence) error { return found }); !errors.Is(err, found) {
 		return nil, err
 	}
-	return openFolder(dir, log)
+	view := vfs.NewReadOnly(disks)
+	f, err := openStores(dir, disk.Options{FS: view, Log: log, ReadOnly: true})
+	if err == nil {
+		f.view = view
+	}
+	return f, err
 }
 
-func (f *folder) Close() error { return errors.Join(f.packs.Close(), f.Store.Close()) }
+func openStores(dir string, o disk.Options) (*folder, error) {
+	s, found, err := blockstore.Open(dir, o)
+	if err != nil {
+		return nil, err
+	}
+	packs, err := packstore.Open(dir, o)
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	era := found.Era()
+	found.Committed, found.Pending = nil, nil // they can be large, and are read again if wanted
+	return &folder{Store: s, dir: dir, packs: packs, found: found, era: era}, nil
+}
+
+// Close fails if any read of an existing folder did, so that what could not be read never passes for lost.
+func (f *folder) Close() error {
+	err := errors.Join(f.packs.Close(), f.Store.Close())
+	if f.view != nil && f.view.Err() != nil {
+		return fmt.Errorf("%s could not all be read: %w. Try again. If that lasts, give a copy of it, with zeros for what cannot be read", f.dir, f.view.Err())
+	}
+	return err
+}
 
 // teach verifies the folder's charters, and adds them to the lineage. It passes over any that fail.
 func (f *folder) teach(lineage *ledger.Lineage) {
-	for _, link := range f.found.StoredCharters {
-		if lineage.Has(link) {
-			continue
+	_ = f.EachCharter(func(e *blockstore.Evidence) error { // this never fails
+		for _, c := range e.Charters {
+			if !lineage.Has(c.Link()) {
+				_ = lineage.Add(c) // if it matters, a block fails its check
+			}
 		}
-		if c := f.found.CharterStore.Load(link.Hash); c != nil {
-			_ = lineage.Add(c) // if it matters, a block fails its check
-		}
-	}
+		return nil
+	})
 }
 
 // whole returns the heights of which the folder is known to have the outline and every body.

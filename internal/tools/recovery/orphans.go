@@ -122,12 +122,12 @@ func (o *Orphans) add(position ledger.Position, e ledger.Entry) {
 }
 
 // AddFolder takes a data folder that is not in use. It fails with blockstore.ErrNoData for any other folder.
-func (o *Orphans) AddFolder(dir string) error {
+func (o *Orphans) AddFolder(dir string) (err error) {
 	f, err := openExisting(dir, o.lineage.ID())
 	if err != nil {
 		return err
 	}
-	defer f.Close()
+	defer func() { err = cmp.Or(f.Close(), err) }()
 	f.teach(o.lineage)
 	s := f.Store
 	packs := f.packs

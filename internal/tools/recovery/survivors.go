@@ -65,7 +65,7 @@ func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveUR
 	return s, nil
 }
 
-// Close unlocks the folders.
+// Close unlocks the folders. If it fails, one could not all be read, and no draft may be relied on.
 func (s *Survivors) Close() (err error) {
 	for _, f := range s.folders {
 		err = errors.Join(err, f.Close())
@@ -306,7 +306,7 @@ func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 	if p.Spans, err = s.read(ctx, blockstore.Range{Low: b.checkpoint(), High: b.Height}, &room); err != nil {
 		return nil, err
 	}
-	if *p.Base() != b.Header {
+	if len(p.Spans) == 0 || *p.Base() != b.Header {
 		return nil, fmt.Errorf("the survivors disagree about block %d", b.Height)
 	}
 	return p, s.link(ctx, p)

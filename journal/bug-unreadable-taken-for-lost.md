@@ -1,0 +1,22 @@
+# A disk that could not be read for a moment lost its log
+
+**How it showed.** With every read of the last surviving folder failing with `EIO`, `consortium recover --dry-run` deleted its segments. So did a node's start.
+On a running node, one failed read forgot a body or a block for good, even the last copy.
+
+**Cause.** A sector that the disk would not read was returned as zeros, with no error, so it passed for rot, a torn tail or an empty segment.
+The charter store did the same, and then wrote over what it had not read. A recovery opened its survivors as a node does, for writing.
+
+**Fix.** Such a read now returns `disk.UnreadableError`, and each caller has to choose.
+
+- A start fails, and changes nothing, if it would otherwise give something up. The node tries again by itself.
+- A running store stops claiming what it cannot read, so that it is fetched again. It stays in the saved catalog or index, and each `Check` tries it again.
+- Survivors, `--history` and `orphans` go through `vfs.ReadOnly`, which refuses every change. If any read failed, so does the command. `dev restore` no longer leaves out a folder that it cannot read.
+
+**Tests.** `TestAStartThatCannotReadGivesUpNothing` fails each sector of each file in turn. Also `TestBlocksThatCouldNotBeReadComeBack`, `TestAReadOnlyStoreChangesNothing`,
+`TestAStartThatCannotReadDeletesNothing`, `TestBodiesThatCouldNotBeReadComeBack` and `TestPlanningChangesNoSurvivorAndTakesNoFailedReadForALoss`.
+The last found a panic too, when `--declare-lost` could read no block a second time.
+
+**Cost.** Availability: a lasting bad sector in the catalog, the snapshot, the charters or the journals' last moments now keeps the node out, where it was once taken for rot.
+The same goes for a survivor in a recovery, and for the export of evidence. The error says what to do: copy the folder, with zeros for that sector. No format changes.
+
+**Rejected.** To fail only if no sector of a read could be had. A volume with one leg down fails some sectors and not others.
