@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,7 +33,11 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	}
 	mark := filepath.Join(keyDir, fmt.Sprintf("era-%d.begun", p.Era()))
 	_, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
-	outcome, err := p.apply(genesis.ID(), node, filepath.Clean(dir), named && !exists(mark), history)
+	begun, err := exists(mark)
+	if err != nil {
+		return Outcome{}, err
+	}
+	outcome, err := p.apply(genesis.ID(), node, filepath.Clean(dir), named && !begun, history)
 	if err == nil {
 		err = errors.Join(os.WriteFile(mark, nil, 0o600), vfs.OS{}.SyncDir(keyDir))
 	}
@@ -63,17 +68,20 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, 
 	if err := p.write(f); err != nil {
 		return outcome, err
 	}
-	if aside := asideName(dir, p.Era(), 1); exists(aside) {
-		outcome.SetAside = aside
-		history = append(history, aside)
+	asides, err := setAsideBefore(dir, p.Era())
+	if err != nil {
+		return outcome, err
 	}
-	for _, other := range history {
+	if len(asides) > 0 {
+		outcome.SetAside = asides[0]
+	}
+	for _, other := range slices.Concat(history, asides) {
 		if err := p.copyHistory(log, other, f); err != nil {
 			return outcome, fmt.Errorf("copying history from %s: %w", other, err)
 		}
 	}
 	// The hard state comes last, so the old seats are given up in the step that takes the new one.
-	if err := f.packs.Close(); err != nil {
+	if err := f.closePacks(); err != nil {
 		return outcome, err
 	}
 	return outcome, errors.Join(f.sync(chain.Write{HardState: p.Recovery.HardState(node, seated)}), f.Store.Close())
@@ -140,7 +148,7 @@ func (p *Plan) copyHistory(log ledger.Hash, dir string, f *folder) (err error) {
 	for rest := (blockstore.Range{Low: 1, High: p.Base().Height}); ; {
 		holes := f.Inventory().Held.Holes(rest)
 		if len(holes) == 0 {
-			return nil
+			return copyBodies(old, f)
 		}
 		hole := holes[len(holes)-1]
 		next, err := copyTop(old, f, hole)
@@ -149,6 +157,25 @@ func (p *Plan) copyHistory(log ledger.Hash, dir string, f *folder) (err error) {
 		}
 		rest.High = next
 	}
+}
+
+// copyBodies copies the bodies that f lacks for the outlines that it has. Those may have come from a
+// folder that held only some bodies, or from an attempt that failed before their bodies were durable.
+func copyBodies(old, f *folder) error {
+	for _, held := range f.Inventory().Held {
+		for _, rest := range f.packs.Whole().Holes(held) {
+			for h := rest.Low; h <= rest.High; h++ {
+				b, err := f.ReadBlock(h)
+				if err == nil && !f.holdsBodies(b) {
+					_, err = f.keep([]*ledger.Block{withBodies(b, old)})
+				}
+				if err != nil && !errors.Is(err, blockstore.ErrMissing) { // rot is a hole, which the node fills
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // copyTop copies the top of a hole, or failing that its evidence. It returns the highest height that is still worth trying.
@@ -195,19 +222,34 @@ func asideName(dir string, era uint64, attempt int) string {
 	return fmt.Sprintf("%s.before-recovery-%d", dir, era)
 }
 
+// setAsideBefore returns the folders that attempts at an era have set aside, the first first.
+func setAsideBefore(dir string, era uint64) (asides []string, _ error) {
+	for {
+		name := asideName(dir, era, len(asides)+1)
+		if found, err := exists(name); !found {
+			return asides, err
+		}
+		asides = append(asides, name)
+	}
+}
+
 // setAside renames a data folder, durably, to a name that nothing has.
 func setAside(dir string, era uint64) error {
-	attempt := 1
-	for exists(asideName(dir, era, attempt)) {
-		attempt++
+	earlier, err := setAsideBefore(dir, era)
+	if err != nil {
+		return err
 	}
-	if err := os.Rename(dir, asideName(dir, era, attempt)); err != nil {
+	if err := os.Rename(dir, asideName(dir, era, len(earlier)+1)); err != nil {
 		return fmt.Errorf("setting the data folder aside: %w; if it is a mount point, move its files to a folder inside it, and point data_dir there", err)
 	}
 	return vfs.OS{}.SyncDir(filepath.Dir(dir))
 }
 
-func exists(path string) bool {
+// exists fails if it cannot tell.
+func exists(path string) (bool, error) {
 	_, err := os.Lstat(path)
-	return err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }

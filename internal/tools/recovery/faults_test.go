@@ -6,22 +6,28 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/internal/store/packstore"
+	"example.com/kestrel/ledger"
 )
 
 // A faultyFS fails every read, or every write, once so many have been made. It spares the disk all syncs.
 type faultyFS struct {
 	vfs.OS
 	readsLeft, writesLeft atomic.Int64
+	only                  string // writes fail only in files that have this in their names
 }
 
 type faultyFile struct {
 	vfs.File
-	fs *faultyFS
+	fs   *faultyFS
+	name string
 }
 
 const noFault = 1 << 40
@@ -39,7 +45,7 @@ func (f *faultyFS) mend() bool { return min(f.readsLeft.Swap(noFault), f.writesL
 
 func (f *faultyFS) Open(name string, flags vfs.Flags) (vfs.File, error) {
 	file, err := f.OS.Open(name, flags&^vfs.Direct)
-	return faultyFile{file, f}, err
+	return faultyFile{file, f, name}, err
 }
 
 func (*faultyFS) MkdirAll(dir string) error { return os.MkdirAll(dir, 0o700) }
@@ -54,7 +60,7 @@ func (f faultyFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f faultyFile) WriteAt(p []byte, offset int64) (int, error) {
-	if f.fs.writesLeft.Add(-1) < 0 {
+	if strings.Contains(f.name, f.fs.only) && f.fs.writesLeft.Add(-1) < 0 {
 		return 0, syscall.ENOSPC
 	}
 	return f.File.WriteAt(p, offset)
@@ -94,4 +100,65 @@ func TestPlanningChangesNoSurvivorAndTakesNoFailedReadForALoss(t *testing.T) {
 			t.Fatalf("with %d reads, planning changed the folder", reads)
 		}
 	}
+}
+
+// wantWhole requires that a folder is in era 1, and has every block up to top with all its bodies.
+func wantWhole(t *testing.T, l *ledgertest.Log, dir string, top ledger.Height) {
+	t.Helper()
+	f, err := openExisting(dir, l.ID)
+	check(t, err)
+	defer f.Close()
+	if f.era != 1 || f.found.Snapshot == nil {
+		t.Fatalf("it is in era %d, and has a snapshot: %v", f.era, f.found.Snapshot != nil)
+	}
+	for h := ledger.Height(1); h <= top; h++ {
+		if b, err := f.ReadBlock(h); err != nil || !withBodies(b, f).Whole() {
+			t.Fatalf("block %d is not there whole: %v", h, err)
+		}
+	}
+}
+
+// markWhole has a folder count its whole blocks, as its node would have. A plan then leaves them to be copied from it.
+func markWhole(t *testing.T, l *ledgertest.Log, dir string) {
+	f, err := openFolder(dir, l.ID)
+	check(t, err)
+	for h := ledger.Height(1); h <= f.Inventory().Top.Height; h++ {
+		f.packs.MarkWhole(l.Block(h).Outline())
+	}
+	check(t, f.Close())
+}
+
+func TestApplyingCanFailAtAnyWriteAndBeRepeated(t *testing.T) {
+	faulty := useFaultyDisks(t)
+	l, snapshot := sample()
+	history := survivor{top: 10}.write(t, l, snapshot)
+	markWhole(t, l, history)
+	plan := planFrom(t, l, history)
+	for _, full := range []string{"", packstore.Dir} { // the whole disk, or the bodies first
+		faulty.only = full
+		for writes, failed := int64(0), true; failed; writes++ {
+			keys := t.TempDir()
+			dir := filepath.Join(keys, "data")
+			faulty.writesLeft.Store(writes)
+			_, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys, history)
+			failed = faulty.mend()
+			if err != nil {
+				_, err = plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys, history)
+				check(t, err)
+			}
+			wantWhole(t, l, dir, 10)
+		}
+	}
+}
+
+func TestEachHistoryGivesTheBodiesThatOnlyItHas(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	holder := survivor{top: 10}.write(t, l, snapshot)
+	markWhole(t, l, holder)
+	lacking := survivor{10, []ledger.Height{3}}.write(t, l, snapshot)
+	dir := filepath.Join(t.TempDir(), "data")
+	_, err := planFrom(t, l, holder).Apply(l.Genesis, l.Seat(0).Node, dir, t.TempDir(), lacking, holder)
+	check(t, err)
+	wantWhole(t, l, dir, 10)
 }

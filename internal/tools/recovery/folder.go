@@ -93,7 +93,7 @@ func (f *folder) whole(within blockstore.Range) (whole blockstore.Ranges) {
 	return whole
 }
 
-// keep stores the bodies that the blocks carry, and returns the blocks without them. Close makes the bodies durable.
+// keep stores the bodies that the blocks carry, and returns the blocks without them. closePacks makes the bodies durable.
 func (f *folder) keep(blocks []*ledger.Block) (outlines []*ledger.Block, _ error) {
 	for _, b := range blocks {
 		outline := b.Outline()
@@ -120,6 +120,22 @@ func (f *folder) keep(blocks []*ledger.Block) (outlines []*ledger.Block, _ error
 		outlines = append(outlines, outline)
 	}
 	return outlines, nil
+}
+
+// closePacks makes durable all the bodies that have been kept, or fails.
+func (f *folder) closePacks() error {
+	err := f.packs.Close()
+	select {
+	case failure := <-f.packs.Failed(): // the store then dropped what it was given
+		return failure
+	default:
+		return err
+	}
+}
+
+// holdsBodies reports whether each of a block's bodies rides in it, or has been kept.
+func (f *folder) holdsBodies(b *ledger.Block) bool {
+	return !slices.ContainsFunc(b.Packs, func(l ledger.Listing) bool { return l.Body == nil && !f.packs.Holds(packstore.KeyOf(&l.PackHeader)) })
 }
 
 // fill stores committed blocks with the bodies that they carry.

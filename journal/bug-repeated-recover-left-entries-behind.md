@@ -1,0 +1,14 @@
+# `node recover`, repeated after its disk had filled, left entries behind
+
+**How it showed.** The history was being copied to a new disk, which filled. With room made, the same command succeeded. The new era was never healthy,
+and reads stopped at a block whose bodies only the old folder had.
+
+**Cause.** History was copied only where an *outline* was missing, and outlines became durable before their bodies. For the same reason, a second `--history` folder
+never gave the bodies that the first lacked. And closing the pack store hid an earlier failure, so the command could also succeed at the first attempt.
+
+**Fix.** After the outlines, each folder gives every body that is still missing. The pack store's failure fails the command, before the hard state is written.
+Every folder that was set aside is used as history. A mark or a folder that cannot be looked at is an error, and no longer counts as absent.
+
+**Tests.** `TestApplyingCanFailAtAnyWriteAndBeRepeated` and `TestEachHistoryGivesTheBodiesThatOnlyItHas`.
+
+**Cost.** The copied outlines are read once more for each folder of history.
