@@ -63,6 +63,7 @@ See "The last resort" in docs/runbook.md.`,
 	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes whose claim to hold more is not believed")
 	flags.DurationVar(&r.GiveUp, "give-up", setup.DefaultGiveUp, "refuse if the survivors show that more than this much of the log would be given up")
 	flags.BoolVar(&r.DeclareLost, "declare-lost", false, "go on from the last block known, and declare lost the entries before it that do not survive")
+	flags.UintSliceVar(&r.Unused, "unused", nil, "the `ERA`s that were signed and never given to any node or client, so that what they gave up may be kept")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "say where the log would go on from, and sign nothing")
 	cli.Require(cmd, "nodes")
 	return cmd

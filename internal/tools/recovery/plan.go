@@ -41,6 +41,7 @@ type Draft struct {
 	Membership *state.Membership // at the base
 	Lost       blockstore.Range  // from the first block that is declared lost to the last, or zero
 	lineage    *ledger.Lineage
+	eras       []uint64 // that the folders have been in
 }
 
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
@@ -55,7 +56,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if s.Top.Height < base.Height {
 		s.Top = base.Header
 	}
-	return &Draft{*p, base.membership, s.lost, s.lineage}, nil
+	return &Draft{*p, base.membership, s.lost, s.lineage, s.eras}, nil
 }
 
 // A Choice is what the consortium has decided.
@@ -77,6 +78,9 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	}
 	for _, r := range d.lineage.Recoveries() {
 		choice.LeastEra = max(choice.LeastEra, r.Era()+1)
+	}
+	for _, era := range d.eras {
+		choice.LeastEra = max(choice.LeastEra, era+1)
 	}
 	p := d.Plan
 	base := d.Base()
@@ -122,7 +126,10 @@ func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (chan
 		}
 		revoked = append(revoked, liar.Key)
 	}
-	for _, key := range revoked {
+	for i, key := range revoked {
+		if slices.Contains(revoked[:i], key) {
+			continue
+		}
 		if _, seated := r.Matchmakers.SeatOf(key); seated {
 			return nil, fmt.Errorf("%s cannot be both seated and revoked", membership.NameOf(key))
 		}

@@ -21,6 +21,7 @@ const maxCarriedBytes = 4 << 30
 type Survivors struct {
 	lineage *ledger.Lineage
 	folders []*folder // the one that has got furthest comes first
+	eras    []uint64  // that the folders have been in
 	archive *archived // or nil
 	linker  archive.Linker
 	last    ledger.Header // of the branch to keep
@@ -36,7 +37,8 @@ type Survivors struct {
 }
 
 // Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
-func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string) (_ *Survivors, err error) {
+// Earlier is the recoveries that are known to have been signed.
+func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, earlier ...*ledger.Recovery) (_ *Survivors, err error) {
 	s := &Survivors{lineage: ledger.NewLineage(genesis)}
 	defer func() {
 		if err != nil {
@@ -50,6 +52,9 @@ func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveUR
 		}
 		s.folders = append(s.folders, f)
 		f.teach(s.lineage)
+	}
+	if err := s.learnEras(earlier); err != nil {
+		return nil, err
 	}
 	if archiveURL != "" {
 		if s.archive, err = openArchive(ctx, archiveURL, s.lineage); err != nil {

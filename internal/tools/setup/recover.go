@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +23,7 @@ import (
 // DefaultGiveUp is more than an archive usually lags. To give up more, someone should look first.
 const DefaultGiveUp = 10 * time.Minute
 
-// recoveryFile names an era's plan. The files stay in the consortium's folder, so that no era is ever signed for twice.
+// recoveryFile names an era's plan. It may be deleted once every node has it, since erasDir remembers the era.
 const recoveryFile = "recovery-%d"
 
 // A Restoration is a request for a new era.
@@ -39,7 +40,8 @@ type Restoration struct {
 	Verdict     ledger.Verdict // after a fork
 	Revoke      []string       // names
 	NewRoot     bool
-	DeclareLost bool // see [recovery.Survivors.Draft]
+	DeclareLost bool   // see [recovery.Survivors.Draft]
+	Unused      []uint // eras that were signed, and never given to any node or client
 
 	Profile *client.Profile // with which to ask the old log's nodes; nil means that the root key enrols one
 	Despite []string        // nodes that are not asked
@@ -69,12 +71,19 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	case c.authority.PrivateKey == nil && !r.NewRoot:
 		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
 	}
-	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive)
+	eras, err := c.signedEras(genesis)
+	if err != nil {
+		return nil, err
+	}
+	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
 	if err != nil {
 		return nil, inputError{err}
 	}
 	draft, err := survivors.Draft(ctx, r.DeclareLost)
 	if err = errors.Join(err, survivors.Close()); err != nil {
+		return nil, err
+	}
+	if err := c.checkEarlierEras(genesis, eras, draft, r); err != nil {
 		return nil, err
 	}
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost}
@@ -90,7 +99,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 			return nil, err
 		}
 	}
-	if restored.Plan, err = c.signEra(genesis, draft, r); err != nil {
+	if restored.Plan, err = c.signEra(genesis, eras, draft, r); err != nil {
 		return nil, err
 	}
 	restored.File = filepath.Join(c.dir, fmt.Sprintf(recoveryFile, restored.Plan.Era()))
@@ -128,7 +137,7 @@ func (c *Consortium) probe(ctx context.Context, r Restoration, top ledger.Height
 }
 
 // signEra signs the draft and writes it down, with any new root key.
-func (c *Consortium) signEra(genesis *ledger.Genesis, draft *recovery.Draft, r Restoration) (*recovery.Plan, error) {
+func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, r Restoration) (*recovery.Plan, error) {
 	key, err := enrol.ReadKey(cmp.Or(r.KeyFile, filepath.Join(c.dir, RecoveryKeyFile)))
 	if err != nil {
 		return nil, inputf("the recovery key: %w", err)
@@ -143,9 +152,16 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, draft *recovery.Draft, r R
 	if err != nil {
 		return nil, err
 	}
+	for _, earlier := range eras {
+		choice.LeastEra = max(choice.LeastEra, earlier.Signed.Era()+1)
+	}
+	choice.Revoke = append(choice.Revoke, eras.inForce(r.Unused).revokedSince(draft.Base())...)
 	plan, err := draft.Sign(key, choice)
 	if err != nil {
 		return nil, inputError{err}
+	}
+	if err := c.recordEra(&plan.Recovery); err != nil { // first, so that no plan is ever without its record
+		return nil, err
 	}
 	if err := writeFiles(c.dir, file{fmt.Sprintf(recoveryFile, plan.Era()), ledger.Marshal(plan), secret}); err != nil || !r.NewRoot {
 		return plan, err
@@ -191,8 +207,9 @@ func (c *Consortium) replaceRoot(key ed25519.PrivateKey, r *ledger.Recovery, sta
 	if c.authority, err = enrol.NewEraAuthority(c.authority.Root.Subject.CommonName, key, r); err != nil {
 		return err
 	}
-	if old := filepath.Join(c.dir, rootKeyFile); os.Rename(old, fmt.Sprintf("%s.before-era-%d", old, r.Era())) != nil {
-		_ = os.Remove(old) // it is lost already
+	old := filepath.Join(c.dir, rootKeyFile)
+	if err := os.Rename(old, fmt.Sprintf("%s.before-era-%d", old, r.Era())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	err = writeFiles(c.dir, file{rootFile, enrol.EncodeCertificate(c.authority.Root), public}, file{rootKeyFile, enrol.EncodeKey(key), secret})
 	for _, h := range holders {

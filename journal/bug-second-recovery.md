@@ -1,0 +1,23 @@
+# A second recovery ignored the first
+
+**How it showed.** A log was restored from a stale disk at position 5, and went on. Run again from a better disk, the last resort said that only entries from 15 were at risk,
+and replaced 5 to 8. Signed again after `--new-root`, the era kept entries that the root certificate's own recovery gave up, so they could not be read.
+And once `recovery-1` was deleted, as a file of patient data will be, era 1 could be signed a second time.
+
+**Cause.** The registrar read only the names of its earlier plans.
+
+**Fix.** Each recovery is first recorded in `consortium/eras/`, with no patient data. A later one
+
+- takes an era above all of those, and above any that a survivor has been in;
+- refuses a base that one of them gave up;
+- treats a folder as given up if another folder is in such an era, even before its first commit;
+- repeats the revocations of the eras that it goes back behind.
+
+A refusal alone would give up surviving entries for one mistaken command. So `--unused ERA` lets the operator say that nobody was given that era.
+It is refused if a survivor shows otherwise, and it needs a new root if the root certificate carries that era. The old root key is also no longer deleted if renaming it fails.
+
+**Tests.** `TestASecondRecoveryKnowsOfTheFirst` and `TestAnEraThatNobodyHasSeenCanBeSignedAgain`.
+
+**Cost.** One folder and one option. A false `--unused`, with no folder of that era given, cannot be caught.
+A recovery names only its base, so a *shorter* branch of a fork in the base's own round is not recognised as given up
+(`TestKnownBugASecondRecoveryTakesTheShorterBranchOfAForkForAStaleDisk`).
