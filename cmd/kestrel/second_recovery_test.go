@@ -5,10 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/internal/tools/setup"
 	"example.com/kestrel/ledger"
@@ -81,4 +85,50 @@ func TestAnEraThatNobodyHasSeenCanBeSignedAgain(t *testing.T) {
 	check(t, setup.Deliver(d.Consortium().Issued("dev"), d.options.Dir))
 	d.up()
 	d.run("", "read --raw --fresh --from 1 --limit 1").exits(cli.ExitDone).prints("late\n")
+}
+
+// move restarts a node on other addresses, and waits until the log has them. It returns the one for peers.
+func (d disaster) move(name string, to []string) string {
+	check(d.t, d.Stop(name))
+	path := d.node(name).Config
+	old, err := config.Load(path)
+	check(d.t, err)
+	text, err := os.ReadFile(path)
+	check(d.t, err)
+	moved := strings.NewReplacer(old.PeerAdvertise, to[0], old.ClientAdvertise, to[1]).Replace(string(text))
+	check(d.t, os.WriteFile(path, []byte(moved), 0o600))
+	check(d.t, d.Start(deadline(d.t), name))
+	await(d.t, "the log has the new address", func() bool {
+		s := d.status()
+		return s.Healthy && slices.ContainsFunc(s.Members, func(m client.Member) bool { return m.Address == to[1] })
+	})
+	return to[0]
+}
+
+func TestARecoveryGoesByTheAddressesInTheLog(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	addresses, err := dev.ReserveAddresses(d.options.Dir, 4)
+	check(t, err)
+	moved := []string{d.move("n2", addresses[:2]), d.move("n3", addresses[2:])}
+	d.run("first\n", "append").exits(cli.ExitDone)
+	d.run("", "read --fresh --node n1").exits(cli.ExitDone)
+	check(t, errors.Join(d.Stop("n1"), d.Stop("n4")))
+
+	// Nothing is left at the addresses of enrolment day.
+	sign := []string{"--json", "--keep", d.node("n1").DataDir, "--nodes", "n1,n2,n3", "--new-root"}
+	await(t, "the probe finds that the old log is running", func() bool {
+		return d.consortium("recover", append(sign, "--dry-run")...).code == cli.ExitFailed
+	})
+
+	check(t, d.Down())
+	var r restored
+	d.consortium("recover", sign...).decode(&r)
+	for _, change := range d.plan(r).Recovery.Changes {
+		if change.Kind == state.Admit {
+			moved = slices.DeleteFunc(moved, func(address string) bool { return address == change.NodeInfo.PeerAddress })
+		}
+	}
+	if len(moved) > 0 {
+		t.Errorf("the new era has forgotten the addresses %v", moved)
+	}
 }

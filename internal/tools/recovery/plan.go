@@ -106,7 +106,12 @@ func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (chan
 	for _, nodeInfo := range c.Nodes {
 		key := nodeInfo.Enrolment.Key
 		seats = append(seats, ledger.Seat{Node: key, Incarnation: enrol.NewIncarnation()})
-		if m := membership.Member(key); m == nil || m.Enrolment != nodeInfo.Enrolment {
+		m := membership.Member(key)
+		if m != nil { // it may have moved since it was enrolled
+			nodeInfo.PeerAddress = m.PeerAddress
+			nodeInfo.ClientAddress = m.ClientAddress
+		}
+		if m == nil || m.Enrolment != nodeInfo.Enrolment {
 			changes = append(changes, state.Change{Kind: state.Admit, NodeInfo: nodeInfo})
 		}
 	}

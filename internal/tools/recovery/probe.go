@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -20,6 +21,32 @@ const probeTimeout = 5 * time.Second
 
 // ErrAlive reports a log that needs no recovery, or that has more than the survivors show.
 var ErrAlive = errors.New("the old log is still running")
+
+// Members returns the members that any survivor knows of, at the base or beyond it. A node that has moved may come more than once.
+func (s *Survivors) Members(ctx context.Context, d *Draft) ([]state.Member, error) {
+	members := slices.Clone(d.Membership.Members)
+	if s.Top.Height <= d.Base().Height {
+		return members, nil
+	}
+	starts, err := s.snapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.declaring = true // outlines are enough
+	for _, start := range starts {
+		end, err := s.replay(ctx, start)
+		if err != nil {
+			return nil, err
+		}
+		if end.Height > 0 {
+			members = append(members, end.membership.Members...)
+		}
+		if end.Height >= s.Top.Height || start.height <= d.Base().Height {
+			break
+		}
+	}
+	return members, nil
+}
 
 // Probe does its best to show that the old log can commit nothing, and that none of the named nodes that can be reached
 // holds more than the survivors' top. It returns those that answered. Silence proves nothing: this machine may be cut off.

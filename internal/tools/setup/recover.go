@@ -80,6 +80,10 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, inputError{err}
 	}
 	draft, err := survivors.Draft(ctx, r.DeclareLost)
+	var members []state.Member
+	if err == nil {
+		members, err = survivors.Members(ctx, draft)
+	}
 	if err = errors.Join(err, survivors.Close()); err != nil {
 		return nil, err
 	}
@@ -87,7 +91,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, err
 	}
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost}
-	if restored.Answered, err = c.probe(ctx, r, survivors.Top.Height); err != nil || r.DryRun {
+	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil || r.DryRun {
 		return restored, err
 	}
 	if lost := time.Duration(restored.Top.Time-restored.Base.Time) * time.Millisecond; restored.Top.End() > restored.Base.End() && lost > r.GiveUp {
@@ -114,7 +118,8 @@ func (c *Consortium) requireGenesis() (*ledger.Genesis, error) {
 	return genesis, err
 }
 
-func (c *Consortium) probe(ctx context.Context, r Restoration, top ledger.Height) ([]string, error) {
+// probe asks every node, both where it was enrolled and where the log has known it to be.
+func (c *Consortium) probe(ctx context.Context, r Restoration, members []state.Member, top ledger.Height) ([]string, error) {
 	if r.Profile == nil && c.authority.PrivateKey == nil {
 		return nil, inputf("without the root key, the old log's nodes can be asked only as a client: give a profile")
 	}
@@ -133,7 +138,14 @@ func (c *Consortium) probe(ctx context.Context, r Restoration, top ledger.Height
 			profile.Addresses = append(profile.Addresses, h.request.Node.ClientAddress)
 		}
 	}
-	return recovery.Probe(ctx, &profile, nodes, top)
+	for _, m := range members {
+		if !slices.Contains(r.Despite, m.Name()) {
+			nodes = append(nodes, m.Name())
+			profile.Addresses = append(profile.Addresses, m.ClientAddress)
+		}
+	}
+	profile.Addresses = slices.Compact(slices.Sorted(slices.Values(profile.Addresses)))
+	return recovery.Probe(ctx, &profile, slices.Compact(slices.Sorted(slices.Values(nodes))), top)
 }
 
 // signEra signs the draft and writes it down, with any new root key.
