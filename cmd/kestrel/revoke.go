@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -30,14 +29,21 @@ refused only once operators of two hospitals have revoked it.`,
 		Example: "  kestrel revoke n3\n  kestrel revoke consortium/issued/pharmacy/certificate.pem",
 		Args:    cobra.ExactArgs(1),
 	}
-	cmd.Flags().BoolVar(&force, "force", false, "revoke a node even though the log can take no more failures")
+	cmd.Flags().BoolVar(&force, "force", false, "revoke a node even though the log can take no more failures, which may stop it for good")
 	return withClient(cmd, func(c *client.Client, args []string) error {
 		id, err := identify(c, args[0])
 		if err != nil {
 			return err
 		}
-		if !force && lastStraw(cmd.Context(), c, id.Name) {
-			return cli.Usagef("so many members are down that the log would stop without %s: replace it or them first, or add --force", id.Name)
+		isMember := slices.ContainsFunc(c.Enrolments(), func(e ledger.Enrolment) bool { return e.Key == id.Key })
+		if isMember && !force {
+			status, err := c.Status(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if err := checkDispensable(status, id.Name); err != nil {
+				return err
+			}
 		}
 		seconded, err := c.Revoke(cmd.Context(), id.Key)
 		if err != nil {
@@ -59,14 +65,20 @@ refused only once operators of two hospitals have revoked it.`,
 	})
 }
 
-// lastStraw reports whether the log needs the named node for its quorum just now. The
+// checkDispensable refuses a node unless the log is known not to need it for its quorum just now. The
 // replicated state counts only revoked members, since no block can show which are down.
-func lastStraw(ctx context.Context, c *client.Client, name string) bool {
-	s, err := c.Status(ctx)
-	if err != nil || s.Tolerates != 0 || !slices.Contains(s.Acceptors, name) && !slices.Contains(s.Matchmakers, name) {
-		return false
+func checkDispensable(s *client.Status, name string) error {
+	const risk = "With --force the log stops until they return, and for good if one has lost its disk"
+	alive := slices.ContainsFunc(s.Members, func(m client.Member) bool { return m.Name == name && m.Heartbeat != nil && m.Heartbeat.Alive })
+	switch {
+	case !slices.Contains(s.Acceptors, name) && !slices.Contains(s.Matchmakers, name):
+		return nil
+	case s.Tolerates < 0 && !s.Healthy:
+		return cli.Usagef("members may be down, and only the leader can say whether the log would stop without %s: try again, without --node. %s", name, risk)
+	case s.Tolerates == 0 && alive:
+		return cli.Usagef("so many members are down that the log would stop without %s: replace it or them first. %s", name, risk)
 	}
-	return slices.ContainsFunc(s.Members, func(m client.Member) bool { return m.Name == name && m.Heartbeat != nil && m.Heartbeat.Alive })
+	return nil
 }
 
 // identify works out whose key an argument means. The name is empty if only the key is known.

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
@@ -120,4 +122,45 @@ func TestLieWithoutAForkCutsOffTheLiarAndStopsNothing(t *testing.T) {
 		t.Errorf("the status is %+v", status)
 	}
 	c.run("order\n", "append").exits(cli.ExitDone)
+}
+
+// lastTwo waits until a cluster of three knows that n2 is down, and returns the other two.
+func (c cluster) lastTwo() (leader string, follower client.Member) {
+	var status client.Status
+	await(c.t, "the leader has no failure to spare", func() bool {
+		status = c.status()
+		return status.Tolerates == 0
+	})
+	i := slices.IndexFunc(status.Members, func(m client.Member) bool { return m.Name != "n2" && m.Name != status.Leader })
+	return status.Leader, status.Members[i]
+}
+
+func TestRevokeDoesNotTakeAFollowersIgnoranceForSafety(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	check(t, c.Kill("n2"))
+	_, follower := c.lastTwo()
+	c.run("", "revoke n1 --node "+follower.Name).exits(cli.ExitUsage, "would stop")
+	c.run("order\n", "append").exits(cli.ExitDone)
+}
+
+func TestKnownBugAForcedRevocationCanStopTheLogForGood(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	node, err := c.Node("n2")
+	check(t, err)
+	check(t, errors.Join(c.Kill("n2"), os.RemoveAll(node.DataDir)))
+	leader, follower := c.lastTwo()
+	await(t, "the revocation is committed", func() bool {
+		if c.runAs(follower.Hospital, "revoke --force "+follower.Name).code == cli.ExitDone {
+			return true
+		}
+		var status client.Status // the answer may have been lost with the quorum
+		_ = json.Unmarshal([]byte(c.run("", "status --json --node "+leader).stdout), &status)
+		return slices.ContainsFunc(status.Members, func(m client.Member) bool { return m.Barred })
+	})
+	_ = c.Start(deadline(t), "n2") // it runs, whether or not it can serve
+	var broken error
+	if o := c.run("second\n", "append --timeout 3s"); o.code != cli.ExitDone {
+		broken = fmt.Errorf("every node is up, and the log takes no append: %s", o.stderr)
+	}
+	knownbug.Expect(t, broken, "the log takes no append")
 }
