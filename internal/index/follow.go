@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	followEvery = 200 * time.Millisecond // unless a lookup waits
-	flushEvery  = 10 * time.Second       // bounds what a power loss undoes
+	followEvery  = 200 * time.Millisecond // unless a lookup waits
+	flushEvery   = 10 * time.Second       // bounds what a power loss undoes
+	abandonAfter = time.Minute            // for a table that does not close
 
 	spanBytes         = 2 << 20 // of outlines, read at once
 	backfillPositions = 1 << 19 // in one write, which is one run
@@ -35,7 +36,22 @@ const askedFile = "-asked"
 var errOtherLog = errors.New("it is of another log or era, or too far behind")
 
 // Run keeps the index, whenever it is wanted or has been asked, until ctx ends.
+// It does not wait for ever for a table that is stuck, since the node can do without.
 func (x *Index) Run(ctx context.Context) {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		x.run(ctx)
+	}()
+	<-ctx.Done()
+	select {
+	case <-ended:
+	case <-time.After(abandonAfter):
+		x.config.Logger.Error("the index does not close, and is left behind; lookups here may fail until the node is restarted")
+	}
+}
+
+func (x *Index) run(ctx context.Context) {
 	fs := x.config.fs
 	dir := x.config.Dir
 	if _, err := fs.Stat(dir + askedFile); err == nil {

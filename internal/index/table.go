@@ -86,7 +86,7 @@ func openTable(fs vfs.FS, dir string) (_ *table, err error) {
 	t := new(table)
 	t.failed, t.fail = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
-		FS: fs, Logger: t, DisableWAL: true, FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		FS: shield{fs, t}, Logger: t, DisableWAL: true, FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: unflushedBytes / memTableBytes, MaxOpenFiles: maxOpenFiles,
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 24, LBaseMaxBytes: 128 << 20, DisableTableStats: true,
 		EventListener: &pebble.EventListener{
@@ -99,11 +99,11 @@ func openTable(fs vfs.FS, dir string) (_ *table, err error) {
 	options.Levels[0].IndexBlockSize = indexBlockBytes
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // hashes do not compress
 	if t.db, err = pebble.Open(dir, options); err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(t.failed), err)
 	}
-	if err := t.load(); err != nil {
+	if err := t.load(); err != nil || t.failed.Err() != nil {
 		_ = t.db.Close()
-		return nil, err
+		return nil, cmp.Or(context.Cause(t.failed), err)
 	}
 	return t, nil
 }

@@ -59,7 +59,7 @@ func command(machineFor MachineFor) *cobra.Command {
 				return err
 			}
 			machine.Version = cli.Version()
-			err = node.Run(cmd.Context(), machine, c, logger)
+			err = obeyStop(cmd.Context(), func() error { return node.Run(cmd.Context(), machine, c, logger) })
 			if errors.Is(err, ledger.ErrOldProgram) {
 				return cli.Exit(cli.ExitUsage, err) // so that systemd does not try again
 			}
