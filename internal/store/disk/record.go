@@ -16,7 +16,7 @@ var ErrForeign = errors.New("foreign data")
 
 const (
 	magic         = "kestrel"
-	formatVersion = 5
+	formatVersion = 6
 
 	// ChecksumBytes ends every label and record.
 	ChecksumBytes = 4
