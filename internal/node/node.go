@@ -191,6 +191,8 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	}
 	start(n.barriers.Run)
 	start(n.replicator.Run)
+	top := n.store.Inventory().Top.Height
+	start(func(ctx context.Context) { n.finishReplay(ctx, top) })
 	keptDir := ""
 	if !m.Simulated {
 		keptDir = filepath.Join(c.DataDir, kept.NodeFolder)

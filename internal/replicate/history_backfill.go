@@ -69,7 +69,7 @@ func (b *backfill) fillOne(ctx context.Context) (filled bool, err error) {
 	if b.config.Status().Relayed {
 		fill = b.fillPieces
 	}
-	for _, hole := range slices.Backward(inventory.Held.Holes(blockstore.Range{Low: b.keepFrom(), High: top})) {
+	for _, hole := range slices.Backward(inventory.Held.Holes(blockstore.Range{Low: b.neededFrom(), High: top})) {
 		if err = fill(ctx, hole); err == nil {
 			return true, nil
 		}
@@ -83,6 +83,9 @@ func (b *backfill) fillOne(ctx context.Context) (filled bool, err error) {
 	}
 	return false, err
 }
+
+// neededFrom returns the lowest height whose outline must be here. With an archive, KeepFrom is often above the last checkpoint.
+func (b *backfill) neededFrom() ledger.Height { return min(b.keepFrom(), b.store.Start()) }
 
 // prove fills the top of a hole in the evidence. Blocks that came bare while the node was catching up are
 // not proven, and are fetched again with their certificates.
@@ -110,7 +113,7 @@ func (b *backfill) fillPieces(ctx context.Context, hole blockstore.Range) error 
 	errs := together(pieces, func(piece blockstore.Range) error {
 		first := b.fillBlocks(ctx, piece)
 		for err := first; err == nil && ctx.Err() == nil && !b.busy(); {
-			missing := b.store.Inventory().Held.Holes(blockstore.Range{Low: max(piece.Low, b.keepFrom()), High: piece.High})
+			missing := b.store.Inventory().Held.Holes(blockstore.Range{Low: max(piece.Low, b.neededFrom()), High: piece.High})
 			if len(missing) == 0 {
 				break
 			}

@@ -341,3 +341,21 @@ func FuzzReceive(f *testing.F) {
 		})
 	})
 }
+
+// With an archive, KeepFrom is often above the last checkpoint.
+func TestRotInWhatTheNextStartNeedsIsMendedBelowKeepFrom(t *testing.T) {
+	simulate(t, 30, func(c *historyCluster) {
+		c.keepFrom.Store(25)
+		c.start(1, historyConfig{}).follow(1, 30)
+		n := c.start(0, historyConfig{}).follow(1, 10)
+		n.vote(11, 30)
+		n.write(chain.Write{Commit: c.log.Span(11, 14)}, chain.Write{Commit: c.log.Span(15, 30)})
+		n.committed.Store(&c.log.Block(30).Header)
+		n.stop()
+		n.rot("segments", []byte(mark(18)))
+		n = c.start(0, historyConfig{})
+		c.await("it can replay from its checkpoint", func() bool {
+			return len(n.store.Inventory().Held.Holes(blockstore.Range{Low: 10, High: 30})) == 0
+		})
+	})
+}

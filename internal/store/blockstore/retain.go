@@ -31,6 +31,13 @@ func (s *Store) RetainFrom(retainBytes int64, since time.Time, packs ...disk.Ext
 	return 1
 }
 
+// Start returns the height from which the next start would replay. It needs every block from there up, wherever else they are kept.
+func (s *Store) Start() ledger.Height {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.start
+}
+
 // Bytes returns what counts against retainBytes in [Store.RetainFrom].
 func (s *Store) Bytes(packs ...disk.Extent) (bytes int64) {
 	for _, e := range packs {
