@@ -10,7 +10,8 @@ The charter store did the same, and then wrote over what it had not read. A reco
 
 - A start fails, and changes nothing, if it would otherwise give something up. The node tries again by itself.
 - A running store stops claiming what it cannot read, so that it is fetched again. It stays in the saved catalog or index, and each `Check` tries it again.
-- Survivors, `--history` and `orphans` go through `vfs.ReadOnly`, which refuses every change. If any read failed, so does the command. `dev restore` no longer leaves out a folder that it cannot read.
+- Survivors, `--history` and `orphans` go through `vfs.ReadOnly`, which refuses every change. If any read failed, so does the command. `dev restore` no longer leaves out a folder that it cannot read,
+  nor `consortium recover` a saved proof (`TestASavedProofThatCannotBeReadDoesNotPassForNone`).
 
 **Tests.** `TestAStartThatCannotReadGivesUpNothing` fails each sector of each file in turn. Also `TestBlocksThatCouldNotBeReadComeBack`, `TestAReadOnlyStoreChangesNothing`,
 `TestAStartThatCannotReadDeletesNothing`, `TestBodiesThatCouldNotBeReadComeBack` and `TestPlanningChangesNoSurvivorAndTakesNoFailedReadForALoss`.

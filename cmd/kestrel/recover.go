@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -70,19 +72,20 @@ See "The last resort" in docs/runbook.md.`,
 }
 
 // findVerdict reads the named proof, or else the first that one of the folders holds. There may be none.
-func findVerdict(path string, folders []string) (ledger.Verdict, error) {
+func findVerdict(path string, folders []string) (_ ledger.Verdict, unreadable error) {
+	if path != "" {
+		return readVerdict(path)
+	}
 	for _, folder := range folders {
-		saved := filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile)
-		if _, err := os.Stat(saved); err == nil && path == "" {
-			if verdict, err := readVerdict(saved); err == nil {
-				return verdict, nil
-			}
+		verdict, err := readVerdict(filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile))
+		if err == nil {
+			return verdict, nil
+		}
+		if errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrNotExist) {
+			unreadable = err
 		}
 	}
-	if path == "" {
-		return nil, nil
-	}
-	return readVerdict(path)
+	return nil, unreadable
 }
 
 func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {

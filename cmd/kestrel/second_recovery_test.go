@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
@@ -130,5 +131,17 @@ func TestARecoveryGoesByTheAddressesInTheLog(t *testing.T) {
 	}
 	if len(moved) > 0 {
 		t.Errorf("the new era has forgotten the addresses %v", moved)
+	}
+}
+
+// Without the proof, the new era would not revoke the liars.
+func TestASavedProofThatCannotBeReadDoesNotPassForNone(t *testing.T) {
+	folder := t.TempDir()
+	if verdict, err := findVerdict("", []string{folder}); verdict != nil || err != nil {
+		t.Errorf("with no proof: %v, %v", verdict, err)
+	}
+	check(t, os.MkdirAll(filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile), 0o700)) // which opens, and fails every read
+	if _, err := findVerdict("", []string{folder}); err == nil {
+		t.Error("it goes on with no proof")
 	}
 }
