@@ -109,6 +109,7 @@ type archiveRead struct {
 	last         *ledger.Header
 
 	top    *ledger.Header // the archive's highest block, which all that is shown must lead to
+	above  archive.Overhang
 	linker archive.Linker
 }
 
@@ -121,36 +122,75 @@ func (r *archiveRead) run(ctx context.Context) error {
 			err = r.print(span)
 		}
 	}
-	return err
+	if err != nil || r.done() {
+		return err
+	}
+	return r.checkEnd(ctx)
+}
+
+// checkEnd fails if the archive showed, when the read began, that the log goes on beyond its last sound block.
+// An upload that was under way looks the same, so the archive gets time to take that.
+func (r *archiveRead) checkEnd(ctx context.Context) error {
+	missing := r.above.Err(r.top.Height)
+	if missing == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	for began := time.Now(); r.above.Doubt == nil; time.Sleep(gapTimeout / 10) {
+		_, err := r.reader.Find(ctx, r.above.Committed.Height, archive.EvidenceOnly)
+		if !archive.Unusable(err) {
+			return err
+		} else if !errors.Is(err, archive.ErrNotArchived) || time.Since(began) > gapTimeout {
+			break
+		}
+	}
+	return fmt.Errorf("block %d, at position %d, is not the end: %w", r.top.Height+1, r.top.End(), missing)
 }
 
 func (r *archiveRead) done() bool { return r.limit > 0 && r.shown == r.limit }
 
 // begin returns the first and the last block to read.
 func (r *archiveRead) begin(ctx context.Context) (first, top ledger.Height, err error) {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
-	defer cancel()
-	if _, err := r.reader.FindEras(ctx); err != nil {
+	if err := r.findTop(ctx); err != nil {
 		return 0, 0, err
-	}
-	if r.top, err = r.reader.Last(ctx); err != nil {
-		return 0, 0, err
-	} else if r.top == nil {
-		return 0, 0, errors.New("the archive holds nothing of this log that can be verified")
 	}
 	top = r.top.Height
 	r.linker.Reader = r.reader
-	// A segment beyond the top cannot be verified. It is read all the same, so that its damage does not pass for the end.
-	first = top + 1
-	if r.from < r.top.End() {
-		if first, err = r.reader.Locate(ctx, r.from, top); err != nil {
-			return 0, 0, fmt.Errorf("position %d: %w%s", r.from, err, r.sequel(ctx, 0))
+	if r.from >= r.top.End() {
+		return top + 1, top, nil
+	}
+	if len(r.lineage.Recoveries()) > 0 { // the line tells which blocks below a recovery's base it gave up
+		if err := r.reader.LearnLine(ctx, r.top, 1); err != nil {
+			return 0, 0, err
 		}
 	}
-	if _, err := r.reader.Find(ctx, top+1, archive.EvidenceOnly); errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrWithheld) {
-		top++
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	if first, err = r.reader.Locate(ctx, r.from, top); err != nil {
+		return 0, 0, fmt.Errorf("position %d: %w%s", r.from, err, r.sequel(ctx, 0))
 	}
 	return first, top, nil
+}
+
+// findTop finds the archive's last sound block, and what lies above it.
+func (r *archiveRead) findTop(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	if _, err := r.reader.FindEras(ctx); err != nil {
+		return err
+	}
+	if r.top, err = r.reader.Last(ctx); err != nil {
+		return err
+	}
+	highest, err := r.reader.Top(ctx) // a branch that the log went on without may reach higher
+	if err == nil {
+		r.above, err = r.reader.Above(ctx, highest)
+	}
+	if err == nil && r.top == nil {
+		return errors.Join(errors.New("the archive holds nothing of this log that can be verified"), r.above.Err(0))
+	}
+	return err
 }
 
 func (r *archiveRead) span(ctx context.Context, from ledger.Height) (*ledger.Span, error) {

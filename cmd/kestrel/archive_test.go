@@ -59,6 +59,8 @@ func TestAnArchiveIsReadWithNoClusterAndNeverPastDamage(t *testing.T) {
 	check(t, err)
 	check(t, os.WriteFile(last, make([]byte, len(sound)), 0o600))
 	run("read", "--raw").exits(cli.ExitFailed, "damaged").prints("a\nb\nc\nd\ne\n")
+	check(t, os.Remove(last))
+	run("read", "--raw").exits(cli.ExitFailed, "the evidence of blocks 5 to 6 is damaged or missing").prints("a\nb\nc\nd\ne\n")
 	check(t, os.WriteFile(last, sound, 0o600))
 
 	check(t, os.Remove(objects("bodies", "004")[0]))

@@ -8,7 +8,9 @@
 //	archive.go   the address, and objects by name
 //	marker.go    which archive this is, and whether its store protects it
 //	segment.go   a run of blocks, as three objects
+//	charters.go  the lineage, kept apart from the segments
 //	reader.go    finding and verifying the segment for a height
+//	end.go       telling damage from the end, and where the archive goes on after a loss
 //	read.go      pages of blocks, with all their packs or only some
 //	cache.go     segments in memory, and reading ahead
 //	snapshot.go  the replicated state, and the recoveries that begin eras
@@ -28,6 +30,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/kestrel/internal/store/disk"
@@ -85,6 +88,8 @@ type Archive struct {
 
 	bucket bucket
 	log    ledger.Hash
+
+	charterNames sync.Map // where each charter was last found or put, by its hash
 }
 
 // Open takes file:///PATH or s3://BUCKET/PREFIX, with the settings of docs/storage.md as
@@ -161,12 +166,13 @@ const (
 	snapshots Kind = "snapshots"
 	chunks    Kind = "chunks"
 	eras      Kind = "eras"
+	charters  Kind = "charters"
 )
 
 // maxBytes bounds what is read on the strength of a name. Bodies are also bounded by their verified outlines.
 var maxBytes = map[Kind]uint64{
 	Evidence: 32 << 20, Outlines: ledger.MaxObjectBytes, Bodies: ledger.MaxObjectBytes,
-	snapshots: 2 * partBytes, chunks: 2 * partBytes, eras: 32 << 20,
+	snapshots: 2 * partBytes, chunks: 2 * partBytes, eras: 32 << 20, charters: 32 << 20,
 }
 
 // A Name says which blocks an object is of, and exactly what it holds.

@@ -102,6 +102,8 @@ func (l *Linker) LeftOut(ctx context.Context, block, last *ledger.Header) (bool,
 		apart, missing, err := l.compare(ctx, block, end)
 		if missing <= block.Height {
 			return apart, err
+		} else if err := l.Reader.LearnLine(ctx, last, block.Height); err != nil {
+			return false, err
 		} else if l.Reader.lineage.Diverge(block, last) {
 			return true, nil
 		}

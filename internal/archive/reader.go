@@ -134,62 +134,6 @@ func (r *Reader) accept(ctx context.Context, p *Segment) error {
 	return nil
 }
 
-// learnAncestors adds to the lineage the charters that come before those in the segment, back to one that is known or anchored.
-func (r *Reader) learnAncestors(ctx context.Context, p *Segment) error {
-	var missing []*ledger.Charter
-	hash := p.Evidence.Proposals[0].Charter
-	height := p.Name.Low
-	for !r.lineage.Has(ledger.Link{Hash: hash}) {
-		charter := p.charter(hash)
-		if charter == nil {
-			var err error
-			if charter, err = r.findCharter(ctx, hash, height); err != nil {
-				return err
-			}
-			missing = append(missing, charter)
-		}
-		if charter.Anchor != nil || charter.Base.Height >= height {
-			break
-		}
-		hash = charter.Base.Charter
-		height = charter.Base.Height
-	}
-	slices.Reverse(missing)
-	return damaged(Evidence, p.Name, r.lineage.Add(missing...))
-}
-
-func (p *Segment) charter(hash ledger.Hash) *ledger.Charter {
-	if i := slices.IndexFunc(p.Evidence.Charters, func(c *ledger.Charter) bool { return c.Hash() == hash }); i >= 0 {
-		return p.Evidence.Charters[i]
-	}
-	return nil
-}
-
-// findCharter returns the charter with the given hash, which is that of the block at height. The hash is all that is trusted.
-func (r *Reader) findCharter(ctx context.Context, hash ledger.Hash, height ledger.Height) (*ledger.Charter, error) {
-	var search func(h ledger.Height, hop bool) (*Segment, error)
-	search = func(h ledger.Height, hop bool) (*Segment, error) {
-		return r.first(ctx, h, func(n Name) (*Segment, error) {
-			p, err := r.archive.getEvidence(ctx, n)
-			if err != nil {
-				return nil, err
-			}
-			// A charter's hash does not cover its anchor, so a false one must not hide the true copy.
-			if c := p.charter(hash); c != nil && (c.Anchor == nil || r.lineage.Branch().Add(c) == nil) {
-				return p, nil
-			} else if hop && p.began < n.Low {
-				return search(p.began, false)
-			}
-			return nil, damaged(Evidence, n, ledger.ErrUnknownCharter)
-		})
-	}
-	p, err := search(height, true)
-	if err != nil {
-		return nil, fmt.Errorf("the charter of block %d: %w", height, err)
-	}
-	return p.charter(hash), nil
-}
-
 // Proposals returns the proposal at heights[0] that has the given hash, and then those at as many of the
 // next heights as its segment has. Nothing is verified but that one hash.
 func (r *Reader) Proposals(ctx context.Context, hash ledger.Hash, heights []ledger.Height) ([]ledger.Proposal, error) {

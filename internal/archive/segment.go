@@ -104,7 +104,7 @@ type bodyList [][]byte
 func (b *bodyList) Code(c *ledger.Codec) { ledger.Each(c, (*[][]byte)(b), c.Bytes) }
 
 // Put stores whole blocks as a segment, in the archive that has the given marker and in no other place.
-// The evidence goes last, so that a segment which can be found is whole.
+// The charters go first and the evidence last, so that a segment which can be found is whole, and can be verified.
 func (a *Archive) Put(ctx context.Context, marker ledger.Hash, lineage *ledger.Lineage, whole Spans) (Name, error) {
 	p := &Segment{Spans: whole.outlines()}
 	var bodies bodyList
@@ -115,6 +115,9 @@ func (a *Archive) Put(ctx context.Context, marker ledger.Hash, lineage *ledger.L
 	err := p.describe(lineage)
 	if err == nil {
 		err = a.CheckMarker(ctx, marker)
+	}
+	if err == nil {
+		err = a.putLine(ctx, lineage, p.Proposal(p.Name.High).Charter)
 	}
 	if err == nil {
 		p.bodies, err = a.put(ctx, Bodies, p.Name, &bodies)

@@ -117,8 +117,8 @@ func (r *Reader) Snapshot(ctx context.Context, n Name) (*state.Snapshot, error) 
 	return snapshot, nil
 }
 
-// FindEras adds to the lineage the recoveries in the archive, and returns their eras. A reader with no
-// cluster must call it first, or it may return blocks that a later era has given up. If the store
+// FindEras adds to the lineage the recoveries in the archive, and returns the eras of those that have an object of their own.
+// A reader with no cluster must call it first, or it may return blocks that a later era has given up. If the store
 // withholds an object, the rest are added, and then the error is ErrWithheld.
 func (r *Reader) FindEras(ctx context.Context) (found []uint64, err error) {
 	var withheld error
@@ -134,7 +134,10 @@ func (r *Reader) FindEras(ctx context.Context) (found []uint64, err error) {
 		}
 		return err == nil
 	})
-	return found, cmp.Or(err, listErr, withheld)
+	if err = cmp.Or(err, listErr); err == nil {
+		err = r.findErasInCharters(ctx)
+	}
+	return found, cmp.Or(err, withheld)
 }
 
 // PutRecovery stores the recovery that began an era.

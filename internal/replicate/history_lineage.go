@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -71,6 +72,9 @@ func (f *lineageFill) fill(ctx context.Context, missing ledger.Hash) error {
 		}
 		return lineage.CheckAncestors(missing, page.Charters)
 	})
+	if err != nil && f.archive != nil { // every node that had them may have left
+		page, err = f.archived(ctx, missing)
+	}
 	if err == nil {
 		err = f.store.FillCharters(page.Charters...)
 	}
@@ -84,6 +88,34 @@ func (f *lineageFill) fill(ctx context.Context, missing ledger.Hash) error {
 	lineage.Recall(f.store.CharterStore(), links...)
 	f.below = links[len(links)-1].Hash
 	return nil
+}
+
+// archived returns from the archive what a peer would: the missing charter, and some of those before it.
+func (f *lineageFill) archived(ctx context.Context, missing ledger.Hash) (*blockstore.Evidence, error) {
+	lineage := f.config.Lineage
+	height := f.config.Status().Committed.Height
+	for c := lineage.Charter(f.below); c != nil && c.Base.Height > 0; c = lineage.Charter(c.Base.Charter) {
+		height = c.Base.Height
+	}
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	page := new(blockstore.Evidence)
+	for hash, room := missing, charterPageBytes; room > 0 && !lineage.Has(ledger.Link{Hash: hash}); {
+		c, err := f.archive.Charter(ctx, hash, height)
+		if err != nil && len(page.Charters) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		page.Charters = append(page.Charters, c)
+		room -= ledger.Size(c)
+		hash = c.Base.Charter
+		height = c.Base.Height
+	}
+	if len(page.Charters) == 0 {
+		return nil, blockstore.ErrMissing // it has come meanwhile
+	}
+	return page, lineage.CheckAncestors(missing, page.Charters)
 }
 
 // askForAnchor asks one peer, which answers with its latest anchor unless that is this node's.

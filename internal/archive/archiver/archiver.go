@@ -15,6 +15,7 @@
 //	marker.go     whether the place is the log's archive
 //	scrub.go      looking at the archive before each drop, and for ever after; mending it
 //	snapshot.go   archiving the replicated state
+//	charters.go   keeping the lineage in the archive
 package archiver
 
 import (
@@ -77,6 +78,7 @@ type Keeper struct {
 	standing atomic.Pointer[Standing]
 	scrub    scrub
 	kept     kept
+	charters keptCharters
 	reports  reports
 
 	mu        sync.Mutex
@@ -125,7 +127,7 @@ func (k *Keeper) checkBranch(_ context.Context, p *archive.Segment) error {
 
 // Run does this node's part until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	for _, chore := range []func(context.Context) time.Duration{k.findMarker, k.probeStore, k.listAll, k.readAll, k.mend, k.keepSnapshots} {
+	for _, chore := range []func(context.Context) time.Duration{k.findMarker, k.probeStore, k.listAll, k.readAll, k.mend, k.keepSnapshots, k.keepCharters} {
 		k.tasks.Go(func() { repeat(ctx, nil, chore) })
 	}
 	repeat(ctx, k.wake, k.tick)
@@ -227,6 +229,7 @@ const (
 	behind
 	unlisted
 	gapped
+	unchartered
 	problemTopics
 
 	// The rest are lacks that no node can put right, and that leave the cluster healthy.

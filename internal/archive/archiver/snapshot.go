@@ -5,10 +5,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -18,20 +21,26 @@ const (
 	snapshotEvery  = 4 * time.Second // on average, so that the acceptors seldom look at the same moment
 	// maxSnapshotsTried bounds the false snapshots that one look reads.
 	maxSnapshotsTried = 4
+	// A snapshot is read again after this many times as long as that took.
+	snapshotRestFactor = 1000
 )
 
-// kept is what one acceptor knows to be in the archive besides the segments.
+// kept is what one acceptor knows to be in the archive besides the segments and the charters.
 type kept struct {
 	snapshot ledger.Height // the height of a sound snapshot, or 0
 	era      uint64        // the recoveries up to this era
+	until    time.Time     // after this it looks at all of that again
 }
 
-// keepSnapshots sees to it that the archive has every recovery, and a recent snapshot. Each acceptor
+// keepSnapshots sees to it that the archive has every recovery, and a snapshot that a restore can go on from. Each acceptor
 // looks for itself, so that no one of them can withhold either.
 func (k *Keeper) keepSnapshots(ctx context.Context) time.Duration {
 	status, watching := k.watching()
+	began := time.Now()
+	if !watching || began.After(k.kept.until) {
+		k.kept = kept{} // the archive may not be as it was
+	}
 	if !watching {
-		k.kept = kept{} // the archive may not come back as it was
 		return max(k.rest(status), choreEvery)
 	}
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
@@ -41,10 +50,34 @@ func (k *Keeper) keepSnapshots(ctx context.Context) time.Duration {
 	if k.kept.era != era && k.keepRecoveries(ctx, marker) == nil {
 		k.kept = kept{era: era}
 	}
-	if s := status.Snapshot; s != nil && (k.kept.snapshot == 0 || s.Height >= k.kept.snapshot+snapshotBlocks) {
-		k.kept.snapshot = max(k.kept.snapshot, k.keepSnapshot(ctx, marker, era, s))
+	if s := status.Snapshot; s != nil {
+		if oldest := k.oldestUseful(status); k.kept.snapshot < oldest {
+			k.kept.snapshot = k.keepSnapshot(ctx, marker, era, s, oldest)
+			k.kept.until = time.Time{}
+		}
+	}
+	if k.kept.until.IsZero() {
+		k.kept.until = time.Now().Add(min(max(listingLasts, snapshotRestFactor*time.Since(began)), disk.LongestScrubPause))
 	}
 	return rand.N(2 * snapshotEvery) //nolint:gosec // any spread will do
+}
+
+// oldestUseful returns the height of the oldest snapshot that will do. A restore replays every block from its snapshot
+// on, so none of those may be lost, written off, or half way to expiring. The node's own is the best that there is.
+func (k *Keeper) oldestUseful(status *paxos.Status) ledger.Height {
+	own := status.Snapshot.Height
+	oldest := max(max(own, snapshotBlocks)-snapshotBlocks+1, status.Membership.ArchivedFrom, k.archive.From)
+	if gaps := k.gaps(status); len(gaps) > 0 {
+		oldest = max(oldest, gaps[len(gaps)-1].High+1)
+	}
+	if k.archive.Expire > 0 {
+		heights := disk.Range{Low: oldest, High: own}
+		oldest += ledger.Height(sort.Search(heights.Len(), func(i int) bool { //nolint:gosec // not negative
+			p, err := k.config.Proposal(heights.Low + ledger.Height(i))                         //nolint:gosec // not negative
+			return err == nil && time.Since(time.UnixMilli(int64(p.Time))) < k.archive.Expire/2 //nolint:gosec // a time
+		}))
+	}
+	return min(oldest, own)
 }
 
 func (k *Keeper) keepRecoveries(ctx context.Context, marker ledger.Hash) error {
@@ -60,10 +93,10 @@ func (k *Keeper) keepRecoveries(ctx context.Context, marker ledger.Hash) error {
 	return err
 }
 
-// keepSnapshot returns the height of a sound snapshot in the archive that is nearly as new as own, or 0.
-func (k *Keeper) keepSnapshot(ctx context.Context, marker ledger.Hash, era uint64, own *state.Snapshot) ledger.Height {
+// keepSnapshot returns the height of a sound snapshot in the archive that is at or above oldest, or 0.
+func (k *Keeper) keepSnapshot(ctx context.Context, marker ledger.Hash, era uint64, own *state.Snapshot, oldest ledger.Height) ledger.Height {
 	status := k.config.Status()
-	names, err := k.reader.SnapshotsFrom(ctx, max(own.Height, snapshotBlocks)-snapshotBlocks+1)
+	names, err := k.reader.SnapshotsFrom(ctx, oldest)
 	if err != nil {
 		return 0
 	}
@@ -76,6 +109,11 @@ func (k *Keeper) keepSnapshot(ctx context.Context, marker ledger.Hash, era uint6
 			return n.High
 		} else if !archive.Unusable(err) {
 			return 0
+		}
+	}
+	if own.Height < status.Membership.KeepFrom {
+		if _, err := k.reader.Find(ctx, own.Height, archive.WithOutlines); err != nil {
+			return 0 // no copy can be verified without its checkpoint, so each look would add another
 		}
 	}
 	if k.archive.PutSnapshot(ctx, marker, era, own) != nil {

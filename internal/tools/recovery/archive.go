@@ -27,13 +27,26 @@ func openArchive(ctx context.Context, address string, lineage *ledger.Lineage) (
 	return &archived{reader}, err
 }
 
-// read returns nothing if the archive has no sound copy of the block.
+// read returns only outlines if the archive has lost the block's bodies, and nothing if it has no sound copy of those either.
 func (a *archived) read(ctx context.Context, from ledger.Height) (*ledger.Span, error) {
 	span, err := a.reader.Read(ctx, from, archivedBytes)
+	if archive.Lacks(err) {
+		span, err = a.reader.Outlines(ctx, from, archivedBytes)
+	}
 	if archive.Lacks(err) {
 		return nil, nil
 	}
 	return span, err
+}
+
+// last returns the block at which the archive ends, or nil. It learns that block's whole line, past any anchor:
+// the new era's nodes have no other source for it, and it tells the blocks that an earlier recovery gave up.
+func (a *archived) last(ctx context.Context) (*ledger.Header, error) {
+	last, err := a.reader.Last(ctx)
+	if err != nil || last == nil {
+		return nil, err
+	}
+	return last, a.reader.LearnLine(ctx, last, 1)
 }
 
 func (a *archived) starts(ctx context.Context) (starts []start, err error) {

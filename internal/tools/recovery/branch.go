@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,11 +26,14 @@ func (s *Survivors) chooseBranch(ctx context.Context) error {
 		return nil
 	}
 	s.linker.Reader = s.archive.reader
-	highest, err := s.archive.reader.Last(ctx)
-	if err != nil || highest == nil {
+	if err := s.archive.reader.LearnLine(ctx, &s.last, 1); err != nil {
 		return err
 	}
-	if err := s.noteLongerBranch(ctx, highest); err != nil {
+	highest, err := s.archive.last(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.raiseTop(ctx, highest); err != nil || highest == nil {
 		return err
 	}
 	apart, err := s.apart(ctx, highest)
@@ -38,11 +42,8 @@ func (s *Survivors) chooseBranch(ctx context.Context) error {
 	}
 	if apart {
 		s.Rival = highest
-		if highest.Height > s.Top.Height {
-			s.Top = *highest // so that the operator is told how much is given up
-		}
 		s.linker.KeepTo(new(s.last))
-		highest, err = s.archive.reader.Last(ctx)
+		highest, err = s.archive.last(ctx)
 	}
 	if highest != nil && highest.Height > s.last.Height {
 		s.last = *highest
@@ -53,16 +54,29 @@ func (s *Survivors) chooseBranch(ctx context.Context) error {
 	return err
 }
 
-// noteLongerBranch raises Top if the archive has a branch of an earlier round that goes further than its last block.
-func (s *Survivors) noteLongerBranch(ctx context.Context, last *ledger.Header) error {
-	height, err := s.archive.reader.Top(ctx)
-	if err != nil || height <= max(last.Height, s.Top.Height) {
+// raiseTop raises Top to the furthest block that the archive shows to be committed, so that the operator is told how much is given up.
+// That may lie beyond a hole, or on a branch of an earlier round than the archive's last block, which may be nil.
+func (s *Survivors) raiseTop(ctx context.Context, last *ledger.Header) error {
+	raise := func(block *ledger.Header) {
+		if block != nil && cmp.Or(cmp.Compare(block.End(), s.Top.End()), cmp.Compare(block.Height, s.Top.Height)) > 0 {
+			s.Top = *block
+		}
+	}
+	raise(last)
+	reader := s.archive.reader
+	height, err := reader.Top(ctx)
+	if err == nil && height > 0 {
+		var p *archive.Segment
+		if p, err = reader.Find(ctx, height, archive.EvidenceOnly); err == nil {
+			raise(&p.Proposal(height).Header)
+		}
+	}
+	if err != nil {
 		return err
 	}
-	p, err := s.archive.reader.Find(ctx, height, archive.EvidenceOnly)
-	if err == nil && p.Proposal(height).End() > max(last.End(), s.Top.End()) {
-		s.Top = p.Proposal(height).Header
-	}
+	above, err := reader.Above(ctx, max(height, s.last.Height))
+	raise(above.Committed)
+	s.doubt = above.Doubt
 	return err
 }
 

@@ -47,13 +47,17 @@ type Draft struct {
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
 // their positions, and reading them is an error. The log then answers only for what follows the last of them, as if it had discarded the rest.
 func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error) {
+	if s.doubt != nil && !declareLost {
+		return nil, fmt.Errorf("%w: the archive goes on beyond block %d, and there is no telling how far: %w. Restore the object, or else declare it lost",
+			ErrNoBase, s.Top.Height, s.doubt)
+	}
 	s.declaring = declareLost
 	s.lost = blockstore.Range{}
 	p, base, err := s.salvage(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if s.Top.Height < base.Height {
+	if s.Top.Height < base.Height && s.Top.End() <= base.End() {
 		s.Top = base.Header
 	}
 	return &Draft{*p, base.membership, s.lost, s.lineage, s.eras}, nil

@@ -25,6 +25,7 @@ type Survivors struct {
 	archive *archived // or nil
 	linker  archive.Linker
 	last    ledger.Header // of the branch to keep
+	doubt   error         // why the archive may go on beyond Top, or nil
 
 	// If declaring is set, a block that does not survive whole is declared lost, and is no obstacle.
 	declaring bool
@@ -110,7 +111,7 @@ func (s *Survivors) compare() error {
 }
 
 // spans calls take with the span from a height that each survivor has, until it returns true.
-func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int, take func(span *ledger.Span, archived bool) bool) (bool, error) {
+func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int, take func(*ledger.Span) bool) (bool, error) {
 	for _, f := range s.folders {
 		span, err := f.ReadBy(blockstore.AsWhole, from, maxBytes)
 		if errors.Is(err, blockstore.ErrMissing) {
@@ -121,7 +122,7 @@ func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int,
 		apart, err := s.apart(ctx, &span.Blocks[len(span.Blocks)-1].Header)
 		if err != nil {
 			return false, fmt.Errorf("the archive: %w", err)
-		} else if !apart && take(span, false) {
+		} else if !apart && take(span) {
 			return true, nil
 		}
 	}
@@ -134,18 +135,18 @@ func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int,
 	} else if err != nil { // an outage must not pass for the end of the log
 		return false, fmt.Errorf("the archive, at block %d: %w", from, err)
 	}
-	return take(span, true), nil
+	return take(span), nil
 }
 
 // next returns a span from a height that passes check and of which every body survives, or nil. If carry
 // is set the span has its bodies, and otherwise they are only known to be there. When losses are being declared, the span may lack some.
 func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, check func(*ledger.Span) error) (next *ledger.Span, err error) {
 	partial := false
-	take := func(span *ledger.Span, archived bool) bool {
+	take := func(span *ledger.Span) bool {
 		if !partial && slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !s.holdBodies(b) }) {
 			return false
 		}
-		if carry && !archived {
+		if carry {
 			span = &ledger.Span{Blocks: slices.Clone(span.Blocks), Certificate: span.Certificate}
 			for i, b := range span.Blocks {
 				span.Blocks[i] = withBodies(b, s.folders...)

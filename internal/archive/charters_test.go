@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/ledger"
+)
+
+// lose removes an object.
+func (s *sample) lose(kind Kind, n Name) { check(s.T, s.bucket.remove(s.Context(), n.path(kind))) }
+
+func TestALostSegmentCostsOnlyItsOwnBlocks(t *testing.T) {
+	eachStore(t, func(t *testing.T, address string) {
+		s := newSample(t, address).fill(40)
+		s.lose(Evidence, s.names[1]) // a round begins at block 8
+		if last, err := s.reader().Last(t.Context()); last == nil || last.Height != 40 {
+			t.Fatalf("the archive ends at %v: %v", last, err)
+		}
+		for _, h := range []ledger.Height{5, 11, 15, 40} {
+			s.wantBlock(s.reader(), s.log, h)
+		}
+	})
+}
+
+func TestAnArchiveThatBeginsLateIsReadFromGenesisAlone(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir())
+	s.store(s.log, 31, 35)
+	s.wantBlock(s.reader(), s.log, 33)
+}
+
+func TestEitherCopyOfACharterIsEnough(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(40)
+	check(t, os.RemoveAll(s.file(string(charters))))
+	s.wantBlock(s.reader(), s.log, 40)
+}
+
+func TestAReaderNeedsNoCharterBeforeAnAnchorThatCameLater(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(20)
+	s.store(s.log, 20, 25) // the last round begins with it
+	s.store(s.log, 26, 40)
+	anchored := s.log.Anchor()
+	for _, want := range []bool{false, true} {
+		if had, err := s.KeepCharter(t.Context(), marker, s.log.Lineage, anchored); had != want || err != nil {
+			t.Fatalf("the anchor was there: %v, %v", had, err)
+		}
+	}
+	for _, h := range []ledger.Height{21, 40} {
+		r := s.reader()
+		if s.wantBlock(r, s.log, h); r.lineage.Has(s.log.Charters[0].Link()) {
+			t.Errorf("to read block %d, it fetched every charter since genesis", h)
+		}
+		check(t, r.LearnLine(t.Context(), &s.log.Block(h).Header, 1))
+		if _, gap := r.lineage.Gap(anchored.Hash(), ledger.Round{}); gap {
+			t.Error("it cannot learn the charters before the anchor")
+		}
+	}
+}
+
+func TestFalseChartersHideNoTrueOne(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir())
+	forged := *s.log.Charter()
+	forged.Anchor = new(ledger.Anchor)
+	for range maxChartersTried + 1 {
+		_, err := s.put(t.Context(), charters, nameAt(charterPlace(forged.Hash()), 0), &forged)
+		check(t, err)
+	}
+	s.store(s.log, 31, 35)
+	s.wantBlock(s.reader(), s.log, 33)
+	if had, err := s.KeepCharter(t.Context(), marker, s.log.Lineage, s.log.Charter()); !had {
+		t.Errorf("a node stores its charter over and over: %v", err)
+	}
+}
+
+func TestAnEraIsFoundWithoutItsOwnObject(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(40)
+	era := s.log.Fork()
+	for range 5 {
+		s.log.Append("given up")
+	}
+	s.store(s.log, 41, 45)
+	for i := range era.Nodes {
+		era.Nodes[i].Seat.Incarnation++
+	}
+	era.Open(era.ByRecovery(nil, era.Seat(0), era.Group(0, 1, 2), era.Group(0, 1, 2)))
+	s.store(era, 41, 41)
+	r := s.reader()
+	_, err := r.FindEras(t.Context())
+	check(t, err)
+	if _, err := r.Read(t.Context(), 43, 1); !errors.Is(err, ErrNotArchived) {
+		t.Errorf("reading a block that was given up: %v", err)
+	}
+}
+
+func TestDamageAboveTheLastSoundBlockIsNotTheEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm func(s *sample, last *Segment)
+		want string
+	}{
+		"nothing is lost":      {func(*sample, *Segment) {}, ""},
+		"the evidence is lost": {func(s *sample, last *Segment) { s.lose(Evidence, last.Name) }, "the evidence of blocks 16 to 20 is damaged or missing"},
+		"the evidence is rotten, and the outlines are lost": {func(s *sample, last *Segment) {
+			s.lose(Outlines, last.outlines)
+			check(s.T, os.WriteFile(s.file(last.Name.path(Evidence)), make([]byte, last.Name.Bytes), 0o600))
+		}, "object evidence/000000/000/000/020-16-"},
+		"both copies of a charter are lost": {func(s *sample, _ *Segment) {
+			s.lose(Evidence, s.names[1])
+			check(s.T, os.RemoveAll(s.file(string(charters))))
+		}, "the charter of block"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSample(t, "file://"+t.TempDir()).fill(20)
+			last, err := s.reader().Find(t.Context(), 20, EvidenceOnly)
+			check(t, err)
+			c.harm(s, last)
+			r := s.reader()
+			top, err := r.Top(t.Context())
+			check(t, err)
+			above, err := r.Above(t.Context(), top)
+			check(t, err)
+			if err := above.Err(top); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+				t.Errorf("above block %d: %v", top, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// An Overhang is what an archive holds above the last block that it has sound evidence of. The log did not end at that block.
+type Overhang struct {
+	// Committed is the highest block that outlines show to be certified, though their evidence is missing. It may be nil.
+	Committed *ledger.Header
+	// Doubt names evidence, above that block too, that cannot be verified. It is damaged, or a liar's. It may be nil.
+	Doubt error
+}
+
+// Err says what is missing above the given height, or returns nil if the archive ends there.
+func (o Overhang) Err(top ledger.Height) error {
+	if o.Committed == nil {
+		return o.Doubt
+	}
+	return fmt.Errorf("the evidence of %v is %w, and the log goes on at least to position %d",
+		disk.Range{Low: top + 1, High: o.Committed.Height}, ErrDamaged, o.Committed.End())
+}
+
+// Above looks for signs that the log goes on above a height, so that damage does not pass for the end.
+// Outlines that cannot be verified are no sign: an upload that was cut short leaves those.
+func (r *Reader) Above(ctx context.Context, top ledger.Height) (o Overhang, err error) {
+	listErr := r.archive.each(ctx, Outlines, top+1, func(n Name) bool {
+		if r.givenUp(n) {
+			return true
+		}
+		var last *ledger.Header
+		if last, err = r.lastOutlined(ctx, n); err == nil {
+			o.Committed = last
+		} else if Unusable(err) {
+			err = nil
+		}
+		return err == nil
+	})
+	if err = cmp.Or(err, listErr); err != nil {
+		return o, err
+	}
+	if o.Committed != nil {
+		top = o.Committed.Height
+	}
+	listErr = r.archive.each(ctx, Evidence, top+1, func(n Name) bool {
+		if r.givenUp(n) {
+			return true
+		}
+		var p *Segment
+		switch p, err = r.Get(ctx, n, EvidenceOnly); {
+		case err == nil:
+			o.Committed = &p.Proposal(n.High).Header
+		case Unusable(err) && !r.givenUp(n): // its charters may have brought a recovery
+			o.Doubt = fmt.Errorf("object %s cannot be verified: %w", n.path(Evidence), err)
+			err = nil
+		case Unusable(err):
+			err = nil
+		}
+		return err == nil && o.Doubt == nil
+	})
+	return o, cmp.Or(err, listErr)
+}
+
+// lastOutlined returns the last header of an outlines object, if its certificate is sound.
+func (r *Reader) lastOutlined(ctx context.Context, n Name) (*ledger.Header, error) {
+	p := &Segment{Name: n}
+	if err := r.archive.get(ctx, Outlines, n, outlinesOf{p}); err != nil {
+		return nil, err
+	}
+	if len(p.Spans) == 0 || len(p.Spans[len(p.Spans)-1].Blocks) == 0 {
+		return nil, damaged(Outlines, n, ledger.ErrMalformed)
+	}
+	span := &p.Spans[len(p.Spans)-1]
+	last := span.Blocks[len(span.Blocks)-1].Proposal
+	if last.Height != n.High {
+		return nil, damaged(Outlines, n, ledger.ErrMalformed)
+	}
+	p.Name.Low = n.High
+	p.Evidence.Proposals = []ledger.Proposal{last}
+	if err := r.learnAncestors(ctx, p); err != nil {
+		return nil, err
+	}
+	return &last.Header, damaged(Outlines, n, r.lineage.JudgeCommit(&ledger.Commit{Proposals: p.Evidence.Proposals, Certificate: span.Certificate}))
+}
+
+// Resume returns the first block above a lost one, and below limit, that can be read whole. It returns limit if there is none.
+// A block that the store withholds is not known to be lost, and counts as one that can be read.
+func (r *Reader) Resume(ctx context.Context, lost, limit ledger.Height) (first ledger.Height, err error) {
+	first = limit
+	var tried ledger.Height
+	listErr := r.archive.each(ctx, Bodies, lost+1, func(n Name) bool {
+		if n.Low > lost && n.Low < first && n.Low != tried && !r.givenUp(n) {
+			tried = n.Low
+			if _, err = r.At(ctx, n.Low, WithBodies); err == nil || Unusable(err) && !Lacks(err) {
+				first = n.Low
+			}
+			if Unusable(err) {
+				err = nil
+			}
+		}
+		return err == nil && n.High < first+maxSegmentBlocks
+	})
+	return first, cmp.Or(err, listErr)
+}

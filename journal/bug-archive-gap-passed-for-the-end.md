@@ -1,0 +1,18 @@
+# A gap in the archive passed for the end of the log
+
+**How it showed.** With every disk and one object of bodies lost, a restore gave up 800 entries that had survived, and said `known_lost: 0`.
+`--give-up` did not refuse, and `--declare-lost` did nothing. `kestrel archive read` exited with 0 before blocks that it could not verify.
+
+**Cause.** Only data folders set the top that `--give-up` compares with. A restore read whole segments or nothing. The archive's end was the last block that could be verified, whatever lay above.
+
+**Fix.** The archive's furthest block counts towards the top. Where bodies are lost, a restore reads the outlines, so folders can supply the bodies and `--declare-lost` can go on.
+`Reader.Above` looks beyond the last sound block. Certified outlines there raise the top. Evidence that cannot be verified is an error that names the object:
+`archive read` fails after it has printed all that is sound, and a restore refuses unless it is given `--declare-lost`.
+
+**Tests.** `TestARestoreKnowsHowMuchAHoleInTheArchiveCosts`, `TestDeclaringArchivedBodiesLostKeepsTheRest`, `TestARestoreDoesNotTakeWhatItCannotVerifyForTheEnd`,
+`TestDamageAboveTheLastSoundBlockIsNotTheEnd`, `TestAnArchiveIsReadWithNoClusterAndNeverPastDamage`.
+
+A restore after a recovered fork once took an abandoned segment for the end too. That was gone before this fix, and `TestARestoreAfterARecoveredForkKeepsTheWholeLog` keeps it so.
+
+**Cost.** A corrupt node can make `archive read` exit with 1 at the end, and make a restore need `--declare-lost`, until its object is removed.
+So can a crash of every node between the last two objects of an upload, for `archive read`. If the last segments vanish whole, nothing shows that they were there.
