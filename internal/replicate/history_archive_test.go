@@ -99,3 +99,48 @@ func TestOnlyAWholeArchiveStandsInForEvidence(t *testing.T) {
 		n.awaitCovers(30)
 	})
 }
+
+// A reader is told to go on from the position that the error names, and so would skip whatever is left before that.
+func TestADiscardedReadNamesTheFirstEntryThatIsLeft(t *testing.T) {
+	for name, story := range map[string]struct {
+		setting string
+		lost    []string
+		want    ledger.Height
+	}{
+		"written off":                        {"?from=11", []string{"010"}, 11},
+		"expired":                            {"?expire=1h", []string{"010", "020"}, 21},
+		"more is written off than is lost":   {"?from=31", []string{"010", "030"}, 11},
+		"more is lost than is written off":   {"?from=11", []string{"010", "020"}, 11},
+		"all that the archive had, and more": {"?expire=1h", []string{"010", "020", "030", "040"}, 41},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 50, func(c *historyCluster) {
+				dir := c.TempDir()
+				config := c.archived("file://"+dir+story.setting, 40)
+				for _, high := range story.lost {
+					bodies, err := filepath.Glob(dir + "/*/bodies/*/*/*/" + high + "-*")
+					c.must(errors.Join(err, os.Remove(bodies[0])))
+				}
+				time.Sleep(time.Until(time.UnixMilli(int64(c.log.Block(50).Time))) + 2*time.Hour)
+				c.keepFrom.Store(41)
+				n := c.start(0, config).follow(41, 50)
+				c.await("it has all the evidence", func() bool { return n.store.Inventory().Proven.Has(1) })
+				_, err := n.Read(c.Context(), 5, 1)
+				if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(story.want).First {
+					c.Errorf("want position %d, and got %v", c.log.Block(story.want).First, err)
+				}
+			})
+		})
+	}
+}
+
+func TestANewcomerCopiesTheLineageFromTheArchiveIfNoPeerHasIt(t *testing.T) {
+	simulate(t, 30, func(c *historyCluster) {
+		config := c.archived("file://"+c.TempDir(), 20)
+		config.Lineage = ledger.NewLineage(c.log.Genesis)
+		c.must(config.Lineage.Add(c.log.Anchor()))
+		c.keepFrom.Store(21)
+		n := c.start(0, config).follow(21, 30)
+		c.await("the first charter is on its disk", func() bool { return n.store.CharterStore().Has(c.log.Charters[0].Link()) })
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sort"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/store/blockstore"
@@ -114,7 +115,7 @@ func (h *History) explain(ctx context.Context, from ledger.Height, err error) er
 		discarded = archive.Lacks(err) && h.writtenOff(from)
 	}
 	if discarded && from < h.keepFrom() {
-		return h.gone(ctx)
+		return h.gone(ctx, from)
 	}
 	return fmt.Errorf("block %d cannot be read now: %w", from, err)
 }
@@ -206,13 +207,11 @@ func (h *History) writtenOff(height ledger.Height) bool {
 	return err == nil && a.MayHaveExpired(&p.Header)
 }
 
-// gone returns a GoneError, unless the first position that is left cannot be found.
-func (h *History) gone(ctx context.Context) error {
-	first := h.keepFrom()
-	if held, ok := h.store.Inventory().Held.Around(first); ok {
-		if whole, ok := h.packs.Whole().Around(first); ok {
-			first = max(held.Low, whole.Low)
-		}
+// gone returns a GoneError, unless the first position that is left after the lost block cannot be found.
+func (h *History) gone(ctx context.Context, lost ledger.Height) error {
+	first, err := h.firstAfter(ctx, lost)
+	if err != nil {
+		return fmt.Errorf("block %d has been discarded, and the next that is left cannot be found now: %w", lost, err)
 	}
 	if p, err := h.Proposal(first); err == nil {
 		return &GoneError{p.First}
@@ -222,6 +221,28 @@ func (h *History) gone(ctx context.Context) error {
 		return fmt.Errorf("the entries before block %d have been discarded, and that block cannot be read now: %w", first, err)
 	}
 	return &GoneError{span.Blocks[0].First}
+}
+
+// firstAfter returns the first block above a discarded one that is whole on this disk or in the archive, or that must still be kept.
+func (h *History) firstAfter(ctx context.Context, lost ledger.Height) (ledger.Height, error) {
+	first := h.keepFrom()
+	for _, held := range h.store.Inventory().Held {
+		for _, bodies := range h.packs.Whole() {
+			if whole := held.Overlap(bodies).Overlap(blockstore.Range{Low: lost + 1, High: first}); whole.Len() > 0 {
+				first = whole.Low
+			}
+		}
+	}
+	if h.archive == nil {
+		return first, nil
+	}
+	between := blockstore.Range{Low: lost + 1, High: first - 1}
+	first = between.Low + ledger.Height(sort.Search(between.Len(), func(i int) bool { //nolint:gosec // not negative
+		return !h.writtenOff(between.Low + ledger.Height(i)) //nolint:gosec // not negative
+	}))
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	return h.archive.Resume(ctx, lost, first)
 }
 
 // Header returns that of a committed block. The evidence has it even if the block is discarded.
