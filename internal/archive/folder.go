@@ -20,9 +20,9 @@ import (
 const (
 	// maxFolderCalls bounds the threads that a file server can hold by hanging.
 	maxFolderCalls = 32
-	// An honest folder has about a thousand names, and objects lie this many folders deep.
+	// maxFolderNames bounds the names of one folder that are sorted at a time. An honest folder has about a thousand.
 	maxFolderNames = 1 << 16
-	folderDepth    = 4
+	folderDepth    = 4 // of objects
 )
 
 // A folder is a bucket in a file system that every node shares. No link leads out of it, and
@@ -31,10 +31,12 @@ type folder struct {
 	dir   string
 	calls chan struct{}
 	sync  func(*os.File) error
+
+	mostNames int
 }
 
 func newFolder(dir string) *folder {
-	return &folder{dir: dir, calls: make(chan struct{}, maxFolderCalls), sync: (*os.File).Sync}
+	return &folder{dir: dir, calls: make(chan struct{}, maxFolderCalls), sync: (*os.File).Sync, mostNames: maxFolderNames}
 }
 
 // within runs a call on the open folder. It returns when ctx ends, even if the file system never answers.
@@ -201,7 +203,7 @@ func (f *folder) remove(ctx context.Context, name string) error {
 
 func (f *folder) list(ctx context.Context, dir, after string, limit int) ([]listed, error) {
 	found, err := within(ctx, f, false, func(root *os.Root) ([]listed, error) {
-		w := walk{root: root, after: after, limit: limit}
+		w := walk{root: root, after: after, limit: limit, most: f.mostNames}
 		err := w.visit(ctx, dir, 1)
 		return w.found, err
 	})
@@ -216,20 +218,28 @@ type walk struct {
 	root  *os.Root
 	after string
 	limit int
+	most  int // names of one folder at a time
 	found []listed
 }
 
 func (w *walk) visit(ctx context.Context, dir string, depth int) error {
-	names, err := w.names(dir)
-	if err != nil {
-		return err
+	for last := ""; ; {
+		names, err := w.names(ctx, dir, last)
+		if err == nil {
+			err = w.visitEach(ctx, dir, names, depth)
+		}
+		if err != nil || len(names) < w.most || len(w.found) == w.limit {
+			return err
+		}
+		last = names[len(names)-1]
 	}
+}
+
+func (w *walk) visitEach(ctx context.Context, dir string, names []string, depth int) error {
 	for _, base := range names {
 		name := dir + "/" + base
 		if len(w.found) == w.limit || ctx.Err() != nil {
 			break
-		} else if name <= w.after && !strings.HasPrefix(w.after, name+"/") {
-			continue
 		}
 		switch info, err := w.root.Lstat(name); {
 		case errors.Is(err, fs.ErrNotExist):
@@ -246,8 +256,8 @@ func (w *walk) visit(ctx context.Context, dir string, depth int) error {
 	return ctx.Err()
 }
 
-// names returns a folder's names in the order of the whole paths.
-func (w *walk) names(dir string) ([]string, error) {
+// names returns the first of a folder's names that come after last and are still to be listed, in the order of the whole paths.
+func (w *walk) names(ctx context.Context, dir, last string) (names []string, _ error) {
 	file, err := w.root.OpenFile(dir, os.O_RDONLY|onlyFolder, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -255,12 +265,20 @@ func (w *walk) names(dir string) ([]string, error) {
 		return nil, err
 	}
 	defer file.Close()
-	names, err := file.Readdirnames(maxFolderNames)
-	if len(names) == maxFolderNames {
-		return nil, fmt.Errorf("the folder %s has more names than an archive puts in one", dir)
-	} else if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+	order := func(a, b string) int { return strings.Compare(a+"/", b+"/") }
+	for ctx.Err() == nil {
+		more, err := file.Readdirnames(w.most)
+		if errors.Is(err, io.EOF) {
+			return names, nil
+		} else if err != nil {
+			return nil, err
+		}
+		names = append(names, slices.DeleteFunc(more, func(base string) bool {
+			name := dir + "/" + base
+			return name <= w.after && !strings.HasPrefix(w.after, name+"/") || last != "" && order(base, last) <= 0
+		})...)
+		slices.SortFunc(names, order)
+		names = names[:min(len(names), w.most)]
 	}
-	slices.SortFunc(names, func(a, b string) int { return strings.Compare(a+"/", b+"/") })
-	return names, nil
+	return nil, ctx.Err()
 }

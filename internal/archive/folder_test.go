@@ -30,3 +30,18 @@ func TestAnObjectAndItsNameAreSyncedByItsWriterAndByItsReader(t *testing.T) {
 		t.Errorf("it synced %v, want %v", synced, want)
 	}
 }
+
+func TestAFolderIsListedHoweverManyNamesItHas(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(40)
+	s.bucket.(*folder).mostNames = 3
+	for _, stray := range []string{"0", "007", "012-x", "013", "014", "015"} {
+		check(t, os.Mkdir(s.file("evidence/000000/000/000/"+stray), 0o700))
+	}
+	for i, first := range s.names {
+		var got []Name
+		check(t, s.each(t.Context(), Evidence, first.High, func(n Name) bool { got = append(got, n); return true }))
+		if !slices.Equal(got, s.names[i:]) {
+			t.Errorf("from block %d it lists %d objects of %d", first.High, len(got), len(s.names[i:]))
+		}
+	}
+}

@@ -551,3 +551,19 @@ func TestADeadNodesShareIsSpreadOverTheRest(t *testing.T) {
 		}
 	})
 }
+
+func TestASegmentThatNoOneChecksIsUploadedOnceByEachNode(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.route = func(_, _ int, n *notice) bool {
+			n.Claims = nil
+			return true
+		}
+		c.log.Append("waiting")
+		c.start()
+		if time.Sleep(time.Minute); len(c.objects(archive.Bodies)) > len(c.nodes) {
+			c.Errorf("one segment took %d uploads", len(c.objects(archive.Bodies)))
+		}
+		c.locked(func() { c.route = nil })
+		c.awaitArchived()
+	})
+}

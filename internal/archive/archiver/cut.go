@@ -38,6 +38,8 @@ type segment struct {
 	offer   *claim // the upload that it is waiting on, or nil
 	covered bool   // by pairs of signatures
 
+	uploaded ledger.Attestation // this node's last upload of it, or zero
+
 	endSentTo ledger.Key // the last uploader that this node has sent its last certificate
 }
 

@@ -211,8 +211,12 @@ func (k *Keeper) start(ctx context.Context, d *duty, heights disk.Range, slow fu
 func (k *Keeper) startUpload(ctx context.Context, p *segment, heights disk.Range) {
 	k.uploads++
 	marker := k.claimsMarker
-	var attestation ledger.Attestation
+	attestation := p.uploaded
 	k.start(ctx, &p.upload, heights, func(ctx context.Context) (err error) {
+		// The turn comes round again for as long as no one checks the segment. Another copy would not help.
+		if attestation.Marker == marker && attestation.First <= heights.Low && k.check(ctx, &attestation) == nil {
+			return nil
+		}
 		attestation, err = k.upload(ctx, marker, heights)
 		return err
 	}, func(err error) {
@@ -224,6 +228,10 @@ func (k *Keeper) startUpload(ctx context.Context, p *segment, heights disk.Range
 		case err != nil:
 			k.fail(err)
 		default:
+			if attestation == p.uploaded {
+				p.upload.retryAt = time.Now().Add(blindTurn)
+			}
+			p.uploaded = attestation
 			k.report(failing, nil)
 			k.sign(attestation)
 		}
