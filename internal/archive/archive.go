@@ -85,6 +85,8 @@ type Archive struct {
 	Expire time.Duration
 	// From is the height below which the operators have written the archive off.
 	From ledger.Height
+	// Lost is the blocks that they have written off besides.
+	Lost disk.Ranges
 
 	bucket bucket
 	log    ledger.Hash
@@ -106,7 +108,7 @@ func OpenThrough(dial Dial, address string, log ledger.Hash) (*Archive, error) {
 		return nil, errors.New("the archive's address must be a URL with no password in it")
 	}
 	a := &Archive{log: log}
-	settings := []string{"expire", "from"}
+	settings := []string{"expire", "from", "lost"}
 	switch dir := fmt.Sprintf("%x", log[:]); {
 	case u.Scheme == "file" && u.Host == "" && strings.HasPrefix(u.Path, "/"):
 		a.bucket = newFolder(u.Path + "/" + dir)
@@ -145,6 +147,14 @@ func (a *Archive) configure(rawQuery string, known []string) error {
 		if _, err := fmt.Sscan(query.Get("from"), &a.From); err != nil {
 			return errors.New("from must be the height of a block")
 		}
+	}
+	for _, text := range query["lost"] {
+		var lost disk.Range
+		_, _ = fmt.Sscanf(text, "%d-%d", &lost.Low, &lost.High) // what does not parse does not print the same
+		if text != fmt.Sprintf("%d-%d", lost.Low, lost.High) || lost.High > maxHeight || lost.Len() == 0 {
+			return errors.New("lost must be the heights of the first block and the last, such as 1200-1350")
+		}
+		a.Lost = a.Lost.With(lost)
 	}
 	return nil
 }

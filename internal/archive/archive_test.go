@@ -311,6 +311,7 @@ func TestBadAddressesAreRefused(t *testing.T) {
 	for _, address := range []string{
 		"", "/path", "file://relative/path", "s3://", "s3://b?endpoint=host:9000", "ftp://x", "s3://me:hunter2@b",
 		"s3://b?sse=yes", "s3://b?kms_key=k", "s3://b?see=s3", "file:///a?sse=s3", "file:///a?expire=30d", "file:///a?from=x",
+		"file:///a?lost=5", "file:///a?lost=9-5", "file:///a?lost=1-2,4-5",
 	} {
 		if _, err := Open(address, ledger.Hash{}); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%q: %v", address, err)

@@ -108,6 +108,7 @@ func TestADiscardedReadNamesTheFirstEntryThatIsLeft(t *testing.T) {
 		want    ledger.Height
 	}{
 		"written off":                        {"?from=11", []string{"010"}, 11},
+		"a range is written off":             {"?lost=3-20", []string{"010", "020", "030"}, 21},
 		"expired":                            {"?expire=1h", []string{"010", "020"}, 21},
 		"more is written off than is lost":   {"?from=31", []string{"010", "030"}, 11},
 		"more is lost than is written off":   {"?from=11", []string{"010", "020"}, 11},

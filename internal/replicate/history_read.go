@@ -196,6 +196,11 @@ func (h *History) readArchive(ctx context.Context, from ledger.Height, maxBytes 
 
 // writtenOff reports whether the operators have said that the archive need not have a block's entries.
 func (h *History) writtenOff(height ledger.Height) bool {
+	return h.config.Archive.Lost.Has(height) || h.tooOld(height)
+}
+
+// tooOld is writtenOff, for the reasons that hold of every earlier block too.
+func (h *History) tooOld(height ledger.Height) bool {
 	a := h.config.Archive
 	if h.config.Discard || height < max(h.config.Status().Membership.ArchivedFrom, a.From) {
 		return true
@@ -237,12 +242,15 @@ func (h *History) firstAfter(ctx context.Context, lost ledger.Height) (ledger.He
 		return first, nil
 	}
 	between := blockstore.Range{Low: lost + 1, High: first - 1}
-	first = between.Low + ledger.Height(sort.Search(between.Len(), func(i int) bool { //nolint:gosec // not negative
-		return !h.writtenOff(between.Low + ledger.Height(i)) //nolint:gosec // not negative
+	owed := between.Low + ledger.Height(sort.Search(between.Len(), func(i int) bool { //nolint:gosec // not negative
+		return !h.tooOld(between.Low + ledger.Height(i)) //nolint:gosec // not negative
 	}))
+	if run, ok := h.config.Archive.Lost.Around(owed); ok {
+		owed = run.High + 1
+	}
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	return h.archive.Resume(ctx, lost, first)
+	return h.archive.Resume(ctx, lost, min(first, owed))
 }
 
 // Header returns that of a committed block. The evidence has it even if the block is discarded.

@@ -567,3 +567,30 @@ func TestASegmentThatNoOneChecksIsUploadedOnceByEachNode(t *testing.T) {
 		c.awaitArchived()
 	})
 }
+
+func TestWritingOffAGapFreesTheDisksAndLeavesTheBlocksBelowItGuarded(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.start()
+		c.grow(6)
+		c.awaitArchived()
+		for _, n := range slices.Clone(c.nodes) {
+			n.stop()
+		}
+		c.locked(func() { c.dropped = 100 })
+		for _, path := range c.bodiesOf(13) {
+			c.must(os.Remove(path))
+		}
+		reader := archive.NewReader(c.open(), c.log.Lineage.Branch())
+		gaps, err := reader.Gaps(c.Context(), archive.Bodies, disk.Range{Low: 1, High: c.top()})
+		c.must(err)
+		c.settings = fmt.Sprintf("?lost=%d-%d", gaps[0].Low, gaps[0].High)
+		c.start()
+		if time.Sleep(10 * time.Second); !c.releases(0, c.top()) || len(c.nodes[0].Problems()) > 0 || c.nodes[0].Whole() {
+			c.Fatalf("the node says %v", c.nodes[0].Problems())
+		}
+		for _, path := range c.bodiesOf(4) {
+			c.must(os.Remove(path))
+		}
+		c.await("a loss below the gap is found", func() bool { return c.nodes[0].says("the archive has lost") })
+	})
+}

@@ -211,6 +211,9 @@ func (k *Keeper) setGaps(change func(disk.Ranges) disk.Ranges) disk.Ranges {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.gaps = change(s.gaps)
+	for _, lost := range k.archive.Lost {
+		s.gaps = s.gaps.Without(lost)
+	}
 	if n := len(s.gaps); n > maxGaps { // the lowest are joined, so that none is forgotten
 		s.gaps = s.gaps.With(disk.Range{Low: s.gaps[0].Low, High: s.gaps[n-maxGaps].High})
 	}
@@ -234,7 +237,7 @@ func (k *Keeper) Whole() bool {
 	k.scrub.mu.Lock()
 	defer k.scrub.mu.Unlock()
 	gapless := k.scrub.listed.Load() && len(k.scrub.gaps) == 0
-	fromStart := max(status.Membership.ArchivedFrom, k.archive.From) <= 1
+	fromStart := max(status.Membership.ArchivedFrom, k.archive.From) <= 1 && len(k.archive.Lost) == 0
 	return watching && gapless && fromStart && !k.config.Discard
 }
 

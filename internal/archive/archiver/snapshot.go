@@ -67,8 +67,8 @@ func (k *Keeper) keepSnapshots(ctx context.Context) time.Duration {
 func (k *Keeper) oldestUseful(status *paxos.Status) ledger.Height {
 	own := status.Snapshot.Height
 	oldest := max(max(own, snapshotBlocks)-snapshotBlocks+1, status.Membership.ArchivedFrom, k.archive.From)
-	if gaps := k.gaps(status); len(gaps) > 0 {
-		oldest = max(oldest, gaps[len(gaps)-1].High+1)
+	for _, gap := range slices.Concat(k.gaps(status), k.archive.Lost) {
+		oldest = max(oldest, gap.High+1)
 	}
 	if k.archive.Expire > 0 {
 		heights := disk.Range{Low: oldest, High: own}
