@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -169,6 +170,32 @@ func (r *Reader) Gaps(ctx context.Context, kind Kind, heights disk.Range) (disk.
 		return len(gaps) > 0 && n.High < heights.High+maxSegmentBlocks
 	})
 	return gaps, err
+}
+
+// ReadBack verifies, side by side, the first few segments that claim the heights. It never answers from memory.
+// It returns the first block that it has not found whole. That proves no gap: [Reader.Find] tries every segment.
+func (r *Reader) ReadBack(ctx context.Context, heights disk.Range) ledger.Height {
+	var names []Name
+	next := heights.Low
+	_ = r.archive.each(ctx, Evidence, next, func(n Name) bool { // Find will meet any failure itself
+		if !n.Has(next) || r.givenUp(n) {
+			return n.High < next+maxSegmentBlocks
+		}
+		names = append(names, n)
+		next = n.High + 1
+		return next <= heights.High && len(names) < segmentsAhead
+	})
+	failures := make([]error, len(names))
+	var downloads sync.WaitGroup
+	for i, n := range names {
+		downloads.Go(func() { _, failures[i] = r.Get(ctx, n, WithBodies) })
+	}
+	downloads.Wait()
+	next = heights.Low
+	for i := 0; i < len(names) && failures[i] == nil; i++ {
+		next = names[i].High + 1
+	}
+	return next
 }
 
 // Next returns the first block at or after from that the archive has sound evidence of. The error is ErrNotArchived at the end.

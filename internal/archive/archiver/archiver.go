@@ -27,8 +27,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/paxos"
@@ -107,8 +105,6 @@ func New(config Config) *Keeper {
 	k := &Keeper{config: config, archive: config.Archive, self: ledger.KeyOf(config.Key), wake: await.NewSignal()}
 	k.reader = archive.NewReader(k.archive, config.Lineage.Branch())
 	k.reader.Accept = k.checkBranch
-	k.scrub.budget = rate.NewLimiter(guardBytesPerSecond, guardBurstBytes)
-	k.scrub.budget.ReserveN(time.Now(), guardBurstBytes-segmentBytes) // the rest is earned, or each replacement would cost the store a burst
 	k.reports.logger = config.Logger
 	k.archivers = newArchivers(config.Status())
 	k.standing.Store(new(Standing))
@@ -230,6 +226,7 @@ const (
 	unlisted
 	gapped
 	unchartered
+	unread
 	problemTopics
 
 	// The rest are lacks that no node can put right, and that leave the cluster healthy.

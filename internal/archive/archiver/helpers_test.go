@@ -107,24 +107,28 @@ func (c *cluster) open() *archive.Archive {
 	return a
 }
 
+func (c *cluster) keeper(i int) *Keeper {
+	return New(Config{
+		Archive: c.open(), Lineage: c.log.Lineage, Key: c.log.Nodes[i].Private, Logger: slog.New(slog.DiscardHandler),
+		Status: func() *paxos.Status { return c.status(i) }, Outline: c.outline, Proposal: c.proposal,
+		Certificate: func(h ledger.Height) *ledger.Certificate { return c.certificate(i, h) },
+		Read: func(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+			if c.readTime != nil {
+				time.Sleep(c.readTime(i))
+			}
+			return c.read(ctx, from, maxBytes)
+		},
+		Send: func(to ledger.Key, frame []byte) { go c.deliver(i, to, frame) },
+	})
+}
+
 // start runs the given nodes, or all of them.
 func (c *cluster) start(indices ...int) {
 	for i := range c.nodes {
 		if len(indices) > 0 && !slices.Contains(indices, i) {
 			continue
 		}
-		k := New(Config{
-			Archive: c.open(), Lineage: c.log.Lineage, Key: c.log.Nodes[i].Private, Logger: slog.New(slog.DiscardHandler),
-			Status: func() *paxos.Status { return c.status(i) }, Outline: c.outline, Proposal: c.proposal,
-			Certificate: func(h ledger.Height) *ledger.Certificate { return c.certificate(i, h) },
-			Read: func(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
-				if c.readTime != nil {
-					time.Sleep(c.readTime(i))
-				}
-				return c.read(ctx, from, maxBytes)
-			},
-			Send: func(to ledger.Key, frame []byte) { go c.deliver(i, to, frame) },
-		})
+		k := c.keeper(i)
 		ctx, cancel := context.WithCancel(c.Context())
 		var running sync.WaitGroup
 		running.Go(func() { k.Run(ctx) })

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/pace"
@@ -22,9 +20,6 @@ import (
 )
 
 const (
-	// Before a drop an acceptor reads back as much of what it will drop as these allow, and lists the rest.
-	guardBytesPerSecond = 1 << 20
-	guardBurstBytes     = 64 << 20
 	// A node holds outlines long after their bodies, and at the peak it drops something every second.
 	// So a listing is good for this long, or all the nodes together would list a fifth as many bytes as the log has.
 	listingLasts = 30 * time.Second
@@ -41,16 +36,16 @@ const (
 
 // scrub is what a Keeper knows of the archive below KeepFrom.
 type scrub struct {
-	budget   *rate.Limiter // for reading before a drop
-	listed   atomic.Bool   // the beginning of the archive has been listed
-	refusing atomic.Bool   // the last drop was refused
+	listed   atomic.Bool // the beginning of the archive has been listed
+	refusing atomic.Bool // the last drop was refused
 
 	// Each of these belongs to one goroutine.
 	cleared              ledger.Height // the last block that Release last let go
 	refusedAt            time.Time
 	inspectedAt          time.Time     // when Release last listed all that it was given
 	inspectedFrom        ledger.Height // and where that began
-	guardNext            ledger.Height // Release has read, or had no budget for, the blocks below
+	guardNext            ledger.Height // Release has read back the blocks below, or has noted their gaps
+	unreadSince          time.Time     // when it last had read all that it was given; zero while it has
 	listNext, readNext   ledger.Height // zero between passes
 	readBegan, gapsSince time.Time
 
@@ -67,6 +62,7 @@ func (k *Keeper) Release(ctx context.Context, heights disk.Range) ledger.Height 
 	switch {
 	case owed.Len() == 0, heights.High == s.cleared && len(k.Problems()) == 0:
 		s.refusing.Store(false)
+		k.noteUnread(false)
 		return heights.High + 1
 	case time.Since(s.refusedAt) < choreEvery:
 		return 0
@@ -80,8 +76,10 @@ func (k *Keeper) Release(ctx context.Context, heights disk.Range) ledger.Height 
 		s.inspectedFrom = owed.Low
 	}
 	below := heights.High + 1
-	if k.inspect(ctx, status, unlisted) != nil {
+	if seen, err := k.inspect(ctx, status, unlisted); err != nil {
 		below = 0
+	} else if seen < unlisted.High {
+		below = seen + 1
 	}
 	for _, gap := range k.gaps(status) {
 		if lacking := gap.Overlap(owed); lacking.Len() > 0 {
@@ -97,41 +95,61 @@ func (k *Keeper) Release(ctx context.Context, heights disk.Range) ledger.Height 
 	return below
 }
 
-// inspect looks for gaps among blocks that are about to be dropped. An error means that it could not tell.
-func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, heights disk.Range) error {
+// inspect looks for gaps among blocks that are about to be dropped, and returns the last that it has got to. An error means that it could not tell.
+func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, heights disk.Range) (ledger.Height, error) {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	if err := k.checkMarker(ctx, status.Membership.Archive, false); err != nil {
-		return err
+		return 0, err
 	}
 	if self := status.Membership.Member(k.self); self == nil || !self.Acceptor {
 		k.setGaps(func(disk.Ranges) disk.Ranges { return nil }) // only acceptors mend, so others go by the listing alone
-	} else if err := k.readBack(ctx, status, heights); err != nil {
-		return err
+		k.noteUnread(false)
+		return heights.High, k.list(ctx, status, heights)
 	}
-	return k.list(ctx, status, heights)
+	err := k.readBack(ctx, status, heights)
+	k.noteUnread(k.scrub.guardNext <= heights.High)
+	if err != nil {
+		return 0, err
+	}
+	heights.High = min(heights.High, k.scrub.guardNext-1)
+	return heights.High, k.list(ctx, status, heights)
 }
 
-// readBack reads as much of the blocks as its budget and its time allow. So false objects cannot hold a drop up by being slow to read.
+// readBack reads the blocks, since a listing cannot tell rot or a false object from the true one.
+// It stops after a time, so that those which it has read can be dropped meanwhile.
 func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, heights disk.Range) error {
 	s := &k.scrub
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	hadBudget := s.budget.Tokens() > 0
-	for s.guardNext = max(s.guardNext, heights.Low); s.guardNext <= heights.High && s.budget.Tokens() > 0 && ctx.Err() == nil; {
-		next, bytes, err := k.readAt(ctx, status, s.guardNext)
-		if err != nil && ctx.Err() == nil {
-			return err
+	s.guardNext = max(s.guardNext, heights.Low)
+	for began := time.Now(); s.guardNext <= heights.High && time.Since(began) < checkTimeout; {
+		next := s.guardNext
+		if k.depth(status, next) == archive.WithBodies {
+			next = k.reader.ReadBack(ctx, disk.Range{Low: next, High: heights.High})
+		}
+		if next == s.guardNext {
+			var err error
+			if next, _, err = k.readAt(ctx, status, next); err != nil {
+				return err
+			}
 		}
 		s.guardNext = next
-		s.budget.ReserveN(time.Now(), min(bytes, guardBurstBytes))
 	}
-	if hadBudget && s.guardNext <= heights.High && ctx.Err() == nil {
-		// The log is too busy to be read back. A sample is worth little, and the scrub takes one anyway, so the next is put off.
-		s.budget.ReserveN(time.Now(), guardBurstBytes)
-	}
-	s.guardNext = max(s.guardNext, heights.High+1)
 	return nil
+}
+
+// noteUnread reports it if drops have long been waiting for readBack.
+func (k *Keeper) noteUnread(waiting bool) {
+	s := &k.scrub
+	var err error
+	switch {
+	case !waiting:
+		s.unreadSince = time.Time{}
+	case s.unreadSince.IsZero():
+		s.unreadSince = time.Now()
+	case time.Since(s.unreadSince) > archive.MaxLag:
+		err = errors.New("the archive is too slow to read back what this node would drop, so its disk is filling")
+	}
+	k.report(unread, err)
 }
 
 // owed returns the blocks that the archive must have objects of a kind for.

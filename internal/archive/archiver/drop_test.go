@@ -1,0 +1,74 @@
+package archiver
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// A listing cannot tell rot, or a false object of the right name, from the true object.
+func TestAnAcceptorDropsNothingThatItHasNotReadBack(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		entry := make([]byte, ledger.MaxPayloadBytes/2)
+		for range 3 * segmentBytes / 2 / len(entry) {
+			rand.Read(entry)
+			c.log.Append(string(entry))
+		}
+		c.grow(2)
+		var marker ledger.Hash
+		rand.Read(marker[:])
+		c.must(c.open().Mark(c.Context(), marker))
+		for h := ledger.Height(1); h <= c.top(); h++ {
+			_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(h, h)})
+			c.must(err)
+		}
+		c.membership.KeepFrom, c.membership.Archive, c.membership.ArchivedFrom = c.top()+1, marker, 1
+		c.flipBit(c.bodiesOf(c.top())[0])
+		k := c.keeper(0) // it does not run, so no scrub finds the damage first
+		if below := k.Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below != c.top() {
+			c.Errorf("block %d is damaged, and the node may drop those below %d", c.top(), below)
+		}
+	})
+}
+
+// Until the first trim no marker is recorded, so each node takes whatever is at its address for the archive.
+func TestNothingIsDroppedToPlacesThatTheNodesDoNotShare(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		mount := c.dir
+		for i := range c.nodes {
+			c.dir = mount + string(rune('a'+i))
+			c.start(i)
+		}
+		c.grow(3)
+		if time.Sleep(archive.MaxLag + 5*time.Second); c.keepFrom() != 1 || !c.nodes[0].says("behind the log") {
+			c.Errorf("KeepFrom is %d, and a node says %v", c.keepFrom(), c.nodes[0].Problems())
+		}
+	})
+}
+
+func TestKnownBugOneNodeCanDestroyAnArchiveThatAllowsDeletes(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.start()
+		c.grow(2)
+		c.awaitArchived()
+		c.await("the node knows that the store protects nothing", func() bool { return c.nodes[0].says("does not refuse overwrites") })
+		if c.releases(0, c.top()) {
+			c.locked(func() { c.dropped = c.log.Head().Height + 1 })
+		}
+		for _, path := range c.objects(archive.Bodies) { // with the credentials that every node has
+			c.must(os.Remove(path))
+		}
+		var err error
+		if time.Sleep(listingLasts); c.firstLost(1) != 0 {
+			err = errors.New("the nodes have dropped entries that one node could then destroy")
+		}
+		knownbug.Expect(c, err, "one node could then destroy")
+	})
+}

@@ -1,0 +1,26 @@
+# Acceptors dropped copies that they had not read back from the archive
+
+**How it showed.** By reading, and then in a test: with over 8 MiB to drop, an acceptor let go of a block whose archived bodies had a flipped bit.
+At the peak it read 3% of what it dropped. A false object of the right name passed in the same way.
+
+**Cause.** Reading before a drop had a budget of 1 MiB/s and ten seconds. What did not fit was only listed.
+
+**Fix.** The budget is gone. An acceptor drops only what it has read and verified, eight segments at a time. If that stays behind for 30 s, the status says so.
+
+**Test.** `TestAnAcceptorDropsNothingThatItHasNotReadBack`.
+
+**Cost.** Large at the peak, and worked out, not measured: once retention is full, each acceptor receives 139 MB/s more and needs about one more core,
+and the archive sends seven times as much. A store that cannot do that lets disks fill. False objects that are slow to read now hold drops up until they are removed, where they used to let them through unread.
+
+**Not chosen.** Sharing the reading among acceptors leaves the others free to drop, and no one acceptor has every body. A store's own checksum says what was put, not what can be read, and a folder has none.
+
+Replicas and spares still go by a listing. No promise rests on their copies.
+
+## Two related doubts
+
+*"Until the first trim, any folder passes for the archive."* That loses nothing. A trim needs a node of a second hospital to read a segment back under the same marker,
+so nodes whose mounts are missing drop nothing, and say that the archive is behind: `TestNothingIsDroppedToPlacesThatTheNodesDoNotShare`.
+A wrong place that they do share holds all that they drop, and once the marker is recorded no other place passes.
+
+*One node can destroy an archive that allows deletes.* That is still open: `TestKnownBugOneNodeCanDestroyAnArchiveThatAllowsDeletes`.
+No node can protect a store from credentials that it must share. The cure is to drop nothing to such a store unless operators of two hospitals allow it, which needs a new command in the log. It was not tried.
