@@ -10,11 +10,13 @@ A snapshot was archived every 65,536 blocks, even if a gap or the expiry had mad
 
 - Each charter is an object of its own under `charters/`. An uploader stores those that its segment needs before the segment. Every acceptor reads the whole line back, over and over, and adds what is missing, anchors too.
 - A reader takes either copy, and stops at an anchor. It also finds an era from its charters, if the recovery's own object is lost or not yet written.
+- An audit takes from `charters/` what a gap has cost it.
 - A restore carries the whole line, past any anchor. A node that no peer can give an old charter takes it from the archive.
 - The acceptors archive their newest snapshot once the last is below a gap or `from=`, or is half way to expiring. They read snapshots and recoveries back now and then.
 
 **Tests.** `TestALostSegmentCostsOnlyItsOwnBlocks`, `TestAnArchiveThatBeginsLateIsReadFromGenesisAlone`, `TestAnEraIsFoundWithoutItsOwnObject`, `TestLostChartersAndLaterAnchorsAreArchived`,
-`TestTheArchiveKeepsASnapshotThatARestoreCanGoOnFrom`, `TestARestoreCarriesTheChartersBeforeAnAnchor`, `TestANewcomerCopiesTheLineageFromTheArchiveIfNoPeerHasIt`.
+`TestTheArchiveKeepsASnapshotThatARestoreCanGoOnFrom`, `TestAnAuditorGetsTheChartersOfALostSegment`, `TestARestoreCarriesTheChartersBeforeAnAnchor`,
+`TestANewcomerCopiesTheLineageFromTheArchiveIfNoPeerHasIt`.
 
 **Cost.** A new folder in the archive, which must never expire. One more small read for each segment, and one for each acceptor every two seconds. An older archive is still read, and gains its charters from the acceptors.
 

@@ -168,7 +168,7 @@ func (r *archiveRead) begin(ctx context.Context) (first, top ledger.Height, err 
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	if first, err = r.reader.Locate(ctx, r.from, top); err != nil {
-		return 0, 0, fmt.Errorf("position %d: %w%s", r.from, err, r.sequel(ctx, 0))
+		return 0, 0, fmt.Errorf("position %d: %w%s", r.from, err, r.sequelOfPosition(ctx))
 	}
 	return first, top, nil
 }
@@ -216,9 +216,22 @@ func (r *archiveRead) checkBranch(ctx context.Context, block *ledger.Header) err
 	return err
 }
 
-// sequel says where the archive goes on beyond the position that could not be read, which is above the given height.
-func (r *archiveRead) sequel(ctx context.Context, height ledger.Height) string {
-	for {
+// sequel says where the archive goes on beyond a block that could not be read. If the gap has no entries, that is the same position.
+func (r *archiveRead) sequel(ctx context.Context, lost ledger.Height) string {
+	next, err := r.reader.Resume(ctx, lost, r.top.Height+1)
+	if err != nil || next > r.top.Height {
+		return ""
+	}
+	p, err := r.reader.Find(ctx, next, archive.EvidenceOnly)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("; the archive goes on from position %d", p.Proposal(next).First)
+}
+
+// sequelOfPosition is sequel for a position whose block is not known.
+func (r *archiveRead) sequelOfPosition(ctx context.Context) string {
+	for height := ledger.Height(0); ; {
 		next, err := r.reader.After(ctx, height)
 		if err != nil {
 			return ""

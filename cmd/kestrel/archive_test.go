@@ -95,3 +95,21 @@ func TestAnArchivedGhostIsNotPrinted(t *testing.T) {
 	check(t, err)
 	kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw", "--limit", "1").exits(cli.ExitFork, "run an audit").prints("")
 }
+
+func TestAGapWithNoEntriesSendsTheReaderPastNone(t *testing.T) {
+	l, dir, marker := ledgertest.New(1, 3, 0), t.TempDir(), ledger.Hash{9}
+	address, genesis := "file://"+dir+"/mount", saveJSON(t, dir+"/genesis.json", l.Genesis)
+	a, err := archive.Open(address, l.ID)
+	check(t, err)
+	check(t, a.Mark(t.Context(), marker))
+	l.Append("a")
+	l.Open(l.ByYield(l.Seat(1), l.Group(0, 1, 2)))
+	l.Append("b")
+	l.Append("c")
+	for _, span := range []*ledger.Span{l.Span(1, 2), l.Span(4, 4), l.Span(5, 5)} {
+		_, err := a.Put(t.Context(), marker, l.Lineage, archive.Spans{*span})
+		check(t, err)
+	}
+	kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw").exits(cli.ExitFailed, "goes on from position 1").prints("a\n")
+	kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw", "--from", "1").exits(cli.ExitDone).prints("b\nc\n")
+}

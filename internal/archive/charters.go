@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -267,4 +268,40 @@ func (r *Reader) findErasInCharters(ctx context.Context) (err error) {
 		return true
 	})
 	return cmp.Or(err, listErr)
+}
+
+// visitChartersBefore hands visit, oldest first, the charters that a segment needs and that no earlier segment had.
+// Nothing is verified but their hashes. It leaves out any that it cannot get, which whoever verifies the segment will notice.
+func (a *Archive) visitChartersBefore(ctx context.Context, p *Segment, seen map[ledger.Hash]bool, visit func(*blockstore.Evidence) error) error {
+	hash := p.Evidence.Proposals[0].Charter
+	if c := p.charter(hash); c != nil {
+		hash = c.Base.Charter
+	}
+	var names []Name
+	for !seen[hash] {
+		seen[hash] = true
+		wanted := hash
+		_ = a.eachCharter(ctx, wanted, func(n Name) bool { // an auditor may have no right to this folder
+			if c := new(ledger.Charter); a.get(ctx, charters, n, c) == nil && c.Hash() == wanted {
+				names = append(names, n) // every copy, since one may have a false anchor
+				hash = c.Base.Charter
+			}
+			return ctx.Err() == nil
+		})
+	}
+	for _, c := range p.Evidence.Charters {
+		if c.Anchor == nil {
+			seen[c.Hash()] = true
+		}
+	}
+	for _, n := range slices.Backward(names) {
+		c := new(ledger.Charter)
+		if a.get(ctx, charters, n, c) != nil {
+			continue
+		}
+		if err := visit(&blockstore.Evidence{Charters: []*ledger.Charter{c}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

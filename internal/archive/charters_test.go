@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -125,4 +126,13 @@ func TestDamageAboveTheLastSoundBlockIsNotTheEnd(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAuditorGetsTheChartersOfALostSegment(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(40)
+	s.lose(Evidence, s.names[0])
+	s.lose(Evidence, s.names[1])
+	auditor := ledger.NewLineage(s.log.Genesis)
+	check(t, ReadEvidence(t.Context(), s.address, s.log.ID, func(e *blockstore.Evidence) error { return auditor.Add(e.Charters...) }))
+	check(t, auditor.CheckCommit(s.log.Commit(11, 40)))
 }

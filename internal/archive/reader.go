@@ -290,11 +290,14 @@ func ReadEvidence(ctx context.Context, address string, log ledger.Hash, visit fu
 		return err
 	}
 	found := false
+	seen := map[ledger.Hash]bool{log: true}
 	var withheld error
 	listErr := a.each(ctx, Evidence, 0, func(n Name) bool {
 		var p *Segment
 		if p, err = a.getEvidence(ctx, n); err == nil {
-			err = visit(&p.Evidence)
+			if err = a.visitChartersBefore(ctx, p, seen, visit); err == nil {
+				err = visit(&p.Evidence)
+			}
 			found = true
 		} else if errors.Is(err, ErrWithheld) {
 			withheld = err
