@@ -3,6 +3,7 @@ package archiver
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -22,14 +23,11 @@ func TestAnAcceptorDropsNothingThatItHasNotReadBack(t *testing.T) {
 			c.log.Append(string(entry))
 		}
 		c.grow(2)
-		var marker ledger.Hash
-		rand.Read(marker[:])
-		c.must(c.open().Mark(c.Context(), marker))
+		marker := c.record()
 		for h := ledger.Height(1); h <= c.top(); h++ {
 			_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(h, h)})
 			c.must(err)
 		}
-		c.membership.KeepFrom, c.membership.Archive, c.membership.ArchivedFrom = c.top()+1, marker, 1
 		c.flipBit(c.bodiesOf(c.top())[0])
 		k := c.keeper(0) // it does not run, so no scrub finds the damage first
 		if below := k.Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below != c.top() {
@@ -71,4 +69,46 @@ func TestKnownBugOneNodeCanDestroyAnArchiveThatAllowsDeletes(t *testing.T) {
 		}
 		knownbug.Expect(c, err, "one node could then destroy")
 	})
+}
+
+// A name does not say who wrote its object, so a reader tries each in turn. Here each takes ten seconds.
+func TestKnownBugFalseObjectsHoldUpDrops(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.grow(1)
+		marker := c.record()
+		put := func(through ledger.Height) {
+			_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(1, through)})
+			c.must(err)
+		}
+		for range 7 {
+			put(c.top() - 1) // these are listed first
+		}
+		c.removeAll(archive.Bodies)
+		put(c.top())
+		k := c.keeper(0)
+		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
+			time.Sleep(10 * time.Second)
+			return c.proposal(h)
+		}
+		var err error
+		for range 3 {
+			if k.Release(c.Context(), disk.Range{Low: 1, High: c.top()}) > c.top() {
+				err = nil
+				break
+			}
+			err = fmt.Errorf("the archive is whole, and the node drops nothing: %v", k.Problems())
+			time.Sleep(choreEvery)
+		}
+		knownbug.Expect(c, err, "drops nothing: [the archive is too slow to read back")
+	})
+}
+
+// record marks the archive, and has the log say that every block is in it.
+func (c *cluster) record() ledger.Hash {
+	marker := ledger.Hash{1}
+	c.must(c.open().Mark(c.Context(), marker))
+	c.membership.KeepFrom = c.top() + 1
+	c.membership.Archive = marker
+	c.membership.ArchivedFrom = 1
+	return marker
 }
