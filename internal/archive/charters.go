@@ -48,7 +48,8 @@ func (a *Archive) hasCharter(ctx context.Context, lineage *ledger.Lineage, c *le
 		}
 	}
 	if n, ok := a.charterNames.Load(link.Hash); ok {
-		if try(n.(Name)); found || err != nil {
+		try(n.(Name))
+		if found || err != nil {
 			return found, err
 		}
 	}

@@ -26,9 +26,9 @@ func object(t *testing.T, address string, kind archive.Kind, high ledger.Height)
 	return paths[0]
 }
 
-func openArchived(t *testing.T, l *ledgertest.Log, address string, dirs ...string) *Survivors {
+func openArchived(t *testing.T, l *ledgertest.Log, address string) *Survivors {
 	t.Helper()
-	survivors, err := Open(t.Context(), l.Genesis, dirs, address)
+	survivors, err := Open(t.Context(), l.Genesis, nil, address)
 	check(t, err)
 	t.Cleanup(func() { check(t, survivors.Close()) })
 	return survivors
