@@ -150,6 +150,26 @@ func (r *archiveRead) checkEnd(ctx context.Context) error {
 
 func (r *archiveRead) done() bool { return r.limit > 0 && r.shown == r.limit }
 
+// findTop finds the archive's last sound block, and what lies above it.
+func (r *archiveRead) findTop(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	if _, err := r.reader.FindEras(ctx); err != nil {
+		return err
+	}
+	if r.top, err = r.reader.Last(ctx); err != nil {
+		return err
+	}
+	highest, err := r.reader.Top(ctx) // a branch that the log went on without may reach higher
+	if err == nil {
+		r.above, err = r.reader.Above(ctx, highest)
+	}
+	if err == nil && r.top == nil {
+		return errors.Join(errors.New("the archive holds nothing of this log that can be verified"), r.above.Err(0))
+	}
+	return err
+}
+
 // begin returns the first and the last block to read.
 func (r *archiveRead) begin(ctx context.Context) (first, top ledger.Height, err error) {
 	if err := r.findTop(ctx); err != nil {
@@ -171,26 +191,6 @@ func (r *archiveRead) begin(ctx context.Context) (first, top ledger.Height, err 
 		return 0, 0, fmt.Errorf("position %d: %w%s", r.from, err, r.sequelOfPosition(ctx))
 	}
 	return first, top, nil
-}
-
-// findTop finds the archive's last sound block, and what lies above it.
-func (r *archiveRead) findTop(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
-	defer cancel()
-	if _, err := r.reader.FindEras(ctx); err != nil {
-		return err
-	}
-	if r.top, err = r.reader.Last(ctx); err != nil {
-		return err
-	}
-	highest, err := r.reader.Top(ctx) // a branch that the log went on without may reach higher
-	if err == nil {
-		r.above, err = r.reader.Above(ctx, highest)
-	}
-	if err == nil && r.top == nil {
-		return errors.Join(errors.New("the archive holds nothing of this log that can be verified"), r.above.Err(0))
-	}
-	return err
 }
 
 func (r *archiveRead) span(ctx context.Context, from ledger.Height) (*ledger.Span, error) {
