@@ -101,14 +101,14 @@ func (b *campaign) gather(kind ledger.Kind, group ledger.Group) (q ledger.Quorum
 
 // enough reports whether the campaign may go on with q, and notes the shortfall if not. A
 // majority of firm answers is enough at once. Recalled answers count only when every
-// seat whose answer would be taken has answered, or the grace has passed.
+// seat whose answer would be taken has answered, or the grace has passed, and never while they leave out a seat that holds more.
 func (c *candidate) enough(q *ledger.Quorum) bool {
 	b := c.campaign
 	// The widest margin discounts every recalled answer, except in a group too small to have a margin.
 	firm := q.Holds(ledger.MaxGroupSeats, nil) && len(q.Of) > 2
 	awaited := slices.DeleteFunc(q.Of.Nodes(), c.ignores)
 	waited := len(q.Statements) >= len(awaited) || c.now >= b.answerAt+grace
-	if firm || waited && q.Holds(c.Lineage.Genesis().Policy.Margin, b.vouches) {
+	if firm || waited && q.Holds(c.Lineage.Genesis().Policy.Margin, b.vouches) && !c.leavesOut(q) {
 		return true
 	}
 	b.short = append(b.short, q)

@@ -37,6 +37,8 @@ type signed interface {
 	Tip() ledger.Proposal
 	Proposed() *ledger.Proposal
 	Yielded(ledger.Round) bool
+	SeatIn(ledger.Group) (ledger.Seat, bool)
+	Bookings() []safety.Booking
 }
 
 func (e *env) send(m Message, to ...ledger.Key) {

@@ -87,6 +87,7 @@ func (v *view) ownHeartbeat() *Heartbeat {
 		p.Leader = leader.Key()
 		p.LeaderAddress = leader.PeerAddress
 	}
+	p.Claim = v.diskClaim()
 	return p
 }
 

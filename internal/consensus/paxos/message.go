@@ -34,6 +34,7 @@ type Heartbeat struct {
 	Problems    []string     // its own, for operators
 	Highest     ledger.Round // that it knows to be booked
 	Campaigning ledger.Round // its own, once it has asked to book it
+	Claim       Claim
 
 	Leading       *Leading   // from the leader
 	IsLearner     bool       // from the leader: the receiver is one of its learners; from an acceptor: it should follow the log

@@ -31,7 +31,7 @@ func (c *candidate) settled() *ledger.Charter {
 	for _, prior := range charter.Prior(base) {
 		done = c.settle(prior, &charter, prepare) && done
 	}
-	if done {
+	if done && !c.dropsCommits(&charter) {
 		return c.enrol(&charter)
 	}
 	if c.due(&b.askAt) {
@@ -111,7 +111,7 @@ func (c *candidate) bestTip() (best ledger.Proposal, holder ledger.Key) {
 }
 
 // dropHolder forgets the answers of a node whose tip could not be fetched.
-// Other promises then settle its rounds, or another holder of that tip is asked.
+// Another holder of that tip is then asked, or other promises settle its rounds, if no old disk can be among those (olddisks.go).
 func (c *candidate) dropHolder(node ledger.Key) {
 	b := c.campaign
 	if b == nil {

@@ -244,6 +244,12 @@ func (rv *reviewer) reviewCampaign(r *report) {
 	if b.book == nil {
 		lacks("too few acceptors are ready for an election", b.silent(), "are catching up, or wait for another candidate")
 	}
+	if base := rv.candidate.missingBase(); base != (need{}) && rv.now > b.answerAt+planTimeout {
+		r.say("round %v waits for blocks from %s", b.round, rv.membership().NameOf(base.holder))
+	}
+	if len(b.holders) > 0 {
+		r.say("these say that they hold more than the restarted disks, and are waited for: %s; unless they lie, a vouch may lose entries", names(rv.others(b.holders)))
+	}
 	short := b.short
 	if b.shortAlone != nil {
 		short = append(slices.Clip(short), b.shortAlone)

@@ -84,6 +84,7 @@ func (p *Heartbeat) Code(c *ledger.Codec) {
 	codeProblems(c, &p.Problems, maxOwnProblems)
 	p.Highest.Code(c)
 	p.Campaigning.Code(c)
+	p.Claim.Code(c)
 	ledger.Optional(c, &p.Leading)
 	c.Bool(&p.IsLearner)
 	c.Bool(&p.Dismissed)

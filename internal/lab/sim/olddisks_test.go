@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"regexp"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/ledger"
+)
+
+// delay holds back, for a while, the messages of one machine that slow picks. That machine is not the first to stand.
+func (s story) delay(m *Machine, by time.Duration, slow func(paxos.Message) bool) {
+	until := s.Now() + by
+	s.Intercept = func(from, _ *Machine, message paxos.Message) bool {
+		_, stands := message.(*paxos.PreVote)
+		return from != m || s.Now() >= until || !stands && !slow(message)
+	}
+}
+
+func blocks(m paxos.Message) bool { _, is := m.(*paxos.Blocks); return is }
+
+func answers(kind ledger.Kind) func(paxos.Message) bool {
+	return func(m paxos.Message) bool {
+		a, is := m.(*paxos.Answer)
+		return is && a.Statement.Kind == kind
+	}
+}
+
+// The candidate used to drop the true disk's promise after three seconds, or to go on without it after one.
+func TestASlowTrueDiskCostsTimeAndNoEntry(t *testing.T) {
+	for name, slow := range map[string]func(paxos.Message) bool{
+		"blocks": blocks,
+		"all but heartbeats": func(m paxos.Message) bool {
+			_, is := m.(*paxos.Heartbeat)
+			return !is
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, intact, others := restoreThreeDisks(t)
+			s.delay(intact, 12*time.Second, slow)
+			s.restart(append(others, intact)...)
+			waits := regexp.MustCompile("(waits for blocks from|are waited for:) " + intact.Name)
+			if !s.Await(10*time.Second, func() bool { return waits.MatchString(s.describe()) }) {
+				t.Errorf("no node says what it waits for:\n%s", s.describe())
+			}
+			s.append()
+		})
+	}
+}
+
+// The true disk voted for the acknowledged block, and never heard that it was committed.
+func TestASlowVoteThatOnlyOldDisksSawCommittedIsKept(t *testing.T) {
+	for name, slow := range map[string]func(paxos.Message) bool{"blocks": blocks, "promise": answers(ledger.KindPromise)} {
+		t.Run(name, func(t *testing.T) {
+			s := tell(t, Options{Acceptors: 5})
+			s.Run(time.Second)
+			leader, followers, all := s.Leader(), s.followers(), s.Members()
+			old, intact := []*Machine{leader, followers[0]}, followers[1]
+			backups := []int{old[0].Backup(), old[1].Backup()}
+			s.Isolate(followers[2:]...)
+			s.Intercept = func(_, to *Machine, m paxos.Message) bool {
+				_, proposal := m.(*paxos.Propose)
+				return to != intact || proposal
+			}
+			s.writers[0].gateway = leader
+			s.append()
+			for i, m := range old {
+				m.Restore(backups[i])
+			}
+			s.Heal()
+			s.delay(intact, 12*time.Second, slow)
+			s.restart(all...)
+			s.append()
+		})
+	}
+}
+
+// A member that says nothing more is taken for dead, or the loss of a leader's machine would need an operator.
+func TestAMemberThatHeldMoreAndDiedIsNotWaitedForForEver(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	leader, all := s.Leader(), s.Members()
+	s.Intercept = unheard(leader)
+	s.writers[0].gateway = leader
+	s.writers[0].append(1)
+	s.Run(100 * time.Millisecond)
+	s.delay(leader, time.Hour, blocks)
+	s.restart(all...)
+	s.Run(2 * time.Second)
+	leader.Destroy()
+	s.append()
+}
+
+// The four that answer cannot tell this from the death of the fifth, which they must survive unaided.
+func TestKnownBugTwoOldDisksAndASilentTrueOneLoseEntries(t *testing.T) {
+	t.Parallel()
+	s := story{New(Options{Acceptors: 5}), t}
+	s.awaitHealth()
+	s.append()
+	intact, followers := s.Leader(), s.followers()
+	backups := []int{followers[0].Backup(), followers[1].Backup()}
+	s.Isolate(followers[2:]...)
+	s.append()
+	for i, backup := range backups {
+		followers[i].Restore(backup)
+	}
+	s.Heal()
+	intact.PowerOff()
+	s.restart(followers...)
+	s.Append(timeout)
+	knownbug.Expect(t, s.Err(), "fork")
+}
