@@ -102,6 +102,13 @@ func (d draft) vouchedPromise() *ledger.Vouch {
 	return &d.c.Vouches[0]
 }
 
+// vouchedProcess has the operator vouch for one process of a node, and a process of that node recall its promise.
+func (d draft) vouchedProcess(vouched, recalls ledger.Incarnation) {
+	v, promise := d.vouchedPromise(), &d.c.Promises[0].Statements[0]
+	v.Recaller, promise.Recaller = vouched, recalls
+	*v, *promise = v.Sign(d.ID, d.Operator.Private), d.Sign(promise.By, *promise)
+}
+
 type charterRule struct {
 	name, fault string
 	from        func(*ledgertest.Log) *ledger.Charter
@@ -126,6 +133,8 @@ var quorumRules = []charterRule{
 	}},
 	{"vouched", "", byPromises, func(d draft) { d.vouchedPromise() }},
 	{"vouch-for-other-seat", "no quorum", byPromises, func(d draft) { *d.vouchedPromise() = d.Vouch(d.Seat(2), d.c.Round) }},
+	{"vouched-process", "", byPromises, func(d draft) { d.vouchedProcess(7, 7) }},
+	{"vouch-for-earlier-process", "no quorum", byPromises, func(d draft) { d.vouchedProcess(7, 8) }},
 	{"vouch-for-other-round", "vouch is for round", byPromises, func(d draft) { *d.vouchedPromise() = d.Vouch(d.Seat(0), d.c.Base.Round) }},
 	{"vouch-forged", "bad signature", byPromises, func(d draft) { d.vouchedPromise().Signature[0] ^= 1 }},
 	{"vouch-by-a-node", "not enrolled as", byPromises, func(d draft) {

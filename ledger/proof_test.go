@@ -181,6 +181,10 @@ func (c court) framingCases() (cases []proofCase) {
 	add("wrong-vouch", "", func(*ledger.Proof) {})
 	add("wrong-vouch-for-other-round", unvouched, func(p *ledger.Proof) { p.Vouches[0] = c.Vouch(c.Seat(1), c.round(0, 7)) })
 	add("wrong-vouch-for-other-seat", unvouched, func(p *ledger.Proof) { p.Vouches[0] = c.Vouch(c.Seat(0), c.round(0, 6)) })
+	add("wrong-vouch-for-earlier-process", unvouched, func(p *ledger.Proof) {
+		p.Pair[1].Recaller++
+		p.Pair[1].Statement = c.Sign(c.Seat(1), p.Pair[1].Statement)
+	})
 	add("wrong-vouch-accuses-node", unvouched, func(p *ledger.Proof) { p.Accused = p.Accused[:1] })
 	add("wrong-vouch-spares-node", unvouched, func(p *ledger.Proof) { p.Accused = p.Accused[1:] })
 	add("wrong-vouch-accuses-other-node", "not those who signed", func(p *ledger.Proof) { p.Accused[0] = c.Nodes[0].Enrolment })

@@ -18,7 +18,7 @@ type Quorum struct {
 func (q *Quorum) Holds(margin uint8, vouches []Vouch) bool {
 	recalled := 0
 	for i := range q.Statements {
-		if s := &q.Statements[i]; s.Recalled && !vouched(vouches, s.By) {
+		if s := &q.Statements[i]; s.Recalled && !vouched(vouches, s) {
 			recalled++
 		}
 	}

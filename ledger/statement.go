@@ -18,7 +18,8 @@ import (
 type Statement struct {
 	Kind     Kind
 	By       Seat
-	Recalled bool // signed by a later incarnation of the node, from a disk that may be old
+	Recalled bool        // signed by a later incarnation of the node, from a disk that may be old
+	Recaller Incarnation // that incarnation; it counts only if Recalled
 
 	Header *Header
 	Tip    Tip
@@ -88,6 +89,9 @@ func (s *Statement) lists() bool { return s.Kind == KindMatch || s.Kind == KindS
 func (s *Statement) codeClaim(c *Codec) {
 	s.By.Code(c)
 	c.Bool(&s.Recalled)
+	if s.Recalled {
+		Uint64(c, &s.Recaller)
+	}
 	switch s.Kind {
 	case KindProposal:
 		Pointer(c, &s.Header)

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
+
+	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
@@ -27,6 +30,9 @@ func (s *server) Members(ctx context.Context, req *api.MembersRequest) (*api.Mem
 	status := s.node.Status()
 	log := s.lineage.ID()
 	id := caller(ctx)
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
+		call.ResponseHeader().Set(api.IncarnationHeader, strconv.FormatUint(uint64(status.Seat.Incarnation), 10))
+	}
 	res := &api.MembersResponse{
 		Node: s.credentials.Name, Log: log[:], Height: uint64(status.Committed.Height),
 		Leader: s.leaderName(status), Charter: status.Committed.Charter[:],

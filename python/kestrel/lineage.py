@@ -64,7 +64,7 @@ class Lineage:
         require(header.height > base.height and header.first >= end_of(base)
                 and end_of(header) < 1 << 64, "a block does not lie after its charter's base")
         self.log.check_excerpt(
-            Excerpt(Kind.PROPOSAL, header.round.leader, False, header, proposal.signature))
+            Excerpt(Kind.PROPOSAL, header.round.leader, None, header, proposal.signature))
         return charter
 
     def check_commit(self, commit):
@@ -78,7 +78,7 @@ class Lineage:
                     "R4: a block changes round away from its charter's base")
         tip, votes = commit.certificate
         require(tip == tip_of(headers[-1]), "R5: the certificate is for another block")
-        statements = [Statement(Kind.VOTE, vote.by, False, tip, vote.signature) for vote in votes]
+        statements = [Statement(Kind.VOTE, vote.by, None, tip, vote.signature) for vote in votes]
         self.log.check_quorum(
             Quorum(charters[-1].acceptors, statements), self.log.genesis.least_acceptors, ())
 

@@ -1,6 +1,6 @@
 """What genesis alone can check: signatures, recoveries and quorums (docs/formats.md, sections 3 and 5)."""
 
-from .encoding import Kind, check_signature, digest, require
+from .encoding import U64, Kind, check_signature, digest, require
 from .structures import (
     GENERATIONS_PER_ERA, ZERO_HEADER, Proposal, Seat, check_group, excerpt_of,
 )
@@ -49,7 +49,7 @@ class Log:
 
     def check_vouch(self, vouch, root):
         check_enrolment(vouch.operator, root, "operator")
-        body = vouch.seat.write() + vouch.round.write()
+        body = vouch.seat.write() + U64.write(vouch.recaller) + vouch.round.write()
         self.check_signed(vouch.operator.key, Kind.VOUCH, body, vouch.signature)
 
     def margin(self, group):
@@ -63,7 +63,7 @@ class Log:
         require(len(set(signers)) == len(signers), "a seat is counted twice")
         for statement in quorum.statements:
             self.check_excerpt(excerpt_of(statement))
-        vouched = {vouch.seat for vouch in vouches}
-        doubtful = sum(s.recalled and s.by not in vouched for s in quorum.statements)
+        vouched = {(vouch.seat, vouch.recaller) for vouch in vouches}
+        doubtful = sum(s.recalled and (s.by, s.recaller) not in vouched for s in quorum.statements)
         require(len(signers) - min(doubtful, self.margin(quorum.of)) > len(quorum.of) // 2,
                 f"{len(signers)} statements of {len(quorum.of)} seats are no quorum")

@@ -86,7 +86,7 @@ def contradiction(first, second, gap=None):
 
 
 def covers(vouch, excerpt):
-    if vouch.seat != excerpt.by:
+    if (vouch.seat, vouch.recaller) != (excerpt.by, excerpt.recaller):
         return False
     if excerpt.kind == Kind.STOP:
         return excerpt.claim.generation < vouch.round.generation

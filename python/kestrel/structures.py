@@ -102,15 +102,17 @@ def end_of(header):
 
 def statement_type(type_name, claims):
     """Makes a type like struct's, in which the kind chooses the type of the claim."""
-    cls = namedtuple(type_name, "kind by recalled claim signature")
+    cls = namedtuple(type_name, "kind by recaller claim signature")
+    recaller = optional(U64)
 
     def read(r):
         kind = U8.read(r)
         require(kind in claims, f"malformed: statement of kind {kind}")
-        return cls(kind, Seat.read(r), Bool.read(r), claims[kind].read(r), Signature.read(r))
+        return cls(kind, Seat.read(r), recaller.read(r), claims[kind].read(r), Signature.read(r))
 
     cls.read = read
-    cls.body = lambda s: Seat.write(s.by) + Bool.write(s.recalled) + claims[s.kind].write(s.claim)
+    cls.recalled = property(lambda s: s.recaller is not None)
+    cls.body = lambda s: Seat.write(s.by) + recaller.write(s.recaller) + claims[s.kind].write(s.claim)
     cls.write = lambda s: U8.write(s.kind) + s.body() + s.signature
     return cls
 
@@ -126,7 +128,7 @@ LISTLESS = {
     Kind.READY: Round}
 Statement = statement_type("Statement", {**LISTLESS, Kind.MATCH: Match, Kind.STOP: Stop})
 Excerpt = statement_type("Excerpt", {**LISTLESS, Kind.MATCH: MatchExcerpt, Kind.STOP: StopExcerpt})
-Vouch = struct("Vouch", operator=Enrolment, seat=Seat, round=Round, signature=Signature)
+Vouch = struct("Vouch", operator=Enrolment, seat=Seat, recaller=U64, round=Round, signature=Signature)
 Quorum = struct("Quorum", of=Group, statements=list_of(Statement))
 
 

@@ -126,10 +126,12 @@ func (c *candidate) vouch(v ledger.Vouch) error {
 	if err := c.Lineage.CheckVouch(&v, c.campaign.round); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(c.campaign.vouches, func(o ledger.Vouch) bool { return o.Seat == v.Seat }) {
-		c.campaign.vouches = append(c.campaign.vouches, v)
-	}
-	if b := c.campaign; b.shortAlone != nil && b.shortAlone.Holds(c.Lineage.Genesis().Policy.Margin, b.vouches) {
+	b := c.campaign
+	b.vouches = slices.DeleteFunc(slices.Clone(b.vouches), func(o ledger.Vouch) bool { return o.Seat == v.Seat })
+	b.vouches = append(b.vouches, v)
+	// The node may have restarted since it answered. It is then asked again.
+	b.forget(func(s ledger.Statement) bool { return s.By == v.Seat && s.Recalled && s.Recaller != v.Recaller })
+	if b.shortAlone != nil && b.shortAlone.Holds(c.Lineage.Genesis().Policy.Margin, b.vouches) {
 		b.shortAlone = nil
 		b.aloneUntil = c.now + aloneFor // the vouches are all that it lacked without the suspects
 	}
@@ -162,17 +164,20 @@ func (c *candidate) ignores(node ledger.Key) bool {
 	return c.view.suspects(node) && len(trusted) >= acceptors.Majority()
 }
 
-// forgetIgnored forgets the answers that the campaign now does without, and any quorum of lists that held one.
-// The round stays the same, so the operators' vouches still hold.
+// forgetIgnored forgets the answers that the campaign now does without.
 func (c *candidate) forgetIgnored() {
-	b := c.campaign
-	ignored := func(s ledger.Statement) bool { return c.ignores(s.By.Node) }
-	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return ignored(a.Statement) })
+	c.campaign.forget(func(s ledger.Statement) bool { return c.ignores(s.By.Node) })
+}
+
+// forget forgets some answers, and any quorum of lists that held one.
+// The round stays the same, so the operators' vouches still hold.
+func (b *campaign) forget(unwanted func(ledger.Statement) bool) {
+	b.answers = slices.DeleteFunc(b.answers, func(a *Answer) bool { return unwanted(a.Statement) })
 	if b.charter == nil {
 		return
 	}
 	for _, q := range b.charter.Lists() {
-		if slices.ContainsFunc(q.Statements, ignored) {
+		if slices.ContainsFunc(q.Statements, unwanted) {
 			b.charter = nil
 		}
 	}

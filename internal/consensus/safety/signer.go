@@ -68,10 +68,13 @@ type Pledge struct {
 // Sign reads only what never changes, so it may run on any goroutine.
 func (p Pledge) Sign() ledger.Statement { return p.statement.Sign(p.signer.log, p.signer.key) }
 
-// pledge marks a statement of an earlier seat as recalled, because the disk may be an old one.
+// pledge marks a statement of an earlier seat as recalled by this incarnation, because the disk may be an old one.
 func (s *Signer) pledge(by ledger.Seat, statement ledger.Statement) Pledge {
 	statement.By = by
-	statement.Recalled = by != s.seat
+	if by != s.seat {
+		statement.Recalled = true
+		statement.Recaller = s.seat.Incarnation
+	}
 	return Pledge{statement, s}
 }
 

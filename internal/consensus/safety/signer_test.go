@@ -206,6 +206,9 @@ func (n *node) wantRecalledTip(tip *ledger.Proposal) {
 	if promise := pledge.statement; err != nil || promise.Tip != tip.Tip() || !promise.Recalled {
 		n.t.Errorf("the promise names %v, recalled: %v: %v", promise.Tip, promise.Recalled, err)
 	}
+	if recaller := pledge.statement.Recaller; recaller != n.seat.Incarnation {
+		n.t.Errorf("incarnation %d recalls the promise in the name of %d", n.seat.Incarnation, recaller)
+	}
 }
 
 func TestAPromiseNamesTheTipEvenAfterARestart(t *testing.T) {

@@ -18,7 +18,7 @@ func init() {
 		Rate:    noLoad, // the log rightly waits for the vouch
 		Play:    playBlackout,
 		WithoutFix: []plant.Edit{
-			{File: "client/vouch.go", Old: "slices.Contains(keys, v.Seat.Node)", New: "keys[0] == v.Seat.Node"},
+			{File: "client/vouch.go", Old: "slices.Contains(v.keys, vouch.Seat.Node)", New: "v.keys[0] == vouch.Seat.Node"},
 		},
 	})
 }

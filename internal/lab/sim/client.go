@@ -83,8 +83,8 @@ func (w *World) Vouch(sound ...*Machine) {
 		m.act(func() {
 			status := m.Status()
 			for _, seat := range status.Recalled {
-				if slices.Contains(sound, w.byKey[seat.Node]) {
-					vouch := ledger.Vouch{Operator: operator, Seat: seat, Round: status.Campaign}
+				if node := w.byKey[seat.Node]; slices.Contains(sound, node) && node.Status() != nil {
+					vouch := ledger.Vouch{Operator: operator, Seat: seat, Recaller: node.Status().Seat.Incarnation, Round: status.Campaign}
 					if m.core.Vouch(vouch.Sign(w.lineage.ID(), w.operator)) == nil {
 						w.note("vouch", w.byKey[seat.Node])
 					}

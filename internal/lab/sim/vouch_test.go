@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/ledger"
 )
 
 // loseThreeDisks restarts four of seven, the leader with its disk and the others without, and returns that leader.
@@ -73,4 +76,45 @@ func TestNoVouchIsNeededOnceItsNodeIsSeenInNewSeats(t *testing.T) {
 			s.append()
 		})
 	}
+}
+
+// A vouch used to be for a seat, whichever process came to speak for it.
+func TestAVouchDoesNotCoverADiskThatIsRestoredAfterIt(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	leader, restored, absent := s.Leader(), s.followers()[0], s.followers()[1]
+	backup, present := restored.Backup(), restored.Status().Seat
+	s.Isolate(absent)
+	s.append()
+	leader.PowerOff()
+	restored.Restore(backup)
+	s.Heal()
+	s.restart(restored)
+	s.every(100*time.Millisecond, func() { // whoever kept the vouches has one for every round
+		for _, m := range []*Machine{restored, absent} {
+			m.act(func() {
+				v := ledger.Vouch{Operator: s.operatorEnrolment(), Seat: present, Recaller: present.Incarnation, Round: m.Status().Campaign}
+				_ = m.core.Vouch(v.Sign(s.lineage.ID(), s.operator))
+			})
+		}
+	})
+	if s.Append(timeout) {
+		t.Error("the log went on from the restored disk")
+	}
+	leader.Start()
+	s.append()
+}
+
+func TestANodeThatRestartsAfterItsAnswerCanBeVouchedFor(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	candidate, restarted := s.followers()[0], s.followers()[1]
+	s.Leader().Destroy()
+	s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
+		_, stands := m.(*paxos.PreVote)
+		return !stands || from == candidate
+	}
+	s.restart(restarted)
+	s.await("the candidate waits for a vouch", func() bool { return len(candidate.Status().Recalled) > 0 })
+	s.restart(restarted)
+	s.vouchUntil(restarted, "the log goes on", func() bool { return s.Leader() != nil })
+	s.append()
 }
