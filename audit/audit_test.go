@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -156,12 +157,33 @@ func TestOldDiskWithinTheMarginIsNotNamed(t *testing.T) {
 	wantNothing(t, l, a.Report())
 }
 
+func TestOldDisksAreNotNamedUntilTheLogForks(t *testing.T) {
+	attack := attack("lost-votes")
+	a := auditor(attack.Left, attack.Receipts[0])
+	a.AddCharter(attack.Right.Charter())
+	wantNothing(t, attack.Left, a.Report())
+}
+
+// Node n1 was restored from a backup, and n2 only pretended to be. The evidence is the same, byte for byte, if they swap parts.
+func TestKnownBugAForkNamesARestoredNodeBesideTheLiar(t *testing.T) {
+	attack := attack("lost-votes")
+	var broken error
+	if named := culprits(t, attack.Left, auditor(attack.Left, attack.Receipts[:]...).Report()); slices.Contains(named, "n1: lost state") {
+		broken = fmt.Errorf("the restored node is named: %q", named)
+	}
+	knownbug.Expect(t, broken, "the restored node is named")
+}
+
 func TestVouchedDiskIsPutOnItsNodeAndTheOperator(t *testing.T) {
 	attack := attack("lost-votes")
 	l, c := attack.Right, *attack.Right.Charter()
 	c.Vouches = []ledger.Vouch{l.Vouch(l.Seat(0), c.Round)}
 	a := auditor(l, attack.Receipts[0])
 	a.AddCharter(&c)
+	wantNothing(t, l, a.Report()) // until that round commits, the log has not forked
+
+	first := l.Propose(ledger.Header{Round: c.Round, Charter: c.Hash(), Height: c.Base.Height + 1, Parent: c.Base.Hash(), First: c.Base.End()})
+	a.AddCommit(&ledger.Commit{Proposals: []ledger.Proposal{first}, Certificate: l.Certify(first.Tip(), c.Acceptors...)})
 	if named := culprits(t, l, a.Report()); !slices.Equal(named, []string{"n1: wrong vouch", "operator: wrong vouch"}) {
 		t.Errorf("named %q", named)
 	}

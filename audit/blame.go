@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 	"sort"
+	"sync"
 
 	"example.com/kestrel/ledger"
 )
@@ -13,7 +14,7 @@ type inquiry struct {
 	*Auditor
 	proofs  ledger.Verdict
 	charged map[charge]bool
-	excused map[ledger.Key]bool // nodes that are named for a wrong vouch
+	forks   func() []*ledger.Fork
 }
 
 // A charge is one offence of one key. One proof of each is enough.
@@ -24,7 +25,7 @@ type charge struct {
 
 // blame returns one proof for each culprit and offence.
 func (a *Auditor) blame() ledger.Verdict {
-	q := &inquiry{Auditor: a, charged: map[charge]bool{}, excused: map[ledger.Key]bool{}}
+	q := &inquiry{Auditor: a, charged: map[charge]bool{}, forks: sync.OnceValue(a.forks)}
 	q.doubleProposals()
 	q.doubleVotes()
 	for _, s := range a.statements {
@@ -47,7 +48,6 @@ func (q *inquiry) try(a, b *statement) {
 	case offence == "":
 	case a.Recalled || b.Recalled:
 		if p := ledger.ProveWrongVouch(ledger.Enrolment{Key: a.By.Node}, a.Statement, b.Statement, slices.Concat(a.vouches, b.vouches)); p != nil {
-			q.excused[a.By.Node] = true
 			q.keep(p)
 		}
 	case !q.charged[charge{a.By.Node, offence}]:
@@ -58,7 +58,7 @@ func (q *inquiry) try(a, b *statement) {
 // keep adds a proof that says something new and passes the verifier's check. It needs only the keys of accused nodes.
 func (q *inquiry) keep(p *ledger.Proof) {
 	news := slices.ContainsFunc(p.Accused, func(e ledger.Enrolment) bool { return !q.charged[charge{e.Key, p.Offence}] })
-	if !news || !slices.ContainsFunc(q.eras(), func(r *ledger.Recovery) bool { return q.holdsUnder(r, p) }) {
+	if !news || !q.addFork(p) || !slices.ContainsFunc(q.eras(), func(r *ledger.Recovery) bool { return q.holdsUnder(r, p) }) {
 		return
 	}
 	for _, e := range p.Accused {

@@ -60,7 +60,7 @@ func (q *inquiry) lostVotes(charter *ledger.Charter, promises *quorum) {
 func (q *inquiry) tryQuorums(first, second *quorum) {
 	p := &ledger.Proof{Offence: ledger.LostState}
 	for _, node := range ledger.Lost(&first.Quorum, &second.Quorum) {
-		if q.excused[node] {
+		if q.charged[charge{node, ledger.WrongVouch}] {
 			return
 		}
 		p.Accused = append(p.Accused, ledger.Enrolment{Key: node})
@@ -68,4 +68,68 @@ func (q *inquiry) tryQuorums(first, second *quorum) {
 	p.Quorums = [2]ledger.Quorum{first.Quorum, second.Quorum}
 	p.Vouches = slices.Concat(first.vouches, second.vouches)
 	q.keep(p)
+}
+
+// addFork gives a proof that is of no lie the fork in which its statements had a part. It reports false if there is none.
+func (q *inquiry) addFork(p *ledger.Proof) bool {
+	if p.Offence.Lie() {
+		return true
+	}
+	for _, f := range q.forks() {
+		if f.Explains(p) == nil {
+			p.Fork = f
+			return true
+		}
+	}
+	return false
+}
+
+// forks returns a fork for each charter that drops a certified block, and has a certified block behind it. Any such pair
+// holds a contradiction (docs/threat-model.md), so it takes the earliest, whose lines are the shortest.
+func (a *Auditor) forks() (forks []*ledger.Fork) {
+	tops := a.certifiedTops()
+	for _, c := range a.valid {
+		dropped := slices.IndexFunc(tops, func(top ledger.Commit) bool { return c.Drops(&top.Proposals[0].Header) })
+		if dropped < 0 {
+			continue
+		}
+		hash := c.Hash()
+		kept := slices.IndexFunc(tops, func(top ledger.Commit) bool {
+			h := &top.Proposals[0].Header
+			return !h.Round.Less(c.Round) && a.lineage.Meet(h.Charter, hash) == c.Round
+		})
+		if kept >= 0 {
+			forks = append(forks, a.forkOf(tops[dropped], tops[kept]))
+		}
+	}
+	return forks
+}
+
+// certifiedTops returns the highest certified block of each charter, in order of round.
+func (a *Auditor) certifiedTops() (tops []ledger.Commit) {
+	found := map[ledger.Hash]bool{}
+	for _, c := range slices.Backward(a.certificates) {
+		b := a.byHash[c.Tip.Hash]
+		if b == nil || found[b.Charter] {
+			continue
+		}
+		if top := (ledger.Commit{Proposals: []ledger.Proposal{*b.Proposal}, Certificate: *c}); a.lineage.CheckCommit(&top) == nil {
+			found[b.Charter] = true
+			tops = append(tops, top)
+		}
+	}
+	slices.Reverse(tops)
+	return tops
+}
+
+// forkOf adds the charters of two commits, from the latest anchor that they share.
+func (a *Auditor) forkOf(dropped, kept ledger.Commit) *ledger.Fork {
+	left, right := dropped.Proposals[0].Charter, kept.Proposals[0].Charter
+	shared := a.lineage.Meet(left, right)
+	sides := slices.Concat(a.lineage.Path(left, shared), a.lineage.Path(right, shared))
+	last := left
+	if len(sides) > 0 {
+		last = sides[0].Base.Charter
+	}
+	return &ledger.Fork{Dropped: dropped, Kept: kept, Lineage: append(a.lineage.Anchored(last), sides...)}
 }

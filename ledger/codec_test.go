@@ -16,7 +16,7 @@ func samples() []ledger.Coder {
 	vouch, c := l.Vouch(l.Seat(0), l.Head().Round), court{l}
 	return []ledger.Coder{
 		l.Genesis, &l.Receipt(0).Entry, l.Span(2, 4), l.Commit(2, 4), &vouch, &l.Charters[1].Matches.Statements[0],
-		byStops(l), byRecovery(l), c.accuse(ledger.HiddenRound, c.match(5, 0), c.match(9, 0, 4, 6)), c.lostCases()[0].proof,
+		byStops(l), byRecovery(l), c.accuse(ledger.HiddenRound, c.match(5, 0), c.match(9, 0, 4, 6)), court{sampleLog()}.lostVotes(),
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 )
 
 // Lie reports whether the offence is one of the six that convict a node. The
-// others may come of an honest mistake with a disk.
+// others may come of an honest mistake with a disk, and so are proved only with the [Fork] that they caused.
 func (o Offence) Lie() bool { return o != WrongVouch && o != LostState }
 
 // Contradiction names the offence, if any, in one seat's saying a and b, where

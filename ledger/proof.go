@@ -16,6 +16,7 @@ type Proof struct {
 	Gap     *Gap       // if the pair is a hidden round
 	Quorums [2]Quorum  // if the offence is LostState
 	Vouches []Vouch    // WrongVouch: one for each recalled statement. LostState: those the quorums need
+	Fork    *Fork      // unless the offence is a lie
 
 	Recovery *Recovery // names the root key of the enrolments here; nil if that is the one in genesis
 }
@@ -32,6 +33,7 @@ func ProveLie(node Enrolment, a, b *Statement) *Proof {
 
 // ProveWrongVouch returns the proof against the node that signed a and b, which must be a Contradiction,
 // and against whoever vouched for those that are recalled. It returns nil if one of those was not vouched for.
+// The caller must add the fork.
 func ProveWrongVouch(node Enrolment, a, b *Statement, vouches []Vouch) *Proof {
 	p := ProveLie(node, a, b)
 	for _, s := range p.recalled() {
@@ -66,9 +68,13 @@ func (p *Proof) operators() (operators []Enrolment) {
 }
 
 // CheckProof requires a proof of its offence against exactly those it accuses.
-// It needs no charter.
+// It needs no charter but those in the proof.
 func (l *Lineage) CheckProof(p *Proof) error {
-	if err := l.checkProof(p); err != nil {
+	err := l.checkProof(p)
+	if err == nil && !p.Offence.Lie() {
+		err = l.checkFork(p)
+	}
+	if err != nil {
 		return fmt.Errorf("no proof of %q: %w", p.Offence, err)
 	}
 	return nil
@@ -216,4 +222,7 @@ func (p *Proof) codeEvidence(c *Codec) {
 	}
 	List(c, &p.Vouches)
 	Optional(c, &p.Recovery)
+	if !p.Offence.Lie() {
+		Optional(c, &p.Fork)
+	}
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -173,14 +174,11 @@ func (c court) framingCases() (cases []proofCase) {
 	add("gap-open-above", honest, func(p *ledger.Proof) { p.Gap = &ledger.Gap{Index: 2, Below: gap(4).Below} })
 	add("gap-open-below", honest, func(p *ledger.Proof) { p.Gap = &ledger.Gap{Index: 3, Above: gap(6).Above} })
 
-	sound = func() *ledger.Proof {
-		a, b := c.signed(vote(c.tip(5, 7, 1)), recalled(c.promise(6, c.tip(5, 6, 1))))
-		return ledger.ProveWrongVouch(c.Nodes[1].Enrolment, a, b, []ledger.Vouch{c.Vouch(c.Seat(1), b.Round)})
-	}
+	sound = c.wrongVouch
 	const unvouched = "did not vouch"
 	add("wrong-vouch", "", func(*ledger.Proof) {})
 	add("wrong-vouch-for-other-round", unvouched, func(p *ledger.Proof) { p.Vouches[0] = c.Vouch(c.Seat(1), c.round(0, 7)) })
-	add("wrong-vouch-for-other-seat", unvouched, func(p *ledger.Proof) { p.Vouches[0] = c.Vouch(c.Seat(0), c.round(0, 6)) })
+	add("wrong-vouch-for-other-seat", unvouched, func(p *ledger.Proof) { p.Vouches[0] = c.Vouch(c.Seat(0), p.Vouches[0].Round) })
 	add("wrong-vouch-for-earlier-process", unvouched, func(p *ledger.Proof) {
 		p.Pair[1].Recaller++
 		p.Pair[1].Statement = c.Sign(c.Seat(1), p.Pair[1].Statement)
@@ -192,10 +190,17 @@ func (c court) framingCases() (cases []proofCase) {
 	add("wrong-vouch-of-firm-pair", unvouched, func(p *ledger.Proof) {
 		p.Pair, p.Vouches, p.Accused = doubleVote(c.Log).Pair, nil, []ledger.Enrolment{}
 	})
-	add("wrong-vouch-in-a-stop", "", func(p *ledger.Proof) {
-		a, b := c.signed(c.match(5, 0), recalled(c.stop(0, 1)))
-		*p = *ledger.ProveWrongVouch(c.Nodes[1].Enrolment, a, b, []ledger.Vouch{c.Vouch(c.Seat(1), c.round(1, 6))})
+	add("wrong-vouch-in-a-stop", "", func(p *ledger.Proof) { *p = *c.wrongVouchInAStop() })
+	add("wrong-vouch-for-earlier-generation", unvouched, func(p *ledger.Proof) {
+		*p = *c.wrongVouchInAStop()
+		p.Vouches[0] = c.Vouch(c.Seat(1), c.round(0, 6))
 	})
+	add("wrong-vouch-for-later-round-of-a-stop", "", func(p *ledger.Proof) {
+		*p = *c.wrongVouchInAStop()
+		p.Vouches[0] = c.Vouch(c.Seat(1), c.round(1, 6))
+	})
+	add("wrong-vouch-without-fork", noFork, func(p *ledger.Proof) { p.Fork = nil })
+	add("wrong-vouch-beside-a-fork", noPart, func(p *ledger.Proof) { p.Fork = c.wrongVouchInAStop().Fork })
 	add("wrong-vouch-of-one-in-two", unvouched, func(p *ledger.Proof) {
 		p.Pair, p.Gap = c.accuse(ledger.HiddenRound, recalled(c.match(5, 0)), recalled(c.match(6, 0))).Pair, &ledger.Gap{}
 	})
@@ -220,6 +225,11 @@ func (c court) lostState(of ledger.Group, voters, promisers []int, recalled int,
 
 func (c court) lostCases() []proofCase {
 	three, both, all := c.Group(0, 1, 2), []int{0, 1}, []int{0, 1, 2}
+	forked := func(alter func(*ledger.Proof)) *ledger.Proof {
+		p := c.lostVotes()
+		alter(p)
+		return p
+	}
 	altered := func(alter func(*ledger.Proof)) *ledger.Proof {
 		p := c.lostState(three, both, all, 2, 0, 1)
 		alter(p)
@@ -228,7 +238,14 @@ func (c court) lostCases() []proofCase {
 	vouched := c.lostState(three, both, []int{1, 2}, 1, 1)
 	vouched.Vouches = []ledger.Vouch{c.Vouch(c.Seat(1), c.round(0, 6))}
 	return []proofCase{
-		{"lost-state", "", c.lostState(three, both, all, 2, 0, 1)},
+		{"lost-state", "", c.lostVotes()},
+		{"lost-state-without-fork", noFork, c.lostState(three, both, all, 2, 0, 1)},
+		{"lost-state-beside-a-fork", noPart, altered(func(p *ledger.Proof) { p.Fork = c.lostVotes().Fork })},
+		{"lost-state-among-made-up-keys", noPart, forked(c.padWithStrangers)},
+		{"lost-state-on-one-branch", noFork, forked(func(p *ledger.Proof) { p.Fork.Kept = p.Fork.Dropped })},
+		{"lost-state-before-a-fork", noPart, c.lostBookingBeforeAFork()},
+		{"lost-state-with-uncertified-fork", "no quorum", forked(func(p *ledger.Proof) { p.Fork.Kept.Certificate.Votes = nil })},
+		{"lost-state-with-charters-out-of-order", "unknown charter", forked(func(p *ledger.Proof) { slices.Reverse(p.Fork.Lineage) })},
 		{"lost-state-names-bystander", "not those who signed", c.lostState(three, both, all, 3, 0, 1, 2)},
 		{"lost-state-with-firm-liar", "firmly", c.lostState(three, both, all, 1, 0, 1)},
 		{"lost-state-without-quorum", "no quorum", c.lostState(three, both, both, 2, 0, 1)},
@@ -275,13 +292,27 @@ func TestProofRejectsEveryFlippedBit(t *testing.T) {
 		tried[c.proof.Offence] = true
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			rejectsEveryFlippedBit(t, ledger.Marshal(c.proof), func(data []byte) error {
+			check := func(data []byte) error {
 				var p ledger.Proof
 				if err := ledger.Unmarshal(data, &p); err != nil {
 					return err
 				}
 				return lineage.CheckProof(&p)
-			})
+			}
+			// A fork's charters come last. They are long, and hashes name them, so each of their bytes has one bit flipped.
+			good := ledger.Marshal(c.proof)
+			charters := len(good)
+			if c.proof.Fork != nil {
+				charters = bytes.Index(good, ledger.Marshal(c.proof.Fork.Lineage[0]))
+			}
+			rejectsEveryFlippedBit(t, good[:charters], func(data []byte) error { return check(slices.Concat(data, good[charters:])) })
+			for at := charters; at < len(good); at++ {
+				bad := bytes.Clone(good)
+				bad[at] ^= 1 << (at % 8)
+				if check(bad) == nil {
+					t.Errorf("still valid with byte %d changed", at)
+				}
+			}
 			if c.proof.Offence == ledger.DoubleVote {
 				rejectsEveryFlippedBit(t, toJSON(t, ledger.Verdict{c.proof}), func(file []byte) error { return verifyProof(lineage, file) })
 			}

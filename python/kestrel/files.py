@@ -10,7 +10,7 @@ import re
 from .encoding import Invalid, decode, require
 from .structures import (
     Charter, Commit, Enrolment, Entry, Founder, Genesis, Mark, Placement, Proof, Receipt, Refusal,
-    TwoExcerpts, TwoQuorums,
+    TwoExcerpts, TwoQuorums, VouchedExcerpts,
 )
 
 RECEIPT_FORMAT = "kestrel-receipt-2"
@@ -183,7 +183,7 @@ def json_proofs(value):
     def proof(value):
         offence, accused, evidence = json_object(
             value, offence=json_string, accused=json_list(json_enrolment), evidence=json_base64)
-        type_ = TwoQuorums if offence == "lost state" else TwoExcerpts
+        type_ = {"lost state": TwoQuorums, "wrong vouch": VouchedExcerpts}.get(offence, TwoExcerpts)
         return Proof(offence, accused, decode(type_, evidence))
 
     (proofs,) = json_object(value, proofs=json_list(proof))

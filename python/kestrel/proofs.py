@@ -1,8 +1,11 @@
 """Proofs of offences (docs/formats.md, section 8)."""
 
-from .encoding import Kind, includes, leaf, require
+from .encoding import Kind, digest, includes, leaf, require
+from .lineage import Lineage
 from .log import check_enrolment
-from .structures import Booking, Statement, above, check_answers, end_of, question, tip_of
+from .structures import (
+    Booking, Quorum, Statement, above, check_answers, end_of, excerpt_of, question, tip_of,
+)
 
 
 def check_proof(proof, log):
@@ -22,11 +25,56 @@ def check_proof(proof, log):
             "the accused are not those who signed")
     for enrolment in accused[: len(nodes)]:
         check_enrolment(enrolment, root, "node")
+    if proof.offence in ("lost state", "wrong vouch"):
+        check_fork(proof.offence, evidence, log)
+
+
+def check_fork(offence, evidence, log):
+    """Checks rule P4."""
+    require(evidence.fork is not None, "P4: it shows no fork")
+    dropped, kept, charters = evidence.fork
+    require(len(dropped.proposals) == len(kept.proposals) == 1,
+            "malformed: each commit of a fork must have one block")
+    by_hash = {digest(Kind.CHARTER, charter.body()): charter for charter in charters}
+
+    def line(commit):
+        hashes, hash_ = set(), commit.proposals[0].header.charter
+        while hash_ in by_hash:
+            hashes.add(hash_)
+            hash_ = by_hash[hash_].base.header.charter
+        return hashes
+
+    def quorums(hashes):
+        return [q for h in hashes for q in (*by_hash[h].stops, by_hash[h].matches, *by_hash[h].promises)]
+
+    block, left, right = dropped.proposals[0].header, line(dropped), line(kept)
+    require(left and any(drops(by_hash[h], block) for h in right), "P4: it shows no fork")
+    parting = quorums(left ^ right)
+    if offence == "lost state":
+        tip, votes = dropped.certificate
+        statements = tuple(Statement(Kind.VOTE, v.by, None, tip, v.signature) for v in votes)
+        used = [Quorum(by_hash[block.charter].acceptors, statements), *quorums(left | right)]
+        had_part = (evidence.a in used and evidence.b in used
+                    and (evidence.a in parting or evidence.b in parting))
+    else:
+        had_part = any(excerpt_of(s) in (evidence.a, evidence.b) for q in parting for s in q.statements)
+    require(had_part, "P4: its statements had no part in its fork")
+
+    lineage = Lineage(log)
+    for charter in charters:
+        lineage.add(charter)
+    lineage.check_commit(dropped)
+    lineage.check_commit(kept)
+
+
+def drops(charter, header):
+    written_off = charter.recovery is not None and header.round.generation < charter.recovery.generation
+    return header.round < charter.round and above(header, charter.base.header) and not written_off
 
 
 def check_excerpts(offence, evidence, log):
     """Checks rule P1 or P2, and returns the enrolments of the operators to blame."""
-    a, b, gap, vouches, _ = evidence
+    a, b, gap, vouches, *_ = evidence
     log.check_excerpt(a)
     log.check_excerpt(b)
     shown = contradiction(a, b, gap)
@@ -43,7 +91,7 @@ def check_excerpts(offence, evidence, log):
 
 def check_lost_state(evidence, log):
     """Checks rule P3, and returns the keys of the nodes that lost state."""
-    a, b, vouches, _ = evidence
+    a, b, vouches, *_ = evidence
     require(a.statements and b.statements and a.of == b.of, "P3: the quorums are not of one group")
     for quorum in (a, b):
         first = quorum.statements[0]

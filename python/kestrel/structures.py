@@ -182,8 +182,13 @@ Refusal = namedtuple("Refusal", "reason detail entry index path placement commit
 
 Neighbour = struct("Neighbour", booking=Booking, path=list_of(Hash))
 Gap = struct("Gap", index=U64, below=optional(Neighbour), above=optional(Neighbour))
+Fork = struct("Fork", dropped=Commit, kept=Commit, lineage=list_of(Charter))
 TwoQuorums = struct(
-    "TwoQuorums", a=Quorum, b=Quorum, vouches=list_of(Vouch), recovery=optional(Recovery))
+    "TwoQuorums", a=Quorum, b=Quorum, vouches=list_of(Vouch), recovery=optional(Recovery),
+    fork=optional(Fork))
+VouchedExcerpts = struct(
+    "VouchedExcerpts", a=Excerpt, b=Excerpt, gap=optional(Gap), vouches=list_of(Vouch),
+    recovery=optional(Recovery), fork=optional(Fork))
 TwoExcerpts = struct(
     "TwoExcerpts", a=Excerpt, b=Excerpt, gap=optional(Gap), vouches=list_of(Vouch),
     recovery=optional(Recovery))

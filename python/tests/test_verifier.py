@@ -60,6 +60,8 @@ REASONS = [
     ("an honest node could sign", "do not contradict"),
     ("the statements show", "P1: the statements show"),
     ("did not vouch", "P2|the accused are not"),
+    ("it shows no fork", "P4: it shows no fork"),
+    ("no part in its fork", "P4: its statements had no part"),
     ("the quorums are empty", "P3: the quorums"),
     ("the common members", "P3: the common seats"),
 ]
@@ -81,6 +83,7 @@ FLIPPED = [
     "proofs/wrong-vouch.json", "proofs/lost-state.json",
 ]
 CHARTER_STRIDE = 13  # charters are long, and each flip costs dozens of signature checks
+FORK_FROM = 2048  # in evidence, only a fork and its charters lie beyond this
 
 
 def read(name):
@@ -104,8 +107,11 @@ def damaged(value, name=None):
     elif isinstance(value, int):
         yield from (value ^ (1 << bit) for bit in range(64))
     elif name in ("pack", "commit", "lineage", "evidence", "payload"):
-        stride = CHARTER_STRIDE if name == "lineage" else 1
-        yield from (base64.b64encode(bad).decode() for bad in flips(base64.b64decode(value), stride))
+        data = base64.b64decode(value)
+        charters_from = {"lineage": 0, "evidence": FORK_FROM}.get(name, len(data))
+        head, charters = data[:charters_from], data[charters_from:]
+        yield from (base64.b64encode(bad + charters).decode() for bad in flips(head))
+        yield from (base64.b64encode(head + bad).decode() for bad in flips(charters, CHARTER_STRIDE))
     else:
         yield from (bad.decode("latin-1") for bad in flips(value.encode()))
 

@@ -3,11 +3,13 @@ package safety
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -414,4 +416,18 @@ func TestABlockOfAnotherRoundDoesNotStopTheVotes(t *testing.T) {
 	n.hold(child(first, n.round(0, 1), 0))
 	n.Rejoin(ledger.Tip{Round: n.round(0, 1), Height: 9})
 	n.want(nil)(n.vote(child(first, first.Round, 0)))
+}
+
+// Both copies have one seat, and neither knows what the other has signed.
+func TestKnownBugAProcessThatIsResumedTwiceIsConvicted(t *testing.T) {
+	n := newNode(t)
+	image := *n.Signer
+	first, err := n.Propose(child(&start, n.round(0, 1), 0).Header)
+	n.want(nil)(first, err)
+	second, refused := image.Propose(child(&start, n.round(0, 1), 1).Header)
+	var broken error
+	if offence := ledger.Contradiction(new(first.Statement()), new(second.Statement())); refused == nil && offence != "" {
+		broken = fmt.Errorf("the node can be convicted of a %s", offence)
+	}
+	knownbug.Expect(t, broken, "convicted of a double proposal")
 }

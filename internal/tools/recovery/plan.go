@@ -123,7 +123,7 @@ func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (chan
 	changes = append(changes, state.Change{Kind: state.Recover, Matchmakers: r.Matchmakers})
 	revoked := slices.Clone(c.Revoke)
 	for _, proof := range c.Verdict {
-		if r.Proof == nil || proof.Offence.Lie() {
+		if r.Proof == nil && ledger.Size(proof) <= maxProofBytes || proof.Offence.Lie() {
 			r.Proof = ledger.Marshal(proof)
 		}
 		if !proof.Offence.Lie() {
@@ -210,3 +210,6 @@ func (p *Plan) Code(c *ledger.Codec) {
 		c.Reject("a plan with no blocks")
 	}
 }
+
+// maxProofBytes bounds the proof in a recovery, which every receipt of its era carries. One of lost state holds a line of charters.
+const maxProofBytes = 256 << 10

@@ -1,0 +1,26 @@
+# A node that was restored from a backup was named with no fork
+
+**How it showed.** An honest node was restored from a snapshot, as the runbook says. Offline, another node put two of its answers into quorums of a group that it
+padded with five made-up keys. `kestrel verify` accepted that as a proof of lost state, and honest nodes stored it.
+
+**Cause.** A proof of lost state needed no real group, no charter and no fork. Nor did one of a wrong vouch need a fork.
+
+**Fix.** Both now hold two commits that conflict, with their charters (rule P4, `ledger/fork.go`, and the Python verifier). The quorums must be those charters' own, and one must be on only
+one side of the fork. So a real fork elsewhere does not serve, and nor do answers from before it. The auditor names no one for either offence without such a fork.
+
+**Tests.** The vectors `lost-state-without-fork`, `-among-made-up-keys`, `-beside-a-fork`, `-before-a-fork`, `-on-one-branch`, and two for a wrong vouch.
+`TestOldDisksAreNotNamedUntilTheLogForks` in `audit`.
+
+**Cost.** A change of format. Such a proof is as large as two receipts, where it was 2 KB. A recovery leaves out one of over 256 KiB.
+
+## What cannot be closed
+
+**A restored or rotted disk that helps to fork the log.** That now takes more false answers in one quorum than the margin, or a wrong vouch. Take a fork in which A was restored and B
+only pretends to be. Swap their parts, and every signed byte is the same, since a liar can run the honest program on a copy of its own old disk. An auditor must name
+the liar in both stories, and so names the honest node in each. To name neither would let two liars fork the log with no proof. So the verdict names both, says that it cannot tell, and convicts neither.
+`TestKnownBugAForkNamesARestoredNodeBesideTheLiar` shows it. An empty disk signs for no old seat, and is never named. A step in the runbook
+that forgets the old seats would make a restore the same, but only for those who know that they have restored.
+
+**A machine that is resumed twice from one image of its memory.** Both copies have one key and one seat, and neither knows of the other. What they sign is what
+one liar would sign, so any rule that spares them spares every liar. A hypervisor's generation id would tell a copy that it is one, where there is such an id. It was not tried: there is no hypervisor here to test it on.
+`TestKnownBugAProcessThatIsResumedTwiceIsConvicted` shows it.
