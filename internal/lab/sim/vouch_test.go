@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -117,4 +119,17 @@ func TestANodeThatRestartsAfterItsAnswerCanBeVouchedFor(t *testing.T) {
 	s.restart(restarted)
 	s.vouchUntil(restarted, "the log goes on", func() bool { return s.Leader() != nil })
 	s.append()
+}
+
+// It is the story of TestAVouchDoesNotCoverADiskThatIsRestoredAfterIt, as the two nodes see it, but the disk is sound.
+func TestKnownBugALiveMajorityWithARestartWaitsForAPerson(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	restarted := s.followers()[0]
+	s.Leader().PowerOff()
+	s.restart(restarted)
+	var broken error
+	if !s.Append(timeout) {
+		broken = errors.New("two of three are up, and take no append")
+	}
+	knownbug.Expect(t, broken, "take no append")
 }
