@@ -1,6 +1,8 @@
 package mllp
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,7 +19,27 @@ type cursor struct {
 	Log  string          `json:"log"`
 	Era  uint64          `json:"era"`
 	Next ledger.Position `json:"next_position"`
-	From ledger.Position `json:"from,omitempty"` // where delivery began
+
+	From    ledger.Position `json:"from,omitempty"`   // since where the listener has been shown all that the filter chooses
+	Filter  string          `json:"filter,omitempty"` // a hash of the flags that choose messages
+	Reached ledger.Position `json:"reached"`          // Next, as the bridge left it
+}
+
+// goOnWith takes note that the listener has missed messages, if the filter has changed or a person has raised the cursor.
+func (c *cursor) goOnWith(filter string) {
+	if c.Filter != filter || c.Next > c.Reached || c.Next < c.From {
+		c.From = c.Next
+	}
+	c.Filter = filter
+}
+
+// filterHash is empty if no filter is set.
+func (out Outbound) filterHash() string {
+	if out.Origin == "" && out.Key == "" && len(out.Types) == 0 {
+		return ""
+	}
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", out.Origin, out.Key, out.Types))
+	return hex.EncodeToString(hash[:8])
 }
 
 // loadCursor returns the saved cursor, or first if there is no file. The log has end entries.
@@ -64,6 +86,7 @@ func (d *delivery) enterEra(era uint64, survived ledger.Position) error {
 const cursorBytes = 256
 
 func (c cursor) encode() []byte {
+	c.Reached = c.Next
 	text, _ := json.Marshal(c) // strings and numbers cannot fail
 	return fmt.Appendf(nil, "%-*s\n", cursorBytes-1, text)
 }

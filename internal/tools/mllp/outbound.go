@@ -190,6 +190,7 @@ func (d *delivery) open(ctx context.Context) error {
 	if err != nil && d.undelivered.waiting.Load() > 0 {
 		return fmt.Errorf("%s holds messages, and no cursor says of which log or era: settle them, and move them away", d.undelivered.waitingDir)
 	}
+	d.cursor.goOnWith(d.filterHash())
 	d.next.Store(uint64(d.cursor.Next))
 	d.readTo.Store(uint64(d.cursor.Next))
 	d.cursorFile, err = d.cursor.create(d.CursorFile)

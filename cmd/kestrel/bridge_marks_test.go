@@ -1,0 +1,60 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/tools/mllp"
+)
+
+// The cursor passes messages that the listener is never shown: under a filter that is later taken off, and by an operator's hand.
+func TestADeliveredMarkCoversNothingThatTheCursorPassedOver(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	in := c.inbound(c.ProfilePath())
+	marks := make(chan string, 100)
+	cursor := filepath.Join(t.TempDir(), "cursor")
+	to := []string{"--cursor", cursor, "--annotate", "--deliver", listen(t, func(message string) string {
+		_, place, _ := strings.Cut(message, "\rZKR|")
+		marks <- strings.Split(place, "|")[1]
+		return "AA"
+	})}
+	sent := uint64(0)
+	order := func(kind, id, patient string, more ...string) {
+		wantAck(t, in.insist(hl7(kind, id, patient, more...)), "\rMSA|AA|")
+		sent++
+	}
+	deliverOne := func(filter ...string) (mark string) {
+		out := c.bridge(c.ProfilePath(), append(filter, to...)...)
+		defer out.kill()
+		out.reaches(mllp.Lag{Next: sent, Delivered: 1})
+		return <-marks
+	}
+
+	order("RDE", "warfarin", "ann")
+	order("RDS", "dispensed", "bob")
+	deliverOne("--type", "RDS")
+	order("RDE", "ibuprofen", "ann")
+	wantAck(t, in.insist(hl7("RDE", "heparin", "ann", "ZKC|"+deliverOne())), "\rMSA|AE|", "\rZKW|0|")
+
+	// A restart that changes nothing costs no mark.
+	order("RDE", "insulin", "cy")
+	if mark := deliverOne(); mark != "H4-2" {
+		t.Fatalf("the mark is %s", mark)
+	}
+	order("RDE", "warfarin", "cy", "ZKC|H4-2")
+
+	var fields map[string]any
+	saved, err := os.ReadFile(cursor)
+	check(t, err)
+	check(t, json.Unmarshal(saved, &fields))
+	fields["next_position"] = sent
+	saved, err = json.Marshal(fields)
+	check(t, err)
+	check(t, os.WriteFile(cursor, saved, 0o600))
+	order("RDE", "ibuprofen", "cy")
+	wantAck(t, in.insist(hl7("RDE", "heparin", "cy", "ZKC|"+deliverOne())), "\rMSA|AE|", "never delivered")
+}
