@@ -9,10 +9,12 @@
 Withholding the mark at delivery was reasoned about and not built. It needs a lookup for each message, or a table of patients that outlives a restart.
 
 **Cost.** A listener must copy the mark as text. A conditional message takes two lookups in place of one; that was not measured.
-`LookupRequest` has a new field. Like any lookup, an `H` mark sees only as far back as the index does, and it reads all of the patient's HL7 messages.
+`LookupRequest` has a new field. An `H` mark reads all of the patient's HL7 messages.
 While a flood under one patient's key lasts, it still fails the bridge's own conditional appends for that patient. That was only reasoned, and it ends when the key is revoked.
 
 An independent check then got an order past an unseen one in other ways.
 
 - **The cursor had passed messages over**, under a filter that was later taken off, or because an operator raised it. The cursor now records its filter and where the bridge left it,
   and marks start again from any change. Test: `TestADeliveredMarkCoversNothingThatTheCursorPassedOver` in `cmd/kestrel`. Cost: after such a change, a patient with an earlier entry needs `kestrel lookup`.
+- **The entry that was not HL7 had been discarded, or had left the index.** An `H` mark now fails on a history that is cut short, as `Update` and `kestrel lookup` do.
+  Test: `TestADeliveredMarkFailsOnAHistoryThatIsCutShort`. Cost: once the index no longer reaches position 0, every `H` mark fails, and senders need `kestrel lookup --from`.

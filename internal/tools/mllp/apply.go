@@ -167,7 +167,7 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.H
 			return nil, err
 		}
 		own.Fresh = false
-		own.From = min(own.From, o.since.Position)
+		own.From = min(own.From, o.since.from())
 	}
 	history, err := index.Lookup(ctx, o.key, own)
 	if err != nil {
@@ -177,7 +177,7 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.H
 	if covered == nil {
 		return history, nil
 	}
-	if covered.CompleteFrom > o.since.Position {
+	if covered.CompleteFrom > o.since.from() {
 		history.CompleteFrom = max(history.CompleteFrom, covered.CompleteFrom)
 	}
 	winner := slices.IndexFunc(covered.Entries, o.since.failedBy)
@@ -244,8 +244,12 @@ func (o order) judge(history *client.History, hospital string) (_ answer, decide
 		a.segment = placeSegment("ZKW", era, e.Position, e.Origin)
 		return a, true
 	}
-	if o.since.Position < history.CompleteFrom {
+	switch {
+	case o.since.Position < history.CompleteFrom:
 		return refuse(codeLocked, "the condition failed: ZKC-1 is too old to judge"), true
+	case o.since.from() < history.CompleteFrom:
+		return refuse(codeLocked, "the condition failed: the patient may have entries before position %d that were never delivered: look the patient up",
+			history.CompleteFrom), true
 	}
 	return answer{}, false
 }

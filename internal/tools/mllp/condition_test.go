@@ -99,6 +99,23 @@ func TestADeliveredMarkCoversOnlyWhatWasDelivered(t *testing.T) {
 	x.wants(t, anOrder+"ZKC|4", "append since 4") // from a lookup, which shows every entry
 }
 
+func TestADeliveredMarkFailsOnAHistoryThatIsCutShort(t *testing.T) {
+	x := &fakeIndex{completeFrom: 1}
+	x.add("east", `{"order": "warfarin"}`)
+	x.add("south", anOrder)
+	x.add("south", anOrder)
+	s := &server{Inbound: Inbound{ResendWindow: 1}}
+	s.end.Store(3)
+	for mark, want := range map[string]string{"H3": codeLocked, "3": ""} {
+		o, _ := s.check([]byte(anOrder + "ZKC|" + mark))
+		history, err := s.lookup(t.Context(), x, o)
+		check(t, err)
+		if a, _, err := s.decide(o, history, x.Hospital()); a.code != want || err != nil {
+			t.Errorf("an order under the mark %s gets %+v, %v", mark, a, err)
+		}
+	}
+}
+
 func TestAResendThatIsOutOfSightIsNotToldThatItsConditionFailed(t *testing.T) {
 	x := new(fakeIndex)
 	x.add("north", anOrder+"ZKC|0")
