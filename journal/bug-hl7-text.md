@@ -9,3 +9,6 @@ An independent check found that `--annotate` cut an order at a line feed in a fi
 | `--type RDE^O11^RDE_O11` matched nothing, and the cursor moved past every message | Types were compared as text | They are compared by component, and a malformed one is a usage error | `TestATypeChoosesItsMessagesHoweverMuchOfItIsGiven` |
 
 **Cost.** Those rare messages are refused. A ZKC segment that is run on to the one before it, with no line end, is still that segment's text.
+
+An independent check found that such a message was still cut at delivery if it had been appended without the bridge. Its `Z` is now escaped, and nothing is removed:
+`TestALineThatMayBeAFieldsTextIsNeitherCutNorAPlace`.

@@ -50,7 +50,7 @@ var (
 	loneFeed    = regexp.MustCompile(`[^\r\n]\n`)
 )
 
-// placeInDoubt reports whether [annotate] might cut a field: where carriage returns end the segments, a lone line feed is a field's text.
+// placeInDoubt reports whether removing a ZKR segment might cut a field: where carriage returns end the segments, a lone line feed is a field's text.
 func placeInDoubt(payload []byte) bool {
 	if !bytes.Contains(payload, []byte("ZKR")) || !bytes.Contains(payload, []byte("\r")) {
 		return false
@@ -59,7 +59,11 @@ func placeInDoubt(payload []byte) bool {
 }
 
 // annotate ends a message with the given ZKR segment, and removes any that its sender wrote.
+// If that might cut a field, it writes the Z as an escape: a field's text stays the same, and no segment has that name.
 func annotate(text, place string) string {
+	if placeInDoubt([]byte(text)) {
+		text = forgedPlace.ReplaceAllStringFunc(text, func(line string) string { return strings.Replace(line, "Z", `\X5A\`, 1) })
+	}
 	return lastLineEnd.ReplaceAllString(forgedPlace.ReplaceAllString(text, ""), "") + "\r" + place + "\r"
 }
 

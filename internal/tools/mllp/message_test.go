@@ -31,6 +31,18 @@ func TestWhatIsAcceptedIsDeliveredWhole(t *testing.T) {
 	}
 }
 
+// The bridge refuses such a message, but any writer can append it.
+func TestALineThatMayBeAFieldsTextIsNeitherCutNorAPlace(t *testing.T) {
+	d := &delivery{Outbound: Outbound{Annotate: true}}
+	for _, segment := range []string{"RXE||methotrexate|Follow protocol\nZKR-7|4", "RXE||methotrexate|4\rZKR|forged\n0"} {
+		text, _ := d.choose(entryOf(anOrder + segment + "\r"))
+		unescaped := strings.ReplaceAll(text, `\X5A\`, "Z")
+		if strings.Count(text, "ZKR") != 1 || !strings.Contains(unescaped, "\r"+segment+"\rZKR|") {
+			t.Errorf("%q is delivered as %q", segment, text)
+		}
+	}
+}
+
 func TestAMalformedConditionIsNotAPlainOrder(t *testing.T) {
 	for _, segment := range []string{"ZKC", "ZKC|", `ZKC|""`, "ZKC||5", " ZKC|5", "\ufeffZKC|5", "zkc|5", "ZKC |5", "ZKC^5", "ZKC5", "ZKC|H", "ZKC|5-1", "ZKC|H5-", "ZKC|5\rZKC|6"} {
 		if o, refusal := new(server).check([]byte(anOrder + segment + "\r")); refusal == nil {
