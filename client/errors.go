@@ -50,6 +50,9 @@ var (
 	ErrClosed = errors.New("the client is closed")
 )
 
+// errNotSettled keeps an unknown outcome from being retryable.
+var errNotSettled = errors.New("an entry could not be settled")
+
 // ErrAlreadyApplied is never returned.
 //
 // Deprecated: a used sequence number does not show that an entry is in the log. See [ErrUntraceable].
@@ -63,7 +66,7 @@ func Retryable(err error) bool {
 // final reports whether asking another node is of no use.
 func final(err error) bool {
 	_, gone := errors.AsType[*GoneError](err)
-	return gone || isAny(err, ErrInvalid, ErrConflict, ErrUnlinked, ErrUntraceable, ErrConditionFailed, ErrExpired, ErrDenied, ErrForked, ErrNewEra, ErrEvidence)
+	return gone || isAny(err, ErrInvalid, ErrConflict, ErrUnlinked, ErrUntraceable, ErrConditionFailed, ErrExpired, ErrDenied, ErrForked, ErrNewEra, ErrEvidence, errNotSettled)
 }
 
 func isAny(err error, targets ...error) bool {

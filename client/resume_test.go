@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
 
@@ -75,4 +76,24 @@ func TestResumeAfterAGapDoesNotSayToTryAgain(t *testing.T) {
 	if err := w.Resume(deadline(t), nil); err == nil || client.Retryable(err) {
 		t.Errorf("Resume ended in %v, and would do so for ever", err)
 	}
+}
+
+// A caller that took such an error to mean that its order took no position would order it again.
+func TestResumeThatCannotSettleAnEntrySaysThatItsOutcomeIsUnknown(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 1)
+	c := f.dial(client.Options{})
+	w := resume(t, c, "w", 1)
+	f.do(func() {
+		f.nodes[0].onAnswer = func(r *api.AppendStreamResponse) error {
+			r.Refusals = []*api.Refusal{refusal(r.GetAcknowledgements()[0].GetIndexes()[0], api.Reason_REASON_UNTRACEABLE)}
+			r.Acknowledgements = nil
+			return nil
+		}
+	})
+	f.orderUnheard(w)
+	f.do(func() { f.stalled = false })
+	wantError(t, w.Resume(deadline(t), nil), client.ErrUntraceable, true, false)
+	check(t, c.Close())
+	wantError(t, w.Resume(deadline(t), nil), client.ErrUntraceable, true, false)
 }

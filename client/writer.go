@@ -229,10 +229,28 @@ func (w *Writer) Flush(ctx context.Context) error {
 //
 // If Resume fails with a retryable error, call it again. If an entry that it settles took no position, it fails with
 // an error that is not retryable, such as [ErrConditionFailed]. To go on with the writer after that, call it again too.
+// While an entry may still be in the log, the error is also [ErrOutcomeUnknown], retryable or not.
 func (w *Writer) Resume(ctx context.Context, done func(*ledger.Receipt, error)) error {
 	if done == nil {
 		done = func(*ledger.Receipt, error) {}
 	}
+	err := w.resume(ctx, done)
+	if err == nil || errors.Is(err, ErrOutcomeUnknown) || !w.hasUnknown() {
+		return err
+	}
+	if !Retryable(err) && !errors.Is(err, context.Canceled) {
+		err = fmt.Errorf("%w: %w", errNotSettled, err)
+	}
+	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+}
+
+func (w *Writer) hasUnknown() bool {
+	w.client.appender.mu.Lock()
+	defer w.client.appender.mu.Unlock()
+	return len(w.unknown) > 0
+}
+
+func (w *Writer) resume(ctx context.Context, done func(*ledger.Receipt, error)) error {
 	err := w.Flush(ctx)
 	if err != nil && !errors.As(err, new(stopError)) {
 		return err

@@ -278,7 +278,7 @@ func TestRefusals(t *testing.T) {
 	wantError(t, send(t, w, "a")()[0].err, client.ErrUntraceable, true, false)
 	_, err = w.Append(deadline(t), "", []byte("b"))
 	wantError(t, err, client.ErrUntraceable, false, false)
-	wantError(t, w.Resume(deadline(t), nil), client.ErrUntraceable, false, false)
+	wantError(t, w.Resume(deadline(t), nil), client.ErrUntraceable, true, false)
 	w = resume(t, c, "w", 3)
 	refuseOnce(api.Reason_REASON_EXPIRED)
 	wantError(t, send(t, w, "c")()[0].err, client.ErrExpired, false, false)

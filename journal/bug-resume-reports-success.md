@@ -11,3 +11,6 @@ The same holds for an entry that was never sent, and for one that is refused bet
 **Tests.** In `client`: `TestResumeGivesTheResultOfAnEntryWhoseContextEnded`, `TestResumeAfterAGapDoesNotSayToTryAgain` and `TestNoEntryThatAddedNothingPassesForSettled`.
 
 **Cost.** A writer whose caller never calls `Resume` keeps up to 64 MiB of such results. Beyond that it drops the oldest, and `Resume` says that their outcome is unknown.
+
+An independent check found that a `Resume` which could not settle an entry, as after `ErrUntraceable`, failed just as if the entry had taken no position.
+Its error is now `ErrOutcomeUnknown` too: `TestResumeThatCannotSettleAnEntrySaysThatItsOutcomeIsUnknown`. One line of an older test required the opposite, and now requires this.
