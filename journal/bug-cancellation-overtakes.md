@@ -9,3 +9,8 @@ Hanging up only if more bytes had already come was not enough: the next frame ma
 
 **Cost.** A sender that goes on after an `AR` must connect again. A patient whose message is given up gets no later one at that listener until
 a person acts on the alert. Other patients go on, and the held messages do not count towards the 1,024 that slow delivery.
+
+**Still open.** A sender that connects again and begins with its later message, against the guide, still gets the cancellation in ahead of the order:
+`TestKnownBugACancellationOvertakesItsOrderOnANewConnection` in `cmd/kestrel`. Two cures were reasoned about, and not built. Holding the patient until the order is sent again would
+block every later order and cancellation if the engine has dropped it. Having the bridge append the order itself could do so hours after it was given by other means.
+Neither would outlive a restart or reach a second bridge, since with no quorum nothing records the order.
