@@ -118,6 +118,24 @@ func (l *Lineage) Overrider(block *Header) *Recovery {
 	return nil
 }
 
+// Heir returns the recovery by which the log left an era, or nil if no later era is known. A block of that era is in the log
+// only if that recovery's base descends from it. [Lineage.Overrider] cannot show as much: the shorter branch of a fork within
+// one round lies below the base, and only hashes tell it from the log. If the lineage lacks a recovery on the way, the next stands in.
+func (l *Lineage) Heir(era uint64) *Recovery {
+	latest := l.Latest()
+	if latest <= era {
+		return nil
+	}
+	for r := l.Recovery(latest); ; {
+		from := r.Base.Round.Generation.Era()
+		earlier := l.Recovery(from)
+		if from <= era || earlier == nil {
+			return r
+		}
+		r = earlier
+	}
+}
+
 // baseOf returns the header of a recovery's base, if the line of the highest charter passes through it.
 func (l *Lineage) baseOf(r *Recovery) *Header {
 	top := l.Highest()

@@ -154,6 +154,7 @@ func (r *archiveRead) done() bool { return r.limit > 0 && r.shown == r.limit }
 func (r *archiveRead) findTop(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
+	r.reader.KeepToEras()
 	if _, err := r.reader.FindEras(ctx); err != nil {
 		return err
 	}

@@ -38,6 +38,7 @@ type Reader struct {
 	lineage   *ledger.Lineage
 	downloads *semaphore.Weighted
 	cache     cache
+	eras      *Linker // see KeepToEras
 }
 
 // NewReader returns a reader that adds to the lineage the charters that it needs from the archive.
@@ -129,10 +130,11 @@ func (r *Reader) Get(ctx context.Context, n Name, depth Depth) (*Segment, error)
 func (r *Reader) accept(ctx context.Context, p *Segment) error {
 	if recovery := r.lineage.Overrider(&p.Proposal(p.Name.High).Header); recovery != nil {
 		return damaged(Evidence, p.Name, fmt.Errorf("era %d has given it up", recovery.Era()))
-	} else if r.Accept != nil {
-		return r.Accept(ctx, p)
 	}
-	return nil
+	if err := r.checkEra(ctx, p); err != nil || r.Accept == nil {
+		return err
+	}
+	return r.Accept(ctx, p)
 }
 
 // Proposals returns the proposal at heights[0] that has the given hash, and then those at as many of the

@@ -23,6 +23,7 @@ func openArchive(ctx context.Context, address string, lineage *ledger.Lineage) (
 		return nil, err
 	}
 	reader := archive.NewReader(a, lineage)
+	reader.KeepToEras()
 	_, err = reader.FindEras(ctx)
 	return &archived{reader}, err
 }
