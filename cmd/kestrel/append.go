@@ -67,7 +67,7 @@ position H. Otherwise the command names the entry that won, sends no more lines,
 	cmd.Flags().Uint64Var(&first, "first-seq", 1, "the sequence number of the first line")
 	cmd.Flags().StringVar(&link, "link", "", "append only behind the entries that `LINK` stands for: those before --first-seq")
 	cmd.Flags().StringVar(&a.receipts, "receipts", "",
-		"save each receipt, with its lineage, as `DIR`/POSITION.json, and a refusal as DIR/refused-WRITER-SEQUENCE.json")
+		"save each receipt, with its lineage, as `DIR`/POSITION.json, and a refusal as DIR/refused-WRITER-SEQUENCE.json; another file of that name is renamed")
 	return withClient(cmd, func(c *client.Client, _ []string) error { return a.run(cmd, c) })
 }
 
@@ -83,7 +83,8 @@ type appending struct {
 	out    *promptWriter
 	json   bool
 
-	failure error // of the first line that failed
+	failure    error // of the first line that failed
+	unreported bool  // the failure is this command's own: that line is in the log, and so may later ones be
 }
 
 func (a *appending) readLink(text string) error {
@@ -120,7 +121,7 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 	a.client = c
 	a.out = newPromptWriter(cmd.OutOrStdout())
 	a.json = cli.JSON(cmd)
-	before := a.at.Sequence
+	start := a.at
 	done := func(receipt *ledger.Receipt, err error) {
 		a.onResult(receipt, err)
 		if a.failure != nil {
@@ -144,9 +145,14 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 		err = context.Cause(ctx)
 	}
 	_ = c.Close() // after this, done has been called for the last time
-	if client.Retryable(a.failure) && !errors.Is(a.failure, client.ErrGap) {
+	if flushed := a.out.Flush(); flushed != nil && (a.failure == nil || a.unreported) {
+		a.failure = cmp.Or(a.failure, flushed)
+		a.unreported = true
+		a.at = start // which positions were printed is not known
+	}
+	if a.unreported || errors.Is(a.failure, client.ErrEvidence) || client.Retryable(a.failure) && !errors.Is(a.failure, client.ErrGap) {
 		a.failure = fmt.Errorf("%w\nTo go on safely, send line %d and those after it with: %s",
-			a.failure, a.at.Sequence-before+1, a.resumeFlags(writer.ID()))
+			a.failure, a.at.Sequence-start.Sequence+1, a.resumeFlags(writer.ID()))
 	}
 	if refused, ok := errors.AsType[*client.ConditionError](a.failure); ok {
 		a.failure = errors.Join(a.failure, a.recordRefusal(refused))
@@ -167,8 +173,13 @@ func (a *appending) onResult(receipt *ledger.Receipt, err error) {
 	case err != nil:
 		a.failure = err
 	default:
+		before := a.at
 		a.at = a.at.After(&receipt.Entry)
 		a.failure = a.record(receipt)
+		if a.failure != nil {
+			a.at = before
+			a.unreported = true
+		}
 	}
 }
 
@@ -212,18 +223,6 @@ func (a *appending) recordRefusal(refused *client.ConditionError) error {
 		Writer   string           `json:"writer"`
 		client.Bookmark
 	}{refused.Refusal.Reason.String(), conflict, entry.Writer, a.at.After(entry)}), a.out.Flush())
-}
-
-func saveReceipt(dir string, receipt *ledger.Receipt) error {
-	return saveDocument(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), receipt)
-}
-
-func saveDocument(path string, document any) error {
-	data, err := json.Marshal(document)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(data, '\n'), 0o600)
 }
 
 // eachLine keeps every byte of a line but the newline, even a carriage return.

@@ -1,11 +1,19 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
 
@@ -35,4 +43,71 @@ func TestAnArchiveNeverGivesTheBranchThatARecoveryAbandoned(t *testing.T) {
 		read("--from", "1", "--limit", "1").exits(cli.ExitDone).prints("warfarin 05 mg\n")
 		read().exits(cli.ExitDone).prints("admit\nwarfarin 05 mg\nlater\nlater\nlater\nlater\nnew era\n")
 	}
+}
+
+func TestVerifySaysThatAReceiptStandsOnlyWithADescentFromTheRecovery(t *testing.T) {
+	l, abandoned := ledgertest.RecoveredFork(true)
+	dir := t.TempDir()
+	genesis := saveJSON(t, dir+"/genesis.json", l.Genesis)
+	kept, lost := saveJSON(t, dir+"/kept.json", l.Receipt(1)), saveJSON(t, dir+"/lost.json", abandoned.Receipt(1))
+	older := l.Receipt(1)
+	older.Commit, older.Lineage = *l.Commit(3, 3), abandoned.Receipt(1).Lineage
+	alone := saveJSON(t, dir+"/alone.json", older)
+
+	later, evidence, file := saveJSON(t, dir+"/later.json", l.Receipt(6)), dir+"/all.evidence", dir+"/recovery-1"
+	check(t, os.WriteFile(evidence, audit.Exhibit(l.Lineage, l.Commit(1, 9)), 0o600))
+	plan := recovery.Plan{Recovery: chain.Recovery{Signed: *l.Lineage.Recovery(1)}, Charters: older.Lineage, Spans: []ledger.Span{*l.Span(1, 7)}}
+	check(t, os.WriteFile(file, ledger.Marshal(&plan), 0o600))
+
+	for _, c := range []struct {
+		receipt, era, overridden string
+		code                     int
+	}{
+		{lost, evidence, "true", cli.ExitFailed}, {lost, file, "true", cli.ExitFailed}, {lost, later, "null", cli.ExitFailed},
+		{alone, evidence, "false", cli.ExitDone}, {alone, file, "false", cli.ExitDone}, {kept, later, "false", cli.ExitDone},
+	} {
+		o := kestrel(t, "", "verify", "--json", "--genesis", genesis, "--era", c.era, c.receipt)
+		if o.code != c.code || !strings.Contains(o.stdout, `"overridden":`+c.overridden) {
+			t.Errorf("%s with %s: exit code %d, and %s", filepath.Base(c.receipt), filepath.Base(c.era), o.code, o.stdout)
+		}
+	}
+}
+
+func TestNoReceiptIsOverwrittenByAnother(t *testing.T) {
+	l, abandoned := ledgertest.RecoveredFork(false)
+	dir := t.TempDir()
+	for _, r := range []*ledger.Receipt{abandoned.Receipt(1), l.Receipt(1), l.Receipt(1)} {
+		check(t, saveReceipt(dir, r))
+	}
+	paths, err := filepath.Glob(dir + "/*.json")
+	check(t, err)
+	payloads := map[bool]string{}
+	for _, path := range paths {
+		var r ledger.Receipt
+		data, err := os.ReadFile(path)
+		check(t, errors.Join(err, json.Unmarshal(data, &r)))
+		payloads[filepath.Base(path) == "1.json"] = string(r.Entry.Payload)
+	}
+	if len(paths) != 2 || payloads[true] != "warfarin 05 mg" || payloads[false] != "warfarin 50 mg" {
+		t.Errorf("the folder has %v, with %v", paths, payloads)
+	}
+}
+
+func TestOrphansPassesOverASavedRefusal(t *testing.T) {
+	l, _ := ledgertest.RecoveredFork(false)
+	dir := t.TempDir()
+	saveJSON(t, dir+"/refused-writer-2.json", &ledger.Refusal{Reason: ledger.Conflict, Listing: *l.Receipt(1)})
+	check(t, addReceipt(nil, dir+"/refused-writer-2.json"))
+}
+
+func TestAppendSaysHowToGoOnIfAReceiptCannotBeSaved(t *testing.T) {
+	t.Parallel()
+	c, dir := startCluster(t, 3, 0), t.TempDir()
+	check(t, os.Mkdir(dir+"/2.json", 0o700))
+	o := c.run(numbered("order %d", 0, 20), "append --receipts "+dir).exits(cli.ExitFailed, "send line 3 and those after it with: --writer")
+	o.prints("0\n1\n")
+	_, flags, _ := strings.Cut(o.stderr, "after it with: ")
+	flags, _, _ = strings.Cut(flags, "\n")
+	c.run(numbered("order %d", 2, 20), "append "+flags).exits(cli.ExitDone).prints(numbered("%d", 2, 20))
+	c.run("", "read --fresh --raw").exits(cli.ExitDone).prints(numbered("order %d", 0, 20))
 }

@@ -79,6 +79,9 @@ func addOrphans(orphans *recovery.Orphans, source string) error {
 func addReceipt(orphans *recovery.Orphans, path string) error {
 	var receipt ledger.Receipt
 	data, err := os.ReadFile(path)
+	if formatOf(data) == ledger.RefusalFormat { // its entry took no position, so none was lost
+		return nil
+	}
 	if err = cmp.Or(err, json.Unmarshal(data, &receipt)); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
 
@@ -28,7 +26,7 @@ func verifyCommand() *cobra.Command {
 		RunE:    func(cmd *cobra.Command, args []string) error { return verify(cmd, genesis, args[0], later) },
 	}
 	cmd.Flags().StringVar(&genesis, "genesis", "", "the log's genesis `FILE`")
-	cmd.Flags().StringSliceVar(&later, "era", nil, "a recovery's `FILE`, or a receipt or evidence from after it: say if that era overrode the receipt")
+	cmd.Flags().StringSliceVar(&later, "era", nil, "a recovery's `FILE`, or a receipt or evidence from after it: say if that era overrode the receipt, or that these files cannot tell")
 	cli.Require(cmd, "genesis")
 	return cmd
 }
@@ -43,8 +41,9 @@ func verify(cmd *cobra.Command, genesisPath, path string, later []string) error 
 		return cli.Exit(cli.ExitUsage, err)
 	}
 	lineage := ledger.NewLineage(genesis)
+	known := eras{lineage, ledger.Headers{}}
 	for _, path := range later {
-		if err := learnEras(lineage, path); err != nil {
+		if err := known.learn(path); err != nil {
 			return cli.Usagef("%s shows no later era of this log: %v", path, err)
 		}
 	}
@@ -55,7 +54,7 @@ func verify(cmd *cobra.Command, genesisPath, path string, later []string) error 
 	case ledger.RefusalFormat:
 		check = verifyRefusal
 	}
-	if err := check(cmd, lineage, data); errors.Is(err, errOverridden) {
+	if err := check(cmd, known, data); errors.Is(err, errOverridden) || errors.Is(err, errUndecided) {
 		return err
 	} else if err != nil {
 		_ = cli.Print(cmd, map[string]any{"valid": false, "reason": err.Error()}, "NOT VALID") // the exit code says it too
@@ -71,7 +70,8 @@ func formatOf(data []byte) string {
 	return file.Format
 }
 
-func verifyProof(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) error {
+func verifyProof(cmd *cobra.Command, known eras, data []byte) error {
+	lineage := known.lineage
 	var verdict ledger.Verdict
 	if err := json.Unmarshal(data, &verdict); err != nil {
 		return err
@@ -83,7 +83,8 @@ func verifyProof(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) error
 	return cli.Print(cmd, map[string]any{"valid": true, "named": named}, "Valid: in log %v,%s", lineage.ID(), describeFindings(named))
 }
 
-func verifyReceipt(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) error {
+func verifyReceipt(cmd *cobra.Command, known eras, data []byte) error {
+	lineage := known.lineage
 	var receipt ledger.Receipt
 	if err := json.Unmarshal(data, &receipt); err != nil {
 		return err
@@ -92,18 +93,16 @@ func verifyReceipt(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) err
 		return err
 	}
 	e := &receipt.Entry
-	if r := lineage.Overrider(&receipt.Commit.Proposals[0].Header); r != nil {
-		_ = cli.Print(cmd, map[string]any{"valid": true, "position": receipt.Position, "overridden": true, "era": r.Era(), "era_from_position": r.End},
-			"Valid, but OVERRIDDEN: log %v did put entry %d of writer %q at %q in position %d.\n"+
-				"The recovery key then began era %d from position %d, without that block. Its holder answers for the loss.",
-			lineage.ID(), e.Sequence, e.Writer, e.Origin, receipt.Position, r.Era(), r.End) // the exit code says it too
-		return errOverridden
+	did := fmt.Sprintf("log %v did put entry %d of writer %q at %q in position %d", lineage.ID(), e.Sequence, e.Writer, e.Origin, receipt.Position)
+	if err := known.requireKept(cmd, &receipt, map[string]any{"valid": true, "position": receipt.Position}, did); err != nil {
+		return err
 	}
 	return cli.Print(cmd, map[string]any{"valid": true, "position": receipt.Position, "overridden": false},
 		"Valid: position %d of log %v holds entry %d of writer %q, from %q at %q.", receipt.Position, lineage.ID(), e.Sequence, e.Writer, e.System, e.Origin)
 }
 
-func verifyRefusal(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) error {
+func verifyRefusal(cmd *cobra.Command, known eras, data []byte) error {
+	lineage := known.lineage
 	var refusal ledger.Refusal
 	if err := json.Unmarshal(data, &refusal); err != nil {
 		return err
@@ -117,32 +116,10 @@ func verifyRefusal(cmd *cobra.Command, lineage *ledger.Lineage, data []byte) err
 	if winner, ok := refused.Winner(); ok {
 		result["conflict_position"] = winner
 	}
+	did := fmt.Sprintf("log %v did refuse entry %d of writer %q at %q", lineage.ID(), e.Sequence, e.Writer, e.Origin)
+	if err := known.requireKept(cmd, &refusal.Listing, result, did); err != nil {
+		return err
+	}
 	return cli.Print(cmd, result,
 		"Valid: log %v gave no position to entry %d of writer %q, from %q at %q: %v.", lineage.ID(), e.Sequence, e.Writer, e.System, e.Origin, refused)
-}
-
-var errOverridden = errors.New("a later era has overridden the receipt")
-
-// learnEras adds to the lineage the recoveries in a recovery's file, a receipt or an evidence bundle.
-func learnEras(lineage *ledger.Lineage, path string) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	var plan recovery.Plan
-	var receipt ledger.Receipt
-	switch {
-	case bytes.HasPrefix(data, []byte(audit.BundleMarker)):
-		_, err = audit.ReadBundle(bytes.NewReader(data), func(r audit.Record) {
-			if r.Charter != nil {
-				_ = lineage.Add(r.Charter) // a bundle may hold anything
-			}
-		})
-		return err
-	case json.Unmarshal(data, &receipt) == nil:
-		return lineage.CheckReceipt(&receipt)
-	case ledger.Unmarshal(data, &plan) == nil:
-		return errors.Join(lineage.AddRecovery(&plan.Recovery.Signed), lineage.Add(plan.Charters...))
-	}
-	return errors.New("it is no recovery, receipt or evidence bundle")
 }

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
+)
+
+// maxSaveAttempts bounds how often other commands may take a name first.
+const maxSaveAttempts = 8
+
+func saveReceipt(dir string, receipt *ledger.Receipt) error {
+	return saveDocument(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), receipt)
+}
+
+// saveDocument syncs a document to NAME.json. It renames any other of that name to NAME.HASH.json: after
+// a recovery or a fork, one position has two receipts, and the old one may be the only record of a lost order.
+func saveDocument(path string, document any) error {
+	data, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	data = append(data, '\n')
+	for range maxSaveAttempts {
+		err = writeNew(path, data)
+		if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		old, failed := os.ReadFile(path)
+		if failed == nil && bytes.Equal(old, data) {
+			return nil
+		} else if failed == nil {
+			id := sha256.Sum256(old)
+			failed = os.Rename(path, fmt.Sprintf("%s.%x.json", strings.TrimSuffix(path, ".json"), id[:16]))
+		}
+		if failed != nil && !errors.Is(failed, fs.ErrNotExist) {
+			return failed
+		}
+	}
+	return err
+}
+
+// writeNew syncs a file that must not exist yet, and its name. If that fails, it leaves no part of the file.
+func writeNew(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return vfs.OS{}.SyncDir(filepath.Dir(path))
+}
