@@ -109,7 +109,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 	c.running.Go(c.verifier.fetcher.run)
 	c.verifier.nodes = c.nodes
 	c.close = sync.OnceValue(c.shutDown)
-	if err := cmp.Or(c.discover(ctx), c.verifier.followEras()); err != nil {
+	if err := cmp.Or(c.discover(ctx), c.verifier.leaveEra()); err != nil {
 		c.hangUp()
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (v *verifier) ask(ctx context.Context, from link, q kept.Question) (*ledger
 	if err != nil {
 		return nil, callError(err)
 	} else if len(res.GetExhibit()) > 0 {
-		return nil, v.judge(res.GetExhibit(), seen.Commits)
+		return nil, v.judge(ctx, from, res.GetExhibit(), seen.Commits)
 	}
 	commit := new(ledger.Commit)
 	if err := ledger.Unmarshal(res.GetCommit(), commit); err != nil {

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/ledger"
 )
@@ -14,18 +17,24 @@ var ErrNewEra = errors.New("the log has begun a new era")
 // An EraError is [ErrNewEra] with its particulars. A client that has used an earlier era ends all its appends and reads
 // with one. Find out which of your entries from that position on are in the log, and then dial again.
 type EraError struct {
-	Era  uint64
-	From ledger.Position // whatever the earlier era had from here on is given up
+	Era uint64
+	// From is where the loss may begin: what this client verified before it is still in the log. It is 0 if the client cannot tell.
+	From ledger.Position
 	// Lost says that this client, or an earlier one with its profile, verified blocks that are given up.
 	Lost bool
 	// File is where the commits of those blocks were saved, in [Profile.KeptDir], or empty.
 	File string
+
+	unsure bool // From is 0 because the client cannot tell
 }
 
 func (e *EraError) Unwrap() error { return ErrNewEra }
 
 func (e *EraError) Error() string {
 	text := fmt.Sprintf("%v: era %d goes on from position %d, and entries that were acknowledged at or after it may be lost", ErrNewEra, e.Era, e.From)
+	if e.unsure {
+		text = fmt.Sprintf("%v: era %d has begun, and this client cannot tell from which position acknowledged entries may be lost", ErrNewEra, e.Era)
+	}
 	if e.Lost {
 		text += "; this client had verified blocks that are given up"
 	}
@@ -53,16 +62,65 @@ func (v *verifier) ended() error {
 	return nil
 }
 
-// followEras leaves an old era, once the lineage has a later one's recovery. If that recovery
-// followed a fork and gave up what the client holds, the comparison of commits reports it instead.
-func (v *verifier) followEras() error {
+// proveKept requires that the latest era descend from each block of an earlier one.
+func (v *verifier) proveKept(ctx context.Context, from link, blocks ...*ledger.Header) error {
+	judge := func(head *ledger.Commit) error { return v.judgeCommit(ctx, from, head) }
+	return v.earlier.Prove(ctx, v.lineage, kept.Prover{LogClient: from, Judge: judge}, blocks...)
+}
+
+// followEras is leaveEra, once a node has shown whether the new era kept what this client has verified.
+// That the client's head is below the recovery's base does not show it.
+func (v *verifier) followEras(ctx context.Context, from link) error {
 	latest := v.lineage.Latest()
 	v.mu.Lock()
+	head := v.headCommit
+	leaving := v.used && latest > v.era
+	v.mu.Unlock()
+	if !leaving || head == nil {
+		return v.leaveEra()
+	}
+	err := v.proveKept(ctx, from, &head.Proposals[0].Header)
+	if shown, ok := errors.AsType[*kept.ExhibitError](err); ok {
+		theirs, bad := audit.ReadExhibit(v.lineage, shown.Exhibit)
+		err = cmp.Or(bad, v.findAbandoned(ctx, from, []*ledger.Commit{head}, theirs), err)
+	}
+	if err != nil && !v.isOverridden(head) { // the answer may have brought a recovery that settles it
+		return err
+	}
+	return v.leaveEra()
+}
+
+// findAbandoned returns a [*ForkError] if the node proves that the log kept a rival of one of our commits of an earlier era.
+// Only a descent tells which of the two was kept: anyone can show the other.
+func (v *verifier) findAbandoned(ctx context.Context, from link, ours, theirs []*ledger.Commit) error {
+	for _, their := range theirs {
+		for _, our := range ours {
+			rival := &their.Proposals[0].Header
+			if audit.Era(our) >= v.lineage.Latest() || v.isOverridden(our) || v.isOverridden(their) || !v.lineage.Diverge(&our.Proposals[0].Header, rival) {
+				continue
+			}
+			if v.proveKept(ctx, from, rival) == nil && !v.isOverridden(our) && !v.isOverridden(their) {
+				return v.forked(&audit.Conflict{our, their}, true)
+			}
+		}
+	}
+	return nil
+}
+
+// leaveEra leaves an old era, once the lineage has a later one's recovery. If that recovery
+// followed a fork and gave up what the client holds, the comparison of commits reports it instead.
+func (v *verifier) leaveEra() error {
+	recoveries := v.lineage.Recoveries()
+	v.mu.Lock()
 	defer v.mu.Unlock()
-	if latest == v.era {
+	if len(recoveries) == v.recoveries {
 		return v.ended()
 	}
-	e := &EraError{Era: latest, From: v.lineage.Recovery(latest).End}
+	latest := recoveries[len(recoveries)-1]
+	e := &EraError{Era: latest.Era(), From: latest.End}
+	if heir := v.lineage.Heir(v.era); heir != nil && v.used {
+		e.From = min(e.From, heir.End)
+	}
 	records := v.kept.All()
 	for _, record := range records {
 		switch r := v.overrider(record.Commit); {
@@ -70,19 +128,22 @@ func (v *verifier) followEras() error {
 		case len(r.Proof) > 0:
 			return nil
 		default:
-			e.From = min(e.From, r.End)
+			from, sure := v.lineage.LostFrom(&record.Commit.Proposals[len(record.Commit.Proposals)-1].Header)
+			e.From = min(e.From, from)
+			e.unsure = e.unsure || !sure
 			e.Lost = true
 		}
 	}
 	if e.Lost {
-		e.File, _ = v.folder.Save(fmt.Sprintf("before-era-%d", latest), kept.Bundle(records)) // the caller sees that there is no file
+		e.File, _ = v.folder.Save(fmt.Sprintf("before-era-%d", e.Era), kept.Bundle(records)) // the caller sees that there is no file
 		v.kept.Forget(v.isOverridden)
 		v.overridden = e
 	}
-	v.era = latest
-	if v.used || e.Lost && v.head.Height > 0 { // the second is [Options.Seen], which asks for the same log
+	if v.used && e.Era > v.era || e.Lost && v.given { // the second asks for the same log
 		v.newEra.CompareAndSwap(nil, e)
 	}
+	v.era = e.Era
+	v.recoveries = len(recoveries)
 	return v.ended()
 }
 

@@ -64,23 +64,27 @@ var errStale = errors.New("it is on a branch that a recovery has given up")
 
 // judge returns the error for an exhibit that a node sent in place of its head. If the exhibit
 // does not prove a fork, the error only moves the client on to another node.
-func (v *verifier) judge(exhibit []byte, ours []*ledger.Commit) error {
+func (v *verifier) judge(ctx context.Context, from link, exhibit []byte, ours []*ledger.Commit) error {
 	theirs, err := audit.ReadExhibit(v.lineage, exhibit)
 	if err != nil {
 		return fmt.Errorf("it sent a bad proof: %w", err)
 	}
-	if err := v.followEras(); err != nil {
+	v.kept.Teach(v.lineage)
+	if err := v.findAbandoned(ctx, from, ours, theirs); err != nil {
+		return err
+	}
+	if err := v.followEras(ctx, from); err != nil {
 		return err
 	}
 	ours = slices.DeleteFunc(slices.Clone(ours), v.isForgotten)
-	v.kept.Teach(v.lineage)
 	era := audit.Era(ours...)
 	conflict := cmp.Or(audit.FindConflict(v.lineage, ours, theirs, era), audit.FindConflict(v.lineage, theirs, theirs, era))
-	if conflict == nil {
+	overridden := slices.ContainsFunc(ours, v.isOverridden)
+	if conflict == nil || conflict.Era() < v.lineage.Latest() && !overridden { // the second may be of a branch that the client never saw
 		return errStale
 	}
 	// A node that was left halted shows the fork, and knows nothing of the recovery.
-	return v.forked(conflict, audit.Era(theirs...) > conflict.Era() || slices.ContainsFunc(ours, v.isOverridden))
+	return v.forked(conflict, audit.Era(theirs...) > conflict.Era() || overridden)
 }
 
 // forked returns the client's one ForkError, once its evidence is kept and the cluster told.
@@ -159,6 +163,7 @@ func (v *verifier) startFrom(bundle io.Reader) error {
 		return fmt.Errorf("%w: the earlier evidence is damaged, or of another log: %w", ErrInvalid, err)
 	}
 	v.kept.Insist(highest)
+	v.given = true
 	v.headCommit = kept.Last(highest)
 	v.head = v.headCommit.Proposals[0].Header
 	return nil

@@ -165,6 +165,9 @@ func (v *verifier) lookupPage(ctx context.Context, n *node, wanted pageRequest, 
 	if next := h.AsOf.Position; next <= from || next > asOf.Position || h.CompleteFrom < from || h.CompleteFrom > next {
 		return nil, errors.New("it answered for other positions than were asked for")
 	}
+	if err := v.proveKept(ctx, n.link(), lastBlocks(res.GetSelections(), v.lineage.Latest())...); err != nil { // at once, and not one by one
+		return nil, err
+	}
 	asked := pageRequest{from: h.CompleteFrom, stop: h.AsOf.Position, origin: wanted.origin, key: wanted.key}
 	for _, selection := range res.GetSelections() {
 		p, err := v.checkPage(ctx, n.link(), asked, &api.ReadResponse{Selection: selection})
@@ -177,6 +180,17 @@ func (v *verifier) lookupPage(ctx context.Context, n *node, wanted pageRequest, 
 		asked.from = p.entries[len(p.entries)-1].Position + 1
 	}
 	return h, nil
+}
+
+// lastBlocks returns the last block of each selection, unverified. It returns none while the log has only one era.
+func lastBlocks(selections []*api.Selection, era uint64) (blocks []*ledger.Header) {
+	for _, s := range selections {
+		var c ledger.Commit
+		if era > 0 && ledger.Unmarshal(s.GetCommit(), &c) == nil && len(c.Proposals) > 0 {
+			blocks = append(blocks, &c.Proposals[len(c.Proposals)-1].Header)
+		}
+	}
+	return blocks
 }
 
 // Update reads a key's history, has decide choose a payload, and appends that only if the key is still unchanged.

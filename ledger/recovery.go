@@ -136,6 +136,20 @@ func (l *Lineage) Heir(era uint64) *Recovery {
 	}
 }
 
+// LostFrom returns the position from which the branch of an overridden block is given up. It returns 0 and false if that
+// may be anywhere: the block is of another branch than the base, or the lineage lacks the recovery that ended the block's era.
+func (l *Lineage) LostFrom(block *Header) (_ Position, sure bool) {
+	era := block.Round.Generation.Era()
+	r, heir := l.Overrider(block), l.Heir(era)
+	if r == nil || heir == nil || heir.Base.Round.Generation.Era() > era || len(r.Proof) > 0 || block.Height <= r.Base.Height {
+		return 0, false
+	}
+	if base := l.baseOf(r); base != nil && l.Diverge(block, base) {
+		return 0, false
+	}
+	return min(r.End, heir.End), true
+}
+
 // baseOf returns the header of a recovery's base, if the line of the highest charter passes through it.
 func (l *Lineage) baseOf(r *Recovery) *Header {
 	top := l.Highest()

@@ -27,7 +27,7 @@ func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRespo
 		if err != nil {
 			return err
 		}
-		whole = s.addDescent(ctx, req, res, commit, seen)
+		whole = s.addDescent(ctx, req, res, commit, seen) || s.addOldDescent(ctx, res, commit, seen)
 		if isFresh(req) || req.Confirm == api.Confirm_CONFIRM_SOON { // it may only now have reached their heights
 			if exhibit := s.compare(seen); exhibit != nil {
 				res = &api.HeadResponse{Exhibit: exhibit}
@@ -100,6 +100,37 @@ func (s *server) addDescent(ctx context.Context, req *api.HeadRequest, res *api.
 		res.Descent = append(res.Descent, ledger.Marshal(h))
 	}
 	return whole
+}
+
+// maxOldHeaders bounds the headers that one answer takes from other nodes or the archive. The caller asks again about the rest.
+const maxOldHeaders = 256
+
+// addOldDescent links the commit to blocks that are all of earlier eras, by headers that this disk lacks.
+// After a restore, the archive alone may have them. It reports whether it has reached any of the blocks.
+func (s *server) addOldDescent(ctx context.Context, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) (reached bool) {
+	from := commit.Certificate.Tip.Height
+	var heights []ledger.Height
+	for i := range seen {
+		if seen[i].Height == 0 || seen[i].Height > from || seen[i].Round.Generation.Era() >= s.lineage.Latest() {
+			return false
+		}
+		heights = append(heights, seen[i].Height)
+	}
+	slices.Sort(heights)
+	added := 0
+	for i := len(heights) - 1; i >= 0 && added < maxOldHeaders; i-- {
+		for _, height := range ledger.Descent(from, heights[i]) {
+			h, err := s.blocks.Header(ctx, height)
+			if err != nil {
+				return reached
+			}
+			res.Descent = append(res.Descent, ledger.Marshal(h))
+			added++
+		}
+		from = heights[i]
+		reached = true
+	}
+	return reached
 }
 
 func decodeSeen(seen [][]byte) ([]ledger.Header, error) {

@@ -31,7 +31,31 @@ func (s *server) keepFrom(ctx context.Context, from api.LogClient, commit *ledge
 	if err := s.fetchLineage(ctx, from, commit); err != nil {
 		return err
 	}
+	if err := s.proveKept(ctx, from, commit); err != nil {
+		return err
+	}
 	return s.keep(commit)
+}
+
+// proveKept requires that the latest era descend from each commit of an earlier one. Its sender must show that, unless this node's chain does.
+func (s *server) proveKept(ctx context.Context, from api.LogClient, commits ...*ledger.Commit) error {
+	var blocks []*ledger.Header
+	for _, c := range commits {
+		if len(c.Proposals) == 0 {
+			continue
+		}
+		last := &c.Proposals[len(c.Proposals)-1].Header
+		if last.Round.Generation.Era() < s.lineage.Latest() && (s.gatewayOnly || !s.forkDetector.Holds(last)) {
+			blocks = append(blocks, last)
+		}
+	}
+	judge := func(head *ledger.Commit) error {
+		if err := s.fetchLineage(ctx, from, head); err != nil {
+			return err
+		}
+		return s.lineage.JudgeCommit(head)
+	}
+	return s.earlier.Prove(ctx, s.lineage, kept.Prover{LogClient: from, Judge: judge}, blocks...)
 }
 
 // keep judges another node's commit, and holds it if it may be acted on. It waits for no write unless it finds a conflict.

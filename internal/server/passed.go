@@ -19,6 +19,9 @@ import (
 // keepAll keeps every commit in a response.
 func (s *server) keepAll(ctx context.Context, from api.LogClient, response any) error {
 	commits, err := commitsIn(response)
+	if err == nil && len(commits) > 1 {
+		err = s.proveKept(ctx, from, commits...) // at once, and not one by one
+	}
 	for i := 0; i < len(commits) && err == nil; i++ {
 		err = s.keepFrom(ctx, from, commits[i])
 	}

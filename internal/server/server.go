@@ -123,6 +123,7 @@ type server struct {
 	evidence     func(io.Writer) error
 	upstream     *upstream
 	kept         *kept.Set
+	earlier      kept.Ancestors
 	keptFolder   *kept.Folder
 	gatewayOnly  bool
 
