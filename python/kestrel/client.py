@@ -16,12 +16,13 @@ from .log import Log
 from .nodes import Nodes
 from .profile import Profile
 from .receipts import check_entry, check_listed, check_placement, is_valid, position_of
-from .structures import Charter, Commit, Entry, Mark, NoncePath, Placement, Receipt, Refusal, end_of, era_of
+from .structures import Charter, Commit, Entry, Header, Mark, NoncePath, Placement, Receipt, Refusal, end_of, era_of, tip_of
 
 TIMEOUT_SECONDS = 30  # for a whole call, over all the nodes that it tries
 QUIET_SECONDS = 5  # after which a follower asks a second node; longer than a node serves without a leader
 QUIET_PAUSE_SECONDS = 0.05
 PAGE_ENTRIES = 1024
+MAX_PROVED_BLOCKS = 16384
 NEW_LINK = "0" * 16
 
 History = namedtuple("History", "receipts as_of complete_from source")
@@ -40,6 +41,7 @@ class Client:
         self._nodes = Nodes(self._profile, self._prove_acceptors, trust_node)
         self._lineage = Lineage(Log(genesis))
         self._lineage_lock = threading.Lock()  # held to add to the lineage, or to go through it
+        self._kept = set()  # (era, hash) of earlier eras' blocks that that era is proved to descend from
 
     def __enter__(self):
         return self
@@ -107,14 +109,70 @@ class Client:
         """Yields the Receipt of every entry from a position on, in order and with no gap, for ever.
 
         It raises Unavailable if no node answers for timeout seconds. A quiet log is no error.
+        It raises NewEra if the log is recovered meanwhile, and where old history changes era.
         """
-        position, era = start, None
+        self._nodes.retry(self._head, timeout)
+        latest = self._lineage.latest_era
+        position, last = start, None
         while True:
-            for receipt in self._await_page(position, timeout):
-                if era not in (None, receipt.placement.pack.era):
-                    raise NewEra(position)
-                position, era = position + 1, receipt.placement.pack.era
+            page = self._await_page(position, timeout)
+            if self._lineage.latest_era > latest:
+                raise NewEra(self._kept_until(position, last, latest, timeout), self._lineage.latest_era)
+            for receipt in page:
+                block = receipt.commit.proposals[0].header
+                if last is not None and era_of(block.round) != era_of(last.round):
+                    raise NewEra(position, era_of(block.round))
+                position, last = position + 1, block
                 yield receipt
+
+    def _kept_until(self, position, last, era, timeout):
+        """Returns a position up to which a new era has what a follower of the given era has had, which ends in the block last.
+
+        That is 0 if it cannot tell, as after a fork.
+        """
+        with self._lineage_lock:
+            heir = self._lineage.heir(era)
+        if heir is None:
+            return 0
+        if last is None or last.height > heir.base.height:
+            return 0 if heir.proof else min(position, heir.end)
+
+        def attempt(node, seconds):
+            return node, self._is_kept(last, node, seconds)
+
+        first, kept = self._nodes.retry(attempt, timeout)
+        return position if kept or self._nodes.retry(attempt, timeout, avoid=first)[1] else 0
+
+    def _is_kept(self, block, node, seconds):
+        """Reports whether a block is of the latest era, or the node proves that that era descends from it.
+
+        A certificate does not show that: a recovery may have abandoned the block's branch.
+        """
+        wanted = tip_of(block).hash
+        if era_of(block.round) == self._lineage.latest_era or (self._lineage.latest_era, wanted) in self._kept:
+            return True
+        answer = self._nodes.call(node, "Head", {"seen": [base64.b64encode(block.write()).decode()]}, seconds)
+        if answer.get("exhibit"):
+            return False
+        commit = decode(Commit, json_base64(answer["commit"]))
+        self._check_certified(commit, node, seconds)
+        head, era = commit.proposals[-1].header, self._lineage.latest_era
+        require(era_of(head.round) == era, "its head is of an earlier era")
+        headers = [head, *(decode(Header, json_base64(text)) for text in answer["descent"])]
+        reached = {tip_of(head).hash}
+        for header in sorted(headers, key=lambda header: -header.height):
+            if tip_of(header).hash in reached:
+                reached |= {header.parent, header.skip}
+        if wanted in reached:
+            if len(self._kept) >= MAX_PROVED_BLOCKS:
+                self._kept.clear()
+            self._kept.add((era, wanted))
+        return wanted in reached
+
+    def _head(self, node, seconds):
+        """Learns the era of a node's last block."""
+        answer = self._nodes.call(node, "Head", {}, seconds)
+        self._check_commit(decode(Commit, json_base64(answer["commit"])), node, seconds)
 
     def export(self, receipt):
         """Returns a file that `kestrel verify` accepts, of a Receipt or a Refusal from this client."""
@@ -170,12 +228,16 @@ class Client:
             except TimeoutError:
                 return node, []
 
+        def look(node, seconds):
+            self._head(node, seconds)  # after a restore, the log may end below the position
+            return self._page(node, position, seconds)
+
         quiet, page = self._nodes.retry(wait, timeout)
         if page:
             return page
         # Either the log is quiet, or that node is paused, behind or holding entries back.
         time.sleep(QUIET_PAUSE_SECONDS)
-        page = self._nodes.retry(lambda node, s: self._page(node, position, s), timeout, avoid=quiet)
+        page = self._nodes.retry(look, timeout, avoid=quiet)
         if page:
             self._nodes.back_off(quiet, TimeoutError("another node had entries first"))
         return page
@@ -206,6 +268,12 @@ class Client:
         return receipts
 
     def _check_commit(self, commit, node, seconds):
+        """Checks that a commit is certified, and that no recovery that is known has given it up."""
+        self._check_certified(commit, node, seconds)
+        require(self._is_kept(commit.proposals[-1].header, node, seconds),
+                "a block of an earlier era is not proved to be on the branch that the recovery kept")
+
+    def _check_certified(self, commit, node, seconds):
         """Checks a commit, after fetching from its node the charters that the lineage lacks."""
         for header in (proposal.header for proposal in commit.proposals):
             if header.charter in self._lineage.charters:

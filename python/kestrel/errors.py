@@ -27,8 +27,8 @@ class ConditionFailed(Error):
 
 
 class NewEra(Error):
-    """The log was recovered. Entries that were delivered before this position may have been given up."""
+    """The log was recovered. Entries that were delivered at or after this position may have been given up: follow again from it."""
 
-    def __init__(self, position):
-        super().__init__(f"the entry at position {position} is of another era than the one before")
-        self.position = position
+    def __init__(self, position, era):
+        super().__init__(f"the log has begun era {era}: follow again from position {position}")
+        self.position, self.era = position, era

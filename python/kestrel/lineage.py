@@ -25,6 +25,8 @@ class Lineage:
         self.log = log
         self.charters = {}  # by hash
         self.roots = {0: log.genesis.root}  # by era
+        self.recoveries = {}  # by era
+        self.latest_era = 0
 
     def add(self, charter):
         """Adds a charter. If that is not valid, it raises Invalid and changes nothing."""
@@ -37,7 +39,18 @@ class Lineage:
         check_group(charter.acceptors, self.log.genesis.least_acceptors)
         root = self._check_anchor(charter, hash_) if charter.anchor else self._check_charter(charter)
         self.roots[era_of(charter.round)] = root
+        recovery = charter.anchor.recovery if charter.anchor else charter.recovery
+        if recovery is not None:
+            self.recoveries.setdefault(era_of(recovery), recovery)
+            self.latest_era = max(self.latest_era, era_of(recovery))
         self.charters[hash_] = charter
+
+    def heir(self, era):
+        """Returns the recovery by which the log left an earlier era, or None if the lineage lacks it."""
+        recovery = self.recoveries[self.latest_era]
+        while recovery is not None and era_of(recovery.base.round) > era:
+            recovery = self.recoveries.get(era_of(recovery.base.round))
+        return recovery
 
     def needed_by(self, commit):
         """Returns the charters that a verified commit needs, from an anchor or from genesis on."""
@@ -108,6 +121,8 @@ class Lineage:
         else:
             parent = self.check_sound(charter.base)
             since, earliest, debts = base.round, parent.matches.of, [booking_of(parent)]
+        require(recovery is not None or era_of(charter.round) == era_of(base.round),
+                "C2: it begins an era, and has no recovery")
         root = self._root_given(recovery, era_of(charter.round))
         if recovery is not None:
             require((recovery.base, recovery.end) == (tip_of(base), end_of(base)),
