@@ -141,14 +141,14 @@ func (l *Lineage) checkCharter(c *Charter) error {
 		}
 		first = c.Recovery.Matchmakers
 	}
-	if c.Round.Generation.Era() != c.Since().Generation.Era() {
-		return errors.New("it begins an era, and has no recovery of that era")
-	}
 	if err := l.CheckBooked(c.Booking(), &c.Matches, c.Vouches); err != nil {
 		return err
 	}
 	if err := l.checkLists(c, first); err != nil {
 		return err
+	}
+	if c.Round.Generation.Era() != c.Since().Generation.Era() {
+		return errors.New("it begins an era, and has no recovery of that era")
 	}
 	if err := l.checkSettled(c, base); err != nil {
 		return err

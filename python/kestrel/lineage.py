@@ -121,8 +121,6 @@ class Lineage:
         else:
             parent = self.check_sound(charter.base)
             since, earliest, debts = base.round, parent.matches.of, [booking_of(parent)]
-        require(recovery is not None or era_of(charter.round) == era_of(base.round),
-                "C2: it begins an era, and has no recovery")
         root = self._root_given(recovery, era_of(charter.round))
         if recovery is not None:
             require((recovery.base, recovery.end) == (tip_of(base), end_of(base)),
@@ -133,6 +131,8 @@ class Lineage:
             self.log.check_vouch(vouch, root)
             require(vouch.round == charter.round, "C3: a vouch is for another round")
         prior = debts + self._check_lists(charter, since, earliest)
+        require(recovery is not None or era_of(charter.round) == era_of(base.round),
+                "C2: it begins an era, and has no recovery")
         self._check_settling(charter, prior)
         check_enrolments(charter, root)
         check_nothing_needless(charter, prior)

@@ -143,28 +143,28 @@ class EraTest(unittest.TestCase):
 
     def test_a_follower_is_told_of_a_restore_that_took_the_log_below_it(self):
         cluster = Cluster(self.addCleanup)
-        with kestrel.Client(cluster.profile) as client:
-            writer = client.writer(timeout=HANG_SECONDS)
-            writer.append(b"kept", timeout=HANG_SECONDS)
-            cluster.run("read", "--fresh", "--node", "n3", "--timeout", "2m")
-            cluster.dev("stop", "n3")
-            writer.append(b"lost", timeout=HANG_SECONDS)
-            follower = client.follow(timeout=HANG_SECONDS)
-            take(follower, 2)
-            replayed = client._nodes.retry(lambda node, seconds: client._nodes.call(
-                node, "ReadPage", {"from": 1, "limit": 1, "follow": True, "spans": True, "selections": True}, seconds), HANG_SECONDS)
-            cluster.dev("down")
-            for name in ("n1", "n2", "n4", "n5"):
-                shutil.rmtree(cluster.dir / name / "data")
-            cluster.dev("restore")
-            cluster.dev("up")
+        client = self.enterContext(kestrel.Client(cluster.profile))
+        writer = client.writer(timeout=HANG_SECONDS)
+        writer.append(b"kept", timeout=HANG_SECONDS)
+        cluster.run("read", "--fresh", "--node", "n3", "--timeout", "2m")
+        cluster.dev("stop", "n3")
+        writer.append(b"lost", timeout=HANG_SECONDS)
+        follower = client.follow(timeout=HANG_SECONDS)
+        take(follower, 2)
+        replayed = client._nodes.retry(lambda node, seconds: client._nodes.call(
+            node, "ReadPage", {"from": 1, "limit": 1, "follow": True, "spans": True, "selections": True}, seconds), HANG_SECONDS)
+        cluster.dev("down")
+        for name in ("n1", "n2", "n4", "n5"):
+            shutil.rmtree(cluster.dir / name / "data")
+        cluster.dev("restore")
+        cluster.dev("up")
         with kestrel.Client(cluster.profile) as later:
             later.writer(timeout=HANG_SECONDS).append(b"new", timeout=HANG_SECONDS)
             lies = [replayed]
             intercept(later, "ReadPage", lambda answer, _: lies.pop() if lies else answer)
             self.assertEqual(next(later.follow(1, timeout=HANG_SECONDS)).entry.payload, b"new")
             later.writer(timeout=HANG_SECONDS).append(b"newer", timeout=HANG_SECONDS)
-        with client, self.assertRaises(kestrel.NewEra) as raised:
+        with self.assertRaises(kestrel.NewEra) as raised:
             next(follower)
         self.assertEqual((raised.exception.position, raised.exception.era), (1, 1))
 
