@@ -33,6 +33,8 @@ type Auditor struct {
 	statements []*statement
 	heard      map[ledger.Hash]*statement // by the hash of its encoding; nil for a forgery
 	rejected   int
+
+	given ledger.Verdict // unverified
 }
 
 // enrolled is a node's key under one root key.
@@ -54,6 +56,7 @@ func (b *block) tip() ledger.Tip { return ledger.Tip{Round: b.Round, Height: b.H
 type statement struct {
 	*ledger.Statement
 	vouches []ledger.Vouch // of the valid charters that hold it
+	used    bool           // a valid charter holds it
 }
 
 // New returns an auditor that adds valid charters to the lineage, and takes from
@@ -90,6 +93,9 @@ func (a *Auditor) AddReceipt(r *ledger.Receipt) {
 	}
 	a.AddCommit(&r.Commit)
 }
+
+// AddProofs adds proofs that someone else has made. Those that are valid are in the report.
+func (a *Auditor) AddProofs(proofs ledger.Verdict) { a.given = append(a.given, proofs...) }
 
 // AddCommit adds proposals and a certificate, which need not belong together.
 func (a *Auditor) AddCommit(c *ledger.Commit) {
@@ -154,9 +160,9 @@ func (a *Auditor) validate(c *ledger.Charter) {
 	}
 	for _, q := range c.Quorums() {
 		for i := range q.Statements {
-			if len(c.Vouches) > 0 { // remember who answers for the statement, if it proves false
-				s := a.hear(&q.Statements[i])
-				s.vouches = append(s.vouches, c.Vouches...)
+			if s := a.hear(&q.Statements[i]); s != nil { // an anchored charter's have not been verified
+				s.used = true
+				s.vouches = append(s.vouches, c.Vouches...) // they answer for the statement, if it proves false
 			}
 		}
 	}

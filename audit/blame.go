@@ -12,6 +12,7 @@ import (
 // that are worth trying: whether a pair is an offence is for package ledger to say.
 type inquiry struct {
 	*Auditor
+	trails
 	proofs  ledger.Verdict
 	charged map[charge]bool
 	forks   func() []*ledger.Fork
@@ -28,7 +29,8 @@ func (a *Auditor) blame() ledger.Verdict {
 	q := &inquiry{Auditor: a, charged: map[charge]bool{}, forks: sync.OnceValue(a.forks)}
 	q.doubleProposals()
 	q.doubleVotes()
-	for _, s := range a.statements {
+	statements := slices.DeleteFunc(slices.Clone(a.statements), q.namesNoOne)
+	for _, s := range statements {
 		if s.Kind == ledger.KindPromise {
 			q.hiddenVote(s)
 		}
@@ -36,9 +38,19 @@ func (a *Auditor) blame() ledger.Verdict {
 			q.brokenYield(s)
 		}
 	}
-	q.matchmakers()
+	q.matchmakers(statements)
 	q.lostState()
 	return q.proofs
+}
+
+// namesNoOne reports whether a statement is not worth comparing. Any key can sign without end, and so can a liar
+// that calls its statements recalled. Those name someone only through a vouch, which counts only in a charter.
+func (q *inquiry) namesNoOne(s *statement) bool {
+	isEnrolled := func(r *ledger.Recovery) bool {
+		_, ok := q.enrolments[enrolled{q.rootUnder(r), s.By.Node}]
+		return ok
+	}
+	return s.Recalled && !s.used || !slices.ContainsFunc(q.eras(), isEnrolled)
 }
 
 // try keeps the proof, if any, that two genuine statements make.
@@ -145,65 +157,98 @@ func certified(c *ledger.Certificate) ledger.Tip { return c.Tip }
 
 // hiddenVote looks for a vote of the promise's seat that the promise should have owned up to.
 func (q *inquiry) hiddenVote(promise *statement) {
-	for _, c := range between(q.certificates, certified, promise.Tip, promise.Round) {
-		for _, v := range c.Votes {
-			if v.By != promise.By {
-				continue
-			}
-			vote := &ledger.Statement{Kind: ledger.KindVote, By: v.By, Tip: c.Tip, Signature: v.Signature}
-			if q.verify(vote) {
-				q.try(&statement{Statement: vote}, promise)
-				return
+	if len(between(q.certificates, certified, promise.Tip, promise.Round)) == 0 {
+		return
+	}
+	if q.votes == nil {
+		q.votes = map[ledger.Seat]*trail[*ledger.Certificate]{}
+		for _, c := range q.certificates {
+			for _, v := range c.Votes {
+				extend(q.votes, v.By, c)
 			}
 		}
+	}
+	var vote *ledger.Statement
+	genuine := func(c *ledger.Certificate) bool {
+		return slices.ContainsFunc(c.Votes, func(v ledger.Vote) bool {
+			vote = &ledger.Statement{Kind: ledger.KindVote, By: v.By, Tip: c.Tip, Signature: v.Signature}
+			return v.By == promise.By && q.verify(vote)
+		})
+	}
+	if _, ok := q.votes[promise.By].first(certified, promise.Statement, genuine); ok {
+		q.try(&statement{Statement: vote}, promise)
 	}
 }
 
 // brokenYield looks for a proposal of the yield's seat that the yield should have owned up to.
 func (q *inquiry) brokenYield(yield *statement) {
-	for _, b := range between(q.blocks, (*block).tip, yield.Tip, yield.Round) {
-		if b.Round.Leader == yield.By && q.genuine(b) {
-			q.try(proposal(b), yield)
-			return
+	if len(between(q.blocks, (*block).tip, yield.Tip, yield.Round)) == 0 {
+		return
+	}
+	if q.proposals == nil {
+		q.proposals = map[ledger.Seat]*trail[*block]{}
+		for _, b := range q.blocks {
+			extend(q.proposals, b.Round.Leader, b)
 		}
 	}
+	if b, ok := q.proposals[yield.By].first((*block).tip, yield.Statement, q.genuine); ok {
+		q.try(proposal(b), yield)
+	}
+}
+
+// A tenure is what one seat has said as a matchmaker of one generation. However much a liar signs, few of its firm statements are compared.
+type tenure struct {
+	matches  []*statement // firm, in order of booking, and one for each
+	stops    []*statement // firm, and of two successors at most
+	recalled []*statement
 }
 
 // matchmakers looks for hidden rounds and double successions. It tries each match or stop against
 // the same seat's matches that it should list, and each stop against that seat's other stops.
-func (q *inquiry) matchmakers() {
-	// A tenure is one seat in one generation.
-	type tenure struct {
+func (q *inquiry) matchmakers(statements []*statement) {
+	type key struct {
 		ledger.Seat
 		ledger.Generation
 	}
-	matches := map[tenure][]*statement{}
-	stops := map[tenure][]*statement{}
-	for _, s := range q.statements {
-		if b := (tenure{s.By, s.Round.Generation}); s.Kind == ledger.KindMatch {
-			matches[b] = append(matches[b], s)
+	statements = slices.DeleteFunc(statements, func(s *statement) bool { return s.Kind != ledger.KindMatch && s.Kind != ledger.KindStop })
+	tenures := map[key]*tenure{}
+	for _, s := range statements {
+		k := key{s.By, s.Round.Generation}
+		if tenures[k] == nil {
+			tenures[k] = new(tenure)
+		}
+		switch t := tenures[k]; {
+		case s.Recalled:
+			t.recalled = append(t.recalled, s)
+		case s.Kind == ledger.KindMatch:
+			t.matches = append(t.matches, s)
+		case len(t.stops) == 0, len(t.stops) == 1 && t.stops[0].Group != s.Group:
+			t.stops = append(t.stops, s)
 		}
 	}
-	for _, list := range matches {
-		slices.SortStableFunc(list, func(x, y *statement) int { return x.Round.Compare(y.Round) })
+	booking := func(s *statement) ledger.Booking { return ledger.Booking{Round: s.Round, Acceptors: s.Group} }
+	for _, t := range tenures {
+		slices.SortStableFunc(t.matches, func(x, y *statement) int { return booking(x).Compare(booking(y)) })
+		t.matches = slices.CompactFunc(t.matches, func(x, y *statement) bool { return booking(x) == booking(y) })
 	}
-	for _, s := range q.statements {
-		if s.Kind != ledger.KindMatch && s.Kind != ledger.KindStop {
-			continue
+	for _, s := range statements {
+		t := tenures[key{s.By, s.Round.Generation}]
+		q.hiddenRound(s, t.matches)
+		for _, other := range slices.Concat(t.stops, t.recalled) {
+			q.try(other, s)
 		}
-		b := tenure{s.By, s.Round.Generation}
-		list := matches[b]
-		for _, match := range list[sort.Search(len(list), func(i int) bool { return !list[i].Round.Less(s.Floor) }):] {
-			if s.Kind == ledger.KindMatch && !match.Round.Less(s.Round) {
-				break
-			}
+	}
+}
+
+// hiddenRound tries s against the first of its seat's firm matches that it should list, and does not. Each before that is in its list.
+func (q *inquiry) hiddenRound(s *statement, matches []*statement) {
+	for _, match := range matches[sort.Search(len(matches), func(i int) bool { return !matches[i].Round.Less(s.Floor) }):] {
+		if s.Kind == ledger.KindMatch && !match.Round.Less(s.Round) {
+			return
+		}
+		if ledger.Contradiction(match.Statement, s.Statement) != "" {
 			q.try(match, s)
-		}
-		if s.Kind == ledger.KindStop {
-			for _, earlier := range stops[b] {
-				q.try(earlier, s)
-			}
-			stops[b] = append(stops[b], s)
+			return
 		}
 	}
 }

@@ -22,7 +22,7 @@ type Report struct {
 	Committed int           // blocks
 	Unproven  int           // blocks that nothing shows to be committed
 	Orphans   int           // charters that cannot be checked, for want of an earlier one
-	Rejected  int           // invalid charters, and forged promises, yields, matches and stops
+	Rejected  int           // invalid charters and proofs, and forged promises, yields, matches and stops
 }
 
 // Decided reports whether the evidence shows a fork, or else shows that there is none among its blocks.
@@ -44,6 +44,13 @@ func (a *Auditor) Report() *Report {
 		// Evidence from an abandoned branch may show the fork and convict no one. The recovery's own proof does.
 		p := new(ledger.Proof)
 		if r.Fork != nil && ledger.Unmarshal(t.Recovery.Proof, p) == nil && a.lineage.CheckProof(p) == nil && !r.Verdict.Covers(p) {
+			r.Verdict = append(r.Verdict, p)
+		}
+	}
+	for _, p := range a.given {
+		if a.lineage.CheckProof(p) != nil {
+			r.Rejected++
+		} else if !r.Verdict.Covers(p) {
 			r.Verdict = append(r.Verdict, p)
 		}
 	}

@@ -69,6 +69,9 @@ func (s *savedEvidence) close() error {
 	return s.err
 }
 
+// leastEvidenceBytes must come within each [Options.Timeout], so that a trickle is no progress.
+const leastEvidenceBytes = 64 << 10
+
 // Evidence writes to w the evidence on one node's disk, as a bundle that nothing
 // has verified: see package audit. The node is a member's name or a "host:port",
 // or empty for any that follows the log.
@@ -82,11 +85,20 @@ func (c *Client) Evidence(ctx context.Context, node string, w io.Writer) error {
 	call, err := from.Evidence(ctx, &api.EvidenceRequest{})
 	if err == nil {
 		defer call.Close() //nolint:errcheck // the stream is over
-		for call.Receive() {
+		var pending []byte
+		for more := true; more; {
+			more = call.Receive()
+			if more {
+				pending = append(pending, call.Msg().GetBundle()...)
+			}
+			if len(pending) == 0 || more && len(pending) < leastEvidenceBytes {
+				continue
+			}
 			dog.rest() // time that the caller takes does not count against the node
-			if _, err := w.Write(call.Msg().GetBundle()); err != nil {
+			if _, err := w.Write(pending); err != nil {
 				return err
 			}
+			pending = pending[:0]
 			dog.feed()
 		}
 		err = call.Err()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,7 @@ func auditCommand() *cobra.Command {
 	var genesisPath, out string
 	var flags clientFlags
 	var blocks heights
+	var bound nodeBound
 	cmd := &cobra.Command{
 		Use:   "audit --genesis FILE --out PROOF SOURCE...",
 		Short: "Look for a fork in evidence, and prove who caused it",
@@ -35,7 +37,14 @@ func auditCommand() *cobra.Command {
 				return cli.Exit(cli.ExitUsage, err)
 			}
 			auditor := audit.New(ledger.NewLineage(genesis))
-			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), each: func(r audit.Record) { auditor.AddRecord(blocks.cut(r)) }}
+			each := func(r audit.Record) {
+				r = blocks.cut(r)
+				if r.Commit == nil || len(r.Commit.Proposals)+len(r.Commit.Certificate.Votes) > 0 {
+					bound.taken += ledger.Size(&r)
+				}
+				auditor.AddRecord(r)
+			}
+			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), each: each, proofs: auditor.AddProofs, bound: &bound}
 			from.read(args)
 			return conclude(cmd, auditor.Report(), out, cmp.Or(from.failed, from.damaged))
 		},
@@ -44,6 +53,7 @@ func auditCommand() *cobra.Command {
 	cmd.Flags().StringVar(&out, "out", "", "write the proof, if there is one, to the file `PROOF`")
 	cmd.Flags().Uint64Var((*uint64)(&blocks.from), "from-block", 0, "leave out blocks below this `HEIGHT`; an audit needs about 1 GB of memory a million")
 	cmd.Flags().Uint64Var((*uint64)(&blocks.to), "to-block", 0, "leave out blocks above this `HEIGHT`; 0 is no limit")
+	cmd.Flags().DurationVar(&bound.time, "source-timeout", 10*time.Minute, "how long one live node may take over all its evidence; 0 is no limit")
 	flags.add(cmd)
 	cli.Require(cmd, "genesis")
 	return cmd

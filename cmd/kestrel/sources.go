@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,7 @@ import (
 )
 
 const sourcesHelp = `A SOURCE is any of:
-  a receipt, an evidence bundle, or a client's PROFILE.kept folder
+  a receipt, a refusal, a proof, an evidence bundle, or a client's PROFILE.kept folder
   a node's data folder, which may be in use
   an archive: its folder, file:///PATH or s3://BUCKET/PREFIX
   a folder that holds any of those, at any depth
@@ -39,14 +40,38 @@ const maxReceiptBytes = 1 << 30
 // sources reads evidence from wherever it is kept. It goes on past a source that
 // it cannot read, so that a bad one cannot hide what the others show.
 type sources struct {
-	cmd   *cobra.Command
-	flags *clientFlags
-	log   ledger.Hash
-	each  func(audit.Record)
-	skip  os.FileInfo // the bundle being written, if any: reading it too would never end
+	cmd    *cobra.Command
+	flags  *clientFlags
+	log    ledger.Hash
+	each   func(audit.Record)
+	proofs func(ledger.Verdict) // or nil, if they are of no use
+	bound  *nodeBound           // or nil
+	skip   os.FileInfo          // the bundle being written, if any: reading it too would never end
 
 	failed  error // the first failure, with its exit code
 	damaged error // the last bundle of which some was passed over
+}
+
+// A nodeBound ends the reading of a live node, which could otherwise send for ever.
+type nodeBound struct {
+	time  time.Duration // 0 is no limit
+	taken int           // bytes of records that the audit holds of this node
+}
+
+// maxNodeBytes is the evidence of some millions of blocks.
+const maxNodeBytes = 1 << 30
+
+// A boundedReader fails once the audit has taken too much.
+type boundedReader struct {
+	io.Reader
+	bound *nodeBound
+}
+
+func (r boundedReader) Read(p []byte) (int, error) {
+	if r.bound.taken > maxNodeBytes {
+		return 0, errors.New("it sends more than one audit can hold: choose a part with --from-block and --to-block")
+	}
+	return r.Reader.Read(p)
 }
 
 func (s *sources) read(names []string) {
@@ -99,7 +124,15 @@ func (s *sources) readNode(name, node string) error {
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(c.Evidence(s.cmd.Context(), node, w)) }()
-	return s.readBundle(name, r)
+	if s.bound == nil {
+		return s.readBundle(name, r)
+	}
+	s.bound.taken = 0
+	if limit := s.bound.time; limit > 0 {
+		timer := time.AfterFunc(limit, func() { w.CloseWithError(fmt.Errorf("it has not ended after %v: see --source-timeout", limit)) })
+		defer timer.Stop()
+	}
+	return s.readBundle(name, boundedReader{r, s.bound})
 }
 
 func (s *sources) readBundle(name string, r io.Reader) error {
@@ -127,6 +160,8 @@ func (s *sources) readPath(path string, named bool) error {
 		return s.readFolder(path)
 	case named || info.Mode().IsRegular():
 		return s.readFile(path, named)
+	default:
+		cli.Progress(s.cmd, "passed over %s: it is no regular file", path)
 	}
 	return s.cmd.Context().Err()
 }
@@ -193,19 +228,61 @@ func (s *sources) readFile(path string, named bool) error {
 	if start, _ := r.Peek(len(audit.BundleMarker)); string(start) == audit.BundleMarker || filepath.Ext(path) == audit.BundleSuffix {
 		return s.readBundle(path, r)
 	}
-	if !named && filepath.Ext(path) != ".json" {
-		return nil
+	var data []byte
+	if beginsObject(r) {
+		if data, err = io.ReadAll(io.LimitReader(r, maxReceiptBytes)); err != nil {
+			return err
+		}
 	}
-	data, err := io.ReadAll(io.LimitReader(r, maxReceiptBytes))
-	switch {
-	case err != nil:
-		return err
-	case bytes.Contains(data, []byte(ledger.ReceiptFormat)):
+	switch format := formatOf(data); { // as `verify` does: there are many ways to spell one string
+	case format == ledger.RefusalFormat:
+		return s.readRefusal(data)
+	case format == ledger.ProofFormat && s.proofs != nil:
+		return s.readProofs(data)
+	case format == ledger.ReceiptFormat, format == "" && bytes.Contains(data, []byte(ledger.ReceiptFormat)): // the second is a torn one
 		return s.readReceipt(data)
 	case named:
 		return errors.New("it is neither a receipt nor an evidence bundle")
 	}
+	cli.Progress(s.cmd, "passed over %s: it is neither a receipt nor an evidence bundle", path)
 	return nil
+}
+
+// beginsObject passes over white space, and reports whether a JSON object may follow.
+func beginsObject(r *bufio.Reader) bool {
+	for {
+		b, err := r.ReadByte()
+		if err != nil {
+			return false
+		} else if !strings.ContainsRune(" \t\r\n", rune(b)) {
+			return r.UnreadByte() == nil && b == '{'
+		}
+	}
+}
+
+func (s *sources) readProofs(data []byte) error {
+	var verdict ledger.Verdict
+	err := json.Unmarshal(data, &verdict)
+	if err == nil {
+		s.proofs(verdict)
+	}
+	return err
+}
+
+func (s *sources) readRefusal(data []byte) error {
+	var refusal ledger.Refusal
+	err := json.Unmarshal(data, &refusal)
+	if err == nil {
+		s.addListing(&refusal.Listing)
+	}
+	return err
+}
+
+func (s *sources) addListing(r *ledger.Receipt) {
+	for _, c := range r.Lineage {
+		s.each(audit.Record{Charter: c})
+	}
+	s.each(audit.Record{Commit: &r.Commit})
 }
 
 func (s *sources) readReceipt(data []byte) error {
@@ -213,11 +290,9 @@ func (s *sources) readReceipt(data []byte) error {
 	if err := json.Unmarshal(data, &receipt); err != nil {
 		return err
 	}
-	for _, c := range receipt.Lineage {
-		s.each(audit.Record{Charter: c})
-	}
-	s.each(audit.Record{Commit: &receipt.Commit})
-	if !holdsEntry(&receipt) { // a doctored receipt looks like a fork to whoever holds it, so say what is really wrong
+	whole := holdsEntry(&receipt) // before an audit of some heights cuts its commit
+	s.addListing(&receipt)
+	if !whole { // a doctored receipt looks like a fork to whoever holds it, so say what is really wrong
 		return errors.New("its entry is not the one that was signed for")
 	}
 	return nil

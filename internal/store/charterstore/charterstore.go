@@ -15,6 +15,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -34,6 +35,9 @@ const (
 	BundleFile = "lineage" + audit.BundleSuffix
 	IndexFile  = "lineage.index"
 )
+
+// maxReadBytes is several times the lineage of an old log. An auditor opens folders that anyone may have made.
+const maxReadBytes = 2 << 30
 
 const recordHeadBytes = len(audit.BundleMarker) + 4
 
@@ -270,6 +274,8 @@ func parseRecord(data []byte) (*ledger.Charter, int) {
 func (s *Store) read(name string, offset, size uint64) ([]byte, error) {
 	if size == 0 {
 		return nil, nil
+	} else if size > maxReadBytes {
+		return nil, fmt.Errorf("%s claims %d bytes at once, which is more than any lineage has", filepath.Join(s.dir, name), size)
 	}
 	file, err := s.fs.Open(filepath.Join(s.dir, name), 0)
 	if errors.Is(err, fs.ErrNotExist) {
