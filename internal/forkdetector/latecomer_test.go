@@ -135,3 +135,17 @@ func TestANewForkHaltsALatecomer(t *testing.T) {
 		}
 	}
 }
+
+// A founder is in every membership, so after its disk is erased it is a member of the old blocks that a liar feeds it.
+func TestAnErasedFounderOutlivesARecoveredFork(t *testing.T) {
+	a := newAftermath(t)
+	n := emptyNode(t, a.kept)
+	n.status.Seat = a.kept.Seat(2)
+	n.status.Seat.Incarnation++
+	n.catchUp(a.kept, 1)
+	n.status.Charter = a.kept.Lineage.Charter(n.status.Committed.Charter)
+	n.must(n.Report(a.stray.Alarm().exhibit, nil))
+	n.wantHalted(true)
+	talk(n, a.recovered)
+	n.wantHalted(false)
+}
