@@ -8,6 +8,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// MaxCommitBlocks is the most that one commit of an exhibit may have. Whoever believes a longer one could not raise the alarm with it.
+const MaxCommitBlocks = maxRecordBlocks
+
 // An honest exhibit is far smaller than these, which bound the work that its sender can cause.
 const (
 	maxExhibitCommits = 16

@@ -110,6 +110,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 	c.verifier.nodes = c.nodes
 	c.close = sync.OnceValue(c.shutDown)
 	if err := cmp.Or(c.discover(ctx), c.verifier.leaveEra()); err != nil {
+		_, _ = c.verifier.folder.Close() // what it has verified is in a file either way
 		c.hangUp()
 		return nil, err
 	}

@@ -2,10 +2,12 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/kept"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -52,4 +54,24 @@ func TestAClientThatMissedARecoveryDoesNotUnderstateTheLoss(t *testing.T) {
 	if e, ok := errors.AsType[*EraError](err); !ok || !e.Lost || e.From > ledger.Position(1) {
 		t.Errorf("all from position 1 is lost, and it says: %v", err)
 	}
+}
+
+// With no proof in the recovery, a longer branch of the same round looks like the end that a restore cuts off.
+func TestKnownBugARecoveryWithoutTheForksProofUnderstatesTheLoss(t *testing.T) {
+	l, abandoned := ledgertest.RecoveredFork(false)
+	for range 9 {
+		abandoned.Append("lost")
+	}
+	v := verifierOf(abandoned, "")
+	v.kept.Inherit(audit.Record{Commit: abandoned.Commit(12, 12)})
+	v.used = true
+	e, ok := errors.AsType[*EraError](v.leaveEra())
+	if !ok {
+		t.Fatalf("it is not told of era %d", l.Lineage.Latest())
+	}
+	var broken error
+	if e.From > 1 {
+		broken = fmt.Errorf("position 1 is lost, and it says: %w", e)
+	}
+	knownbug.Expect(t, broken, "goes on from position 6")
 }

@@ -14,10 +14,11 @@ The client also heeded only the latest recovery, and an anchor hides the earlier
 A running client has its own head proved so before it says where the loss begins. Which of two rival blocks was kept is settled by a descent too.
 Each recovery is heeded when it is learnt, and `EraError.From` is 0 if the client cannot tell.
 
-**Tests.** `client/era_test.go` and `client/era_internal_test.go`.
+**Tests.** `client/era_test.go`, `client/era_internal_test.go` and `TestANodePassesOnNoBlockOfTheBranchThatARecoveryAbandoned`.
 
 **Cost.** One more call for each page, or lookup, that has blocks of an earlier era. With one era there is none. If no node and no archive
 has the headers of a descent, those entries cannot be read.
 
 **What is left.** If a recovery holds no proof of the fork, a client of a *longer* branch of the same round cannot tell it from a plain restore.
 It is told that it lost blocks, but from the base's end. So give `consortium recover` the `--proof`. `orphans` is right either way.
+(`TestKnownBugARecoveryWithoutTheForksProofUnderstatesTheLoss`.)

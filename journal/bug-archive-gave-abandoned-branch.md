@@ -11,4 +11,5 @@ the log left that era (`Lineage.Heir`, `archive/era.go`).
 **Test.** `TestAnArchiveNeverGivesTheBranchThatARecoveryAbandoned`.
 
 **Cost.** A few more evidence objects are fetched for each segment of an earlier era. If a gap breaks the descent and the recovery holds a fork's proof,
-the segment is refused with an error that names the missing header. If the recovery names no fork, it is taken, unless the charters rule it out.
+the segment is refused with an error that names the missing header. If the recovery names no fork, it is taken, unless the charters rule it out
+(`TestKnownBugARecoveryWithoutTheForksProofLetsAGapHideTheKeptBranch`).

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
@@ -110,4 +111,20 @@ func TestAppendSaysHowToGoOnIfAReceiptCannotBeSaved(t *testing.T) {
 	flags, _, _ = strings.Cut(flags, "\n")
 	c.run(numbered("order %d", 2, 20), "append "+flags).exits(cli.ExitDone).prints(numbered("%d", 2, 20))
 	c.run("", "read --fresh --raw").exits(cli.ExitDone).prints(numbered("order %d", 0, 20))
+}
+
+func TestKnownBugARecoveryWithoutTheForksProofLetsAGapHideTheKeptBranch(t *testing.T) {
+	l, abandoned := ledgertest.RecoveredFork(false)
+	dir, marker := t.TempDir(), ledger.Hash{9}
+	address, genesis := "file://"+dir+"/mount", saveJSON(t, dir+"/genesis.json", l.Genesis)
+	a, err := archive.Open(address, l.ID)
+	check(t, err)
+	check(t, errors.Join(a.Mark(t.Context(), marker), a.PutRecovery(t.Context(), marker, l.Lineage.Recovery(1))))
+	_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*abandoned.Span(1, 3)})
+	check(t, err)
+	var broken error
+	if o := kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw", "--from", "1", "--limit", "1"); o.stdout != "" {
+		broken = errors.New("position 1 reads as " + o.stdout)
+	}
+	knownbug.Expect(t, broken, "warfarin 50 mg")
 }

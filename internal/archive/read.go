@@ -58,7 +58,8 @@ func (p *Segment) page(from ledger.Height, maxBytes int, size func(*ledger.Block
 		for _, b := range blocks {
 			maxBytes -= size(b)
 		}
-		if maxBytes < 0 && len(page.Blocks) > 0 {
+		full := maxBytes < 0 || len(page.Blocks)+len(blocks) > blockstore.MaxEvidenceBlocks // a reader refuses a very long commit
+		if full && len(page.Blocks) > 0 {
 			break
 		}
 		page.Blocks = append(page.Blocks, blocks...)

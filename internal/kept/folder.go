@@ -1,6 +1,7 @@
 package kept
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +24,8 @@ import (
 // any number may share. Now and then it writes a new bundle with only what must still be kept, and removes the
 // old one. A new process takes over the bundles that no one holds, so they do not pile up.
 //
-// No call waits for the disk. A kill can lose the commits of the last writeEvery, and a power
-// cut those of the last few seconds. Lost commits are lost evidence, and never a wrong answer.
+// A client appends each commit before it acts on it, so a kill loses none. A node waits for no write, so a kill can lose
+// the commits of the last writeEvery. A power cut can lose those of the last few seconds. Lost commits are lost evidence, and never a wrong answer.
 
 // NodeFolder is the name of a node's folder, inside its data folder.
 const NodeFolder = "kept"
@@ -40,12 +42,14 @@ const (
 	tailBytes = 64 << 10
 )
 
-// A Folder writes a set to the disk. Only Save and Abandon may be called while another method runs.
+// A Folder writes a set to the disk. Only Append, Save and Abandon may be called while another method runs.
 type Folder struct {
 	set    *Set
 	dir    string // empty if nothing is to be written
 	prefix string // of the names of this log's bundles
 
+	mu        sync.Mutex // guards all below but abandoned, once Open has returned
+	closed    bool
 	file      *os.File
 	size      int
 	unsynced  bool
@@ -105,7 +109,7 @@ func (w *Folder) load(path string) {
 func (w *Folder) Run(ctx context.Context, failed func(error)) {
 	ticker := time.NewTicker(syncEvery)
 	defer ticker.Stop()
-	for failing := false; ; failing = w.failure != nil {
+	for failing := false; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -115,20 +119,29 @@ func (w *Folder) Run(ctx context.Context, failed func(error)) {
 		case <-ticker.C:
 			w.sync()
 		}
-		if w.failure != nil && !failing {
-			failed(w.failure)
+		w.mu.Lock()
+		failure := w.failure
+		w.mu.Unlock()
+		if failure != nil && !failing {
+			failed(failure)
 		}
+		failing = failure != nil
 	}
 }
 
 func (w *Folder) sync() {
 	_, waited := w.set.Backlog()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	switch {
 	case w.failure != nil, w.file != nil && len(w.replaced) > 0:
 		w.rewrite()
 	case w.unsynced && waited >= syncEvery:
 		w.unsynced = false
-		w.failure = errors.Join(w.file.Sync(), syncFolder(w.dir))
+		w.mu.Unlock() // Append need not wait, and does not replace the file
+		err := errors.Join(w.file.Sync(), syncFolder(w.dir))
+		w.mu.Lock()
+		w.failure = cmp.Or(w.failure, err)
 	}
 }
 
@@ -152,17 +165,29 @@ func (w *Folder) Save(kind string, bundle []byte) (string, error) {
 // Abandon has Close remove what is kept, once a recovery has left it behind and its evidence is saved.
 func (w *Folder) Abandon() { w.abandoned.Store(true) }
 
-// Write appends the new records. After a failure they are left to the next rewrite.
+// Append writes the new records, and syncs nothing. After a failure they are left to the next rewrite.
+func (w *Folder) Append() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.append()
+}
+
+// Write is Append, and begins a new bundle once enough of this one is of no more use.
 func (w *Folder) Write() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if useful := w.append(); w.failure == nil && w.size > slackBytes+2*useful {
+		w.rewrite()
+	}
+}
+
+// append returns how many bytes are kept.
+func (w *Folder) append() (useful int) {
 	records, useful := w.set.takeRecords(false)
-	if w.dir == "" || w.failure != nil || len(records) == 0 {
-		return
+	if w.dir == "" || w.closed || w.failure != nil || len(records) == 0 {
+		return useful
 	}
 	bundle := Bundle(records)
-	if w.size+len(bundle) > slackBytes+2*useful {
-		w.rewrite()
-		return
-	}
 	if w.file == nil {
 		w.file, w.failure = w.create()
 	}
@@ -171,6 +196,7 @@ func (w *Folder) Write() {
 		w.size += len(bundle)
 		w.unsynced = true
 	}
+	return useful
 }
 
 // Bundle encodes records as an evidence bundle.
@@ -227,7 +253,10 @@ func (w *Folder) removeOld() {
 
 // Close leaves one small bundle, and returns its path. It writes none if the process has verified nothing new.
 func (w *Folder) Close() (string, error) {
-	w.Write()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.append()
+	w.closed = true
 	switch {
 	case w.dir == "":
 	case w.abandoned.Load():

@@ -63,6 +63,9 @@ func (s *server) keep(commit *ledger.Commit) error {
 	if s.halted() {
 		return errForked
 	}
+	if len(commit.Proposals) > audit.MaxCommitBlocks {
+		return errors.New("it sent a commit that is too long to serve as evidence")
+	}
 	if err := s.lineage.JudgeCommit(commit); err != nil {
 		return err
 	}
