@@ -90,11 +90,19 @@ func findVerdict(path string, folders []string) (_ ledger.Verdict, unreadable er
 
 func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	named := audit.Findings(r.Verdict)
+	atRisk := r.Base.End()
+	if r.Unlinked > 0 {
+		atRisk = 0
+	}
 	text := fmt.Sprintf("The log is to go on from position %d, after block %d. ENTRIES FROM POSITION %d ON MAY BE LOST, though they were acknowledged.",
-		r.Base.End(), r.Base.Height, r.Base.End())
+		r.Base.End(), r.Base.Height, atRisk)
 	known := max(r.Top.End(), r.Base.End()) - r.Base.End() // a higher block of another branch may have fewer entries
 	if known > 0 {
 		text += fmt.Sprintf("\nAt least %d are: they were committed, and not all of them survive.", known)
+	}
+	if r.Unlinked > 0 {
+		text += fmt.Sprintf("\nThe survivors end too far below the base of era %d to show that they are of the branch that it kept. "+
+			"If the log ever forked, have the hospitals check their receipts.", r.Unlinked)
 	}
 	if r.Rival != nil {
 		text += fmt.Sprintf("\nTHE LOG HAS FORKED. The folders' branch is kept, and the archive's, which goes to position %d, is given up. "+
@@ -113,6 +121,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += "\nIt rests on this proof:" + describeFindings(named)
 	}
 	result := map[string]any{"next_position": r.Base.End(), "height": r.Base.Height, "known_lost": known, "named": named}
+	result["may_be_lost_from"] = atRisk
 	result["archive_on_other_branch"] = r.Rival != nil
 	result["declared_lost_through_height"] = r.Lost.High
 	if r.Plan != nil {

@@ -27,3 +27,27 @@ func (s *Survivors) learnEras(earlier []*ledger.Recovery) error {
 func (d *Draft) Shows(era uint64) bool {
 	return d.lineage.Recovery(era) != nil || slices.Contains(d.eras, era)
 }
+
+// maxAncestors bounds the hashes by which a later recovery can tell the branch that this one keeps.
+const maxAncestors = 1 << 16
+
+// Ancestors returns the hashes of the blocks below a draft's base, its parent's first, as far down as the draft and the folders link them.
+func (s *Survivors) Ancestors(d *Draft) (hashes []ledger.Hash) {
+	carried := map[ledger.Hash]*ledger.Header{}
+	for _, span := range slices.Concat(d.Earlier, d.Spans) {
+		for _, b := range span.Blocks {
+			carried[b.Hash()] = &b.Header
+		}
+	}
+	for block := d.Base(); block != nil && block.Height > 1 && len(hashes) < maxAncestors; {
+		hashes = append(hashes, block.Parent)
+		parent := carried[block.Parent]
+		for i := 0; parent == nil && i < len(s.folders); i++ {
+			if h, err := s.folders[i].Header(block.Height - 1); err == nil && h.Hash() == block.Parent {
+				parent = h
+			}
+		}
+		block = parent
+	}
+	return hashes
+}

@@ -22,10 +22,53 @@ const (
 	eraFile = "era-%d"
 )
 
-// signedEras is the recoveries that a consortium has signed, in order of era.
-type signedEras []*chain.Recovery
+// A signedEra is a recovery, and the branch that it kept. The recovery names only the last block of that.
+type signedEra struct {
+	chain.Recovery
+	base      ledger.Header
+	ancestors []ledger.Hash // see [recovery.Survivors.Ancestors]
+}
 
-func (c *Consortium) recordEra(r *chain.Recovery) error {
+func (r *signedEra) Code(c *ledger.Codec) {
+	r.Recovery.Code(c)
+	r.base.Code(c)
+	ledger.List(c, &r.ancestors)
+}
+
+func (r *signedEra) check(lineage *ledger.Lineage) error {
+	if r.base.Tip() != r.Signed.Base || state.HashChanges(r.Changes) != r.Signed.Changes {
+		return errors.New("it is not what the recovery key signed")
+	}
+	return lineage.CheckRecovery(&r.Signed)
+}
+
+// follows reports whether the era began after a block's own.
+func (r *signedEra) follows(block *ledger.Header) bool {
+	return block.Round.Generation < r.Signed.Generation
+}
+
+// reaches reports whether the record says which block the era kept at a height that is not above its base.
+func (r *signedEra) reaches(h ledger.Height) bool {
+	return h+ledger.Height(len(r.ancestors)) >= r.base.Height
+}
+
+// givesUp reports whether a block is shown to lie beyond the era's base, or on another branch below it.
+func (r *signedEra) givesUp(block *ledger.Header) bool {
+	switch {
+	case r.Signed.Overrides(block.Tip()):
+		return true
+	case !r.follows(block) || block.Height == r.base.Height:
+		return false
+	case r.reaches(block.Height):
+		return r.ancestors[r.base.Height-1-block.Height] != block.Hash()
+	}
+	return block.Excludes(&r.base)
+}
+
+// signedEras is the recoveries that a consortium has signed, in order of era.
+type signedEras []*signedEra
+
+func (c *Consortium) recordEra(r *signedEra) error {
 	return writeFiles(filepath.Join(c.dir, erasDir), file{fmt.Sprintf(eraFile, r.Signed.Era()), ledger.Marshal(r), public})
 }
 
@@ -40,20 +83,20 @@ func (c *Consortium) signedEras(genesis *ledger.Genesis) (eras signedEras, _ err
 		if strings.HasPrefix(name, ".") { // a write that was cut short
 			continue
 		}
-		r := new(chain.Recovery)
-		if err := cmp.Or(ledger.Unmarshal(data, r), lineage.CheckRecovery(&r.Signed)); err != nil {
+		r := new(signedEra)
+		if err := cmp.Or(ledger.Unmarshal(data, r), r.check(lineage)); err != nil {
 			return nil, inputf("%s is damaged (%v): restore it from a backup", filepath.Join(c.dir, erasDir, name), err)
 		}
 		eras = append(eras, r)
 	}
-	slices.SortFunc(eras, func(a, b *chain.Recovery) int { return cmp.Compare(a.Signed.Era(), b.Signed.Era()) })
+	slices.SortFunc(eras, func(a, b *signedEra) int { return cmp.Compare(a.Signed.Era(), b.Signed.Era()) })
 	return eras, nil
 }
 
 // inForce leaves out the given eras, and each that a later one shows to be unused by keeping what it gave up.
 func (eras signedEras) inForce(unused []uint) (inForce signedEras) {
 	for i, r := range eras {
-		passedOver := slices.ContainsFunc(eras[i+1:], func(later *chain.Recovery) bool { return r.Signed.Overrides(later.Signed.Base) })
+		passedOver := slices.ContainsFunc(eras[i+1:], func(later *signedEra) bool { return r.givesUp(&later.base) })
 		if !passedOver && !slices.Contains(unused, uint(r.Signed.Era())) {
 			inForce = append(inForce, r)
 		}
@@ -72,12 +115,27 @@ func (eras signedEras) recoveries() (all []*ledger.Recovery) {
 func (eras signedEras) revokedSince(block *ledger.Header) (keys []ledger.Key) {
 	for _, r := range eras {
 		for _, change := range r.Changes {
-			if change.Kind == state.Revoke && r.Signed.Generation > block.Round.Generation {
+			if change.Kind == state.Revoke && r.follows(block) {
 				keys = append(keys, change.Node)
 			}
 		}
 	}
 	return keys
+}
+
+// addLosses tells a recovery that goes back behind some eras what those show it to lose.
+func (eras signedEras) addLosses(restored *Restored) {
+	for _, r := range eras {
+		if !r.follows(&restored.Base) {
+			continue
+		}
+		if r.base.End() > restored.Top.End() {
+			restored.Top = r.base
+		}
+		if !r.reaches(restored.Base.Height) {
+			restored.Unlinked = r.Signed.Era()
+		}
+	}
 }
 
 // checkEarlierEras refuses a base that an earlier recovery gave up. That era may have put other entries at the same positions, and
@@ -89,12 +147,17 @@ func (c *Consortium) checkEarlierEras(genesis *ledger.Genesis, eras signedEras, 
 		}
 	}
 	base := draft.Base()
-	for _, earlier := range eras.inForce(r.Unused).recoveries() {
-		if earlier.Overrides(base.Tip()) {
-			return inputf("the survivors end at position %[2]d, on blocks that era %[1]d gave up from position %[3]d on. Give folders that have been in era %[1]d, "+
-				"and list these entries with `kestrel orphans`. Only if that era was never given to any node or client, add --unused %[1]d",
-				earlier.Era(), base.End(), earlier.End)
+	for _, earlier := range eras.inForce(r.Unused) {
+		if !earlier.givesUp(base) {
+			continue
 		}
+		how := "as another branch of a fork"
+		if earlier.Signed.Overrides(base.Tip()) {
+			how = fmt.Sprintf("from position %d on", earlier.Signed.End)
+		}
+		return inputf("the survivors end at position %[2]d, on blocks that era %[1]d gave up %[3]s. Give folders that have been in era %[1]d, "+
+			"and list these entries with `kestrel orphans`. Only if that era was never given to any node or client, add --unused %[1]d",
+			earlier.Signed.Era(), base.End(), how)
 	}
 	lineage := ledger.NewLineage(genesis)
 	_, era, err := enrol.NamedRoot(c.authority.Root, lineage)

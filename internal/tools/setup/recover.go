@@ -55,6 +55,7 @@ type Restored struct {
 	Base, Top ledger.Header  // the last block kept, and the highest known to have been committed
 	Rival     *ledger.Header // the archive's last block, if it is on another branch than the folders
 	Lost      disk.Range     // the blocks among which entries are declared lost, or zero
+	Unlinked  uint64         // an earlier era that may have kept another branch than the base's, or 0
 	Answered  []string       // the nodes of the old log that are still running
 	Plan      *recovery.Plan // nil after a dry run
 	File      string
@@ -81,7 +82,9 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	}
 	draft, err := survivors.Draft(ctx, r.DeclareLost)
 	var members []state.Member
+	var ancestors []ledger.Hash
 	if err == nil {
+		ancestors = survivors.Ancestors(draft)
 		members, err = survivors.Members(ctx, draft)
 	}
 	if err = errors.Join(err, survivors.Close()); err != nil {
@@ -91,6 +94,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, err
 	}
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost}
+	eras.inForce(r.Unused).addLosses(restored)
 	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil || r.DryRun {
 		return restored, err
 	}
@@ -103,7 +107,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 			return nil, err
 		}
 	}
-	if restored.Plan, err = c.signEra(genesis, eras, draft, r); err != nil {
+	if restored.Plan, err = c.signEra(genesis, eras, draft, ancestors, r); err != nil {
 		return nil, err
 	}
 	restored.File = filepath.Join(c.dir, fmt.Sprintf(recoveryFile, restored.Plan.Era()))
@@ -149,7 +153,7 @@ func (c *Consortium) probe(ctx context.Context, r Restoration, members []state.M
 }
 
 // signEra signs the draft and writes it down, with any new root key.
-func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, r Restoration) (*recovery.Plan, error) {
+func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration) (*recovery.Plan, error) {
 	key, err := enrol.ReadKey(cmp.Or(r.KeyFile, filepath.Join(c.dir, RecoveryKeyFile)))
 	if err != nil {
 		return nil, inputf("the recovery key: %w", err)
@@ -172,7 +176,7 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *re
 	if err != nil {
 		return nil, inputError{err}
 	}
-	if err := c.recordEra(&plan.Recovery); err != nil { // first, so that no plan is ever without its record
+	if err := c.recordEra(&signedEra{plan.Recovery, *plan.Base(), ancestors}); err != nil { // first, so that no plan is ever without its record
 		return nil, err
 	}
 	if err := writeFiles(c.dir, file{fmt.Sprintf(recoveryFile, plan.Era()), ledger.Marshal(plan), secret}); err != nil || !r.NewRoot {
