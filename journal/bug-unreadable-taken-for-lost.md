@@ -21,3 +21,10 @@ The last found a panic too, when `--declare-lost` could read no block a second t
 The same goes for a survivor in a recovery, and for the export of evidence. The error says what to do: copy the folder, with zeros for that sector. No format changes.
 
 **Rejected.** To fail only if no sector of a read could be had. A volume with one leg down fails some sectors and not others.
+
+**An independent check** found three more of the kind, and added `TestRestoreDoesNotLeaveOutAFolderThatItCannotRead`.
+
+- One rotten bit in a survivor's last proposal made the whole folder pass for empty, so the era began from a staler one. The block's own copy is now used, or the last block
+  that has not rotted. A folder whose end cannot be verified fails the command (`TestRotAtTheEndOfASurvivorDoesNotMakeItPassForEmpty`).
+- One failed read of a file of certificates, in a scrub, gave up that page's evidence for good. It now comes back at the next scrub or start (`TestEvidenceWhoseCertificatesCouldNotBeScrubbedComesBack`).
+- A saved proof that had rotted passed for none, so the liars were not revoked (`TestASavedProofThatHasRottedDoesNotPassForNone`).

@@ -77,12 +77,13 @@ func findVerdict(path string, folders []string) (_ ledger.Verdict, unreadable er
 		return readVerdict(path)
 	}
 	for _, folder := range folders {
-		verdict, err := readVerdict(filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile))
+		saved := filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile)
+		verdict, err := readVerdict(saved)
 		if err == nil {
 			return verdict, nil
 		}
-		if errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrNotExist) {
-			unreadable = err
+		if !errors.Is(err, fs.ErrNotExist) {
+			unreadable = cli.Usagef("the proof in %s cannot be read (%v): give another with --proof, or move it away to go on without", saved, err)
 		}
 	}
 	return nil, unreadable

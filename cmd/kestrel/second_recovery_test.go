@@ -145,3 +145,12 @@ func TestASavedProofThatCannotBeReadDoesNotPassForNone(t *testing.T) {
 		t.Error("it goes on with no proof")
 	}
 }
+
+func TestASavedProofThatHasRottedDoesNotPassForNone(t *testing.T) {
+	folder := t.TempDir()
+	check(t, os.Mkdir(filepath.Join(folder, forkdetector.Folder), 0o700))
+	check(t, os.WriteFile(filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile), make([]byte, 512), 0o600))
+	if _, err := findVerdict("", []string{folder}); err == nil {
+		t.Error("it goes on with no proof")
+	}
+}

@@ -17,8 +17,8 @@ func (s *Store) Check() error {
 	if err := s.failure.Err(); err != nil {
 		return err
 	}
-	s.reread(s.provenClaim())
-	s.reread(s.heldClaim())
+	s.reread(s.provenClaim(), s.unreadPages)
+	s.reread(s.heldClaim(), nil)
 	// The files must hold all that the saved catalog says, since it is saved last.
 	sizes := map[string]int64{}
 	for _, dir := range []string{disk.SegmentsDir, indexDir, evidenceDir} {
@@ -150,14 +150,21 @@ func (s *Store) scrubCertificates(p page) error {
 		// The file stays, and what is fetched is added to it. Once is enough.
 		if !s.unreadPages[p] {
 			s.unreadPages[p] = true
-			s.lose(&s.Proven, "certificates", p.heights())
+			s.unclaim(s.provenClaim(), p.heights())
 		}
 		return nil
-	}
-	if err != nil || whole || !expected {
+	} else if err != nil {
 		return err
 	}
+	delete(s.unreadPages, p)
+	if whole || !expected {
+		return nil
+	}
 	s.lose(&s.Proven, "certificates", p.heights())
+	s.mu.Lock()
+	s.unreadProven = s.unreadProven.Without(p.heights())
+	s.changed = true
+	s.mu.Unlock()
 	if err := s.file(); err != nil {
 		return err
 	}

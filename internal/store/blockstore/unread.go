@@ -32,18 +32,9 @@ func (s *Store) provenClaim() claim {
 // suspect stops claiming heights that a read did not yield. It gives up those that a second read shows to be damaged.
 func (s *Store) suspect(c claim, suspects ...Range) {
 	for _, r := range suspects {
-		s.mu.Lock()
-		before := *c.claimed
-		for _, claimed := range before {
-			*c.unread = c.unread.With(claimed.Overlap(r))
-		}
-		*c.claimed = before.Without(r)
-		wasClaimed := !slices.Equal(before, *c.claimed) // retention may have dropped them in the meantime
-		s.mu.Unlock()
-		if !wasClaimed {
+		if !s.unclaim(c, r) {
 			continue
 		}
-		s.logger.Warn("damage found on the disk", "what", c.what, "from", r.Low, "through", r.High)
 		for h := r.Low; h <= r.High; h++ {
 			p, err := c.read(h)
 			if err != nil {
@@ -57,11 +48,30 @@ func (s *Store) suspect(c claim, suspects ...Range) {
 	}
 }
 
-// reread claims again the unread heights that can now be read. The caller holds s.filing.
-func (s *Store) reread(c claim) {
+// unclaim makes claimed heights unread, and reports whether there were any: retention may have dropped them in the meantime.
+func (s *Store) unclaim(c claim, r Range) bool {
+	s.mu.Lock()
+	before := *c.claimed
+	for _, claimed := range before {
+		*c.unread = c.unread.With(claimed.Overlap(r))
+	}
+	*c.claimed = before.Without(r)
+	wasClaimed := !slices.Equal(before, *c.claimed)
+	s.mu.Unlock()
+	if wasClaimed {
+		s.logger.Warn("damage found on the disk", "what", c.what, "from", r.Low, "through", r.High)
+	}
+	return wasClaimed
+}
+
+// reread claims again the unread heights that can now be read, but for some pages that are left to the scrub. The caller holds s.filing.
+func (s *Store) reread(c claim, except map[page]bool) {
 	s.mu.Lock()
 	unread := *c.unread
 	s.mu.Unlock()
+	for p := range except {
+		unread = unread.Without(p.heights())
+	}
 	failures := 0
 	for _, r := range unread {
 		for h := r.Low; h <= r.High && failures < maxFailedRereads; h++ {

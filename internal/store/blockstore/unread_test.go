@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
 )
 
 // A looseFS fails the reads that touch some part of some files, for as long as a test says.
@@ -122,5 +123,38 @@ func TestAReadOnlyStoreChangesNothing(t *testing.T) {
 	check(t, s.Close())
 	if !reflect.DeepEqual(files(r.fs), before) {
 		t.Error("the folder has changed")
+	}
+}
+
+func TestEvidenceWhoseCertificatesCouldNotBeScrubbedComesBack(t *testing.T) {
+	scrub := func(r *rig) {
+		for from := ledger.Height(8); from > 0; {
+			var err error
+			from, _, err = r.Scrub(from, 1<<20)
+			check(t, err)
+		}
+		check(t, r.Check())
+	}
+	for name, after := range map[string]func(*rig) *rig{
+		"by a scrub":   func(r *rig) *rig { scrub(r); return r },
+		"at a restart": (*rig).reopen,
+	} {
+		t.Run(name, func(t *testing.T) {
+			before := killed(t)
+			check(t, openRig(t, before.log, before.fs).Close())
+			var loose atomic.Bool
+			fails := func(name string, _, _ int64) bool {
+				return loose.Load() && name == path.Join(testDir, certificatesFile(0))
+			}
+			s, _, err := Open(testDir, Options{Log: before.log.ID, FS: looseFS{before.fs, fails}})
+			check(t, err)
+			defer s.Close()
+			r := &rig{s, t, before.log, before.fs, nil}
+			loose.Store(true)
+			scrub(r)
+			r.wantProven() // so that it is fetched again, in case it lasts
+			loose.Store(false)
+			after(r).wantProven(Range{Low: 1, High: 8})
+		})
 	}
 }

@@ -243,3 +243,16 @@ func TestNodesDieWithTheirParent(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreDoesNotLeaveOutAFolderThatItCannotRead(t *testing.T) {
+	r := up(t, dev.Options{Acceptors: 1, Spares: 1})
+	r.must(r.Down())
+	catalog := filepath.Join(r.node("n1").DataDir, "catalog")
+	r.must(errors.Join(os.Remove(catalog), os.Symlink(catalog, catalog))) // which cannot be opened
+	if _, err := r.Restore(r.ctx); !errors.Is(err, syscall.ELOOP) {
+		t.Errorf("it gave %v", err)
+	}
+	if _, err := os.Stat(filepath.Join(r.options.Dir, "consortium", "recovery-1")); err == nil {
+		t.Error("it has signed an era without that folder")
+	}
+}

@@ -162,3 +162,31 @@ func TestEachHistoryGivesTheBodiesThatOnlyItHas(t *testing.T) {
 	check(t, err)
 	wantWhole(t, l, dir, 10)
 }
+
+// rot flips a bit in every copy of some bytes, in the files of a folder.
+func rot(t *testing.T, dir string, needle []byte) {
+	t.Helper()
+	rotten := string(append([]byte{needle[0] ^ 1}, needle[1:]...))
+	found := false
+	for name, data := range contentsOf(t, dir) {
+		found = found || strings.Contains(data, string(needle))
+		check(t, os.WriteFile(name, []byte(strings.ReplaceAll(data, string(needle), rotten)), 0o600))
+	}
+	if !found {
+		t.Fatal("nothing has rotted")
+	}
+}
+
+// A folder's last proposal is in its evidence, and again in the block.
+func TestRotAtTheEndOfASurvivorDoesNotMakeItPassForEmpty(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	stale := survivor{top: 7}.write(t, l, snapshot)
+	for where, want := range map[string]ledger.Height{"evidence": 10, ".": 9} {
+		better := survivor{top: 10}.write(t, l, snapshot)
+		rot(t, filepath.Join(better, where), l.Block(10).Root[:])
+		if base := planFrom(t, l, stale, better).Base().Height; base != want {
+			t.Errorf("with rot in %q the base is block %d, and all up to %d survive", where, base, want)
+		}
+	}
+}

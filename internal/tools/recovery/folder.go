@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,6 +80,23 @@ func (f *folder) teach(lineage *ledger.Lineage) {
 		}
 		return nil
 	})
+}
+
+// lastProposal returns that of the highest committed block that has not rotted, or nil if the folder has committed none.
+func (f *folder) lastProposal(lineage *ledger.Lineage) (*ledger.Proposal, error) {
+	top := f.Inventory().Top.Height
+	if top == 0 {
+		return nil, nil
+	}
+	for h := top; h > top-min(top, ledger.MaxSpanBlocks); h-- {
+		if p, err := f.Proposal(h); err == nil {
+			return p, lineage.CheckProposal(p)
+		}
+		if b, err := f.ReadBlock(h); err == nil {
+			return &b.Proposal, lineage.CheckProposal(&b.Proposal)
+		}
+	}
+	return nil, cmp.Or(f.view.Err(), blockstore.ErrMissing)
 }
 
 // whole returns the heights of which the folder is known to have the outline and every body.

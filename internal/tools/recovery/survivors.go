@@ -84,8 +84,11 @@ func (s *Survivors) compare() error {
 	tops := map[*folder]*ledger.Proposal{}
 	var usable []*folder
 	for _, f := range s.folders {
-		top, err := f.Proposal(f.Inventory().Top.Height)
-		if err == nil && s.lineage.CheckProposal(top) == nil && s.lineage.Overrider(&top.Header) == nil {
+		top, err := f.lastProposal(s.lineage)
+		if err != nil {
+			return fmt.Errorf("%s has committed blocks, and its last cannot be verified: %w. Add other nodes' folders or the archive, or else leave it out", f.dir, err)
+		}
+		if top != nil && s.lineage.Overrider(&top.Header) == nil {
 			tops[f] = top
 			usable = append(usable, f)
 		} else if err := f.Close(); err != nil { // it is empty, or an earlier recovery has given up its branch
