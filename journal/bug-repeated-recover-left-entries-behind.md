@@ -12,3 +12,6 @@ Every folder that was set aside is used as history. A mark or a folder that cann
 **Tests.** `TestApplyingCanFailAtAnyWriteAndBeRepeated` and `TestEachHistoryGivesTheBodiesThatOnlyItHas`.
 
 **Cost.** The copied outlines are read once more for each folder of history.
+
+**An independent check** found that the mark was written after the seat. If that failed, or the machine stopped, the node had a seat and no mark, and a new disk got the seat again.
+The mark now comes first. A second file, in the data folder, shows that the seat has yet to be written, so that a repeat still gives it (`TestNoSeatIsGivenWithoutItsMark`).

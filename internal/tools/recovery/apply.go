@@ -31,20 +31,55 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	if _, err := p.Check(genesis); err != nil {
 		return Outcome{}, fmt.Errorf("the recovery is damaged, or of another log: %w", err)
 	}
-	mark := filepath.Join(keyDir, fmt.Sprintf("era-%d.begun", p.Era()))
+	dir = filepath.Clean(dir)
+	m := marks{filepath.Join(keyDir, fmt.Sprintf("era-%d.begun", p.Era())), filepath.Join(dir, fmt.Sprintf("era-%d.unused", p.Era()))}
 	_, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
-	begun, err := exists(mark)
+	free, err := m.seatIsFree()
 	if err != nil {
 		return Outcome{}, err
 	}
-	outcome, err := p.apply(genesis.ID(), node, filepath.Clean(dir), named && !begun, history)
+	outcome, err := p.apply(genesis.ID(), node, dir, named && free, m, history)
 	if err == nil {
-		err = errors.Join(os.WriteFile(mark, nil, 0o600), vfs.OS{}.SyncDir(keyDir))
+		err = m.finish()
 	}
 	return outcome, err
 }
 
-func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, history []string) (outcome Outcome, err error) {
+// The marks say whether a node may have had its seat. Begun is written before the seat is, so that no failure leaves a seat
+// without it. Unused is on the disk that is to hold the seat, until it does, so that a failure in between does not cost the seat.
+type marks struct{ begun, unused string }
+
+func (m marks) seatIsFree() (bool, error) {
+	begun, err := exists(m.begun)
+	if !begun {
+		return err == nil, err
+	}
+	return exists(m.unused)
+}
+
+func (m marks) begin() error {
+	if err := touch(m.unused); err != nil {
+		return err
+	}
+	return touch(m.begun)
+}
+
+func (m marks) finish() error {
+	if err := touch(m.begun); err != nil {
+		return err
+	}
+	if err := os.Remove(m.unused); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return disks.SyncDir(filepath.Dir(m.unused))
+}
+
+// touch makes an empty file, durably.
+func touch(path string) error {
+	return errors.Join(os.WriteFile(path, nil, 0o600), disks.SyncDir(filepath.Dir(path)))
+}
+
+func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, m marks, history []string) (outcome Outcome, err error) {
 	f, err := openFolder(dir, log)
 	if err != nil {
 		return outcome, err
@@ -83,6 +118,11 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, 
 	// The hard state comes last, so the old seats are given up in the step that takes the new one.
 	if err := f.closePacks(); err != nil {
 		return outcome, err
+	}
+	if seated {
+		if err := m.begin(); err != nil {
+			return outcome, err
+		}
 	}
 	return outcome, errors.Join(f.sync(chain.Write{HardState: p.Recovery.HardState(node, seated)}), f.Store.Close())
 }

@@ -140,11 +140,14 @@ func TestApplyingCanFailAtAnyWriteAndBeRepeated(t *testing.T) {
 			keys := t.TempDir()
 			dir := filepath.Join(keys, "data")
 			faulty.writesLeft.Store(writes)
-			_, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys, history)
+			outcome, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys, history)
 			failed = faulty.mend()
 			if err != nil {
-				_, err = plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys, history)
+				outcome, err = plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys, history)
 				check(t, err)
+			}
+			if !outcome.Seated && !outcome.Already {
+				t.Fatalf("a failure after %d writes has cost the node its seat", writes)
 			}
 			wantWhole(t, l, dir, 10)
 		}
@@ -188,5 +191,26 @@ func TestRotAtTheEndOfASurvivorDoesNotMakeItPassForEmpty(t *testing.T) {
 		if base := planFrom(t, l, stale, better).Base().Height; base != want {
 			t.Errorf("with rot in %q the base is block %d, and all up to %d survive", where, base, want)
 		}
+	}
+}
+
+// The node could be started, and so use the seat, with nothing to show it once the disk was lost.
+func TestNoSeatIsGivenWithoutItsMark(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
+	keys := filepath.Join(t.TempDir(), "keys") // which is not there, so that nothing can be written in it
+	dir := filepath.Join(t.TempDir(), "data")
+	if _, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys); err == nil {
+		t.Fatal("it left no mark, and succeeded")
+	}
+	check(t, os.Mkdir(keys, 0o700))
+	outcome, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys)
+	if err != nil || !outcome.Seated {
+		t.Fatalf("once the mark can be written: %+v, %v", outcome, err)
+	}
+	check(t, os.RemoveAll(dir))
+	if outcome, err = plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys); err != nil || outcome.Seated {
+		t.Errorf("on a new disk: %+v, %v", outcome, err)
 	}
 }
