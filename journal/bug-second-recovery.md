@@ -20,13 +20,18 @@ It is refused if a survivor shows otherwise, and it needs a new root if the root
 
 **Cost.** One folder and one option. A false `--unused`, with no folder of that era given, cannot be caught.
 
-**An independent check** found three faults in that.
+**An independent check** found four faults in that.
 
 - A recovery names only its base, so a *shorter* branch of a fork passed for a stale disk, and other entries took the kept positions with no word. The record now also has the hashes
   of up to 65,536 blocks below the base (2 MiB), and such a branch is refused (`TestASecondRecoveryTellsTheShorterBranchOfAForkFromAStaleDisk`).
   A base below those cannot be placed. To refuse it could refuse the only disk, so the command says that entries may be lost from position 0 (`TestSurvivorsBelowAnErasRecordAreNotTakenToBeOfItsBranch`).
   After a recovery from the archive alone, the hashes go back only as far as the plan's own blocks.
 - Going back behind an era's base, the command said that no entry was known to be lost, and asked for no `--give-up` (`TestASecondRecoveryCountsWhatTheFirstKeptAsLost`).
+- A folder that an era had given up was dropped whole, so one rotten block in the era's own folder took the log back, though the other had it. Such a folder now gives bodies,
+  and blocks that hashes link to the kept branch (`TestAFolderThatWasGivenUpStillGivesWhatWasKept`, `TestAFolderThatWasGivenUpGivesNothingOfItsOwnBranch`).
 - Rot in a record could change a revocation unnoticed (`TestRotInAnErasRecordLosesNoRevocation`).
 
 It also added `TestTheOldRootKeyStaysIfItCannotBeRenamed`.
+
+**Still open.** If all that is left is a folder that missed an era and goes beyond its base, the command refuses, though it could go on from that base
+(`TestKnownBugASurvivorThatMissedAnEraIsNotEnoughAlone`). `kestrel node recover` on that folder's node mends it, if the era's plan still exists.

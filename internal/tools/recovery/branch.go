@@ -18,7 +18,7 @@ import (
 
 // chooseBranch finds the last block of the branch to keep.
 func (s *Survivors) chooseBranch(ctx context.Context) error {
-	for _, f := range s.folders {
+	for _, f := range s.sources() {
 		s.linker.Local = append(s.linker.Local, f.Header)
 	}
 	s.last = s.Top
@@ -86,6 +86,18 @@ func (s *Survivors) apart(ctx context.Context, block *ledger.Header) (bool, erro
 		return false, nil
 	}
 	return s.linker.Apart(ctx, block, &s.last)
+}
+
+// unlinked reports whether a block is not shown to be on the branch that is kept.
+func (s *Survivors) unlinked(ctx context.Context, block *ledger.Header) (bool, error) {
+	if block.Height > s.last.Height {
+		return true, nil
+	}
+	way, err := s.linker.Descend(ctx, &s.last, block.Height)
+	if errors.As(err, new(*archive.UnlinkedError)) {
+		return true, nil
+	}
+	return err != nil || *way[len(way)-1] != *block, err
 }
 
 // wholeOnBranch is [folder.whole], without the runs that the folder's node has left behind on another branch.

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
@@ -212,5 +213,50 @@ func TestNoSeatIsGivenWithoutItsMark(t *testing.T) {
 	check(t, os.RemoveAll(dir))
 	if outcome, err = plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys); err != nil || outcome.Seated {
 		t.Errorf("on a new disk: %+v, %v", outcome, err)
+	}
+}
+
+// A folder that an era gave up, such as one that it set aside, still has the history below that era's base.
+func TestAFolderThatWasGivenUpStillGivesWhatWasKept(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	givenUp := survivor{top: 10}.write(t, l, snapshot)
+	for where, needle := range map[string][]byte{packstore.Dir: l.Block(7).Packs[0].Body, disk.SegmentsDir: l.Block(7).Root[:]} {
+		kept := survivor{top: 8}.write(t, l, snapshot)
+		first := planFrom(t, l, kept)
+		_, err := first.Apply(l.Genesis, l.Seat(0).Node, kept, t.TempDir())
+		check(t, err)
+		rot(t, filepath.Join(kept, where), needle)
+
+		survivors, err := Open(t.Context(), l.Genesis, []string{givenUp, kept}, "", &first.Recovery.Signed)
+		check(t, err)
+		draft, err := survivors.Draft(t.Context(), false)
+		check(t, errors.Join(err, survivors.Close()))
+		if base := draft.Base().Height; base != 8 {
+			t.Errorf("with rot in %s the base is block %d, and the era kept 8, which all survive", where, base)
+		}
+	}
+}
+
+func TestAFolderThatWasGivenUpGivesNothingOfItsOwnBranch(t *testing.T) {
+	useFaultyDisks(t)
+	l, other, snapshot, _ := haunted(8)
+	for range 4 {
+		other.Append("given up")
+	}
+	givenUp := survivor{top: other.Head().Height}.write(t, other, snapshot)
+	kept := survivor{top: 10}.write(t, l, snapshot)
+	first := planFrom(t, l, kept)
+	_, err := first.Apply(l.Genesis, l.Seat(0).Node, kept, t.TempDir())
+	check(t, err)
+	for _, h := range []ledger.Height{8, 9} {
+		rot(t, kept, l.Block(h).Root[:])
+	}
+	survivors, err := Open(t.Context(), l.Genesis, []string{givenUp, kept}, "", &first.Recovery.Signed)
+	check(t, err)
+	draft, err := survivors.Draft(t.Context(), false)
+	check(t, errors.Join(err, survivors.Close()))
+	if *draft.Base() != l.Block(7).Header {
+		t.Errorf("the base is %v, and the branches share only 7 blocks", draft.Base().Tip())
 	}
 }

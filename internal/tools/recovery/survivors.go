@@ -21,6 +21,7 @@ const maxCarriedBytes = 4 << 30
 type Survivors struct {
 	lineage *ledger.Lineage
 	folders []*folder // the one that has got furthest comes first
+	givenUp []*folder // those that end on blocks which an earlier recovery gave up; they give only what hashes link to the branch to keep
 	eras    []uint64  // that the folders have been in
 	archive *archived // or nil
 	linker  archive.Linker
@@ -73,11 +74,14 @@ func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveUR
 
 // Close unlocks the folders. If it fails, one could not all be read, and no draft may be relied on.
 func (s *Survivors) Close() (err error) {
-	for _, f := range s.folders {
+	for _, f := range s.sources() {
 		err = errors.Join(err, f.Close())
 	}
 	return err
 }
+
+// sources returns every folder that may have a block or a body.
+func (s *Survivors) sources() []*folder { return slices.Concat(s.folders, s.givenUp) }
 
 // compare orders the folders, and requires that they can be of one log.
 func (s *Survivors) compare() error {
@@ -91,10 +95,9 @@ func (s *Survivors) compare() error {
 		if top != nil && s.lineage.Overrider(&top.Header) == nil {
 			tops[f] = top
 			usable = append(usable, f)
-		} else if err := f.Close(); err != nil { // it is empty, or an earlier recovery has given up its branch
-			return err
 		}
 	}
+	s.givenUp = slices.DeleteFunc(s.folders, func(f *folder) bool { return tops[f] != nil }) // an empty one does no harm there
 	s.folders = usable
 	slices.SortStableFunc(usable, func(a, b *folder) int {
 		return cmp.Or(tops[b].Round.Compare(tops[a].Round), cmp.Compare(tops[b].Height, tops[a].Height))
@@ -115,14 +118,18 @@ func (s *Survivors) compare() error {
 
 // spans calls take with the span from a height that each survivor has, until it returns true.
 func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int, take func(*ledger.Span) bool) (bool, error) {
-	for _, f := range s.folders {
+	for i, f := range s.sources() {
 		span, err := f.ReadBy(blockstore.AsWhole, from, maxBytes)
 		if errors.Is(err, blockstore.ErrMissing) {
 			continue
 		} else if err != nil {
 			return false, fmt.Errorf("%s: %w", f.dir, err)
 		}
-		apart, err := s.apart(ctx, &span.Blocks[len(span.Blocks)-1].Header)
+		isApart := s.apart
+		if i >= len(s.folders) {
+			isApart = s.unlinked
+		}
+		apart, err := isApart(ctx, &span.Blocks[len(span.Blocks)-1].Header)
 		if err != nil {
 			return false, fmt.Errorf("the archive: %w", err)
 		} else if !apart && take(span) {
@@ -152,7 +159,7 @@ func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, ch
 		if carry {
 			span = &ledger.Span{Blocks: slices.Clone(span.Blocks), Certificate: span.Certificate}
 			for i, b := range span.Blocks {
-				span.Blocks[i] = withBodies(b, s.folders...)
+				span.Blocks[i] = withBodies(b, s.sources()...)
 			}
 		}
 		damaged := carry && slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !b.Whole() })
@@ -174,8 +181,9 @@ func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, ch
 }
 
 func (s *Survivors) holdBodies(b *ledger.Block) bool {
+	sources := s.sources()
 	return !slices.ContainsFunc(b.Packs, func(l ledger.Listing) bool {
-		return l.Body == nil && !slices.ContainsFunc(s.folders, func(f *folder) bool { return f.packs.Has(&l.PackHeader) })
+		return l.Body == nil && !slices.ContainsFunc(sources, func(f *folder) bool { return f.packs.Has(&l.PackHeader) })
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
@@ -122,4 +123,15 @@ func TestTheOldRootKeyStaysIfItCannotBeRenamed(t *testing.T) {
 	if after, _ := os.ReadFile(old); err == nil || string(after) != string(before) {
 		t.Errorf("it gave %v, and the old key is kept: %v", err, string(after) == string(before))
 	}
+}
+
+func TestKnownBugASurvivorThatMissedAnEraIsNotEnoughAlone(t *testing.T) {
+	w := newWorld(t)
+	missed, stale, _ := forkedLog()
+	w.must(w.recordEra(w.recovered(stale, 1))) // that era was used, and all its disks and its plan are gone
+	restored, err := w.dryRun(missed)
+	if err == nil && restored.Base != stale.Head().Header {
+		t.Fatalf("it goes on from %v, and not from the base of era 1", restored.Base.Tip())
+	}
+	knownbug.Expect(t, err, "that era 1 gave up from position 2")
 }
