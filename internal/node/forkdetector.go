@@ -36,7 +36,7 @@ func (n *node) halted() bool { return n.forkDetector.Alarm().Fork != nil }
 func (n *node) barred(key ledger.Key, hospital string) bool {
 	select {
 	case <-n.started:
-		return n.forkDetector.Barred(key) || n.Status().Membership.Revokes(key, hospital) || n.isShutOut(key, hospital)
+		return n.forkDetector.Barred(key) || n.roster.Barred(key) || n.Status().Membership.Revokes(key, hospital) || n.isShutOut(key, hospital)
 	default:
 		return false // nothing is sent yet, and receive asks again
 	}

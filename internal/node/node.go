@@ -65,6 +65,7 @@ type node struct {
 	waits        packer.Meter
 	barriers     *barrier.Queue
 	forkDetector *forkdetector.Detector
+	roster       *server.Roster // nil unless the node is a gateway only
 	kept         *kept.Set
 	link         *budget.Link
 	unseated     unseatedBudgets
@@ -111,6 +112,9 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 
 	if err := c.Credentials.Teach(n.lineage); err != nil {
 		return err
+	}
+	if c.GatewayOnly {
+		n.roster = server.NewRoster(n.lineage, func() []replicate.Contact { return n.replicator.Relay.News().Acceptors })
 	}
 	if c.AccessFile != "" {
 		n.access = access.New(c.Name, c.AccessFile, c.AccessBytes)
@@ -229,6 +233,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 			Clock:        &n.clock,
 			Kept:         n.kept,
 			KeptDir:      keptDir,
+			Roster:       n.roster,
 			GatewayOnly:  c.GatewayOnly,
 			Dial:         n.link.Dialer(m.Dial),
 			AddAnchor:    n.replicator.History.AddAnchor,
@@ -289,10 +294,11 @@ func (n *node) begin(durable *chain.Disk) (err error) {
 	return nil
 }
 
-// greet asks who is at a seed address whenever the node knows of no leader.
+// greet asks who is at a seed address whenever the node knows of no leader, or has only one node's word for it.
 func (n *node) greet(ctx context.Context, address string) {
 	for {
-		if n.Status().Leader == (ledger.Seat{}) && !n.replicator.Relay.News().InTouch {
+		unconfirmed := n.roster != nil && n.roster.Confirmed() == nil
+		if unconfirmed || n.Status().Leader == (ledger.Seat{}) && !n.replicator.Relay.News().InTouch {
 			if key, err := n.network.Greet(ctx, address); err == nil {
 				n.replicator.Relay.Introduce(key)
 				n.do(func() { n.core.Introduce(key) })

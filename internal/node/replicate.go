@@ -26,6 +26,9 @@ func (n *node) openReplicator() error {
 		NodeInfo: n.core.NodeInfo, Lineage: n.lineage, Store: n.store, Packs: n.packs, Link: n.link, Logger: n.log, Node: replicated{n},
 		Retention: replicate.Retention{Bytes: n.config.RetainBytes, Age: n.config.RetainAge, Discard: n.config.Discard},
 	}
+	if n.roster != nil {
+		c.Confirmed = n.roster.Confirmed
+	}
 	if err := n.openArchive(&c); err != nil {
 		return err
 	}
@@ -129,13 +132,12 @@ func (n *node) Heard() func(member int) bool { return n.replicator.Relay.Heard()
 // Unreachable reports whether this node has failed to connect to another.
 func (n *node) Unreachable(node ledger.Key) bool { return n.network.Unreachable(node) }
 
-// Acceptors lists the nodes that should be acceptors, as far as this one knows.
+// Acceptors lists the nodes that should be acceptors, as far as this one knows. It takes no parent's word for them.
 func (n *node) Acceptors() []replicate.Contact {
-	membership := n.Status().Membership
-	if named := n.replicator.Relay.News().Acceptors; len(named) > 0 && (n.config.GatewayOnly || membership.Member(n.seat.Node) == nil) {
-		return named
+	if n.roster != nil {
+		return n.roster.Contacts()
 	}
-	return replicate.Contacts(membership)
+	return replicate.Contacts(n.Status().Membership)
 }
 
 // holding says what this node can be counted on for: the history knows of its outlines, and the body fetcher of its bodies.

@@ -65,6 +65,7 @@ type Config struct {
 
 // A Contact says where an acceptor is.
 type Contact struct {
+	Key     ledger.Key // that must answer there, if the dialler goes by keys
 	Address string
 	Local   bool // it is the packer's own node
 }

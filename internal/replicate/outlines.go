@@ -37,6 +37,9 @@ type RelayConfig struct {
 	Changed  func()                 // the news has another leader; never blocks
 	Logger   *slog.Logger
 
+	// Confirmed is set only on a gateway-only node. It lists the acceptors, or returns nil while they are in doubt.
+	Confirmed func() []Contact
+
 	// Take has the core check and commit blocks, and returns how far it has then got.
 	Take func(ctx context.Context, from ledger.Key, blocks *paxos.Blocks) (ledger.Tip, error)
 	// Collecting says how far the last Take left the core with a snapshot that comes in parts.
@@ -66,7 +69,7 @@ type News struct {
 	Leader         ledger.Seat // zero if there is none, or no word of one has come lately
 	HealthyThrough ledger.Height
 	Committed      ledger.Height // at the primary parent
-	Acceptors      []Contact     // the latest that any parent has named
+	Acceptors      []Contact     // on a gateway-only node, those that any other has lately named: only addresses to ask at
 	InTouch        bool          // some parent has answered lately
 }
 

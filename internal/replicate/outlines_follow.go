@@ -33,9 +33,10 @@ type spanFollower struct {
 	collecting chain.Collecting
 
 	latest    News
-	admitted  bool          // by the primary parent's word
-	primaryAt time.Duration // when those came
-	touchedAt time.Duration // when any parent last answered
+	named     map[ledger.Key][]Contact // on a gateway-only node: the acceptors by each other node's word
+	admitted  bool                     // by the primary parent's word
+	primaryAt time.Duration            // when those came
+	touchedAt time.Duration            // when any parent last answered
 	reportAt  time.Duration
 }
 
@@ -51,6 +52,7 @@ func newSpanFollower(r *Relay) *spanFollower {
 	f := &spanFollower{Relay: r, status: r.status.Load(), now: clockStart, spanBytes: mostSpanBytes / 4}
 	f.lastID = uint64(f.status.Seat.Incarnation) >> 1
 	f.parents = map[ledger.Key]*parent{}
+	f.named = map[ledger.Key][]Contact{}
 	return f
 }
 
@@ -94,6 +96,7 @@ func (f *spanFollower) step() time.Duration {
 	}
 	f.judge()
 	f.choose()
+	f.survey()
 	wait := f.askSpans() - f.now
 	if f.primary() == nil || slices.ContainsFunc(f.polled, func(p *parent) bool { return !f.proven(p) }) {
 		return min(wait, busyTick)
@@ -132,11 +135,18 @@ func (f *spanFollower) reached() ledger.Tip {
 
 // onNews takes what every response says of the cluster.
 func (f *spanFollower) onNews(p *parent, news *spanReply) {
+	if len(f.confirmed) > 0 {
+		clear(f.named)
+	}
+	if f.config.Confirmed != nil {
+		f.named[p.key] = news.Acceptors
+	}
 	if len(news.Acceptors) > 0 && !slices.Equal(news.Acceptors, f.latest.Acceptors) && news.Committed >= f.status.Committed.Height {
 		f.latest.Acceptors = news.Acceptors
 		f.planned = false
 		for _, contact := range news.Acceptors {
-			if f.status.Membership.Member(contact.Key) == nil {
+			confirmed := slices.ContainsFunc(f.confirmed, func(c Contact) bool { return c.Key == contact.Key })
+			if f.status.Membership.Member(contact.Key) == nil && !confirmed {
 				f.config.Learn(contact.Key, contact.PeerAddress)
 			}
 		}
@@ -201,6 +211,10 @@ func (f *spanFollower) report() {
 // announce shows the rest of the node what has changed.
 func (f *spanFollower) announce() {
 	news := f.latest
+	news.Acceptors = nil
+	for _, named := range f.named { // so that no node's word hides another's
+		news.Acceptors = append(news.Acceptors, named...)
+	}
 	news.InTouch = f.now < f.touchedAt+wordLife
 	if f.now > f.primaryAt+max(wordLife, f.timeout()) {
 		news.Leader = ledger.Seat{}

@@ -39,6 +39,10 @@ type parentage struct {
 	member     int // this node's index in the membership, or -1 if that lacks its node info
 	membership *state.Membership
 	seedCount  int
+	confirmed  []Contact
+
+	surveys  int           // how many other nodes a gateway-only node has asked besides its parent
+	surveyAt time.Duration // when it may ask the next
 }
 
 // A parent is a candidate, and what it has done.
@@ -167,8 +171,16 @@ func (f *spanFollower) leaveLiar(p *parent, err error) {
 func (f *spanFollower) plan() {
 	membership := f.status.Membership
 	seeds := f.introduced()
-	if f.planned && sameMembers(f.membership, membership) && f.seedCount == len(seeds) {
+	var confirmed []Contact
+	if f.config.Confirmed != nil {
+		confirmed = f.config.Confirmed()
+	}
+	if f.planned && sameMembers(f.membership, membership) && f.seedCount == len(seeds) && slices.Equal(f.confirmed, confirmed) {
 		return
+	}
+	f.confirmed = confirmed
+	for _, contact := range confirmed {
+		f.config.Learn(contact.Key, contact.PeerAddress)
 	}
 	f.planned = true
 	f.membership = membership
@@ -195,7 +207,11 @@ func (f *spanFollower) plan() {
 // resorts lists the nodes that may have the log at first hand.
 func (f *spanFollower) resorts(seeds []ledger.Key) []ledger.Key {
 	var named []ledger.Key
-	for _, contact := range f.latest.Acceptors {
+	contacts := f.latest.Acceptors
+	if len(f.confirmed) > 0 {
+		contacts = f.confirmed
+	}
+	for _, contact := range contacts {
 		named = append(named, contact.Key)
 	}
 	named = rotate(named, int(f.self[0]))
@@ -209,6 +225,25 @@ func (f *spanFollower) resorts(seeds []ledger.Key) []ledger.Key {
 	default:
 		return slices.Concat(seeds, known, spares)
 	}
+}
+
+// survey has a gateway-only node whose acceptors are in doubt ask the other nodes that it knows of, in turn.
+// Its one parent may be a stolen key that answers well, and names no other.
+func (f *spanFollower) survey() {
+	if f.config.Confirmed == nil || len(f.confirmed) > 0 || f.now < f.surveyAt {
+		return
+	}
+	others := f.usable(slices.Concat(f.introduced(), f.membership.Keys(func(*state.Member) bool { return true })))
+	if len(others) == 0 {
+		return
+	}
+	f.surveyAt = f.now + newsEvery
+	f.surveys++
+	key := others[f.surveys%len(others)]
+	if f.parents[key] == nil {
+		f.parents[key] = &parent{key: key}
+	}
+	f.ask(f.parents[key], spanAsk{})
 }
 
 // usable leaves out repeats, this node, and those that are leaving.

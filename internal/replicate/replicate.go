@@ -81,6 +81,8 @@ type Config struct {
 	Logger   *slog.Logger
 	Node     Node
 
+	Confirmed func() []Contact // as in RelayConfig
+
 	Retention Retention
 	// Both are nil if the node has no address for an archive.
 	Archive  *archive.Archive
@@ -128,7 +130,7 @@ func New(c Config) *Replicator {
 	self := c.NodeInfo.Enrolment.Key
 	health := new(health)
 	relay := NewRelay(RelayConfig{
-		NodeInfo: c.NodeInfo, Lineage: c.Lineage, Health: health, Logger: c.Logger, Read: c.Store.Read,
+		NodeInfo: c.NodeInfo, Lineage: c.Lineage, Health: health, Logger: c.Logger, Read: c.Store.Read, Confirmed: c.Confirmed,
 		Learn: n.Locate, Wake: n.Wake, Differs: n.Differs, Changed: n.LeaderChanged, Admit: n.Admit, Take: n.Take, Collecting: n.Collecting,
 		Send: func(to ledger.Key, frame []byte) { n.Send(to, peer.Relay, frame) },
 	}, n.Status())

@@ -37,12 +37,12 @@ type front struct {
 }
 
 func (f *front) Acceptors() []replicate.Contact {
-	return []replicate.Contact{{Key: f.key(), ClientAddress: strings.TrimPrefix(f.url, "https://")}}
+	return []replicate.Contact{{Key: f.certified, ClientAddress: strings.TrimPrefix(f.url, "https://")}}
 }
 
-func (f *front) Barred(key ledger.Key) bool { return key == f.key() && f.convicted.Load() }
+func (f *front) Barred(key ledger.Key) bool { return key == f.certified && f.convicted.Load() }
 
-func (n *node) front() *front {
+func (n *node) front(adjust ...func(*server.Config)) *front {
 	credentials := enroltest.Credentials(n, n.authority, enrol.Identity{Name: "front", Hospital: "north", Node: true})
 	n.change(n.leader.Admission(state.NodeInfo{Enrolment: *credentials.Enrolment, GatewayOnly: true}, credentials.PrivateKey))
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
@@ -54,6 +54,9 @@ func (n *node) front() *front {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
+	}
+	for _, change := range adjust {
+		change(&config)
 	}
 	var running sync.WaitGroup
 	n.Cleanup(running.Wait)

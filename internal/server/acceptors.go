@@ -28,7 +28,7 @@ func (s *server) newPacker(config *Config) *packer.Packer {
 		if to.Local {
 			return s.gateway.Local(s.passBarrier, s.credentials.Hospital)
 		}
-		return s.dialAcceptor(ctx, config, to.Address)
+		return s.dialAcceptor(ctx, config, to)
 	}
 	c.OneWordWillDo = s.oneHospitalVotes
 	c.Recovery = s.lineage.Recovery
@@ -39,8 +39,8 @@ func (s *server) newPacker(config *Config) *packer.Packer {
 func (s *server) acceptors() (contacts []packer.Contact) {
 	status := s.node.Status()
 	add := func(key ledger.Key, address string) {
-		contact := packer.Contact{Address: address, Local: key == status.Seat.Node && !s.gatewayOnly}
-		if !s.forkDetector.Barred(key) && !slices.Contains(contacts, contact) {
+		contact := packer.Contact{Key: key, Address: address, Local: key == status.Seat.Node && !s.gatewayOnly}
+		if address != "" && !s.upstream.barred(key) && !slices.Contains(contacts, contact) {
 			contacts = append(contacts, contact)
 		}
 	}
@@ -57,9 +57,10 @@ func (s *server) acceptors() (contacts []packer.Contact) {
 
 // dialAcceptor returns a connection whose sockets are closed when ctx ends. Only closing them frees a stream whose node has stopped reading.
 // It notes the hospital whose node answers first, and lets no other's answer after that.
-func (s *server) dialAcceptor(ctx context.Context, config *Config, address string) remoteAcceptor {
+func (s *server) dialAcceptor(ctx context.Context, config *Config, to packer.Contact) remoteAcceptor {
+	address := to.Address
 	hospital := new(atomic.Pointer[string])
-	transport := newTransport(config)
+	transport := newTransport(config, to.Key)
 	verify := transport.TLSClientConfig.VerifyConnection
 	transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verify(state); err != nil {
@@ -67,8 +68,9 @@ func (s *server) dialAcceptor(ctx context.Context, config *Config, address strin
 		}
 		return pinHospital(hospital, &state)
 	}
-	transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
-		conn, err := config.Dial(ctx, address)
+	dial := transport.DialContext
+	transport.DialContext = func(_ context.Context, network, _ string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
 		if err == nil {
 			context.AfterFunc(ctx, func() { _ = conn.Close() })
 		}

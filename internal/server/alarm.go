@@ -35,7 +35,7 @@ func (s *server) barred(id enrol.Identity) bool {
 	if id.Operator {
 		return membership.Deposed(id.Key)
 	}
-	return s.forkDetector.Barred(id.Key) || membership.Revokes(id.Key, id.Hospital)
+	return s.forkDetector.Barred(id.Key) || s.roster.Barred(id.Key) || membership.Revokes(id.Key, id.Hospital)
 }
 
 // checkKey is asked at each call and each write, so that a revocation or a release reaches calls that are open.

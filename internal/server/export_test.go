@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/server/gateway"
 	"example.com/kestrel/ledger"
 )
@@ -33,3 +34,9 @@ func Reach(ctx context.Context, g *gateway.Gateway, log Log, block *ledger.Heade
 	_, err := (&server{gateway: g, blocks: log}).reach(ctx, block)
 	return err
 }
+
+var NewTransport = newTransport
+
+func (r *Roster) Hear(from ledger.Key, members []*api.Member) { r.hear(from, members) }
+
+func (r *Roster) Seat(block *ledger.Header) { r.seat(block) }

@@ -36,6 +36,7 @@ type node struct {
 	gateway   *gatewaytest.Follower
 	authority *enrol.Authority
 	url       string
+	certified ledger.Key // in the server's certificate
 	stop      context.CancelFunc
 
 	cutOff    atomic.Bool // packs, barriers and requests are lost
@@ -65,6 +66,7 @@ func start(t *testing.T, adjust ...func(*server.Config)) *node {
 		Dial:    func(context.Context, string) (net.Conn, error) { return nil, errors.New("there is no other node") },
 		Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
 	}
+	n.certified = config.Credentials.Key
 	for _, f := range adjust {
 		f(&config)
 	}

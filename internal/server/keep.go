@@ -69,6 +69,7 @@ func (s *server) keep(commit *ledger.Commit) error {
 	if err := s.lineage.JudgeCommit(commit); err != nil {
 		return err
 	}
+	s.roster.seat(lastOf(commit))
 	if s.contradicts(kept.Last(commit)) {
 		return errNotInLog
 	}
@@ -263,7 +264,7 @@ func (s *server) confirmAt(ctx context.Context, to api.LogClient, q kept.Questio
 	if err := cmp.Or(ledger.Unmarshal(res.GetCommit(), &head), sample.Link(&head, res.GetDescent())); err != nil {
 		return err
 	}
-	witnesses := kept.Witnesses{Lineage: s.lineage, Barred: s.forkDetector.Barred, Enough: 2}
+	witnesses := kept.Witnesses{Lineage: s.lineage, Barred: s.upstream.barred, Enough: 2}
 	if s.oneHospitalVotes() {
 		witnesses.Enough = 1
 	}

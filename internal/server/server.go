@@ -87,6 +87,8 @@ type Config struct {
 
 	Packer packer.Config // of which the node sets only Uplink, WindowBytes, Advance, Made and Meter
 
+	Roster *Roster // kept up to date by the server; nil if the node has a membership to go by
+
 	GatewayOnly bool                                                        // the node holds no log
 	Dial        func(ctx context.Context, address string) (net.Conn, error) // to an acceptor's client port
 
@@ -122,6 +124,7 @@ type server struct {
 	forkDetector ForkDetector
 	evidence     func(io.Writer) error
 	upstream     *upstream
+	roster       *Roster
 	kept         *kept.Set
 	earlier      kept.Ancestors
 	keptFolder   *kept.Folder
@@ -162,6 +165,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		forkDetector: config.ForkDetector,
 		evidence:     config.Evidence,
 		upstream:     newUpstream(&config),
+		roster:       config.Roster,
 		gatewayOnly:  config.GatewayOnly,
 		used:         await.NewSignal(),
 		exports:      make(chan struct{}, maxExports),
@@ -219,6 +223,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	watcher.Go(func() { s.keepSettling(calls) })
 	watcher.Go(func() { s.keepConfirming(calls) })
 	watcher.Go(func() { s.watchClock(calls, config.Clock) })
+	if s.roster != nil {
+		watcher.Go(func() { s.keepRoster(calls) })
+	}
 
 	select {
 	case err := <-failed:

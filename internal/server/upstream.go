@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/internal/replicate"
@@ -33,8 +35,9 @@ const (
 )
 
 var (
-	errBarred = errors.New("its key is revoked or convicted")
-	errSilent = errors.New("it did not answer")
+	errBarred    = errors.New("its key is revoked, convicted or released")
+	errNoAddress = errors.New("this node has yet to learn where it is, or that it still has a seat")
+	errSilent    = errors.New("it did not answer")
 )
 
 // An upstream is the way to one acceptor at a time.
@@ -45,15 +48,20 @@ type upstream struct {
 	oneWordWillDo func() bool   // there is no second hospital to ask
 	turn          atomic.Uint64 // of the acceptors that are asked for a second opinion
 
-	// Each hospital has a transport, and so a connection of its own. Streams
+	// Each hospital has a transport to each acceptor, and so a connection of its own. Streams
 	// that are pushed back use up their connection's window, and hold up all the others.
-	newTransport func() *http.Transport
-	transports   sync.Map
+	newTransport func(to ledger.Key) *http.Transport
+	transports   sync.Map // by route
 
 	mu      sync.Mutex
 	current *acceptor
 	left    int // how many acceptors, since the one that it was dealt to
 	hedges  int // how many it has asked besides the current one
+}
+
+type route struct {
+	hospital string
+	to       ledger.Key
 }
 
 type acceptor struct {
@@ -64,16 +72,35 @@ type acceptor struct {
 
 func newUpstream(config *Config) *upstream {
 	return &upstream{
-		acceptors: config.Node.Acceptors, barred: config.ForkDetector.Barred,
+		acceptors: config.Node.Acceptors, barred: config.shuns,
 		rank:         func() int { return rankOf(config.Node.Status().Membership, config.Credentials.Key) },
-		newTransport: func() *http.Transport { return newTransport(config) },
+		newTransport: func(to ledger.Key) *http.Transport { return newTransport(config, to) },
 	}
 }
 
-// newTransport builds each afresh, because clones share a list that each one's first call writes to.
-func newTransport(config *Config) *http.Transport {
+// shuns reports whether another node may be sent nothing, and has no say.
+func (c *Config) shuns(node ledger.Key) bool {
+	return c.ForkDetector.Barred(node) || c.Roster.Barred(node) || c.Node.Status().Membership.Released(node)
+}
+
+// newTransport returns a transport to one key. Its connections end when that key is shunned, or its certificate expires.
+// Each is built afresh, because clones share a list that each one's first call writes to.
+func newTransport(config *Config, to ledger.Key) *http.Transport {
+	lease := new(enrol.Lease)
+	refuse := func() error {
+		if config.shuns(to) {
+			return errBarred
+		}
+		return nil
+	}
 	transport := &http.Transport{
-		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) },
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			conn, err := config.Dial(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			return lease.Guard(conn, refuse), nil
+		},
 		TLSClientConfig:     config.Credentials.ClientTLS(),
 		TLSHandshakeTimeout: api.HandshakeTimeout,
 		IdleConnTimeout:     pingAfter,
@@ -82,6 +109,20 @@ func newTransport(config *Config) *http.Transport {
 			MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: streamWindowBytes - 1,
 			SendPingTimeout: leaderlessTimeout, PingTimeout: leaderlessTimeout,
 		},
+	}
+	anyNode := transport.TLSClientConfig.VerifyConnection
+	transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := anyNode(state); err != nil {
+			return err
+		}
+		id, err := enrol.IdentityOf(state.PeerCertificates[0])
+		if err != nil {
+			return err
+		} else if id.Key != to {
+			return fmt.Errorf("%s answered in place of the acceptor %v", id.Name, to)
+		}
+		lease.Note(state.PeerCertificates[0])
+		return nil
 	}
 	transport.TLSClientConfig.DynamicRecordSizingDisabled = true
 	transport.Protocols.SetHTTP2(true)
@@ -94,22 +135,27 @@ func (u *upstream) close() {
 	}
 }
 
-// Do sends a request in the name of the client whose call led to it.
-func (u *upstream) Do(r *http.Request) (*http.Response, error) {
-	id := caller(r.Context())
+// do sends a request in the name of the client whose call led to it.
+// A transport is kept only once its key has answered, since another node may have made the key up.
+func (u *upstream) do(r *http.Request, to ledger.Key) (*http.Response, error) {
+	way := route{caller(r.Context()).Hospital, to}
 	callOf(r.Context()).passOn(r.Header)
-	transport, ok := u.transports.Load(id.Hospital)
-	if !ok {
-		transport, _ = u.transports.LoadOrStore(id.Hospital, u.newTransport())
+	transport, known := u.transports.Load(way)
+	if !known {
+		transport, known = u.transports.LoadOrStore(way, u.newTransport(to))
 	}
-	return transport.(*http.Transport).RoundTrip(r)
+	response, err := transport.(*http.Transport).RoundTrip(r)
+	if err != nil && !known {
+		u.transports.Delete(way)
+	}
+	return response, err
 }
 
 // openPacks opens a pack stream in the name of the client whose call led to it.
 func (u *upstream) openPacks(ctx context.Context, a *acceptor) (*packstream.Client, error) {
 	header := http.Header{}
 	callOf(ctx).passOn(header)
-	return packstream.Open(ctx, u.newTransport(), a.ClientAddress, header)
+	return packstream.Open(ctx, u.newTransport(a.Key), a.ClientAddress, header)
 }
 
 // pick keeps to one acceptor until it fails or is replaced.
@@ -266,7 +312,11 @@ func (ts *tries[T]) start() {
 	ctx, t.cancel = context.WithCancel(ts.ctx)
 	ts.open[t.to.Contact] = t
 	go func() {
-		if !ts.upstream.barred(t.to.Key) {
+		switch {
+		case ts.upstream.barred(t.to.Key):
+		case t.to.ClientAddress == "":
+			t.err = errNoAddress
+		default:
 			t.value, t.err = ts.call(ctx, t.to)
 		}
 		select {

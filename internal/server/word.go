@@ -34,7 +34,7 @@ type identifying struct {
 }
 
 func (i identifying) Do(r *http.Request) (*http.Response, error) {
-	response, err := i.upstream.Do(r)
+	response, err := i.upstream.do(r, i.acceptor.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -262,6 +262,9 @@ func positionsOf(page *api.LookupResponse) (positions []uint64, ok bool) {
 // oneHospitalVotes reports whether all the acceptors are one hospital's, so that there is no second to ask.
 func (s *server) oneHospitalVotes() bool {
 	charter := s.node.Status().Charter
+	if s.roster != nil {
+		charter = s.roster.latest()
+	}
 	enrolments := slices.Clone(charter.Enrolments)
 	for _, f := range s.lineage.Genesis().Founders {
 		enrolments = append(enrolments, f.Enrolment)
