@@ -17,8 +17,8 @@ const statusGrace = 500 * time.Millisecond
 // forkedStatusGrace is longer, for when the answer in hand is that of a halted node.
 const forkedStatusGrace = 4 * statusGrace
 
-// Status is one node's view of the cluster. Unlike entries and receipts, it is
-// that node's word and comes with no proof.
+// Status is one node's view of the cluster, less what other nodes do not bear out: no one node can make it fresh, healthy
+// or forked, or convict another. The rest is that node's word. With [Options.Node], all of it is.
 type Status struct {
 	Node  string `json:"node"`  // who answered
 	Fresh bool   `json:"fresh"` // it reached a quorum while it was being asked
@@ -107,11 +107,15 @@ type Heartbeat struct {
 func (c *Client) Status(ctx context.Context) (*Status, error) {
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	views, err := c.views(ctx)
+	ask := c.gatherStatus
+	if c.options.Node != "" {
+		ask = c.namedStatus
+	}
+	status, err := ask(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return newStatus(views[0].value), nil
+	return newStatus(status), nil
 }
 
 // A view is one node's status.
@@ -119,7 +123,11 @@ type view = answer[*api.StatusResponse]
 
 func askStatus(ctx context.Context, n *node) (*api.StatusResponse, error) {
 	status, err := n.link().Status(ctx, &api.StatusRequest{})
-	return status, callError(err)
+	if err != nil {
+		return nil, callError(err)
+	}
+	vetStatus(status, n)
+	return status, nil
 }
 
 // views returns at least one view, the best first. It asks all the nodes that

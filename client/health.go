@@ -1,0 +1,296 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+// Operators stop and erase machines by the status, so it is no one node's word. The client asks every member with a seat, and believes
+//
+//   - that there is a quorum from two hospitals, or from a block that follows its own nonce;
+//   - that the log has forked from a proof, or from two hospitals; and who is convicted from two hospitals;
+//   - that a node leads only if another hospital's node names it, with the same groups;
+//   - that the cluster is healthy from such a leader or from two hospitals, and only if every seated member has answered for itself.
+//
+// Followers repeat their leader's verdict, so only their own answers can check it. Those also bound how many more failures it can take.
+
+// A report is one node's status, with what the client has checked of it.
+type report struct {
+	view
+	provedFork  bool
+	provedFresh bool
+}
+
+// reports are the answers to one call for the status.
+type reports struct {
+	client *Client
+	all    []*report
+}
+
+// gatherStatus returns the best view, less whatever the others do not bear out.
+func (c *Client) gatherStatus(ctx context.Context) (*api.StatusResponse, error) {
+	rs := &reports{client: c}
+	if err := rs.gather(ctx); err != nil {
+		return nil, err
+	}
+	for _, r := range rs.all {
+		if r.value.GetFresh() && !rs.fresh(r) {
+			asking, cancel := context.WithTimeout(ctx, asideTimeout)
+			_, err := c.verifier.end(asking, r.node.link(), true)
+			cancel()
+			r.provedFresh = err == nil
+		}
+	}
+	status, _ := rs.judge()
+	return status, nil
+}
+
+// gather asks until the answers settle the matter, or no better ones can be expected. It fails unless there is one.
+func (rs *reports) gather(ctx context.Context) error {
+	c := rs.client
+	asking, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	answers := make(chan *report)
+	asked := map[string]bool{}
+	waiting := 0
+	ask := func(suits filter) {
+		for _, n := range c.nodes.best(suits) {
+			if asked[n.address] {
+				continue
+			}
+			asked[n.address] = true
+			waiting++
+			go func() {
+				status, err := askStatus(asking, n)
+				select {
+				case answers <- c.newReport(asking, view{n, status, err}):
+				case <-asking.Done():
+				}
+			}()
+		}
+	}
+	ask(func(n *node) bool {
+		return hasRole(n.view.Load()) || n.view.Load().GetVoting() || c.nodes.rank(n) == rankLeaving
+	})
+	var enough <-chan time.Time
+	for ; waiting > 0; waiting-- {
+		var r *report
+		select {
+		case r = <-answers:
+		case <-enough:
+		case <-asking.Done():
+		}
+		if r == nil {
+			break
+		} else if r.err != nil {
+			continue
+		}
+		rs.all = append(rs.all, r)
+		ask(func(n *node) bool { // the client may not know yet of a new seat
+			return slices.Contains(r.value.GetAcceptors(), n.name()) || slices.Contains(r.value.GetMatchmakers(), n.name())
+		})
+		if _, settled := rs.judge(); settled {
+			return nil
+		}
+		enough = rs.grace()
+	}
+	if len(rs.all) > 0 {
+		return nil
+	}
+	v := pick(ctx, c.nodes, anyNode, askStatus)
+	if v.err == nil {
+		rs.all = append(rs.all, c.newReport(ctx, v))
+	}
+	return v.err
+}
+
+// grace says when to stop waiting for the other nodes. No one node can hurry the client, and a leader's claim is given every chance.
+func (rs *reports) grace() <-chan time.Time {
+	claimed := slices.ContainsFunc(rs.all, func(r *report) bool { return r.value.GetFresh() && (leads(r.value) || r.value.GetHealthy()) })
+	switch {
+	case claimed || !rs.agreed(func(*api.StatusResponse) bool { return true }):
+		return nil
+	case slices.ContainsFunc(rs.all, func(r *report) bool { return r.value.GetFork() }):
+		return time.After(forkedStatusGrace)
+	}
+	return time.After(statusGrace)
+}
+
+func (c *Client) newReport(ctx context.Context, v view) *report {
+	r := &report{view: v}
+	if v.err == nil && v.value.GetFork() {
+		v.value.Fresh = false // a halted node commits nothing
+		r.provedFork = c.askProofOfFork(ctx, v.node, c.verifier.lineage.Latest()) == nil
+	}
+	return r
+}
+
+// askProofOfFork requires two commits that conflict, in the given era or a later one.
+func (c *Client) askProofOfFork(ctx context.Context, n *node, era uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	lineage := c.verifier.lineage.Branch()
+	res, err := n.link().Head(ctx, &api.HeadRequest{Seen: [][]byte{ledger.Marshal(new(lineage.Start().Header))}})
+	if err != nil {
+		return err
+	}
+	commits, err := audit.ReadExhibit(lineage, res.GetExhibit())
+	if err == nil && audit.FindConflict(lineage, commits, commits, era) == nil {
+		err = errors.New("it shows no conflict")
+	}
+	return err
+}
+
+// agreed reports whether nodes of enough hospitals say so. A node that is relayed to only repeats an acceptor.
+func (rs *reports) agreed(says func(*api.StatusResponse) bool) bool {
+	hospitals := map[string]bool{}
+	for _, r := range rs.all {
+		m := r.node.view.Load()
+		firstHand := m.GetVoting() || !relayed(m)
+		if firstHand && !r.node.disowned.Load() && says(r.value) {
+			hospitals[r.node.info.Enrolment.Hospital] = true
+		}
+	}
+	return len(hospitals) >= rs.client.nodes.enoughHospitals()
+}
+
+func (rs *reports) fresh(r *report) bool {
+	return r.value.GetFresh() && (r.provedFresh || rs.agreed((*api.StatusResponse).GetFresh))
+}
+
+func (rs *reports) forked(r *report) bool {
+	return r.value.GetFork() && (r.provedFork || rs.agreed((*api.StatusResponse).GetFork))
+}
+
+// backed reports whether another hospital has the same leader and groups as a report.
+func (rs *reports) backed(r *report) bool {
+	return rs.agreed(func(s *api.StatusResponse) bool {
+		return s.GetLeader() == r.value.GetLeader() && slices.Equal(s.GetAcceptors(), r.value.GetAcceptors()) && slices.Equal(s.GetMatchmakers(), r.value.GetMatchmakers())
+	})
+}
+
+// merit is that of a view, after what is borne out. A claim that is not counts against its node.
+func (rs *reports) merit(r *report) []uint64 {
+	score := map[bool]uint64{true: 1}
+	s := r.value
+	boasts := s.GetFresh() != rs.fresh(r) || s.GetFork() != rs.forked(r)
+	backed := rs.fresh(r) && rs.backed(r)
+	return append([]uint64{score[rs.fresh(r)], score[rs.forked(r)], score[!boasts], score[backed]}, merit(s)...)
+}
+
+// judge returns the best report, less what is not borne out. It is settled if that is a leader's, and all of it stands.
+func (rs *reports) judge() (_ *api.StatusResponse, settled bool) {
+	best := slices.MaxFunc(rs.all, func(a, b *report) int { return slices.Compare(rs.merit(a), rs.merit(b)) })
+	s := proto.CloneOf(best.value)
+	s.Fresh = rs.fresh(best)
+	s.Fork = rs.forked(best)
+	if s.Fork != best.value.GetFork() {
+		s.Problems = nil // they accuse whom it likes
+	}
+	s.Convicted = slices.DeleteFunc(s.Convicted, func(name string) bool {
+		return !rs.agreed(func(other *api.StatusResponse) bool { return slices.Contains(other.GetConvicted(), name) })
+	})
+	leader := s.Fresh && leads(s) && rs.backed(best)
+	s.Healthy = s.Healthy && s.Fresh && rs.backed(best) && (leader || rs.agreed((*api.StatusResponse).GetHealthy))
+	if !leader {
+		s.Tolerates = nil
+		s.Routine = false
+	}
+	if s.Fresh != best.value.GetFresh() || s.Healthy != best.value.GetHealthy() || len(s.Convicted) < len(best.value.GetConvicted()) {
+		s.Problems = append(s.Problems, fmt.Sprintf("no second hospital bears out all that %s says", s.Node))
+	}
+	rs.countAnswers(s)
+	settled = leader && proto.Equal(s, best.value)
+	for _, r := range rs.all {
+		if r.value.GetFork() && !rs.forked(r) {
+			s.Problems = append(s.Problems, r.node.name()+" says that the log has forked, and has shown no proof of that in this era")
+		}
+	}
+	return s, settled
+}
+
+// countAnswers has a status count on no seat whose node has not answered this client.
+func (rs *reports) countAnswers(s *api.StatusResponse) {
+	var silent []string
+	claimed := s.GetTolerates()
+	for _, group := range [][]string{s.GetAcceptors(), s.GetMatchmakers()} {
+		spare := len(group) - (len(group)/2 + 1)
+		for _, name := range group {
+			if slices.ContainsFunc(rs.all, func(r *report) bool { return r.node.name() == name && !r.value.GetFork() }) {
+				continue
+			}
+			spare--
+			if !slices.Contains(silent, name) {
+				silent = append(silent, name)
+			}
+		}
+		if s.Tolerates != nil {
+			s.Tolerates = new(min(s.GetTolerates(), uint32(max(spare, 0))))
+		}
+	}
+	if len(silent) > 0 && (s.Healthy || s.GetTolerates() < claimed) {
+		s.Healthy = false
+		s.Routine = false
+		s.Problems = append(s.Problems, fmt.Sprintf("%s counts on %s, which gave this client no status: look at each, and at the way to its client port", s.Node, strings.Join(silent, ", ")))
+	}
+}
+
+// namedStatus returns the status of the node that the caller has named. That is its word, unless it only repeats an acceptor's cry of a fork.
+func (c *Client) namedStatus(ctx context.Context) (*api.StatusResponse, error) {
+	views, err := c.views(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := views[0].value
+	if n := views[0].node; s.GetFork() && relayed(n.view.Load()) && c.askProofOfFork(ctx, n, 0) != nil {
+		return &api.StatusResponse{Node: s.GetNode(), Problems: []string{"an acceptor has told " + s.GetNode() + " of a fork, and has shown no proof"}}, nil
+	}
+	return s, nil
+}
+
+// vetStatus gives a status the name in its node's certificate, and takes out whatever could steer a terminal.
+func vetStatus(s *api.StatusResponse, n *node) {
+	s.Node = cmp.Or(n.info.Enrolment.Name, s.GetNode())
+	makePrintable(s.ProtoReflect())
+}
+
+func makePrintable(m protoreflect.Message) {
+	clean := func(field protoreflect.FieldDescriptor, v protoreflect.Value) protoreflect.Value {
+		if field.Message() != nil {
+			makePrintable(v.Message())
+		} else if field.Kind() == protoreflect.StringKind {
+			return protoreflect.ValueOfString(strings.Map(printable, v.String()))
+		}
+		return v
+	}
+	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
+		if !field.IsList() {
+			m.Set(field, clean(field, v))
+			return true
+		}
+		for i := range v.List().Len() {
+			v.List().Set(i, clean(field, v.List().Get(i)))
+		}
+		return true
+	})
+}
+
+func printable(r rune) rune {
+	if unicode.IsPrint(r) {
+		return r
+	}
+	return ' '
+}

@@ -1,0 +1,130 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+)
+
+func (n *fakeNode) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.status == nil {
+		return nil, errors.New("it is down")
+	}
+	return proto.CloneOf(n.status), nil
+}
+
+// ledBy returns a fresh status of three acceptors.
+func ledBy(leader, node string, change func(*api.StatusResponse)) *api.StatusResponse {
+	all := []string{"n1", "n2", "n3"}
+	s := &api.StatusResponse{Node: node, Leader: leader, Fresh: true, Healthy: true, Acceptors: all, Matchmakers: all}
+	if leader == node {
+		s.Tolerates = new(uint32(1))
+	}
+	if change != nil {
+		change(s)
+	}
+	return s
+}
+
+func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
+	t.Parallel()
+	type statuses = [3]*api.StatusResponse
+	noQuorum := func(s *api.StatusResponse) { s.Fresh, s.Healthy, s.Leader, s.Tolerates = false, false, "", nil }
+	oneDown := func(s *api.StatusResponse) {
+		s.Healthy = false
+		if s.Tolerates != nil {
+			s.Tolerates = new(uint32(0))
+		}
+	}
+	forked := func(s *api.StatusResponse) {
+		noQuorum(s)
+		s.Fork, s.Convicted, s.Problems = true, []string{"n2"}, []string{"n2 is the culprit"}
+	}
+	cries := func(s *api.StatusResponse) {
+		s.Fork, s.Convicted, s.Problems, s.Height = true, []string{"n2"}, []string{"n2 is the culprit"}, 1<<40
+	}
+	for name, c := range map[string]struct {
+		say                  statuses
+		proof                bool // n3 has one
+		fresh, healthy, fork bool
+		tolerates, convicted int
+	}{
+		"all is well": {
+			say: statuses{ledBy("n1", "n1", nil), ledBy("n1", "n2", nil), ledBy("n1", "n3", nil)}, fresh: true, healthy: true, tolerates: 1,
+		},
+		"a follower speaks in the leader's name": {
+			say: statuses{ledBy("n1", "n1", oneDown), nil, ledBy("n1", "n1", func(s *api.StatusResponse) { s.Height = 1 << 40 })}, fresh: true,
+		},
+		"a follower says that it leads": {
+			say: statuses{ledBy("n1", "n1", oneDown), ledBy("n1", "n2", oneDown), ledBy("n3", "n3", nil)}, fresh: true,
+		},
+		"the leader hides a failure, and its follower repeats that": {
+			say: statuses{ledBy("n1", "n1", nil), nil, ledBy("n1", "n3", nil)}, fresh: true,
+		},
+		"the leader leaves the failed node out of the groups": {
+			say: statuses{ledBy("n1", "n1", func(s *api.StatusResponse) {
+				s.Acceptors, s.Matchmakers = []string{"n1", "n3"}, []string{"n1", "n3"}
+			}), nil, ledBy("n1", "n3", nil)}, fresh: true, tolerates: -1,
+		},
+		"one node claims a quorum": {
+			say: statuses{ledBy("n1", "n1", noQuorum), nil, ledBy("n3", "n3", nil)}, tolerates: -1,
+		},
+		"one node cries fork in a sound log": {
+			say: statuses{ledBy("n1", "n1", oneDown), ledBy("n1", "n2", oneDown), ledBy("n3", "n3", cries)}, fresh: true,
+		},
+		"one node cries fork in a log with no quorum": {
+			say: statuses{ledBy("n1", "n1", noQuorum), nil, ledBy("n3", "n3", cries)}, tolerates: -1,
+		},
+		"one node proves a fork": {
+			say: statuses{nil, nil, ledBy("n3", "n3", forked)}, proof: true, fork: true, tolerates: -1,
+		},
+		"two hospitals have halted": {
+			say: statuses{ledBy("n1", "n1", forked), nil, ledBy("n3", "n3", forked)}, fork: true, tolerates: -1, convicted: 1,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t, 3)
+			operator := f.dial(client.Options{})
+			f.do(func() {
+				for i, n := range f.nodes {
+					n.status, n.stale = c.say[i], true
+				}
+				if c.proof {
+					left, right := f.log.Fork(), f.log.Fork()
+					height := left.Append("5 mg").Height
+					right.Append("50 mg")
+					f.nodes[2].exhibit = audit.Exhibit(f.log.Lineage, left.Commit(height, height), right.Commit(height, height))
+				}
+			})
+			s, err := operator.Status(deadline(t))
+			check(t, err)
+			accuses := strings.Contains(strings.Join(s.Problems, " "), "culprit")
+			if s.Fresh != c.fresh || s.Healthy != c.healthy || s.Fork != c.fork || s.Tolerates != c.tolerates || len(s.Convicted) != c.convicted || accuses != c.fork {
+				t.Errorf("the status is %+v", *s)
+			}
+		})
+	}
+}
+
+func TestAStatusHasItsNodesTrueNameAndNoCodesForTheTerminal(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	f.do(func() {
+		f.nodes[2].status = &api.StatusResponse{Node: "n1", Problems: []string{"a\x1b[2Jb"}, Members: []*api.Member{{Name: "c\nd"}}}
+	})
+	s, err := f.dial(client.Options{Node: "n3"}).Status(deadline(t))
+	check(t, err)
+	if s.Node != "n3" || s.Problems[0] != "a [2Jb" || s.Members[0].Name != "c d" {
+		t.Errorf("the status is %+v", *s)
+	}
+}
