@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"sync/atomic"
+	"time"
 
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/peer/handshake"
@@ -33,6 +35,7 @@ type conn struct {
 	tls     *tls.Conn
 	records *bufio.Writer // packs small frames into few records
 	peer    enrol.Identity
+	expiry  atomic.Pointer[time.Timer] // closes it when the peer's certificate expires
 }
 
 func (n *Network) newConn(raw net.Conn, dialled bool) *conn {
@@ -47,7 +50,12 @@ func (n *Network) newConn(raw net.Conn, dialled bool) *conn {
 }
 
 // close skips the farewell of TLS, which could block. Lengths show a frame that is cut short.
-func (c *conn) close() { _ = c.socket.Close() }
+func (c *conn) close() {
+	_ = c.socket.Close()
+	if expiry := c.expiry.Load(); expiry != nil {
+		expiry.Stop()
+	}
+}
 
 // awaitHangUp returns when the listening end closes, or writes anything, which it should not.
 // It reads beneath TLS, which might answer, and so hold up a writer.

@@ -106,9 +106,11 @@ func (c *conn) swapHellos(ours hello) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.peer, err = enrol.IdentityOf(c.tls.ConnectionState().PeerCertificates[0]); err != nil {
+	certificate := c.tls.ConnectionState().PeerCertificates[0]
+	if c.peer, err = enrol.IdentityOf(certificate); err != nil {
 		return nil, err
 	}
+	c.expiry.Store(time.AfterFunc(time.Until(certificate.NotAfter), c.close))
 	c.socket.reads.Known()
 	if err := c.writeHello(ledger.Marshal(&ours)); err != nil {
 		return nil, err
