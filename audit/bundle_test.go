@@ -196,3 +196,30 @@ func TestJunkIsGivenUpOn(t *testing.T) {
 		t.Error("an exhibit with a stray byte was taken")
 	}
 }
+
+// Whoever once led can sign endless variants of its charter, and a header that names each.
+func TestAnExhibitLeavesNoCharterThatNoCertifiedBlockRestsOn(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Append("5 mg")
+	variant := *l.Charter()
+	variant.Matches = l.Quorum(variant.Matches.Of, variant.Matches.Statements[0], l.Seat(0), l.Seat(1), l.Seat(2))
+	header := l.Head().Header
+	header.Charter = variant.Hash()
+	uncertified := &ledger.Commit{Proposals: []ledger.Proposal{l.Propose(header)}}
+	exhibit := audit.AppendRecord(audit.AppendRecord(nil, audit.Record{Charter: &variant}), audit.Record{Commit: uncertified})
+	if err := ledger.NewLineage(l.Genesis).Add(&variant); err != nil || variant.Hash() == l.Charter().Hash() {
+		t.Fatalf("it is no valid variant: %v", err)
+	}
+	if _, err := audit.ReadExhibit(l.Lineage, exhibit); err == nil || l.Lineage.Charter(variant.Hash()) != nil {
+		t.Errorf("the variant is kept, or the exhibit taken: %v", err)
+	}
+
+	// Here only another charter names the variant, and the exhibit is sound.
+	child := l.ByYield(l.Seat(0), l.Group(0, 1, 2))
+	child.Base = uncertified.Proposals[0]
+	l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
+	exhibit = audit.AppendRecord(audit.AppendRecord(nil, audit.Record{Charter: &variant}), audit.Record{Charter: child})
+	if _, err := audit.ReadExhibit(l.Lineage, exhibit); err != nil || l.Lineage.Charter(variant.Hash()) != nil {
+		t.Errorf("the variant is kept, or the exhibit refused: %v", err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/kestrel/ledger"
 )
@@ -74,14 +75,47 @@ func ReadExhibit(lineage *ledger.Lineage, bundle []byte) ([]*ledger.Commit, erro
 		}
 	})
 	bad = cmp.Or(err, bad)
+	trial := lineage.Branch()
+	named := lineage.Named(charters, proposals...)
 	if bad == nil {
-		bad = lineage.Add(lineage.Named(charters, proposals...)...)
+		bad = trial.Add(named...)
 	}
 	for i := 0; i < len(commits) && bad == nil; i++ {
-		bad = lineage.CheckCommit(commits[i])
+		bad = trial.CheckCommit(commits[i])
+	}
+	if bad == nil {
+		bad = lineage.Add(worthKeeping(lineage, named, proposals)...)
 	}
 	if bad != nil {
 		return nil, fmt.Errorf("exhibit: %w", bad)
 	}
 	return commits, nil
+}
+
+// worthKeeping picks among an exhibit's new charters, which are oldest first. Whoever once led can sign endless variants
+// of its charter, and they must not stay in a node's memory. So it keeps those that a certified block rests on, and the first of a round.
+// An exhibit that brings a new anchor is kept whole: the charters in which its lines part may lie below a gap.
+func worthKeeping(lineage *ledger.Lineage, charters []*ledger.Charter, certified []*ledger.Proposal) (worth []*ledger.Charter) {
+	if slices.ContainsFunc(charters, func(c *ledger.Charter) bool { return c.Anchor != nil }) {
+		return charters
+	}
+	used := map[ledger.Hash]bool{}
+	for _, p := range certified {
+		used[p.Charter] = true
+	}
+	seen := map[ledger.Round]bool{}
+	for _, c := range charters {
+		if !seen[c.Round] && !lineage.HasRound(c.Round) {
+			used[c.Hash()] = true
+		}
+		seen[c.Round] = true
+	}
+	for _, c := range slices.Backward(charters) {
+		if used[c.Hash()] {
+			used[c.Base.Charter] = true
+			worth = append(worth, c)
+		}
+	}
+	slices.Reverse(worth)
+	return worth
 }

@@ -36,6 +36,13 @@ type link struct {
 func (c *Client) newLink(ctx context.Context, address, name string) link {
 	config := c.tls.Clone()
 	peer := new(atomic.Pointer[enrol.Identity])
+	lease := new(enrol.Lease)
+	refuse := func() error {
+		if id := peer.Load(); id != nil && name != "" && c.nodes.isBarred(id.Key) {
+			return fmt.Errorf("the key of %s is revoked or convicted", id.Name)
+		}
+		return nil
+	}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := c.tls.VerifyConnection(state); err != nil {
 			return err
@@ -51,6 +58,7 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 			return fmt.Errorf("the key of %s is revoked or convicted", id.Name)
 		}
 		peer.Store(&id)
+		lease.Note(state.PeerCertificates[0])
 		return err
 	}
 	transport := &http.Transport{
@@ -61,7 +69,7 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 				return nil, err
 			}
 			c.nodes.noteDistance(address, time.Since(began))
-			return &socket{conn, context.AfterFunc(ctx, func() { _ = conn.Close() })}, nil
+			return &socket{lease.Guard(conn, refuse), context.AfterFunc(ctx, func() { _ = conn.Close() })}, nil
 		},
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: attemptTimeout,
@@ -79,7 +87,7 @@ func (c *Client) newLink(ctx context.Context, address, name string) link {
 	url := "https://" + address
 	options := connect.WithClientOptions(
 		connect.WithAcceptCompression("gzip", nil, nil), // it would cost more than all the checking
-		connect.WithReadMaxBytes(api.MaxResponseBytes))
+		connect.WithReadMaxBytes(api.MaxResponseBytes), api.WithWeighedAnswers())
 	return link{api.NewLogClient(client, url, options), address, api.NewAdminClient(client, url, options), peer, transport}
 }
 

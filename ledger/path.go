@@ -186,6 +186,21 @@ func (l *Lineage) Before(round Round) (before Round) {
 	return before
 }
 
+// HasRound reports whether the lineage has any charter of a round. It looks at every one.
+func (l *Lineage) HasRound(round Round) bool {
+	if l.trunk != nil && l.trunk.HasRound(round) {
+		return true
+	}
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, e := range l.entries {
+		if e.Round == round {
+			return true
+		}
+	}
+	return false
+}
+
 // Gap returns the hash of the latest charter that is missing from the line that ends in the given one, if any is.
 // It looks no further back than the round after.
 func (l *Lineage) Gap(to Hash, after Round) (Hash, bool) {

@@ -50,7 +50,8 @@ func (n *node) front(adjust ...func(*server.Config)) *front {
 	f := &front{node: n, address: "https://" + listener.Addr().String(), credentials: credentials}
 	config := server.Config{
 		Credentials: credentials, Lineage: n.leader.Lineage, Gateway: n.gateway.Gateway, Node: f, ForkDetector: f, GatewayOnly: true,
-		Logger: slog.New(slog.DiscardHandler), Monitor: http.NotFoundHandler(),
+		Logger: slog.New(slog.DiscardHandler), Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
+		Evidence: func(io.Writer) error { return nil },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},

@@ -77,7 +77,7 @@ func (s *server) dialAcceptor(ctx context.Context, config *Config, to packer.Con
 		return conn, err
 	}
 	client := api.NewLogClient(&http.Client{Transport: transport}, "https://"+address,
-		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes))
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes), api.WithWeighedAnswers())
 	return remoteAcceptor{s, client, hospital, transport, address}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -11,6 +12,7 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/ledger"
 )
 
@@ -44,10 +46,26 @@ func (s *server) checkKey(ctx context.Context) error {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
 	} else if c.passedOn() && s.node.Status().Membership.Released(c.sender.Key) {
 		return wire(errReleased)
+	} else if err := s.checkReleased(c); err != nil {
+		return err
 	} else if s.isShutOut(c.caller) || c.passedOn() && s.isShutOut(c.sender) {
 		return wire(errShutOut) // no refusal, since another node may serve the key
 	}
 	return nil
+}
+
+var leftToTheReleased = []string{api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure}
+
+// checkReleased leaves a released key only its own node, and the calls with which that node checks its last receipts and finds the acceptors.
+func (s *server) checkReleased(c *call) error {
+	exempt := slices.Contains(leftToTheReleased, c.path) || c.caller.Key == s.credentials.Key
+	switch {
+	case !c.caller.Node || exempt || !s.node.Status().Membership.Released(c.caller.Key):
+		return nil
+	case !c.passedOn() && (c.path == packstream.Path || c.path == api.LogTraceProcedure):
+		return wire(errReleased) // its packer's writers are not refused, and may go on at another node
+	}
+	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s has been released, and its key may no longer make this call", c.caller.Name))
 }
 
 func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {

@@ -20,6 +20,9 @@ const (
 )
 
 func (s *server) Evidence(ctx context.Context, _ *api.EvidenceRequest, client *connect.ServerStream[api.EvidenceResponse]) error {
+	if err := s.refusedUpstream(ctx); err != nil {
+		return err
+	}
 	turn := s.allowance(ctx, exports)
 	if err := turn.await(ctx); err != nil {
 		return wire(err)

@@ -55,13 +55,41 @@ func forwardCall[Req, Res any](ctx context.Context, s *server, timeout time.Dura
 // confirmed has an acceptor judge the caller's key first, if this node has no membership to do it by.
 func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if s.gatewayOnly {
-			if _, err := pass(r.Context(), s, upstreamTimeout, api.LogClient.Members, &api.MembersRequest{}); err != nil {
-				_ = connect.NewErrorWriter().Write(w, r, err) // it fails only if the client has gone
-				return
-			}
+		if err := s.askUpstreamOfKey(r.Context()); err != nil {
+			_ = connect.NewErrorWriter().Write(w, r, err) // it fails only if the client has gone
+			return
 		}
 		handler(w, r)
+	}
+}
+
+// askUpstreamOfKey fails unless an acceptor takes the caller's key, or this node has judged that itself. It needs no quorum.
+func (s *server) askUpstreamOfKey(ctx context.Context) error {
+	if !s.gatewayOnly {
+		return nil
+	}
+	_, err := pass(ctx, s, upstreamTimeout, api.LogClient.Members, &api.MembersRequest{Brief: true})
+	return err
+}
+
+// refusedUpstream is askUpstreamOfKey for what holds no patient data, and is needed most when no acceptor answers. Only a refusal fails it.
+func (s *server) refusedUpstream(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*upstreamTimeout)
+	defer cancel()
+	if err := s.askUpstreamOfKey(ctx); connect.CodeOf(err) == connect.CodePermissionDenied {
+		return err
+	}
+	return nil
+}
+
+// unlessRefused is confirmed, by the rule of refusedUpstream.
+func (s *server) unlessRefused(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := s.refusedUpstream(r.Context()); err != nil {
+			_ = connect.NewErrorWriter().Write(w, r, err) // it fails only if the client has gone
+			return
+		}
+		handler.ServeHTTP(w, r)
 	}
 }
 

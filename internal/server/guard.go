@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -126,30 +127,32 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 		return errBusy
 	}
 	defer limit.release(1)
-	appends := r.URL.Path == api.LogAppendProcedure || r.URL.Path == api.LogAppendBatchProcedure
-	switch {
-	case appends && c.caller.Hospital == s.credentials.Hospital:
-		err = s.meters.appendBytes.spend(ctx, messageCostBytes) // there may be one for each entry
-	case r.URL.Path == api.LogLookupProcedure && !c.passedOn() && c.sender.Hospital == s.credentials.Hospital:
-		err = s.meters.calls.charge(ctx, c.sender, ownLookupCalls)
-	default:
-		err = s.meters.calls.spend(ctx, 1)
+	r = r.WithContext(ctx)
+	var body *meteredBody
+	if uses != appendStreams && r.ContentLength != 0 {
+		body = &meteredBody{ReadCloser: r.Body, limit: s.allowance(ctx, bodyBytes)}
+		defer func() { body.limit.release(body.bytes) }()
+		r.Body = body
 	}
-	if err != nil {
-		return err
+	if m, cost := s.costOfCall(c); m.ChargeFraction(c.sender.Key, cost) > 0 {
+		if body != nil && r.ProtoMajor > 1 {
+			err = s.takeIn(w, r)
+		}
+		if err != nil {
+			return err
+		}
+		if err := m.await(ctx, c.sender); err != nil {
+			return err
+		}
 	}
 
-	r = r.WithContext(ctx)
 	if r.URL.Path == packstream.Path {
 		return s.servePacks(w.ResponseWriter, r)
 	}
 	if uses == appendStreams {
 		w.unread = nil // it reads as it answers, and there are few of them
 		r.Body = &framedBody{ReadCloser: r.Body, quota: s.newFrameQuota(ctx)}
-	} else if r.ContentLength != 0 {
-		body := &meteredBody{ReadCloser: r.Body, limit: s.allowance(ctx, bodyBytes)}
-		defer func() { body.limit.release(body.bytes) }()
-		r.Body = body
+	} else if body != nil {
 		_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines
 	}
 	if isReflection(r.URL.Path) {
@@ -160,6 +163,35 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 	mux.ServeHTTP(w, r)
 	w.finish(r)
 	return nil
+}
+
+// costOfCall returns the meter that a call's sender is charged on, and how much.
+func (s *server) costOfCall(c *call) (meter, float64) {
+	appends := c.path == api.LogAppendProcedure || c.path == api.LogAppendBatchProcedure
+	switch {
+	case appends && c.caller.Hospital == s.credentials.Hospital:
+		return s.meters.appendBytes, messageCostBytes // there may be one for each entry
+	case c.path == api.LogLookupProcedure && !c.passedOn() && c.sender.Hospital == s.credentials.Hospital:
+		return s.meters.calls, ownLookupCalls
+	case c.passedOn():
+		return s.meters.calls, 1.0 / relayShares
+	}
+	return s.meters.calls, 1
+}
+
+// takeIn reads the body of a request that must wait, so that it is counted. HTTP/2 would take it in anyway, as far as a window.
+func (s *server) takeIn(w *timedWriter, r *http.Request) error {
+	if isReflection(r.URL.Path) {
+		return errBusy // its request has no end
+	}
+	_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // HTTP/2 has deadlines
+	const envelopeBytes = 5                                       // of gRPC
+	whole, err := io.ReadAll(io.LimitReader(r.Body, api.MaxRequestBytes+envelopeBytes+1))
+	if len(whole) > api.MaxRequestBytes+envelopeBytes {
+		return invalid("it has over %d bytes; a payload may have 1 MiB", api.MaxRequestBytes)
+	}
+	r.Body = io.NopCloser(bytes.NewReader(whole))
+	return err
 }
 
 // A meteredBody counts what is read of it against a limit.

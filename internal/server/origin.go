@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
@@ -23,6 +24,7 @@ const clientHeader = "Kestrel-Client"
 type call struct {
 	caller  enrol.Identity
 	sender  enrol.Identity // the caller, or the node that passed its call on
+	path    string         // what it calls
 	address string         // the sender's IP address
 
 	certificate *x509.Certificate // the caller's; nil in a call that this node makes for itself
@@ -45,7 +47,7 @@ func (c *call) passOn(header http.Header) {
 }
 
 func (s *server) identify(r *http.Request) (*call, error) {
-	c := &call{certificate: r.TLS.PeerCertificates[0]}
+	c := &call{certificate: r.TLS.PeerCertificates[0], path: r.URL.Path}
 	c.address, _, _ = net.SplitHostPort(r.RemoteAddr)
 	var err error
 	if c.sender, err = enrol.IdentityOf(c.certificate); err != nil {
@@ -71,23 +73,26 @@ func (s *server) identify(r *http.Request) (*call, error) {
 	return c, nil
 }
 
-// vet checks the root key's signature on each certificate once.
+// vet checks the root key's signature on each certificate once. It remembers only the signed part,
+// since anyone can spell the rest in endless ways.
 func (s *server) vet(shown string) (*x509.Certificate, error) {
-	if known, ok := s.vetted.Load(shown); ok && time.Now().Before(known.(*x509.Certificate).NotAfter) {
-		return known.(*x509.Certificate), nil
-	}
 	der, err := base64.StdEncoding.DecodeString(shown)
 	if err != nil {
 		return nil, err
 	}
 	certificate, err := x509.ParseCertificate(der)
-	if err == nil {
-		_, err = s.credentials.Verify(certificate)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		s.vetted.Store(base64.StdEncoding.EncodeToString(der), certificate) // not by shown: base64 has many spellings, which could fill the map
+	signed := sha256.Sum256(certificate.RawTBSCertificate)
+	if _, known := s.vetted.Load(signed); known && time.Now().Before(certificate.NotAfter) {
+		return certificate, nil
 	}
-	return certificate, err
+	if _, err := s.credentials.Verify(certificate); err != nil {
+		return nil, err
+	}
+	s.vetted.Store(signed, true)
+	return certificate, nil
 }
 
 // checkOrigin ends an open call once the node that passed it on, or whose packs it carries, is released.

@@ -64,6 +64,11 @@ func (m meter) charge(ctx context.Context, id enrol.Identity, cost float64) erro
 	if m.ChargeFraction(id.Key, cost) == 0 {
 		return nil
 	}
+	return m.await(ctx, id)
+}
+
+// await waits out a key's debt.
+func (m meter) await(ctx context.Context, id enrol.Identity) error {
 	noteNoise(m.noisy, id, m.name)
 	if !m.Await(id.Key, ctx.Done()) {
 		return context.Cause(ctx)
@@ -144,6 +149,9 @@ func (s *server) isShutOut(id enrol.Identity) bool {
 
 // ShutOut needs no leader and no quorum.
 func (s *server) ShutOut(ctx context.Context, req *api.ShutOutRequest) (*api.ShutOutResponse, error) {
+	if err := s.askUpstreamOfKey(ctx); err != nil {
+		return nil, err
+	}
 	var key ledger.Key
 	if err := ledger.Unmarshal(req.Key, &key); err != nil {
 		return nil, wire(invalid("key: %w", err))

@@ -138,7 +138,7 @@ type server struct {
 	recorder     recorder
 	logger       *slog.Logger
 	logs         rate.Sometimes // for what a caller can cause
-	vetted       sync.Map       // certificates that nodes have shown, by their base64
+	vetted       sync.Map       // certificates that nodes have shown, by the hashes of their signed parts
 	connLimiter  connLimiter
 
 	exports  chan struct{} // holds one item for each Evidence call that is reading the disk
@@ -274,6 +274,7 @@ func (s *server) handler(monitor http.Handler, ready func() error) http.Handler 
 	mux.Handle(api.NewAdminHandler(s, options))
 	handleStandardCalls(mux, ready)
 	mux.Handle("/", monitor)
+	mux.Handle("/metrics", s.unlessRefused(monitor))
 	mux.HandleFunc("GET /debug/pprof/", s.confirmed(pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", s.confirmed(pprof.Profile))
 	mux.HandleFunc("GET /debug/pprof/trace", s.confirmed(pprof.Trace))

@@ -195,7 +195,7 @@ func (u *upstream) hedge(silent *acceptor) (_ *acceptor, adopt func()) {
 func (u *upstream) reach(contact replicate.Contact) *acceptor {
 	a := &acceptor{Contact: contact}
 	a.LogClient = api.NewLogClient(identifying{u, a}, "https://"+contact.ClientAddress,
-		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes))
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes), api.WithWeighedAnswers())
 	return a
 }
 

@@ -37,7 +37,7 @@ func (w *watcher) fetchFork(ctx context.Context, status *client.Status) *fork {
 	}
 	lineage := ledger.NewLineage(w.genesis)
 	start := lineage.Start()
-	node := api.NewLogClient(w.http, "https://"+status.Members[i].Address, connect.WithReadMaxBytes(api.MaxResponseBytes))
+	node := api.NewLogClient(w.http, "https://"+status.Members[i].Address, connect.WithReadMaxBytes(api.MaxResponseBytes), api.WithWeighedAnswers())
 	head, err := node.Head(ctx, &api.HeadRequest{Seen: [][]byte{ledger.Marshal(&start.Header)}})
 	if err != nil {
 		return nil

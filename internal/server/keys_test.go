@@ -1,0 +1,125 @@
+package server_test
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/packer/packstream"
+	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/server/gateway/gatewaytest"
+	"example.com/kestrel/ledger"
+)
+
+// everyCall lists the calls of the API, from its own description, so that a new one cannot be forgotten.
+func everyCall() []string {
+	paths := []string{packstream.Path, "/metrics", "/debug/pprof/heap"}
+	services := new(api.HeadRequest).ProtoReflect().Descriptor().ParentFile().Services()
+	for i := range services.Len() {
+		service := services.Get(i)
+		for j := range service.Methods().Len() {
+			paths = append(paths, "/"+string(service.FullName())+"/"+string(service.Methods().Get(j).Name()))
+		}
+	}
+	return paths
+}
+
+// refusal makes an empty call, and returns all that came back.
+func (c *caller) refusal(path string) string {
+	c.Helper()
+	method := http.MethodGet
+	var body io.Reader
+	if strings.HasPrefix(path, "/kestrel.") {
+		method = http.MethodPost
+		body = bytes.NewReader(make([]byte, 5)) // gRPC's envelope
+	}
+	request, err := http.NewRequestWithContext(c.Context(), method, c.url+path, body)
+	c.must(err)
+	if body != nil {
+		request.Header.Set("Content-Type", "application/grpc")
+	}
+	response, err := c.http.Do(request)
+	c.must(err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	c.must(err)
+	return cmp.Or(response.Header.Get("Grpc-Message"), response.Trailer.Get("Grpc-Message"), string(text))
+}
+
+func (n *node) credentialsOf(key ed25519.PrivateKey, id enrol.Identity) *enrol.Credentials {
+	id.Key = ledger.KeyOf(key)
+	grant, err := n.authority.Issue(id, "127.0.0.1")
+	n.must(err)
+	credentials, err := enrol.NewCredentials(key, *grant)
+	n.must(err)
+	return credentials
+}
+
+func TestARevokedKeyIsRefusedEveryCall(t *testing.T) {
+	n := start(t)
+	for _, id := range []enrol.Identity{{Writer: true, Reader: true}, {Operator: true}, {Node: true}, {Monitor: true}} {
+		c := n.as(id, true)
+		n.revoke(c.credentials.Key)
+		for _, path := range everyCall() {
+			if got := c.refusal(path); !strings.Contains(got, "is revoked") {
+				t.Errorf("%v got %.100q from %s", id.Rights(), got, path)
+			}
+		}
+	}
+}
+
+// A released key once read its old hospital's new orders, by a duplicate lookup with a wrong hash.
+func TestAReleasedKeyGetsOnlyTheHeadTheLineageAndTheMembers(t *testing.T) {
+	n := start(t, func(c *server.Config) { c.Evidence = func(io.Writer) error { return nil } })
+	leaver := n.leader.Nodes[2]
+	c := n.with(n.credentialsOf(leaver.Private, enrol.Identity{Name: "n3", Hospital: "hospital-n3", Node: true}), true)
+	c.post("Log/Trace", `{}`, 200) // and the connection stays open
+	n.lead(func(l *gatewaytest.Leader) {
+		l.Command(ledger.Replacing("n3=n4"))
+		l.Release(leaver.Enrolment.Key)
+	})
+	for _, path := range everyCall() {
+		got := c.refusal(path)
+		refused := strings.Contains(got, "has been released") || strings.Contains(got, "has left the cluster")
+		if refused == slices.Contains([]string{api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure}, path) {
+			t.Errorf("it got %.100q from %s", got, path)
+		}
+	}
+}
+
+// A frozen is a node that commits no more.
+type frozen struct {
+	server.Node
+	status *paxos.Status
+}
+
+func (f frozen) Status() *paxos.Status { return f.status }
+
+// Such a node has no membership of its own to judge a key by.
+func TestARevokedKeyHasNoSayAtAGatewayOnlyNode(t *testing.T) {
+	f := start(t).front(func(c *server.Config) { c.Node = frozen{c.Node, c.Node.Status()} })
+	thief, key := f.client("north")
+	pharmacy := (&node{T: t, url: f.address}).with(enroltest.Credentials(t, f.authority, enrol.Identity{Name: "pharmacy", Hospital: "north", Reader: true}), true)
+	f.revoke(key)
+	if _, err := thief.admin.ShutOut(t.Context(), &api.ShutOutRequest{Key: pharmacy.credentials.Key[:], Seconds: 3600}); err == nil {
+		t.Error("a revoked operator was obeyed")
+	}
+	pharmacy.post("Log/Members", `{}`, 200)
+	for _, path := range []string{"/metrics", api.LogEvidenceProcedure} {
+		// These are served while no acceptor answers in time, as on a busy machine.
+		for tries := 1; !strings.Contains(thief.refusal(path), "is revoked"); tries++ {
+			if tries == 30 {
+				t.Fatalf("a revoked key is served %s", path)
+			}
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# A released key read new orders, and a revoked operator was obeyed by a gateway-only node
+
+**How it showed.** A released node's key looked up an entry of its old hospital with a wrong hash, and was given the entry. It also got evidence, the status and metrics.
+An operator whom two hospitals had revoked shut the pharmacy out of a gateway-only node for a day, and got that node's metrics and evidence.
+
+**The cause.** Each handler had to remember to refuse released keys. And a gateway-only node, which has no membership, answered these calls without asking an acceptor.
+
+**The fix.** The guard refuses a released key every call but `Head`, `Lineage` and `Members`, with which its node checks its last receipts. A gateway-only node has an acceptor judge
+the key before `ShutOut`, `Evidence` and `/metrics`. The last two hold no patient data and are needed in an outage, so they are still served if no acceptor answers in 2 s.
+
+**The tests.** `TestARevokedKeyIsRefusedEveryCall` and `TestAReleasedKeyGetsOnlyTheHeadTheLineageAndTheMembers` take the calls from the API's own description. `TestARevokedKeyHasNoSayAtAGatewayOnlyNode`.
+
+**The cost.** A gateway-only node that reaches no acceptor takes no order to shut a key out, and its metrics on the client port come 2 s late.
