@@ -222,14 +222,20 @@ func (rs *reports) judge() (_ *api.StatusResponse, settled bool) {
 	return s, settled
 }
 
-// countAnswers has a status count on no seat whose node has not answered this client.
+// canVote reports whether a node, by its own word, has neither halted nor restarted since it got its seats.
+func canVote(s *api.StatusResponse) bool {
+	restarted := func(p *api.Peer) bool { return p.GetName() == s.GetNode() && p.GetAlive() && !p.GetCurrent() }
+	return !s.GetFork() && !slices.ContainsFunc(s.GetPeers(), restarted)
+}
+
+// countAnswers has a status count on no seat whose node has not told this client that it can vote.
 func (rs *reports) countAnswers(s *api.StatusResponse) {
 	var silent []string
 	claimed := s.GetTolerates()
 	for _, group := range [][]string{s.GetAcceptors(), s.GetMatchmakers()} {
 		spare := len(group) - (len(group)/2 + 1)
 		for _, name := range group {
-			if slices.ContainsFunc(rs.all, func(r *report) bool { return r.node.name() == name && !r.value.GetFork() }) {
+			if slices.ContainsFunc(rs.all, func(r *report) bool { return r.node.name() == name && canVote(r.value) }) {
 				continue
 			}
 			spare--
@@ -244,7 +250,7 @@ func (rs *reports) countAnswers(s *api.StatusResponse) {
 	if len(silent) > 0 && (s.Healthy || s.GetTolerates() < claimed) {
 		s.Healthy = false
 		s.Routine = false
-		s.Problems = append(s.Problems, fmt.Sprintf("%s counts on %s, which gave this client no status: look at each, and at the way to its client port", s.Node, strings.Join(silent, ", ")))
+		s.Problems = append(s.Problems, fmt.Sprintf("%s counts on %s, which did not tell this client that it can vote: look at each, and at the way to its client port", s.Node, strings.Join(silent, ", ")))
 	}
 }
 

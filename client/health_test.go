@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/lab/knownbug"
 )
 
 func (n *fakeNode) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
@@ -70,6 +71,11 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 		"the leader hides a failure, and its follower repeats that": {
 			say: statuses{ledBy("n1", "n1", nil), nil, ledBy("n1", "n3", nil)}, fresh: true,
 		},
+		"the leader hides a restart": {
+			say: statuses{ledBy("n1", "n1", nil), ledBy("n1", "n2", func(s *api.StatusResponse) {
+				s.Peers = []*api.Peer{{Name: "n2", Alive: true}}
+			}), ledBy("n1", "n3", nil)}, fresh: true,
+		},
 		"the leader leaves the failed node out of the groups": {
 			say: statuses{ledBy("n1", "n1", func(s *api.StatusResponse) {
 				s.Acceptors, s.Matchmakers = []string{"n1", "n3"}, []string{"n1", "n3"}
@@ -127,4 +133,22 @@ func TestAStatusHasItsNodesTrueNameAndNoCodesForTheTerminal(t *testing.T) {
 	if s.Node != "n3" || s.Problems[0] != "a [2Jb" || s.Members[0].Name != "c d" {
 		t.Errorf("the status is %+v", *s)
 	}
+}
+
+// A member's view of its own copy lags the leader's, so the client does not hold it against the leader.
+func TestKnownBugALeaderCanHideThatAMemberLacksHistory(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	f.do(func() {
+		for _, n := range f.nodes {
+			n.status = ledBy("n1", n.member.GetName(), nil)
+		}
+		f.nodes[1].status.Peers = []*api.Peer{{Name: "n2", Alive: true, Current: true, Whole: false}}
+	})
+	s, err := f.dial(client.Options{}).Status(deadline(t))
+	check(t, err)
+	if s.Healthy {
+		err = errors.New("the status is healthy, and n2 says that its copy is not whole")
+	}
+	knownbug.Expect(t, err, "the status is healthy")
 }

@@ -7,11 +7,11 @@ accusing an honest node. It could do so under any name, and with codes for the o
 
 **The fix** is in `client/health.go`. A name comes from the certificate, and every text is made printable. A quorum takes two hospitals' word or a committed nonce.
 A fork takes a proof or two hospitals, and a conviction two hospitals. A leader counts only if another hospital's node names it, with the same groups.
-Two hospitals are not enough for "healthy", since followers repeat their leader's verdict. So every seated member must also answer for itself, and those answers bound the failures that are tolerated.
+Two hospitals are not enough for "healthy", since followers repeat their leader's verdict. So every seated member must also say for itself that it can vote, and those answers bound the failures that are tolerated.
 
 **The tests.** `TestNoOneNodesWordMakesTheStatus` and `TestAStatusHasItsNodesTrueNameAndNoCodesForTheTerminal`.
 
 **The cost.** A healthy status waits for the slowest seated member, for up to 5 s. From where a member's client port cannot be reached, the status is not healthy, and says why;
 `--node` still gives one node's word.
 
-**What is left.** A lying leader can still hide that a member which answers is behind, or has restarted. The list of problems, the table of members and the advice are the word of the node that the last line names.
+**What is left.** A lying leader can still hide that a member which can vote lacks some history (`TestKnownBugALeaderCanHideThatAMemberLacksHistory`). The list of problems, the table of members and the advice are the word of the node that the last line names.

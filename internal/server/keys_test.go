@@ -3,8 +3,11 @@ package server_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/ed25519"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,6 +17,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/server/gateway/gatewaytest"
@@ -122,4 +126,20 @@ func TestARevokedKeyHasNoSayAtAGatewayOnlyNode(t *testing.T) {
 			}
 		}
 	}
+}
+
+// They hold no patient data, and its operators need them most at such a time.
+func TestKnownBugACutOffGatewayOnlyNodeGivesARevokedKeyItsMetrics(t *testing.T) {
+	f := start(t).front(func(c *server.Config) {
+		c.Node = frozen{c.Node, c.Node.Status()}
+		c.Dial = func(context.Context, string) (net.Conn, error) { return nil, errors.New("it is cut off") }
+	})
+	thief, key := f.client("north")
+	f.revoke(key)
+	status, err := thief.get("/metrics")
+	f.must(err)
+	if status == http.StatusOK {
+		err = errors.New("a revoked key is served the metrics")
+	}
+	knownbug.Expect(t, err, "is served the metrics")
 }
