@@ -14,13 +14,11 @@ import (
 	"example.com/kestrel/internal/lab/knownbug"
 )
 
-func (n *fakeNode) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.status == nil {
-		return nil, errors.New("it is down")
+// say has a node give a status, or none if it is nil.
+func (n *fakeNode) say(s *api.StatusResponse) {
+	if s != nil {
+		n.onStatus = func(context.Context) (*api.StatusResponse, error) { return proto.CloneOf(s), nil }
 	}
-	return proto.CloneOf(n.status), nil
 }
 
 // ledBy returns a fresh status of three acceptors.
@@ -103,7 +101,8 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 			operator := f.dial(client.Options{})
 			f.do(func() {
 				for i, n := range f.nodes {
-					n.status, n.stale = c.say[i], true
+					n.say(c.say[i])
+					n.stale = true
 				}
 				if c.proof {
 					left, right := f.log.Fork(), f.log.Fork()
@@ -126,7 +125,7 @@ func TestAStatusHasItsNodesTrueNameAndNoCodesForTheTerminal(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t, 3)
 	f.do(func() {
-		f.nodes[2].status = &api.StatusResponse{Node: "n1", Problems: []string{"a\x1b[2Jb"}, Members: []*api.Member{{Name: "c\nd"}}}
+		f.nodes[2].say(&api.StatusResponse{Node: "n1", Problems: []string{"a\x1b[2Jb"}, Members: []*api.Member{{Name: "c\nd"}}})
 	})
 	s, err := f.dial(client.Options{Node: "n3"}).Status(deadline(t))
 	check(t, err)
@@ -141,9 +140,11 @@ func TestKnownBugALeaderCanHideThatAMemberLacksHistory(t *testing.T) {
 	f := newFakeCluster(t, 3)
 	f.do(func() {
 		for _, n := range f.nodes {
-			n.status = ledBy("n1", n.member.GetName(), nil)
+			n.say(ledBy("n1", n.member.GetName(), nil))
 		}
-		f.nodes[1].status.Peers = []*api.Peer{{Name: "n2", Alive: true, Current: true, Whole: false}}
+		f.nodes[1].say(ledBy("n1", "n2", func(s *api.StatusResponse) {
+			s.Peers = []*api.Peer{{Name: "n2", Alive: true, Current: true, Whole: false}}
+		}))
 	})
 	s, err := f.dial(client.Options{}).Status(deadline(t))
 	check(t, err)
