@@ -61,3 +61,24 @@ func TestAnAppendOutwaitsItsTimeoutWhileTheLineageIsCopied(t *testing.T) {
 	_, err := resume(t, c, "w", 1).Append(deadline(t), "", []byte("order"))
 	check(t, err)
 }
+
+func TestANewClientReadsAPageWhoseLastRoundIsAnchored(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 1)
+	f.do(func() {
+		f.log.Append("a")
+		for _, letter := range []string{"b", "c"} {
+			f.log.Open(f.log.ByYield(f.log.Charter().Round.Leader, f.log.Charter().Acceptors))
+			f.log.Append(letter)
+		}
+		f.log.Anchor()
+		whole := f.log.Span(2, f.log.Head().Height)
+		f.nodes[0].onSpan = func(s *ledger.Span) error {
+			*s = *whole
+			return nil
+		}
+	})
+	if got, err := read(t, f.dial(client.Options{}), client.Query{Limit: 3}); got != "abc" || err != nil {
+		t.Errorf("it read %q, %v", got, err)
+	}
+}

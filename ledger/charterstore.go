@@ -1,5 +1,7 @@
 package ledger
 
+import "slices"
+
 // maxHeldCharters bounds the charters that a lineage with a charter store keeps in memory. A log gains some thousands a year.
 const maxHeldCharters = 1024
 
@@ -53,6 +55,14 @@ func (l *Lineage) Recall(store CharterStore, links ...Link) {
 			}
 		}
 	}
+}
+
+// Pin names the charters that stay in memory once they are there, in place of those that it named before.
+// Their user then does not depend on the charter store, whose reads can fail.
+func (l *Lineage) Pin(hashes []Hash) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pinned = slices.Clone(hashes)
 }
 
 // recovery returns the recovery of the charter's era, if the charter or its anchor holds it.
@@ -121,7 +131,7 @@ func (l *Lineage) hold(link Link, c *Charter) {
 		l.held = l.held[1:]
 		switch {
 		case oldest == nil:
-		case oldest.Hash == l.highest.Hash, oldest.Hash == l.highest.Parent:
+		case oldest.Hash == l.highest.Hash, oldest.Hash == l.highest.Parent, slices.Contains(l.pinned, oldest.Hash):
 			// Consensus needs these at every block, and must not wait for the charter store while old charters stream past.
 			l.held = append(l.held, oldest.Hash)
 		case l.store.Has(oldest.Link):

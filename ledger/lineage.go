@@ -26,6 +26,7 @@ type Lineage struct {
 	store      CharterStore
 	signers    map[signer]bool // of packs; verified
 	held       []Hash          // the charters in memory that may go back in the charter store, oldest first
+	pinned     []Hash          // those that may not
 }
 
 // NewLineage starts from a genesis that has passed its Check.

@@ -369,7 +369,7 @@ func (n *node) publish() {
 	if old.Membership.Protocol != membership.Protocol {
 		n.log.Info("the log has been switched", "protocol", membership.Protocol)
 	}
-	if charter := status.Charter; charter != old.Charter {
+	if charter := status.Charter; charter.Round != old.Charter.Round {
 		var acceptors []string
 		for _, node := range charter.Acceptors.Nodes() {
 			acceptors = append(acceptors, membership.NameOf(node))

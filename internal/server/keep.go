@@ -128,12 +128,12 @@ func (s *server) setAside(era uint64) {
 	s.kept.Forget(isOld)
 }
 
-// fetchLineage adds the charters that a commit needs. An anchor may lie between its first block and its last.
+// fetchLineage adds the charters that a commit needs. An anchor may lie between any two of its blocks.
 func (s *server) fetchLineage(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
 	if len(commit.Proposals) == 0 {
 		return errors.New("it sent a commit with no block")
 	}
-	for _, p := range []ledger.Proposal{commit.Proposals[len(commit.Proposals)-1], commit.Proposals[0]} {
+	for _, p := range slices.Backward(commit.Proposals) {
 		if s.lineage.Charter(p.Charter) != nil {
 			continue
 		}

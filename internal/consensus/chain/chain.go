@@ -51,6 +51,7 @@ type Chain struct {
 	pending   map[ledger.Hash]*Pending
 	unwritten []*Pending      // those that wait for their packs, parents first
 	newest    *ledger.Charter // of the highest round that has had a pending block
+	pinned    []ledger.Hash   // the charters of the committed and the pending blocks, which the lineage keeps in memory
 
 	// The working state is that after one block, usually the newest. The next block is
 	// checked or built on it, which saves applying all the pending ones each time.
@@ -95,7 +96,7 @@ func (ch *Chain) Certificate() *ledger.Certificate { return ch.certificate }
 // State returns the replicated state after the last committed block. Settle it before reading its sessions or keys.
 func (ch *Chain) State() *state.State { return ch.state }
 
-// Charter returns the charter of the last certified round.
+// Charter returns the charter of the last certified round. An anchor replaces it with a copy, so compare rounds and never pointers.
 func (ch *Chain) Charter() *ledger.Charter {
 	if ch.founding != nil {
 		return ch.founding

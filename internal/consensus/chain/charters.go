@@ -57,6 +57,36 @@ func (ch *Chain) Learn(charters []*ledger.Charter, proposals ...*ledger.Proposal
 	return err
 }
 
+// pin has the lineage keep a charter in memory until unpin, and reports whether it has that charter.
+func (ch *Chain) pin(charter ledger.Hash) bool {
+	if !slices.Contains(ch.pinned, charter) {
+		ch.pinned = append(ch.pinned, charter)
+		ch.lineage.Pin(ch.pinned)
+	}
+	return ch.lineage.Charter(charter) != nil
+}
+
+// unpin lets go of the charters that neither the committed block nor a pending one names.
+func (ch *Chain) unpin() {
+	before := len(ch.pinned)
+	ch.pinned = slices.DeleteFunc(ch.pinned, func(charter ledger.Hash) bool { return !ch.uses(charter) })
+	if len(ch.pinned) < before {
+		ch.lineage.Pin(ch.pinned)
+	}
+}
+
+func (ch *Chain) uses(charter ledger.Hash) bool {
+	if charter == ch.committed.Charter {
+		return true
+	}
+	for _, l := range ch.pending {
+		if l.Charter == charter {
+			return true
+		}
+	}
+	return false
+}
+
 // A node does not search for lies. But a leader may show it a proposal or a yield that contradicts
 // a block that it holds, and then it reports the proof. The lie need not have forked anything.
 

@@ -173,3 +173,34 @@ func TestACommitThatLeavesTheTipBehindNamesTheLiar(t *testing.T) {
 		n.wantProof(ledger.HiddenVote)
 	}
 }
+
+// unreadable is a charter store that has every charter, and fails every read.
+type unreadable struct{}
+
+func (unreadable) Has(ledger.Link) bool             { return true }
+func (unreadable) Load(ledger.Hash) *ledger.Charter { return nil }
+
+func TestTheChartersInUseOutlastAStreamOfOthers(t *testing.T) {
+	l := ledgertest.New(1, 1, 0)
+	next := func() { l.Open(l.ByYield(l.Seat(0), l.Group(0))) }
+	ch, _ := Open(ledger.NewLineage(l.Genesis), l.Nodes[0].Private, 7, &Disk{CharterStore: unreadable{}})
+	n := &node{Chain: ch, t: t, log: l}
+	n.must(n.take(nil, l, 1))
+	certified := l.Charter().Round
+	next()
+	n.must(n.show(l))
+	pending := l.Block(2)
+	n.add(pending)
+
+	for range 1100 { // more than a lineage holds in memory
+		next()
+		n.must(n.show(l))
+	}
+	if charter := n.Charter(); charter == nil || charter.Round != certified {
+		t.Fatal("the certified charter is gone")
+	}
+	n.must(n.Commit(new(l.Certificate(2))))
+	if len(n.pinned) != 1 || n.Charter().Round != pending.Round {
+		t.Errorf("%d charters stay in memory for good, want only the certified one", len(n.pinned))
+	}
+}

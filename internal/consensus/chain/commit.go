@@ -86,6 +86,10 @@ func (ch *Chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 	if snapshot.Lacks() > 0 {
 		return nil
 	}
+	defer ch.unpin()
+	if !ch.pin(blocks[len(blocks)-1].Charter) {
+		return ErrEarly
+	}
 	s, err := snapshot.Restore(blocks[0], ch.lineage)
 	if err != nil {
 		return err
@@ -128,6 +132,7 @@ func (ch *Chain) advance(commit Commit, snapshot *state.Snapshot) {
 	ch.founding = nil
 	maps.DeleteFunc(ch.pending, func(_ ledger.Hash, l *Pending) bool { return l.Height <= ch.committed.Height })
 	ch.unwritten = slices.DeleteFunc(ch.unwritten, func(l *Pending) bool { return l.Height <= ch.committed.Height })
+	ch.unpin()
 
 	ch.auditTip(&commit)
 	ch.out.Commits = append(ch.out.Commits, commit)

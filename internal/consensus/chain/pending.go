@@ -86,7 +86,8 @@ func (ch *Chain) add(b *state.Block) (bool, error) {
 	if b.Height <= ch.committed.Height || ch.pending[hash] != nil || ch.writtenOff(b.Round) {
 		return false, nil
 	}
-	if !ch.Holds(b.Parent) || ch.lineage.Charter(b.Charter) == nil {
+	defer ch.unpin() // in case the block is refused
+	if !ch.Holds(b.Parent) || !ch.pin(b.Charter) {
 		return false, ErrEarly
 	}
 	parent := &ch.committed.Header
@@ -136,6 +137,7 @@ func (ch *Chain) Propose(b *state.Block, snapshot *state.Snapshot) (_ *Pending, 
 // extend makes pending a block that has been applied to the working state.
 func (ch *Chain) extend(b *state.Block, snapshot *state.Snapshot) *Pending {
 	l := &Pending{Block: b, ID: b.Hash(), Size: max(ledger.Size(b), b.Bytes()), Weight: b.Weight(), snapshot: snapshot}
+	ch.pin(b.Charter)
 	ch.workingAt = l.ID
 	ch.pending[l.ID] = l
 	ch.unwritten = append(ch.unwritten, l)

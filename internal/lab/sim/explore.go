@@ -32,12 +32,16 @@ type explorer struct {
 
 // Explore plays the history that the seed draws: storms of faults, each followed
 // by a calm in which the cluster must become healthy and take every append.
-func Explore(o Options) (counts map[string]int, err error) { return exploreWith(o, false) }
+func Explore(o Options) (counts map[string]int, err error) { return newExplorer(o).play() }
 
 // ExploreResizing is Explore with an operator who also adds and removes acceptors, at any moment.
-func ExploreResizing(o Options) (counts map[string]int, err error) { return exploreWith(o, true) }
+func ExploreResizing(o Options) (counts map[string]int, err error) {
+	e := newExplorer(o)
+	e.resizing = true
+	return e.play()
+}
 
-func exploreWith(o Options, resizing bool) (counts map[string]int, err error) {
+func newExplorer(o Options) *explorer {
 	shape := rand.New(rand.NewPCG(o.Seed, 1))
 	o.Acceptors = []int{3, 3, 5, 5, 7}[shape.IntN(5)]
 	if shape.IntN(4) == 0 {
@@ -47,7 +51,10 @@ func exploreWith(o Options, resizing bool) (counts map[string]int, err error) {
 		o.InlineBytes = 1
 	}
 	o.OneCopy = shape.IntN(3) == 0
-	e := &explorer{World: New(o), resizing: resizing}
+	return &explorer{World: New(o)}
+}
+
+func (e *explorer) play() (counts map[string]int, err error) {
 	for range 1 + e.rng.IntN(3) {
 		e.keepWriting(e.newWriter())
 	}

@@ -9,7 +9,7 @@
 //	world.go, machine.go, disk.go   the network, the clock, and each node's process and disk
 //	packs.go                        each node's pack store, and fetching
 //	writer.go, stream.go            the writers, which run the production router, and their streams to the acceptors
-//	client.go                       the operator
+//	client.go, anchor.go            the operator and the registrar
 //	check.go, record.go             what is checked at every step, and every statement ever signed
 //	explore.go, sever.go            random faults, and the cuts across which every writer must go on
 //	fork.go, judge.go               random lies, and whether the audit names the right nodes
