@@ -140,7 +140,7 @@ func (n *node) turn() {
 	if n.wanted.Swap(false) {
 		n.core.Wake()
 	}
-	n.core.Observe(n.holding(), n.store.Backlog()+n.packs.Backlog())
+	n.observe()
 	n.core.Tick(n.machine.Now())
 	n.stepPacks()
 	for range maxStepsAtOnce {
@@ -163,6 +163,15 @@ func (n *node) turn() {
 	}
 	n.timer.Reset(n.core.Deadline())
 }
+
+// observe tells the core how the disk and the archive stand.
+func (n *node) observe() {
+	n.core.Observe(n.holding(), n.store.Backlog()+n.packs.Backlog())
+	n.core.ObserveSync(n.syncTime())
+}
+
+// syncTime returns the age of the oldest unfinished sync that a vote could wait for.
+func (n *node) syncTime() time.Duration { return max(n.store.Busy(), n.packs.Busy()) }
 
 func (n *node) step(from ledger.Key, m paxos.Message) {
 	if err := n.core.Step(from, m); err != nil && n.complaints.Allow() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/peer/handshake"
 	"example.com/kestrel/ledger"
 )
@@ -138,6 +139,9 @@ func (n *node) machineProblems() (problems []string) {
 	}
 	if free, size := n.diskSpace(); size > 0 && free < lowDiskBytes {
 		say("its disk has under %d MiB free: make room, or lower retain_bytes", lowDiskBytes>>20)
+	}
+	if n.syncTime() > paxos.HungAfter {
+		say("its disk has not finished a sync in %v, so it cannot vote: see to the disk, or replace the node", paxos.HungAfter)
 	}
 	if problem := n.clockProblem(); problem != "" {
 		say("%s", problem)

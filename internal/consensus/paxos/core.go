@@ -24,6 +24,9 @@ const (
 
 	// maxBacklogBytes is how far the disk may lag before the node stops taking blocks.
 	maxBacklogBytes = 96 << 20
+
+	// HungAfter is how long one sync may take before the node says that it cannot vote. A light log never fills the backlog.
+	HungAfter = 5 * time.Second
 )
 
 // Config is what a core needs to know for one incarnation.
@@ -283,6 +286,9 @@ func (c *Core) Observe(holding Holding, backlogBytes int) {
 	c.holding = holding
 	c.congested = backlogBytes > maxBacklogBytes
 }
+
+// ObserveSync tells the core how long the disk has been at its present sync.
+func (c *Core) ObserveSync(age time.Duration) { c.hung = age > HungAfter }
 
 // Effects hands over the work so far. A leader makes its next block here, so
 // that one block takes in everything that was stepped since the last call.

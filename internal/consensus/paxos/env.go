@@ -28,6 +28,7 @@ type env struct {
 	// What the caller has said of the node.
 	holding    Holding
 	congested  bool // the disk lags, so the node takes no blocks for now
+	hung       bool // the disk has been at one sync for seconds
 	retiring   bool // the process is stopping
 	complaints []string
 }

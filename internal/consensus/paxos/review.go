@@ -52,7 +52,7 @@ func (rv *reviewer) review() {
 	}) {
 		if p := rv.view.peer(node); p != nil {
 			r.peers[node] = PeerStatus{Alive: true, Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding, Problems: p.Problems,
-				OutOfStep: rv.view.peerSkew(node) != inStep}
+				OutOfStep: rv.view.peerSkew(node) != inStep, Unfit: p.Unfit}
 		} else if p := rv.view.peers[node]; p != nil && (rv.view.leads() || !rv.view.leaderAlive() && rv.seated(node)) {
 			// Under a leader the others do not speak to each other, so their silence says nothing.
 			r.peers[node] = PeerStatus{Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding}
@@ -115,6 +115,9 @@ func (rv *reviewer) reviewMembers(r *report) {
 			r.say("the key of %s is revoked, and it still has roles", m.Name())
 		case p == nil:
 			r.say("%s is not answering", m.Name())
+		case p.Unfit && rv.view.peerSkew(m.Key()) == inStep && rv.view.skew == inStep: // reviewClocks has words for the others
+			r.say("%s cannot be counted on: its disk is far behind or has hung, or it is stopping", m.Name())
+			r.markStuck(m.Key())
 		case membership.HasArchive() && !p.NodeInfo.HasArchive:
 			r.say("%s has no address for the log's archive", m.Name())
 		case m.Acceptor && !certified.Acceptors.Has(p.Seat()), m.Matchmaker && !certified.Matchmakers().Has(p.Seat()):
@@ -201,9 +204,13 @@ func (rv *reviewer) reviewWork(r *report, m *state.Member, work string, blocksLe
 		return
 	}
 	r.say("%s is stuck: it has made no headway with %s for over %v", m.Name(), work, stuckFor)
-	p := r.peers[m.Key()]
+	r.markStuck(m.Key())
+}
+
+func (r *report) markStuck(node ledger.Key) {
+	p := r.peers[node]
 	p.Stuck = true
-	r.peers[m.Key()] = p
+	r.peers[node] = p
 }
 
 // timeLeft rounds an estimate coarsely, so that the sentence does not change at every heartbeat.

@@ -50,7 +50,8 @@ type PeerStatus struct {
 	Holding   Holding
 	Problems  []string // its own
 	OutOfStep bool     // its clock is over a day from this node's, so it cannot be counted on
-	Stuck     bool     // the leader has seen it make no headway with catching up or copying history
+	Unfit     bool     // it says that its disk lags or hangs, that its clock is wrong or that it is stopping
+	Stuck     bool     // the leader has seen it make no headway with catching up or copying history, or its disk has failed it
 }
 
 // Synced is the height through which the member counts towards [Status.HealthyThrough].
@@ -95,12 +96,12 @@ func (s *Status) Current(node ledger.Key) bool {
 	return p.Alive
 }
 
-// Tolerates is how many more members may fail before a group lacks a majority of current seats.
+// Tolerates is how many more members may fail before a group lacks a majority of seats that could vote now.
 func (s *Status) Tolerates() int {
 	slack := func(group ledger.Group) int {
 		current := 0
 		for _, seat := range group {
-			if p := s.Peers[seat.Node]; p.Alive && p.Seat == seat && !p.OutOfStep {
+			if p := s.Peers[seat.Node]; p.Alive && p.Seat == seat && !p.OutOfStep && !p.Unfit {
 				current++
 			}
 		}

@@ -67,7 +67,7 @@ func newView(e *env, r *rounds) *view {
 func (v *view) leads() bool { return v.led != nil }
 
 // unfit reports whether this node should not lead, nor be given more to do.
-func (v *view) unfit() bool { return v.congested || v.retiring || v.skew != inStep }
+func (v *view) unfit() bool { return v.congested || v.hung || v.retiring || v.skew != inStep }
 
 // introduce names a node that may know who leads, in case the membership here is out of date.
 func (v *view) introduce(node ledger.Key) {

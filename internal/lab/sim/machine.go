@@ -35,7 +35,9 @@ type Machine struct {
 	resumeAt     time.Duration
 	tickAt       time.Duration
 	skew         time.Duration // of its clock
-	gateway      *gateway      // of its process
+	hungFrom     time.Duration // its disk finishes no sync from then
+	hungUntil    time.Duration
+	gateway      *gateway // of its process
 
 	behind       bool          // it says that it is seconds behind in fetching
 	reach        time.Duration // how far it says that it is from a majority; 0 is unknown
@@ -135,6 +137,21 @@ func (m *Machine) Pause(d time.Duration) {
 	m.resumeAt = m.w.now + d
 }
 
+// Hang has the disk finish no sync for a while.
+func (m *Machine) Hang(d time.Duration) {
+	m.w.note("hang", m)
+	m.hungFrom = m.w.now
+	m.hungUntil = m.w.now + d
+}
+
+// syncTime is how long a hung disk has kept its process waiting.
+func (m *Machine) syncTime() time.Duration {
+	if m.w.now >= m.hungUntil || len(m.disk.unsynced) == 0 {
+		return 0
+	}
+	return m.w.now - m.hungFrom
+}
+
 // NoteEnded tells the process, truly or not, that another has ended.
 func (m *Machine) NoteEnded(other *Machine) { m.act(func() { m.core.NoteEnded(other.Key()) }) }
 
@@ -163,6 +180,7 @@ func (m *Machine) act(f func()) {
 		holding.From = 1
 	}
 	core.Observe(holding, 0)
+	core.ObserveSync(m.syncTime())
 	core.Tick(m.clock())
 	f()
 	effects := core.Effects()
@@ -231,7 +249,7 @@ func (m *Machine) write(writes []chain.Write, synced func()) {
 		d.show(write)
 	}
 	through := len(d.durable) + len(d.unsynced)
-	d.idleAt = max(d.idleAt, m.w.now+m.w.lag(m.w.weather.syncTime))
+	d.idleAt = max(d.idleAt, m.hungUntil, m.w.now+m.w.lag(m.w.weather.syncTime))
 	m.later(d.idleAt-m.w.now, func() {
 		m.persist(through - len(d.durable))
 		synced()

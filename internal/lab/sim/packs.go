@@ -37,7 +37,7 @@ func (m *Machine) storePack(h *ledger.PackHeader) {
 	if m.w.Bug == HoldBeforeSync {
 		m.later(0, synced)
 	}
-	m.later(m.w.lag(m.w.weather.syncTime), func() {
+	m.later(max(m.w.lag(m.w.weather.syncTime), m.hungUntil-m.w.now), func() {
 		m.keepPack(h.ID())
 		synced()
 	})

@@ -127,6 +127,23 @@ func TestQueuedWritesShareOneSyncAndCanBeReadBefore(t *testing.T) {
 	}
 }
 
+func TestAStoreSaysHowLongItsSyncHasTaken(t *testing.T) {
+	r := openRig(t, newLog(1), vfs.NewMem())
+	live := r.Cursors[disk.LiveJournal].Segment.Base()
+	release := stall(t, r.fs, func(name string) bool { return strings.Contains(name, live) })
+	r.Write(committed(r.log, 1, 1), func() {})
+	await := func(what string, done func() bool) {
+		for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("it never says that %s", what)
+			}
+		}
+	}
+	await("the sync is old", func() bool { return r.Busy() > 20*time.Millisecond })
+	release()
+	await("the sync is over", func() bool { return r.Backlog() == 0 && r.Busy() == 0 })
+}
+
 func TestVotesWaitForNoOtherFile(t *testing.T) {
 	log := newLog(30)
 	snapshot := log.Checkpoint()

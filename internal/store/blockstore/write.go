@@ -69,6 +69,9 @@ func (s *Store) stretch(wait time.Duration) time.Duration {
 // Backlog returns the bytes that have been written and are not yet durable.
 func (s *Store) Backlog() int { return int(s.backlog.Load()) }
 
+// Busy returns how long the present sync has taken so far, or 0 if there is none.
+func (s *Store) Busy() time.Duration { return s.trigger.Busy() }
+
 // A writer is the goroutine that owns the live journal.
 type writer struct {
 	store     *Store

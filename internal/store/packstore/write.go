@@ -82,6 +82,9 @@ func (s *Store) Backlog() int {
 	return int(s.backlog[disk.LiveJournal].Load() + s.backlog[disk.FillJournal].Load())
 }
 
+// Busy returns how long the present sync of new bodies has taken so far, or 0 if there is none.
+func (s *Store) Busy() time.Duration { return s.writers[disk.LiveJournal].trigger.Busy() }
+
 // A writer is the goroutine that owns one journal.
 type writer struct {
 	store   *Store
