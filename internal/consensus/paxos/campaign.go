@@ -48,6 +48,8 @@ type campaign struct {
 	// consenting is the leader that will yield, which makes promises needless
 	// and lets its round go on until the last moment. It is zero in an election.
 	consenting ledger.Seat
+	// unless is the present group, if all that the campaign is for is new seats. It opens no round for those very seats.
+	unless ledger.Group
 
 	book     *Book            // once the pre-vote is done
 	charter  *ledger.Charter  // once it is booked; lacks the base and what settles it
@@ -75,9 +77,18 @@ type campaign struct {
 
 // startCampaign tries to open the next round, with the given nodes as its acceptors.
 func (c *candidate) startCampaign(nodes []ledger.Key, consenting ledger.Seat) {
+	c.start(nodes, consenting, nil)
+}
+
+// reseat has the leader try for a round that gives the certified acceptors their present seats.
+func (c *candidate) reseat() {
+	c.start(c.chain.Charter().Acceptors.Nodes(), c.seat, c.view.led.Acceptors)
+}
+
+func (c *candidate) start(nodes []ledger.Key, consenting ledger.Seat, unless ledger.Group) {
 	c.campaign = &campaign{
 		preVote:   preVote{round: c.rounds.nextRound(), nodes: nodes, startedAt: c.now},
-		certified: c.chain.Committed().Charter, consenting: consenting,
+		certified: c.chain.Committed().Charter, consenting: consenting, unless: unless,
 		groups: map[ledger.Hash]ledger.Group{},
 	}
 	c.pursue() // it sends the pre-vote
@@ -104,7 +115,11 @@ func (c *candidate) pursue() *ledger.Charter {
 	late := b.planned() && c.now > max(b.startedAt, b.answerAt)+planTimeout
 	unwanted := b.charter == nil && !c.membership().Allows(b.nodes, c.chain.Charter().Acceptors, state.IsAcceptor) // no matchmaker would book it
 	if late && b.book == nil && c.view.leads() && slices.Equal(b.nodes, c.chain.Charter().Acceptors.Nodes()) {
-		c.snubs++
+		if b.group(c.chain.Charter().Acceptors) == nil {
+			c.snubs++
+		} else {
+			c.view.noteMissed(&b.preVote, c.view.led.Acceptors)
+		}
 	}
 	if outranked || outdated || unwanted || needless || late && b.book == nil {
 		c.end()
@@ -139,11 +154,14 @@ func (c *candidate) preVoted() bool {
 		return true
 	}
 	acceptors := b.group(c.chain.Charter().Acceptors)
-	if acceptors == nil || b.planned() && c.view.awaited(&b.preVote) {
+	if acceptors == nil || slices.Equal(acceptors, b.unless) || b.planned() && c.view.awaited(&b.preVote) {
 		if c.due(&b.askAt) {
 			c.send(&PreVote{Round: b.round, Certified: b.certified, Planned: b.planned(), Clock: c.clock()}, b.silent()...)
 		}
 		return false
+	}
+	if b.planned() {
+		c.view.noteMissed(&b.preVote, acceptors)
 	}
 	b.book = &Book{Round: b.round, Acceptors: acceptors, Ready: slices.Clone(b.ready)}
 	b.askAt = 0

@@ -57,3 +57,19 @@ func (v *preVote) group(certified ledger.Group) ledger.Group {
 func (v *view) awaited(asked *preVote) bool {
 	return v.now < asked.startedAt+planTimeout/2 && slices.ContainsFunc(asked.silent(), v.alive)
 }
+
+// noteMissed notes, as a planned pre-vote ends, which nodes are still due new seats in the group that it leaves.
+// Such a node may be heard and yet be deaf or far away, so nothing else may wait for its seat.
+func (v *view) noteMissed(asked *preVote, group ledger.Group) {
+	silent := asked.silent()
+	for _, seat := range group {
+		p := v.peers[seat.Node]
+		switch {
+		case p == nil || !slices.Contains(asked.nodes, seat.Node):
+		case v.dueNewSeat(seat):
+			p.missed = p.Seat()
+		case !slices.Contains(silent, seat.Node):
+			p.missed = ledger.Seat{}
+		}
+	}
+}

@@ -121,9 +121,12 @@ func (rv *reviewer) reviewMembers(r *report) {
 		case membership.HasArchive() && !p.NodeInfo.HasArchive:
 			r.say("%s has no address for the log's archive", m.Name())
 		case m.Acceptor && !certified.Acceptors.Has(p.Seat()), m.Matchmaker && !certified.Matchmakers().Has(p.Seat()):
-			if rv.view.keepsUp(m.Key()) {
+			switch {
+			case rv.view.missedTurn(m.Key()):
+				rv.reviewWork(r, m, "being seated", 0, 0, ", but does not answer the leader in time")
+			case rv.view.keepsUp(m.Key()):
 				r.note("%s has caught up, and waits for its seat", m.Name())
-			} else {
+			default:
 				rv.reviewWork(r, m, "catching up", uint64(rv.chain.Committed().Height-min(p.Committed, rv.chain.Committed().Height)), 0, "")
 			}
 		case m.Acceptor && !p.Holding.Current(membership, certified):

@@ -55,6 +55,7 @@ type peer struct {
 	*Heartbeat
 	aliveUntil time.Duration
 	askAt      time.Duration // when askRival may next fetch from it
+	missed     ledger.Seat   // it was due this new seat, and did not answer the pre-vote in time
 }
 
 func newView(e *env, r *rounds) *view {
@@ -180,12 +181,25 @@ func (v *view) mostBehind() bool {
 }
 
 // restarted reports whether a node with a seat in the group has since restarted, and has caught
-// up enough to be given a new one.
+// up enough to be given a new one. It leaves out a node that has missed its turn.
 func (v *view) restarted(group ledger.Group) bool {
-	return slices.ContainsFunc(group, func(seat ledger.Seat) bool {
-		p := v.peer(seat.Node)
-		return p != nil && p.Incarnation != seat.Incarnation && !v.suspects(seat.Node) && v.caughtUp(seat.Node, v.chain.Charter().Base.Height+1)
-	})
+	return slices.ContainsFunc(group, func(seat ledger.Seat) bool { return v.dueNewSeat(seat) && !v.missedTurn(seat.Node) })
+}
+
+// passedOver is restarted for the nodes that have missed their turn.
+func (v *view) passedOver(group ledger.Group) bool {
+	return slices.ContainsFunc(group, func(seat ledger.Seat) bool { return v.dueNewSeat(seat) && v.missedTurn(seat.Node) })
+}
+
+func (v *view) dueNewSeat(old ledger.Seat) bool {
+	p := v.peer(old.Node)
+	return p != nil && p.Incarnation != old.Incarnation && !v.suspects(old.Node) && v.caughtUp(old.Node, v.chain.Charter().Base.Height+1)
+}
+
+// missedTurn reports whether a node's present process was silent in the last pre-vote that could have seated it.
+func (v *view) missedTurn(node ledger.Key) bool {
+	p := v.peers[node]
+	return p != nil && p.missed == p.Seat()
 }
 
 // caughtUp reports whether a node is alive, and has committed the given height or else all that this one has.

@@ -87,6 +87,7 @@ type World struct {
 
 	weather weather
 	cut     map[[2]*Machine]bool
+	slow    map[[2]*Machine]time.Duration // what a link adds to each message
 
 	// Intercept, if set, sees each message as it is sent, and drops it by returning false.
 	Intercept func(from, to *Machine, m paxos.Message) bool
@@ -110,7 +111,7 @@ func New(o Options) *World {
 	o.InlineBytes = cmp.Or(o.InlineBytes, oneEntryBytes)
 	w := &World{
 		Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), weather: fair, payload: "5 mg",
-		byKey: map[ledger.Key]*Machine{}, cut: map[[2]*Machine]bool{}, Counts: map[string]int{},
+		byKey: map[ledger.Key]*Machine{}, cut: map[[2]*Machine]bool{}, slow: map[[2]*Machine]time.Duration{}, Counts: map[string]int{},
 	}
 	w.root, w.operator = w.newKey(), w.newKey()
 	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Recovery: ledger.Key{1}, Policy: ledger.Policy{Margin: 1}}
@@ -215,6 +216,14 @@ func (w *World) lag(usual time.Duration) time.Duration {
 // Cut loses what one machine sends to another, until Heal.
 func (w *World) Cut(from, to *Machine) { w.cut[[2]*Machine{from, to}] = true }
 
+// Distance makes each message between a machine and any other take longer, until Heal.
+func (w *World) Distance(m *Machine, by time.Duration) {
+	for _, other := range w.machines {
+		w.slow[[2]*Machine{m, other}] = by
+		w.slow[[2]*Machine{other, m}] = by
+	}
+}
+
 // Isolate cuts the given machines off from all the others.
 func (w *World) Isolate(side ...*Machine) {
 	inside := map[*Machine]bool{}
@@ -231,8 +240,9 @@ func (w *World) Isolate(side ...*Machine) {
 	}
 }
 
-// Heal mends every cut.
+// Heal mends every cut and every slow link.
 func (w *World) Heal() {
+	clear(w.slow)
 	clear(w.cut)
 	for _, wr := range w.writers {
 		clear(wr.cuts)
@@ -275,10 +285,10 @@ func (w *World) send(from *Machine, e paxos.Envelope) {
 			w.after(0, deliver)
 		case w.cut[[2]*Machine{from, to}] || w.chance(w.weather.loss):
 		case w.chance(w.weather.duplication):
-			w.after(w.lag(w.weather.delay), deliver)
+			w.after(w.lag(w.weather.delay)+w.slow[[2]*Machine{from, to}], deliver)
 			fallthrough
 		default:
-			w.after(w.lag(w.weather.delay), deliver)
+			w.after(w.lag(w.weather.delay)+w.slow[[2]*Machine{from, to}], deliver)
 		}
 	}
 }
