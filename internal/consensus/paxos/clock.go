@@ -3,6 +3,7 @@ package paxos
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/kestrel/ledger"
@@ -26,11 +27,38 @@ func (e *env) farAhead(millis uint64) bool {
 
 // checkClock keeps a node from holding an uncertified block that is far ahead. To hold the block and
 // not vote would not do: the node's promise would name it, and the next leader would have to build on it.
+// A block that is no later than its parent is always taken, since the node holds that time already.
 func (e *env) checkClock(h *ledger.Header) error {
+	if parent := e.chain.Find(h.Parent); parent != nil && h.Time <= parent.Time {
+		return nil
+	}
 	if h.Height > e.chain.Height() && e.farAhead(h.Time) {
 		return fmt.Errorf("block %d is dated over %v ahead of this node's clock: %w", h.Height, maxClockLead, ErrClock)
 	}
 	return nil
+}
+
+// blockTime is the time that a leader gives its next block: its own clock's, unless most of the acceptors would refuse
+// that. It is then theirs. A refused block would stay the leader's tip, which later rounds must build on, after its clock is right again.
+func (v *view) blockTime() uint64 {
+	own := v.clock()
+	var clocks []uint64
+	for _, seat := range v.led.Acceptors {
+		if p := v.peers[seat.Node]; seat.Node == v.seat.Node {
+			clocks = append(clocks, own)
+		} else if p != nil {
+			clocks = append(clocks, max(p.Clock, p.Clock+uint64((v.now-p.heardAt).Milliseconds()))) //nolint:gosec // not negative
+		}
+	}
+	if len(clocks) == 0 {
+		return own
+	}
+	slices.Sort(clocks)
+	agreed := clocks[max(0, len(clocks)-v.led.Acceptors.Majority())]
+	if skewOf(own, agreed) == fast {
+		return agreed
+	}
+	return own
 }
 
 // A skew says how one clock stands to another, in words that fit "over a day ... the other".

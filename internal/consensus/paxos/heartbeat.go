@@ -111,6 +111,7 @@ func (v *view) hear(from ledger.Key, m *Heartbeat) bool {
 		}
 		p := cmp.Or(v.peers[from], new(peer))
 		v.peers[from] = p
+		p.heardAt = v.now
 		p.aliveUntil = v.now + lasts
 		p.Heartbeat = m
 	}

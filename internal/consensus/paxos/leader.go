@@ -113,7 +113,7 @@ func (l *leader) draft(parent *ledger.Header) *state.Block {
 	b := &state.Block{Block: new(ledger.Block)}
 	b.Header = ledger.Header{
 		Round: l.view.led.Round, Charter: l.hash, Height: parent.Height + 1, Parent: parent.Hash(),
-		First: parent.End(), Time: max(parent.Time, l.clock()),
+		First: parent.End(), Time: max(parent.Time, l.view.blockTime()),
 	}
 	return b
 }

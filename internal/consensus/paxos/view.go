@@ -53,6 +53,7 @@ type view struct {
 // A peer is another node's last heartbeat.
 type peer struct {
 	*Heartbeat
+	heardAt    time.Duration
 	aliveUntil time.Duration
 	askAt      time.Duration // when askRival may next fetch from it
 	missed     ledger.Seat   // it was due this new seat, and did not answer the pre-vote in time

@@ -77,6 +77,39 @@ func TestALeaderWhoseClockGoesWrongMakesWay(t *testing.T) {
 	}
 }
 
+const year = 365 * 24 * time.Hour
+
+func TestALeadersClockThatIsWrongForAMomentStopsNothing(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	leader := s.Leader()
+	s.followers()[0].PowerOff()
+	s.append()
+	leader.skew = year
+	s.Append(500 * time.Millisecond)
+	leader.skew = 0
+	s.append()
+	if dated := time.UnixMilli(int64(s.log[len(s.log)-1].Time)); dated.After(leader.clock().Add(time.Second)) {
+		t.Errorf("the log's time is %v ahead", dated.Sub(leader.clock()))
+	}
+}
+
+// They share a time server. Every node then holds a block of that time, which has no certificate.
+func TestClocksThatAreAllWrongForAMomentStopNothing(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	for _, m := range s.Members() {
+		m.skew = year
+	}
+	s.Run(time.Second)
+	s.Intercept = func(_, _ *Machine, m paxos.Message) bool { return !is[*paxos.Vote](m) }
+	s.Append(100 * time.Millisecond)
+	for _, m := range s.Members() {
+		m.skew = 0
+	}
+	s.restart(s.Members()...)
+	s.Intercept = nil
+	s.append()
+}
+
 // A node goes by the clocks of a majority, so that a leader cannot stay by telling everyone that theirs are wrong.
 func TestALeaderThatLiesAboutTheTimeIsReplaced(t *testing.T) {
 	replaceDespite(t, map[string]func(story, *Machine, *Machine){
