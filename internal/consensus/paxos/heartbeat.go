@@ -141,7 +141,9 @@ func (v *view) hear(from ledger.Key, m *Heartbeat) bool {
 	}
 	believed := m.Leading != nil && seated && v.hearLeading(m)
 	if m.Dismissed {
-		v.hearDismissal(from)
+		v.hearDismissal(from, m)
+	} else if recalls(m, v.dismissedAt) {
+		v.dismissedUntil = 0
 	}
 	return believed
 }

@@ -63,17 +63,40 @@ func (v *view) rumoured() bool {
 
 // hearDismissal believes that this node is released once two nodes say so, of which one is seated. On one node's word,
 // a corrupt leader could send every acceptor away, and with them all who could take the request for its replacement.
-func (v *view) hearDismissal(from ledger.Key) {
+func (v *view) hearDismissal(from ledger.Key, m *Heartbeat) {
+	if v.isOldNews(m) {
+		return
+	}
 	believed := len(v.chain.Charter().Acceptors) < 3 && v.seated(from) // there may be no other to say so
 	for node, p := range v.peers {
-		agrees := node != from && p.Dismissed && v.now < p.aliveUntil
+		agrees := node != from && p.Dismissed && v.now < p.aliveUntil && !v.isOldNews(p.Heartbeat)
 		if agrees && (v.seated(from) || v.seated(node)) {
 			believed = true
 		}
 	}
 	if believed {
 		v.dismissedUntil = v.now + dismissedFor
+		v.dismissedAt = m.Committed
 	}
+}
+
+// isOldNews reports whether a node that says that this one is released has seen less of the log than one that
+// knows otherwise: this node, or a live leader. A released node may be given roles again, and those released since then never hear of it.
+func (v *view) isOldNews(dismissal *Heartbeat) bool {
+	if dismissal.Committed <= v.chain.Height() && !v.released(v.seat.Node) {
+		return true
+	}
+	for _, p := range v.peers {
+		if v.now < p.aliveUntil && recalls(p.Heartbeat, dismissal.Committed) {
+			return true
+		}
+	}
+	return false
+}
+
+// recalls reports whether a heartbeat is that of a leader which, after the given height, does not take this node for released.
+func recalls(m *Heartbeat, after ledger.Height) bool {
+	return m.Leading != nil && !m.Dismissed && m.Committed > after
 }
 
 // dismissed reports whether other nodes say that this one is released.

@@ -32,6 +32,7 @@ type view struct {
 	healthyThrough ledger.Height // its verdict on the cluster, or this node's if it leads
 	problems       []string      // and its reasons
 	dismissedUntil time.Duration // it has said that this node is released
+	dismissedAt    ledger.Height // as of this height
 	rumouredUntil  time.Duration // the same, from a leader that is not known to be seated
 	hint           ledger.Key    // the leader, according to some other node
 
@@ -231,11 +232,11 @@ func (v *view) wantedAreReady() bool {
 	return ready(membership.Keys(state.IsAcceptor), v.chain.Charter().Acceptors) && ready(membership.Keys(state.IsMatchmaker), membership.Matchmakers)
 }
 
-// ahead lists the live nodes that have committed more than this one.
+// ahead lists the live nodes that have committed more than this one, and would answer its fetch.
 func (v *view) ahead() []ledger.Key {
 	var nodes []ledger.Key
 	for node, p := range v.peers {
-		if v.now < p.aliveUntil && p.Committed > v.chain.Height() {
+		if v.now < p.aliveUntil && p.Committed > v.chain.Height() && !p.Dismissed {
 			nodes = append(nodes, node)
 		}
 	}
