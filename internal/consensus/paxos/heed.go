@@ -44,21 +44,13 @@ func (v *view) heeds(from ledger.Key, message Message) bool {
 
 // doubt takes the heartbeat of a leader that this node's membership does not seat. A node that was down
 // when it was released can fetch nothing, so such a leader may be the only one who can tell it.
-// If no seated leader is heard, the status passes that news on. The core does not act on it.
+// But any key can pose as one. So if no seated leader is heard the status mentions the claim, and nothing acts on it.
 func (v *view) doubt(m *Heartbeat) {
 	v.wake()
 	if m.Dismissed && !v.leaderAlive() {
 		v.rumouredUntil = v.now + dismissedFor
+		v.rumouredBy = m.Seat().Node
 	}
-}
-
-// rumoured reports whether the status should pass on such news of a release. It does not for a node that
-// no leader would speak to anyway, nor for a candidate that a majority has answered, since operators
-// need that candidate's status in order to vouch.
-func (v *view) rumoured() bool {
-	unspokenTo := (v.NodeInfo.Replica || v.NodeInfo.GatewayOnly) && !v.seated(v.seat.Node)
-	backed := v.campaigning != ledger.Round{}
-	return v.now < v.rumouredUntil && !v.leaderAlive() && !unspokenTo && !backed
 }
 
 // hearDismissal believes that this node is released once two nodes say so, of which one is seated. On one node's word,

@@ -67,6 +67,10 @@ func (rv *reviewer) review() {
 	default:
 		r.say("there is no leader")
 		rv.reviewClocks(&r)
+		if rv.now < rv.view.rumouredUntil {
+			r.say("%s, which has no seat that this node knows of, says that this node is released: ask another node for its status",
+				rv.membership().NameOf(rv.view.rumouredBy))
+		}
 	}
 	if rv.candidate.campaign != nil && (!rv.view.leads() || rv.now > rv.candidate.campaign.startedAt+planTimeout) {
 		rv.reviewCampaign(&r)

@@ -66,7 +66,7 @@ func (p PeerStatus) Synced(m *state.Member) ledger.Height {
 // Status returns the node's view of the cluster.
 func (c *Core) Status() *Status {
 	s := &Status{
-		Seat: c.seat, Following: c.view.following(), Relayed: c.view.relayed(), Dismissed: c.view.dismissed() || c.view.rumoured(),
+		Seat: c.seat, Following: c.view.following(), Relayed: c.view.relayed(), Dismissed: c.view.dismissed(),
 		Committed: c.chain.Committed().Header, Charter: c.chain.Charter(), Membership: c.membership(), Snapshot: c.chain.Snapshot(),
 		Quiet:          c.mempool.Quiet(),
 		HealthyThrough: c.reviewer.report.healthyThrough, Problems: c.reviewer.report.problems, Peers: c.reviewer.report.peers,

@@ -34,7 +34,8 @@ type view struct {
 	dismissedUntil time.Duration // it has said that this node is released
 	dismissedAt    ledger.Height // as of this height
 	rumouredUntil  time.Duration // the same, from a leader that is not known to be seated
-	hint           ledger.Key    // the leader, according to some other node
+	rumouredBy     ledger.Key
+	hint           ledger.Key // the leader, according to some other node
 
 	candidate      ledger.Round                // the last one heard campaigning
 	candidateUntil time.Duration               // it is taken to be alive until then

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,6 +103,21 @@ func TestANodeThatWasDownLearnsOfItsReleaseFromALeaderThatItNeverKnew(t *testing
 	}
 	absent.Start()
 	s.await("it knows", func() bool { return absent.core != nil && absent.Status().Released() })
+}
+
+func TestAKeyWithNoSeatCannotTellALeaderlessMemberThatItIsReleased(t *testing.T) {
+	s := tell(t, Options{Seed: 1, Acceptors: 3})
+	thief, member, others := s.readySpare(), s.followers()[0], []*Machine{s.Leader(), s.followers()[1]}
+	s.usurp(thief)
+	for _, m := range others {
+		m.PowerOff()
+	}
+	if s.Await(5*time.Second, func() bool { return member.Status().Released() }) {
+		t.Error("it turns its clients away, and says that it may be switched off")
+	}
+	if problems := strings.Join(member.Status().Problems, "\n"); !strings.Contains(problems, thief.Name+", which has no seat") {
+		t.Errorf("it does not mention the claim: %s", problems)
+	}
 }
 
 // A node that takes itself for released gives no status, and an operator can vouch only for the round in one.
