@@ -162,6 +162,8 @@ func (c *candidate) preVoted() bool {
 	}
 	if b.planned() {
 		c.view.noteMissed(&b.preVote, acceptors)
+	} else {
+		c.view.backoff.Grow() // as the others do on hearing of it; or this node would be the first to tire of the next candidate
 	}
 	b.book = &Book{Round: b.round, Acceptors: acceptors, Ready: slices.Clone(b.ready)}
 	b.askAt = 0

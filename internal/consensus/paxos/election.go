@@ -28,8 +28,28 @@ func (v *view) spokenFor() bool {
 
 // postponeElection puts this node's next campaign off, and further by its rank among the acceptors.
 func (v *view) postponeElection(by time.Duration) {
-	rank := slices.Index(v.chain.Charter().Acceptors.Nodes(), v.seat.Node)
-	v.electAt = v.now + by + time.Duration(max(rank, 0))*electionStagger
+	v.electAt = v.now + by + time.Duration(v.rank())*electionStagger
+}
+
+// rank is this node's place in the order of standing. Each round that is booked and not certified puts another node
+// first. Otherwise two that can book a round but never open it would take turns for ever.
+func (v *view) rank() uint64 {
+	certified := v.chain.Charter()
+	place := slices.Index(certified.Acceptors.Nodes(), v.seat.Node)
+	if place < 0 {
+		return 0
+	}
+	size := uint64(len(certified.Acceptors))
+	failed := max(v.rounds.highest.Number, certified.Round.Number) - certified.Round.Number
+	return (uint64(place) + failed%size) % size
+}
+
+// outage returns how long no leader has been heard.
+func (v *view) outage() time.Duration {
+	if v.leaderAlive() {
+		return 0
+	}
+	return v.now - v.leaderUntil
 }
 
 // hearCandidate notes a live candidate for the highest round, and makes way for it for a while.
@@ -40,7 +60,7 @@ func (v *view) hearCandidate(round ledger.Round) {
 	}
 	if round != v.candidate {
 		v.candidate = round
-		v.backoffUntil = v.now + max(v.backoff.Next(), (v.now-v.leaderUntil)/outageShares)
+		v.backoffUntil = v.now + max(v.backoff.Next(), v.outage()/outageShares)
 	}
 	v.candidateUntil = v.now + aliveFor
 	if v.now < v.backoffUntil {

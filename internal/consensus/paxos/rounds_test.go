@@ -118,3 +118,14 @@ func TestAPaddedListIsLeftOutOfAnHonestCharter(t *testing.T) {
 		t.Errorf("the quorum has %d lists", len(q.Statements))
 	}
 }
+
+func TestALongTermIsNoOutage(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	v := newVictim(t, l)
+	v.view.led = v.chain.Charter()
+	v.now += 7 * 24 * time.Hour
+	v.view.hearCandidate(ledger.Round{Number: v.rounds.highest.Number + 1, Leader: l.Seat(2)})
+	if spared := v.view.backoffUntil - v.now; spared != firstBackoff {
+		t.Errorf("a leader of a week leaves the next candidate alone for %v", spared)
+	}
+}
