@@ -83,8 +83,9 @@ func TestALeadersClockThatIsWrongForAMomentStopsNothing(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
 	leader := s.Leader()
 	s.followers()[0].PowerOff()
-	s.append()
+	s.Run(time.Second) // until the leader has only one other clock to go by
 	leader.skew = year
+	s.writers[0].gateway = leader
 	s.Append(500 * time.Millisecond)
 	leader.skew = 0
 	s.append()
