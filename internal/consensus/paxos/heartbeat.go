@@ -13,6 +13,7 @@ const (
 	heartbeatEvery = 50 * time.Millisecond // between the leader and its learners, and when there is no leader
 	slowHeartbeats = 5                     // spares get only one heartbeat in this many
 	aliveFor       = 4 * heartbeatEvery    // how long a node is taken to be alive after its heartbeat
+	wakeHeartbeats = 20                    // a member that should be following the log is told so in one heartbeat in this many
 	searchContacts = 3                     // nodes outside the groups to try with each heartbeat
 )
 
@@ -51,6 +52,9 @@ func (v *view) sendHeartbeats() {
 // heartbeatAsLeader sends heartbeats to the learners, the other matchmakers, and now and then the spares.
 func (v *view) heartbeatAsLeader() {
 	learners := v.learners(v.led)
+	if v.heartbeats%wakeHeartbeats == 0 {
+		learners = v.others(learners, v.membership().Keys(v.mustCatchUp))
+	}
 	toLearners := v.ownHeartbeat()
 	toLearners.IsLearner = true
 	v.send(toLearners, learners...)
@@ -59,6 +63,15 @@ func (v *view) heartbeatAsLeader() {
 		return m.Matchmaker || m.Spare() && v.heartbeats%slowHeartbeats == 0
 	}))
 	v.send(v.ownHeartbeat(), slices.DeleteFunc(rest, func(node ledger.Key) bool { return slices.Contains(learners, node) })...)
+}
+
+// mustCatchUp reports whether a live member needs the log, and may not know it. Its disk may be from before it was given its role.
+func (v *view) mustCatchUp(m *state.Member) bool {
+	p := v.peers[m.Key()]
+	if p == nil || v.now >= p.aliveUntil {
+		return false
+	}
+	return m.HasRole() && p.Committed <= v.chain.Charter().Base.Height
 }
 
 // searchParty lists the nodes most likely to know who leads, and a few others in turn.

@@ -23,3 +23,29 @@ func TestAReleasedNodeReturnsThoughOthersThatWereReleasedStillRun(t *testing.T) 
 	s.await("it has taken the role", func() bool { return s.Released(heirs[0]) && s.hasSeat(patched) })
 	s.awaitHealth()
 }
+
+func TestAMatchmakerThatHasForgottenItsRoleCatchesUp(t *testing.T) {
+	for _, disk := range []string{"empty", "from when it was a spare"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			s := story{New(Options{Acceptors: 3, Matchmakers: 3}), t}
+			s.append()
+			heir, old := s.readySpare(), s.machines[3]
+			s.Run(time.Second)
+			backup := heir.Backup()
+			if disk == "empty" {
+				backup = 0
+			}
+			s.Insist(ledger.Replacing(old.Name + "=" + heir.Name))
+			s.await("released", func() bool { return s.Released(old) })
+			old.PowerOff()
+
+			heir.Restore(backup)
+			heir.Start()
+			s.await("it has a seat again", func() bool { return s.charter.Matchmakers().Has(heir.Status().Seat) })
+			if err := s.Err(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -37,7 +37,8 @@ import (
 // Options shapes a world.
 type Options struct {
 	Seed         uint64
-	Acceptors    int // each is a matchmaker too
+	Acceptors    int // each is a matchmaker too, unless there are Matchmakers
+	Matchmakers  int // founders that are no acceptors; [World.Healthy] does not allow for them
 	ReplaceAfter time.Duration
 	InlineBytes  int  // packs up to this size ride in their blocks; 0 means those of one entry
 	OneCopy      bool // writers send each pack to one acceptor, which makes the other copies
@@ -115,13 +116,13 @@ func New(o Options) *World {
 	}
 	w.root, w.operator = w.newKey(), w.newKey()
 	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Recovery: ledger.Key{1}, Policy: ledger.Policy{Margin: 1}}
-	for range o.Acceptors {
+	for i := range o.Acceptors + o.Matchmakers {
 		m := w.enrol()
 		incarnation := ledger.Incarnation(w.rng.Uint64())
 		m.incarnations = append(m.incarnations, incarnation)
 		m.disk.durable = []chain.Write{{HardState: safety.NewHardState(incarnation)}}
 		w.genesis.Founders = append(w.genesis.Founders, ledger.Founder{
-			Enrolment: m.nodeInfo.Enrolment, Incarnation: incarnation, Acceptor: true, Matchmaker: true,
+			Enrolment: m.nodeInfo.Enrolment, Incarnation: incarnation, Acceptor: i < o.Acceptors, Matchmaker: i >= o.Acceptors || o.Matchmakers == 0,
 		})
 	}
 	w.checker = newChecker(w.genesis)
