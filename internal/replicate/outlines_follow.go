@@ -171,11 +171,19 @@ func (f *spanFollower) ask(p *parent, a spanAsk) uint64 {
 	a.Known = ledger.MaxRound(f.known, f.reached().Round)
 	a.ID = f.lastID
 	if f.unplaced() {
-		a.NodeInfo = &f.config.NodeInfo
+		a.NodeInfo = f.nodeInfo()
 	}
 	f.expect(p.key)
 	f.config.Send(p.key, a.frame())
 	return a.ID
+}
+
+// nodeInfo returns this node's own. The core signs it again if the log has a later one.
+func (f *spanFollower) nodeInfo() *state.NodeInfo {
+	if f.status.NodeInfo.Serial > f.config.NodeInfo.Serial {
+		return &f.status.NodeInfo
+	}
+	return &f.config.NodeInfo
 }
 
 // heard returns this node's part of the census.
@@ -199,7 +207,7 @@ func (f *spanFollower) report() {
 			to = f.status.Membership.Keys(func(m *state.Member) bool { return m.Key() != f.self && m.Standing != state.Released && !m.Relayed() })
 		}
 	case f.unplaced() && !f.admitted && leader != (ledger.Key{}) && leader != f.self:
-		a.NodeInfo = &f.config.NodeInfo
+		a.NodeInfo = f.nodeInfo()
 		to = []ledger.Key{leader}
 	}
 	for _, node := range to {

@@ -82,8 +82,9 @@ func New(config Config, disk *chain.Disk, now time.Time) *Core {
 	e.signed = signer
 	e.mempool = mempool.New(e.seat, e.Lineage, e.InlineBytes)
 	e.mempool.Commit(ch.State(), ch.Height(), nil)
+	e.claim.sign = func(nodeInfo state.NodeInfo) state.NodeInfo { return nodeInfo.Sign(e.Lineage.ID(), config.Key) }
 	e.signNodeInfo()
-	e.Key = nil // from here on only the signer has it
+	e.Key = nil // from here on only the signer can sign a statement
 
 	r := &rounds{env: e}
 	v := newView(e, r)
@@ -180,7 +181,7 @@ func (c *Core) routeHeartbeat(from ledger.Key, m *Heartbeat) (err error) {
 	}
 	if m.Leading != nil {
 		c.follower.askRival(from)
-	} else {
+	} else if logged := c.membership().Member(from); logged == nil || !supersedes(&logged.NodeInfo, &m.NodeInfo) { // if so, it will sign again
 		err = c.leader.admit(m.NodeInfo)
 	}
 	if !m.Reply {
@@ -239,6 +240,7 @@ func (c *Core) Tick(now time.Time) {
 		return
 	}
 	c.choresAt = c.now + choreEvery
+	c.keepNodeInfo()
 	if c.view.relayed() {
 		c.reviewer.review()
 		return

@@ -65,6 +65,7 @@
 //	requests    requests.go                    seeing that operators' requests are decided
 //	reviewer    review.go, status.go           what a node tells its operators
 //
+// nodeinfo.go keeps the node's own addresses in the log.
 // packs.go joins the core to package mempool, which puts payloads on a majority before a block lists them.
 //
 // # Sources

@@ -20,6 +20,7 @@ type env struct {
 	signed  signed
 	mempool *mempool.Mempool
 	out     Effects
+	claim   claim
 
 	wall        time.Time     // the caller's clock at the last tick
 	now         time.Duration // since the start, less any pauses
@@ -108,13 +109,4 @@ func (e *env) due(at *time.Duration) bool {
 	}
 	*at = e.now + retryEvery
 	return true
-}
-
-// signNodeInfo gives the node info a serial above any earlier one: the time, unless the clock has gone back.
-func (e *env) signNodeInfo() {
-	e.NodeInfo.Serial = e.clock()
-	if self := e.membership().Member(e.seat.Node); self != nil {
-		e.NodeInfo.Serial = max(e.NodeInfo.Serial, self.Serial+1)
-	}
-	e.NodeInfo = e.NodeInfo.Sign(e.Lineage.ID(), e.Key)
 }

@@ -65,13 +65,14 @@ func (v *view) heartbeatAsLeader() {
 	v.send(v.ownHeartbeat(), slices.DeleteFunc(rest, func(node ledger.Key) bool { return slices.Contains(learners, node) })...)
 }
 
-// mustCatchUp reports whether a live member needs the log, and may not know it. Its disk may be from before it was given its role.
+// mustCatchUp reports whether a live member needs the log, and may not know it. Its disk may be from before
+// it was given its role. Or it is an idle spare, and the log has another process's node info under its key.
 func (v *view) mustCatchUp(m *state.Member) bool {
 	p := v.peers[m.Key()]
 	if p == nil || v.now >= p.aliveUntil {
 		return false
 	}
-	return m.HasRole() && p.Committed <= v.chain.Charter().Base.Height
+	return m.HasRole() && p.Committed <= v.chain.Charter().Base.Height || m.Spare() && supersedes(&m.NodeInfo, &p.NodeInfo)
 }
 
 // searchParty lists the nodes most likely to know who leads, and a few others in turn.
@@ -92,7 +93,7 @@ func (v *view) searchParty() []ledger.Key {
 func (v *view) ownHeartbeat() *Heartbeat {
 	p := &Heartbeat{
 		NodeInfo: v.NodeInfo, Incarnation: v.seat.Incarnation, Highest: v.rounds.highest, Campaigning: v.campaigning,
-		Committed: v.chain.Height(), Holding: v.holding, Clock: v.clock(), Unfit: v.unfit(), Problems: v.complaints,
+		Committed: v.chain.Height(), Holding: v.holding, Clock: v.clock(), Unfit: v.unfit(), Problems: v.ownProblems(),
 	}
 	if v.leads() {
 		p.Leading = &Leading{v.signed.Proposed().Tip(), v.chain.Certificate(), v.healthyThrough, v.problems}

@@ -10,6 +10,7 @@ import (
 // Status is a node's view of the cluster. Nothing in it is changed afterwards.
 type Status struct {
 	Seat       ledger.Seat
+	NodeInfo   state.NodeInfo    // its own, as last signed
 	Following  bool              // false while it idles as a spare or a released node
 	Relayed    bool              // it gets blocks and news of the leader from the relay, not from the acceptors
 	Dismissed  bool              // others say that it is released, though its membership may not
@@ -66,7 +67,7 @@ func (p PeerStatus) Synced(m *state.Member) ledger.Height {
 // Status returns the node's view of the cluster.
 func (c *Core) Status() *Status {
 	s := &Status{
-		Seat: c.seat, Following: c.view.following(), Relayed: c.view.relayed(), Dismissed: c.view.dismissed(),
+		Seat: c.seat, NodeInfo: c.NodeInfo, Following: c.view.following(), Relayed: c.view.relayed(), Dismissed: c.view.dismissed(),
 		Committed: c.chain.Committed().Header, Charter: c.chain.Charter(), Membership: c.membership(), Snapshot: c.chain.Snapshot(),
 		Quiet:          c.mempool.Quiet(),
 		HealthyThrough: c.reviewer.report.healthyThrough, Problems: c.reviewer.report.problems, Peers: c.reviewer.report.peers,
