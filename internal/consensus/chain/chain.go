@@ -16,7 +16,7 @@
 //	chain.go     the committed block, and what can be read
 //	pending.go   taking, making and writing blocks
 //	commit.go    certificates and snapshots
-//	collect.go   a snapshot that comes in parts
+//	collect.go   a snapshot that comes in parts, and when blocks serve better
 //	disk.go      the writes, and starting from them
 //	charters.go  which charters are kept, and lies that the node happens to be shown
 //	recovery.go  entering a new era
@@ -43,10 +43,10 @@ type Chain struct {
 	state       *state.State        // after committed
 	announced   bool                // the caller has been given a commit
 
-	snapshot     *state.Snapshot // of the last committed checkpoint
-	installBelow ledger.Height   // the checkpoint before that one
-	collection   collection
-	lastPage     ledger.Hash // of keys, that the disk has been given
+	snapshot   *state.Snapshot // of the last committed checkpoint
+	replayable replayable
+	collection collection
+	lastPage   ledger.Hash // of keys, that the disk has been given
 
 	pending   map[ledger.Hash]*Pending
 	unwritten []*Pending      // those that wait for their packs, parents first
@@ -124,7 +124,7 @@ func (ch *Chain) Checkpoint() ledger.Height {
 }
 
 // FarBehind reports whether a node that lacks the blocks from a height up had better install the snapshot.
-func (ch *Chain) FarBehind(from ledger.Height) bool { return from < ch.installBelow }
+func (ch *Chain) FarBehind(from ledger.Height) bool { return from < ch.replayable.from() }
 
 // Find returns the pending block with the given hash, or nil.
 func (ch *Chain) Find(hash ledger.Hash) *Pending { return ch.pending[hash] }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
 )
 
 // A collection is the parts of snapshots that a node has been sent. Each snapshot is named by a certified checkpoint.
@@ -62,5 +63,36 @@ func (ch *Chain) writePages() {
 	if last := ch.state.Keys.LastPage(); last != ch.lastPage {
 		ch.lastPage = last
 		ch.out.Writes = append(ch.out.Writes, Write{Chunks: ch.state.Keys.Pages()})
+	}
+}
+
+// maxMarks bounds the checkpoints that a replayable remembers.
+const maxMarks = 1024
+
+// A replayable is the stretch of the log that another node had better replay than skip. It goes back to the checkpoint before
+// the last, and further while its outlines are smaller than the snapshot. A node on a thin link would otherwise
+// finish each snapshot two checkpoints late, and be sent the next.
+type replayable struct {
+	marks []mark // oldest first
+	bytes uint64 // of the outlines committed so far
+}
+
+// A mark is a checkpoint, or genesis.
+type mark struct {
+	height ledger.Height
+	bytes  uint64
+}
+
+func (r *replayable) from() ledger.Height { return r.marks[0].height }
+
+func (r *replayable) noteCheckpoint(snapshot *state.Snapshot) {
+	var size uint64
+	for i := range snapshot.Chunks {
+		size += uint64(len(snapshot.Chunks[i].Data))
+	}
+	size -= min(size, state.ChunkBytes) // one reply carries that much, and saves many
+	r.marks = append(r.marks, mark{snapshot.Height, r.bytes})
+	for len(r.marks) > maxMarks || len(r.marks) > 2 && r.bytes-r.marks[0].bytes > size {
+		r.marks = r.marks[1:]
 	}
 }

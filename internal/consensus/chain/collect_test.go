@@ -84,3 +84,33 @@ func TestAPageOfKeysIsOfferedToTheDiskAsItFills(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksAreSentWhileTheyAreSmallerThanTheSnapshot(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	n := newNode(t, l)
+	checkpoints := func() (first ledger.Height) {
+		first = l.Checkpoint().Height
+		for range 3 {
+			l.Append("order")
+			l.Checkpoint()
+		}
+		for n.Height() < l.Head().Height {
+			next := n.Height() + 1
+			n.must(n.Take(nil, l.Blocks[next-1:next], new(l.Certificate(next))))
+		}
+		return first
+	}
+	if first := checkpoints(); !n.FarBehind(first) {
+		t.Error("it would send three checkpoints of blocks in place of a tiny snapshot")
+	}
+	for range 16 {
+		l.AppendKeyed(8000)
+	}
+	first := checkpoints()
+	if n.FarBehind(first) {
+		t.Error("it would send a snapshot of megabytes in place of a few small blocks")
+	}
+	if !n.FarBehind(2) {
+		t.Error("it would send the whole log in place of the snapshot")
+	}
+}

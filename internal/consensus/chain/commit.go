@@ -105,7 +105,7 @@ func (ch *Chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 		ch.signer.Hold(&b.Proposal)
 	}
 	ch.state = s
-	ch.snapshot = snapshot
+	ch.replayable.marks = nil // it has no blocks before these
 	ch.advance(commit, snapshot)
 	return nil
 }
@@ -137,8 +137,11 @@ func (ch *Chain) advance(commit Commit, snapshot *state.Snapshot) {
 	ch.auditTip(&commit)
 	ch.out.Commits = append(ch.out.Commits, commit)
 	ch.out.Writes = append(ch.out.Writes, Write{Commit: commit.Span()})
+	for _, b := range commit.Blocks {
+		ch.replayable.bytes += uint64(ledger.Size(b)) //nolint:gosec // not negative
+	}
 	if snapshot != nil {
-		ch.installBelow = ch.Checkpoint()
+		ch.replayable.noteCheckpoint(snapshot)
 		ch.snapshot = snapshot
 		ch.out.Writes = append(ch.out.Writes, Write{Snapshot: snapshot})
 	}

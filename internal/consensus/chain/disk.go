@@ -76,6 +76,7 @@ func Open(lineage *ledger.Lineage, key ed25519.PrivateKey, incarnation ledger.In
 	ch := &Chain{
 		lineage: lineage, committed: start, hash: start.Hash(), state: state.New(lineage),
 		pending: map[ledger.Hash]*Pending{}, openings: map[ledger.Round]ledger.Proposal{},
+		replayable: replayable{marks: []mark{{}}},
 	}
 	ch.signer = safety.Open(start, key, incarnation, disk.signed(), func(hardState []byte) {
 		ch.out.Writes = append(ch.out.Writes, Write{HardState: hardState})
