@@ -4,7 +4,7 @@
 
 **Cause.** Of two node infos the later wins, and a node signed its own only at its start.
 
-**Fix.** A node that finds a later node info than its own in the log signs again, at most once in 10 s. If the log had held its own before that, it reports a second process for a minute.
+**Fix.** A node that finds a later node info than its own in the log signs again, at most once in 10 s. If that was signed since its own start, it reports a second process for a minute.
 The leader wakes an idle spare to that end, and a replica's relay sends the new one. A gateway-only node has no log to look in: restart it.
 
 **Test.** `TestANodeTakesItsAddressBackFromAClone`, in `internal/lab/sim`.

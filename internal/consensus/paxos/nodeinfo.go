@@ -43,7 +43,7 @@ func (e *env) keepNodeInfo() {
 	case self.Same(e.NodeInfo):
 		e.claim.logged = true
 	case supersedes(&self.NodeInfo, &e.NodeInfo) && e.now >= e.claim.signAt:
-		if e.claim.logged {
+		if e.claim.logged || self.Serial <= e.clock() { // or else an earlier process signed it, by a clock that was ahead
 			e.claim.cloneUntil = e.now + reportCloneFor
 		}
 		e.claim.signAt = e.now + resignEvery
