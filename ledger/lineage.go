@@ -3,6 +3,8 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 )
 
@@ -96,7 +98,13 @@ func (l *Lineage) Add(charters ...*Charter) error {
 // Named picks, from charters that a peer sent, those worth adding: the new ones that are anchored,
 // or whose own leader has signed a header that names them, among the proposals or as another charter's
 // base. Anyone can make endless valid variants of a charter, so a node should keep no others.
-func (l *Lineage) Named(charters []*Charter, proposals ...*Proposal) (named []*Charter) {
+func (l *Lineage) Named(charters []*Charter, proposals ...*Proposal) []*Charter {
+	return slices.Collect(l.EachNamed(charters, proposals...))
+}
+
+// EachNamed is Named, one at a time, so that a caller which stops at a bad charter pays for no later one.
+// It stops at a forged header, which no honest peer sends.
+func (l *Lineage) EachNamed(charters []*Charter, proposals ...*Proposal) iter.Seq[*Charter] {
 	naming := map[Hash]*Proposal{}
 	for _, p := range proposals {
 		naming[p.Charter] = p
@@ -104,17 +112,19 @@ func (l *Lineage) Named(charters []*Charter, proposals ...*Proposal) (named []*C
 	for _, c := range charters {
 		naming[c.Base.Charter] = &c.Base
 	}
-	for _, c := range charters {
-		link := c.Link()
-		if l.Has(link) {
-			continue
-		}
-		p := naming[link.Hash]
-		if link.Anchored || p != nil && p.Round == c.Round && new(p.Statement()).Verify(l.id) == nil {
-			named = append(named, c)
+	return func(yield func(*Charter) bool) {
+		for _, c := range charters {
+			link := c.Link()
+			p := naming[link.Hash]
+			if l.Has(link) || !link.Anchored && (p == nil || p.Round != c.Round) {
+				continue
+			}
+			forged := !link.Anchored && new(p.Statement()).Verify(l.id) != nil
+			if forged || !yield(c) {
+				return
+			}
 		}
 	}
-	return named
 }
 
 // CheckPlace requires a header that is of its charter's round, and lies after that charter's base.

@@ -32,13 +32,53 @@ const (
 
 	// askedFor is how long after a fetch an unseated node's blocks are decoded.
 	askedFor = time.Minute
+	// maxOwed is how many fetches an unseated node may save up. Each has one answer.
+	maxOwed = 4
+	// An unseated node's answers that bring nothing may take this much of the loop's time in each second.
+	unseatedLoopTime = 100 * time.Millisecond
 )
 
 // unseatedBudgets bounds what keys without a seat cost the consensus loop and its link.
 type unseatedBudgets struct {
-	frames, relayFrames, fetchBytes, largeBytes *budget.Accounts
+	frames, relayFrames, fetchBytes, largeBytes, loopTime *budget.Accounts
 
-	asked *sync.Map // when each node was last sent a fetch
+	asked *asks
+}
+
+// asks is the fetches that this node has sent. It is safe for concurrent use.
+type asks struct {
+	mu sync.Mutex
+	to map[ledger.Key]ask
+}
+
+type ask struct {
+	at   time.Time // of the last fetch
+	owed int       // answers
+}
+
+func (a *asks) note(node ledger.Key) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.to[node] = ask{time.Now(), min(a.to[node].owed+1, maxOwed)}
+}
+
+func (a *asks) lately(node ledger.Key) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.to[node].at) < askedFor
+}
+
+// answer counts an answer, and reports whether one was owed.
+func (a *asks) answer(node ledger.Key) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	last := a.to[node]
+	if last.owed == 0 {
+		return false
+	}
+	last.owed--
+	a.to[node] = last
+	return true
 }
 
 func newUnseatedBudgets(r budget.Rates) unseatedBudgets {
@@ -47,7 +87,8 @@ func newUnseatedBudgets(r budget.Rates) unseatedBudgets {
 		relayFrames: budget.New(unseatedRelayFramesPerSecond),
 		fetchBytes:  budget.New(cmp.Or(r.NodeFetchBytes, budget.DefaultRates.NodeFetchBytes)),
 		largeBytes:  budget.New(unseatedLargeBytesPerSecond),
-		asked:       new(sync.Map),
+		loopTime:    budget.New(int(unseatedLoopTime)),
+		asked:       &asks{to: map[ledger.Key]ask{}},
 	}
 }
 
@@ -66,8 +107,7 @@ func (n *node) expects(from ledger.Key, topic peer.Topic) bool {
 	case topic != peer.Blocks && topic != peer.Copies && topic != peer.Fetched, !n.isUnseated(from):
 		return true
 	case topic == peer.Fetched:
-		at, asked := n.unseated.asked.Load(from)
-		return asked && time.Since(at.(time.Time)) < askedFor
+		return n.unseated.asked.lately(from)
 	}
 	return false
 }
@@ -108,6 +148,7 @@ func (n *node) receiveInTurn(from ledger.Key, topic peer.Topic, frame []byte) er
 	turn := found.(*sync.Mutex)
 	turn.Lock()
 	defer turn.Unlock()
+	n.unseated.loopTime.Await(from, n.done)
 	stepped := make(chan struct{})
 	if err := n.receiveMessage(from, topic, frame, func() { close(stepped) }); err != nil {
 		return err
@@ -118,6 +159,25 @@ func (n *node) receiveInTurn(from ledger.Key, topic peer.Topic, frame []byte) er
 	case <-time.After(stepWithin):
 	}
 	return nil
+}
+
+// stepUnseated gives the core an unseated node's blocks, and charges that node for the loop's time if they bring nothing.
+// A node that is far behind takes the true acceptors for unseated, and must not be slowed.
+func (n *node) stepUnseated(from ledger.Key, m *paxos.Blocks) {
+	type progress struct {
+		height  ledger.Height
+		charter ledger.Hash
+		parts   uint64
+	}
+	look := func() progress {
+		return progress{n.core.Status().Committed.Height, n.lineage.Highest().Hash, n.core.Collecting().Gains}
+	}
+	before := look()
+	began := time.Now()
+	n.step(from, m)
+	if look() == before {
+		n.unseated.loopTime.Charge(from, int(time.Since(began)))
+	}
 }
 
 // isShutOut reports whether an operator's order holds against a node. None holds against one with a seat.

@@ -262,7 +262,7 @@ func (n *node) send(e paxos.Envelope) (own bool) {
 			frame = paxos.Encode(e.Message)
 		}
 		if _, ok := e.Message.(*paxos.Fetch); ok {
-			n.unseated.asked.Store(to, time.Now())
+			n.unseated.asked.note(to)
 		}
 		if topic := topicOf(e.Message); topic == peer.Fetched {
 			n.sendFetched(to, topic, frame)
@@ -310,10 +310,12 @@ func (n *node) receive(from ledger.Key, topic peer.Topic, frame []byte) error {
 	case replicate.Uses(topic):
 		return n.replicator.Receive(from, topic, frame)
 	}
-	if !n.expects(from, topicOf(paxos.Blank(frame))) { // whichever topic it came under
+	kind := topicOf(paxos.Blank(frame)) // whichever topic it came under
+	unseatedBlocks := kind == peer.Fetched && n.isUnseated(from)
+	if !n.expects(from, kind) || unseatedBlocks && !n.unseated.asked.answer(from) {
 		return nil
 	}
-	if maySwell(frame) {
+	if unseatedBlocks || maySwell(frame) {
 		return n.receiveInTurn(from, topic, frame)
 	}
 	return n.receiveMessage(from, topic, frame, func() {})
@@ -337,8 +339,12 @@ func (n *node) receiveMessage(from ledger.Key, topic peer.Topic, frame []byte, s
 	if topic == peer.Control {
 		queue = n.events
 	}
+	step := func() { n.step(from, m); stepped() }
+	if blocks, ok := m.(*paxos.Blocks); ok && n.isUnseated(from) {
+		step = func() { n.stepUnseated(from, blocks); stepped() }
+	}
 	select {
-	case queue <- func() { n.step(from, m); stepped() }:
+	case queue <- step:
 		n.lend()
 	case <-n.done:
 	}

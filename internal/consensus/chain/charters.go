@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -10,6 +11,12 @@ import (
 
 // maxOpenings is more rounds than can be booked and left without a certificate, unless the node is merely behind.
 const maxOpenings = 1024
+
+// So much of one message is compared with what the node holds. Only the first yields can be by a leader whose blocks it has.
+const (
+	maxComparedYields    = 256
+	maxComparedProposals = 2 * MaxPendingBlocks
+)
 
 // Keep adds the node's own charters to the lineage and to the disk.
 func (ch *Chain) Keep(charters ...*ledger.Charter) error {
@@ -29,32 +36,60 @@ func (ch *Chain) Keep(charters ...*ledger.Charter) error {
 //
 // A charter is kept for ever, and its leader could sign endless variants. So a node takes none for a round
 // that is over, and one for each round from any message. A second variant convicts its leader.
-func (ch *Chain) Learn(charters []*ledger.Charter, proposals ...*ledger.Proposal) error {
+//
+// It stops at the first thing that is invalid or forged, so one message costs at most one signature check that fails.
+func (ch *Chain) Learn(charters []*ledger.Charter, proposals ...*ledger.Proposal) (err error) {
 	committed := ch.committed.Round
-	taken := map[ledger.Round]bool{}
-	named := slices.DeleteFunc(ch.lineage.Named(charters, proposals...), func(charter *ledger.Charter) bool {
-		needless := charter.Anchor == nil && (!committed.Less(charter.Round) || taken[charter.Round])
-		taken[charter.Round] = true
-		return needless
+	wanted := slices.DeleteFunc(slices.Clone(charters), func(charter *ledger.Charter) bool {
+		return charter.Anchor == nil && !committed.Less(charter.Round)
 	})
-	err := ch.Keep(named...)
-
+	taken := map[ledger.Round]bool{}
+	shown := slices.Clone(proposals[:min(len(proposals), maxComparedProposals)])
+	for charter := range ch.lineage.EachNamed(wanted, proposals...) {
+		if taken[charter.Round] && charter.Anchor == nil {
+			break
+		}
+		taken[charter.Round] = true
+		shown = append(shown, &charter.Base)
+		if err = ch.Keep(charter); err != nil {
+			break
+		}
+	}
 	maps.DeleteFunc(ch.openings, func(round ledger.Round, _ ledger.Proposal) bool { return !committed.Less(round) })
-	for _, charter := range charters {
-		for i := range charter.Yields {
-			ch.compare(&charter.Yields[i])
-		}
-	}
-	for _, charter := range named {
-		proposals = append(proposals, &charter.Base)
-	}
-	for _, p := range proposals {
-		ch.compare(new(p.Statement()))
-		if _, seen := ch.openings[p.Round]; !seen && committed.Less(p.Round) && len(ch.openings) < maxOpenings && ch.lineage.CheckProposal(p) == nil {
-			ch.openings[p.Round] = *p
-		}
+	if ch.compareYields(charters) {
+		ch.compareProposals(shown)
 	}
 	return err
+}
+
+// compareYields compares the first of the charters' yields. It reports false if one is forged.
+func (ch *Chain) compareYields(charters []*ledger.Charter) bool {
+	left := maxComparedYields
+	for _, charter := range charters {
+		for i := 0; i < len(charter.Yields) && left > 0; i, left = i+1, left-1 {
+			if !ch.compare(&charter.Yields[i]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// compareProposals compares proposals until one is forged, and remembers one from each round that is not yet certified.
+func (ch *Chain) compareProposals(proposals []*ledger.Proposal) {
+	for _, p := range proposals {
+		if !ch.compare(new(p.Statement())) {
+			return
+		}
+		if _, seen := ch.openings[p.Round]; seen || !ch.committed.Round.Less(p.Round) || len(ch.openings) >= maxOpenings {
+			continue
+		}
+		if err := ch.lineage.CheckProposal(p); err == nil {
+			ch.openings[p.Round] = *p
+		} else if !errors.Is(err, ledger.ErrUnknownCharter) {
+			return
+		}
+	}
 }
 
 // pin has the lineage keep a charter in memory until unpin, and reports whether it has that charter.
@@ -91,10 +126,10 @@ func (ch *Chain) uses(charter ledger.Hash) bool {
 // a block that it holds, and then it reports the proof. The lie need not have forked anything.
 
 // compare checks a proposal or a yield against those at hand, all of which have been verified.
-// It reports one lie at most for each leader's seat.
-func (ch *Chain) compare(shown *ledger.Statement) {
+// It reports one lie at most for each leader's seat, and returns false if it finds that the statement is forged.
+func (ch *Chain) compare(shown *ledger.Statement) bool {
 	if shown.By == ch.accused || shown.Recalled {
-		return
+		return true
 	}
 	var lie []*ledger.Statement
 	var in ledger.Hash // a charter that enrols the liar
@@ -124,9 +159,14 @@ func (ch *Chain) compare(shown *ledger.Statement) {
 			try(yield, tip.Charter)
 		}
 	}
-	if lie != nil && shown.Verify(ch.lineage.ID()) == nil {
-		ch.accuse(ch.lineage.Charter(in), lie[0], lie[1])
+	if lie == nil {
+		return true
 	}
+	if shown.Verify(ch.lineage.ID()) != nil {
+		return false
+	}
+	ch.accuse(ch.lineage.Charter(in), lie[0], lie[1])
+	return true
 }
 
 func (ch *Chain) accuse(charter *ledger.Charter, a, b *ledger.Statement) {

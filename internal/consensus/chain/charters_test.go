@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/kestrel/internal/consensus/state"
@@ -203,4 +204,41 @@ func TestTheChartersInUseOutlastAStreamOfOthers(t *testing.T) {
 	if len(n.pinned) != 1 || n.Charter().Round != pending.Round {
 		t.Errorf("%d charters stay in memory for good, want only the certified one", len(n.pinned))
 	}
+}
+
+// The genuine statement comes after a forged one, so it is reported only by a chain that goes on checking.
+func TestNothingIsCheckedAfterAForgery(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	ghost, yielded, twin := l.Fork(), l.Fork(), l.Fork()
+	ghost.Append("100 mg")
+	twin.Append("10 mg")
+	yielded.Open(yielded.ByYield(l.Seat(2), l.Group(0, 1, 2)))
+	genuine := yielded.Charter().Yields[0]
+	forged := genuine
+	forged.Signature[0]++
+	harmless := ledger.Statement{Kind: ledger.KindYield}
+	for name, yields := range map[string][]ledger.Statement{
+		"forged":   {forged, genuine},
+		"too many": append(slices.Repeat([]ledger.Statement{harmless}, maxComparedYields), genuine),
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode(t, ghost)
+			n.must(n.Learn([]*ledger.Charter{{Yields: yields}}))
+			n.wantProof("")
+			n.must(n.Learn([]*ledger.Charter{{Yields: []ledger.Statement{genuine}}}))
+			n.wantProof(ledger.BrokenYield)
+		})
+	}
+
+	n, head := newNode(t, ghost), twin.Head()
+	head.Signature[0]++
+	n.must(n.Learn(nil, &head, new(twin.Head())))
+	n.wantProof("")
+
+	n = newNode(t, l)
+	n.drain()
+	unsigned := &ledger.Charter{Round: ledger.Round{Number: 99}}
+	naming := &ledger.Proposal{Header: ledger.Header{Round: unsigned.Round, Charter: unsigned.Hash()}}
+	n.must(n.Learn([]*ledger.Charter{unsigned, yielded.Charter()}, naming, new(yielded.Head())))
+	n.wantWrites("")
 }
