@@ -332,7 +332,7 @@ func (n *node) receiveMessage(from ledger.Key, topic peer.Topic, frame []byte, s
 			return err
 		}
 	}
-	if heartbeat, ok := m.(*paxos.Heartbeat); ok && heartbeat.LeaderAddress != "" && n.Status().Membership.Member(heartbeat.Leader) == nil {
+	if heartbeat, ok := m.(*paxos.Heartbeat); ok && n.hints.take(from, heartbeat, n.Status().Membership) {
 		n.network.Learn(heartbeat.Leader, heartbeat.LeaderAddress)
 	}
 	queue := n.bulk

@@ -69,6 +69,7 @@ type node struct {
 	kept         *kept.Set
 	link         *budget.Link
 	unseated     unseatedBudgets
+	hints        hints
 	swelling     sync.Map       // a turn for each peer, by its key
 	access       *access.Record // nil if none is kept
 	noisy        budget.Noisy
