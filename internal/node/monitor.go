@@ -119,11 +119,12 @@ func (n *node) checkSelf(ctx context.Context) {
 			}
 		}
 		logged = own
-		all := slices.Concat(own, n.archiveProblems(), n.replicator.History.Problems(), n.fetchProblems(), n.noisy.Problems(), n.access.Problems())
+		ofArchive := n.archiveProblems()
+		all := slices.Concat(own, ofArchive, n.replicator.History.Problems(), n.fetchProblems(), n.noisy.Problems(), n.access.Problems())
 		if len(all)+len(told) > 0 {
 			told = all
 			n.problems.Store(int64(len(all)))
-			n.wait(ctx, func() { n.core.Complain(all) })
+			n.wait(ctx, func() { n.core.Complain(all, len(ofArchive) > 0) })
 		}
 		select {
 		case <-ticker.C:

@@ -32,6 +32,8 @@ type env struct {
 	hung       bool // the disk has been at one sync for seconds
 	retiring   bool // the process is stopping
 	complaints []string
+	// complainsOfArchive may outlast holding.ArchiveFault, since the complaints are renewed less often.
+	complainsOfArchive bool
 }
 
 // signed tells what the signer has signed, and cannot make it sign more.

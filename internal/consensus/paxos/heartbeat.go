@@ -95,6 +95,7 @@ func (v *view) ownHeartbeat() *Heartbeat {
 		NodeInfo: v.NodeInfo, Incarnation: v.seat.Incarnation, Highest: v.rounds.highest, Campaigning: v.campaigning,
 		Committed: v.chain.Height(), Holding: v.holding, Clock: v.clock(), Unfit: v.unfit(), Problems: v.ownProblems(),
 	}
+	p.Holding.ArchiveFault = p.Holding.ArchiveFault || v.complainsOfArchive
 	if v.leads() {
 		p.Leading = &Leading{v.signed.Proposed().Tip(), v.chain.Certificate(), v.healthyThrough, v.problems}
 	} else if leader := v.membership().Member(v.leader.Leader.Node); leader != nil && v.leaderAlive() {

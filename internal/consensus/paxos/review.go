@@ -289,8 +289,9 @@ func (rv *reviewer) reviewCampaign(r *report) {
 const maxOwnProblems = 4
 
 // Complain sets what the node tells the leader of its own troubles, in sentences.
-// They are for operators, and decide nothing.
-func (c *Core) Complain(problems []string) {
+// They are for operators, and decide nothing. But while any is of the archive, the cluster is not called healthy.
+func (c *Core) Complain(problems []string, ofArchive bool) {
+	c.complainsOfArchive = ofArchive
 	var own report
 	for _, problem := range problems[:min(len(problems), maxOwnProblems)] {
 		own.say("%s", problem)

@@ -1,0 +1,21 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheStatusIsNotHealthyWhileItListsAProblemOfTheArchive(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	m := s.followers()[0]
+	m.act(func() { m.core.Complain([]string{"the archive has lost blocks 1 to 9"}, true) })
+	wrong := func() bool {
+		status := s.Leader().Status()
+		return len(status.Peers[m.Key()].Problems) > 0 && status.HealthyThrough > 0
+	}
+	if s.Await(time.Second, wrong) {
+		t.Error("it is healthy beside lost blocks")
+	}
+	m.act(func() { m.core.Complain(nil, false) })
+	s.awaitHealth()
+}
