@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/ledger"
@@ -30,6 +31,9 @@ const (
 	// stepWithin ends the wait for such a frame, since a halted loop drops what it is given.
 	stepWithin = 5 * time.Second
 
+	// leftFor is how long after its release a node may still be working through what it was sent.
+	leftFor = 10 * time.Second
+
 	// askedFor is how long after a fetch an unseated node's blocks are decoded.
 	askedFor = time.Minute
 	// maxOwed is how many fetches an unseated node may save up. Each has one answer.
@@ -43,6 +47,7 @@ type unseatedBudgets struct {
 	frames, relayFrames, fetchBytes, largeBytes, loopTime *budget.Accounts
 
 	asked *asks
+	left  *sync.Map // when each node lost its seat, as far as this one has seen
 }
 
 // asks is the fetches that this node has sent. It is safe for concurrent use.
@@ -89,6 +94,7 @@ func newUnseatedBudgets(r budget.Rates) unseatedBudgets {
 		largeBytes:  budget.New(unseatedLargeBytesPerSecond),
 		loopTime:    budget.New(int(unseatedLoopTime)),
 		asked:       &asks{to: map[ledger.Key]ask{}},
+		left:        new(sync.Map),
 	}
 }
 
@@ -205,8 +211,33 @@ func (n *node) holdBack(from ledger.Key, topic peer.Topic) {
 func (n *node) chargeFrame(frames *budget.Accounts, from ledger.Key) {
 	frames.Charge(from, 1)
 	if frames.Debt(from) > 0 {
-		n.noteNoise(from, "messages a second")
+		if !n.mayHaveSeat(from) {
+			n.noteNoise(from, "messages a second")
+		}
 		frames.Await(from, n.done)
+	}
+}
+
+// mayHaveSeat reports whether a key that is unseated here may honestly send as much as an acceptor does.
+// This node may have yet to commit its seat, or the key's node may have yet to hear of its release.
+func (n *node) mayHaveSeat(key ledger.Key) bool {
+	status := n.Status()
+	behind := !status.Relayed && (status.Leader == ledger.Seat{} || lag(status) > ledger.MaxSpanBlocks)
+	left, was := n.unseated.left.Load(key)
+	return behind || was && time.Since(left.(time.Time)) < leftFor
+}
+
+// noteSeats clears the names of the members that have seats, and notes when others lost theirs.
+func (n *node) noteSeats(old, membership *state.Membership) {
+	for _, key := range membership.Keys((*state.Member).Seated) {
+		if m := old.Member(key); m == nil || !m.Seated() {
+			n.noisy.Forget(key)
+		}
+	}
+	for _, key := range old.Keys((*state.Member).Seated) {
+		if m := membership.Member(key); m == nil || !m.Seated() {
+			n.unseated.left.Store(key, time.Now())
+		}
 	}
 }
 

@@ -380,6 +380,7 @@ func (n *node) publish() {
 	membership := status.Membership
 	if old.Membership != membership {
 		n.learnAddresses(old, membership)
+		n.noteSeats(old.Membership, membership)
 	}
 	if old.Membership.Protocol != membership.Protocol {
 		n.log.Info("the log has been switched", "protocol", membership.Protocol)

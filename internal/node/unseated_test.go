@@ -75,3 +75,34 @@ func TestAnUnseatedNodePaysOnlyForBlocksThatBringNothing(t *testing.T) {
 		t.Errorf("the first to send the blocks owes %v, and the second %v", first, second)
 	}
 }
+
+func TestANodeThatMayHaveASeatIsNotNamedForItsMessages(t *testing.T) {
+	log := ledgertest.New(1, 3, 0)
+	n, sender := newBareNode(t, log), ledger.Key{1}
+	done := make(chan struct{})
+	close(done) // so that no debt is waited out
+	n.done = done
+	named := func() bool {
+		n.unseated.frames.Charge(sender, 1<<30)
+		n.holdBack(sender, peer.Gossip)
+		return len(n.noisy.Problems()) > 0
+	}
+	if named() {
+		t.Error("a node that knows of no leader, and may be far behind, names it")
+	}
+
+	status := *n.Status()
+	status.Leader = log.Seat(0)
+	n.status.Store(&status)
+	if !named() {
+		t.Error("a node that keeps up does not name it")
+	}
+
+	seated := &state.Membership{Members: []state.Member{{NodeInfo: state.NodeInfo{Enrolment: ledger.Enrolment{Key: sender}}, Acceptor: true}}}
+	if n.noteSeats(status.Membership, seated); len(n.noisy.Problems()) > 0 {
+		t.Error("it is still named once it has a seat")
+	}
+	if n.noteSeats(seated, status.Membership); named() {
+		t.Error("it is named just after its release")
+	}
+}

@@ -58,6 +58,13 @@ func (n *Noisy) Note(key ledger.Key, who, limit string) {
 	}
 }
 
+// Forget takes back what was noted of a key.
+func (n *Noisy) Forget(key ledger.Key) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.keys, key)
+}
+
 // Problems has a sentence for each of the noisiest keys.
 func (n *Noisy) Problems() (sentences []string) {
 	n.mu.Lock()
