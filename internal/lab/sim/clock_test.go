@@ -77,8 +77,6 @@ func TestALeaderWhoseClockGoesWrongMakesWay(t *testing.T) {
 	}
 }
 
-const year = 365 * 24 * time.Hour
-
 func TestALeadersClockThatIsWrongForAMomentStopsNothing(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
 	leader := s.Leader()

@@ -12,6 +12,7 @@
 //	client.go, anchor.go            the operator and the registrar
 //	check.go, record.go             what is checked at every step, and every statement ever signed
 //	explore.go, sever.go            random faults, and the cuts across which every writer must go on
+//	lasting.go                      faults of a minority that last, through which the rest must replace a member
 //	fork.go, judge.go               random lies, and whether the audit names the right nodes
 //	ghost.go                        a leader that has blocks certified, and then drops them
 //	rogue.go, garble.go             one member that says anything at all
