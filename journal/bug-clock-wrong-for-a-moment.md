@@ -7,6 +7,7 @@ The simulator showed a second way: if all the clocks were wrong together, all he
 
 **Fix.** A leader dates a block by the clocks of a majority of the acceptors, from their heartbeats, whenever that majority would refuse its own.
 And a node takes a block that is no later than a parent which it holds.
+`TestLastingFaults` then found that a node went on with its pre-vote after its clock had gone wrong. It now withdraws.
 
 **Tests.** `TestALeadersClockThatIsWrongForAMomentStopsNothing` and `TestClocksThatAreAllWrongForAMomentStopNothing`, in `internal/lab/sim`.
 

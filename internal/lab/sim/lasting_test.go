@@ -10,3 +10,11 @@ func TestLastingFaults(t *testing.T) {
 		return ExploreLasting(o)
 	})
 }
+
+// Seed 600 found this: the candidate had stood before its clock went wrong, and could take none of the blocks that it had to build on.
+func TestACandidateWhoseClockGoesWrongWithdraws(t *testing.T) {
+	t.Parallel()
+	if _, err := ExploreLasting(Options{Seed: 600}); err != nil {
+		t.Error(err)
+	}
+}
