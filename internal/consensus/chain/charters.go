@@ -104,22 +104,17 @@ func (ch *Chain) pin(charter ledger.Hash) bool {
 // unpin lets go of the charters that neither the committed block nor a pending one names.
 func (ch *Chain) unpin() {
 	before := len(ch.pinned)
-	ch.pinned = slices.DeleteFunc(ch.pinned, func(charter ledger.Hash) bool { return !ch.uses(charter) })
+	if before == 1 && ch.pinned[0] == ch.committed.Charter {
+		return
+	}
+	used := map[ledger.Hash]bool{ch.committed.Charter: true}
+	for _, l := range ch.pending {
+		used[l.Charter] = true
+	}
+	ch.pinned = slices.DeleteFunc(ch.pinned, func(charter ledger.Hash) bool { return !used[charter] })
 	if len(ch.pinned) < before {
 		ch.lineage.Pin(ch.pinned)
 	}
-}
-
-func (ch *Chain) uses(charter ledger.Hash) bool {
-	if charter == ch.committed.Charter {
-		return true
-	}
-	for _, l := range ch.pending {
-		if l.Charter == charter {
-			return true
-		}
-	}
-	return false
 }
 
 // A node does not search for lies. But a leader may show it a proposal or a yield that contradicts

@@ -86,7 +86,11 @@ func (ch *Chain) add(b *state.Block) (bool, error) {
 	if b.Height <= ch.committed.Height || ch.pending[hash] != nil || ch.writtenOff(b.Round) {
 		return false, nil
 	}
-	defer ch.unpin() // in case the block is refused
+	defer func() {
+		if ch.pending[hash] == nil {
+			ch.unpin() // the block was refused
+		}
+	}()
 	if !ch.Holds(b.Parent) || !ch.pin(b.Charter) {
 		return false, ErrEarly
 	}
