@@ -385,7 +385,7 @@ func (f *scheduler) tick(overslept time.Duration) bool {
 		case w.line == nil:
 			w.tried = nil
 			f.place(w)
-		case w.line.source.silent, f.stuckAtStandIn(w):
+		case w.line.source.silent, f.stuckAtStandIn(w), f.mayWaitForThis(w):
 			w.tried = append(w.tried, w.line.source)
 			f.place(w)
 		case w.hold && w.placedAt <= w.line.source.backoffAt:
@@ -395,6 +395,12 @@ func (f *scheduler) tick(overslept time.Duration) bool {
 		}
 	}
 	return len(f.wants) > 0
+}
+
+// mayWaitForThis reports whether a mate has held a want for so long that it may be waiting for this node.
+// Their rotas can differ, and in a small group no other mate shows that it lags.
+func (f *scheduler) mayWaitForThis(w *want) bool {
+	return w.hold && f.plan.mate(w.line.source.node) && f.now-w.placedAt > allDeadAfter
 }
 
 // hopeless reports whether to give up on a want that no source could serve.
