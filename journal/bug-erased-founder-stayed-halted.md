@@ -8,4 +8,8 @@
 
 **Test.** `TestAnErasedFounderOutlivesARecoveredFork`.
 
-**Cost.** None.
+**A second bug.** An independent check found that a liar could have any latecomer on the *abandoned* branch go on, by showing it a commit of its own head beside one
+of the new era. The fix had made that so for spares and restarted acceptors too. Now hashes must lead from the new era down to the head
+(`TestALiarCannotHaveANodeOnTheAbandonedBranchGoOn`).
+
+**Cost.** The fork detectors' message has a new field, for the descent. A node that lacks one of its headers cannot release a latecomer, though another can.

@@ -77,6 +77,10 @@ func (a *Alarm) add(proofs ledger.Verdict) {
 // Report takes evidence from anyone, and raises the alarm if it holds. Either part may be empty. An error means
 // that it was forged or malformed. It is verified before the lock is taken, so no sender can make another wait for long.
 func (w *Detector) Report(exhibit []byte, proofs ledger.Verdict) error {
+	return w.report(exhibit, proofs, nil)
+}
+
+func (w *Detector) report(exhibit []byte, proofs ledger.Verdict, descent []*ledger.Header) error {
 	var fresh ledger.Verdict
 	for _, p := range proofs {
 		if w.Alarm().Verdict.Covers(p) || fresh.Covers(p) {
@@ -99,7 +103,7 @@ func (w *Detector) Report(exhibit []byte, proofs ledger.Verdict) error {
 	if next.Fork == nil {
 		w.halt(&next, w.findConflict(theirs, next.heardEra))
 	} else if audit.Era(theirs...) > next.Fork.Era() && w.isLatecomer(next.Fork) {
-		w.reconsider(&next, theirs)
+		w.reconsider(&next, theirs, descent)
 	}
 	news := next.Fork != old.Fork || len(next.Verdict) > len(old.Verdict)
 	w.unsaved = w.unsaved || news

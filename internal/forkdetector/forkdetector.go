@@ -150,7 +150,7 @@ func (w *Detector) Receive(from ledger.Key, frame []byte) error {
 			return nil // gossip will draw out again whatever it had to show
 		}
 		defer func(began time.Time) { w.charge(from, time.Since(began)) }(time.Now())
-		return w.Report(m.Exhibit, m.Proofs)
+		return w.report(m.Exhibit, m.Proofs, m.Descent)
 	}
 	if m.Gossip.Revoked > uint64(len(w.config.Status().Membership.Revoked)) {
 		w.config.Wake() // an idle node must learn whom to refuse
@@ -177,7 +177,9 @@ func (w *Detector) answer(b *Gossip) *message {
 	case alarm.Fork != nil && !b.Forked && alarm.Fork.Era() >= b.Era:
 		m.Exhibit = alarm.exhibit
 	case recovered:
-		m.Exhibit = audit.Exhibit(w.config.Lineage, slices.Concat(w.rivals(b.Heads), w.confirmation(b), w.headCommit())...)
+		head := w.headCommit()
+		m.Exhibit = audit.Exhibit(w.config.Lineage, slices.Concat(w.rivals(b.Heads), head)...)
+		m.Descent = w.confirmation(b, head)
 	case alarm.Fork == nil && !b.Forked:
 		m.Exhibit = w.Compare(b.Heads)
 	}

@@ -19,12 +19,12 @@ func (w *Detector) isLatecomer(fork *audit.Conflict) bool {
 }
 
 // reconsider judges a halted latecomer's alarm again, by commits that show its fork to be recovered.
-func (w *Detector) reconsider(a *Alarm, theirs []*ledger.Commit) {
+func (w *Detector) reconsider(a *Alarm, theirs []*ledger.Commit, descent []*ledger.Header) {
 	switch c := w.findConflict(theirs, a.heardEra); {
 	case c != nil && c.Era() > a.Fork.Era():
 		w.halt(a, c)
 	case c != nil || w.holdsAbandoned(a.Fork, theirs):
-	case w.era() > a.Fork.Era() || w.confirmedBy(theirs):
+	case w.era() > a.Fork.Era() || w.confirmedBy(a.Fork, theirs, descent):
 		a.Fork = nil
 		a.exhibit = nil
 	}
@@ -37,17 +37,28 @@ func (w *Detector) holdsAbandoned(fork *audit.Conflict, theirs []*ledger.Commit)
 	return audit.FindConflict(w.lineage, own, theirs, fork.Era()+1) != nil
 }
 
-// confirmedBy reports whether the node's head, if it has one, is among the commits. That they
-// do not conflict with it is too little: within one round, only blocks of one height can.
-func (w *Detector) confirmedBy(theirs []*ledger.Commit) bool {
+// confirmedBy reports whether hashes lead down to the node's head, if it has one, from a commit of an era after the fork's. That the commits
+// do not conflict with it is too little: within one round, only blocks of one height can. And anyone can show a commit of the head itself.
+func (w *Detector) confirmedBy(fork *audit.Conflict, theirs []*ledger.Commit, descent []*ledger.Header) bool {
 	head := w.config.Status().Committed
-	return head.Height == 0 || slices.ContainsFunc(theirs, func(c *ledger.Commit) bool { return c.Proposals[0].Hash() == head.Hash() })
+	headers := ledger.Headers{}
+	for _, h := range descent {
+		headers[h.Hash()] = h
+	}
+	return head.Height == 0 || slices.ContainsFunc(theirs, func(c *ledger.Commit) bool {
+		top := &c.Proposals[0].Header
+		headers[top.Hash()] = top
+		return top.Round.Generation.Era() > fork.Era() && headers.Ancestry(top.Hash())[head.Hash()]
+	})
 }
 
-// confirmation returns this node's commit of a halted node's head, if it has that block.
-func (w *Detector) confirmation(b *Gossip) []*ledger.Commit {
-	if last := len(b.Heads) - 1; b.Forked && last >= 0 && w.Holds(&b.Heads[last]) {
-		return w.commitAt(b.Heads[last].Height)
+// confirmation returns the headers that lead from this node's head commit, if it has one, to a halted node's head, if it has that block.
+func (w *Detector) confirmation(b *Gossip, head []*ledger.Commit) []*ledger.Header {
+	last := len(b.Heads) - 1
+	if !b.Forked || last < 0 || len(head) == 0 || !w.Holds(&b.Heads[last]) {
+		return nil
 	}
-	return nil
+	ends := []ledger.Height{head[0].Proposals[0].Height, b.Heads[last].Height}
+	descent, _ := w.Descent(ends, ends) // if this node lacks a header, another may have it
+	return descent
 }

@@ -149,3 +149,24 @@ func TestAnErasedFounderOutlivesARecoveredFork(t *testing.T) {
 	talk(n, a.recovered)
 	n.wantHalted(false)
 }
+
+// Anyone can show a commit of the node's head beside one of the new era. Only hashes show that the one led to the other.
+func TestALiarCannotHaveANodeOnTheAbandonedBranchGoOn(t *testing.T) {
+	a := newAftermath(t)
+	old, top := a.lost.Head().Height, a.kept.Head().Height
+	bundle := append(audit.Exhibit(a.lost.Lineage, a.lost.Commit(old, old)), audit.Exhibit(a.kept.Lineage, a.kept.Commit(top, top))...)
+	restarted := a.kept.Seat(2)
+	restarted.Incarnation++
+	for name, seat := range map[string]ledger.Seat{"a stranger": {}, "an acceptor with a new seat": restarted} {
+		t.Run(name, func(t *testing.T) {
+			n := emptyNode(t, a.kept)
+			n.status.Seat = seat
+			n.catchUp(a.lost, old)
+			n.status.Charter = a.lost.Charter()
+			talk(n, a.stray)
+			n.wantHalted(true)
+			n.must(n.Receive(a.stray.key, ledger.Marshal(&message{Exhibit: bundle})))
+			n.wantHalted(true)
+		})
+	}
+}

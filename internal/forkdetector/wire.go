@@ -13,6 +13,7 @@ type message struct {
 	Gossip  *Gossip
 	Exhibit []byte // see audit.Exhibit
 	Proofs  ledger.Verdict
+	Descent []*ledger.Header // from the exhibit's last commit down to a halted node's head
 }
 
 // A Gossip is a node's unproven word on what it knows. A false one can only draw evidence, or fail to.
@@ -30,6 +31,10 @@ func (m *message) Code(c *ledger.Codec) {
 	ledger.Optional(c, &m.Gossip)
 	c.Bytes(&m.Exhibit)
 	ledger.Pointers(c, (*[]*ledger.Proof)(&m.Proofs))
+	ledger.Pointers(c, &m.Descent)
+	if len(m.Descent) > maxDescentHeaders {
+		c.Reject("too long a descent")
+	}
 }
 
 func (b *Gossip) Code(c *ledger.Codec) {
