@@ -56,7 +56,7 @@ func TestAClientThatMissedARecoveryDoesNotUnderstateTheLoss(t *testing.T) {
 	}
 }
 
-// With no proof in the recovery, a longer branch of the same round looks like the end that a restore cuts off.
+// If the recovery's signer knew of no fork, a longer branch of the same round looks like the end that a restore cuts off.
 func TestKnownBugARecoveryWithoutTheForksProofUnderstatesTheLoss(t *testing.T) {
 	l, abandoned := ledgertest.RecoveredFork(false)
 	for range 9 {

@@ -19,6 +19,9 @@ Each recovery is heeded when it is learnt, and `EraError.From` is 0 if the clien
 **Cost.** One more call for each page, or lookup, that has blocks of an earlier era. With one era there is none. If no node and no archive
 has the headers of a descent, those entries cannot be read.
 
-**What is left.** If a recovery holds no proof of the fork, a client of a *longer* branch of the same round cannot tell it from a plain restore.
+A recovery with no proof to carry is marked as following a fork all the same, if a kept node was halted, the archive shows another branch, or the proof is too long
+(`TestARecoveryWithNoProofSaysThatItsSurvivorsShowAFork`). Readers then treat it as any recovered fork. To refuse instead would stop the log if no one can be blamed.
+
+**What is left.** If `consortium recover` is given no proof, and nothing that it reads shows the fork, a client of a *longer* branch of the same round cannot tell it from a plain restore.
 It is told that it lost blocks, but from the base's end. So give `consortium recover` the `--proof`. `orphans` is right either way.
 (`TestKnownBugARecoveryWithoutTheForksProofUnderstatesTheLoss`.)

@@ -32,7 +32,7 @@ type Recovery struct {
 	Matchmakers Group      // that generation's: seats that have never signed
 	Root        Key        // signs the era's enrolments and anchors
 	Changes     Hash       // of the changes to the membership with which the era begins; only nodes read them
-	Proof       []byte     // an encoded [Proof] if a fork was the cause, and otherwise empty; no rule here depends on it
+	Proof       []byte     // empty unless a fork was known: then an encoded [Proof], or a mere mark if there was none to carry
 	Signature   Signature
 }
 

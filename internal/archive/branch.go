@@ -138,12 +138,15 @@ func (l *Linker) endBelow(ctx context.Context, height ledger.Height, last *ledge
 	return end, err
 }
 
+// ErrOtherBranch is why [Linker.KeepTo] has a reader pass over a segment.
+var ErrOtherBranch = errors.New("the log has forked; run an audit")
+
 // KeepTo has the reader pass over every segment that is apart from the given block. No read may be under way.
 func (l *Linker) KeepTo(block *ledger.Header) {
 	l.Reader.Accept = func(ctx context.Context, p *Segment) error {
 		apart, err := l.LeftOut(ctx, &p.Proposal(max(p.Name.Low, min(p.Name.High, block.Height))).Header, block)
 		if apart {
-			return damaged(Evidence, p.Name, fmt.Errorf("it is certified, and of another branch than block %d: the log has forked; run an audit", block.Height))
+			return damaged(Evidence, p.Name, fmt.Errorf("it is certified, and of another branch than block %d: %w", block.Height, ErrOtherBranch))
 		}
 		return err
 	}

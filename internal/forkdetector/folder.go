@@ -23,6 +23,11 @@ const (
 
 func folderOf(dataDir string) string { return filepath.Join(dataDir, Folder) }
 
+// ForkPath returns the file that a node has for as long as a fork halts it in the given era.
+func ForkPath(dataDir string, era uint64) string {
+	return filepath.Join(folderOf(dataDir), forkFile(era))
+}
+
 func forkFile(era uint64) string { return fmt.Sprintf("fork-%d%s", era, audit.BundleSuffix) }
 
 // load passes over what is damaged, since the other nodes will show it again.

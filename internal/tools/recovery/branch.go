@@ -50,6 +50,14 @@ func (s *Survivors) chooseBranch(ctx context.Context) error {
 	}
 	if s.last.Height > 0 {
 		s.linker.KeepTo(&s.last)
+		accept := s.archive.reader.Accept
+		s.archive.reader.Accept = func(ctx context.Context, p *archive.Segment) error {
+			err := accept(ctx, p)
+			if errors.Is(err, archive.ErrOtherBranch) {
+				s.passedOver.Store(true)
+			}
+			return err
+		}
 	}
 	return err
 }

@@ -42,6 +42,7 @@ type Draft struct {
 	Lost       blockstore.Range  // from the first block that is declared lost to the last, or zero
 	lineage    *ledger.Lineage
 	eras       []uint64 // that the folders have been in
+	forked     bool     // the survivors show a second branch
 }
 
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
@@ -60,7 +61,11 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if s.Top.Height < base.Height && s.Top.End() <= base.End() {
 		s.Top = base.Header
 	}
-	return &Draft{*p, base.membership, s.lost, s.lineage, s.eras}, nil
+	forked, err := s.showFork(ctx, &base.Header)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{*p, base.membership, s.lost, s.lineage, s.eras, forked}, nil
 }
 
 // A Choice is what the consortium has decided.
@@ -95,6 +100,9 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	changes, err := choice.changes(&r, d.Membership)
 	if err != nil {
 		return nil, err
+	}
+	if r.Proof == nil && (d.forked || len(choice.Verdict) > 0) {
+		r.Proof = []byte(unprovedFork)
 	}
 	if d.Lost.High >= d.Membership.KeepFrom {
 		changes = append(changes, state.Change{Kind: state.Trim, KeepFrom: d.Lost.High + 1})

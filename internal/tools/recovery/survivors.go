@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
@@ -22,11 +23,14 @@ type Survivors struct {
 	lineage *ledger.Lineage
 	folders []*folder // the one that has got furthest comes first
 	givenUp []*folder // those that end on blocks which an earlier recovery gave up; they give only what hashes link to the branch to keep
+	dirs    []string  // as given, with any that are of no use
 	eras    []uint64  // that the folders have been in
 	archive *archived // or nil
 	linker  archive.Linker
 	last    ledger.Header // of the branch to keep
 	doubt   error         // why the archive may go on beyond Top, or nil
+
+	passedOver atomic.Bool // the archive has a segment of another branch
 
 	// If declaring is set, a block that does not survive whole is declared lost, and is no obstacle.
 	declaring bool
@@ -41,7 +45,7 @@ type Survivors struct {
 // Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
 // Earlier is the recoveries that are known to have been signed.
 func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, earlier ...*ledger.Recovery) (_ *Survivors, err error) {
-	s := &Survivors{lineage: ledger.NewLineage(genesis)}
+	s := &Survivors{lineage: ledger.NewLineage(genesis), dirs: dirs}
 	defer func() {
 		if err != nil {
 			_ = s.Close() // nothing was written
