@@ -11,5 +11,6 @@ the log left that era (`Lineage.Heir`, `archive/era.go`).
 **Test.** `TestAnArchiveNeverGivesTheBranchThatARecoveryAbandoned`.
 
 **Cost.** A few more evidence objects are fetched for each segment of an earlier era. If a gap breaks the descent and the recovery holds a fork's proof,
-the segment is refused with an error that names the missing header. If the recovery names no fork, it is taken, unless the charters rule it out
-(`TestKnownBugARecoveryWithoutTheForksProofLetsAGapHideTheKeptBranch`).
+the segment is refused with an error that names the missing header. If the recovery names no fork, `archive read` refuses it too, since the
+recovery's signer may not have known of one (`TestAGapLetsNoAbandonedBranchPassThoughTheRecoveryKnewOfNoFork`). So after an ordinary restore, entries below a gap,
+or below a base that has yet to be archived, need `--unlinked`, which prints them with no proof that they were kept. A restore from the archive still takes them.

@@ -88,12 +88,17 @@ func archiveReadCommand() *cobra.Command {
 	cmd.Flags().Uint64Var((*uint64)(&r.from), "from", 0, "the first `POSITION` to read")
 	cmd.Flags().Uint64Var(&r.limit, "limit", 0, "stop after `N` entries; 0 is no limit")
 	cmd.Flags().BoolVar(&raw, "raw", false, "print only payloads, one a line")
+	cmd.Flags().BoolVar(&r.unlinked, "unlinked", false, "also print entries that a gap cuts off from a later recovery, unless that knew of a fork; they may be of a branch that it gave up")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long the archive may take over one answer")
 	return withArchive(cmd, func(a *archive.Archive, lineage *ledger.Lineage) error {
 		out := newPromptWriter(cmd.OutOrStdout())
 		show := shower(cmd, raw)
 		r.reader, r.lineage, r.show = archive.NewReader(a, lineage), lineage, func(e *client.Entry) error { return show(out, e) }
-		return cmp.Or(r.run(cmd.Context()), out.Flush())
+		err := r.run(cmd.Context())
+		if err != nil && !r.unlinked && lineage.Latest() > 0 {
+			err = fmt.Errorf("%w\nIf a gap cuts off entries from before a recovery, see --unlinked", err)
+		}
+		return cmp.Or(err, out.Flush())
 	})
 }
 
@@ -103,6 +108,8 @@ type archiveRead struct {
 	lineage *ledger.Lineage
 	show    func(*client.Entry) error
 	timeout time.Duration
+
+	unlinked bool // see [archive.Reader.KeepToEras]
 
 	from         ledger.Position // the next to show
 	limit, shown uint64
@@ -154,7 +161,7 @@ func (r *archiveRead) done() bool { return r.limit > 0 && r.shown == r.limit }
 func (r *archiveRead) findTop(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	r.reader.KeepToEras()
+	r.reader.KeepToEras(r.unlinked)
 	if _, err := r.reader.FindEras(ctx); err != nil {
 		return err
 	}

@@ -6,12 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
@@ -113,7 +113,7 @@ func TestAppendSaysHowToGoOnIfAReceiptCannotBeSaved(t *testing.T) {
 	c.run("", "read --fresh --raw").exits(cli.ExitDone).prints(numbered("order %d", 0, 20))
 }
 
-func TestKnownBugARecoveryWithoutTheForksProofLetsAGapHideTheKeptBranch(t *testing.T) {
+func TestAGapLetsNoAbandonedBranchPassThoughTheRecoveryKnewOfNoFork(t *testing.T) {
 	l, abandoned := ledgertest.RecoveredFork(false)
 	dir, marker := t.TempDir(), ledger.Hash{9}
 	address, genesis := "file://"+dir+"/mount", saveJSON(t, dir+"/genesis.json", l.Genesis)
@@ -122,9 +122,45 @@ func TestKnownBugARecoveryWithoutTheForksProofLetsAGapHideTheKeptBranch(t *testi
 	check(t, errors.Join(a.Mark(t.Context(), marker), a.PutRecovery(t.Context(), marker, l.Lineage.Recovery(1))))
 	_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*abandoned.Span(1, 3)})
 	check(t, err)
-	var broken error
-	if o := kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw", "--from", "1", "--limit", "1"); o.stdout != "" {
-		broken = errors.New("position 1 reads as " + o.stdout)
+	read := []string{"archive", "read", "--genesis", genesis, address, "--raw", "--from", "1", "--limit", "1"}
+	kestrel(t, "", read...).exits(cli.ExitFailed, "--unlinked").prints("")
+	kestrel(t, "", append(read, "--unlinked")...).exits(cli.ExitDone).prints("warfarin 50 mg\n")
+}
+
+// The second recovery's base is not in the archive, so nothing links the blocks of era 1 to it.
+func TestAReadDoesNotEndQuietlyBeforeUnlinkedBlocks(t *testing.T) {
+	l, _ := ledgertest.RecoveredFork(false)
+	for range 4 {
+		l.Append("never archived")
 	}
-	knownbug.Expect(t, broken, "warfarin 50 mg")
+	l.Open(l.ByRecovery(nil, l.Seat(1), l.Group(0, 1, 2), l.Group(0, 1, 2)))
+	dir, marker := t.TempDir(), ledger.Hash{9}
+	address, genesis := "file://"+dir+"/mount", saveJSON(t, dir+"/genesis.json", l.Genesis)
+	a, err := archive.Open(address, l.ID)
+	check(t, err)
+	check(t, a.Mark(t.Context(), marker))
+	for era, span := range []*ledger.Span{l.Span(1, 7), l.Span(8, 9)} {
+		_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*span})
+		check(t, errors.Join(err, a.PutRecovery(t.Context(), marker, l.Lineage.Recovery(uint64(era+1)))))
+	}
+	read := []string{"archive", "read", "--genesis", genesis, address, "--raw", "--from", "5"}
+	kestrel(t, "", read...).exits(cli.ExitFailed, "--unlinked").prints("later\n")
+	kestrel(t, "", append(read, "--unlinked")...).exits(cli.ExitDone).prints("later\nnew era\n")
+}
+
+func TestCommandsThatSaveAtOnceLoseNoDocument(t *testing.T) {
+	for range 10 {
+		dir := t.TempDir()
+		var saves sync.WaitGroup
+		check(t, saveDocument(dir+"/1.json", "old"))
+		failures := make([]error, 4)
+		for i := range failures {
+			saves.Go(func() { failures[i] = saveDocument(dir+"/1.json", i) })
+		}
+		saves.Wait()
+		paths, err := filepath.Glob(dir + "/*.json")
+		if check(t, errors.Join(append(failures, err)...)); len(paths) != 1+len(failures) {
+			t.Fatalf("five documents were saved, and the folder has %v", paths)
+		}
+	}
 }

@@ -2,7 +2,7 @@ package main
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,7 +22,7 @@ func saveReceipt(dir string, receipt *ledger.Receipt) error {
 	return saveDocument(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), receipt)
 }
 
-// saveDocument syncs a document to NAME.json. It renames any other of that name to NAME.HASH.json: after
+// saveDocument syncs a document to NAME.json. It renames any other of that name to NAME.RANDOM.json: after
 // a recovery or a fork, one position has two receipts, and the old one may be the only record of a lost order.
 func saveDocument(path string, document any) error {
 	data, err := json.Marshal(document)
@@ -39,8 +39,8 @@ func saveDocument(path string, document any) error {
 		if failed == nil && bytes.Equal(old, data) {
 			return nil
 		} else if failed == nil {
-			id := sha256.Sum256(old)
-			failed = os.Rename(path, fmt.Sprintf("%s.%x.json", strings.TrimSuffix(path, ".json"), id[:16]))
+			// The name must be new: by now another command may have put its own file at the path.
+			failed = os.Rename(path, fmt.Sprintf("%s.%s.json", strings.TrimSuffix(path, ".json"), rand.Text()))
 		}
 		if failed != nil && !errors.Is(failed, fs.ErrNotExist) {
 			return failed

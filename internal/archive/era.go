@@ -8,12 +8,15 @@ import (
 
 // KeepToEras has the reader pass over the segments of every branch that a recovery has abandoned. A reader
 // with no chain of its own must call it before it reads: a name or a height does not tell such a segment from the log's.
-func (r *Reader) KeepToEras() { r.eras = &Linker{Reader: r} }
+//
+// A gap may break the descent from a recovery's base, and a segment below it may then be of any branch. It is
+// refused, unless unlinked is set and the recovery knew of no fork.
+func (r *Reader) KeepToEras(unlinked bool) {
+	r.eras = &Linker{Reader: r}
+	r.unlinked = unlinked
+}
 
 // checkEra requires that a segment of an earlier era lead to the base from which the log went on.
-//
-// A gap may break the descent. After a fork, the segment is then refused, since it may be of either branch.
-// After a recovery that names no fork, no other branch is known, and refusing would lose all that lies below the gap.
 func (r *Reader) checkEra(ctx context.Context, p *Segment) error {
 	block := &p.Proposal(p.Name.High).Header
 	heir := r.lineage.Heir(block.Round.Generation.Era())
@@ -37,6 +40,8 @@ func (r *Reader) checkEra(ctx context.Context, p *Segment) error {
 		return err
 	case len(heir.Proof) > 0:
 		return damaged(Evidence, p.Name, fmt.Errorf("the log forked before era %d, and nothing shows that this is the branch that was kept: %w", heir.Era(), err))
+	case !r.unlinked:
+		return damaged(Evidence, p.Name, fmt.Errorf("nothing shows that era %d goes on from it: %w", heir.Era(), err))
 	}
 	return nil
 }

@@ -39,6 +39,7 @@ type Reader struct {
 	downloads *semaphore.Weighted
 	cache     cache
 	eras      *Linker // see KeepToEras
+	unlinked  bool
 }
 
 // NewReader returns a reader that adds to the lineage the charters that it needs from the archive.

@@ -23,7 +23,7 @@ func openArchive(ctx context.Context, address string, lineage *ledger.Lineage) (
 		return nil, err
 	}
 	reader := archive.NewReader(a, lineage)
-	reader.KeepToEras()
+	reader.KeepToEras(true) // a gap must not bar the last resort, and a plan has only blocks that lead to its own base
 	_, err = reader.FindEras(ctx)
 	return &archived{reader}, err
 }
