@@ -25,3 +25,5 @@ A recovery with no proof to carry is marked as following a fork all the same, if
 **What is left.** If `consortium recover` is given no proof, and nothing that it reads shows the fork, a client of a *longer* branch of the same round cannot tell it from a plain restore.
 It is told that it lost blocks, but from the base's end. So give `consortium recover` the `--proof`. `orphans` is right either way.
 (`TestKnownBugARecoveryWithoutTheForksProofUnderstatesTheLoss`.)
+One attempt had the client say that it cannot tell, unless its lost block names the base by a hash. That ends the wrong answer, but a client keeps few headers,
+so ordinary restores then gave no position either, and `TestAnOldBackupBeginsANewEra` failed. It was not kept.
