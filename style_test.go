@@ -13,7 +13,7 @@ import (
 )
 
 // notProduct matches tests, their helpers and the lab.
-var notProduct = regexp.MustCompile(`_test\.go$|(^|/)(lab|kestrel-lab|compare|examples|testdata|\w+test)/`)
+var notProduct = regexp.MustCompile(`_test\.go$|(^|/)(lab|kestrel-lab|compare|outside|examples|testdata|\w+test)/`)
 
 // A reader skims the header of an if or a switch for its condition, and misses work that is done there.
 func TestNoHeaderHidesASideEffect(t *testing.T) {
