@@ -1,20 +1,21 @@
 # The promises, checked from outside
 
 An independent check ran [`outside/run`](../outside/README.md) against [the 62 promises](../docs/promises.md). At 0ec0944, 30 held, 10 were broken, and 22 were not exercised.
-The machine had 32 cores, and other work kept its load at 40 to 60. No run was repeated after a failure.
+The machine had 32 cores, and other work kept its load at 40 to 150. No seed was run again on a commit where it had broken a promise, but for the trial of the HL7 listener, below.
 
 | Commit | Seed | Appends | Held | Broken | Not exercised |
 |---|--:|--:|--:|---|--:|
 | a918ebc | 101 | 880,879 | 40 | none | 22 |
 | a918ebc | 103 | 905,559 | 38 | **34 and 46** | 22 |
 | 5dd41e5 | 104 | 1,013,371 | 38 | **7 and 43** | 22 |
+| 2353ea5, three scenarios | 105 | 308,913 | 31 | **19, 34 and 46** | 28 |
 
 Before those, each scenario had a trial at 2f47742 with seed 100. They broke nothing but 56, [as the harness first read it](#what-the-port-changed).
 
 ## Broken: two replicas wait for each other for ever
 
 In `blackout` with seed 103 the cluster was healthy, and every acceptor served all 61,727 entries. Reads at the two replicas stopped at 59,454 and 59,420, and got nothing more in 45 s.
-Nothing was lost, and readers that could choose their node went on. The status showed no problem.
+Nothing was lost, and readers that could choose their node went on. The status showed no problem. With seed 105 both replicas stopped again, in `lost-disks-archived`.
 
 Each replica works out for itself who forwards each pack, from what the hospitals wrote in the last period of 32 blocks. Two can differ: the loop publishes a commit before the body fetcher has counted it,
 and a rota is kept once it is made. A replica that has just started has no counts at all. Each then takes the other for the forwarder of some packs, and asks it to hold the request until it has them.
@@ -29,6 +30,11 @@ In `races` with seed 104, nothing was acknowledged for 24 s during a replacement
 
 The likely cause is the check's own mistake. It ran the replicator's whole tests on the same six cores as two scenarios, for all of this one. Sound nodes kept being reported as not answering,
 and the simulated network was up to 567 ms late. That is not proved, so the failure stands: it may also show that a cluster which is short of processor time recovers slowly while newcomers catch up.
+
+## Broken by the harness's rule: an audit that does not decide
+
+In `lost-disks-archived` with seed 105, a bit was flipped in a file of a node's folder `kept`. The audit then said `NOT DECIDED` and exited with 1, where the rule for 19 demands 0.
+It named no one and found no fork, so the promise's own words held. Since 305d9b7 it means to say that of damaged evidence. The rule is unchanged, and will fail whenever such a bit is drawn. The node had not mended the file, which bears on 32.
 
 ## Seen, and not judged
 
@@ -114,6 +120,7 @@ Its faults: 84 nodes killed, destroyed or deprived of power, 13 of them back wit
 - With the planted bug `no-sync`, `blackout` breaks 3 and nine others. So power cuts still undo writes.
 - Nothing had been seen to pass `restored-writers`. With the planted bug `link-ignored` it breaks 44. Without it, at seed 101, its writers met 149 conflicts, and 83 entries were refused as unlinked.
   The rules do not hold `ErrUnlinked` to promise 52, so one more run, with seed 102, took it for a conflict. No such entry was in the log.
+- A power cut does not undo what a node appends to its folder `kept`, which is written with `write`, and so is not trapped.
 - `no-archive-setting` passes because the replacement is refused, which the scenario allows.
 
 ## What the port changed
