@@ -24,6 +24,8 @@ A mate is passed by if it lags by twice the typical mate's lag, and with one mat
 The run's logs do not show the rotas, so that this was its cause is inferred. A test of the body fetcher that makes one of two replicas forget its counts leaves both stuck for good, in 3 runs of 3.
 With a mate passed by after 5 s, it passed 20 runs of 20.
 
+That fix is f831c52. The two scenarios were then run once each on it, with the seeds that had failed, and broke nothing. The hang depends on timing, so that proves little. No whole run was made on the fixed code.
+
 ## Broken: a stall on starved processors
 
 In `races` with seed 104, nothing was acknowledged for 24 s during a replacement with no other fault (7), and 3,876 appends waited over 45 s, the worst for 78 s (43). All were answered in the end, and nothing was lost.
