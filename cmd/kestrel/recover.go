@@ -113,6 +113,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += fmt.Sprintf("\nENTRIES OF BLOCKS %d TO %d ARE DECLARED LOST. They keep their positions. Copy what is left of those blocks and "+
 			"all earlier ones, for the log no longer answers for them.", r.Lost.Low, r.Lost.High)
 	}
+	text += describeDamage(r.Damage)
 	if len(r.Answered) == 0 {
 		text += "\nNo node of the old log answered. That is as it should be if they are stopped, and proves nothing if this machine is cut off."
 	} else {
@@ -125,6 +126,13 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["may_be_lost_from"] = atRisk
 	result["archive_on_other_branch"] = r.Rival != nil
 	result["declared_lost_through_height"] = r.Lost.High
+	missing := [][2]ledger.Height{}
+	for _, run := range r.Damage.Missing {
+		missing = append(missing, [2]ledger.Height{run.Low, run.High})
+	}
+	result["missing_old_heights"] = missing
+	result["unlisted_through_height"] = r.Damage.Unlisted.High
+	result["end_in_doubt"] = r.Damage.Doubt != nil
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()
 		if r.Plan.Holder != "" && len(r.Nodes) > 0 {
@@ -136,6 +144,20 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += "\nThe root key is new. First send every node and client the files in its issued folder."
 	}
 	return cli.Print(cmd, result, "%s", text)
+}
+
+func describeDamage(d recovery.Damage) (text string) {
+	if d.Doubt != nil {
+		text += fmt.Sprintf("\nTHE LOG MAY HAVE GONE FURTHER, and there is no telling how far: the archive's %v.", d.Doubt)
+	}
+	for _, run := range d.Missing {
+		text += fmt.Sprintf("\nNO SURVIVOR HAS THE ENTRIES OF BLOCKS %d TO %d. They are lost, unless they were discarded on purpose or are in an archive that was not given.",
+			run.Low, run.High)
+	}
+	if d.Unlisted.High > 0 {
+		text += fmt.Sprintf("\nThere was no time to look for %v in the archive. `kestrel archive read` checks them.", d.Unlisted)
+	}
+	return text
 }
 
 func applyRecoveryCommand() *cobra.Command {

@@ -3,10 +3,16 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
@@ -75,7 +81,7 @@ func TestARestoreDoesNotTakeWhatItCannotVerifyForTheEnd(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	// Any node can leave such an object, and must not prevent a restore that way.
-	if draft, err := survivors.Draft(t.Context(), true); err != nil || draft.Base().Height != 4 {
+	if draft, err := survivors.Draft(t.Context(), true); err != nil || draft.Base().Height != 4 || draft.Damage.Doubt == nil {
 		t.Errorf("declaring it lost: %v", err)
 	}
 }
@@ -130,4 +136,94 @@ func TestKnownBugEntriesAfterALostOutlineAreRestoredOnlyFromTheNextCheckpoint(t 
 		err = fmt.Errorf("the archive has blocks 9 and 10 whole, and the restore ends at block %d", base)
 	}
 	knownbug.Expect(t, err, "the restore ends at block 6")
+}
+
+// trimmed returns a log that has left blocks 1 to 10 to its archive, and a checkpoint after that.
+func trimmed() (*ledgertest.Log, *state.Snapshot) {
+	l, _ := sample()
+	l.Append("more")
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 11, Archive: marker}))
+	snapshot := l.Checkpoint()
+	l.Append("last")
+	return l, snapshot
+}
+
+// Without the snapshot the restore would stop at the old hole, and give up all that follows it.
+func TestARestoreGivesUpNothingBecauseASnapshotCannotBeRead(t *testing.T) {
+	for _, status := range []int{http.StatusForbidden, http.StatusTeapot} {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			l, snapshot := trimmed()
+			backend := s3mem.New()
+			check(t, backend.CreateBucket("orders"))
+			s3 := gofakes3.New(backend).Server()
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/snapshots/") {
+					w.WriteHeader(status)
+				} else {
+					s3.ServeHTTP(w, r)
+				}
+			}))
+			t.Cleanup(server.Close)
+			t.Setenv("AWS_ACCESS_KEY_ID", "test")
+			t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+			address := "s3://orders/log?region=test&endpoint=" + server.URL
+			a, err := archive.Open(address, l.ID)
+			check(t, err)
+			check(t, errors.Join(a.Mark(t.Context(), marker), a.PutSnapshot(t.Context(), marker, 0, snapshot)))
+			for _, span := range []*ledger.Span{l.Span(1, 2), l.Span(5, l.Head().Height)} {
+				_, err := a.Put(t.Context(), marker, l.Lineage, archive.Spans{*span})
+				check(t, err)
+			}
+			if draft, err := openArchived(t, l, address).Draft(t.Context(), false); err == nil {
+				t.Errorf("the restore ends at block %d of %d", draft.Base().Height, l.Head().Height)
+			} else if !strings.Contains(err.Error(), "snapshots") {
+				t.Errorf("the error does not say what could not be read: %v", err)
+			}
+			// Any node can leave a withheld object, and must not prevent a restore that way.
+			if _, err := openArchived(t, l, address).Draft(t.Context(), true); (err == nil) != (status == http.StatusForbidden) {
+				t.Errorf("declaring it lost: %v", err)
+			}
+			_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(3, 4)})
+			if check(t, err); status == http.StatusForbidden {
+				wantWholeLog(t, l, &draftFrom(t, l, address).Plan)
+			}
+		})
+	}
+}
+
+func TestARestoreNamesTheOldBlocksThatNoSurvivorHas(t *testing.T) {
+	for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
+		l, snapshot := trimmed()
+		a, address := newArchive(t, l, l.Span(1, 2), l.Span(3, 4), l.Span(5, l.Head().Height))
+		check(t, a.PutSnapshot(t.Context(), marker, 0, snapshot))
+		wantMissing := func(want blockstore.Ranges, dirs ...string) {
+			t.Helper()
+			draft := draftFrom(t, l, address, dirs...)
+			if wantWholeLog(t, l, &draft.Plan); !slices.Equal(draft.Damage.Missing, want) {
+				t.Errorf("%s: it says that %v are missing, and not %v", kind, draft.Damage.Missing, want)
+			}
+		}
+		wantMissing(nil)
+		check(t, os.Remove(object(t, address, kind, 4)))
+		wantMissing(blockstore.Ranges{{Low: 3, High: 4}})
+		dir := survivor{top: 3}.write(t, l, snapshot)
+		f, err := openFolder(dir, l.ID)
+		check(t, err)
+		f.packs.MarkWhole(l.Block(3).Block) // as its node would have
+		check(t, f.Close())
+		wantMissing(blockstore.Ranges{{Low: 4, High: 4}}, dir)
+	}
+}
+
+// To find it, a restore would have to read the whole archive while the log is down.
+func TestKnownBugARestoreDoesNotNoticeRotInOldBlocks(t *testing.T) {
+	l, snapshot := trimmed()
+	a, address := newArchive(t, l, l.Span(1, 2), l.Span(3, 4), l.Span(5, l.Head().Height))
+	path := object(t, address, archive.Bodies, 4)
+	sound, err := os.ReadFile(path)
+	check(t, errors.Join(err, os.WriteFile(path, make([]byte, len(sound)), 0o600), a.PutSnapshot(t.Context(), marker, 0, snapshot)))
+	if !draftFrom(t, l, address).Damage.Missing.Has(4) {
+		err = errors.New("block 4 has rotted, and the restore does not say so")
+	}
+	knownbug.Expect(t, err, "does not say so")
 }

@@ -40,6 +40,7 @@ type Draft struct {
 	Plan
 	Membership *state.Membership // at the base
 	Lost       blockstore.Range  // from the first block that is declared lost to the last, or zero
+	Damage     Damage
 	lineage    *ledger.Lineage
 	eras       []uint64 // that the folders have been in
 	forked     bool     // the survivors show a second branch
@@ -55,7 +56,9 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	s.declaring = declareLost
 	s.lost = blockstore.Range{}
 	p, base, err := s.salvage(ctx)
-	if err != nil {
+	if w := s.withheld; w.why != nil && !declareLost && (errors.Is(err, ErrNoBase) || err == nil && base.Height < w.height) {
+		return nil, fmt.Errorf("the log could go on from the checkpoint at block %d, but for %w; or else declare it lost", w.height, w.why)
+	} else if err != nil {
 		return nil, err
 	}
 	if s.Top.Height < base.Height && s.Top.End() <= base.End() {
@@ -65,7 +68,11 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{*p, base.membership, s.lost, s.lineage, s.eras, forked}, nil
+	damage, err := s.damageBelow(ctx, base.membership.KeepFrom)
+	if err != nil {
+		return nil, fmt.Errorf("the archive: %w", err)
+	}
+	return &Draft{*p, base.membership, s.lost, damage, s.lineage, s.eras, forked}, nil
 }
 
 // A Choice is what the consortium has decided.

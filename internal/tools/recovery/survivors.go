@@ -30,7 +30,8 @@ type Survivors struct {
 	last    ledger.Header // of the branch to keep
 	doubt   error         // why the archive may go on beyond Top, or nil
 
-	passedOver atomic.Bool // the archive has a segment of another branch
+	passedOver atomic.Bool   // the archive has a segment of another branch
+	withheld   withheldStart // the highest that has been met
 
 	// If declaring is set, a block that does not survive whole is declared lost, and is no obstacle.
 	declaring bool
@@ -251,6 +252,12 @@ type start struct {
 	load   func() (*state.Snapshot, error)
 }
 
+// A withheldStart is a snapshot that the archive's store will not give. It may be sound, or a liar's.
+type withheldStart struct {
+	height ledger.Height
+	why    error
+}
+
 // snapshots lists the starts, newest first. The last is genesis.
 func (s *Survivors) snapshots(ctx context.Context) (starts []start, _ error) {
 	for _, f := range s.folders {
@@ -272,8 +279,13 @@ func (s *Survivors) snapshots(ctx context.Context) (starts []start, _ error) {
 // replay goes from a start for as long as blocks survive whole. It stays at height 0 if the start is of no use.
 func (s *Survivors) replay(ctx context.Context, from start) (*base, error) {
 	snapshot, err := from.load()
-	if err != nil {
+	if errors.Is(err, archive.ErrWithheld) && from.height > s.withheld.height {
+		s.withheld = withheldStart{from.height, err}
+	}
+	if archive.Unusable(err) {
 		return &base{}, ctx.Err() // an older one may do
+	} else if err != nil { // an outage must not pass for a lost snapshot
+		return nil, fmt.Errorf("the archive: %w", err)
 	}
 	replay := chain.NewReplay(s.lineage, snapshot)
 	var tooOld error // a switch of the protocol must not pass for the end of the log

@@ -56,6 +56,7 @@ type Restored struct {
 	Rival     *ledger.Header // the archive's last block, if it is on another branch than the folders
 	Lost      disk.Range     // the blocks among which entries are declared lost, or zero
 	Unlinked  uint64         // an earlier era that may have kept another branch than the base's, or 0
+	Damage    recovery.Damage
 	Answered  []string       // the nodes of the old log that are still running
 	Plan      *recovery.Plan // nil after a dry run
 	File      string
@@ -93,7 +94,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err := c.checkEarlierEras(genesis, eras, draft, r); err != nil {
 		return nil, err
 	}
-	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost}
+	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
 	eras.inForce(r.Unused).addLosses(restored)
 	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil || r.DryRun {
 		return restored, err
