@@ -16,3 +16,13 @@ A restore after a recovered fork once took an abandoned segment for the end too.
 
 **Cost.** A corrupt node can make `archive read` exit with 1 at the end, and make a restore need `--declare-lost`, until its object is removed.
 So can a crash of every node between the last two objects of an upload, for `archive read`. If the last segments vanish whole, nothing shows that they were there.
+
+**An independent check** found four more ways, which are fixed:
+
+- Last objects that were cut short, as by an interrupted copy, were not listed at all, and rotten outlines with no evidence were no sign. Both passed for the end. `Reader.Above` now names them (`TestDamageAboveTheLastSoundBlockIsNotTheEnd`).
+- A restore took a snapshot that the store failed to give for a lost one. It went back to the first old hole, and said that the rest had not survived. An outage is now an error.
+  So is a withheld snapshot that would have kept more, unless it is declared lost (`TestARestoreGivesUpNothingBecauseASnapshotCannotBeRead`).
+- A restore said nothing of holes below `KeepFrom`. It now lists them, newest first and for up to a minute, and says where it stopped (`TestARestoreNamesTheOldBlocksThatNoSurvivorHas`).
+- With `--declare-lost`, which `kestrel dev restore` adds by itself, it said nothing of an object above the end that it could not verify. It now names it (`TestARestoreTellsOfAllThatItHasFoundMissing`).
+
+**Still open.** A restore only lists the blocks below `KeepFrom`, so it does not notice rot there: `TestKnownBugARestoreDoesNotNoticeRotInOldBlocks`. `kestrel archive read` does.

@@ -239,15 +239,18 @@ func (r *archiveRead) sequel(ctx context.Context, lost ledger.Height) string {
 
 // sequelOfPosition is sequel for a position whose block is not known.
 func (r *archiveRead) sequelOfPosition(ctx context.Context) string {
-	for height := ledger.Height(0); ; {
-		next, err := r.reader.After(ctx, height)
+	for height := ledger.Height(1); ; {
+		next, err := r.reader.Next(ctx, height)
 		if err != nil {
 			return ""
 		}
-		if p, err := r.reader.Find(ctx, next, archive.EvidenceOnly); err == nil && p.Proposal(next).First > r.from {
+		p, err := r.reader.Find(ctx, next, archive.EvidenceOnly)
+		if err != nil {
+			return ""
+		} else if p.Proposal(next).First > r.from {
 			return fmt.Sprintf("; the archive goes on from position %d", p.Proposal(next).First)
 		}
-		height = next
+		height = p.Name.High + 1
 	}
 }
 

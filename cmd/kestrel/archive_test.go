@@ -2,16 +2,22 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/recovery"
+	"example.com/kestrel/internal/tools/setup"
 	"example.com/kestrel/ledger"
 )
 
@@ -112,4 +118,38 @@ func TestAGapWithNoEntriesSendsTheReaderPastNone(t *testing.T) {
 	}
 	kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw").exits(cli.ExitFailed, "goes on from position 1").prints("a\n")
 	kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw", "--from", "1").exits(cli.ExitDone).prints("b\nc\n")
+}
+
+// Segments may overlap, and one that lies inside another is listed first. Any node can add such a one.
+func TestASegmentInsideAnotherHidesNoEntryAfterAGap(t *testing.T) {
+	l, dir, marker := ledgertest.New(1, 3, 0), t.TempDir(), ledger.Hash{9}
+	address, genesis := "file://"+dir+"/mount", saveJSON(t, dir+"/genesis.json", l.Genesis)
+	a, err := archive.Open(address, l.ID)
+	check(t, err)
+	check(t, a.Mark(t.Context(), marker))
+	for _, payload := range strings.Fields("a b c d e f g h i") { // in blocks 2 to 10
+		l.Append(payload)
+	}
+	for _, span := range []*ledger.Span{l.Span(1, 2), l.Span(7, 10), l.Span(9, 9)} {
+		_, err := a.Put(t.Context(), marker, l.Lineage, archive.Spans{*span})
+		check(t, err)
+	}
+	readFrom := func(position string) outcome {
+		return kestrel(t, "", "archive", "read", "--genesis", genesis, address, "--raw", "--from", position)
+	}
+	readFrom("2").exits(cli.ExitFailed, "goes on from position 5")
+	readFrom("5").exits(cli.ExitDone).prints("f\ng\nh\ni\n")
+}
+
+func TestARestoreTellsOfAllThatItHasFoundMissing(t *testing.T) {
+	r := &setup.Restored{Damage: recovery.Damage{Missing: disk.Ranges{{Low: 30, High: 40}}, Unlisted: disk.Range{Low: 1, High: 20}, Doubt: errors.New("object X")}}
+	var out strings.Builder
+	cmd := new(cobra.Command)
+	cmd.SetOut(&out)
+	check(t, printRestored(cmd, r, ""))
+	for _, want := range []string{"BLOCKS 30 TO 40", "blocks 1 to 20", "object X"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("%q is not in:\n%s", want, &out)
+		}
+	}
 }

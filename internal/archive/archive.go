@@ -288,6 +288,13 @@ const (
 // each visits, by where they end, the objects that end at or after a height, until visit returns false.
 // It passes over what is not named as an object, or has not the size that its name says.
 func (a *Archive) each(ctx context.Context, kind Kind, from ledger.Height, visit func(Name) bool) error {
+	return a.eachOfAnySize(ctx, kind, from, func(n Name, bytes int64) bool {
+		return int64(n.Bytes) != bytes || visit(n) //nolint:gosec // bounded
+	})
+}
+
+// eachOfAnySize is each, and also visits an object that has been cut short or has grown.
+func (a *Archive) eachOfAnySize(ctx context.Context, kind Kind, from ledger.Height, visit func(n Name, bytes int64) bool) error {
 	after := heightPath(kind, from)
 	for limit := firstListed; ; limit = min(2*limit, maxListed) {
 		page, err := a.bucket.list(ctx, string(kind), after, limit)
@@ -299,7 +306,7 @@ func (a *Archive) each(ctx context.Context, kind Kind, from ledger.Height, visit
 				return errors.New("the archive lists its objects out of order")
 			}
 			after = object.name
-			if n, ok := parseName(kind, object.name); ok && int64(n.Bytes) == object.bytes && !visit(n) { //nolint:gosec // bounded
+			if n, ok := parseName(kind, object.name); ok && !visit(n, object.bytes) {
 				return nil
 			}
 		}

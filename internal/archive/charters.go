@@ -247,13 +247,18 @@ func (r *Reader) LearnLine(ctx context.Context, block *ledger.Header, downTo led
 
 // findErasInCharters adds to the lineage the recoveries that only charters hold.
 // A recovery's own object may be lost, and is written only some seconds after its era's first segment.
+// It fails with ErrWithheld if the store withholds a charter of an era that is still unknown in the end.
 func (r *Reader) findErasInCharters(ctx context.Context) (err error) {
+	withheld := map[uint64]error{} // by era
 	listErr := r.archive.each(ctx, charters, 0, func(n Name) bool {
 		if n.Era == 0 || r.lineage.Recovery(n.Era) != nil {
 			return true
 		}
 		c := new(ledger.Charter)
 		if err = r.archive.get(ctx, charters, n, c); err != nil {
+			if errors.Is(err, ErrWithheld) && len(withheld) < maxListed {
+				withheld[n.Era] = err
+			}
 			if Unusable(err) {
 				err = nil
 			}
@@ -268,7 +273,13 @@ func (r *Reader) findErasInCharters(ctx context.Context) (err error) {
 		}
 		return true
 	})
-	return cmp.Or(err, listErr)
+	err = cmp.Or(err, listErr)
+	for era, why := range withheld {
+		if r.lineage.Recovery(era) == nil {
+			err = cmp.Or(err, why)
+		}
+	}
+	return err
 }
 
 // visitChartersBefore hands visit, oldest first, the charters that a segment needs and that no earlier segment had.

@@ -2,10 +2,13 @@ package archive
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -106,6 +109,13 @@ func TestDamageAboveTheLastSoundBlockIsNotTheEnd(t *testing.T) {
 			s.lose(Outlines, last.outlines)
 			check(s.T, os.WriteFile(s.file(last.Name.path(Evidence)), make([]byte, last.Name.Bytes), 0o600))
 		}, "object evidence/000000/000/000/020-16-"},
+		"the last objects are cut short, as by a copy that was interrupted": {func(s *sample, last *Segment) {
+			check(s.T, errors.Join(os.Truncate(s.file(last.Name.path(Evidence)), 9), os.Truncate(s.file(last.outlines.path(Outlines)), 9)))
+		}, "object evidence/000000/000/000/020-16-"},
+		"the evidence is lost, and the outlines are rotten": {func(s *sample, last *Segment) {
+			s.lose(Evidence, last.Name)
+			check(s.T, os.WriteFile(s.file(last.outlines.path(Outlines)), make([]byte, last.outlines.Bytes), 0o600))
+		}, "object outlines/000000/000/000/020-16-"},
 		"both copies of a charter are lost": {func(s *sample, _ *Segment) {
 			s.lose(Evidence, s.names[1])
 			check(s.T, os.RemoveAll(s.file(string(charters))))
@@ -135,4 +145,44 @@ func TestAnAuditorGetsTheChartersOfALostSegment(t *testing.T) {
 	auditor := ledger.NewLineage(s.log.Genesis)
 	check(t, ReadEvidence(t.Context(), s.address, s.log.ID, func(e *blockstore.Evidence) error { return auditor.Add(e.Charters...) }))
 	check(t, auditor.CheckCommit(s.log.Commit(11, 40)))
+}
+
+// The recovery's own object is not written yet. So only a charter tells of the era.
+func TestAWithheldCharterDoesNotHideAnEra(t *testing.T) {
+	var withhold atomic.Bool
+	s := newSample(t, serveS3(t, func(w http.ResponseWriter, r *http.Request) bool {
+		refuse := withhold.Load() && strings.Contains(r.URL.Path, "/charters/")
+		if refuse {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refuse
+	})).fill(40)
+	s.storeEra()
+	withhold.Store(true)
+	r := s.reader()
+	if _, err := r.FindEras(t.Context()); len(r.lineage.Recoveries()) == 0 && !errors.Is(err, ErrWithheld) {
+		t.Errorf("the era is not found, and the reader is told: %v", err)
+	}
+}
+
+// storeEra archives five more blocks, and the first block of an era that gives them up. The recovery gets no object of its own.
+func (s *sample) storeEra() {
+	era := s.log.Fork()
+	for range 5 {
+		s.log.Append("given up")
+	}
+	s.store(s.log, 41, 45)
+	for i := range era.Nodes {
+		era.Nodes[i].Seat.Incarnation++
+	}
+	era.Open(era.ByRecovery(nil, era.Seat(0), era.Group(0, 1, 2), era.Group(0, 1, 2)))
+	s.store(era, 41, 41)
+}
+
+// The outlines hold every proposal and certificate, and the charters have objects of their own. But only the evidence names the other two.
+func TestKnownBugEntriesWhoseEvidenceIsLostCannotBeRead(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(20)
+	s.lose(Evidence, s.names[2])
+	_, err := s.reader().Read(t.Context(), 12, 1)
+	knownbug.Expect(t, err, "the archive does not have it")
 }

@@ -13,7 +13,7 @@ import (
 type Overhang struct {
 	// Committed is the highest block that outlines show to be certified, though their evidence is missing. It may be nil.
 	Committed *ledger.Header
-	// Doubt names evidence, above that block too, that cannot be verified. It is damaged, or a liar's. It may be nil.
+	// Doubt names evidence or outlines, above that block too, that cannot be verified. The object is damaged, or a liar's. It may be nil.
 	Doubt error
 }
 
@@ -27,16 +27,24 @@ func (o Overhang) Err(top ledger.Height) error {
 }
 
 // Above looks for signs that the log goes on above a height, so that damage does not pass for the end.
-// Outlines that cannot be verified are no sign: an upload that was cut short leaves those.
+// Bodies alone are no sign: they cannot be verified, and an upload that is under way leaves those.
 func (r *Reader) Above(ctx context.Context, top ledger.Height) (o Overhang, err error) {
-	listErr := r.archive.each(ctx, Outlines, top+1, func(n Name) bool {
+	doubt := func(kind Kind, n Name, why error) {
+		if !r.givenUp(n) { // its charters may have brought a recovery
+			o.Doubt = fmt.Errorf("object %s cannot be verified: %w", n.path(kind), why)
+		}
+	}
+	listErr := r.archive.eachOfAnySize(ctx, Outlines, top+1, func(n Name, _ int64) bool {
 		if r.givenUp(n) {
 			return true
 		}
 		var last *ledger.Header
 		if last, err = r.lastOutlined(ctx, n); err == nil {
-			o.Committed = last
+			o = Overhang{Committed: last}
 		} else if Unusable(err) {
+			if o.Committed == nil || n.High > o.Committed.Height {
+				doubt(Outlines, n, err)
+			}
 			err = nil
 		}
 		return err == nil
@@ -47,21 +55,19 @@ func (r *Reader) Above(ctx context.Context, top ledger.Height) (o Overhang, err 
 	if o.Committed != nil {
 		top = o.Committed.Height
 	}
-	listErr = r.archive.each(ctx, Evidence, top+1, func(n Name) bool {
+	listErr = r.archive.eachOfAnySize(ctx, Evidence, top+1, func(n Name, _ int64) bool {
 		if r.givenUp(n) {
 			return true
 		}
 		var p *Segment
-		switch p, err = r.Get(ctx, n, EvidenceOnly); {
-		case err == nil:
+		if p, err = r.Get(ctx, n, EvidenceOnly); err == nil {
 			o.Committed = &p.Proposal(n.High).Header
-		case Unusable(err) && !r.givenUp(n): // its charters may have brought a recovery
-			o.Doubt = fmt.Errorf("object %s cannot be verified: %w", n.path(Evidence), err)
+		} else if Unusable(err) {
+			doubt(Evidence, n, err)
 			err = nil
-		case Unusable(err):
-			err = nil
+			return r.givenUp(n)
 		}
-		return err == nil && o.Doubt == nil
+		return err == nil
 	})
 	return o, cmp.Or(err, listErr)
 }

@@ -203,22 +203,26 @@ func (r *Reader) ReadBack(ctx context.Context, heights disk.Range) ledger.Height
 
 // Next returns the first block at or after from that the archive has sound evidence of. The error is ErrNotArchived at the end.
 func (r *Reader) Next(ctx context.Context, from ledger.Height) (ledger.Height, error) {
-	var p *Segment
-	err := ErrNotArchived
+	const none = maxHeight + 1
+	next := ledger.Height(none)
+	var err error
+	// Names are listed by where they end, so a later one may begin lower.
 	listErr := r.archive.each(ctx, Evidence, from, func(n Name) bool {
-		if !r.givenUp(n) {
-			if p, err = r.Get(ctx, n, EvidenceOnly); Unusable(err) {
-				err = ErrNotArchived
+		if n.Low < next && !r.givenUp(n) {
+			if _, err = r.Get(ctx, n, EvidenceOnly); err == nil {
+				next = n.Low
+			} else if Unusable(err) {
+				err = nil
 			}
 		}
-		return Lacks(err)
+		return err == nil && next > from && n.High < next+maxSegmentBlocks
 	})
-	if listErr != nil {
-		return 0, listErr
-	} else if err != nil {
+	if err = cmp.Or(listErr, err); err != nil {
 		return 0, err
+	} else if next == none {
+		return 0, ErrNotArchived
 	}
-	return max(from, p.Name.Low), nil
+	return max(from, next), nil
 }
 
 // After returns where, by its name, the first segment begins that lies wholly above h. The error is ErrNotArchived if there is none.
