@@ -11,4 +11,11 @@ So damage that may yet be mended is met as an error, and is not skipped.
 
 **Tests.** `TestADiscardedReadNamesTheFirstEntryThatIsLeft`, `TestAGapWithNoEntriesSendsTheReaderPastNone`.
 
-**Cost.** Such an answer takes a listing and one segment from the archive, which the reader wants next. Without an archive it still speaks for one node's disk: a peer with a longer retention may have more.
+**Cost.** Such an answer takes a listing and one segment from the archive, which the reader wants next.
+
+**An independent check** found two more ways, which are fixed:
+
+- The answer spoke for one node's disk, though a peer with a longer retention had more. The node now asks its peers for their first whole block, and reads the lowest before it names it
+  (`TestADiscardedReadNamesTheFirstEntryThatAPeerHas`). That costs a new request between nodes, one block, and up to a second more if a peer is silent. A peer that does not answer in that time is not counted.
+- After a gap, a segment that lay inside another hid the other's first blocks. `kestrel archive read` named too late a position, and `--from` said that the archive lacked entries which it had
+  (`TestASegmentInsideAnotherHidesNoEntryAfterAGap`). A search that lands in a gap now lists up to 8,192 heights further.

@@ -145,3 +145,35 @@ func TestANewcomerCopiesTheLineageFromTheArchiveIfNoPeerHasIt(t *testing.T) {
 		c.await("the first charter is on its disk", func() bool { return n.store.CharterStore().Has(c.log.Charters[0].Link()) })
 	})
 }
+
+// Each node has a retention of its own, and serves a read from its peers' disks too.
+func TestADiscardedReadNamesTheFirstEntryThatAPeerHas(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		c.keepFrom.Store(41)
+		config := historyConfig{Discard: true}
+		n := c.start(0, config).followOutlines(41, 50, true)
+		c.start(1, config).followOutlines(31, 50, true)
+		c.start(2, config).followOutlines(21, 50, true)
+		wantFirst := func(height ledger.Height) {
+			c.Helper()
+			_, err := n.Read(c.Context(), 5, 1)
+			if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(height).First {
+				c.Errorf("want position %d, and got %v", c.log.Block(height).First, err)
+			}
+			_, err = n.Read(c.Context(), height, 1)
+			c.must(err)
+		}
+		wantFirst(21)
+
+		// A peer that claims more than it has would send the reader on by one block at a time.
+		c.start(3, config).followOutlines(41, 50, true).tamperWith(func(frame []byte) []byte {
+			var e envelope
+			c.must(ledger.Unmarshal(frame[:envelopeBytes], &e))
+			if e.Kind != found && e.Kind != notFound {
+				return frame
+			}
+			return ledger.Append(ledger.Marshal(&envelope{found, e.ID}), &blockstore.Range{Low: 6, High: 6})
+		})
+		wantFirst(21)
+	})
+}

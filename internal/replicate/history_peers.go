@@ -20,7 +20,10 @@ const (
 	maxPeersAsked = 32 // for one request
 )
 
-var errNoPeer = errors.New("no peer that answered has it")
+var (
+	errNoPeer    = errors.New("no peer that answered has it")
+	errAskOthers = errors.New("another peer may have a better answer")
+)
 
 type answer struct {
 	from  ledger.Key
@@ -147,7 +150,7 @@ func askWho[T any, P ledger.CoderOf[T]](ctx context.Context, h *History, kind fr
 			return v, nil
 		} else if errors.Is(err, ledger.ErrUnknownCharter) {
 			continue // more likely this node is behind than that the peer lies
-		} else if errors.Is(err, errBare) {
+		} else if errors.Is(err, errBare) || errors.Is(err, errAskOthers) {
 			continue // the peer may have no better
 		}
 		h.config.Health.distrust(a.from)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"example.com/kestrel/internal/archive"
@@ -228,18 +229,12 @@ func (h *History) gone(ctx context.Context, lost ledger.Height) error {
 	return &GoneError{span.Blocks[0].First}
 }
 
-// firstAfter returns the first block above a discarded one that is whole on this disk or in the archive, or that must still be kept.
+// firstAfter returns the first block above a discarded one that is whole on a node or in the archive, or that must still be kept.
 func (h *History) firstAfter(ctx context.Context, lost ledger.Height) (ledger.Height, error) {
-	first := h.keepFrom()
-	for _, held := range h.store.Inventory().Held {
-		for _, bodies := range h.packs.Whole() {
-			if whole := held.Overlap(bodies).Overlap(blockstore.Range{Low: lost + 1, High: first}); whole.Len() > 0 {
-				first = whole.Low
-			}
-		}
-	}
+	first := h.firstWhole(blockstore.Range{Low: lost + 1, High: h.keepFrom() - 1})
+	first = h.firstOnPeers(ctx, blockstore.Range{Low: lost + 1, High: first - 1})
 	if h.archive == nil {
-		return first, nil
+		return first, ctx.Err()
 	}
 	between := blockstore.Range{Low: lost + 1, High: first - 1}
 	owed := between.Low + ledger.Height(sort.Search(between.Len(), func(i int) bool { //nolint:gosec // not negative
@@ -251,6 +246,41 @@ func (h *History) firstAfter(ctx context.Context, lost ledger.Height) (ledger.He
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	return h.archive.Resume(ctx, lost, min(first, owed))
+}
+
+// firstWhole returns the first of the blocks that is whole on this disk, or else the block after them.
+func (h *History) firstWhole(heights blockstore.Range) ledger.Height {
+	for _, held := range h.store.Inventory().Held {
+		for _, bodies := range h.packs.Whole() {
+			if whole := held.Overlap(bodies).Overlap(heights); whole.Len() > 0 {
+				heights.High = whole.Low - 1
+			}
+		}
+	}
+	return heights.High + 1
+}
+
+// firstOnPeers is firstWhole for the peers that answer. A peer's word is only a hint, so it reads the block.
+func (h *History) firstOnPeers(ctx context.Context, heights blockstore.Range) ledger.Height {
+	if heights.Len() == 0 {
+		return heights.High + 1
+	}
+	var hints []ledger.Height
+	asking, cancel := context.WithTimeout(ctx, answerTimeout/2) // the read that failed has already waited for the silent
+	defer cancel()
+	_, _ = ask(asking, h, askWhole, request{Heights: heights}, func(hint *blockstore.Range) error { // no answer ends the asking
+		if heights.Has(hint.Low) {
+			hints = append(hints, hint.Low)
+		}
+		return errAskOthers
+	})
+	slices.Sort(hints)
+	for _, hint := range slices.Compact(hints) {
+		if _, err := h.ReadFromNodes(ctx, hint, 1); err == nil {
+			return hint
+		}
+	}
+	return heights.High + 1
 }
 
 // Header returns that of a committed block. The evidence has it even if the block is discarded.

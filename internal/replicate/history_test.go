@@ -229,7 +229,8 @@ func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 		discarding.wantLog(first, 100)
 
 		spare := c.start(3, historyConfig{Discard: true}).follow(99, 100)
-		for n, want := range map[*historyNode]ledger.Height{discarding: first, spare: 100} {
+		wantGone := func(n *historyNode, want ledger.Height) {
+			c.Helper()
 			_, readErr := n.Read(c.Context(), 2, 1)
 			_, locateErr := n.Locate(c.Context(), 0)
 			for _, err := range []error{readErr, locateErr} {
@@ -237,6 +238,14 @@ func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 					c.Errorf("got %v, want the first position of block %d", err, want)
 				}
 			}
+		}
+		careful.stop()
+		wantGone(discarding, first)
+		wantGone(spare, first) // it serves what its peer has
+		discarding.stop()
+		_, err := spare.Read(c.Context(), 2, 1) // alone, it may lack the evidence to locate a position
+		if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(100).First {
+			c.Errorf("with no peer, got %v", err)
 		}
 	})
 }

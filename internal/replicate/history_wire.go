@@ -19,6 +19,7 @@ const (
 	found       frameKind = 5
 	notFound    frameKind = 6
 	askHeaders  frameKind = 7  // a blockstore.Evidence of the unsigned headers at Heights.High, and on the descent from there to Heights.Low
+	askWhole    frameKind = 8  // a blockstore.Range of the first block among Heights that is whole on the disk
 	askCharters frameKind = 16 // a blockstore.Evidence of the charter whose hash is Hash and those before it, newest first
 	askAnchor   frameKind = 17 // a blockstore.Evidence of the latest anchored charter, or of none if its hash is Hash
 )
@@ -75,7 +76,7 @@ func (h *History) Receive(from ledger.Key, frame []byte) error {
 	switch body := frame[envelopeBytes:]; in.Kind {
 	case found, notFound:
 		h.peers.deliver(in.ID, answer{from, in.Kind == found, body})
-	case askSpan, askChain, askEvidence, askHeight, askHeaders, askCharters, askAnchor:
+	case askSpan, askChain, askEvidence, askHeight, askHeaders, askWhole, askCharters, askAnchor:
 		if err := ledger.Unmarshal(body, &in.request); err != nil {
 			return fmt.Errorf("history request: %w", err)
 		}
@@ -131,6 +132,12 @@ func (h *History) lookUp(in *incoming) (ledger.Coder, error) {
 		return h.charters(in, maxBytes)
 	case askHeaders:
 		return h.descent(in.Heights)
+	case askWhole:
+		first := h.firstWhole(in.Heights)
+		if !in.Heights.Has(first) {
+			return nil, blockstore.ErrMissing
+		}
+		return &blockstore.Range{Low: first, High: first}, nil
 	case askEvidence:
 		return h.store.Evidence(in.Heights)
 	default:
