@@ -16,6 +16,10 @@ That is open: `TestKnownBugFalseObjectsHoldUpDrops`. The cure is names that carr
 **Not chosen.** Sharing the reading among acceptors leaves the others free to drop, and no one acceptor has every body. A store's own checksum says what was put, not what can be read, and a folder has none.
 
 Replicas and spares still go by a listing. No promise rests on their copies.
+But one with a longer retention than the acceptors can drop the last sound copy of a block that has rotted in the archive. That is open: `TestKnownBugAReplicaDropsWhatHasRottedInTheArchive`.
+
+**An independent check** found that with `expire=`, one header that an acceptor could not read made the blocks below it pass for expired, so that it dropped them without reading their bodies back.
+It now goes by each block's own time: `TestRotOnANodesOwnDiskDoesNotMakeYoungBlocksPassForExpired`.
 
 ## Two related doubts
 

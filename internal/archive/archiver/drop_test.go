@@ -36,6 +36,48 @@ func TestAnAcceptorDropsNothingThatItHasNotReadBack(t *testing.T) {
 	})
 }
 
+// archiveWithRot archives every block, and flips a bit in the bodies of one, which has a segment to itself. No node runs, so no scrub finds that.
+func (c *cluster) archiveWithRot(rotten ledger.Height) {
+	marker := c.record()
+	for _, span := range []*ledger.Span{c.log.Span(1, rotten-1), c.log.Span(rotten, rotten), c.log.Span(rotten+1, c.top())} {
+		_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*span})
+		c.must(err)
+	}
+	c.flipBit(c.bodiesOf(rotten)[0])
+}
+
+// A node finds what may have expired by bisection. A header that it cannot read sends that too high.
+func TestRotOnANodesOwnDiskDoesNotMakeYoungBlocksPassForExpired(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.settings = "?expire=720h"
+		c.grow(6)
+		c.archiveWithRot(3)
+		k := c.keeper(0)
+		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
+			if h == c.top()/2+1 {
+				return nil, errMissing
+			}
+			return c.proposal(h)
+		}
+		if below := k.Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below != 3 {
+			c.Errorf("block 3 is damaged, and the node may drop those below %d", below)
+		}
+	})
+}
+
+// The acceptors may have a shorter retention, so the replica's copy can be the last that is sound.
+func TestKnownBugAReplicaDropsWhatHasRottedInTheArchive(t *testing.T) {
+	simulate(t, 3, 1, func(c *cluster) {
+		c.grow(3)
+		c.archiveWithRot(3)
+		var err error
+		if below := c.keeper(3).Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below > 3 {
+			err = fmt.Errorf("block 3 is damaged, and the replica may drop those below %d", below)
+		}
+		knownbug.Expect(c, err, "the replica may drop")
+	})
+}
+
 // Until the first trim no marker is recorded, so each node takes whatever is at its address for the archive.
 func TestNothingIsDroppedToPlacesThatTheNodesDoNotShare(t *testing.T) {
 	simulate(t, 3, 0, func(c *cluster) {

@@ -204,10 +204,14 @@ func (k *Keeper) readAt(ctx context.Context, status *paxos.Status, h ledger.Heig
 
 // depth says how much of a block the archive must still have.
 func (k *Keeper) depth(status *paxos.Status, h ledger.Height) archive.Depth {
-	if h < k.owed(status, archive.Bodies).Low {
-		return archive.EvidenceOnly
+	if h >= k.owed(status, archive.Bodies).Low {
+		return archive.WithBodies
 	}
-	return archive.WithBodies
+	// A header that this node cannot read may have made younger blocks pass for expired.
+	if p, err := k.config.Proposal(h); err == nil && !k.archive.MayHaveExpired(&p.Header) {
+		return archive.WithBodies
+	}
+	return archive.EvidenceOnly
 }
 
 // noteGaps remembers gaps, unless the whole archive is away, which is another problem.
