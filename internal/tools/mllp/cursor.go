@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -89,6 +90,13 @@ func (c cursor) encode() []byte {
 	c.Reached = c.Next
 	text, _ := json.Marshal(c) // strings and numbers cannot fail
 	return fmt.Appendf(nil, "%-*s\n", cursorBytes-1, text)
+}
+
+// A syncedFile is the cursor's, open for writing in place.
+type syncedFile interface {
+	io.WriterAt
+	io.Closer
+	Sync() error
 }
 
 // create saves the cursor, and returns its file open for writing in place.

@@ -26,8 +26,8 @@ const (
 	DefaultRetryEvery = 10 * time.Second
 
 	minBackoff, maxBackoff = 50 * time.Millisecond, 5 * time.Second
-	// syncEvery bounds the deliveries that a power loss repeats. A sync for each would take most of its time.
-	syncEvery = time.Second
+	// passEvery is how often the cursor is saved while it moves only over entries that are not wanted.
+	passEvery = time.Second
 	lagEvery  = 2 * time.Second
 
 	// maxTries is how often a message may fail before it waits, and then how many strikes it may have before it is given up.
@@ -74,7 +74,7 @@ type Lag struct {
 type delivery struct {
 	Outbound
 	cursor     cursor
-	cursorFile *os.File
+	cursorFile syncedFile
 	retried    chan struct{} // is offered a value after each round of retries
 
 	queue   chan outgoing // wanted messages, from the reader to the sender
@@ -134,8 +134,7 @@ func (d *delivery) run(ctx context.Context) error {
 	group.Go(func() error { return d.sendQueued(ctx) })
 	group.Go(func() error { return every(ctx, d.RetryEvery, d.retryWaiting) })
 	group.Go(func() error { return every(ctx, lagEvery, d.reportLag) })
-	group.Go(func() error { return every(ctx, syncEvery, func(context.Context) error { return d.cursorFile.Sync() }) })
-	return errors.Join(group.Wait(), d.cursorFile.Sync(), d.cursorFile.Close())
+	return errors.Join(group.Wait(), d.cursorFile.Close())
 }
 
 // every does the work now, and again after each pause, until it fails or ctx ends.

@@ -85,16 +85,20 @@ func (d *delivery) passOver(next ledger.Position) error {
 		return nil
 	}
 	d.cursor.Next = next
-	if time.Since(d.savedAt) > syncEvery {
+	if time.Since(d.savedAt) > passEvery {
 		return d.saveCursor()
 	}
 	d.next.Store(uint64(next))
 	return nil
 }
 
+// saveCursor syncs the cursor, so that a power loss repeats no more than a crash does.
 func (d *delivery) saveCursor() error {
 	_, err := d.cursorFile.WriteAt(d.cursor.encode(), 0)
 	if err != nil {
+		return err
+	}
+	if err := d.cursorFile.Sync(); err != nil {
 		return err
 	}
 	d.savedAt = time.Now()

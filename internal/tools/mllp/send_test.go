@@ -3,6 +3,7 @@ package mllp
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/kestrel/ledger"
 )
 
 // The listener takes a second over each message, on a virtual clock.
@@ -42,6 +45,46 @@ func TestPatientsAreDeliveredAtOnceAndEachInTurn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A volatileFile loses what is not synced.
+type volatileFile struct {
+	syncedFile
+	written, durable []byte
+}
+
+func (f *volatileFile) WriteAt(data []byte, _ int64) (int, error) {
+	f.written = data
+	return len(data), nil
+}
+
+func (f *volatileFile) Sync() error {
+	f.durable = f.written
+	return nil
+}
+
+func TestAPowerLossRepeatsAtMostOneMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var listening sync.WaitGroup
+		defer listening.Wait()
+		dial := func(context.Context) (net.Conn, error) {
+			ours, theirs := net.Pipe()
+			listening.Go(func() { acceptSlowly(theirs) })
+			return ours, nil
+		}
+		file := new(volatileFile)
+		d := &delivery{Outbound: Outbound{Logger: slog.Default()}, listeners: []listenerConn{{dial: dial}}, cursorFile: file}
+		defer d.listeners[0].hangUp()
+		for position := range ledger.Position(3) {
+			if err := d.sendGroup(t.Context(), []outgoing{{position: position, name: fmt.Sprint(position, "-a"), text: anOrder}}); err != nil {
+				t.Fatal(err)
+			}
+			var saved cursor
+			if err := json.Unmarshal(file.durable, &saved); err != nil || saved.Next != position+1 {
+				t.Fatalf("after message %d, a power loss would leave the cursor at %d: %v", position, saved.Next, err)
+			}
+		}
+	})
 }
 
 func acceptSlowly(conn net.Conn) {
