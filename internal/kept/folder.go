@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -36,6 +37,9 @@ const (
 	// A commit that is confirmed at its first turn is never synced. The file is synced only while one has waited longer.
 	syncEvery = ConfirmEvery
 
+	// scrubEvery is how often the bundle is read back. An audit does not decide while a source is damaged.
+	scrubEvery = 5 * time.Second
+
 	// slackBytes is how much of a bundle may be of no more use, beyond as much as is of use.
 	slackBytes = 1 << 20
 	// tailBytes is how much is read of a bundle that another process holds. That shows how far that one has got.
@@ -48,14 +52,16 @@ type Folder struct {
 	dir    string // empty if nothing is to be written
 	prefix string // of the names of this log's bundles
 
-	mu        sync.Mutex // guards all below but abandoned, once Open has returned
-	closed    bool
-	file      *os.File
-	size      int
-	unsynced  bool
-	replaced  map[string]int64 // bundles to remove once a new one is synced, with their sizes
-	failure   error            // of the last write
-	abandoned atomic.Bool
+	mu         sync.Mutex // guards all below but abandoned, once Open has returned
+	closed     bool
+	file       *os.File
+	size       int
+	sum        uint32 // of those bytes
+	unsynced   bool
+	replaced   map[string]int64 // bundles to remove once a new one is synced, with their sizes
+	tookDamage bool             // one of those has rotted, or is torn
+	failure    error            // of the last write
+	abandoned  atomic.Bool
 }
 
 // Open adds to the set what earlier processes kept in a folder, which may be "" for none. If the folder cannot be made, writes fail.
@@ -91,8 +97,9 @@ func (w *Folder) load(path string) {
 		return
 	}
 	if free {
-		if _, err := audit.ReadBundle(file, w.set.Inherit); err == nil {
+		if skipped, err := audit.ReadBundle(file, w.set.Inherit); err == nil {
 			w.replaced[path] = info.Size()
+			w.tookDamage = w.tookDamage || skipped > 0
 		}
 		return
 	}
@@ -109,6 +116,8 @@ func (w *Folder) load(path string) {
 func (w *Folder) Run(ctx context.Context, failed func(error)) {
 	ticker := time.NewTicker(syncEvery)
 	defer ticker.Stop()
+	scrubs := time.NewTicker(scrubEvery)
+	defer scrubs.Stop()
 	for failing := false; ; {
 		select {
 		case <-ctx.Done():
@@ -118,6 +127,8 @@ func (w *Folder) Run(ctx context.Context, failed func(error)) {
 			time.Sleep(writeEvery)
 		case <-ticker.C:
 			w.sync()
+		case <-scrubs.C:
+			w.scrub()
 		}
 		w.mu.Lock()
 		failure := w.failure
@@ -142,6 +153,23 @@ func (w *Folder) sync() {
 		err := errors.Join(w.file.Sync(), syncFolder(w.dir))
 		w.mu.Lock()
 		w.failure = cmp.Or(w.failure, err)
+	}
+}
+
+// scrub writes a new bundle if this process's is not as it was written, or if one that it took over was damaged.
+func (w *Folder) scrub() {
+	w.mu.Lock()
+	file, size, sum := w.file, w.size, w.sum
+	damaged := w.tookDamage
+	w.mu.Unlock() // Append need not wait, and only adds to the file
+	if file != nil {
+		data, err := os.ReadFile(file.Name())
+		damaged = damaged || err == nil && crc32.ChecksumIEEE(data[:min(size, len(data))]) != sum
+	}
+	if damaged {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.rewrite()
 	}
 }
 
@@ -194,6 +222,7 @@ func (w *Folder) append() (useful int) {
 	if w.failure == nil {
 		_, w.failure = w.file.Write(bundle)
 		w.size += len(bundle)
+		w.sum = crc32.Update(w.sum, crc32.IEEETable, bundle)
 		w.unsynced = true
 	}
 	return useful
@@ -233,6 +262,8 @@ func (w *Folder) rewrite() {
 	w.removeOld()
 	w.file = file
 	w.size = len(bundle)
+	w.sum = crc32.ChecksumIEEE(bundle)
+	w.tookDamage = false
 	w.unsynced = false
 }
 
