@@ -13,8 +13,13 @@ seated member has claimed a commit above the base. The timers still run, and now
 **Tests.** In `internal/lab/sim`, `TestASlowTrueDiskCostsTimeAndNoEntry` and `TestASlowVoteThatOnlyOldDisksSawCommittedIsKept`: all four stories forked before.
 `olddisks_test.go` in `paxos` has each rule.
 
-**Cost.** A heartbeat has about 150 more bytes. When most of a group has restarted, a liar, or a node that is heard and cannot hear, can hold up
+**Cost.** A heartbeat has about 150 more bytes. When two of five have restarted, or three of seven, a liar, or a node that is heard and cannot hear, can hold up
 the election until an operator vouches. A member that held an uncommitted block and then died is waited for 3 s, where it was 1 s.
+
+**Two more ways, found by an independent check.** The true disk had taken its seat after the backups, so the old disks did not know it for a member. Or three nodes heard it, and the candidate did not.
+Both forked. Now the word of any node whose enrolment has the right to a seat counts, unless it is released, and a heartbeat passes on the most that its sender has been told.
+The tests are `TestATrueDiskThatJoinedAfterTheBackupsIsWaitedFor` and `TestATrueDiskThatOnlyTheCandidateCannotHearIsWaitedFor`. It costs about 100 more bytes in a heartbeat,
+and a corrupt spare can now hold up such an election too, until a vouch (`TestAFalseClaimCostsAVouchAndNoMore`).
 
 **What cannot be closed.** Five of seven have restarted, and two are wholly silent. Either those two are dead, and the log must go on unaided, or they are
 cut off, and hold what two old disks have lost. The five see the same in both cases. `margin` in genesis chooses between the two promises.

@@ -103,6 +103,7 @@ func (v *view) ownHeartbeat() *Heartbeat {
 		p.LeaderAddress = leader.PeerAddress
 	}
 	p.Claim = v.diskClaim()
+	p.Claim.Heard = v.hearsay()
 	return p
 }
 

@@ -3,14 +3,13 @@ package paxos
 import (
 	"slices"
 
-	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
 // A quorum with recalled answers is safe against as many old disks as the margin. With more, the only true
 // disk may be that of a member which is slow to answer, or to send its blocks. So every heartbeat says what its sender's
 // disk would add, and a candidate uses no such quorum while it knows of a member that holds more, however long that takes.
-// A claim is only its sender's word. A liar's costs a vouch, and only when most of a group has restarted.
+// A claim is only its sender's word. A liar's costs a vouch, and only when two or more of a group have restarted.
 
 const (
 	// A claim to a booking or to a block that may never have been committed ends once its sender has sent
@@ -25,6 +24,17 @@ type Claim struct {
 	Era    uint64
 	Tip    ledger.Tip     // the highest block that it can send, if its disk records a seat among the acceptors
 	Booked []ledger.Round // its first bookings, from its committed round up
+	Heard  holding        // the most that others have claimed to it, since the candidate may have no link to them
+}
+
+// A holding is how far some disks go.
+type holding struct {
+	Committed ledger.Height
+	Tip       ledger.Tip
+}
+
+func (h holding) beyond(base *ledger.Proposal) bool {
+	return h.Committed > base.Height || h.Tip.Above(base.Tip())
 }
 
 func (m *Claim) Code(c *ledger.Codec) {
@@ -36,6 +46,8 @@ func (m *Claim) Code(c *ledger.Codec) {
 		}
 		round.Code(c)
 	})
+	ledger.Uint64(c, &m.Heard.Committed)
+	m.Heard.Tip.Code(c)
 }
 
 // diskClaim returns this node's own.
@@ -55,6 +67,51 @@ func (e *env) diskClaim() (claim Claim) {
 		}
 	}
 	return claim
+}
+
+// claimants returns the peers whose word on their disks counts. A node that took its seat
+// after the backups is no member to the old disks, so the right to a seat is enough.
+func (v *view) claimants() (nodes []ledger.Key) {
+	for node, p := range v.peers {
+		if p.Claim.Era == v.membership().Generation.Era() && (v.seated(node) || !v.released(node) && v.seatable(p)) {
+			nodes = append(nodes, node)
+		}
+	}
+	return v.others(nodes)
+}
+
+// seatable reports whether the enrolment in a peer's heartbeat is genuine, and has the right to a seat.
+func (v *view) seatable(p *peer) bool {
+	if e := p.NodeInfo.Enrolment; e != p.checked {
+		p.checked = e
+		p.seatable = e.Seatable && v.Lineage.CheckNode(&e) == nil
+	}
+	return p.seatable
+}
+
+func (v *view) gone(p *peer) bool { return v.now >= p.aliveUntil+goneAfter }
+
+// holdingOf returns what a peer has said of its own disk. Word of a commit never ends: if it is true, going on would lose acknowledged entries.
+func (v *view) holdingOf(p *peer) holding {
+	if v.gone(p) {
+		return holding{Committed: p.Committed}
+	}
+	return holding{p.Committed, p.Claim.Tip}
+}
+
+// hearsay returns the most that this node has been told at first hand. Under a trusted leader no one needs it.
+func (v *view) hearsay() (most holding) {
+	if v.leads() || v.trustedLeaderAlive() {
+		return most
+	}
+	for _, node := range v.claimants() {
+		h := v.holdingOf(v.peers[node])
+		most.Committed = max(most.Committed, h.Committed)
+		if h.Tip.Above(most.Tip) {
+			most.Tip = h.Tip
+		}
+	}
+	return most
 }
 
 // doubtful reports whether q would be no quorum if any minority of its group had old disks.
@@ -79,7 +136,7 @@ func (c *candidate) leavesOut(q *ledger.Quorum) bool {
 	holders := slices.DeleteFunc(q.Of.Nodes(), func(node ledger.Key) bool {
 		answered := slices.ContainsFunc(q.Statements, func(s ledger.Statement) bool { return s.By.Node == node })
 		p := c.lastHeard(node)
-		return answered || p == nil || c.now >= p.aliveUntil+goneAfter || !c.addsTo(q, &p.Claim)
+		return answered || p == nil || c.view.gone(p) || !c.addsTo(q, &p.Claim)
 	})
 	b.holders = append(b.holders, holders...)
 	return len(holders) > 0
@@ -101,16 +158,26 @@ func (c *candidate) addsTo(q *ledger.Quorum, claim *Claim) bool {
 	})
 }
 
-// dropsCommits reports whether the charter rests on a doubtful quorum, though a seated member has said that it has
-// committed beyond the base. That claim never ends: if it is true, going on would lose acknowledged entries.
+// dropsCommits reports whether the charter rests on a doubtful quorum, though a node is said to hold more than its base.
 func (c *candidate) dropsCommits(charter *ledger.Charter) bool {
 	b := c.campaign
-	holders := c.membership().Keys(func(m *state.Member) bool {
-		p := c.lastHeard(m.Key())
-		return p != nil && p.Committed > charter.Base.Height && c.seated(m.Key())
-	})
 	doubtful := slices.DeleteFunc(charter.Quorums(), func(q ledger.Quorum) bool { return !b.doubtful(&q) })
-	if len(holders) == 0 || len(doubtful) == 0 {
+	if len(doubtful) == 0 {
+		return false
+	}
+	var holders, hearers []ledger.Key
+	for _, node := range c.view.claimants() {
+		switch p := c.view.peers[node]; {
+		case c.view.holdingOf(p).beyond(&charter.Base):
+			holders = append(holders, node)
+		case !c.view.gone(p) && p.Claim.Heard.beyond(&charter.Base):
+			hearers = append(hearers, node)
+		}
+	}
+	if len(holders) == 0 {
+		holders = hearers
+	}
+	if len(holders) == 0 {
 		return false
 	}
 	b.holders = append(b.holders, holders...)

@@ -67,3 +67,20 @@ func TestNoDoubtfulCharterLeavesOutWhatAMemberHasCommitted(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheRightToASeatLetsAStrangerHoldUpADoubtfulCharter(t *testing.T) {
+	l := ledgertest.New(1, 7, 0)
+	genuine := l.Enrol(ledger.RoleNode, "stranger").Enrolment
+	seatless := genuine
+	seatless.Seatable = false
+	seatless = seatless.Sign(l.Root)
+	forged := seatless
+	forged.Seatable = true
+	for enrolment, counts := range map[ledger.Enrolment]bool{genuine: true, seatless: false, forged: false} {
+		v := newVictim(t, l)
+		v.view.peers[enrolment.Key] = &peer{Heartbeat: &Heartbeat{NodeInfo: ledger.NodeInfo{Enrolment: enrolment}}}
+		if got := len(v.view.claimants()) > 0; got != counts {
+			t.Errorf("the word of %+v counts: %v", enrolment, got)
+		}
+	}
+}

@@ -59,6 +59,9 @@ type peer struct {
 	aliveUntil time.Duration
 	askAt      time.Duration // when askRival may next fetch from it
 	missed     ledger.Seat   // it was due this new seat, and did not answer the pre-vote in time
+
+	checked  ledger.Enrolment // the last that seatable has judged
+	seatable bool
 }
 
 func newView(e *env, r *rounds) *view {

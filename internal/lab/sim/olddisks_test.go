@@ -2,6 +2,7 @@ package sim
 
 import (
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,4 +111,79 @@ func TestKnownBugTwoOldDisksAndASilentTrueOneLoseEntries(t *testing.T) {
 	s.restart(followers...)
 	s.Append(timeout)
 	knownbug.Expect(t, s.Err(), "fork")
+}
+
+// The only true disk is that of a node which joined after the backups, so no other node knows it for a member.
+func TestATrueDiskThatJoinedAfterTheBackupsIsWaitedFor(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	s.Run(time.Second)
+	leader, followers := s.Leader(), s.followers()
+	old, leaver, behind := []*Machine{leader, followers[0]}, followers[1], followers[2:]
+	backups := []int{old[0].Backup(), old[1].Backup()}
+	s.writers[0].gateway = leader
+	heir := s.Replace(leaver)[0]
+	s.Isolate(behind...)
+	s.await("released", func() bool { return s.Released(leaver) })
+	leaver.Destroy()
+	s.append()
+	for i, m := range old {
+		m.Restore(backups[i])
+	}
+	s.Heal()
+	s.delay(heir, 12*time.Second, blocks)
+	s.restart(slices.Concat(old, behind, []*Machine{heir})...)
+	s.append()
+}
+
+// Three nodes hear the true disk. The candidate does not.
+func TestATrueDiskThatOnlyTheCandidateCannotHearIsWaitedFor(t *testing.T) {
+	for name, sawCommit := range map[string]bool{"a commit": true, "a vote": false} {
+		t.Run(name, func(t *testing.T) {
+			s := tell(t, Options{Acceptors: 5})
+			s.Run(time.Second)
+			leader, followers, all := s.Leader(), s.followers(), s.Members()
+			old, intact := []*Machine{leader, followers[0]}, followers[1]
+			backups := []int{old[0].Backup(), old[1].Backup()}
+			s.Isolate(followers[2:]...)
+			s.Intercept = func(_, to *Machine, m paxos.Message) bool {
+				_, proposal := m.(*paxos.Propose)
+				return to != intact || proposal || sawCommit
+			}
+			s.writers[0].gateway = leader
+			s.append()
+			s.Run(100 * time.Millisecond)
+			for i, m := range old {
+				m.Restore(backups[i])
+			}
+			s.Heal()
+			s.Cut(intact, leader)
+			until := s.Now() + 8*time.Second
+			s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
+				_, stands := m.(*paxos.PreVote)
+				return s.Now() >= until || (from == leader || !stands) && (from != intact || !blocks(m))
+			}
+			s.restart(all...)
+			s.append()
+		})
+	}
+}
+
+// The others pass the lie on, and it must not outlast a vouch.
+func TestAFalseClaimCostsAVouchAndNoMore(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	liar, honest := s.Leader(), s.followers()
+	s.Intercept = func(from, to *Machine, m paxos.Message) bool {
+		if h, is := m.(*paxos.Heartbeat); is && from == liar {
+			lie := *h
+			lie.Committed += 1000
+			s.after(time.Millisecond, func() { to.step(liar, &lie) })
+		}
+		return from != liar
+	}
+	s.restart(s.Members()...)
+	if s.Append(timeout) {
+		t.Fatal("the claim held nothing up")
+	}
+	s.every(200*time.Millisecond, func() { s.Vouch(honest...) })
+	s.append()
 }
