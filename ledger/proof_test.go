@@ -1,13 +1,13 @@
 package ledger_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/ledger"
 )
 
@@ -291,28 +291,15 @@ func TestProofRejectsEveryFlippedBit(t *testing.T) {
 		}
 		tried[c.proof.Offence] = true
 		t.Run(c.name, func(t *testing.T) {
+			slowtest.MarkUnless(t, c.proof.Fork == nil)
 			t.Parallel()
-			check := func(data []byte) error {
+			rejectsEveryFlippedBit(t, ledger.Marshal(c.proof), func(data []byte) error {
 				var p ledger.Proof
 				if err := ledger.Unmarshal(data, &p); err != nil {
 					return err
 				}
 				return lineage.CheckProof(&p)
-			}
-			// A fork's charters come last. They are long, and hashes name them, so each of their bytes has one bit flipped.
-			good := ledger.Marshal(c.proof)
-			charters := len(good)
-			if c.proof.Fork != nil {
-				charters = bytes.Index(good, ledger.Marshal(c.proof.Fork.Lineage[0]))
-			}
-			rejectsEveryFlippedBit(t, good[:charters], func(data []byte) error { return check(slices.Concat(data, good[charters:])) })
-			for at := charters; at < len(good); at++ {
-				bad := bytes.Clone(good)
-				bad[at] ^= 1 << (at % 8)
-				if check(bad) == nil {
-					t.Errorf("still valid with byte %d changed", at)
-				}
-			}
+			})
 			if c.proof.Offence == ledger.DoubleVote {
 				rejectsEveryFlippedBit(t, toJSON(t, ledger.Verdict{c.proof}), func(file []byte) error { return verifyProof(lineage, file) })
 			}

@@ -83,7 +83,6 @@ FLIPPED = [
     "proofs/wrong-vouch.json", "proofs/lost-state.json",
 ]
 CHARTER_STRIDE = 13  # charters are long, and each flip costs dozens of signature checks
-FORK_FROM = 2048  # in evidence, only a fork and its charters lie beyond this
 
 
 def read(name):
@@ -107,11 +106,8 @@ def damaged(value, name=None):
     elif isinstance(value, int):
         yield from (value ^ (1 << bit) for bit in range(64))
     elif name in ("pack", "commit", "lineage", "evidence", "payload"):
-        data = base64.b64decode(value)
-        charters_from = {"lineage": 0, "evidence": FORK_FROM}.get(name, len(data))
-        head, charters = data[:charters_from], data[charters_from:]
-        yield from (base64.b64encode(bad + charters).decode() for bad in flips(head))
-        yield from (base64.b64encode(head + bad).decode() for bad in flips(charters, CHARTER_STRIDE))
+        stride = CHARTER_STRIDE if name == "lineage" else 1
+        yield from (base64.b64encode(bad).decode() for bad in flips(base64.b64decode(value), stride))
     else:
         yield from (bad.decode("latin-1") for bad in flips(value.encode()))
 
