@@ -1,10 +1,12 @@
 package audit_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -111,5 +113,22 @@ func TestACommitThatLacksItsLineageLeavesTheAuditUndecided(t *testing.T) {
 		if r := a.Report(); r.Fork == nil || len(r.Unjudged) > 0 {
 			t.Errorf("%s: with all charters, the report is %+v", attack.Name, r)
 		}
+	}
+}
+
+// The recovery's base is committed, but the evidence has no certificate of that era on its side, and rule P4 needs one.
+func TestKnownBugAReceiptFromAfterARecoveryNamesNoOldDisk(t *testing.T) {
+	attack := attack("lost-bookings")
+	l := attack.Left
+	l.Open(l.ByRecovery(nil, l.Seat(0), l.Group(0, 1, 2), l.Group(0, 1, 2)))
+	a := auditor(l, attack.Receipts[1], l.Receipt(l.Append("in the new era").First))
+	var broken error
+	if r := a.Report(); r.Fork != nil && len(r.Verdict) == 0 {
+		broken = errors.New("the fork names no one")
+	}
+	knownbug.Expect(t, broken, "names no one")
+	a.AddReceipt(attack.Receipts[0])
+	if named := culprits(t, l, a.Report()); !slices.Equal(named, attack.Culprits) {
+		t.Errorf("with a receipt from before the recovery, named %q", named)
 	}
 }

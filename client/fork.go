@@ -138,11 +138,26 @@ func (c *Client) Report(ctx context.Context, proofs ledger.Verdict) error {
 	if err := c.verifier.lineage.CheckVerdict(proofs); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	report := new(api.ReportRequest)
+	// Any other proof holds a line of charters, and may be too long for a request. That must not shield a liar.
+	reports := []*api.ReportRequest{{}}
 	for _, p := range proofs {
-		report.Proofs = append(report.Proofs, ledger.Marshal(p))
+		if p.Offence.Lie() {
+			reports[0].Proofs = append(reports[0].Proofs, ledger.Marshal(p))
+		} else {
+			reports = append(reports, &api.ReportRequest{Proofs: [][]byte{ledger.Marshal(p)}})
+		}
 	}
-	return c.tell(ctx, report)
+	for i, report := range reports {
+		if len(report.Proofs) == 0 {
+			continue
+		}
+		if err := c.tell(ctx, report); err != nil && i > 0 {
+			return fmt.Errorf("the cluster has every proof of a lie, but not that of an old disk, which bars no key: %w", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // startFrom makes the highest commit in an earlier client's evidence this client's head.

@@ -13,6 +13,12 @@ one side of the fork. So a real fork elsewhere does not serve, and nor do answer
 
 **Cost.** A change of format. Such a proof is as large as two receipts, where it was 2 KB. A recovery leaves out one of over 256 KiB.
 
+**Found by an independent check.** A verdict with a long proof of lost state was too large to report, so a liar in the same verdict kept its key. The lies now go first, in a request of their own
+(`TestALongProofOfLostStateDoesNotShieldALiar` in `client`). The tests of flipped bits sampled a fork's charters, and flip them as before again.
+
+**Still open.** The fork needs a certificate of the dropped side from the fork's own era. If the log was recovered on that side, and the evidence has only a later receipt from it, old disks that were
+named before are not. Any receipt from before the recovery mends that. `TestKnownBugAReceiptFromAfterARecoveryNamesNoOldDisk` shows it. The cure is to let P4 take a base in the dropped line as the dropped block.
+
 ## What cannot be closed
 
 **A restored or rotted disk that helps to fork the log.** That now takes more false answers in one quorum than the margin, or a wrong vouch. Take a fork in which A was restored and B
