@@ -32,6 +32,7 @@ type report struct {
 	view
 	provedFork  bool
 	provedFresh bool
+	liveFork    bool // its proof holds in the era that has just committed a nonce, so that commit is on a branch
 }
 
 // reports are the answers to one call for the status.
@@ -54,8 +55,29 @@ func (c *Client) gatherStatus(ctx context.Context) (*api.StatusResponse, error) 
 			r.provedFresh = err == nil
 		}
 	}
+	rs.checkForks(ctx)
 	status, _ := rs.judge()
 	return status, nil
+}
+
+// checkForks tells a fork of which one branch goes on from one that a recovery has ended. A fresh head shows the present era.
+func (rs *reports) checkForks(ctx context.Context) {
+	c := rs.client
+	commits := func(r *report) bool {
+		if r.provedFresh || !r.value.GetFresh() {
+			return r.provedFresh
+		}
+		asking, cancel := context.WithTimeout(ctx, asideTimeout)
+		defer cancel()
+		_, err := c.verifier.end(asking, r.node.link(), true)
+		return err == nil
+	}
+	if !slices.ContainsFunc(rs.all, func(r *report) bool { return r.provedFork }) || !slices.ContainsFunc(rs.all, commits) {
+		return
+	}
+	for _, r := range rs.all {
+		r.liveFork = r.provedFork && c.askProofOfFork(ctx, r.node, c.verifier.lineage.Latest()) == nil
+	}
 }
 
 // gather asks until the answers settle the matter, or no better ones can be expected. It fails unless there is one.
@@ -188,7 +210,7 @@ func (rs *reports) merit(r *report) []uint64 {
 	s := r.value
 	boasts := s.GetFresh() != rs.fresh(r) || s.GetFork() != rs.forked(r)
 	backed := rs.fresh(r) && rs.backed(r)
-	return append([]uint64{score[rs.fresh(r)], score[rs.forked(r)], score[!boasts], score[backed]}, merit(s)...)
+	return append([]uint64{score[r.liveFork], score[rs.fresh(r)], score[rs.forked(r)], score[!boasts], score[backed]}, merit(s)...)
 }
 
 // judge returns the best report, less what is not borne out. It is settled if that is a leader's, and all of it stands.
@@ -222,10 +244,11 @@ func (rs *reports) judge() (_ *api.StatusResponse, settled bool) {
 	return s, settled
 }
 
-// canVote reports whether a node, by its own word, has neither halted nor restarted since it got its seats.
-func canVote(s *api.StatusResponse) bool {
+// canVote reports whether a node, by its own word, has neither halted nor restarted since it got its seats, and is not cut off from the leader.
+func canVote(s *api.StatusResponse, leader string) bool {
 	restarted := func(p *api.Peer) bool { return p.GetName() == s.GetNode() && p.GetAlive() && !p.GetCurrent() }
-	return !s.GetFork() && !slices.ContainsFunc(s.GetPeers(), restarted)
+	inTouch := s.GetFresh() || s.GetLeader() == leader
+	return inTouch && !s.GetFork() && !slices.ContainsFunc(s.GetPeers(), restarted)
 }
 
 // countAnswers has a status count on no seat whose node has not told this client that it can vote.
@@ -235,7 +258,7 @@ func (rs *reports) countAnswers(s *api.StatusResponse) {
 	for _, group := range [][]string{s.GetAcceptors(), s.GetMatchmakers()} {
 		spare := len(group) - (len(group)/2 + 1)
 		for _, name := range group {
-			if slices.ContainsFunc(rs.all, func(r *report) bool { return r.node.name() == name && canVote(r.value) }) {
+			if slices.ContainsFunc(rs.all, func(r *report) bool { return r.node.name() == name && canVote(r.value, s.GetLeader()) }) {
 				continue
 			}
 			spare--

@@ -54,6 +54,7 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 	for name, c := range map[string]struct {
 		say                  statuses
 		proof                bool // n3 has one
+		commits              bool // the nodes can commit a nonce
 		fresh, healthy, fork bool
 		tolerates, convicted int
 	}{
@@ -74,6 +75,9 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 				s.Peers = []*api.Peer{{Name: "n2", Alive: true}}
 			}), ledBy("n1", "n3", nil)}, fresh: true,
 		},
+		"the leader hides that a member is cut off from it": {
+			say: statuses{ledBy("n1", "n1", nil), ledBy("n1", "n2", noQuorum), ledBy("n1", "n3", nil)}, fresh: true,
+		},
 		"the leader leaves the failed node out of the groups": {
 			say: statuses{ledBy("n1", "n1", func(s *api.StatusResponse) {
 				s.Acceptors, s.Matchmakers = []string{"n1", "n3"}, []string{"n1", "n3"}
@@ -91,6 +95,9 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 		"one node proves a fork": {
 			say: statuses{nil, nil, ledBy("n3", "n3", forked)}, proof: true, fork: true, tolerates: -1,
 		},
+		"one node proves a fork, and a branch goes on": {
+			say: statuses{ledBy("n1", "n1", nil), ledBy("n1", "n2", nil), ledBy("n3", "n3", forked)}, proof: true, commits: true, fork: true, tolerates: -1,
+		},
 		"two hospitals have halted": {
 			say: statuses{ledBy("n1", "n1", forked), nil, ledBy("n3", "n3", forked)}, fork: true, tolerates: -1, convicted: 1,
 		},
@@ -102,7 +109,7 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 			f.do(func() {
 				for i, n := range f.nodes {
 					n.say(c.say[i])
-					n.stale = true
+					n.stale = !c.commits
 				}
 				if c.proof {
 					left, right := f.log.Fork(), f.log.Fork()

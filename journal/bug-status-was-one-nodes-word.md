@@ -9,6 +9,9 @@ accusing an honest node. It could do so under any name, and with codes for the o
 A fork takes a proof or two hospitals, and a conviction two hospitals. A leader counts only if another hospital's node names it, with the same groups.
 Two hospitals are not enough for "healthy", since followers repeat their leader's verdict. So every seated member must also say for itself that it can vote, and those answers bound the failures that are tolerated.
 
+An independent check found two more ways, and both are closed. A leader could hide a member that said it had no quorum and no leader.
+And while one branch of a fork went on committing, the status was that branch's, with no word of another node's proof. A proof in the era of a fresh commit now comes first.
+
 **The tests.** `TestNoOneNodesWordMakesTheStatus` and `TestAStatusHasItsNodesTrueNameAndNoCodesForTheTerminal`.
 
 **The cost.** A healthy status waits for the slowest seated member, for up to 5 s. From where a member's client port cannot be reached, the status is not healthy, and says why;
