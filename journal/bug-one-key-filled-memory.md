@@ -12,3 +12,6 @@
 **A failed attempt.** Keeping only the charters that a certified block rests on lost those in which an old fork's lines part, below an anchor. So an exhibit that brings a new anchor is kept whole; only the root key makes anchors.
 
 **What is left.** An answer may still have 256 MiB, whatever the call, and is held a few times over while it is read.
+
+**A fifth way, from an independent check.** A parent could name 31 made-up acceptors in each reply, and its child kept them all for good. Now a parent may bring in 248 keys
+that neither the log nor the roster bears out, and its lists of further ones are ignored (`TestAParentCannotFillTheAddressBookWithMadeUpAcceptors`).

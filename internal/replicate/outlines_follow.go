@@ -14,6 +14,9 @@ import (
 const (
 	idleTick = pollFor + maxPause    // so that an idle primary parent's answers leave the timer nothing to do
 	busyTick = 20 * time.Millisecond // while a parent is in doubt
+
+	// maxStrangers bounds the keys that one parent has named as acceptors, and that nothing has borne out since.
+	maxStrangers = 8 * ledger.MaxGroupSeats
 )
 
 // A spanFollower takes the log from parents. It belongs to one goroutine.
@@ -33,10 +36,11 @@ type spanFollower struct {
 	collecting chain.Collecting
 
 	latest    News
-	named     map[ledger.Key][]Contact // on a gateway-only node: the acceptors by each other node's word
-	admitted  bool                     // by the primary parent's word
-	primaryAt time.Duration            // when those came
-	touchedAt time.Duration            // when any parent last answered
+	named     map[ledger.Key][]Contact  // on a gateway-only node: the acceptors by each other node's word
+	strangers map[ledger.Key]ledger.Key // for each key that is only hearsay: the parent that first named it
+	admitted  bool                      // by the primary parent's word
+	primaryAt time.Duration             // when those came
+	touchedAt time.Duration             // when any parent last answered
 	reportAt  time.Duration
 }
 
@@ -53,6 +57,7 @@ func newSpanFollower(r *Relay) *spanFollower {
 	f.lastID = uint64(f.status.Seat.Incarnation) >> 1
 	f.parents = map[ledger.Key]*parent{}
 	f.named = map[ledger.Key][]Contact{}
+	f.strangers = map[ledger.Key]ledger.Key{}
 	return f
 }
 
@@ -141,12 +146,11 @@ func (f *spanFollower) onNews(p *parent, news *spanReply) {
 	if f.config.Confirmed != nil {
 		f.named[p.key] = news.Acceptors
 	}
-	if len(news.Acceptors) > 0 && !slices.Equal(news.Acceptors, f.latest.Acceptors) && news.Committed >= f.status.Committed.Height {
+	if len(news.Acceptors) > 0 && !slices.Equal(news.Acceptors, f.latest.Acceptors) && news.Committed >= f.status.Committed.Height && f.makeRoom(p, news.Acceptors) {
 		f.latest.Acceptors = news.Acceptors
 		f.planned = false
 		for _, contact := range news.Acceptors {
-			confirmed := slices.ContainsFunc(f.confirmed, func(c Contact) bool { return c.Key == contact.Key })
-			if f.status.Membership.Member(contact.Key) == nil && !confirmed {
+			if !f.knows(contact.Key) {
 				f.config.Learn(contact.Key, contact.PeerAddress)
 			}
 		}
@@ -163,6 +167,34 @@ func (f *spanFollower) onNews(p *parent, news *spanReply) {
 		f.admitted = news.Admitted
 		f.primaryAt = f.now
 	}
+}
+
+// knows reports whether a key is a node's by more than a parent's word.
+func (f *spanFollower) knows(key ledger.Key) bool {
+	return f.status.Membership.Member(key) != nil || slices.ContainsFunc(f.confirmed, func(c Contact) bool { return c.Key == key })
+}
+
+// makeRoom counts the strangers that a parent names against it, unless they are too many. The network never forgets a key.
+func (f *spanFollower) makeRoom(p *parent, named []Contact) bool {
+	brought := 0
+	for key, by := range f.strangers {
+		if f.knows(key) {
+			delete(f.strangers, key)
+		} else if by == p.key {
+			brought++
+		}
+	}
+	named = slices.DeleteFunc(slices.Clone(named), func(c Contact) bool {
+		_, counted := f.strangers[c.Key]
+		return counted || f.knows(c.Key)
+	})
+	if brought+len(named) > maxStrangers {
+		return false
+	}
+	for _, contact := range named {
+		f.strangers[contact.Key] = p.key
+	}
+	return true
 }
 
 // ask completes an ask, sends it, and returns its ID.

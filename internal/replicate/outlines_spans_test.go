@@ -26,3 +26,32 @@ func TestAPrimaryParentThatSendsWildHeightsIsLeft(t *testing.T) {
 		t.Error("it keeps the primary parent")
 	}
 }
+
+// The network keeps every key that it is told of for good.
+func TestAParentCannotFillTheAddressBookWithMadeUpAcceptors(t *testing.T) {
+	log := ledgertest.New(1, 3, 0)
+	book := map[ledger.Key]bool{}
+	f := newSpanFollower(NewRelay(RelayConfig{
+		Health: new(health), Lineage: log.Lineage, Learn: func(key ledger.Key, _ string) { book[key] = true },
+	}, &paxos.Status{Membership: log.State.Membership}))
+	liar := &parent{key: log.Seat(0).Node}
+	for i := range 250 {
+		news := new(spanReply)
+		for j := range ledger.MaxGroupSeats {
+			news.Acceptors = append(news.Acceptors, Contact{Key: ledger.Key{1, byte(i), byte(j)}, PeerAddress: "made.up:1"})
+		}
+		f.onNews(liar, news)
+		f.plan()
+		for _, key := range f.candidates {
+			book[key] = true
+		}
+	}
+	if len(book) > 300 {
+		t.Errorf("one parent has brought in %d keys", len(book))
+	}
+	newcomer := ledger.Key{2}
+	f.onNews(&parent{key: log.Seat(1).Node}, &spanReply{Acceptors: []Contact{{Key: newcomer, PeerAddress: "n4:1"}}})
+	if !book[newcomer] {
+		t.Error("another parent's word is no longer taken")
+	}
+}
