@@ -11,3 +11,8 @@ the key before `ShutOut`, `Evidence` and `/metrics`. The last two hold no patien
 **The tests.** `TestARevokedKeyIsRefusedEveryCall` and `TestAReleasedKeyGetsOnlyTheHeadTheLineageAndTheMembers` take the calls from the API's own description. `TestARevokedKeyHasNoSayAtAGatewayOnlyNode`.
 
 **The cost.** A gateway-only node that reaches no acceptor takes no order to shut a key out, and its metrics on the client port come 2 s late.
+
+**Found by an independent check.** A gateway-only node had keys judged by asking for the members, which a released key is given, so that key still got its evidence and metrics.
+A node's key is now judged by an empty `Trace` (`TestAReleasedKeyGetsNoEvidenceOrMetricsFromAGatewayOnlyNode`).
+And a stolen operator key's orders to shut out held for a day after its revocation, and could fill its hospital's quota of them. An order now ends with its operator's key
+(`TestAnOrderToShutOutEndsWithItsOperatorsKey`), except at a gateway-only node, which does not hear of that (`TestKnownBugAGatewayOnlyNodeKeepsARevokedOperatorsOrderToShutOut`).

@@ -188,7 +188,8 @@ func (n *node) stepUnseated(from ledger.Key, m *paxos.Blocks) {
 
 // isShutOut reports whether an operator's order holds against a node. None holds against one with a seat.
 func (n *node) isShutOut(key ledger.Key, hospital string) bool {
-	return n.shutOuts.Has(key, hospital, n.config.Credentials.Hospital) && n.isUnseated(key)
+	deposed := func(operator ledger.Key) bool { return n.Status().Membership.Deposed(operator) }
+	return n.shutOuts.Has(key, hospital, n.config.Credentials.Hospital, deposed) && n.isUnseated(key)
 }
 
 // holdBack charges an unseated node for a frame, and holds its connection while it is over its budget.

@@ -68,6 +68,10 @@ func (s *server) askUpstreamOfKey(ctx context.Context) error {
 	if !s.gatewayOnly {
 		return nil
 	}
+	if id := caller(ctx); id.Node && id.Key != s.credentials.Key { // it may be released, and would still be given the members
+		_, err := pass(ctx, s, upstreamTimeout, api.LogClient.Trace, &api.TraceRequest{})
+		return err
+	}
 	_, err := pass(ctx, s, upstreamTimeout, api.LogClient.Members, &api.MembersRequest{Brief: true})
 	return err
 }

@@ -128,6 +128,78 @@ func TestARevokedKeyHasNoSayAtAGatewayOnlyNode(t *testing.T) {
 	}
 }
 
+// The list of members is left to a released key, so it cannot be the call that such a key is judged by.
+func TestAReleasedKeyGetsNoEvidenceOrMetricsFromAGatewayOnlyNode(t *testing.T) {
+	f := start(t).front(func(c *server.Config) { c.Node = frozen{c.Node, c.Node.Status()} })
+	leaver := f.leader.Nodes[2]
+	id := enrol.Identity{Name: "n3", Hospital: "north", Node: true} // the one acceptor's hospital, so that its word is enough
+	c := (&node{T: t, url: f.address}).with(f.credentialsOf(leaver.Private, id), true)
+	if got := c.refusal("/metrics"); got != "" {
+		t.Fatalf("a member got %q", got)
+	}
+	f.lead(func(l *gatewaytest.Leader) {
+		l.Command(ledger.Replacing("n3=n4"))
+		l.Release(leaver.Enrolment.Key)
+	})
+	for _, path := range []string{"/metrics", api.LogEvidenceProcedure} {
+		// These are served while no acceptor answers in time, as on a busy machine.
+		for tries := 1; !strings.Contains(c.refusal(path), "has been released"); tries++ {
+			if tries == 30 {
+				t.Fatalf("a released key is served %s", path)
+			}
+		}
+	}
+}
+
+// shutOut has an operator shut a key out for an hour.
+func (c *caller) shutOut(key ledger.Key) error {
+	_, err := c.admin.ShutOut(c.Context(), &api.ShutOutRequest{Key: key[:], Seconds: 3600})
+	return err
+}
+
+func TestAnOrderToShutOutEndsWithItsOperatorsKey(t *testing.T) {
+	n := start(t)
+	of := func(id enrol.Identity) *caller {
+		id.Hospital = "north"
+		return n.with(enroltest.Credentials(t, n.authority, id), true)
+	}
+	thief := of(enrol.Identity{Name: "thief", Operator: true})
+	pharmacy := of(enrol.Identity{Name: "pharmacy", Reader: true})
+	kiosk := of(enrol.Identity{Name: "kiosk", Reader: true})
+	n.must(thief.shutOut(pharmacy.credentials.Key))
+	for i := range 255 { // all that a hospital may have
+		n.must(thief.shutOut(ledger.Key{1, byte(i)}))
+	}
+	if !strings.Contains(pharmacy.refusal(api.LogMembersProcedure), "shut") {
+		t.Fatal("the order was not obeyed")
+	}
+	n.revoke(thief.credentials.Key)
+	pharmacy.post("Log/Members", `{}`, 200)
+	n.must(of(enrol.Identity{Name: "operator", Operator: true}).shutOut(kiosk.credentials.Key))
+	if !strings.Contains(kiosk.refusal(api.LogMembersProcedure), "shut") {
+		t.Error("the next operator's order was not obeyed")
+	}
+}
+
+// Such a node asks an acceptor about a key only when that key calls.
+func TestKnownBugAGatewayOnlyNodeKeepsARevokedOperatorsOrderToShutOut(t *testing.T) {
+	f := start(t).front(func(c *server.Config) { c.Node = frozen{c.Node, c.Node.Status()} })
+	thief, key := f.client("north")
+	pharmacy := (&node{T: t, url: f.address}).with(enroltest.Credentials(t, f.authority, enrol.Identity{Name: "pharmacy", Hospital: "north", Reader: true}), true)
+	for tries := 1; ; tries++ { // the acceptor may be slow to answer for the key
+		if err := thief.shutOut(pharmacy.credentials.Key); err == nil || tries == 30 {
+			f.must(err)
+			break
+		}
+	}
+	f.revoke(key)
+	var err error
+	if strings.Contains(pharmacy.refusal(api.LogMembersProcedure), "shut") {
+		err = errors.New("a revoked operator's order still holds")
+	}
+	knownbug.Expect(t, err, "order still holds")
+}
+
 // They hold no patient data, and its operators need them most at such a time.
 func TestKnownBugACutOffGatewayOnlyNodeGivesARevokedKeyItsMetrics(t *testing.T) {
 	f := start(t).front(func(c *server.Config) {

@@ -140,11 +140,15 @@ func (g guardedPacks) Send(res *api.PackStreamResponse) error {
 
 // isShutOut spares operators, who must be able to revoke, and the nodes that the log needs.
 func (s *server) isShutOut(id enrol.Identity) bool {
-	if id.Operator || !s.shutOuts.Has(id.Key, id.Hospital, s.credentials.Hospital) {
+	if id.Operator || !s.shutOuts.Has(id.Key, id.Hospital, s.credentials.Hospital, s.deposed) {
 		return false
 	}
 	m := s.node.Status().Membership.Member(id.Key)
 	return m == nil || !m.Seated()
+}
+
+func (s *server) deposed(operator ledger.Key) bool {
+	return s.node.Status().Membership.Deposed(operator)
 }
 
 // ShutOut needs no leader and no quorum.
@@ -160,7 +164,7 @@ func (s *server) ShutOut(ctx context.Context, req *api.ShutOutRequest) (*api.Shu
 	}
 	operator := caller(ctx)
 	lasts := time.Duration(req.Seconds) * time.Second
-	if err := s.shutOuts.Order(key, operator.Hospital, lasts); err != nil {
+	if err := s.shutOuts.Order(key, operator.Key, operator.Hospital, lasts, s.deposed); err != nil {
 		return nil, wire(invalid("%w", err))
 	}
 	own := operator.Hospital == s.credentials.Hospital

@@ -18,11 +18,11 @@ const (
 )
 
 // ShutOuts holds operators' orders to one node to refuse keys. They need no quorum, and are not kept on disk. A node
-// obeys its own hospital about any key, and another hospital about that hospital's keys.
+// obeys its own hospital about any key, and another hospital about that hospital's keys. An order ends when its operator's key is deposed.
 // It is safe for concurrent use. The zero value is empty.
 type ShutOuts struct {
 	mu     sync.Mutex
-	orders atomic.Pointer[map[order]time.Time] // when each ends; replaced whole, since every frame and call looks
+	orders atomic.Pointer[map[order]term] // replaced whole, since every frame and call looks
 }
 
 type order struct {
@@ -30,17 +30,27 @@ type order struct {
 	by  string // the operator's hospital
 }
 
+// A term says how long an order holds.
+type term struct {
+	until    time.Time
+	operator ledger.Key
+}
+
+func (t term) holds(deposed func(ledger.Key) bool) bool {
+	return time.Now().Before(t.until) && !deposed(t.operator)
+}
+
 // Order replaces a hospital's order about a key. No time at all lifts it.
-func (s *ShutOuts) Order(key ledger.Key, by string, lasts time.Duration) error {
+func (s *ShutOuts) Order(key, operator ledger.Key, by string, lasts time.Duration, deposed func(ledger.Key) bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	orders := map[order]time.Time{}
+	orders := map[order]term{}
 	theirs := 0
 	if old := s.orders.Load(); old != nil {
 		orders = maps.Clone(*old)
 	}
-	for o, until := range orders {
-		if o == (order{key, by}) || time.Now().After(until) {
+	for o, t := range orders {
+		if o == (order{key, by}) || !t.holds(deposed) {
 			delete(orders, o)
 		} else if o.by == by {
 			theirs++
@@ -49,18 +59,17 @@ func (s *ShutOuts) Order(key ledger.Key, by string, lasts time.Duration) error {
 	if theirs == maxOrders {
 		return fmt.Errorf("%s has shut out %d keys here already: revoke some", by, maxOrders)
 	} else if lasts > 0 {
-		orders[order{key, by}] = time.Now().Add(min(lasts, MaxShutOut))
+		orders[order{key, by}] = term{time.Now().Add(min(lasts, MaxShutOut)), operator}
 	}
 	s.orders.Store(&orders)
 	return nil
 }
 
 // Has reports whether a key of one hospital is shut out at a node of the host hospital.
-func (s *ShutOuts) Has(key ledger.Key, hospital, host string) bool {
+func (s *ShutOuts) Has(key ledger.Key, hospital, host string, deposed func(ledger.Key) bool) bool {
 	orders := s.orders.Load()
 	if orders == nil || len(*orders) == 0 {
 		return false
 	}
-	now := time.Now()
-	return now.Before((*orders)[order{key, host}]) || now.Before((*orders)[order{key, hospital}])
+	return (*orders)[order{key, host}].holds(deposed) || (*orders)[order{key, hospital}].holds(deposed)
 }
