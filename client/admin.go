@@ -9,9 +9,9 @@ import (
 )
 
 // These calls need an operator's credentials, with their enrolment. Each signs a command, hands it to
-// every acceptor, and believes an outcome once two nodes report it. A command that the log refuses
-// ends in ErrInvalid. Once the cluster has a change it finishes it, whatever becomes of the
-// call. Repeating the call is safe, and watches the change again.
+// every acceptor, and believes an outcome once two nodes report it, whatever node the options name.
+// A command that the log refuses ends in ErrInvalid. Once the cluster has a change it finishes it, whatever
+// becomes of the call. Repeating the call is safe, and watches the change again.
 
 // A Swap gives every role of the node named Old to the one named New.
 type Swap struct{ Old, New string }
@@ -101,7 +101,9 @@ func (c *Client) maySign() error {
 }
 
 // governs picks the nodes that operators' calls go to: the acceptors and the matchmakers. There may be thousands of others.
-func (c *Client) governs(n *node) bool {
+func (c *Client) governs(n *node) bool { return c.options.Node != "" || hasSeat(n) }
+
+func hasSeat(n *node) bool {
 	m := n.view.Load()
-	return c.options.Node != "" || hasRole(m) || m.GetVoting()
+	return hasRole(m) || m.GetVoting()
 }

@@ -22,6 +22,7 @@ import (
 // Options adjusts a client. The zero value suits most.
 type Options struct {
 	// Node, if set, names the only node to use. If it is another hospital's, the client signs its own packs.
+	// An operator's signed commands still go to every acceptor.
 	Node string
 	// Timeout is how long a call, or the appends in flight, go on without
 	// progress before they fail with a retryable error. Zero means for ever.

@@ -147,10 +147,14 @@ func anyNode(*node) bool { return true }
 func (d *directory) following(n *node) bool { return d.rank(n) <= rankServing }
 
 // best lists the nodes that the client may use and that suit, best first.
-func (d *directory) best(suits filter) []*node {
+func (d *directory) best(suits filter) []*node { return d.bestNamed(d.client.options.Node, suits) }
+
+// bestOfAll is like best, but is not held to the node that the caller has named.
+func (d *directory) bestOfAll(suits filter) []*node { return d.bestNamed("", suits) }
+
+func (d *directory) bestNamed(only string, suits filter) []*node {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	only := d.client.options.Node
 	scores := map[*node][3]int64{}
 	for _, n := range d.all() {
 		if only != "" && n.name() != only || n.view.Load().GetBarred() || !suits(n) {

@@ -19,7 +19,8 @@ const (
 	heightGrace = 100 * time.Millisecond // to wait for more heights once a majority has given one
 )
 
-// A submission is one operator's command, on its way through every acceptor.
+// A submission is one operator's command, on its way through every acceptor. It is never left to a named node alone,
+// which could call it done, keep it, and hand it in when it liked.
 type submission struct {
 	client    *Client
 	newcomers []string
@@ -40,7 +41,7 @@ type submission struct {
 
 // needed returns how many nodes must agree. One of them may lie, unless the cluster is too small to tell.
 func (s *submission) needed() int {
-	if s.client.options.Node != "" || len(s.client.nodes.best(s.client.governs)) < 2 {
+	if len(s.client.nodes.bestOfAll(hasSeat)) < 2 {
 		return 1
 	}
 	return 2
@@ -66,7 +67,7 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 		go s.watchCopies(ctx)
 	}
 	// The newcomers report too, since they may be the only nodes left to.
-	suits := func(n *node) bool { return c.governs(n) || slices.Contains(s.newcomers, n.name()) }
+	suits := func(n *node) bool { return hasSeat(n) || slices.Contains(s.newcomers, n.name()) }
 	err = fanOut(ctx, c, suits, func(ctx context.Context, n *node, tell func(*api.SubmitResponse)) error {
 		return c.submitTo(ctx, n, req, tell)
 	}, func(a answer[*api.SubmitResponse]) (bool, error) {
@@ -96,7 +97,7 @@ func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 	asking, enough := context.WithCancel(ctx)
 	defer enough()
 	heights := map[string]uint64{}
-	err := fanOut(asking, c, c.governs, func(ctx context.Context, n *node, tell func(uint64)) error {
+	err := fanOut(asking, c, hasSeat, func(ctx context.Context, n *node, tell func(uint64)) error {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		res, err := n.link().admin.Actions(ctx, &api.ActionsRequest{OnlyHeight: true})
@@ -109,11 +110,11 @@ func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 			return false, s.fail(a.node, a.err)
 		}
 		heights[a.node.name()] = a.value
-		voting := len(c.nodes.best(func(n *node) bool { return n.view.Load().GetVoting() }))
+		voting := len(c.nodes.bestOfAll(func(n *node) bool { return n.view.Load().GetVoting() }))
 		if len(heights) >= max(s.needed(), voting/2+1) {
 			time.AfterFunc(heightGrace, enough)
 		}
-		return len(heights) >= len(c.nodes.best(c.governs)), nil
+		return len(heights) >= len(c.nodes.bestOfAll(hasSeat)), nil
 	})
 	if ctx.Err() != nil {
 		return 0, ended(ctx, noting(errors.New("too few acceptors answered"), s.trouble))
@@ -211,7 +212,7 @@ func fanOut[T any](
 		}
 	}
 	for {
-		for _, n := range c.nodes.best(func(n *node) bool { return !called[n] && suits(n) }) {
+		for _, n := range c.nodes.bestOfAll(func(n *node) bool { return !called[n] && suits(n) }) {
 			called[n] = true
 			go func() {
 				for {

@@ -95,13 +95,6 @@ func replacing(first, second []client.Swap) func(*Fork, context.Context) error {
 	}
 }
 
-func (r *Reader) replace(ctx context.Context, swaps ...client.Swap) (err error) {
-	if len(swaps) > 0 {
-		_, err = r.Replace(ctx, swaps, nil)
-	}
-	return err
-}
-
 // loseState needs no liar's process: that is why its verdict cannot tell a lie from an old disk.
 func (f *Fork) loseState(ctx context.Context) error {
 	first, second := f.Sides[0], f.Sides[1]

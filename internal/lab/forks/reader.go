@@ -21,6 +21,7 @@ type Reader struct {
 	Node    string
 	Receipt *ledger.Receipt // of its last append, with its lineage
 
+	fork     *Fork
 	writer   *client.Writer
 	evidence *os.File
 }
@@ -31,7 +32,7 @@ func (f *Fork) newReader(ctx context.Context, node string) (*Reader, error) {
 		return nil, err
 	}
 	profile.KeptDir += "-at-" + node // the two readers are strangers to each other
-	r := &Reader{Node: node}
+	r := &Reader{Node: node, fork: f}
 	if r.evidence, err = os.CreateTemp(filepath.Dir(f.GenesisPath()), "reader-"); err != nil {
 		return nil, err
 	}

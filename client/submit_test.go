@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/ledger"
+)
+
+func (fakeAdmin) Actions(context.Context, *api.ActionsRequest) (*api.ActionsResponse, error) {
+	return new(api.ActionsResponse), nil
+}
+
+func (a fakeAdmin) Submit(_ context.Context, _ *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
+	var stage api.Stage
+	a.node.do(func() { stage, a.node.commanded = a.node.stage, true })
+	return stream.Send(&api.SubmitResponse{Stage: stage, Seconded: true})
+}
+
+// The named node says that a revocation is done, and keeps it from the log.
+func TestANamedNodeCannotCallACommandDoneAndKeepIt(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	operator := enroltest.Credentials(t, f.authority, enrol.Identity{Name: "ops", Hospital: "hospital-n1", Operator: true})
+	f.profile.Certificate, f.profile.Key, f.profile.Enrolment = operator.Certificate, operator.PrivateKey, operator.Enrolment
+	liar, honest := f.nodes[0], f.nodes[1:]
+	f.do(func() {
+		liar.stage, honest[0].stage, honest[1].stage = api.Stage_STAGE_DONE, api.Stage_STAGE_SUBMITTED, api.Stage_STAGE_SUBMITTED
+	})
+	c := f.dial(client.Options{Node: "n1"})
+
+	ctx, giveUp := context.WithCancel(deadline(t))
+	defer giveUp()
+	go func() {
+		defer giveUp()
+		_ = f.await(ctx, func() bool { return liar.commanded && honest[0].commanded && honest[1].commanded })
+		f.mu.Unlock()
+	}()
+	_, err := c.Revoke(ctx, ledger.Key{1})
+	wantError(t, err, client.ErrOutcomeUnknown, true, true)
+	f.do(func() {
+		if !honest[0].commanded || !honest[1].commanded {
+			t.Error("the command was left to the named node")
+		}
+		honest[0].stage = api.Stage_STAGE_DONE
+	})
+	if seconded, err := c.Revoke(deadline(t), ledger.Key{1}); !seconded || err != nil {
+		t.Errorf("on the word of two nodes, seconded is %v: %v", seconded, err)
+	}
+}

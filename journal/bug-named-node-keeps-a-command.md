@@ -1,0 +1,15 @@
+# With `--node`, one node could call an operator's command done, and keep it
+
+**How it showed.** The threat model admitted it. A node that reports a revocation as done, and hands it to no one, made `Revoke` succeed. It could then use the signed request at any time in the next 65,536 blocks.
+
+**The cause.** A client that was tied to a node gave commands to that node alone, and took its word.
+
+**The fix.** A signed command goes to every acceptor and needs the word of two, whatever node is named.
+
+**The test.** `TestANamedNodeCannotCallACommandDoneAndKeepIt`.
+
+**The cost.** An operator must reach two acceptors or matchmakers. One that reaches only a replica can no longer change the members through it, and signs nothing.
+The fork attacks gave each side its own replacement through a tied client. They now call that node's API themselves.
+
+**What is left.** A request has no date, so it outlives its operator's certificate: `TestKnownBugARequestOutlivesItsOperatorsCertificate`.
+A date in the request would not be enough, since the key signs that itself. The enrolment needs one, which changes the signed formats.
