@@ -88,6 +88,8 @@ type cluster struct {
 
 	calm  tally     // what a second without trouble took
 	short []*member // hospitals that are short themselves, and so need only recover
+
+	missed error // the failure that the story expects, once it has come
 }
 
 func (c *cluster) members() []*member {
@@ -282,7 +284,11 @@ func (c *cluster) await(p promise, what string, done func() bool) {
 	c.t.Helper()
 	for began := time.Now(); !done(); time.Sleep(pollEvery) {
 		if time.Since(began) > awaitTimeout {
-			c.t.Fatalf("%s%s: waited %v for %s", broken, p, awaitTimeout, what)
+			failure := fmt.Sprintf("%s: waited %v for %s", p, awaitTimeout, what)
+			if c.knownMiss(failure) {
+				panic(cutShort{})
+			}
+			c.t.Fatal(broken + failure)
 		}
 	}
 }

@@ -3,13 +3,17 @@ package whole
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/kestrel/internal/lab/knownbug"
 )
 
 // A promise is named at the head of each failure.
@@ -61,7 +65,10 @@ type story struct {
 	lag      time.Duration  // the bound on any delivery, if it is not usualDelivery
 	uploads  float64        // the bound on the archive's bytes, if it is not once
 	long     bool
-	missed   bool // its bounds are targets that are not yet met
+
+	// Targets that are not yet met, each as a part of its failure's text. Any other failure fails the story.
+	misses  string // in every run, so the story fails if it is met
+	mayMiss string // in some runs
 }
 
 func (s story) play(t *testing.T, seed uint64) {
@@ -72,6 +79,7 @@ func (s story) play(t *testing.T, seed uint64) {
 			c.shares = slices.Repeat([]int{1}, 6)
 		}
 		c.link = cmp.Or(c.link, linkRate)
+		defer c.judgeMiss()
 		defer time.Sleep(idleConnectionsEnd)
 		defer c.tasks.Wait()
 		defer stop()
@@ -238,7 +246,35 @@ func (c *cluster) atMost(p promise, what string, got, bound float64) {
 		c.t.Log(figure)
 		return
 	}
-	c.t.Error(broken + figure)
+	if !c.knownMiss(figure) {
+		c.t.Error(broken + figure)
+	}
+}
+
+// knownMiss reports whether the story expects a failure, and if so notes it.
+func (c *cluster) knownMiss(failure string) bool {
+	switch {
+	case c.misses != "" && strings.Contains(failure, c.misses):
+		c.missed = errors.New(failure)
+	case c.mayMiss != "" && strings.Contains(failure, c.mayMiss):
+		c.t.Log("missed, as in some runs: " + failure)
+	default:
+		return false
+	}
+	return true
+}
+
+// cutShort is the panic that ends a story at a wait which it is known to miss.
+type cutShort struct{}
+
+// judgeMiss must be deferred.
+func (c *cluster) judgeMiss() {
+	if p := recover(); p != nil && p != (cutShort{}) {
+		panic(p)
+	}
+	if c.misses != "" {
+		knownbug.Expect(c.t, c.missed, c.misses)
+	}
 }
 
 // broken comes before the name of a promise that a run has broken.

@@ -46,7 +46,7 @@ func loseQuorum(c *cluster) {
 		}
 	}
 	c.offerBacklog(writers)
-	best := c.drainRate()
+	best := c.drainRate("the backlog of a sound log")
 	time.Sleep(settleFor)
 
 	leader, followers := c.roles()
@@ -59,7 +59,7 @@ func loseQuorum(c *cluster) {
 	stuck := c.counts().committed
 	c.await(progress, "the log to go on", func() bool { return c.counts().committed > stuck })
 	c.within(recovery, "the wait for a receipt, once there is a quorum", time.Since(began), silentWait)
-	c.atMost(recovery, "the best rate over that of the drain", best/c.drainRate(), slower)
+	c.atMost(recovery, "the best rate over that of the drain", best/c.drainRate("the backlog of the outage"), slower)
 }
 
 // offerBacklog has each writer send three entries.
@@ -85,10 +85,10 @@ func (c *cluster) offerBacklog(writers map[*hospital][]*client.Writer) {
 }
 
 // drainRate waits until there is no backlog, and returns the entries a second that were committed meanwhile.
-func (c *cluster) drainRate() float64 {
+func (c *cluster) drainRate(backlog string) float64 {
 	began := time.Now()
 	before := c.counts()
-	c.await(progress, "the backlog to drain", func() bool {
+	c.await(progress, backlog+" to drain", func() bool {
 		n := c.counts()
 		return (n.offered-n.committed)*entryBytes < calmBacklogBytes
 	})

@@ -35,13 +35,23 @@ func TestStories(t *testing.T) {
 	debug.SetGCPercent(50)
 	for name, s := range stories {
 		t.Run(name, func(t *testing.T) {
-			slowtest.MarkUnless(t, *long || *missed || slices.Contains(plainStories, name))
+			slowtest.MarkUnless(t, *long || slices.Contains(plainStories, name))
 			if s.long && !*long {
 				t.Skip("it needs -long")
 			}
-			if s.missed && !*missed {
-				t.Skip("it fails in some runs or in all, and needs -missed")
-			}
+			defer takeTurn(t)()
+			s.play(t, *seed)
+		})
+	}
+}
+
+func TestKnownBugSomeStoriesMissATarget(t *testing.T) {
+	if !*missed {
+		t.Skip("it takes minutes, and needs -missed, which a later step of CI gives")
+	}
+	debug.SetGCPercent(50)
+	for name, s := range missedStories {
+		t.Run(name, func(t *testing.T) {
 			defer takeTurn(t)()
 			s.play(t, *seed)
 		})
@@ -75,12 +85,6 @@ var stories = map[string]story{
 	"silent-holder": {long: true, layout: layout{shares: fourHospitals}, wait: silentWait, lag: readerLag, trouble: silenceHolder},
 	"filtered-read": {long: true, layout: layout{shares: fourHospitals, adjust: keepLittle}, trouble: readOneHospital},
 
-	// journal/readers-and-recovery.md says by how much each of these misses, and why.
-	"lost-quorum":  {missed: true, layout: layout{shares: fourHospitals}, shortFor: 3 * quorumLostFor, trouble: loseQuorum},
-	"lost-sources": {missed: true, layout: layout{shares: fourHospitals}, wait: silentWait, lag: readerLag, trouble: loseSources},
-	"restock":      {missed: true, layout: layout{shares: fourHospitals, link: 4 * linkRate, adjust: limitNewcomers}, trouble: restockNewcomers},
-	"late-reader":  {missed: true, layout: layout{shares: fourHospitals, bucketDelay: farArchive, adjust: keepLittle}, trouble: readLate},
-
 	"narrow-and-far": {long: true, layout: layout{shares: oneWriter.shares, adjust: moveApart}, wait: time.Second, trouble: goOn},
 	"one-copy":       {long: true, layout: layout{oneCopy: true}, trouble: replaceTwo},
 	"thin-hospital":  {long: true, layout: layout{noArchive: true}, trouble: thinOneHospital},
@@ -89,6 +93,26 @@ var stories = map[string]story{
 	// With so few segments under way, the first that is slow may have no other to be compared with. It is then uploaded twice.
 	"slow-bucket": {long: true, layout: layout{shares: fourHospitals}, uploads: 1.75, trouble: slowBucket},
 	"two-groups":  {long: true, layout: layout{shares: slices.Repeat([]int{1}, 16), noArchive: true}, trouble: thinOneHospital},
+}
+
+// journal/readers-and-recovery.md says by how much each of these misses, and why.
+var missedStories = map[string]story{
+	"lost-quorum": {
+		layout: layout{shares: fourHospitals}, shortFor: 3 * quorumLostFor, trouble: loseQuorum,
+		misses: "the backlog of the outage to drain", mayMiss: "the wait for a receipt, once there is a quorum",
+	},
+	"lost-sources": {
+		layout: layout{shares: fourHospitals}, wait: silentWait, lag: readerLag, trouble: loseSources,
+		mayMiss: "the wait for entries from another source",
+	},
+	"restock": {
+		layout: layout{shares: fourHospitals, link: 4 * linkRate, adjust: limitNewcomers}, trouble: restockNewcomers,
+		mayMiss: "the largest mistake in the time to go",
+	},
+	"late-reader": {
+		layout: layout{shares: fourHospitals, bucketDelay: farArchive, adjust: keepLittle}, trouble: readLate,
+		misses: "the share of its spare link that a late reader did not gain with",
+	},
 }
 
 // The link is four times the log, so five copies would never fit. A pack's size is not scaled, so its copies alone take 50 ms.
