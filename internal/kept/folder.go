@@ -25,8 +25,8 @@ import (
 // any number may share. Now and then it writes a new bundle with only what must still be kept, and removes the
 // old one. A new process takes over the bundles that no one holds, so they do not pile up.
 //
-// A client appends each commit before it acts on it, so a kill loses none. A node waits for no write, so a kill can lose
-// the commits of the last writeEvery. A power cut can lose those of the last few seconds. Lost commits are lost evidence, and never a wrong answer.
+// A client or a node appends each commit before it acts on it, so a kill loses none.
+// A power cut can lose those of the last few seconds. Lost commits are lost evidence, and never a wrong answer.
 
 // NodeFolder is the name of a node's folder, inside its data folder.
 const NodeFolder = "kept"

@@ -58,7 +58,7 @@ func (s *server) proveKept(ctx context.Context, from api.LogClient, commits ...*
 	return s.earlier.Prove(ctx, s.lineage, kept.Prover{LogClient: from, Judge: judge}, blocks...)
 }
 
-// keep judges another node's commit, and holds it if it may be acted on. It waits for no write unless it finds a conflict.
+// keep judges another node's commit, and holds it if it may be acted on. It writes the commit, and waits for no sync unless it finds a conflict.
 func (s *server) keep(commit *ledger.Commit) error {
 	if s.halted() {
 		return errForked
@@ -83,6 +83,7 @@ func (s *server) keep(commit *ledger.Commit) error {
 		s.raiseAlarm(conflict[:]...)
 		return errNotInLog
 	}
+	defer s.keptFolder.Append()
 	return s.kept.Add(s.lineage, new(*commit)) // a copy, so as not to keep whatever the commit is a part of
 }
 

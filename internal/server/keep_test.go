@@ -38,6 +38,7 @@ func (r restored) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResp
 func TestANodePassesOnNoBlockOfTheBranchThatARecoveryAbandoned(t *testing.T) {
 	l, abandoned := ledgertest.RecoveredFork(true)
 	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s.keptFolder = kept.Open(s.kept, "", s.lineage.ID())
 	from := restored{log: l}
 	if s.keepFrom(t.Context(), from, abandoned.Commit(3, 3)) == nil {
 		t.Fatal("it passes on the abandoned block")
