@@ -49,3 +49,24 @@ func TestANodePassesOnNoBlockOfTheBranchThatARecoveryAbandoned(t *testing.T) {
 		}
 	}
 }
+
+// The folder's own loop does not run, as if the node were killed before its next turn.
+func TestAKillLosesNoCommitThatANodeHasPassedOn(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Append("order")
+	dir, last := t.TempDir(), l.Head().Height
+	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s.keptFolder = kept.Open(s.kept, dir, l.ID)
+	defer s.keptFolder.Close()
+	if err := s.keep(l.Commit(last, last)); err != nil {
+		t.Fatal(err)
+	}
+	found := kept.New()
+	kept.Open(found, dir, l.ID)
+	for _, r := range found.All() {
+		if r.Commit != nil && r.Commit.Certificate.Tip.Height == last {
+			return
+		}
+	}
+	t.Error("a commit may be passed on before it is in the node's folder")
+}
