@@ -4,8 +4,8 @@
 
 Real processes ran on one 32-core virtual machine that was shared with other work, at load averages of 35 to 95. So their times err high. They are single runs unless a range is given.
 `swap` and `scale` are commands of `kestrel-lab`. "Site" stands for `--payload random --replicas 8 --archive s3`, with `--excuse-reader` wherever there is a `--link`.
-A story is told on [the virtual clock](scarce-machines.md) by `go test ./internal/lab/sim/whole -v -long -missed -run TestStories/NAME`.
-The four stories that need `-missed` fail in some runs or in all. They keep the bounds of their first drafts.
+A story is told on [the virtual clock](scarce-machines.md) by `go test ./internal/lab/sim/whole -v -long -run TestStories/NAME`.
+Four stories miss a target in some runs or in all, and are told by `-missed -run TestKnownBugSomeStoriesMissATarget/NAME`. Any other miss fails them. They keep the bounds of their first drafts.
 
 | Target | Command | Figure | |
 |---|---|---|---|
