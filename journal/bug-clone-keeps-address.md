@@ -5,8 +5,9 @@
 **Cause.** Of two node infos the later wins, and a node signed its own only at its start.
 
 **Fix.** A node that finds a later node info than its own in the log signs again, at most once in 10 s. If that was signed since its own start, it reports a second process for a minute.
-The leader wakes an idle spare to that end, and a replica's relay sends the new one. A gateway-only node has no log to look in: restart it.
+The leader wakes an idle spare to that end, and a replica's relay sends the new one.
+An independent check showed that a gateway-only node, which has no log to look in, never did. It now signs again every 10 s, which adds nothing to the log unless a clone has run. It cannot report the clone.
 
-**Test.** `TestANodeTakesItsAddressBackFromAClone`, in `internal/lab/sim`.
+**Tests.** `TestANodeTakesItsAddressBackFromAClone` and `TestAGatewayOnlyNodeTakesItsAddressBackFromAClone`, in `internal/lab/sim`.
 
 **Cost.** While both processes run, each adds a record to the log every 10 s.

@@ -39,6 +39,11 @@ func supersedes(logged, other *state.NodeInfo) bool {
 func (e *env) keepNodeInfo() {
 	self := e.membership().Member(e.seat.Node)
 	switch {
+	case e.NodeInfo.GatewayOnly:
+		// It has no log to look in, so it signs again and again. The log takes no node info that says the same as the last.
+		if e.clock() >= e.NodeInfo.Serial+uint64(resignEvery.Milliseconds()) { // not by e.now, which hardly moves in a core that rests
+			e.signNodeInfo()
+		}
 	case self == nil:
 	case self.Same(e.NodeInfo):
 		e.claim.logged = true

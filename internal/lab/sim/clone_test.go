@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 )
 
 func TestANodeTakesItsAddressBackFromAClone(t *testing.T) {
@@ -33,5 +34,33 @@ func TestANodeTakesItsAddressBackFromAClone(t *testing.T) {
 				t.Errorf("the clone is not reported: %q", said)
 			}
 		})
+	}
+}
+
+// A gateway-only node has no log in which to see the clone's address. Its relay shows the leader what the core last signed.
+func TestAGatewayOnlyNodeTakesItsAddressBackFromAClone(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	original := s.enrol()
+	original.nodeInfo.GatewayOnly = true
+	s.auditor.AddEnrolment(original.nodeInfo.Enrolment)
+	original.Start()
+	logs := func(nodeInfo state.NodeInfo) bool {
+		leader := s.Leader()
+		leader.act(func() { _ = leader.core.Admit(nodeInfo) }) // it is asked again
+		return s.membership.Has(nodeInfo)
+	}
+	s.await("it is admitted", func() bool { return logs(original.Status().NodeInfo) })
+
+	cloned := original.nodeInfo
+	cloned.PeerAddress = "elsewhere"
+	cloned.Serial = uint64(original.clock().UnixMilli())
+	cloned = cloned.Sign(s.lineage.ID(), original.key)
+	s.await("the log has the clone's address", func() bool { return logs(cloned) })
+	s.await("the log has the true address", func() bool { return logs(original.Status().NodeInfo) })
+
+	height := len(s.log)
+	s.Await(2*timeout, func() bool { return !logs(original.Status().NodeInfo) })
+	if len(s.log) > height {
+		t.Errorf("it has added %d blocks to an idle log", len(s.log)-height)
 	}
 }
