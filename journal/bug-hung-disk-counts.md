@@ -13,3 +13,6 @@ problem that is not routine, hands over the lead, and is failed in the eyes of s
 `TestAStoreSaysHowLongItsSyncHasTaken` in `internal/store/blockstore`.
 
 **Cost.** A disk that takes over 5 s for one sync costs its node the lead. For the first 5 s of a hang the status says that the node is late, and still counts it.
+
+**An independent check** found another seat that counted and could not vote: one that is heard, and hears nothing. The status was healthy, with no problem and a failure in hand.
+A member that has answered no heartbeat of the leader for 5 s is now not counted, and is named (`TestASeatThatHearsNothingDoesNotCount`). This changes only the status.

@@ -127,6 +127,9 @@ func (v *view) hear(from ledger.Key, m *Heartbeat) bool {
 		}
 		p := cmp.Or(v.peers[from], new(peer))
 		v.peers[from] = p
+		if m.Reply || m.Leader == v.seat.Node || !v.leads() || v.now >= p.aliveUntil+deafAfter || p.Heartbeat == nil || p.Incarnation != m.Incarnation {
+			p.hearsAt = v.now
+		}
 		p.heardAt = v.now
 		p.aliveUntil = v.now + lasts
 		p.Heartbeat = m

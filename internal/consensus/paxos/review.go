@@ -52,7 +52,7 @@ func (rv *reviewer) review() {
 	}) {
 		if p := rv.view.peer(node); p != nil {
 			r.peers[node] = PeerStatus{Alive: true, Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding, Problems: p.Problems,
-				OutOfStep: rv.view.peerSkew(node) != inStep, Unfit: p.Unfit}
+				OutOfStep: rv.view.peerSkew(node) != inStep, Unfit: p.Unfit || rv.view.deaf(node)}
 		} else if p := rv.view.peers[node]; p != nil && (rv.view.leads() || !rv.view.leaderAlive() && rv.seated(node)) {
 			// Under a leader the others do not speak to each other, so their silence says nothing.
 			r.peers[node] = PeerStatus{Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding}
@@ -121,6 +121,9 @@ func (rv *reviewer) reviewMembers(r *report) {
 			r.say("%s is not answering", m.Name())
 		case p.Unfit && rv.view.peerSkew(m.Key()) == inStep && rv.view.skew == inStep: // reviewClocks has words for the others
 			r.say("%s cannot be counted on: its disk is far behind or has hung, or it is stopping", m.Name())
+			r.markStuck(m.Key())
+		case rv.view.deaf(m.Key()):
+			r.say("%s cannot be counted on: it is heard, but does not hear the leader", m.Name())
 			r.markStuck(m.Key())
 		case membership.HasArchive() && !p.NodeInfo.HasArchive:
 			r.say("%s has no address for the log's archive", m.Name())

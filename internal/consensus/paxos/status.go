@@ -51,7 +51,7 @@ type PeerStatus struct {
 	Holding   Holding
 	Problems  []string // its own
 	OutOfStep bool     // its clock is over a day from this node's, so it cannot be counted on
-	Unfit     bool     // it says that its disk lags or hangs, that its clock is wrong or that it is stopping
+	Unfit     bool     // it says that its disk lags or hangs, that its clock is wrong or that it is stopping; or it does not hear the leader
 	Stuck     bool     // the leader has seen it make no headway with catching up or copying history, or its disk has failed it
 }
 

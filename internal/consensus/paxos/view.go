@@ -10,7 +10,10 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-const maxPeers = 4096
+const (
+	maxPeers  = 4096
+	deafAfter = 5 * time.Second
+)
 
 // A view is the failure detector: what a node believes about who is alive, who leads and who
 // campaigns. Any of it may be wrong, which costs time and nothing else. It sends the node's heartbeats.
@@ -56,6 +59,7 @@ type view struct {
 type peer struct {
 	*Heartbeat
 	heardAt    time.Duration
+	hearsAt    time.Duration // when it last showed that it hears this leader, or had no chance to
 	aliveUntil time.Duration
 	askAt      time.Duration // when askRival may next fetch from it
 	missed     ledger.Seat   // it was due this new seat, and did not answer the pre-vote in time
@@ -95,6 +99,12 @@ func (v *view) peer(node ledger.Key) *Heartbeat {
 }
 
 func (v *view) alive(node ledger.Key) bool { return v.peer(node) != nil }
+
+// deaf reports whether this leader hears a node that has not heard it for seconds.
+func (v *view) deaf(node ledger.Key) bool {
+	p := v.peers[node]
+	return v.leads() && p != nil && p.heardAt > p.hearsAt+deafAfter
+}
 
 // leaderAlive reports whether a leader has been heard lately.
 func (v *view) leaderAlive() bool { return v.leads() || v.now < v.leaderUntil }
