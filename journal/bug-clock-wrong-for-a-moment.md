@@ -14,3 +14,10 @@ And a node takes a block that is no later than a parent which it holds.
 **Cost.** None in speed. If most clocks are wrong together, the log takes their time, as it did before whenever such a block was certified.
 
 **Not chosen.** Counting on from the clock that the pre-vote approved: the core's own clock stands still in pauses, so over a long term the log's time would fall behind.
+
+**An independent check** found that the last clock of a dead acceptor counted for ever. If that had been wrong too, the leader's wrong moment stopped the log as before.
+A leader now goes by the live acceptors, if they are a majority and none of those is behind the log's time (`TestTheWrongClockOfADeadAcceptorBacksNoLeaders`).
+So on a log that has been idle for over a day, a slow clock that the majority needs can date a block early, where it would have refused it.
+
+**Still open.** Most clocks are wrong together, only a minority gets the block that they date, and another acceptor restarts. The log then waits for a vouch for that one's disk
+(`TestKnownBugMostClocksWrongForAMomentAndARestartStopTheLog`). To take such a block as a round's base would let one corrupt leader fix the log's time in the future.

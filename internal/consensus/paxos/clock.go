@@ -42,13 +42,24 @@ func (e *env) checkClock(h *ledger.Header) error {
 // that. It is then theirs. A refused block would stay the leader's tip, which later rounds must build on, after its clock is right again.
 func (v *view) blockTime() uint64 {
 	own := v.clock()
-	var clocks []uint64
+	var all, live []uint64
 	for _, seat := range v.led.Acceptors {
-		if p := v.peers[seat.Node]; seat.Node == v.seat.Node {
-			clocks = append(clocks, own)
-		} else if p != nil {
-			clocks = append(clocks, max(p.Clock, p.Clock+uint64((v.now-p.heardAt).Milliseconds()))) //nolint:gosec // not negative
+		p := v.peers[seat.Node]
+		switch {
+		case seat.Node == v.seat.Node:
+			all, live = append(all, own), append(live, own)
+		case p != nil:
+			clock := max(p.Clock, p.Clock+uint64((v.now-p.heardAt).Milliseconds())) //nolint:gosec // not negative
+			all = append(all, clock)
+			if v.now < p.aliveUntil && skewOf(clock, v.chain.Committed().Time) != slow {
+				live = append(live, clock)
+			}
 		}
+	}
+	// The live acceptors must take the block, whatever a dead one's clock said. But one that is behind the log's time is the wrong one.
+	clocks := live
+	if len(live) < v.led.Acceptors.Majority() {
+		clocks = all
 	}
 	if len(clocks) == 0 {
 		return own

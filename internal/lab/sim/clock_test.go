@@ -92,6 +92,20 @@ func TestALeadersClockThatIsWrongForAMomentStopsNothing(t *testing.T) {
 	}
 }
 
+func TestTheWrongClockOfADeadAcceptorBacksNoLeaders(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	leader, dead := s.Leader(), s.followers()[0]
+	dead.skew = year
+	s.Run(time.Second)
+	dead.PowerOff()
+	s.Run(time.Second)
+	leader.skew = year
+	s.writers[0].gateway = leader
+	s.Append(500 * time.Millisecond)
+	leader.skew = 0
+	s.append()
+}
+
 // They share a time server. Every node then holds a block of that time, which has no certificate.
 func TestClocksThatAreAllWrongForAMomentStopNothing(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})

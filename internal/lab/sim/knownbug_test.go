@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
@@ -27,4 +28,30 @@ func TestKnownBugADeadNewcomerHoldsUpAnotherReplacement(t *testing.T) {
 	s.append()
 	s.Insist(ledger.Cancelling(first.Name))
 	s.await("it ends once the first is cancelled", func() bool { return s.Released(second) })
+}
+
+// The leader dates a block by two wrong clocks, and it alone holds that block. The others may not take it, since one leader
+// could then fix the log's time in the future. Nor can they go on without it, since one of them has restarted.
+func TestKnownBugMostClocksWrongForAMomentAndARestartStopTheLog(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	leader, restarted := s.Leader(), s.followers()[0]
+	s.wrongClocks = true
+	leader.skew, restarted.skew = year, year
+	s.Run(time.Second)
+	restarted.PowerOff()
+	s.writers[0].gateway = leader
+	s.Append(100 * time.Millisecond)
+	leader.skew, restarted.skew = 0, 0
+	restarted.Start()
+
+	var broken error
+	if !s.Append(timeout) {
+		broken = errors.New("no append is taken, with every node up and every clock right")
+	}
+	knownbug.Expect(t, broken, "no append is taken")
+
+	s.await("a vouch ends it", func() bool {
+		s.Vouch(restarted)
+		return s.writers[0].acked == s.writers[0].sent
+	})
 }

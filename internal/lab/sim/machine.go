@@ -158,7 +158,7 @@ func (m *Machine) NoteEnded(other *Machine) { m.act(func() { m.core.NoteEnded(ot
 func (m *Machine) step(from *Machine, message paxos.Message) {
 	m.act(func() {
 		err := m.core.Step(from.Key(), message)
-		excused := errors.Is(err, paxos.ErrClock) && (from.skew-m.skew).Abs() > 24*time.Hour
+		excused := errors.Is(err, paxos.ErrClock) && (m.w.wrongClocks || (from.skew-m.skew).Abs() > 24*time.Hour)
 		if err != nil && !excused {
 			m.w.fail("%s refused a message of honest %s: %v", m.Name, from.Name, err)
 		}

@@ -87,6 +87,8 @@ type World struct {
 	payload  string        // of every entry
 	ghost    *ledger.Block // a block that a liar has had certified, and has dropped
 
+	wrongClocks bool // a block may have been dated by clocks that have since been set right, so honest nodes may refuse it
+
 	weather weather
 	cut     map[[2]*Machine]bool
 	slow    map[[2]*Machine]time.Duration // what a link adds to each message
