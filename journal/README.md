@@ -106,12 +106,105 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [removing-a-liar.md](removing-a-liar.md): seven ways in which a liar kept its seat, nodes with wrong clocks, and blocks that are certified and dropped.
 - [changed-tests.md](changed-tests.md): an independent check of the fault tests that were changed, and which had become weaker.
 - [changed-tests-3.md](changed-tests-3.md): a check of tests that were changed after they failed; why receipts seemed to lack copies, and three checks made stricter.
+- [changed-tests-4.md](changed-tests-4.md): which fault tests have their first limits again, and which are still looser.
+- [promise-check-1.md](promise-check-1.md): the 62 promises, checked from outside, and what broke.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
 - [review-of-ghost-blocks.md](review-of-ghost-blocks.md): seven ways in which a node or a tool acted on what was not in the log.
 - [the-last-single-words.md](the-last-single-words.md): the answers that still rested on one node, a ghost at the archive's end, and staging an attack once.
 - [a-strangers-reading.md](a-strangers-reading.md): what stopped an independent reader of the documents and the code.
+
+## Bugs
+
+One page for each bug: how it showed, its cause, its fix and what that cost, and its test. [The README](../README.md#known-issues) lists those that are open.
+
+- ["Discarded: read from there on" skipped entries that could be read](bug-discarded-named-too-late-a-position.md)
+- [A JSON follower passed over the first entries of a new era](bug-json-follower-skips-era.md)
+- [A Python follower skipped the first orders of a new era](bug-python-follower-skipped-new-era.md)
+- [A clone that ran for five seconds kept its original's address in the log](bug-clone-keeps-address.md)
+- [A disk that could not be read for a moment lost its log](bug-unreadable-taken-for-lost.md)
+- [A gap in the archive passed for the end of the log](bug-archive-gap-passed-for-the-end.md)
+- [A hung disk counted as a seat](bug-hung-disk-counts.md)
+- [A key with no seat stopped the log with forged yields](bug-forged-yields-stop-the-log.md)
+- [A leader's clock that was wrong for half a second stopped the log for good](bug-clock-wrong-for-a-moment.md)
+- [A machine that was swapped back in never caught up](bug-swapped-back-in.md)
+- [A new receipt overwrote the only record of a lost order](bug-receipt-overwritten.md)
+- [A node on a thin link chased snapshots for ever](bug-chasing-snapshots.md)
+- [A node that was killed lost the commits that it had just passed on](bug-killed-node-loses-commits.md)
+- [A node that was restored from a backup was named with no fork](bug-restored-node-named.md)
+- [A node with no archive said that archived entries were discarded](bug-node-without-archive.md)
+- [A power loss at the HL7 bridge repeated a second's messages](bug-hl7-power-loss-repeats.md)
+- [A read that was behind could hang for good](bug-read-hangs-behind.md)
+- [A reader's evidence could be lost to a kill, or be too long for any node to take](bug-evidence-lost-or-refused.md)
+- [A released key read new orders, and a revoked operator was obeyed by a gateway-only node](bug-released-key-reads-orders.md)
+- [A released node answered fresh lookups with nothing](bug-released-node-empties-lookups.md)
+- [A replica indexed a block that was not in the log](bug-dropped-block-indexed.md)
+- [A resend from far back was never answered](bug-resend-never-answered.md)
+- [A resend was answered from an abandoned era](bug-resend-answered-from-old-era.md)
+- [A revoked acceptor kept a gateway-only node, and any node's key could pass for an acceptor](bug-stolen-key-keeps-a-gateway.md)
+- [A second recovery ignored the first](bug-second-recovery.md)
+- [A short or stale lookup passed for a whole one](bug-lookup-taken-on-trust.md)
+- [A slow node with the only true disk was passed over, and the log forked](bug-slow-true-disk.md)
+- [A vouch could be saved up, and spent on a disk that was restored later](bug-saved-up-vouch.md)
+- [Acceptors dropped copies that they had not read back from the archive](bug-dropped-without-reading-back.md)
+- [After a recovered fork, the archive gave the abandoned branch](bug-archive-gave-abandoned-branch.md)
+- [After a recovery, a liar could halt an erased founder for good](bug-erased-founder-stayed-halted.md)
+- [After a recovery, clients took the abandoned branch for the log, or were told too little](bug-abandoned-branch-replayed.md)
+- [After a restore, the HL7 bridge told its operator to skip its backlog](bug-cursor-after-restore.md)
+- [After an anchor, a new client could not read the log](bug-anchor-stops-reads.md)
+- [An HL7 cancellation overtook its order](bug-cancellation-overtakes.md)
+- [An HL7 message waits for the archive (open)](bug-hl7-waits-for-archive.md)
+- [An abandoned request for charters raced with the next](bug-charters-race.md)
+- [An acknowledged cancellation vanished, and no one was named](bug-receipt-passed-on-and-forgotten.md)
+- [An anchor stopped trims, self-healing and replacement](bug-anchor-stops-the-leader.md)
+- [An archive segment that ended in a dropped block passed its check](bug-segment-ends-in-dropped-block.md)
+- [An empty mark made a conditional append a plain one](bug-empty-mark.md)
+- [An entry landed behind another than the one that its writer sent](bug-writer-spliced.md)
+- [An erased matchmaker idled until a client called it](bug-matchmaker-idles.md)
+- [An expired node went on receiving orders, and counted in the status](bug-expired-node-kept-its-connections.md)
+- [An unchecked segment was uploaded over and over, until its folder could not be listed](bug-archive-uploaded-over-and-over.md)
+- [Any node could tell a leaderless member that it was released](bug-rumour-of-release.md)
+- [Four admitted faults of consensus, reproduced and still open](bug-open-in-consensus.md)
+- [History was copied without certificates, so reads could not pass it](bug-history-without-certificates.md)
+- [Nodes with slow clocks looked healthy, and won elections](bug-slow-clocks-win-elections.md)
+- [One acceptor's word ended a read or a writer](bug-one-acceptor-ends-a-call.md)
+- [One archive object that could not be fetched hid the true one](bug-withheld-object-hides-true-one.md)
+- [One key could fill a node's or a client's memory, in four ways](bug-one-key-filled-memory.md)
+- [One lost object made all the later archive unreadable without a cluster](bug-archive-unreadable-after-a-loss.md)
+- [One node's heartbeats filled another's memory](bug-heartbeats-fill-address-book.md)
+- [One padded block stopped archiving, replacement and reads for good](bug-padded-block.md)
+- [One quick node kept `kestrel vouch` from hearing the candidate](bug-quick-node-defeats-vouch.md)
+- [One restarted node with a bad link blocked every replacement](bug-reseating-without-end.md)
+- [One source could keep an audit from ending](bug-audit-never-ended.md)
+- [Replacements left the archive as the only copy](bug-archive-as-only-copy.md)
+- [Rot in a block that the next start needed was never mended](bug-rot-after-the-checkpoint.md)
+- [Rot in a node's kept commits was never mended](bug-rot-in-kept-commits.md)
+- [Strangers could keep senders out of the HL7 bridge, or write through it](bug-bridge-strangers.md)
+- [Tests that failed only now and then](bug-unsteady-tests.md)
+- [The HL7 bridge cut an order short, and made listeners drop others](bug-hl7-orders-dropped.md)
+- [The HL7 bridge judged conditions on too little, and looked up too much](bug-hl7-conditions.md)
+- [The HL7 bridge misread a line feed, a misspelt condition and a full message type](bug-hl7-text.md)
+- [The Python client never used a new node at a revoked one's address](bug-python-address-reused.md)
+- [The index of keys hung or panicked its node, and could find entries twice](bug-index-took-its-node-down.md)
+- [The last resort went by the addresses of enrolment day](bug-recovery-used-old-addresses.md)
+- [The only way past one unmendable gap wrote off every block below it](bug-one-gap-wrote-off-all-below.md)
+- [The root key could begin an era](bug-root-key-began-an-era.md)
+- [The status advised shutting out an honest node](bug-honest-node-called-noisy.md)
+- [The status said "healthy" beside an archive's lost blocks](bug-healthy-beside-lost-blocks.md)
+- [The status was the quickest node's word](bug-status-was-one-nodes-word.md)
+- [Three limits of the last resort that are still open](bug-last-resort-still-open.md)
+- [Two cut links at the leader stopped 98% of appends](bug-two-cut-links.md)
+- [Two replicas waited for each other for good](bug-replicas-wait-for-each-other.md)
+- [Two stuck candidates took turns for ever](bug-candidates-take-turns.md)
+- [Two valid receipts differed, and the audit said "No fork"](bug-audit-skipped-a-receipt.md)
+- [What two readers kept of a fork gave "No fork"](bug-kept-commits-name-no-one.md)
+- [With `--node`, one node could call an operator's command done, and keep it](bug-named-node-keeps-a-command.md)
+- [With millions of writers, no node could join again](bug-snapshot-outgrows-frame.md)
+- [`Writer.Resume` reported success for a refused order](bug-resume-reports-success.md)
+- [`node recover`, repeated after its disk had filled, left entries behind](bug-repeated-recover-left-entries-behind.md)
+- [`revoke --node` skipped its guard, and ended the log](bug-revoke-without-its-guard.md)
+- [`verify --era` said that a receipt of the abandoned branch stands](bug-verify-passed-abandoned-receipt.md)
 
 ## Superseded
 
