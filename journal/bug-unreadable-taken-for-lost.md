@@ -28,3 +28,6 @@ The same goes for a survivor in a recovery, and for the export of evidence. The 
   that has not rotted. A folder whose end cannot be verified fails the command (`TestRotAtTheEndOfASurvivorDoesNotMakeItPassForEmpty`).
 - One failed read of a file of certificates, in a scrub, gave up that page's evidence for good. It now comes back at the next scrub or start (`TestEvidenceWhoseCertificatesCouldNotBeScrubbedComesBack`).
 - A saved proof that had rotted passed for none, so the liars were not revoked (`TestASavedProofThatHasRottedDoesNotPassForNone`).
+
+A second check found that a node which is halted before it knows whom to blame saves a file with no proof in it. That hid a later folder's proof, and an earlier one's rot,
+so the liars were not revoked. Such a file is now passed over (`TestANodeThatBlamesNoOneHidesNoOtherNodesProof`).

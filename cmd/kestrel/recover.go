@@ -79,10 +79,10 @@ func findVerdict(path string, folders []string) (_ ledger.Verdict, unreadable er
 	for _, folder := range folders {
 		saved := filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile)
 		verdict, err := readVerdict(saved)
-		if err == nil {
+		if err == nil && len(verdict) > 0 { // a node may be halted before it knows whom to blame
 			return verdict, nil
 		}
-		if !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			unreadable = cli.Usagef("the proof in %s cannot be read (%v): give another with --proof, or move it away to go on without", saved, err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
@@ -152,5 +153,28 @@ func TestASavedProofThatHasRottedDoesNotPassForNone(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile), make([]byte, 512), 0o600))
 	if _, err := findVerdict("", []string{folder}); err == nil {
 		t.Error("it goes on with no proof")
+	}
+}
+
+// A node that a fork has halted saves a file with no proof in it, until it learns whom to blame.
+func TestANodeThatBlamesNoOneHidesNoOtherNodesProof(t *testing.T) {
+	saved := func(content any) string {
+		folder := t.TempDir()
+		check(t, os.Mkdir(filepath.Join(folder, forkdetector.Folder), 0o700))
+		saveJSON(t, filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile), content)
+		return folder
+	}
+	l, _ := ledgertest.RecoveredFork(true)
+	proof := new(ledger.Proof)
+	check(t, ledger.Unmarshal(l.Lineage.Recovery(1).Proof, proof))
+	none := saved(ledger.Verdict{})
+	if verdict, err := findVerdict("", []string{none}); len(verdict) > 0 || err != nil {
+		t.Errorf("alone: %v, %v", verdict, err)
+	}
+	if verdict, err := findVerdict("", []string{none, saved(ledger.Verdict{proof})}); len(verdict) != 1 || err != nil {
+		t.Errorf("before a folder with a proof: %v, %v", verdict, err)
+	}
+	if _, err := findVerdict("", []string{saved("rot"), none}); err == nil {
+		t.Error("after a folder whose proof has rotted, it goes on with none")
 	}
 }
