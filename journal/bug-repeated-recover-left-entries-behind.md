@@ -15,3 +15,7 @@ Every folder that was set aside is used as history. A mark or a folder that cann
 
 **An independent check** found that the mark was written after the seat. If that failed, or the machine stopped, the node had a seat and no mark, and a new disk got the seat again.
 The mark now comes first. A second file, in the data folder, shows that the seat has yet to be written, so that a repeat still gives it (`TestNoSeatIsGivenWithoutItsMark`).
+
+A second check found that this file gave the seat again from any copy of the folder that was made after a failed attempt. It now counts only until an attempt has
+finished, which a further mark beside the key records (`TestACopyFromAFailedAttemptGivesNoSeatAgain`). A copy can still give the seat again if the attempt that gave it
+stopped just before that mark, and the node was then started without the repeat that the command asks for.

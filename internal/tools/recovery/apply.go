@@ -32,7 +32,8 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 		return Outcome{}, fmt.Errorf("the recovery is damaged, or of another log: %w", err)
 	}
 	dir = filepath.Clean(dir)
-	m := marks{filepath.Join(keyDir, fmt.Sprintf("era-%d.begun", p.Era())), filepath.Join(dir, fmt.Sprintf("era-%d.unused", p.Era()))}
+	mark := func(in, kind string) string { return filepath.Join(in, fmt.Sprintf("era-%d.%s", p.Era(), kind)) }
+	m := marks{tried: mark(keyDir, "tried"), begun: mark(keyDir, "begun"), unused: mark(dir, "unused")}
 	_, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
 	free, err := m.seatIsFree()
 	if err != nil {
@@ -45,13 +46,16 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	return outcome, err
 }
 
-// The marks say whether a node may have had its seat. Begun is written before the seat is, so that no failure leaves a seat
+// The marks say whether a node may have had its seat. Tried is written before the seat is, so that no failure leaves a seat
 // without it. Unused is on the disk that is to hold the seat, until it does, so that a failure in between does not cost the seat.
-type marks struct{ begun, unused string }
+// Begun comes last, and outweighs unused, which a copy of the folder may still have.
+type marks struct{ tried, begun, unused string }
 
 func (m marks) seatIsFree() (bool, error) {
-	begun, err := exists(m.begun)
-	if !begun {
+	if begun, err := exists(m.begun); begun || err != nil {
+		return false, err
+	}
+	if tried, err := exists(m.tried); !tried {
 		return err == nil, err
 	}
 	return exists(m.unused)
@@ -61,7 +65,7 @@ func (m marks) begin() error {
 	if err := touch(m.unused); err != nil {
 		return err
 	}
-	return touch(m.begun)
+	return touch(m.tried)
 }
 
 func (m marks) finish() error {

@@ -260,3 +260,27 @@ func TestAFolderThatWasGivenUpGivesNothingOfItsOwnBranch(t *testing.T) {
 		t.Errorf("the base is %v, and the branches share only 7 blocks", draft.Base().Tip())
 	}
 }
+
+// An attempt fails, as on a full disk. The folder is copied to another disk, where the node takes its seat. Later it goes back to the first.
+func TestACopyFromAFailedAttemptGivesNoSeatAgain(t *testing.T) {
+	faulty := useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
+	for writes := int64(0); ; writes++ {
+		keys := t.TempDir()
+		first, second := filepath.Join(keys, "first"), filepath.Join(keys, "second")
+		faulty.writesLeft.Store(writes)
+		_, err := plan.Apply(l.Genesis, l.Seat(0).Node, first, keys)
+		if !faulty.mend() {
+			return
+		} else if err == nil {
+			continue
+		}
+		check(t, os.CopyFS(second, os.DirFS(first)))
+		_, err = plan.Apply(l.Genesis, l.Seat(0).Node, second, keys)
+		check(t, err)
+		if outcome, err := plan.Apply(l.Genesis, l.Seat(0).Node, first, keys); err != nil || outcome.Seated {
+			t.Fatalf("after a failure at write %d, the first disk gives %+v, %v", writes, outcome, err)
+		}
+	}
+}
