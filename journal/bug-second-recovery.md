@@ -32,6 +32,8 @@ It is refused if a survivor shows otherwise, and it needs a new root if the root
 - Rot in a record could change a revocation unnoticed (`TestRotInAnErasRecordLosesNoRevocation`).
 
 It also added `TestTheOldRootKeyStaysIfItCannotBeRenamed`.
+A second check found that rot in the record's hashes made a stale disk pass for another branch, with the advice to add `--unused`.
+They now have a digest (`TestRotInAnErasRecordMakesNoStaleDiskPassForAnotherBranch`).
 
 **Still open.** If all that is left is a folder that missed an era and goes beyond its base, the command refuses, though it could go on from that base
 (`TestKnownBugASurvivorThatMissedAnEraIsNotEnoughAlone`). `kestrel node recover` on that folder's node mends it, if the era's plan still exists.

@@ -2,6 +2,7 @@ package setup
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,6 +34,16 @@ func (r *signedEra) Code(c *ledger.Codec) {
 	r.Recovery.Code(c)
 	r.base.Code(c)
 	ledger.List(c, &r.ancestors)
+	digest := sha256.New() // no signature covers them
+	for _, hash := range r.ancestors {
+		digest.Write(hash[:])
+	}
+	want := ledger.Hash(digest.Sum(nil))
+	got := want
+	got.Code(c)
+	if got != want {
+		c.Reject("its hashes have changed")
+	}
 }
 
 func (r *signedEra) check(lineage *ledger.Lineage) error {

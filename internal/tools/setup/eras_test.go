@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -134,4 +135,19 @@ func TestKnownBugASurvivorThatMissedAnEraIsNotEnoughAlone(t *testing.T) {
 		t.Fatalf("it goes on from %v, and not from the base of era 1", restored.Base.Tip())
 	}
 	knownbug.Expect(t, err, "that era 1 gave up from position 2")
+}
+
+// The recovery key signs none of those hashes.
+func TestRotInAnErasRecordMakesNoStaleDiskPassForAnotherBranch(t *testing.T) {
+	w := newWorld(t)
+	kept, stale, _ := forkedLog()
+	w.must(w.recordEra(w.recovered(kept, 1)))
+	path := filepath.Join(w.dir, erasDir, "era-1")
+	record, err := os.ReadFile(path)
+	w.must(err)
+	hash := stale.Block(stale.Head().Height).Hash()
+	record[bytes.LastIndex(record, hash[:])] ^= 1
+	w.must(os.WriteFile(path, record, 0o600))
+	_, err = w.dryRun(stale)
+	w.refuses(err, "is damaged")
 }
