@@ -239,6 +239,10 @@ func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 				}
 			}
 		}
+		kept, _ := careful.packs.Whole().Around(100)
+		lowest := min(first, max(careful.Holding().From, kept.Low))
+		wantGone(discarding, lowest)
+		wantGone(spare, lowest)
 		careful.stop()
 		wantGone(discarding, first)
 		wantGone(spare, first) // it serves what its peer has
@@ -246,6 +250,9 @@ func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 		_, err := spare.Read(c.Context(), 2, 1) // alone, it may lack the evidence to locate a position
 		if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(100).First {
 			c.Errorf("with no peer, got %v", err)
+		}
+		if _, err := spare.Locate(c.Context(), 0); !errors.Is(err, errNoPeer) {
+			c.Errorf("with no peer and no evidence, got %v", err)
 		}
 	})
 }
