@@ -15,4 +15,7 @@
 One case was the product's: the archive's nodes waited out an idle liar one after another, which took 8.35 s against a limit of 8. The fixed rota replaced that code.
 With the first lie placed at ten different instants, it now takes 6.3 to 6.6 s.
 
+**Starved, and left as it is.** `TestNodesJoinALogWhoseStateIsLargerThanAFrame` once ran out of its two minutes under the race detector, while other work kept 32 cores at a load of 120 to 180.
+It had spent them making its 3.3 million writers, before any node was serving. At a load of 85 the whole test took 49 s.
+
 **Cost.** None. No limit, workload or seed changed.
