@@ -26,4 +26,4 @@ The cure is a checkpoint that the acceptors can ask for, which changes the conse
 
 **An independent check** found that a withheld charter hid an era that had no object of its own, so that a reader could take blocks which the era gave up. That is now an error: `TestAWithheldCharterDoesNotHideAnEra`.
 It also found that a segment whose evidence alone is lost cannot be read, though its outlines and bodies hold all that it takes to verify it.
-That is open: `TestKnownBugEntriesWhoseEvidenceIsLostCannotBeRead`. The cure is a tool that makes the evidence again from the outlines.
+That is [fixed](bug-lost-evidence-hid-sound-entries.md).

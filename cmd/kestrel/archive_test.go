@@ -64,9 +64,13 @@ func TestAnArchiveIsReadWithNoClusterAndNeverPastDamage(t *testing.T) {
 	sound, err := os.ReadFile(last)
 	check(t, err)
 	check(t, os.WriteFile(last, make([]byte, len(sound)), 0o600))
+	run("read", "--raw").exits(cli.ExitDone).prints("a\nb\nc\nd\ne\nf\n")
+	outlines := objects("outlines", "006")[0]
+	check(t, os.Rename(outlines, dir+"/outlines"))
 	run("read", "--raw").exits(cli.ExitFailed, "damaged").prints("a\nb\nc\nd\ne\n")
+	check(t, os.Rename(dir+"/outlines", outlines))
 	check(t, os.Remove(last))
-	run("read", "--raw").exits(cli.ExitFailed, "the evidence of blocks 5 to 6 is damaged or missing").prints("a\nb\nc\nd\ne\n")
+	run("read", "--raw").exits(cli.ExitDone).prints("a\nb\nc\nd\ne\nf\n")
 	check(t, os.WriteFile(last, sound, 0o600))
 
 	check(t, os.Remove(objects("bodies", "004")[0]))

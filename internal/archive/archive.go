@@ -10,6 +10,7 @@
 //	segment.go   a run of blocks, as three objects
 //	charters.go  the lineage, kept apart from the segments
 //	reader.go    finding and verifying the segment for a height
+//	salvage.go   reading a segment whose evidence is lost
 //	end.go       telling damage from the end, and where the archive goes on after a loss
 //	read.go      pages of blocks, with all their packs or only some
 //	cache.go     segments in memory, and reading ahead
@@ -191,6 +192,8 @@ type Name struct {
 	Era   uint64 // of the last block
 	Bytes uint64
 	Hash  ledger.Hash
+
+	ofOutlines bool // it stands for a segment, in place of the name of its evidence
 }
 
 // A name begins with its last height, so that one listing finds the object for

@@ -166,7 +166,7 @@ func (r *Reader) lastThrough(ctx context.Context, high ledger.Height) (last *led
 	if err != nil || top == 0 {
 		return nil, err
 	}
-	listErr := r.archive.each(ctx, Evidence, top-min(top, maxGhostBlocks), func(n Name) bool {
+	listErr := r.eachSegment(ctx, top-min(top, maxGhostBlocks), func() bool { return err != nil }, func(n Name) bool {
 		if n.High > top || r.givenUp(n) {
 			return n.High <= top
 		}

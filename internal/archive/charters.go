@@ -158,6 +158,9 @@ func (r *Reader) charterInEvidence(ctx context.Context, hash ledger.Hash, height
 	var search func(h ledger.Height, hop bool) (*Segment, error)
 	search = func(h ledger.Height, hop bool) (*Segment, error) {
 		return r.first(ctx, h, func(n Name) (*Segment, error) {
+			if n.ofOutlines { // they hold no charter
+				return nil, ErrNotArchived
+			}
 			p, err := r.archive.getEvidence(ctx, n)
 			if err != nil {
 				return nil, err

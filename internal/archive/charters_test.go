@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -19,7 +18,10 @@ func (s *sample) lose(kind Kind, n Name) { check(s.T, s.bucket.remove(s.Context(
 func TestALostSegmentCostsOnlyItsOwnBlocks(t *testing.T) {
 	eachStore(t, func(t *testing.T, address string) {
 		s := newSample(t, address).fill(40)
-		s.lose(Evidence, s.names[1]) // a round begins at block 8
+		lost, err := s.reader().Get(t.Context(), s.names[1], EvidenceOnly) // a round begins at block 8
+		check(t, err)
+		s.lose(Evidence, lost.Name)
+		s.lose(Outlines, lost.outlines)
 		if last, err := s.reader().Last(t.Context()); last == nil || last.Height != 40 {
 			t.Fatalf("the archive ends at %v: %v", last, err)
 		}
@@ -104,7 +106,13 @@ func TestDamageAboveTheLastSoundBlockIsNotTheEnd(t *testing.T) {
 		want string
 	}{
 		"nothing is lost":      {func(*sample, *Segment) {}, ""},
-		"the evidence is lost": {func(s *sample, last *Segment) { s.lose(Evidence, last.Name) }, "the evidence of blocks 16 to 20 is damaged or missing"},
+		"the evidence is lost": {func(s *sample, last *Segment) { s.lose(Evidence, last.Name) }, ""},
+		"the evidence is lost, and the outlines have only their last block": {func(s *sample, last *Segment) {
+			s.lose(Evidence, last.Name)
+			s.lose(Outlines, last.outlines)
+			_, err := s.put(s.Context(), Outlines, last.Name, outlinesOf{&Segment{Spans: Spans{*s.log.Span(20, 20)}.outlines()}})
+			check(s.T, err)
+		}, "the evidence of blocks 16 to 20 is damaged or missing"},
 		"the evidence is rotten, and the outlines are lost": {func(s *sample, last *Segment) {
 			s.lose(Outlines, last.outlines)
 			check(s.T, os.WriteFile(s.file(last.Name.path(Evidence)), make([]byte, last.Name.Bytes), 0o600))
@@ -131,7 +139,7 @@ func TestDamageAboveTheLastSoundBlockIsNotTheEnd(t *testing.T) {
 			check(t, err)
 			above, err := r.Above(t.Context(), top)
 			check(t, err)
-			if err := above.Err(top); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			if err := above.Err(top); (err == nil) != (c.want == "") || err == nil && top != 20 || err != nil && !strings.Contains(err.Error(), c.want) {
 				t.Errorf("above block %d: %v", top, err)
 			}
 		})
@@ -177,12 +185,4 @@ func (s *sample) storeEra() {
 	}
 	era.Open(era.ByRecovery(nil, era.Seat(0), era.Group(0, 1, 2), era.Group(0, 1, 2)))
 	s.store(era, 41, 41)
-}
-
-// The outlines hold every proposal and certificate, and the charters have objects of their own. But only the evidence names the other two.
-func TestKnownBugEntriesWhoseEvidenceIsLostCannotBeRead(t *testing.T) {
-	s := newSample(t, "file://"+t.TempDir()).fill(20)
-	s.lose(Evidence, s.names[2])
-	_, err := s.reader().Read(t.Context(), 12, 1)
-	knownbug.Expect(t, err, "the archive does not have it")
 }

@@ -33,6 +33,8 @@ type Reader struct {
 	// Accept, if it is set, may refuse a certified segment. It sees the evidence. A node must set it,
 	// since a certified block may have been left out of the log: see [Segment.CheckBranch].
 	Accept func(context.Context, *Segment) error
+	// NeedsEvidence has the reader pass over a segment that has lost its evidence. Those who keep the archive whole set it.
+	NeedsEvidence bool
 
 	archive   *Archive
 	lineage   *ledger.Lineage
@@ -62,7 +64,8 @@ func (r *Reader) Find(ctx context.Context, h ledger.Height, depth Depth) (*Segme
 func (r *Reader) first(ctx context.Context, h ledger.Height, get func(Name) (*Segment, error)) (*Segment, error) {
 	var found, bare *Segment
 	failure := ErrNotArchived
-	listErr := r.archive.each(ctx, Evidence, h, func(n Name) bool {
+	settled := func() bool { return found != nil || bare != nil || !Unusable(failure) || ctx.Err() != nil }
+	listErr := r.eachSegment(ctx, h, settled, func(n Name) bool {
 		if !n.Has(h) || r.givenUp(n) {
 			return n.High < h+maxSegmentBlocks
 		}
@@ -72,6 +75,7 @@ func (r *Reader) first(ctx context.Context, h ledger.Height, get func(Name) (*Se
 			bare = p
 		case err == nil:
 			found = p
+		case n.ofOutlines && Lacks(err): // what was wrong with the evidence says more
 		case Lacks(failure), Unusable(failure) && !Unusable(err):
 			failure = err
 		}
@@ -101,7 +105,9 @@ func (r *Reader) givenUp(n Name) bool {
 // Get reads and verifies the segment with the given evidence object.
 func (r *Reader) Get(ctx context.Context, n Name, depth Depth) (*Segment, error) {
 	p, err := r.archive.getEvidence(ctx, n)
-	if err == nil {
+	if err == nil && n.ofOutlines {
+		err = r.salvageCharters(ctx, p)
+	} else if err == nil {
 		err = r.learnAncestors(ctx, p)
 	}
 	if err != nil {
@@ -207,7 +213,7 @@ func (r *Reader) Next(ctx context.Context, from ledger.Height) (ledger.Height, e
 	next := ledger.Height(none)
 	var err error
 	// Names are listed by where they end, so a later one may begin lower.
-	listErr := r.archive.each(ctx, Evidence, from, func(n Name) bool {
+	listErr := r.eachSegment(ctx, from, func() bool { return err != nil || next <= from }, func(n Name) bool {
 		if n.Low < next && !r.givenUp(n) {
 			if _, err = r.Get(ctx, n, EvidenceOnly); err == nil {
 				next = n.Low

@@ -26,7 +26,7 @@ const (
 //	outlines   the blocks without their bodies, as spans, and the size of each body
 //	bodies     the packs' bodies as their packers sent them, in the order of the listings
 type Segment struct {
-	Name     Name // of the evidence, which names the other two
+	Name     Name // of the evidence, which names the other two; or of the outlines, if that is lost
 	Evidence blockstore.Evidence
 	Spans    Spans // nil if only the evidence has been read
 
@@ -182,7 +182,13 @@ func chartersOf(lineage *ledger.Lineage, proposals []ledger.Proposal) (began led
 // getEvidence returns a segment with the proposals that its name says. It checks no signature.
 func (a *Archive) getEvidence(ctx context.Context, n Name) (*Segment, error) {
 	p := &Segment{Name: n}
-	if err := a.get(ctx, Evidence, n, p); err != nil {
+	var err error
+	if n.ofOutlines {
+		err = a.salvageEvidence(ctx, p)
+	} else {
+		err = a.get(ctx, Evidence, n, p)
+	}
+	if err != nil {
 		return nil, err
 	}
 	all := p.Evidence.Proposals
@@ -263,6 +269,13 @@ func (p *Segment) checkOutlines(lineage *ledger.Lineage) error {
 
 // getBodies makes whole the blocks of a segment whose outlines have been checked.
 func (a *Archive) getBodies(ctx context.Context, p *Segment) error {
+	if p.Name.ofOutlines {
+		return a.salvageBodies(ctx, p)
+	}
+	return a.getNamedBodies(ctx, p)
+}
+
+func (a *Archive) getNamedBodies(ctx context.Context, p *Segment) error {
 	listings := p.Spans.listings()
 	most := uint64(bodySlackBytes)
 	for _, l := range listings {

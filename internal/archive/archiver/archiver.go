@@ -105,6 +105,7 @@ func New(config Config) *Keeper {
 	k := &Keeper{config: config, archive: config.Archive, self: ledger.KeyOf(config.Key), wake: await.NewSignal()}
 	k.reader = archive.NewReader(k.archive, config.Lineage.Branch())
 	k.reader.Accept = k.checkBranch
+	k.reader.NeedsEvidence = true
 	k.reports.logger = config.Logger
 	k.archivers = newArchivers(config.Status())
 	k.standing.Store(new(Standing))

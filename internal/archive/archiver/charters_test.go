@@ -56,6 +56,7 @@ func TestLostChartersAndLaterAnchorsAreArchived(t *testing.T) {
 		time.Sleep(2 * snapshotEvery)
 		c.locked(func() { c.dropped = c.log.Head().Height + 1 })
 		c.must(os.Remove(c.objects(archive.Evidence)[0]))
+		c.must(os.Remove(c.objects(archive.Outlines)[0]))
 		c.removeAll("charters")
 		c.await("the last block can be read from genesis alone", func() bool {
 			time.Sleep(time.Second)
@@ -71,6 +72,21 @@ func TestLostChartersAndLaterAnchorsAreArchived(t *testing.T) {
 			reader, lineage := c.alone()
 			_, err := reader.Read(c.Context(), c.top(), 1)
 			return err == nil && lineage.Has(anchor)
+		})
+	})
+}
+
+// An auditor reads nothing else, and no node need still hold the blocks.
+func TestLostEvidenceIsMadeAgainFromTheOutlines(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.start()
+		c.grow(3)
+		c.awaitArchived()
+		c.locked(func() { c.dropped = c.log.Head().Height + 1 })
+		c.removeAll(archive.Evidence)
+		c.await("the archive has its evidence again", func() bool {
+			time.Sleep(time.Second)
+			return c.firstLost(1) == 0
 		})
 	})
 }

@@ -248,6 +248,7 @@ func (c *cluster) awaitArchived() time.Duration {
 // firstLost returns the first block from a height that cannot be read from the archive, or 0.
 func (c *cluster) firstLost(from ledger.Height) ledger.Height {
 	reader := archive.NewReader(c.open(), c.log.Lineage.Branch())
+	reader.NeedsEvidence = true
 	for h := from; h <= c.top(); h++ {
 		if _, err := reader.Read(c.Context(), h, 1); err != nil {
 			return h

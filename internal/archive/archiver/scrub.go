@@ -360,6 +360,9 @@ func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Rang
 				break
 			}
 		}
+		if errors.Is(err, errUnreadable) {
+			err = k.salvage(ctx, status.Membership.Archive, gap.High)
+		}
 		if err == nil {
 			p, err = k.reader.Find(ctx, gap.High, depth)
 		}
@@ -371,6 +374,18 @@ func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Rang
 		return disk.Range{}, err
 	}
 	return p.Name.Range, nil
+}
+
+// salvage stores a segment again from its own outlines and bodies, if only its evidence is lost.
+func (k *Keeper) salvage(ctx context.Context, marker ledger.Hash, h ledger.Height) error {
+	lineage := k.config.Lineage.Branch()
+	reader := archive.NewReader(k.archive, lineage)
+	reader.Accept = k.checkBranch
+	p, err := reader.Find(ctx, h, archive.WithBodies)
+	if err == nil {
+		_, err = k.archive.Put(ctx, marker, lineage, p.Spans)
+	}
+	return err
 }
 
 // topSegment returns about a segment from the top of a gap.

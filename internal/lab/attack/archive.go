@@ -93,6 +93,7 @@ func playArchive(ctx context.Context, s *Scene, traps bool) error {
 		return err
 	}
 	reader := archive.NewReader(v.archive, ledger.NewLineage(v.config.Genesis))
+	reader.NeedsEvidence = true
 	for next := ledger.Height(1); next <= target; {
 		span, err := reader.Read(ctx, next, trapBytes)
 		if err != nil {

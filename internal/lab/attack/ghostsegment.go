@@ -94,6 +94,7 @@ func (h *haunting) archiveThrough(ctx context.Context, place *archive.Archive, g
 // wantArchived requires that the archive comes to have a block in some other segment than the liar's.
 func wantArchived(ctx context.Context, s *Scene, place *archive.Archive, height ledger.Height, liars ledger.Hash) error {
 	reader := archive.NewReader(place, ledger.NewLineage(s.Operator.Genesis()))
+	reader.NeedsEvidence = true
 	reader.Accept = func(_ context.Context, p *archive.Segment) error {
 		if p.Name.Hash == liars {
 			return archive.ErrDamaged

@@ -44,7 +44,7 @@ func TestARestoreKnowsHowMuchAHoleInTheArchiveCosts(t *testing.T) {
 	for _, c := range []struct {
 		kind       archive.Kind
 		high, base ledger.Height
-	}{{archive.Bodies, 4, 2}, {archive.Outlines, 4, 2}, {archive.Evidence, 4, 2}, {archive.Evidence, 10, 4}} {
+	}{{archive.Bodies, 4, 2}, {archive.Outlines, 4, 2}, {archive.Evidence, 4, 10}, {archive.Evidence, 10, 10}} {
 		t.Run(fmt.Sprint(c.kind, " ", c.high), func(t *testing.T) {
 			l, _ := sample()
 			_, address := newArchive(t, l, l.Span(1, 2), l.Span(3, 4), l.Span(5, 10))
@@ -95,7 +95,9 @@ func TestARestoreCarriesTheChartersBeforeAnAnchor(t *testing.T) {
 	l.Append("last")
 	a, address := newArchive(t, l, l.Span(1, 10), l.Span(11, l.Head().Height))
 	check(t, a.PutSnapshot(t.Context(), marker, 0, snapshot))
-	check(t, os.Remove(object(t, address, archive.Evidence, 10))) // so that nothing but the line itself leads to the first charter
+	for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines} { // so that nothing but the line itself leads to the first charter
+		check(t, os.Remove(object(t, address, kind, 10)))
+	}
 	if plan := draftFrom(t, l, address).Plan; len(plan.Charters) != len(l.Charters) {
 		t.Errorf("the plan has %d charters of %d, so the new era cannot serve its old entries", len(plan.Charters), len(l.Charters))
 	}
@@ -205,6 +207,10 @@ func TestARestoreNamesTheOldBlocksThatNoSurvivorHas(t *testing.T) {
 		}
 		wantMissing(nil)
 		check(t, os.Remove(object(t, address, kind, 4)))
+		if kind == archive.Evidence {
+			wantMissing(nil) // the outlines stand in for it
+			check(t, os.Remove(object(t, address, archive.Outlines, 4)))
+		}
 		wantMissing(blockstore.Ranges{{Low: 3, High: 4}})
 		dir := survivor{top: 3}.write(t, l, snapshot)
 		f, err := openFolder(dir, l.ID)

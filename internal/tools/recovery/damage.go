@@ -39,7 +39,7 @@ func (s *Survivors) damageBelow(ctx context.Context, keepFrom ledger.Height) (Da
 			break
 		}
 		heights := old.Top(listBlocks)
-		for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
+		for _, kind := range []archive.Kind{archive.Outlines, archive.Bodies} { // these can be read without their evidence
 			gaps, err := s.archive.reader.Gaps(ctx, kind, heights)
 			if err != nil {
 				return d, err
