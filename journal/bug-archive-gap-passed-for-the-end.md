@@ -25,4 +25,7 @@ So can a crash of every node between the last two objects of an upload, for `arc
 - A restore said nothing of holes below `KeepFrom`. It now lists them, newest first and for up to a minute, and says where it stopped (`TestARestoreNamesTheOldBlocksThatNoSurvivorHas`).
 - With `--declare-lost`, which `kestrel dev restore` adds by itself, it said nothing of an object above the end that it could not verify. It now names it (`TestARestoreTellsOfAllThatItHasFoundMissing`).
 
-**Still open.** A restore only lists the blocks below `KeepFrom`, so it does not notice rot there: `TestKnownBugARestoreDoesNotNoticeRotInOldBlocks`. `kestrel archive read` does.
+**Rot in old blocks.** A restore only listed the blocks below `KeepFrom`, so rot there passed for sound. It now spends what the listing leaves of its minute on reading and verifying them, newest first.
+It names those that are not sound. If the time ends, or the store fails or withholds an object, it says which blocks it has not read (`unread_through_height`), and goes on.
+The tests are `TestARestoreNoticesRotInOldBlocks` and `TestOldBlocksThatThereWasNoTimeToReadPassForNeitherSoundNorLost`.
+The cost is that a restore from a large archive, and its dry run, now take that whole minute, while the log is down. Rot beyond it is still found only by `kestrel archive read` and the acceptors' scrub.

@@ -132,6 +132,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	}
 	result["missing_old_heights"] = missing
 	result["unlisted_through_height"] = r.Damage.Unlisted.High
+	result["unread_through_height"] = r.Damage.Unread.High
 	result["end_in_doubt"] = r.Damage.Doubt != nil
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()
@@ -156,6 +157,9 @@ func describeDamage(d recovery.Damage) (text string) {
 	}
 	if d.Unlisted.High > 0 {
 		text += fmt.Sprintf("\nThere was no time to look for %v in the archive. `kestrel archive read` checks them.", d.Unlisted)
+	}
+	if d.Unread.High > d.Unlisted.High {
+		text += fmt.Sprintf("\nThe archive did not give all of %v in time, so they may be damaged. `kestrel archive read` checks them.", d.Unread)
 	}
 	return text
 }

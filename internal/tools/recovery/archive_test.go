@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -221,15 +222,36 @@ func TestARestoreNamesTheOldBlocksThatNoSurvivorHas(t *testing.T) {
 	}
 }
 
-// To find it, a restore would have to read the whole archive while the log is down.
-func TestKnownBugARestoreDoesNotNoticeRotInOldBlocks(t *testing.T) {
-	l, snapshot := trimmed()
-	a, address := newArchive(t, l, l.Span(1, 2), l.Span(3, 4), l.Span(5, l.Head().Height))
-	path := object(t, address, archive.Bodies, 4)
-	sound, err := os.ReadFile(path)
-	check(t, errors.Join(err, os.WriteFile(path, make([]byte, len(sound)), 0o600), a.PutSnapshot(t.Context(), marker, 0, snapshot)))
-	if !draftFrom(t, l, address).Damage.Missing.Has(4) {
-		err = errors.New("block 4 has rotted, and the restore does not say so")
+func TestARestoreNoticesRotInOldBlocks(t *testing.T) {
+	for _, kind := range []archive.Kind{archive.Outlines, archive.Bodies} {
+		l, snapshot := trimmed()
+		a, address := newArchive(t, l, l.Span(1, 2), l.Span(3, 4), l.Span(5, l.Head().Height))
+		path := object(t, address, kind, 4)
+		sound, err := os.ReadFile(path)
+		check(t, errors.Join(err, os.WriteFile(path, make([]byte, len(sound)), 0o600), a.PutSnapshot(t.Context(), marker, 0, snapshot)))
+		wantMissing := func(want blockstore.Ranges) {
+			t.Helper()
+			draft := draftFrom(t, l, address)
+			if wantWholeLog(t, l, &draft.Plan); !slices.Equal(draft.Damage.Missing, want) || draft.Damage.Unread.High != 0 {
+				t.Errorf("%s: the damage is %+v, and %v have rotted", kind, draft.Damage, want)
+			}
+		}
+		wantMissing(blockstore.Ranges{{Low: 3, High: 4}})
+		_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(4, 6)})
+		check(t, err)
+		wantMissing(blockstore.Ranges{{Low: 3, High: 3}})
 	}
-	knownbug.Expect(t, err, "does not say so")
+}
+
+func TestOldBlocksThatThereWasNoTimeToReadPassForNeitherSoundNorLost(t *testing.T) {
+	l, _ := trimmed()
+	_, address := newArchive(t, l, l.Span(1, l.Head().Height))
+	survivors := openArchived(t, l, address)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	var d Damage
+	old := blockstore.Range{Low: 1, High: 10}
+	if survivors.archive.findRot(ended, old, &d); d.Unread != old || len(d.Missing) > 0 {
+		t.Errorf("the damage is %+v", d)
+	}
 }
