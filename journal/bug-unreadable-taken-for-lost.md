@@ -31,3 +31,6 @@ The same goes for a survivor in a recovery, and for the export of evidence. The 
 
 A second check found that a node which is halted before it knows whom to blame saves a file with no proof in it. That hid a later folder's proof, and an earlier one's rot,
 so the liars were not revoked. Such a file is now passed over (`TestANodeThatBlamesNoOneHidesNoOtherNodesProof`).
+
+A third check found that the first folder with any proof still hid the later ones. That proof could be of an earlier era, or of one liar among two, and the other liar could be seated again.
+The recovery now takes the proofs of all the folders (`TestOneNodesProofHidesNoOtherNodesProof`). So a false proof in any of them fails the command, until `--proof` is given.

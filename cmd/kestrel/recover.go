@@ -58,7 +58,7 @@ See "The last resort" in docs/runbook.md.`,
 	flags.StringSliceVar(&r.Folders, "keep", nil, "the `DATA` folders, or copies, of stopped nodes on the branch to keep")
 	flags.StringVar(&r.Archive, "archive", "", "the archive's `URL`, if there is one and it holds that branch")
 	flags.StringSliceVar(&r.Nodes, "nodes", nil, "the next acceptors and matchmakers")
-	flags.StringVar(&proof, "proof", "", "after a fork, the proof `FILE` (default: one that a kept node saved)")
+	flags.StringVar(&proof, "proof", "", "after a fork, the proof `FILE` (default: those that the kept nodes saved)")
 	flags.StringSliceVar(&r.Revoke, "revoke", nil, "the `NAME`s of keys to revoke, such as any that were revoked in the blocks that are lost")
 	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
 	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
@@ -71,20 +71,29 @@ See "The last resort" in docs/runbook.md.`,
 	return cmd
 }
 
-// findVerdict reads the named proof, or else the first that one of the folders holds. There may be none.
-func findVerdict(path string, folders []string) (_ ledger.Verdict, unreadable error) {
+// findVerdict reads the named proof, or else all that the folders hold. There may be none.
+// A node may be halted before it knows whom to blame, or know of one liar and not of another.
+func findVerdict(path string, folders []string) (all ledger.Verdict, unreadable error) {
 	if path != "" {
 		return readVerdict(path)
 	}
 	for _, folder := range folders {
 		saved := filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile)
 		verdict, err := readVerdict(saved)
-		if err == nil && len(verdict) > 0 { // a node may be halted before it knows whom to blame
-			return verdict, nil
+		if err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				unreadable = cli.Usagef("the proof in %s cannot be read (%v): give another with --proof, or move it away to go on without", saved, err)
+			}
+			continue
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			unreadable = cli.Usagef("the proof in %s cannot be read (%v): give another with --proof, or move it away to go on without", saved, err)
+		for _, proof := range verdict {
+			if !all.Covers(proof) {
+				all = append(all, proof)
+			}
 		}
+	}
+	if len(all) > 0 {
+		return all, nil
 	}
 	return nil, unreadable
 }

@@ -158,12 +158,7 @@ func TestASavedProofThatHasRottedDoesNotPassForNone(t *testing.T) {
 
 // A node that a fork has halted saves a file with no proof in it, until it learns whom to blame.
 func TestANodeThatBlamesNoOneHidesNoOtherNodesProof(t *testing.T) {
-	saved := func(content any) string {
-		folder := t.TempDir()
-		check(t, os.Mkdir(filepath.Join(folder, forkdetector.Folder), 0o700))
-		saveJSON(t, filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile), content)
-		return folder
-	}
+	saved := func(content any) string { return folderWithProof(t, content) }
 	l, _ := ledgertest.RecoveredFork(true)
 	proof := new(ledger.Proof)
 	check(t, ledger.Unmarshal(l.Lineage.Recovery(1).Proof, proof))
@@ -177,4 +172,28 @@ func TestANodeThatBlamesNoOneHidesNoOtherNodesProof(t *testing.T) {
 	if _, err := findVerdict("", []string{saved("rot"), none}); err == nil {
 		t.Error("after a folder whose proof has rotted, it goes on with none")
 	}
+}
+
+// A node keeps the proofs of earlier eras, and may have heard of only one of a fork's liars.
+func TestOneNodesProofHidesNoOtherNodesProof(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	lie := func(i int) *ledger.Proof {
+		left, right := l.Fork(), l.Fork()
+		left.Open(left.ByPromises(left.Seat(i), left.Group(0, 1, 2)))
+		right.Open(right.ByPromises(right.Seat(i), right.Group(0, 1, 2)))
+		return ledger.ProveLie(l.Nodes[i].Enrolment, new(left.Append("5 mg").Statement()), new(right.Append("50 mg").Statement()))
+	}
+	first, second := lie(0), lie(1)
+	verdict, err := findVerdict("", []string{folderWithProof(t, ledger.Verdict{first}), folderWithProof(t, ledger.Verdict{first, second})})
+	check(t, err)
+	if len(verdict) != 2 || !verdict.Covers(first) || !verdict.Covers(second) {
+		t.Errorf("of two liars, it finds %d proofs", len(verdict))
+	}
+}
+
+func folderWithProof(t *testing.T, content any) string {
+	folder := t.TempDir()
+	check(t, os.Mkdir(filepath.Join(folder, forkdetector.Folder), 0o700))
+	saveJSON(t, filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile), content)
+	return folder
 }
