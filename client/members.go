@@ -100,6 +100,21 @@ func (d *directory) enoughHospitals() int {
 	return d.enough
 }
 
+// acceptors counts those that the charter seats and that are not barred, whether or not the client knows where they are.
+func (d *directory) acceptors() (count int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.charter == nil {
+		return 0
+	}
+	for _, seat := range d.charter.Acceptors {
+		if len(d.barred[seat.Node]) < d.enough {
+			count++
+		}
+	}
+	return count
+}
+
 // informed reports whether enough hospitals have given lists.
 func (d *directory) informed() bool {
 	d.mu.Lock()

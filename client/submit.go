@@ -40,8 +40,9 @@ type submission struct {
 }
 
 // needed returns how many nodes must agree. One of them may lie, unless the cluster is too small to tell.
+// The charter says so too, since a node may hide where the other acceptors are.
 func (s *submission) needed() int {
-	if len(s.client.nodes.bestOfAll(hasSeat)) < 2 {
+	if nodes := s.client.nodes; nodes.acceptors() < 2 && len(nodes.bestOfAll(hasSeat)) < 2 {
 		return 1
 	}
 	return 2
@@ -114,7 +115,7 @@ func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 		if len(heights) >= max(s.needed(), voting/2+1) {
 			time.AfterFunc(heightGrace, enough)
 		}
-		return len(heights) >= len(c.nodes.bestOfAll(hasSeat)), nil
+		return len(heights) >= max(s.needed(), len(c.nodes.bestOfAll(hasSeat))), nil
 	})
 	if ctx.Err() != nil {
 		return 0, ended(ctx, noting(errors.New("too few acceptors answered"), s.trouble))

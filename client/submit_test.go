@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -53,4 +54,40 @@ func TestANamedNodeCannotCallACommandDoneAndKeepIt(t *testing.T) {
 	if seconded, err := c.Revoke(deadline(t), ledger.Key{1}); !seconded || err != nil {
 		t.Errorf("on the word of two nodes, seconded is %v: %v", seconded, err)
 	}
+}
+
+// The founders have gone. The client can reach only a liar, which lists none of the other acceptors that the charter seats.
+func TestANodeThatHidesTheOtherAcceptorsCannotCallACommandDone(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 4)
+	operator := enroltest.Credentials(t, f.authority, enrol.Identity{Name: "ops", Hospital: "hospital-n1", Operator: true})
+	f.profile.Certificate, f.profile.Key, f.profile.Enrolment = operator.Certificate, operator.PrivateKey, operator.Enrolment
+	liar := f.nodes[3]
+	f.profile.Addresses = []string{liar.member.GetClientAddress()}
+	lists := 0
+	f.do(func() {
+		acceptors := ledger.NewGroup(f.log.Seat(3), f.log.Enrol(ledger.RoleNode, "n6").Seat, f.log.Enrol(ledger.RoleNode, "n7").Seat)
+		f.log.Open(f.log.ByPromises(f.log.Seat(3), acceptors))
+		f.log.Append("a")
+		for _, founder := range f.nodes[:3] {
+			founder.member.Acceptor = false
+			founder.kill()
+		}
+		liar.stage = api.Stage_STAGE_DONE
+		liar.onMembers = func(*api.MembersResponse) { f.do(func() { lists++ }) }
+	})
+	c := f.dial(client.Options{Node: "n4"})
+	var atFirst int
+	f.do(func() { atFirst = lists })
+	f.waitFor("the client has taken a list under the new charter", func() bool { return lists > atFirst+1 })
+	ctx, giveUp := context.WithTimeout(deadline(t), time.Second) // it must not succeed
+	defer giveUp()
+	if _, err := c.Revoke(ctx, ledger.Key{1}); err == nil {
+		t.Error("a revocation is done on one node's word")
+	}
+	f.do(func() {
+		if liar.commanded {
+			t.Error("the liar alone has the signed command")
+		}
+	})
 }

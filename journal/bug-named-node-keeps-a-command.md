@@ -11,5 +11,8 @@
 **The cost.** An operator must reach two acceptors or matchmakers. One that reaches only a replica can no longer change the members through it, and signs nothing.
 The fork attacks gave each side its own replacement through a tied client. They now call that node's API themselves.
 
+**An independent check** got the same result once the founders had gone. A node that listed none of the other acceptors made the cluster look too small to need two words.
+The verified charter now says how many acceptors there are (`TestANodeThatHidesTheOtherAcceptorsCannotCallACommandDone`).
+
 **What is left.** A request has no date, so it outlives its operator's certificate: `TestKnownBugARequestOutlivesItsOperatorsCertificate`.
 A date in the request would not be enough, since the key signs that itself. The enrolment needs one, which changes the signed formats.
