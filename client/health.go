@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -88,6 +89,7 @@ func (rs *reports) gather(ctx context.Context) error {
 	answers := make(chan *report)
 	asked := map[string]bool{}
 	waiting := 0
+	var proving atomic.Int32 // nodes that have said that the log has forked, and whose reports have yet to come
 	ask := func(suits filter) {
 		for _, n := range c.nodes.best(suits) {
 			if asked[n.address] {
@@ -97,6 +99,9 @@ func (rs *reports) gather(ctx context.Context) error {
 			waiting++
 			go func() {
 				status, err := askStatus(asking, n)
+				if err == nil && status.GetFork() {
+					proving.Add(1)
+				}
 				select {
 				case answers <- c.newReport(asking, view{n, status, err}):
 				case <-asking.Done():
@@ -120,11 +125,14 @@ func (rs *reports) gather(ctx context.Context) error {
 		} else if r.err != nil {
 			continue
 		}
+		if r.value.GetFork() {
+			proving.Add(-1)
+		}
 		rs.all = append(rs.all, r)
 		ask(func(n *node) bool { // the client may not know yet of a new seat
 			return slices.Contains(r.value.GetAcceptors(), n.name()) || slices.Contains(r.value.GetMatchmakers(), n.name())
 		})
-		if _, settled := rs.judge(); settled {
+		if _, settled := rs.judge(); settled && proving.Load() == 0 {
 			return nil
 		}
 		enough = rs.grace()

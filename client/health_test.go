@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -125,6 +127,41 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 				t.Errorf("the status is %+v", *s)
 			}
 		})
+	}
+}
+
+// The live branch says only that n3 is down, and says so while the client is fetching n3's proof.
+func TestALiveBranchCannotOutrunAProofOfTheFork(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	operator := f.dial(client.Options{})
+	asked := make(chan struct{})
+	f.do(func() {
+		for _, n := range f.nodes[:2] {
+			s := ledBy("n1", n.member.GetName(), func(s *api.StatusResponse) { s.Healthy, s.Tolerates = false, new(uint32(0)) })
+			n.onStatus = func(ctx context.Context) (*api.StatusResponse, error) {
+				select {
+				case <-asked:
+				case <-ctx.Done():
+				}
+				return proto.CloneOf(s), nil
+			}
+		}
+		left, right := f.log.Fork(), f.log.Fork()
+		height := left.Append("5 mg").Height
+		right.Append("50 mg")
+		halted := f.nodes[2]
+		halted.say(&api.StatusResponse{Fork: true})
+		halted.exhibit = audit.Exhibit(f.log.Lineage, left.Commit(height, height), right.Commit(height, height))
+		halted.beforeHead = sync.OnceFunc(func() {
+			close(asked)
+			time.Sleep(200 * time.Millisecond)
+		})
+	})
+	s, err := operator.Status(deadline(t))
+	check(t, err)
+	if !s.Fork {
+		t.Errorf("the status is %+v", *s)
 	}
 }
 

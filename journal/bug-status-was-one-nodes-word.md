@@ -11,6 +11,8 @@ Two hospitals are not enough for "healthy", since followers repeat their leader'
 
 An independent check found two more ways, and both are closed. A leader could hide a member that said it had no quorum and no leader.
 And while one branch of a fork went on committing, the status was that branch's, with no word of another node's proof. A proof in the era of a fresh commit now comes first.
+A second check found that a branch which admitted a member to be down could still settle the status while that member's proof was on its way. The client now waits for
+the proof of any node that has said so, for up to 5 s (`TestALiveBranchCannotOutrunAProofOfTheFork`). A member that has said nothing by then is taken to be down.
 
 **The tests.** `TestNoOneNodesWordMakesTheStatus` and `TestAStatusHasItsNodesTrueNameAndNoCodesForTheTerminal`.
 
