@@ -71,6 +71,15 @@ func TestAnArchiveIsReadWithNoClusterAndNeverPastDamage(t *testing.T) {
 	check(t, os.Rename(dir+"/outlines", outlines))
 	check(t, os.Remove(last))
 	run("read", "--raw").exits(cli.ExitDone).prints("a\nb\nc\nd\ne\nf\n")
+	check(t, os.Rename(outlines, dir+"/outlines"))
+	broken := l.Span(5, 6) // outlines of which only the last block is sound
+	broken.Blocks[0] = new(*broken.Blocks[0])
+	broken.Blocks[0].Time++
+	_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*broken})
+	check(t, err)
+	check(t, os.Remove(objects("evidence", "006")[0]))
+	run("read", "--raw").exits(cli.ExitFailed, "the evidence of blocks 5 to 6 is damaged or missing").prints("a\nb\nc\nd\ne\n")
+	check(t, os.Rename(dir+"/outlines", outlines))
 	check(t, os.WriteFile(last, sound, 0o600))
 
 	check(t, os.Remove(objects("bodies", "004")[0]))

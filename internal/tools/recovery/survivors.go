@@ -145,6 +145,13 @@ func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int,
 		return false, nil
 	}
 	span, err := s.archive.read(ctx, from)
+	if errors.Is(err, archive.ErrWithheld) && s.declaring && s.doubt != nil && from > s.last.Height {
+		// Outlines that the store withholds beyond the end, and that no evidence vouches for, are the doubt that has been declared lost.
+		gaps, listErr := s.archive.reader.Gaps(ctx, archive.Evidence, blockstore.Range{Low: from, High: from})
+		if listErr == nil && len(gaps) > 0 {
+			return false, nil
+		}
+	}
 	if span == nil && err == nil {
 		return false, nil
 	} else if err != nil { // an outage must not pass for the end of the log
