@@ -14,3 +14,8 @@ The acceptors still count lost evidence as a gap, since an audit reads nothing e
 
 **Cost.** No format changes. A search that finds no sound segment takes a second listing, and may fetch damaged objects twice. Finding the archive's end also reads the last outlines.
 A salvaged segment is fetched whole, even for one pack. If the bodies are lost or have expired too, the acceptors do not make its evidence again.
+
+**An independent check** found that withheld outlines just beyond the end, with no evidence, now stopped a restore even with `--declare-lost`.
+It again goes on, and names the object: `TestWithheldOutlinesBeyondTheEndCanBeDeclaredLost`.
+It also found that a liar can leave a certified block that the log dropped as outlines and bodies alone. A reader and a restore take that as they would with its evidence, but an audit of the archive does not see it.
+That is open: `TestKnownBugAnAuditMissesABranchThatHasOnlyOutlines`. An audit cannot simply read the outlines, which hold hashes of patients' keys. A reader could save what it has worked out, for the audit; that is not built.

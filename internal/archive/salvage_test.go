@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"testing"
 
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -73,4 +76,21 @@ func TestFalseOutlinesAndBodiesAreNotSalvaged(t *testing.T) {
 		s.lose(Evidence, s.store(s.log, 6, 9))
 		s.wantBlock(s.reader(), s.log, 7)
 	}
+}
+
+// An audit reads no outlines, and the acceptors store again only their own branch. So a liar need only leave the evidence out.
+func TestKnownBugAnAuditMissesABranchThatHasOnlyOutlines(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(40)
+	ghost := s.log.Fork()
+	ghost.Append("certified, and then left out")
+	s.lose(Evidence, s.store(ghost, 41, 41))
+	s.wantBlock(s.reader(), ghost, 41)
+	unseen := errors.New("a reader is given block 41, and an audit is not")
+	check(t, ReadEvidence(t.Context(), s.address, s.log.ID, func(e *blockstore.Evidence) error {
+		if slices.Contains(e.Proposals, ghost.Head()) {
+			unseen = nil
+		}
+		return nil
+	}))
+	knownbug.Expect(t, unseen, "an audit is not")
 }
