@@ -108,6 +108,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [changed-tests-3.md](changed-tests-3.md): a check of tests that were changed after they failed; why receipts seemed to lack copies, and three checks made stricter.
 - [changed-tests-4.md](changed-tests-4.md): which fault tests have their first limits again, and which are still looser.
 - [promise-check-1.md](promise-check-1.md): the 62 promises, checked from outside, and what broke.
+- [reproductions.md](reproductions.md): each known bug's first reproduction, run again after the fixes.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
@@ -177,6 +178,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [One quick node kept `kestrel vouch` from hearing the candidate](bug-quick-node-defeats-vouch.md)
 - [One restarted node with a bad link blocked every replacement](bug-reseating-without-end.md)
 - [One source could keep an audit from ending](bug-audit-never-ended.md)
+- [One writer, with 0.6 MB, stopped every other hospital](bug-one-writer-fills-every-acceptor.md)
 - [Replacements left the archive as the only copy](bug-archive-as-only-copy.md)
 - [Rot in a block that the next start needed was never mended](bug-rot-after-the-checkpoint.md)
 - [Rot in a node's kept commits was never mended](bug-rot-in-kept-commits.md)
