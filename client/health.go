@@ -109,14 +109,18 @@ func (rs *reports) gather(ctx context.Context) error {
 			}()
 		}
 	}
-	ask(func(n *node) bool {
-		return hasRole(n.view.Load()) || n.view.Load().GetVoting() || c.nodes.rank(n) == rankLeaving
-	})
+	seated := func(n *node) bool { return hasSeat(n) || c.nodes.rank(n) == rankLeaving }
+	ask(seated)
+	listed := c.askWhoIsSeated(asking)
 	var enough <-chan time.Time
-	for ; waiting > 0; waiting-- {
+	for waiting > 0 {
 		var r *report
 		select {
 		case r = <-answers:
+			waiting--
+		case <-listed:
+			ask(seated)
+			continue
 		case <-enough:
 		case <-asking.Done():
 		}
@@ -145,6 +149,22 @@ func (rs *reports) gather(ctx context.Context) error {
 		rs.all = append(rs.all, c.newReport(ctx, v))
 	}
 	return v.err
+}
+
+// askWhoIsSeated has two members list the others, and signals after each. A status can take a second,
+// so a newcomer that the client learnt of only from the first would double the wait.
+func (c *Client) askWhoIsSeated(ctx context.Context) <-chan struct{} {
+	const lists = 2
+	listed := make(chan struct{}, lists)
+	nodes := c.nodes.best(hasSeat)
+	for _, n := range nodes[:min(len(nodes), lists)] {
+		go func() {
+			if _, err := c.askMembers(ctx, n.link()); err == nil {
+				listed <- struct{}{}
+			}
+		}()
+	}
+	return listed
 }
 
 // grace says when to stop waiting for the other nodes. No one node can hurry the client, and a leader's claim is given every chance.
