@@ -109,6 +109,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [changed-tests-4.md](changed-tests-4.md): which fault tests have their first limits again, and which are still looser.
 - [promise-check-1.md](promise-check-1.md): the 62 promises, checked from outside, and what broke.
 - [reproductions.md](reproductions.md): each known bug's first reproduction, run again after the fixes.
+- [promise-check-2.md](promise-check-2.md): the same check, after the fixes.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.

@@ -56,7 +56,7 @@ A pass says that this case no longer shows, and no more. This check did not run 
 | X5 | [A released key reads new orders](bug-released-key-reads-orders.md) | passes | passes |  |
 | X12 | [A revoked operator shuts a pharmacy out](bug-released-key-reads-orders.md) | passes | passes |  |
 | X15 | [An expired replica goes on receiving orders](bug-expired-node-kept-its-connections.md) | passes | not run |  |
-| X1 | One writer fills every acceptor's room (no page) | passes | not run | **Only a rewritten attack passes** (e) |
+| X1 | [One writer fills every acceptor's room](bug-one-writer-fills-every-acceptor.md) | passes | not run | **Only a rewritten attack passes** (e) |
 | X2 | [A key with no seat stops the log](bug-forged-yields-stop-the-log.md) | passes | passes | With a released key and with a replica's |
 | X6 | [A million entries bury one patient](bug-hl7-conditions.md) | passes | passes | At first it showed in only one run of two |
 | X13 | [Idle strangers keep senders out of the bridge](bug-bridge-strangers.md) | passes | not run | Ported: the bridge has a certificate authority of its own |
