@@ -15,6 +15,10 @@
 One case was the product's: the archive's nodes waited out an idle liar one after another, which took 8.35 s against a limit of 8. The fixed rota replaced that code.
 With the first lie placed at ten different instants, it now takes 6.3 to 6.6 s.
 
+**Fifty replacements.** `TestFiftyReplacementsEachErasingItsLeaver` took 110 s of its 120 on an idle machine, and ran out of time on a busy one. Nearly all of that was waiting for statuses.
+A status waits half a second for the cluster to be healthy, which it is not while newcomers copy history. One such wait [had been doubled by a fix](bug-status-was-one-nodes-word.md).
+Another was needless: `kestrel dev add` asked for a status only to see a name among the members, and now asks for the members. The test is unchanged.
+
 **Starved, and left as it is.** `TestNodesJoinALogWhoseStateIsLargerThanAFrame` once ran out of its two minutes under the race detector, while other work kept 32 cores at a load of 120 to 180.
 It had spent them making its 3.3 million writers, before any node was serving. At a load of 85 the whole test took 49 s.
 

@@ -258,7 +258,12 @@ func (c *Cluster) add(ctx context.Context, k kind) (Node, error) {
 	if err := c.Start(ctx, name); err != nil {
 		return Node{}, err
 	}
-	if err := c.waitAdmitted(ctx, name); err != nil {
+	if k == spare {
+		err = c.waitListed(ctx, name)
+	} else {
+		err = c.waitAdmitted(ctx, name)
+	}
+	if err != nil {
 		return Node{}, err
 	}
 	return c.Node(name)

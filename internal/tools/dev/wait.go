@@ -14,6 +14,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/ledger"
 )
 
 const (
@@ -46,7 +47,28 @@ func (c *Cluster) waitAdmitted(ctx context.Context, names ...string) error {
 	})
 }
 
+// waitListed returns once a node lists the named one among the members. Unlike a status, that waits for no verdict on the cluster's health.
+func (c *Cluster) waitListed(ctx context.Context, name string) error {
+	return c.waitWithClient(ctx, func(_ context.Context, conn *client.Client) error {
+		if !slices.ContainsFunc(conn.Enrolments(), func(e ledger.Enrolment) bool { return e.Name == name }) {
+			return fmt.Errorf("%s is running, but has not been admitted, which takes a quorum", name)
+		}
+		return nil
+	})
+}
+
 func (c *Cluster) waitStatus(ctx context.Context, check func(*client.Status) error) error {
+	return c.waitWithClient(ctx, func(ctx context.Context, conn *client.Client) error {
+		status, err := conn.Status(ctx)
+		if err != nil {
+			return err
+		}
+		return check(status)
+	})
+}
+
+// waitWithClient tries until check passes, each time with a new client.
+func (c *Cluster) waitWithClient(ctx context.Context, check func(context.Context, *client.Client) error) error {
 	profile, err := client.LoadProfile(c.ProfilePath())
 	if err != nil {
 		return err
@@ -57,11 +79,7 @@ func (c *Cluster) waitStatus(ctx context.Context, check func(*client.Status) err
 			return err
 		}
 		defer conn.Close()
-		status, err := conn.Status(ctx)
-		if err != nil {
-			return err
-		}
-		return check(status)
+		return check(ctx, conn)
 	})
 }
 
