@@ -204,13 +204,12 @@ func (c *Client) askProofOfFork(ctx context.Context, n *node, era uint64) error 
 	return err
 }
 
-// agreed reports whether nodes of enough hospitals say so. A node that is relayed to only repeats an acceptor.
+// agreed reports whether nodes of enough hospitals say so. Only those that a verified charter seats count:
+// a node that is relayed to only repeats an acceptor, and a liar may list a discarded key as a member.
 func (rs *reports) agreed(says func(*api.StatusResponse) bool) bool {
 	hospitals := map[string]bool{}
 	for _, r := range rs.all {
-		m := r.node.view.Load()
-		firstHand := m.GetVoting() || !relayed(m)
-		if firstHand && !r.node.disowned.Load() && says(r.value) {
+		if r.node.view.Load().GetVoting() && !r.node.disowned.Load() && says(r.value) {
 			hospitals[r.node.info.Enrolment.Hospital] = true
 		}
 	}

@@ -23,3 +23,7 @@ the proof of any node that has said so, for up to 5 s (`TestALiveBranchCannotOut
 
 **A second wait.** Just after a replacement the client learnt of the newcomer only from the first status, and asked it then. That took a second in place of half of one,
 so `TestFiftyReplacementsEachErasingItsLeaver` took 110 s of its 120, where it had taken 92, and it failed on a busy machine. The client now asks for the members beside the first statuses.
+
+**A discarded key.** An independent check then had a liar list another hospital's old, unrevoked key as a member. That counted as the second hospital, and the status was healthy with no quorum.
+Asking for the members sooner had made it more likely. Now only nodes that a verified charter seats count (`TestADiscardedKeyIsNoSecondHospitalForTheStatus`).
+The cost is that a client whose charter is out of date says "not healthy" until it has learnt the present one.
