@@ -16,7 +16,11 @@ func TestALookupEndsWithItsLink(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer silent.Close()
-	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
+	// The operator of TestMain's cluster may connect to another node at any moment. No lookup uses HTTP, and TestMain looks for those goroutines.
+	defer goleak.VerifyNone(t, goleak.IgnoreCurrent(),
+		goleak.IgnoreAnyFunction("net/http.(*Transport).dialConnFor"),
+		goleak.IgnoreAnyFunction("net/http.(*http2ClientConn).readLoop"),
+		goleak.IgnoreAnyFunction("net/http.(*http2clientStream).doRequest"))
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	go func() {

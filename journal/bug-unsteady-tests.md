@@ -9,6 +9,7 @@
 | `TestACrashDuringADropLeavesNoDamage` | Two goroutines called the test's hook with no lock | `vfs.Mem.CrashesDuring` has the lock |
 | Tests that kill a fake node | Its port could go to another test's node, with the same keys | No address is given twice in a process, and a killed one is refused |
 | `TestAGatewaysUpstream…` | The fake's list did not say which node was a gateway, so one slow call lost it its place for good | It says so, as the real server does |
+| `TestALookupEndsWithItsLink` found a leak | The goroutine was a new connection of the package's own operator, which lives through all its tests | It passes over HTTP's goroutines, which no lookup has |
 | The attacks `frame`, `jam` and `ghost-…` | The nodes rightly replace a rogue that a busy machine holds up, and the script then waited in vain | The nodes' clocks wait for the rogue (`attack/lockstep.go`) |
 | The attacks `trim` and `pad` (by reading) | The same | `trim` uses the lockstep. `pad` stands again until it opens a round. Each still does its harm with its fix out |
 
