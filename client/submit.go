@@ -69,13 +69,16 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	}
 	// The newcomers report too, since they may be the only nodes left to.
 	suits := func(n *node) bool { return hasSeat(n) || slices.Contains(s.newcomers, n.name()) }
+	var last answer[*api.SubmitResponse]
 	err = fanOut(ctx, c, suits, func(ctx context.Context, n *node, tell func(*api.SubmitResponse)) error {
 		return c.submitTo(ctx, n, req, tell)
 	}, func(a answer[*api.SubmitResponse]) (bool, error) {
-		if a.err != nil {
-			return false, s.fail(a.node, a.err)
+		if a.err == nil {
+			last = a
+		} else if err := s.fail(a.node, a.err); err != nil || last.node == nil || last.value.GetStage() != api.Stage_STAGE_DONE {
+			return false, err
 		}
-		if s.hear(a.node, a.value) {
+		if s.hear(last.node, last.value) { // a node that is done says no more, and the client may since have learnt that its word is enough
 			dog.feed()
 		}
 		return s.stage == api.Stage_STAGE_DONE, nil
@@ -107,10 +110,12 @@ func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 		}
 		return callError(err)
 	}, func(a answer[uint64]) (bool, error) {
-		if a.err != nil {
-			return false, s.fail(a.node, a.err)
+		// A failure is a reason to count again too: the client may since have learnt that the node has no seat.
+		if a.err == nil {
+			heights[a.node.name()] = a.value
+		} else if err := s.fail(a.node, a.err); err != nil {
+			return false, err
 		}
-		heights[a.node.name()] = a.value
 		voting := len(c.nodes.bestOfAll(func(n *node) bool { return n.view.Load().GetVoting() }))
 		if len(heights) >= max(s.needed(), voting/2+1) {
 			time.AfterFunc(heightGrace, enough)

@@ -165,6 +165,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [An entry landed behind another than the one that its writer sent](bug-writer-spliced.md)
 - [An erased matchmaker idled until a client called it](bug-matchmaker-idles.md)
 - [An expired node went on receiving orders, and counted in the status](bug-expired-node-kept-its-connections.md)
+- [An operator's command waited for a node that had left](bug-command-waits-for-a-leaver.md)
 - [An unchecked segment was uploaded over and over, until its folder could not be listed](bug-archive-uploaded-over-and-over.md)
 - [Any node could tell a leaderless member that it was released](bug-rumour-of-release.md)
 - [Four admitted faults of consensus, reproduced and still open](bug-open-in-consensus.md)
