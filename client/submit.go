@@ -69,16 +69,19 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	}
 	// The newcomers report too, since they may be the only nodes left to.
 	suits := func(n *node) bool { return hasSeat(n) || slices.Contains(s.newcomers, n.name()) }
-	var last answer[*api.SubmitResponse]
+	var done answer[*api.SubmitResponse]
 	err = fanOut(ctx, c, suits, func(ctx context.Context, n *node, tell func(*api.SubmitResponse)) error {
 		return c.submitTo(ctx, n, req, tell)
 	}, func(a answer[*api.SubmitResponse]) (bool, error) {
-		if a.err == nil {
-			last = a
-		} else if err := s.fail(a.node, a.err); err != nil || last.node == nil || last.value.GetStage() != api.Stage_STAGE_DONE {
-			return false, err
+		if a.err != nil {
+			if err := s.fail(a.node, a.err); err != nil || done.node == nil {
+				return false, err
+			}
+			a = done // a node that is done says no more, and the client may since have learnt that its word is enough
+		} else if a.value.GetStage() == api.Stage_STAGE_DONE {
+			done = a
 		}
-		if s.hear(last.node, last.value) { // a node that is done says no more, and the client may since have learnt that its word is enough
+		if s.hear(a.node, a.value) {
 			dog.feed()
 		}
 		return s.stage == api.Stage_STAGE_DONE, nil

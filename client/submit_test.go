@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -14,13 +15,25 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-func (fakeAdmin) Actions(context.Context, *api.ActionsRequest) (*api.ActionsResponse, error) {
+func (a fakeAdmin) Actions(context.Context, *api.ActionsRequest) (*api.ActionsResponse, error) {
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
+	if a.node.heights++; a.node.noHeight {
+		return nil, errors.New("so the test says")
+	}
 	return new(api.ActionsResponse), nil
 }
 
 func (a fakeAdmin) Submit(_ context.Context, _ *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
 	var stage api.Stage
-	a.node.do(func() { stage, a.node.commanded = a.node.stage, true })
+	var fails bool
+	a.node.do(func() {
+		stage, fails, a.node.commanded = a.node.stage, a.node.noReport, true
+		a.node.submits++
+	})
+	if fails {
+		return errors.New("so the test says")
+	}
 	return stream.Send(&api.SubmitResponse{Stage: stage, Seconded: true})
 }
 
@@ -90,4 +103,56 @@ func TestANodeThatHidesTheOtherAcceptorsCannotCallACommandDone(t *testing.T) {
 			t.Error("the liar alone has the signed command")
 		}
 	})
+}
+
+// The one acceptor that stays answers once, while the client still needs two. Only then does it learn that the others have left.
+func TestACommandDoesNotWaitForANodeThatHasLeft(t *testing.T) {
+	t.Parallel()
+	heights := func(n *fakeNode) int { return n.heights }
+	submits := func(n *fakeNode) int { return n.submits }
+	for _, test := range []struct {
+		name               string
+		noHeight, noReport bool // of the leavers
+		calls              func(*fakeNode) int
+	}{
+		{"for the height", true, true, heights},
+		{"for the outcome", false, true, submits},
+		{"for the outcome, when a leaver spoke last", false, false, submits},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t, 3)
+			operator := enroltest.Credentials(t, f.authority, enrol.Identity{Name: "ops", Hospital: "hospital-n1", Operator: true})
+			f.profile.Certificate, f.profile.Key, f.profile.Enrolment = operator.Certificate, operator.PrivateKey, operator.Enrolment
+			stayer, leavers := f.nodes[0], f.nodes[1:]
+			f.do(func() {
+				stayer.stage = api.Stage_STAGE_DONE
+				for _, n := range leavers {
+					n.stage, n.noHeight, n.noReport = api.Stage_STAGE_SUBMITTED, test.noHeight, test.noReport
+				}
+			})
+			c := f.dial(client.Options{Timeout: time.Minute})
+			outcome := make(chan error, 1)
+			go func() { outcome <- second(c.Revoke(deadline(t), ledger.Key{1})) }()
+
+			var atFirst int
+			f.waitFor("the acceptor that stays has answered", func() bool {
+				atFirst = test.calls(leavers[0])
+				return test.calls(stayer) > 0
+			})
+			f.waitFor("the client has asked a leaver twice more", func() bool { return test.calls(leavers[0]) >= atFirst+2 })
+			if len(outcome) > 0 {
+				t.Fatalf("the command ended on the word of one acceptor in three: %v", <-outcome)
+			}
+			f.do(func() {
+				f.log.Open(f.log.ByPromises(f.log.Seat(0), ledger.NewGroup(f.log.Seat(0))))
+				f.log.Append("a")
+				for _, n := range leavers {
+					n.member.Acceptor, n.member.Standing = false, api.Standing_STANDING_RELEASED
+					n.kill()
+				}
+			})
+			check(t, <-outcome)
+		})
+	}
 }

@@ -3,11 +3,12 @@
 **How it showed.** `TestAddedNodesCarryOnWhenTheFoundersAreErased` failed once under the race detector. With one acceptor, a replacement waited until its time ran out:
 "too few acceptors answered", naming the erased founder.
 
-**Cause**, from reading. A new client may at first take a leaver for seated, and so need two answers. It counted the answers only when one came.
+**Cause.** A new client may at first take a leaver for seated, and so need two answers. It counted the answers only when one came.
 The only acceptor had answered already, so nothing counted them again once the client knew better.
 
 **Fix.** It counts them again at each failure of another node, both for the log's height and for the outcome.
 
-**Test.** That test, which shows it only by chance. There is no test yet that forces it.
+**Test.** `TestACommandDoesNotWaitForANodeThatHasLeft` forces it. It also showed that the first fix counted again only if the last report was "done",
+so a command still waited if the leaver had reported after the acceptor.
 
 **Cost.** None.
