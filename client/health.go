@@ -16,6 +16,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
 
@@ -207,13 +208,13 @@ func (c *Client) askProofOfFork(ctx context.Context, n *node, era uint64) error 
 // agreed reports whether nodes of enough hospitals say so. Only those that a verified charter seats count:
 // a node that is relayed to only repeats an acceptor, and a liar may list a discarded key as a member.
 func (rs *reports) agreed(says func(*api.StatusResponse) bool) bool {
-	hospitals := map[string]bool{}
+	var sayers []*enrol.Identity // by key, since a node at an alias has no view
 	for _, r := range rs.all {
-		if r.node.view.Load().GetVoting() && !r.node.disowned.Load() && says(r.value) {
-			hospitals[r.node.info.Enrolment.Hospital] = true
+		if e := &r.node.info.Enrolment; says(r.value) {
+			sayers = append(sayers, &enrol.Identity{Key: e.Key, Hospital: e.Hospital})
 		}
 	}
-	return len(hospitals) >= rs.client.nodes.enoughHospitals()
+	return rs.client.nodes.acceptorHospitals(sayers) >= rs.client.nodes.enoughHospitals()
 }
 
 func (rs *reports) fresh(r *report) bool {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
 )
 
 // Old keys are thrown out with their machines. A liar that has found another hospital's lists it as a member.
@@ -37,5 +38,27 @@ func TestADiscardedKeyIsNoSecondHospitalForTheStatus(t *testing.T) {
 		if check(t, err); status.Healthy || status.Fresh {
 			t.Fatalf("with no quorum, the status is healthy: %t, and fresh: %t", status.Healthy, status.Fresh)
 		}
+	}
+}
+
+// The other hospitals' acceptors give addresses that the client cannot reach, and answer at those in its profile.
+func TestAnAcceptorAtAnAliasIsASecondHospitalForTheStatus(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	f.do(func() {
+		for _, n := range f.nodes {
+			n.say(ledBy("n1", n.member.GetName(), nil))
+		}
+		for _, n := range f.nodes[1:] {
+			n.sign(func(info *ledger.NodeInfo) { info.ClientAddress = n.member.GetName() + ".inside.invalid:1" })
+		}
+	})
+	c := f.dial(client.Options{})
+	if aliases := c.SurveyForAliases(deadline(t)); aliases != 2 {
+		t.Fatalf("the client has %d aliases", aliases)
+	}
+	status, err := c.Status(deadline(t))
+	if check(t, err); !status.Healthy {
+		t.Errorf("the status is not healthy: %v", status.Problems)
 	}
 }

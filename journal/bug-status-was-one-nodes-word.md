@@ -27,3 +27,5 @@ so `TestFiftyReplacementsEachErasingItsLeaver` took 110 s of its 120, where it h
 **A discarded key.** An independent check then had a liar list another hospital's old, unrevoked key as a member. That counted as the second hospital, and the status was healthy with no quorum.
 Asking for the members sooner had made it more likely. Now only nodes that a verified charter seats count (`TestADiscardedKeyIsNoSecondHospitalForTheStatus`).
 The cost is that a client whose charter is out of date says "not healthy" until it has learnt the present one.
+That fix left out an acceptor that the client reaches only at an address in its profile, as from behind a firewall, so a sound cluster was never healthy from there.
+Seats are now counted by key (`TestAnAcceptorAtAnAliasIsASecondHospitalForTheStatus`).
