@@ -148,6 +148,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A second recovery ignored the first](bug-second-recovery.md)
 - [A short or stale lookup passed for a whole one](bug-lookup-taken-on-trust.md)
 - [A slow node with the only true disk was passed over, and the log forked](bug-slow-true-disk.md)
+- [An election waited for a block that had come after its holder's promise](bug-block-after-promise.md)
 - [A vouch could be saved up, and spent on a disk that was restored later](bug-saved-up-vouch.md)
 - [Acceptors dropped copies that they had not read back from the archive](bug-dropped-without-reading-back.md)
 - [After a recovered fork, the archive gave the abandoned branch](bug-archive-gave-abandoned-branch.md)

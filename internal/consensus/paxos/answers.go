@@ -61,11 +61,16 @@ func (c *candidate) checkList(m *Answer) error {
 	return nil
 }
 
-// keepAnswer keeps a seat's first answer of each kind.
+// keepAnswer keeps a seat's first answer of each kind. A promise with a higher tip
+// takes the place of the first only while a claim holds the campaign up, so a liar cannot keep any other campaign fetching.
 func (c *candidate) keepAnswer(m *Answer) {
 	b := c.campaign
 	by := m.Statement.By
-	if b.answer(m.Statement.Kind, by) != nil || len(b.answers) >= maxAnswers {
+	first := b.answer(m.Statement.Kind, by)
+	if first != nil && m.Statement.Kind == ledger.KindPromise && len(b.holders) > 0 && m.Tip.Above(&first.Tip.Header) {
+		b.answers[slices.Index(b.answers, first)] = m
+	}
+	if first != nil || len(b.answers) >= maxAnswers {
 		return
 	}
 	b.answers = append(b.answers, m)

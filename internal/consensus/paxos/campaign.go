@@ -54,13 +54,13 @@ type campaign struct {
 	book     *Book            // once the pre-vote is done
 	charter  *ledger.Charter  // once it is booked; lacks the base and what settles it
 	asked    []ledger.Seat    // since the pre-vote; no other's answer counts
-	answers  []*Answer        // the first of each kind from each seat
+	answers  []*Answer        // one of each kind from each seat
 	answerAt time.Duration    // when the last new one came
 	dropped  []ledger.Key     // nodes whose tips could not be fetched; their answers no longer move answerAt
 	askAt    time.Duration    // when to repeat the questions
 	vouches  []ledger.Vouch   // from operators
 	short    []*ledger.Quorum // the quorums that it still lacks, for the status
-	holders  []ledger.Key     // those that it waits for because they hold more, for the status
+	holders  []ledger.Key     // those that it waits for because they hold more
 	claimsAt time.Duration    // when to ask for their claims again
 
 	// shortAlone is the last quorum that it lacked without the suspects. The status goes on asking

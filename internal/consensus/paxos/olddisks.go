@@ -187,6 +187,18 @@ func (c *candidate) dropsCommits(charter *ledger.Charter) bool {
 	return true
 }
 
+// seatsAbove returns the seats, this node's among them, whose nodes claim a block above the base. Each is asked for a promise,
+// even if it has given one. A node still takes blocks after it has promised, and only a promise can raise the base to its claim.
+func (c *candidate) seatsAbove(base *ledger.Proposal) []ledger.Seat {
+	return slices.DeleteFunc(slices.Concat(c.campaign.asked, c.chain.Charter().Acceptors), func(seat ledger.Seat) bool {
+		if seat.Node == c.seat.Node {
+			return !c.diskClaim().Tip.Above(base.Tip())
+		}
+		p := c.lastHeard(seat.Node)
+		return p == nil || !c.view.holdingOf(p).Tip.Above(base.Tip())
+	})
+}
+
 // askForClaims has a successor hear from the members. Under a live leader it otherwise hears from none.
 func (c *candidate) askForClaims() {
 	if !c.view.leads() && c.due(&c.campaign.claimsAt) {

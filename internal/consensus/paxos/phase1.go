@@ -34,6 +34,9 @@ func (c *candidate) settled() *ledger.Charter {
 	if done && !c.dropsCommits(&charter) {
 		return c.enrol(&charter)
 	}
+	if done {
+		prepare.Promise = addSeats(prepare.Promise, c.seatsAbove(&charter.Base)...)
+	}
 	if c.due(&b.askAt) {
 		seats := ledger.NewGroup(slices.Concat(prepare.Yield, prepare.Promise)...)
 		b.asked = addSeats(b.asked, seats...)

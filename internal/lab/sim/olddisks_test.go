@@ -187,3 +187,35 @@ func TestAFalseClaimCostsAVouchAndNoMore(t *testing.T) {
 	s.every(200*time.Millisecond, func() { s.Vouch(honest...) })
 	s.append()
 }
+
+// A dead leader's last block reaches a node that has already promised. Its heartbeats then claim more than
+// its promise named, and the others pass that on. The campaign used to keep the first promise, and wait for ever.
+func TestABlockThatComesAfterAPromiseDoesNotStallTheElection(t *testing.T) {
+	for name, late := range map[string]int{"to the candidate": 0, "to another node": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := tell(t, Options{Acceptors: 5})
+			s.Run(time.Second)
+			leader, followers := s.Leader(), s.followers()
+			var last paxos.Message
+			s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
+				if _, proposal := m.(*paxos.Propose); proposal && last == nil {
+					last = m
+				}
+				return from != leader
+			}
+			s.writers[0].gateway = leader
+			s.writers[0].append(1)
+			s.await("the leader proposes", func() bool { return last != nil })
+			leader.Destroy()
+			s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
+				if from == followers[late] && answers(ledger.KindPromise)(m) {
+					s.after(time.Millisecond, func() { from.step(leader, last) })
+				}
+				_, stands := m.(*paxos.PreVote)
+				return !stands || from == followers[0]
+			}
+			s.restart(followers[2:]...)
+			s.append()
+		})
+	}
+}
