@@ -23,6 +23,11 @@ test-all race race-real race-no-clock race-virtual race-replicate: export KESTRE
 test-all:
 	go test ./...
 
+# By default the race detector maps its shadow memory anew for each allocation over 64 KiB. That interrupts every processor, and
+# in a virtual machine takes longer than all the rest of a story that moves megabytes. This has it clear the memory instead.
+# The figure must stay under heap.pieceBytes, or each node's untouched ballast would take gigabytes.
+race race-real race-no-clock race-virtual race-replicate: export GORACE = clear_shadow_mmap_threshold=4194303
+
 # The race detector itself crashes on virtual clocks, whose timers share one race context, unless they have one processor.
 # It then sees fewer schedules, so the e2e tests race those packages on many.
 VIRTUAL_CLOCKS = $(shell grep -rl '"testing/synctest"' internal | xargs -n 1 dirname | sort -u)
