@@ -25,7 +25,7 @@ test-all:
 
 # By default the race detector maps its shadow memory anew for each allocation over 64 KiB. That interrupts every processor, and
 # in a virtual machine takes longer than all the rest of a story that moves megabytes. This has it clear the memory instead.
-# The figure must stay under heap.pieceBytes, or each node's untouched ballast would take gigabytes.
+# The figure must stay under heap.pieceBytes, or each node's untouched pieces would take 1.6 GB.
 race race-real race-no-clock race-virtual race-replicate: export GORACE = clear_shadow_mmap_threshold=4194303
 
 # The race detector itself crashes on virtual clocks, whose timers share one race context, unless they have one processor.

@@ -20,7 +20,17 @@ With the first lie placed at ten different instants, it now takes 6.3 to 6.6 s.
 A status waits half a second for the cluster to be healthy, which it is not while newcomers copy history. One such wait [had been doubled by a fix](bug-status-was-one-nodes-word.md).
 Another was needless: `kestrel dev add` asked for a status only to see a name among the members, and now asks for the members. The test is unchanged.
 
-**Starved, and left as it is.** `TestNodesJoinALogWhoseStateIsLargerThanAFrame` once ran out of its two minutes under the race detector, while other work kept 32 cores at a load of 120 to 180.
-It had spent them making its 3.3 million writers, before any node was serving. At a load of 85 the whole test took 49 s.
+**Two stories under the race detector.** `TestNodesJoinALogWhoseStateIsLargerThanAFrame` and `TestAnAcceptorThatWasOffServesWhatItMissed` ran out of their two minutes, and CI refused a third change.
+The first had done so once before, and was wrongly put down to other work on the machine. Both move hundreds of megabytes, and spent half of their processor time in the kernel.
+`perf` showed why: for each allocation over 64 KiB the detector maps its shadow memory anew, which interrupts every processor, and that is dear in a virtual machine.
+`make race` now sets `GORACE=clear_shadow_mmap_threshold=4194303`, with which it clears that memory instead. The tests are unchanged.
+
+| On 32 busy cores | Before | After |
+|---|--:|--:|
+| `TestAnAcceptorThatWasOff…` | 47 to 55 s | 15 to 26 s |
+| `TestNodesJoinALog…` | 84 s | 45 to 49 s |
+
+Some of the second column was taken with a larger figure, which was a failed attempt: from 4 MiB on, each node's huge pages cost 1.6 GB of shadow, and the tests filled 125 GB of memory.
+`.ci/run` also now waits for the simulator before the attacks and the long stories, which had the least time to spare.
 
 **Cost.** None. No limit, workload or seed changed.
