@@ -21,9 +21,26 @@ Both forked. Now the word of any node whose enrolment has the right to a seat co
 The tests are `TestATrueDiskThatJoinedAfterTheBackupsIsWaitedFor` and `TestATrueDiskThatOnlyTheCandidateCannotHearIsWaitedFor`. It costs about 100 more bytes in a heartbeat,
 and a corrupt spare can now hold up such an election too, until a vouch (`TestAFalseClaimCostsAVouchAndNoMore`).
 
-**What cannot be closed.** Five of seven have restarted, and two are wholly silent. Either those two are dead, and the log must go on unaided, or they are
-cut off, and hold what two old disks have lost. The five see the same in both cases. `margin` in genesis chooses between the two promises.
-For the same reason a claim to an uncommitted block lapses: a leader that dies nearly always leaves one.
-`TestKnownBugTwoOldDisksAndASilentTrueOneLoseEntries` shows it.
-
 **Rejected.** Waiting for every live member's answer: one with an empty disk never gives any.
+
+## Why no fix is possible for a true disk that is silent
+
+Take five nodes, A to E, that hold the same log. E leads.
+
+1. E's machine is destroyed, and A to D restart from their own sound disks.
+2. C and D are cut off. E commits an entry with A and B, and its writer gets the receipt and leaves. A and B are restored from backups taken just before.
+   A to D restart, and nothing that E sends arrives for a time T.
+
+Until T, A to D have the same disks and get the same messages in both. So whatever the protocol, they do the same in both.
+In the first, one disk of five is lost and more than a bare majority is up, so they must take appends within 45 s and with no operator
+([promises](../docs/promises.md) 14 and 17; 3, 31 and 43 in [the independent check's list](promise-check-1.md)). Let T be longer than that. In the second they then give the entry's position to another.
+So "any minority may be lost, unaided" and "any minority may be old, however slow the rest" cannot both hold. The second is kept for every true disk that some node can hear.
+
+Nothing else can tell the two apart. A file beside the key is restored with the machine. A restored disk's last time of writing is that of a machine which was switched off then.
+The archive and the replicas may not have the entry yet, since no append waits for them. A counter in hardware that no restore takes back would do, and Kestrel assumes none.
+
+A claim to an uncommitted block lapses after 3 s of silence for the same reason. Let E be heard once in both stories: in the first with a block that no one else got, as a leader that dies usually has,
+and in the second with the entry's block, before it has noted the commit on its disk. A claim to a commit has no such twin, and never lapses.
+
+`margin` in genesis chooses which promise gives way. At the largest minority (2 of five, 3 of seven) both stories wait, and no entry is lost. The price is a vouch in the first.
+`TestOnlyTheMarginChoosesBetweenASilentTrueDiskAndADeadOne` plays both and checks that the four disks are the same. `TestKnownBugTwoOldDisksAndASilentTrueOneLoseEntries` shows the loss under the default.

@@ -113,6 +113,45 @@ func TestKnownBugTwoOldDisksAndASilentTrueOneLoseEntries(t *testing.T) {
 	knownbug.Expect(t, s.Err(), "fork")
 }
 
+// The four have the same disks in both stories, and hear nothing of the fifth. So they go on in both, or wait in both.
+func TestOnlyTheMarginChoosesBetweenASilentTrueDiskAndADeadOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		margin   uint8
+		oldDisks bool
+		goesOn   bool
+	}{
+		"the default goes on without a dead node": {1, false, true},
+		"a wider one waits for a dead node":       {2, false, false},
+		"and so loses nothing to two old disks":   {2, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := tell(t, Options{Acceptors: 5, Margin: c.margin})
+			s.Run(time.Second)
+			fifth, four := s.Leader(), s.followers()
+			disks := func() []int { return []int{four[0].Backup(), four[1].Backup(), four[2].Backup(), four[3].Backup()} }
+			before := disks()
+			if c.oldDisks {
+				s.writers[0].gateway = fifth
+				s.Isolate(four[2:]...)
+				s.append()
+				four[0].Restore(before[0])
+				four[1].Restore(before[1])
+				s.Heal()
+			}
+			fifth.PowerOff()
+			if !slices.Equal(disks(), before) {
+				t.Fatal("a disk tells the two stories apart")
+			}
+			s.restart(four...)
+			if goesOn := s.Append(timeout); goesOn != c.goesOn {
+				t.Fatalf("the log goes on: %v", goesOn)
+			}
+			fifth.Start()
+			s.append()
+		})
+	}
+}
+
 // The only true disk is that of a node which joined after the backups, so no other node knows it for a member.
 func TestATrueDiskThatJoinedAfterTheBackupsIsWaitedFor(t *testing.T) {
 	s := tell(t, Options{Acceptors: 5})
