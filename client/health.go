@@ -303,6 +303,28 @@ func (rs *reports) countAnswers(s *api.StatusResponse) {
 		s.Routine = false
 		s.Problems = append(s.Problems, fmt.Sprintf("%s counts on %s, which did not tell this client that it can vote: look at each, and at the way to its client port", s.Node, strings.Join(silent, ", ")))
 	}
+	rs.checkCopies(s)
+}
+
+// checkCopies has a status call no cluster healthy while an acceptor says that its own copy is short.
+func (rs *reports) checkCopies(s *api.StatusResponse) {
+	if !s.Healthy {
+		return
+	}
+	for _, name := range s.GetAcceptors() {
+		if slices.ContainsFunc(rs.all, func(r *report) bool { return r.node.name() == name && rs.lacksHistory(r.value) }) {
+			s.Healthy = false
+			s.Routine = false
+			s.Problems = append(s.Problems, fmt.Sprintf("%s says that it lacks some history, though %s finds no fault: erase no disk while it says so", name, s.Node))
+		}
+	}
+}
+
+// lacksHistory reports whether a node, by its own word, is not whole, or could not catch up with the others in the time of a status.
+func (rs *reports) lacksHistory(s *api.StatusResponse) bool {
+	short := func(p *api.Peer) bool { return p.GetName() == s.GetNode() && p.GetAlive() && !p.GetWhole() }
+	ahead := func(r *report) bool { return r.value.GetFresh() && r.value.GetHeight() > s.GetHeight() }
+	return slices.ContainsFunc(s.GetPeers(), short) || !s.GetFresh() && slices.ContainsFunc(rs.all, ahead)
 }
 
 // namedStatus returns the status of the node that the caller has named. That is its word, unless it only repeats an acceptor's cry of a fork.

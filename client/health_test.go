@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/lab/knownbug"
 )
 
 // say has a node give a status, or none if it is nil.
@@ -178,22 +176,42 @@ func TestAStatusHasItsNodesTrueNameAndNoCodesForTheTerminal(t *testing.T) {
 	}
 }
 
-// A member's view of its own copy lags the leader's, so the client does not hold it against the leader.
-func TestKnownBugALeaderCanHideThatAMemberLacksHistory(t *testing.T) {
+// The leader says that all is well, and its followers repeat that.
+func TestALeaderCannotHideThatAMemberLacksHistory(t *testing.T) {
 	t.Parallel()
-	f := newFakeCluster(t, 3)
-	f.do(func() {
-		for _, n := range f.nodes {
-			n.say(ledBy("n1", n.member.GetName(), nil))
+	copyOf := func(name string, whole bool) func(*api.StatusResponse) {
+		return func(s *api.StatusResponse) {
+			s.Peers = []*api.Peer{{Name: name, Alive: true, Current: true, Whole: whole}}
 		}
-		f.nodes[1].say(ledBy("n1", "n2", func(s *api.StatusResponse) {
-			s.Peers = []*api.Peer{{Name: "n2", Alive: true, Current: true, Whole: false}}
-		}))
-	})
-	s, err := f.dial(client.Options{}).Status(deadline(t))
-	check(t, err)
-	if s.Healthy {
-		err = errors.New("the status is healthy, and n2 says that its copy is not whole")
 	}
-	knownbug.Expect(t, err, "the status is healthy")
+	staleAt := func(height uint64) func(*api.StatusResponse) {
+		return func(s *api.StatusResponse) { s.Fresh, s.Healthy, s.Height = false, false, height }
+	}
+	for name, c := range map[string]struct {
+		n2      func(*api.StatusResponse)
+		healthy bool
+	}{
+		"its copy is whole":                    {n2: copyOf("n2", true), healthy: true},
+		"its copy is not whole":                {n2: copyOf("n2", false)},
+		"it speaks of another's copy":          {n2: copyOf("n3", false), healthy: true},
+		"it is not sent the newest blocks":     {n2: staleAt(8)},
+		"it has them, and its nonce came late": {n2: staleAt(9), healthy: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t, 3)
+			f.do(func() {
+				for _, n := range f.nodes {
+					n.say(ledBy("n1", n.member.GetName(), func(s *api.StatusResponse) { s.Height = 9 }))
+				}
+				f.nodes[1].say(ledBy("n1", "n2", c.n2))
+			})
+			s, err := f.dial(client.Options{}).Status(deadline(t))
+			check(t, err)
+			named := strings.Contains(strings.Join(s.Problems, " "), "n2 says that it lacks")
+			if s.Healthy != c.healthy || named == c.healthy || s.Tolerates != 1 {
+				t.Errorf("the status is %+v", *s)
+			}
+		})
+	}
 }

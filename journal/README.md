@@ -199,6 +199,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [The status advised shutting out an honest node](bug-honest-node-called-noisy.md)
 - [The status said "healthy" beside an archive's lost blocks](bug-healthy-beside-lost-blocks.md)
 - [The status was the quickest node's word](bug-status-was-one-nodes-word.md)
+- [A lying leader could hide that a member lacked history](bug-leader-hid-a-short-copy.md)
 - [Three limits of the last resort that are still open](bug-last-resort-still-open.md)
 - [Two cut links at the leader stopped 98% of appends](bug-two-cut-links.md)
 - [Two replicas waited for each other for good](bug-replicas-wait-for-each-other.md)

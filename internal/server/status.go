@@ -104,7 +104,13 @@ func (s *server) verdict(ctx context.Context) (status *paxos.Status, height ledg
 }
 
 func healthyAt(status *paxos.Status, height ledger.Height) bool {
-	return min(status.Committed.Height, status.HealthyThrough) >= height
+	return min(status.Committed.Height, status.HealthyThrough) >= height && !beliesVerdict(status)
+}
+
+// beliesVerdict reports whether this node is an acceptor that lacks history, whatever its leader says.
+func beliesVerdict(status *paxos.Status) bool {
+	self := status.Seat.Node
+	return !status.Leads() && status.Peers[self].Alive && status.Charter.Acceptors.Has(status.Seat) && !status.Whole(self)
 }
 
 // awaited says why the leader has no verdict on a height, though it has found no fault.
@@ -122,6 +128,8 @@ func awaited(status *paxos.Status, height ledger.Height) (problems []string) {
 	switch {
 	case len(problems) > 0:
 		return problems
+	case status.HealthyThrough >= height && beliesVerdict(status):
+		return []string{status.Membership.NameOf(status.Seat.Node) + " lacks some history, and the leader has not said so"}
 	case status.Leads() || status.Leader == ledger.Seat{}:
 		return []string{"the leadership has just changed, and there is no verdict yet"}
 	default:
