@@ -23,10 +23,16 @@ named before are not. Any receipt from before the recovery mends that. `TestKnow
 
 **A restored or rotted disk that helps to fork the log.** That now takes more false answers in one quorum than the margin, or a wrong vouch. Take a fork in which A was restored and B
 only pretends to be. Swap their parts, and every signed byte is the same, since a liar can run the honest program on a copy of its own old disk. An auditor must name
-the liar in both stories, and so names the honest node in each. To name neither would let two liars fork the log with no proof. So the verdict names both, says that it cannot tell, and convicts neither.
+the liar in both stories, and so names the honest node in each. So [promises](../docs/promises.md) 17 (a liar is named) and 19 (no honest node is) cannot both hold of such a fork, whatever the auditor does.
+Nor can the fork be ruled out. The other nodes see what they would see if both disks were sound and the silent node dead, and there promise 31 makes them go on unaided
+([the argument](bug-slow-true-disk.md#why-no-fix-is-possible-for-a-true-disk-that-is-silent)). To name neither would let two liars fork the log with no proof. So the verdict names both, says that it cannot tell, and convicts neither.
 `TestKnownBugAForkNamesARestoredNodeBesideTheLiar` shows it. An empty disk signs for no old seat, and is never named. A step in the runbook
 that forgets the old seats would make a restore the same, but only for those who know that they have restored.
 
 **A machine that is resumed twice from one image of its memory.** Both copies have one key and one seat, and neither knows of the other. What they sign is what
-one liar would sign, so any rule that spares them spares every liar. A hypervisor's generation id would tell a copy that it is one, where there is such an id. It was not tried: there is no hypervisor here to test it on.
+one liar would sign, since a liar can copy its own process. So a rule that spares them spares that liar, and breaks promise 17.
+Nor can the node find out by itself. Resume the image once, with its disk and clock as they were, after a first copy that (1) never ran, or (2) ran and signed a block.
+The process sees the same in both. In the first it is a sound leader and signs its next block, so it does in the second.
+Only something outside the image, asked before every signature, could stop it: a counter in hardware, a hypervisor's generation id, or a quorum of other nodes.
+Kestrel assumes neither device, and none was at hand to test on. The quorum would be a second consensus under the first, with a round trip before every vote. It was not tried.
 `TestKnownBugAProcessThatIsResumedTwiceIsConvicted` shows it.

@@ -33,7 +33,7 @@ Take five nodes, A to E, that hold the same log. E leads.
 
 Until T, A to D have the same disks and get the same messages in both. So whatever the protocol, they do the same in both.
 In the first, one disk of five is lost and more than a bare majority is up, so they must take appends within 45 s and with no operator
-([promises](../docs/promises.md) 14 and 17; 3, 31 and 43 in [the independent check's list](promise-check-1.md)). Let T be longer than that. In the second they then give the entry's position to another.
+([promises](../docs/promises.md) 31 and 43). Let T be longer than that. In the second they then give the entry's position to another.
 So "any minority may be lost, unaided" and "any minority may be old, however slow the rest" cannot both hold. The second is kept for every true disk that some node can hear.
 
 Nothing else can tell the two apart. A file beside the key is restored with the machine. A restored disk's last time of writing is that of a machine which was switched off then.
