@@ -55,3 +55,22 @@ func TestKnownBugMostClocksWrongForAMomentAndARestartStopTheLog(t *testing.T) {
 		return s.writers[0].acked == s.writers[0].sent
 	})
 }
+
+// Any other acceptor could seat it. But the leader has a quorum and keeps the lead, and only the leader gives seats.
+func TestKnownBugALeaderThatCannotReachARestartedAcceptorLeavesItWithoutASeat(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	leader, restarted := s.Leader(), s.followers()[0]
+	s.Cut(leader, restarted)
+	s.Cut(restarted, leader)
+	s.restart(restarted)
+	seated := func() bool { return s.charter.Acceptors.Has(restarted.Status().Seat) }
+	var broken error
+	if !s.Await(timeout, seated) {
+		broken = errors.New("the acceptor gets no seat, though three others can reach it")
+	}
+	knownbug.Expect(t, broken, "gets no seat")
+
+	s.append()
+	leader.PowerOff()
+	s.await("another leader seats it", seated)
+}
