@@ -110,7 +110,9 @@ func (rs *reports) gather(ctx context.Context) error {
 			}()
 		}
 	}
-	seated := func(n *node) bool { return hasSeat(n) || c.nodes.rank(n) == rankLeaving }
+	seated := func(n *node) bool { // by key too, since a node at an alias has no view
+		return hasSeat(n) || c.nodes.votes(n.info.Enrolment.Key) || c.nodes.rank(n) == rankLeaving
+	}
 	ask(seated)
 	listed := c.askWhoIsSeated(asking)
 	var enough <-chan time.Time

@@ -62,3 +62,22 @@ func TestAnAcceptorAtAnAliasIsASecondHospitalForTheStatus(t *testing.T) {
 		t.Errorf("the status is not healthy: %v", status.Problems)
 	}
 }
+
+func TestAClientThatReachesOnlyAliasesFindsASoundClusterHealthy(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	f.do(func() {
+		for _, n := range f.nodes {
+			n.say(ledBy("n1", n.member.GetName(), nil))
+			n.sign(func(info *ledger.NodeInfo) { info.ClientAddress = n.member.GetName() + ".inside.invalid:1" })
+		}
+	})
+	c := f.dial(client.Options{})
+	if aliases := c.SurveyForAliases(deadline(t)); aliases != 3 {
+		t.Fatalf("the client has %d aliases", aliases)
+	}
+	status, err := c.Status(deadline(t))
+	if check(t, err); !status.Healthy {
+		t.Errorf("the status is not healthy: %v", status.Problems)
+	}
+}

@@ -29,6 +29,8 @@ Asking for the members sooner had made it more likely. Now only nodes that a ver
 The cost is that a client whose charter is out of date says "not healthy" until it has learnt the present one.
 That fix left out an acceptor that the client reaches only at an address in its profile, as from behind a firewall, so a sound cluster was never healthy from there.
 Seats are now counted by key (`TestAnAcceptorAtAnAliasIsASecondHospitalForTheStatus`).
+An independent check saw that test fail without its fix, and found the fix short: a client that reached every acceptor only at an alias asked one of them, and so had no second hospital.
+It now asks each alias of an acceptor (`TestAClientThatReachesOnlyAliasesFindsASoundClusterHealthy`).
 
 **Still open.** A new client's charter is genesis, which seats founders that have since been replaced. A liar with such a key makes the status healthy
 until an honest node has listed the members (`TestKnownBugAFoundersDiscardedKeyIsASecondHospitalForANewClient`). No fix has been tried.
