@@ -87,6 +87,8 @@ type directory struct {
 	enough  int              // hospitals, for their word to be believed
 	lists   []list           // the latest few, each from another node
 	barred  map[ledger.Key]map[string]bool
+
+	seatNames map[string]bool // of the charter's acceptors
 }
 
 func newDirectory(c *Client, profile *Profile) *directory {

@@ -22,12 +22,15 @@ import (
 
 // Operators stop and erase machines by the status, so it is no one node's word. The client asks every member with a seat, and believes
 //
-//   - that there is a quorum from two hospitals, or from a block that follows its own nonce;
+//   - that there is a quorum from most acceptors, of two hospitals, or from a block that follows its own nonce;
 //   - that the log has forked from a proof, or from two hospitals; and who is convicted from two hospitals;
-//   - that a node leads only if another hospital's node names it, with the same groups;
+//   - that a node leads only if another hospital's node names it, with the same groups, and its acceptors are the charter's;
 //   - that the cluster is healthy from such a leader or from two hospitals, and only if every seated member has answered for itself.
 //
 // Followers repeat their leader's verdict, so only their own answers can check it. Those also bound how many more failures it can take.
+//
+// The client's charter may be old, and seat keys that have since been thrown out with their machines. So before it says that all is well,
+// or that anyone is convicted, it waits for all that charter's acceptors. Any honest one among them names a later charter.
 
 // A report is one node's status, with what the client has checked of it.
 type report struct {
@@ -50,7 +53,7 @@ func (c *Client) gatherStatus(ctx context.Context) (*api.StatusResponse, error) 
 		return nil, err
 	}
 	for _, r := range rs.all {
-		if r.value.GetFresh() && !rs.fresh(r) {
+		if r.value.GetFresh() && (!rs.fresh(r) || !c.nodes.areAcceptors(r.value.GetAcceptors())) { // the commit brings its charter
 			asking, cancel := context.WithTimeout(ctx, asideTimeout)
 			_, err := c.verifier.end(asking, r.node.link(), true)
 			cancel()
@@ -184,6 +187,10 @@ func (rs *reports) grace() <-chan time.Time {
 
 func (c *Client) newReport(ctx context.Context, v view) *report {
 	r := &report{view: v}
+	var head ledger.Commit
+	if v.err == nil && !c.nodes.areAcceptors(v.value.GetAcceptors()) && ledger.Unmarshal(v.value.GetCommit(), &head) == nil && len(head.Proposals) > 0 {
+		c.learnCharter(ctx, v.node.link(), head.Proposals[len(head.Proposals)-1].Charter)
+	}
 	if v.err == nil && v.value.GetFork() {
 		v.value.Fresh = false // a halted node commits nothing
 		r.provedFork = c.askProofOfFork(ctx, v.node, c.verifier.lineage.Latest()) == nil
@@ -210,26 +217,32 @@ func (c *Client) askProofOfFork(ctx context.Context, n *node, era uint64) error 
 // agreed reports whether nodes of enough hospitals say so. Only those that a verified charter seats count:
 // a node that is relayed to only repeats an acceptor, and a liar may list a discarded key as a member.
 func (rs *reports) agreed(says func(*api.StatusResponse) bool) bool {
-	var sayers []*enrol.Identity // by key, since a node at an alias has no view
+	return rs.client.nodes.acceptorHospitals(rs.sayers(says)) >= rs.client.nodes.enoughHospitals()
+}
+
+// sayers lists the nodes that say so. It goes by key, since a node at an alias has no view.
+func (rs *reports) sayers(says func(*api.StatusResponse) bool) (sayers []*enrol.Identity) {
 	for _, r := range rs.all {
 		if e := &r.node.info.Enrolment; says(r.value) {
 			sayers = append(sayers, &enrol.Identity{Key: e.Key, Hospital: e.Hospital})
 		}
 	}
-	return rs.client.nodes.acceptorHospitals(sayers) >= rs.client.nodes.enoughHospitals()
+	return sayers
 }
 
+// fresh takes the word of no fewer keys than could certify a nonce.
 func (rs *reports) fresh(r *report) bool {
-	return r.value.GetFresh() && (r.provedFresh || rs.agreed((*api.StatusResponse).GetFresh))
+	says := (*api.StatusResponse).GetFresh
+	return r.value.GetFresh() && (r.provedFresh || rs.agreed(says) && rs.client.nodes.mostAcceptors(rs.sayers(says)))
 }
 
 func (rs *reports) forked(r *report) bool {
 	return r.value.GetFork() && (r.provedFork || rs.agreed((*api.StatusResponse).GetFork))
 }
 
-// backed reports whether another hospital has the same leader and groups as a report.
+// backed reports whether another hospital has the same leader and groups as a report, and the charter has the same acceptors.
 func (rs *reports) backed(r *report) bool {
-	return rs.agreed(func(s *api.StatusResponse) bool {
+	return rs.client.nodes.areAcceptors(r.value.GetAcceptors()) && rs.agreed(func(s *api.StatusResponse) bool {
 		return s.GetLeader() == r.value.GetLeader() && slices.Equal(s.GetAcceptors(), r.value.GetAcceptors()) && slices.Equal(s.GetMatchmakers(), r.value.GetMatchmakers())
 	})
 }
@@ -243,7 +256,7 @@ func (rs *reports) merit(r *report) []uint64 {
 	return append([]uint64{score[r.liveFork], score[rs.fresh(r)], score[rs.forked(r)], score[!boasts], score[backed]}, merit(s)...)
 }
 
-// judge returns the best report, less what is not borne out. It is settled if that is a leader's, and all of it stands.
+// judge returns the best report, less what is not borne out. It is settled if that is a leader's, convicts no one, and all of it stands.
 func (rs *reports) judge() (_ *api.StatusResponse, settled bool) {
 	best := slices.MaxFunc(rs.all, func(a, b *report) int { return slices.Compare(rs.merit(a), rs.merit(b)) })
 	s := proto.CloneOf(best.value)
@@ -265,7 +278,7 @@ func (rs *reports) judge() (_ *api.StatusResponse, settled bool) {
 		s.Problems = append(s.Problems, fmt.Sprintf("no second hospital bears out all that %s says", s.Node))
 	}
 	rs.countAnswers(s)
-	settled = leader && proto.Equal(s, best.value)
+	settled = leader && len(s.Convicted) == 0 && proto.Equal(s, best.value)
 	for _, r := range rs.all {
 		if r.value.GetFork() && !rs.forked(r) {
 			s.Problems = append(s.Problems, r.node.name()+" says that the log has forked, and has shown no proof of that in this era")
@@ -275,10 +288,11 @@ func (rs *reports) judge() (_ *api.StatusResponse, settled bool) {
 }
 
 // canVote reports whether a node, by its own word, has neither halted nor restarted since it got its seats, and is not cut off from the leader.
-func canVote(s *api.StatusResponse, leader string) bool {
+// One that has other acceptors than the verdict does is not speaking of the same seat.
+func canVote(s, verdict *api.StatusResponse) bool {
 	restarted := func(p *api.Peer) bool { return p.GetName() == s.GetNode() && p.GetAlive() && !p.GetCurrent() }
-	inTouch := s.GetFresh() || s.GetLeader() == leader
-	return inTouch && !s.GetFork() && !slices.ContainsFunc(s.GetPeers(), restarted)
+	inTouch := s.GetFresh() || s.GetLeader() == verdict.GetLeader()
+	return inTouch && slices.Equal(s.GetAcceptors(), verdict.GetAcceptors()) && !s.GetFork() && !slices.ContainsFunc(s.GetPeers(), restarted)
 }
 
 // countAnswers has a status count on no seat whose node has not told this client that it can vote.
@@ -288,7 +302,7 @@ func (rs *reports) countAnswers(s *api.StatusResponse) {
 	for _, group := range [][]string{s.GetAcceptors(), s.GetMatchmakers()} {
 		spare := len(group) - (len(group)/2 + 1)
 		for _, name := range group {
-			if slices.ContainsFunc(rs.all, func(r *report) bool { return r.node.name() == name && canVote(r.value, s.GetLeader()) }) {
+			if slices.ContainsFunc(rs.all, func(r *report) bool { return r.node.name() == name && canVote(r.value, s) }) {
 				continue
 			}
 			spare--

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
@@ -11,31 +14,84 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A new client knows only genesis, which seats the replaced founder n2. The liar n1 has found its key, and both answer before the honest nodes list the members.
-func TestKnownBugAFoundersDiscardedKeyIsASecondHospitalForANewClient(t *testing.T) {
-	t.Parallel()
+// withDiscardedFounder returns a log with no quorum, in which n4 has replaced the founder n2. A new client knows only genesis.
+// The liar n1 has found the key of n2, and both answer before the honest nodes, which never list the members.
+func withDiscardedFounder(t *testing.T, lie func(*api.StatusResponse), truth *api.StatusResponse) *fakeCluster {
 	f := newFakeCluster(t, 4)
-	lie := func(s *api.StatusResponse) {
-		s.Acceptors = []string{"n1", "n2"}
-		s.Matchmakers = s.GetAcceptors()
-	}
 	f.do(func() {
 		before := f.log.Fork()
 		f.log.Open(f.log.ByPromises(f.log.Seat(0), ledger.NewGroup(f.log.Seat(0), f.log.Seat(2), f.log.Seat(3))))
-		f.log.Append("a")
+		height := f.log.Append("a").Height
 		for _, liar := range f.nodes[:2] {
 			liar.view, liar.stale = before, true
 			liar.say(ledBy("n1", liar.member.GetName(), lie))
 		}
+		truth = proto.CloneOf(truth)
+		if truth.GetHeight() > 0 {
+			truth.Commit = ledger.Marshal(f.log.Commit(height, height))
+		}
 		for _, honest := range f.nodes[2:] {
 			honest.stale = true
-			honest.onStatus = func(context.Context) (*api.StatusResponse, error) { return &api.StatusResponse{}, nil }
 			honest.onMembers = func(*api.MembersResponse) { <-t.Context().Done() }
+			honest.onStatus = func(context.Context) (*api.StatusResponse, error) {
+				time.Sleep(50 * time.Millisecond) // so that the lie is likely to come first
+				if truth == nil {
+					return nil, errors.New("it is down")
+				}
+				return proto.CloneOf(truth), nil
+			}
 		}
 	})
-	status, err := f.dial(client.Options{}).Status(deadline(t))
-	if check(t, err); status.Healthy {
-		err = errors.New("with no quorum, the status is healthy")
+	return f
+}
+
+func TestAFoundersDiscardedKeyIsNoSecondHospitalForANewClient(t *testing.T) {
+	t.Parallel()
+	onlyLiars := func(s *api.StatusResponse) {
+		s.Acceptors = []string{"n1", "n2"}
+		s.Matchmakers = s.GetAcceptors()
 	}
-	knownbug.Expect(t, err, "the status is healthy")
+	present := []string{"n1", "n3", "n4"}
+	for name, c := range map[string]struct {
+		lie   func(*api.StatusResponse)
+		truth *api.StatusResponse
+	}{
+		"the liar leaves out the honest founder":       {onlyLiars, &api.StatusResponse{}},
+		"the honest nodes are down":                    {onlyLiars, nil},
+		"the honest founder follows the liar's leader": {nil, &api.StatusResponse{Leader: "n1", Acceptors: present}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			status, err := withDiscardedFounder(t, c.lie, c.truth).dial(client.Options{}).Status(deadline(t))
+			if check(t, err); status.Healthy || status.Tolerates > 0 {
+				t.Errorf("with no quorum, the status is %+v", *status)
+			}
+		})
+	}
+}
+
+// The lie claims nothing that the client would otherwise wait for the honest founder to confirm.
+func TestAFoundersDiscardedKeyConvictsNoOne(t *testing.T) {
+	t.Parallel()
+	accuse := func(s *api.StatusResponse) { s.Healthy, s.Tolerates, s.Convicted = false, nil, []string{"n3"} }
+	f := withDiscardedFounder(t, accuse, &api.StatusResponse{Height: 1, Acceptors: []string{"n1", "n3", "n4"}})
+	c := f.dial(client.Options{})
+	for tries := 1; ; tries++ { // a busy machine may take too long over the charter
+		status, err := c.Status(deadline(t))
+		if check(t, err); len(status.Convicted) == 0 && !status.Fresh {
+			return
+		} else if tries == 10 {
+			t.Fatalf("the status is %+v", *status)
+		}
+	}
+}
+
+// To a client that knows only genesis, this is the sound log in which n2 was never replaced, and n3 is down.
+func TestKnownBugMostFoundersKeysFeignAQuorumToANewClient(t *testing.T) {
+	t.Parallel()
+	status, err := withDiscardedFounder(t, nil, nil).dial(client.Options{}).Status(deadline(t))
+	if check(t, err); status.Fresh {
+		err = errors.New("with no quorum, the status is fresh")
+	}
+	knownbug.Expect(t, err, "the status is fresh")
 }

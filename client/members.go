@@ -79,6 +79,7 @@ func (d *directory) seat(charter *ledger.Charter) {
 		return
 	}
 	d.charter = charter
+	d.seatNames = map[string]bool{}
 	hospitals := map[string]bool{}
 	enrolments := slices.Clone(charter.Enrolments)
 	for _, f := range d.client.Genesis().Founders {
@@ -87,6 +88,7 @@ func (d *directory) seat(charter *ledger.Charter) {
 	for i := range enrolments {
 		if e := &enrolments[i]; d.votes(e.Key) {
 			hospitals[e.Hospital] = true
+			d.seatNames[e.Name] = true
 		}
 	}
 	d.enough = min(2, len(hospitals))
@@ -310,6 +312,26 @@ func (d *directory) acceptorHospitals(nodes []*enrol.Identity) int {
 		}
 	}
 	return len(hospitals)
+}
+
+// mostAcceptors reports whether the given nodes include a majority of the charter's acceptors.
+func (d *directory) mostAcceptors(nodes []*enrol.Identity) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	among := 0
+	for _, seat := range d.charter.Acceptors {
+		if slices.ContainsFunc(nodes, func(id *enrol.Identity) bool { return id.Key == seat.Node }) {
+			among++
+		}
+	}
+	return among > len(d.charter.Acceptors)/2
+}
+
+// areAcceptors reports whether the names are those of all the charter's acceptors, and no others.
+func (d *directory) areAcceptors(names []string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Equal(slices.Sorted(slices.Values(names)), slices.Sorted(maps.Keys(d.seatNames)))
 }
 
 func (n *node) barredOrGone() bool { return n == nil || n.view.Load().GetBarred() }

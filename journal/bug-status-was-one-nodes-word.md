@@ -32,5 +32,13 @@ Seats are now counted by key (`TestAnAcceptorAtAnAliasIsASecondHospitalForTheSta
 An independent check saw that test fail without its fix, and found the fix short: a client that reached every acceptor only at an alias asked one of them, and so had no second hospital.
 It now asks each alias of an acceptor (`TestAClientThatReachesOnlyAliasesFindsASoundClusterHealthy`).
 
-**Still open.** A new client's charter is genesis, which seats founders that have since been replaced. A liar with such a key makes the status healthy
-until an honest node has listed the members (`TestKnownBugAFoundersDiscardedKeyIsASecondHospitalForANewClient`). No fix has been tried.
+**A founder's discarded key.** A new client's charter is genesis, which seats founders that have since been replaced. A liar with such a key made the status healthy,
+or convicted an honest node, until an honest node had listed the members. Now the acceptors in a verdict must be exactly the charter's, and each must name the same ones, so one honest founder, or one that is silent, is enough to stop "healthy".
+A status that names other acceptors has the client fetch its charter. A conviction waits for every seated member, and a quorum takes the word of most acceptors, or a nonce
+(`TestAFoundersDiscardedKeyIsNoSecondHospitalForANewClient`, `TestAFoundersDiscardedKeyConvictsNoOne`).
+The cost is that a status with a conviction waits up to 5 s for a hung member, and that one just after a replacement may fetch a charter or commit a nonce.
+
+**Still open.** If no honest node teaches the client a later charter in time, the keys of most acceptors of its old one make the status fresh (`TestKnownBugMostFoundersKeysFeignAQuorumToANewClient`),
+and the keys of all of them make it healthy. No client can prevent that. Take founders n1, n2 and n3, with n3 down. In one run n1 and n2 are honest, and the log has a quorum.
+In another n2 was replaced, and the liar n1 runs the first run's code with both keys. A client that knows only genesis gets the same bytes in both, a certified nonce included, and in the first it must say "fresh".
+On the same terms, two hospitals' old keys can still report a conviction or a fork with no proof. That could be closed by asking for the proofs, and has not been tried.
