@@ -6,13 +6,17 @@ An operator whom two hospitals had revoked shut the pharmacy out of a gateway-on
 **The cause.** Each handler had to remember to refuse released keys. And a gateway-only node, which has no membership, answered these calls without asking an acceptor.
 
 **The fix.** The guard refuses a released key every call but `Head`, `Lineage` and `Members`, with which its node checks its last receipts. A gateway-only node has an acceptor judge
-the key before `ShutOut`, `Evidence` and `/metrics`. The last two hold no patient data and are needed in an outage, so they are still served if no acceptor answers in 2 s.
+the key before `ShutOut`, `Evidence` and `/metrics`.
 
 **The tests.** `TestARevokedKeyIsRefusedEveryCall` and `TestAReleasedKeyGetsOnlyTheHeadTheLineageAndTheMembers` take the calls from the API's own description. `TestARevokedKeyHasNoSayAtAGatewayOnlyNode`.
 
-**The cost.** A gateway-only node that reaches no acceptor takes no order to shut a key out, and its metrics on the client port come 2 s late.
+**The cost.** A gateway-only node that reaches no acceptor takes no order to shut a key out, and gives no metrics or evidence on its client port.
+Its metrics are still on `metrics.listen`, and the commits that it has kept are in its folder.
 
 **Found by an independent check.** A gateway-only node had keys judged by asking for the members, which a released key is given, so that key still got its evidence and metrics.
 A node's key is now judged by an empty `Trace` (`TestAReleasedKeyGetsNoEvidenceOrMetricsFromAGatewayOnlyNode`).
 And a stolen operator key's orders to shut out held for a day after its revocation, and could fill its hospital's quota of them. An order now ends with its operator's key
 (`TestAnOrderToShutOutEndsWithItsOperatorsKey`), except at a gateway-only node, which does not hear of that (`TestKnownBugAGatewayOnlyNodeKeepsARevokedOperatorsOrderToShutOut`).
+
+**Cut off, or halted.** At first the evidence and metrics were served if no acceptor answered in 2 s, and so to a revoked key. A node that is cut off cannot tell that key from a good one, so it now refuses both
+(`TestACutOffGatewayOnlyNodeGivesARevokedKeyNothing`). A node that a fork had halted asked no acceptor at all, and served them too. It now asks (`TestAHaltedGatewayOnlyNodeStillHasKeysJudged`).

@@ -20,7 +20,7 @@ const (
 )
 
 func (s *server) Evidence(ctx context.Context, _ *api.EvidenceRequest, client *connect.ServerStream[api.EvidenceResponse]) error {
-	if err := s.refusedUpstream(ctx); err != nil {
+	if err := s.askUpstreamOfKey(ctx); err != nil {
 		return err
 	}
 	turn := s.allowance(ctx, exports)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -63,38 +64,22 @@ func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// askUpstreamOfKey fails unless an acceptor takes the caller's key, or this node has judged that itself. It needs no quorum.
+// askUpstreamOfKey fails unless an acceptor takes the caller's key, or this node has judged that itself.
+// It needs no quorum, and works after a fork, when the node's evidence is needed most.
 func (s *server) askUpstreamOfKey(ctx context.Context) error {
 	if !s.gatewayOnly {
 		return nil
 	}
-	if id := caller(ctx); id.Node && id.Key != s.credentials.Key { // it may be released, and would still be given the members
-		_, err := pass(ctx, s, upstreamTimeout, api.LogClient.Trace, &api.TraceRequest{})
-		return err
-	}
-	_, err := pass(ctx, s, upstreamTimeout, api.LogClient.Members, &api.MembersRequest{Brief: true})
-	return err
-}
-
-// refusedUpstream is askUpstreamOfKey for what holds no patient data, and is needed most when no acceptor answers. Only a refusal fails it.
-func (s *server) refusedUpstream(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*upstreamTimeout)
-	defer cancel()
-	if err := s.askUpstreamOfKey(ctx); connect.CodeOf(err) == connect.CodePermissionDenied {
-		return err
-	}
-	return nil
-}
-
-// unlessRefused is confirmed, by the rule of refusedUpstream.
-func (s *server) unlessRefused(handler http.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if err := s.refusedUpstream(r.Context()); err != nil {
-			_ = connect.NewErrorWriter().Write(w, r, err) // it fails only if the client has gone
-			return
+	_, err := forward(ctx, s.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (any, error) {
+		if id := caller(ctx); id.Node && id.Key != s.credentials.Key { // it may be released, and would still be given the members
+			return a.Trace(ctx, &api.TraceRequest{})
 		}
-		handler.ServeHTTP(w, r)
+		return a.Members(ctx, &api.MembersRequest{Brief: true})
+	})
+	if err != nil && !connect.IsWireError(err) {
+		return wire(fmt.Errorf("this node is a gateway only, and no acceptor has said that your key is still good: %w", err))
 	}
+	return err
 }
 
 func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {

@@ -13,10 +13,12 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/internal/server"
@@ -57,6 +59,15 @@ func (c *caller) refusal(path string) string {
 	text, err := io.ReadAll(response.Body)
 	c.must(err)
 	return cmp.Or(response.Header.Get("Grpc-Message"), response.Trailer.Get("Grpc-Message"), string(text))
+}
+
+// judged is refusal at a gateway-only node. It asks again while no acceptor answers in time, as on a busy machine.
+func (c *caller) judged(path string) string {
+	for tries := 1; ; tries++ {
+		if got := c.refusal(path); !strings.Contains(got, "no acceptor has said") || tries == 30 {
+			return got
+		}
+	}
 }
 
 func (n *node) credentialsOf(key ed25519.PrivateKey, id enrol.Identity) *enrol.Credentials {
@@ -119,7 +130,7 @@ func TestARevokedKeyHasNoSayAtAGatewayOnlyNode(t *testing.T) {
 	}
 	pharmacy.post("Log/Members", `{}`, 200)
 	for _, path := range []string{"/metrics", api.LogEvidenceProcedure} {
-		// These are served while no acceptor answers in time, as on a busy machine.
+		// No acceptor may answer in time, on a busy machine.
 		for tries := 1; !strings.Contains(thief.refusal(path), "is revoked"); tries++ {
 			if tries == 30 {
 				t.Fatalf("a revoked key is served %s", path)
@@ -134,7 +145,7 @@ func TestAReleasedKeyGetsNoEvidenceOrMetricsFromAGatewayOnlyNode(t *testing.T) {
 	leaver := f.leader.Nodes[2]
 	id := enrol.Identity{Name: "n3", Hospital: "north", Node: true} // the one acceptor's hospital, so that its word is enough
 	c := (&node{T: t, url: f.address}).with(f.credentialsOf(leaver.Private, id), true)
-	if got := c.refusal("/metrics"); got != "" {
+	if got := c.judged("/metrics"); got != "" {
 		t.Fatalf("a member got %q", got)
 	}
 	f.lead(func(l *gatewaytest.Leader) {
@@ -142,7 +153,7 @@ func TestAReleasedKeyGetsNoEvidenceOrMetricsFromAGatewayOnlyNode(t *testing.T) {
 		l.Release(leaver.Enrolment.Key)
 	})
 	for _, path := range []string{"/metrics", api.LogEvidenceProcedure} {
-		// These are served while no acceptor answers in time, as on a busy machine.
+		// No acceptor may answer in time, on a busy machine.
 		for tries := 1; !strings.Contains(c.refusal(path), "has been released"); tries++ {
 			if tries == 30 {
 				t.Fatalf("a released key is served %s", path)
@@ -200,18 +211,47 @@ func TestKnownBugAGatewayOnlyNodeKeepsARevokedOperatorsOrderToShutOut(t *testing
 	knownbug.Expect(t, err, "order still holds")
 }
 
-// They hold no patient data, and its operators need them most at such a time.
-func TestKnownBugACutOffGatewayOnlyNodeGivesARevokedKeyItsMetrics(t *testing.T) {
+// It cannot know who has been revoked since it was cut off.
+func TestACutOffGatewayOnlyNodeGivesARevokedKeyNothing(t *testing.T) {
 	f := start(t).front(func(c *server.Config) {
 		c.Node = frozen{c.Node, c.Node.Status()}
 		c.Dial = func(context.Context, string) (net.Conn, error) { return nil, errors.New("it is cut off") }
 	})
 	thief, key := f.client("north")
 	f.revoke(key)
-	status, err := thief.get("/metrics")
-	f.must(err)
-	if status == http.StatusOK {
-		err = errors.New("a revoked key is served the metrics")
+	for _, path := range []string{"/metrics", api.LogEvidenceProcedure} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel() // each waits for an acceptor
+			if got := thief.refusal(path); !strings.Contains(got, "no acceptor has said") {
+				t.Errorf("it got %.100q", got)
+			}
+		})
 	}
-	knownbug.Expect(t, err, "is served the metrics")
+}
+
+// A haltedDetector has proof of a fork.
+type haltedDetector struct{ server.ForkDetector }
+
+func (haltedDetector) Alarm() *forkdetector.Alarm {
+	return &forkdetector.Alarm{Fork: new(audit.Conflict)}
+}
+
+// Its evidence is needed most after a fork.
+func TestAHaltedGatewayOnlyNodeStillHasKeysJudged(t *testing.T) {
+	f := start(t).front(func(c *server.Config) {
+		c.Node = frozen{c.Node, c.Node.Status()}
+		c.ForkDetector = haltedDetector{c.ForkDetector}
+	})
+	auditor, key := f.client("north")
+	for _, want := range []string{"", "is revoked"} {
+		for _, path := range []string{"/metrics", api.LogEvidenceProcedure} {
+			got := auditor.judged(path)
+			if strings.Contains(got, "no acceptor has said") || strings.Contains(got, "forked") || strings.Contains(got, "is revoked") != (want != "") {
+				t.Errorf("it got %.100q from %s, and should get %q", got, path, want)
+			}
+		}
+		if want == "" {
+			f.revoke(key)
+		}
+	}
 }

@@ -274,7 +274,7 @@ func (s *server) handler(monitor http.Handler, ready func() error) http.Handler 
 	mux.Handle(api.NewAdminHandler(s, options))
 	handleStandardCalls(mux, ready)
 	mux.Handle("/", monitor)
-	mux.Handle("/metrics", s.unlessRefused(monitor))
+	mux.Handle("/metrics", s.confirmed(monitor.ServeHTTP))
 	mux.HandleFunc("GET /debug/pprof/", s.confirmed(pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", s.confirmed(pprof.Profile))
 	mux.HandleFunc("GET /debug/pprof/trace", s.confirmed(pprof.Trace))
