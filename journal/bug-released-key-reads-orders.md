@@ -16,7 +16,8 @@ Its metrics are still on `metrics.listen`, and the commits that it has kept are 
 **Found by an independent check.** A gateway-only node had keys judged by asking for the members, which a released key is given, so that key still got its evidence and metrics.
 A node's key is now judged by an empty `Trace` (`TestAReleasedKeyGetsNoEvidenceOrMetricsFromAGatewayOnlyNode`).
 And a stolen operator key's orders to shut out held for a day after its revocation, and could fill its hospital's quota of them. An order now ends with its operator's key
-(`TestAnOrderToShutOutEndsWithItsOperatorsKey`), except at a gateway-only node, which does not hear of that (`TestKnownBugAGatewayOnlyNodeKeepsARevokedOperatorsOrderToShutOut`).
+(`TestAnOrderToShutOutEndsWithItsOperatorsKey`). A gateway-only node did not hear of that, and kept the order. It now has an acceptor judge each such operator's key again
+(`TestAGatewayOnlyNodeDropsARevokedOperatorsOrderToShutOut`). That costs one call a second for each operator with an order there. As with any refusal, an acceptor of the operator's own hospital is believed alone.
 
 **Cut off, or halted.** At first the evidence and metrics were served if no acceptor answered in 2 s, and so to a revoked key. A node that is cut off cannot tell that key from a good one, so it now refuses both
 (`TestACutOffGatewayOnlyNodeGivesARevokedKeyNothing`). A node that a fork had halted asked no acceptor at all, and served them too. It now asks (`TestAHaltedGatewayOnlyNodeStillHasKeysJudged`).

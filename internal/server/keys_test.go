@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
@@ -19,7 +20,6 @@ import (
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/internal/forkdetector"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/server/gateway/gatewaytest"
@@ -192,23 +192,34 @@ func TestAnOrderToShutOutEndsWithItsOperatorsKey(t *testing.T) {
 	}
 }
 
-// Such a node asks an acceptor about a key only when that key calls.
-func TestKnownBugAGatewayOnlyNodeKeepsARevokedOperatorsOrderToShutOut(t *testing.T) {
+// The thief never calls again, so the node must ask about that key unprompted.
+func TestAGatewayOnlyNodeDropsARevokedOperatorsOrderToShutOut(t *testing.T) {
 	f := start(t).front(func(c *server.Config) { c.Node = frozen{c.Node, c.Node.Status()} })
 	thief, key := f.client("north")
 	pharmacy := (&node{T: t, url: f.address}).with(enroltest.Credentials(t, f.authority, enrol.Identity{Name: "pharmacy", Hospital: "north", Reader: true}), true)
-	for tries := 1; ; tries++ { // the acceptor may be slow to answer for the key
-		if err := thief.shutOut(pharmacy.credentials.Key); err == nil || tries == 30 {
-			f.must(err)
-			break
+	operator, _ := f.client("north")
+	kiosk := (&node{T: t, url: f.address}).with(enroltest.Credentials(t, f.authority, enrol.Identity{Name: "kiosk", Hospital: "north", Reader: true}), true)
+	for by, of := range map[*caller]*caller{thief: pharmacy, operator: kiosk} {
+		for tries := 1; ; tries++ { // the acceptor may be slow to answer for the key
+			if err := by.shutOut(of.credentials.Key); err == nil || tries == 30 {
+				f.must(err)
+				break
+			}
 		}
 	}
-	f.revoke(key)
-	var err error
-	if strings.Contains(pharmacy.refusal(api.LogMembersProcedure), "shut") {
-		err = errors.New("a revoked operator's order still holds")
+	isShutOut := func(c *caller) bool { return strings.Contains(c.refusal(api.LogMembersProcedure), "shut") }
+	if !isShutOut(pharmacy) {
+		t.Fatal("the order was not obeyed")
 	}
-	knownbug.Expect(t, err, "order still holds")
+	f.revoke(key)
+	for began := time.Now(); isShutOut(pharmacy); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("a revoked operator's order still holds")
+		}
+	}
+	if !isShutOut(kiosk) {
+		t.Error("another operator's order has ended too")
+	}
 }
 
 // It cannot know who has been revoked since it was cut off.

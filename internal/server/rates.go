@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/internal/peer/budget"
@@ -151,6 +153,22 @@ func (s *server) deposed(operator ledger.Key) bool {
 	return s.node.Status().Membership.Deposed(operator)
 }
 
+// reviewShutOuts ends the orders of revoked operators at a gateway-only node, until ctx ends.
+// Such a node hears of a revocation only when an acceptor refuses the key, so it keeps asking in each operator's name.
+func (s *server) reviewShutOuts(ctx context.Context) {
+	for await.Sleep(ctx, rosterEvery) {
+		for _, operator := range s.shutOuts.Operators() {
+			c, _ := s.orderCalls.Load(operator)
+			asking, cancel := context.WithCancel(context.WithValue(ctx, callKey{}, c))
+			err := s.askUpstreamOfKey(asking)
+			cancel()
+			if connect.CodeOf(err) == connect.CodePermissionDenied {
+				s.shutOuts.Withdraw(operator)
+			}
+		}
+	}
+}
+
 // ShutOut needs no leader and no quorum.
 func (s *server) ShutOut(ctx context.Context, req *api.ShutOutRequest) (*api.ShutOutResponse, error) {
 	if err := s.askUpstreamOfKey(ctx); err != nil {
@@ -163,6 +181,7 @@ func (s *server) ShutOut(ctx context.Context, req *api.ShutOutRequest) (*api.Shu
 		return nil, wire(invalid("%s has a seat: replace it, or revoke it", m.Name()))
 	}
 	operator := caller(ctx)
+	s.orderCalls.Store(operator.Key, callOf(ctx))
 	lasts := time.Duration(req.Seconds) * time.Second
 	if err := s.shutOuts.Order(key, operator.Key, operator.Hospital, lasts, s.deposed); err != nil {
 		return nil, wire(invalid("%w", err))

@@ -135,6 +135,7 @@ type server struct {
 	meters       meters
 	noisy        *budget.Noisy
 	shutOuts     *budget.ShutOuts
+	orderCalls   sync.Map // each operator's last call to shut a key out, by the operator's key
 	recorder     recorder
 	logger       *slog.Logger
 	logs         rate.Sometimes // for what a caller can cause
@@ -223,6 +224,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	watcher.Go(func() { s.keepSettling(calls) })
 	watcher.Go(func() { s.keepConfirming(calls) })
 	watcher.Go(func() { s.watchClock(calls, config.Clock) })
+	if s.gatewayOnly {
+		watcher.Go(func() { s.reviewShutOuts(calls) })
+	}
 	if s.roster != nil {
 		watcher.Go(func() { s.keepRoster(calls) })
 	}

@@ -3,6 +3,7 @@ package budget
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,29 @@ func (s *ShutOuts) Order(key, operator ledger.Key, by string, lasts time.Duratio
 	}
 	s.orders.Store(&orders)
 	return nil
+}
+
+// Operators lists the operators whose orders have yet to run out.
+func (s *ShutOuts) Operators() (operators []ledger.Key) {
+	if orders := s.orders.Load(); orders != nil {
+		for _, t := range *orders {
+			if time.Now().Before(t.until) && !slices.Contains(operators, t.operator) {
+				operators = append(operators, t.operator)
+			}
+		}
+	}
+	return operators
+}
+
+// Withdraw lifts all of an operator's orders.
+func (s *ShutOuts) Withdraw(operator ledger.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if old := s.orders.Load(); old != nil {
+		orders := maps.Clone(*old)
+		maps.DeleteFunc(orders, func(_ order, t term) bool { return t.operator == operator })
+		s.orders.Store(&orders)
+	}
 }
 
 // Has reports whether a key of one hospital is shut out at a node of the host hospital.
