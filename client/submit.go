@@ -48,6 +48,14 @@ func (s *submission) needed() int {
 	return 2
 }
 
+// suits reports whether a node is to be given the command. The newcomers report too, since they may be the only nodes left to.
+func (s *submission) suits(n *node) bool { return hasSeat(n) || slices.Contains(s.newcomers, n.name()) }
+
+// counts reports whether a node's word counts, when so many are needed. One that has left may second another, but is never enough.
+func (s *submission) counts(name string, needed int) bool {
+	return needed > 1 || len(s.client.nodes.bestOfAll(func(n *node) bool { return n.name() == name && s.suits(n) })) > 0
+}
+
 func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	c := s.client
 	if err := c.maySign(); err != nil {
@@ -67,10 +75,8 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	if len(s.newcomers) > 0 {
 		go s.watchCopies(ctx)
 	}
-	// The newcomers report too, since they may be the only nodes left to.
-	suits := func(n *node) bool { return hasSeat(n) || slices.Contains(s.newcomers, n.name()) }
 	var done answer[*api.SubmitResponse]
-	err = fanOut(ctx, c, suits, func(ctx context.Context, n *node, tell func(*api.SubmitResponse)) error {
+	err = fanOut(ctx, c, s.suits, func(ctx context.Context, n *node, tell func(*api.SubmitResponse)) error {
 		return c.submitTo(ctx, n, req, tell)
 	}, func(a answer[*api.SubmitResponse]) (bool, error) {
 		if a.err != nil {
@@ -143,7 +149,7 @@ func (s *submission) fail(n *node, err error) error {
 	}
 	if final(err) {
 		s.refusals[n.name()] = err
-		if len(s.refusals) >= s.needed() {
+		if needed := s.needed(); len(s.refusals) >= needed && s.counts(n.name(), needed) {
 			return err
 		}
 	}
@@ -153,11 +159,18 @@ func (s *submission) fail(n *node, err error) error {
 // hear takes one node's report, and reports whether that is progress.
 func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
 	s.reports[n.name()] = res
-	best := slices.SortedFunc(maps.Values(s.reports), func(a, b *api.SubmitResponse) int { return cmp.Compare(b.GetStage(), a.GetStage()) })
-	if len(best) < s.needed() {
+	needed := s.needed()
+	var best []*api.SubmitResponse
+	for name, report := range s.reports {
+		if s.counts(name, needed) {
+			best = append(best, report)
+		}
+	}
+	if len(best) < needed {
 		return false
 	}
-	best = best[:s.needed()]
+	slices.SortFunc(best, func(a, b *api.SubmitResponse) int { return cmp.Compare(b.GetStage(), a.GetStage()) })
+	best = best[:needed]
 	p := s.progress
 	if stage := min(best[len(best)-1].GetStage(), api.Stage_STAGE_DONE); stage > s.stage {
 		s.stage = stage

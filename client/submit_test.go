@@ -156,3 +156,40 @@ func TestACommandDoesNotWaitForANodeThatHasLeft(t *testing.T) {
 		})
 	}
 }
+
+// The liar speaks while the client still needs two words. One is enough once it has left, but not its own.
+func TestANodeThatHasLeftCannotCallACommandDone(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	operator := enroltest.Credentials(t, f.authority, enrol.Identity{Name: "ops", Hospital: "hospital-n1", Operator: true})
+	f.profile.Certificate, f.profile.Key, f.profile.Enrolment = operator.Certificate, operator.PrivateKey, operator.Enrolment
+	stayer, liar := f.nodes[0], f.nodes[1]
+	f.do(func() {
+		for _, n := range f.nodes {
+			n.stage = api.Stage_STAGE_SUBMITTED
+		}
+		liar.stage = api.Stage_STAGE_DONE
+	})
+	c := f.dial(client.Options{Timeout: time.Minute})
+	outcome := make(chan error, 1)
+	go func() { outcome <- second(c.Revoke(deadline(t), ledger.Key{1})) }()
+	f.waitFor("the liar has answered", func() bool { return liar.submits > 0 && stayer.submits > 1 })
+	f.do(func() {
+		f.log.Open(f.log.ByPromises(f.log.Seat(0), ledger.NewGroup(f.log.Seat(0))))
+		f.log.Append("a")
+		for _, n := range f.nodes[1:] {
+			n.member.Acceptor, n.member.Standing = false, api.Standing_STANDING_RELEASED
+		}
+	})
+	var atFirst int
+	f.waitFor("the client knows that the others have left", func() bool {
+		atFirst = stayer.submits
+		return !c.KnowsAsMember("n2") && !c.KnowsAsMember("n3")
+	})
+	f.waitFor("the acceptor has reported twice more", func() bool { return stayer.submits >= atFirst+2 || len(outcome) > 0 })
+	if len(outcome) > 0 {
+		t.Fatalf("the command ended on the word of a node that has left: %v", <-outcome)
+	}
+	f.do(func() { stayer.stage = api.Stage_STAGE_DONE })
+	check(t, <-outcome)
+}

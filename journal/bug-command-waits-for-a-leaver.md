@@ -11,4 +11,7 @@ The only acceptor had answered already, so nothing counted them again once the c
 **Test.** `TestACommandDoesNotWaitForANodeThatHasLeft` forces it. It also showed that the first fix counted again only if the last report was "done",
 so a command still waited if the leaver had reported after the acceptor.
 
+**An independent check** saw that test's last case fail without its fix. It also found that when the client came to need only one word, that could be a leaver's:
+a liar that had left called a revocation done. The one word must now be a seated node's or a newcomer's, for a refusal too (`TestANodeThatHasLeftCannotCallACommandDone`).
+
 **Cost.** None.
