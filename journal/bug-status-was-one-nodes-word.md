@@ -37,6 +37,7 @@ or convicted an honest node, until an honest node had listed the members. Now th
 A status that names other acceptors has the client fetch its charter. A conviction waits for every seated member, and a quorum takes the word of most acceptors, or a nonce
 (`TestAFoundersDiscardedKeyIsNoSecondHospitalForANewClient`, `TestAFoundersDiscardedKeyConvictsNoOne`).
 The cost is that a status with a conviction waits up to 5 s for a hung member, and that one just after a replacement may fetch a charter or commit a nonce.
+`TestFiftyReplacementsEachErasingItsLeaver` took 85 s both before and after, as the median of three runs on 32 cores.
 
 **Still open.** If no honest node teaches the client a later charter in time, the keys of most acceptors of its old one make the status fresh (`TestKnownBugMostFoundersKeysFeignAQuorumToANewClient`),
 and the keys of all of them make it healthy. No client can prevent that. Take founders n1, n2 and n3, with n3 down. In one run n1 and n2 are honest, and the log has a quorum.
