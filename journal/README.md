@@ -110,6 +110,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [promise-check-1.md](promise-check-1.md): the 62 promises, checked from outside, and what broke.
 - [reproductions.md](reproductions.md): each known bug's first reproduction, run again after the fixes.
 - [promise-check-2.md](promise-check-2.md): the same check, after the fixes.
+- [promise-check-3.md](promise-check-3.md): a third time, with the runbook under load; and where the documents promise less than they did.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
@@ -203,6 +204,8 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [Three limits of the last resort that are still open](bug-last-resort-still-open.md)
 - [Two cut links at the leader stopped 98% of appends](bug-two-cut-links.md)
 - [Two replicas waited for each other for good](bug-replicas-wait-for-each-other.md)
+- [After a recovery from the archive, old reads wait for a spare that is off](bug-old-reads-wait-for-a-dead-spare.md)
+- [The registrar cannot sign an anchor once every node has moved](bug-no-anchor-after-moves.md)
 - [Two stuck candidates took turns for ever](bug-candidates-take-turns.md)
 - [Two valid receipts differed, and the audit said "No fork"](bug-audit-skipped-a-receipt.md)
 - [What two readers kept of a fork gave "No fork"](bug-kept-commits-name-no-one.md)
