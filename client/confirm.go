@@ -142,7 +142,7 @@ func (c *Client) Unconfirmed() (commits int, file string) {
 // openKept takes over what earlier clients kept. If the profile's folder cannot be made, it uses the user's cache folder.
 func openKept(set *kept.Set, dir string, log ledger.Hash) *kept.Folder {
 	cache, err := os.UserCacheDir()
-	if dir != "" && err == nil && os.MkdirAll(dir, 0o700) != nil {
+	if dir != "" && err == nil && kept.MakeFolder(dir) != nil {
 		dir = filepath.Join(cache, "kestrel", "kept")
 	}
 	return kept.Open(set, dir, log)

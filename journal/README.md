@@ -140,6 +140,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A power loss at the HL7 bridge repeated a second's messages](bug-hl7-power-loss-repeats.md)
 - [A read that was behind could hang for good](bug-read-hangs-behind.md)
 - [A reader's evidence could be lost to a kill, or be too long for any node to take](bug-evidence-lost-or-refused.md)
+- [A power cut lost a reader's last seconds of evidence](bug-power-cut-loses-evidence.md)
 - [A released key read new orders, and a revoked operator was obeyed by a gateway-only node](bug-released-key-reads-orders.md)
 - [A released node answered fresh lookups with nothing](bug-released-node-empties-lookups.md)
 - [A replica indexed a block that was not in the log](bug-dropped-block-indexed.md)

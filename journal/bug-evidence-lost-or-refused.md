@@ -9,5 +9,4 @@ before a certificate: the commit was believed, but its exhibit was split into re
 
 **Cost.** One write for each commit, and a client's calls now wait if the disk of its folder hangs.
 
-**What is left.** A power cut still loses some seconds of commits (`TestKnownBugAPowerCutLosesTheLastCommits`).
-A sync before each answer would close that, and has not been tried. `--receipts` syncs each receipt before it prints the position.
+A power cut still lost some seconds of commits. That was [fixed later](bug-power-cut-loses-evidence.md).

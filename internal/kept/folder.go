@@ -1,7 +1,6 @@
 package kept
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -10,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,8 +25,7 @@ import (
 // any number may share. Now and then it writes a new bundle with only what must still be kept, and removes the
 // old one. A new process takes over the bundles that no one holds, so they do not pile up.
 //
-// A client or a node appends each commit before it acts on it, so a kill loses none.
-// A power cut can lose those of the last few seconds. Lost commits are lost evidence, and never a wrong answer.
+// A client or a node appends and syncs each commit before it acts on it, so neither a kill nor a power cut loses any.
 
 // NodeFolder is the name of a node's folder, inside its data folder.
 const NodeFolder = "kept"
@@ -34,8 +33,8 @@ const NodeFolder = "kept"
 const (
 	// writeEvery is the least time between writes, so that a busy holder makes few system calls.
 	writeEvery = 10 * time.Millisecond
-	// A commit that is confirmed at its first turn is never synced. The file is synced only while one has waited longer.
-	syncEvery = ConfirmEvery
+	// retryEvery is how often a write that has failed is tried again.
+	retryEvery = ConfirmEvery
 
 	// scrubEvery is how often the bundle is read back. An audit does not decide while a source is damaged.
 	scrubEvery = 5 * time.Second
@@ -45,6 +44,9 @@ const (
 	// tailBytes is how much is read of a bundle that another process holds. That shows how far that one has got.
 	tailBytes = 64 << 10
 )
+
+// syncFile is replaced by tests that cut the power.
+var syncFile = (*os.File).Sync
 
 // A Folder writes a set to the disk. Only Append, Save and Abandon may be called while another method runs.
 type Folder struct {
@@ -56,8 +58,8 @@ type Folder struct {
 	closed     bool
 	file       *os.File
 	size       int
-	sum        uint32 // of those bytes
-	unsynced   bool
+	sum        uint32           // of those bytes
+	synced     uint64           // how many of the set's additions have been through a sync
 	replaced   map[string]int64 // bundles to remove once a new one is synced, with their sizes
 	tookDamage bool             // one of those has rotted, or is torn
 	failure    error            // of the last write
@@ -70,7 +72,7 @@ func Open(k *Set, dir string, log ledger.Hash) *Folder {
 	if dir == "" {
 		return w
 	}
-	w.failure = os.MkdirAll(dir, 0o700)
+	w.failure = MakeFolder(dir)
 	// A bundle that vanishes meanwhile has a successor, which a second look finds.
 	read := map[string]bool{}
 	for range 2 {
@@ -85,6 +87,18 @@ func Open(k *Set, dir string, log ledger.Hash) *Folder {
 	return w
 }
 
+// MakeFolder makes a folder, and any that it lies in, durably.
+func MakeFolder(dir string) error {
+	parent := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return os.MkdirAll(dir, 0o700)
+	}
+	if err := MakeFolder(parent); err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(dir, 0o700), syncFolder(parent))
+}
+
 func (w *Folder) load(path string) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -96,6 +110,8 @@ func (w *Folder) load(path string) {
 	if err != nil || info.Size() == 0 { // its owner may be about to lock it
 		return
 	}
+	// Its owner may not have got as far as the sync, and this process will not write those commits again.
+	defer syncFile(file) //nolint:errcheck // some systems sync no file that is only open for reading
 	if free {
 		if skipped, err := audit.ReadBundle(file, w.set.Inherit); err == nil {
 			w.replaced[path] = info.Size()
@@ -114,7 +130,7 @@ func (w *Folder) load(path string) {
 
 // Run writes until ctx ends. It tells failed when writes begin to fail, and tries again each second.
 func (w *Folder) Run(ctx context.Context, failed func(error)) {
-	ticker := time.NewTicker(syncEvery)
+	ticker := time.NewTicker(retryEvery)
 	defer ticker.Stop()
 	scrubs := time.NewTicker(scrubEvery)
 	defer scrubs.Stop()
@@ -126,7 +142,7 @@ func (w *Folder) Run(ctx context.Context, failed func(error)) {
 			w.Write()
 			time.Sleep(writeEvery)
 		case <-ticker.C:
-			w.sync()
+			w.retry()
 		case <-scrubs.C:
 			w.scrub()
 		}
@@ -140,19 +156,12 @@ func (w *Folder) Run(ctx context.Context, failed func(error)) {
 	}
 }
 
-func (w *Folder) sync() {
-	_, waited := w.set.Backlog()
+// retry writes a new bundle if the last write failed, or if there are bundles to take the place of.
+func (w *Folder) retry() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
-	case w.failure != nil, w.file != nil && len(w.replaced) > 0:
+	if w.failure != nil || w.file != nil && len(w.replaced) > 0 {
 		w.rewrite()
-	case w.unsynced && waited >= syncEvery:
-		w.unsynced = false
-		w.mu.Unlock() // Append need not wait, and does not replace the file
-		err := errors.Join(w.file.Sync(), syncFolder(w.dir))
-		w.mu.Lock()
-		w.failure = cmp.Or(w.failure, err)
 	}
 }
 
@@ -184,7 +193,7 @@ func (w *Folder) Save(kind string, bundle []byte) (string, error) {
 		return "", err
 	}
 	_, err = file.Write(bundle)
-	if err = errors.Join(err, file.Sync(), file.Close(), syncFolder(w.dir)); err != nil {
+	if err = errors.Join(err, syncFile(file), file.Close(), syncFolder(w.dir)); err != nil {
 		return "", err
 	}
 	return file.Name(), nil
@@ -193,11 +202,15 @@ func (w *Folder) Save(kind string, bundle []byte) (string, error) {
 // Abandon has Close remove what is kept, once a recovery has left it behind and its evidence is saved.
 func (w *Folder) Abandon() { w.abandoned.Store(true) }
 
-// Append writes the new records, and syncs nothing. After a failure they are left to the next rewrite.
+// Append returns once all that the set was given before the call is synced. Calls that wait together share one sync.
+// After a failure the records are left to the next rewrite.
 func (w *Folder) Append() {
+	wanted := w.set.added.Load()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.append()
+	if w.synced < wanted {
+		w.append()
+	}
 }
 
 // Write is Append, and begins a new bundle once enough of this one is of no more use.
@@ -211,6 +224,7 @@ func (w *Folder) Write() {
 
 // append returns how many bytes are kept.
 func (w *Folder) append() (useful int) {
+	w.synced = w.set.added.Load() // no one sees that until the lock is free
 	records, useful := w.set.takeRecords(false)
 	if w.dir == "" || w.closed || w.failure != nil || len(records) == 0 {
 		return useful
@@ -223,7 +237,9 @@ func (w *Folder) append() (useful int) {
 		_, w.failure = w.file.Write(bundle)
 		w.size += len(bundle)
 		w.sum = crc32.Update(w.sum, crc32.IEEETable, bundle)
-		w.unsynced = true
+	}
+	if w.failure == nil {
+		w.failure = syncFile(w.file)
 	}
 	return useful
 }
@@ -238,10 +254,15 @@ func Bundle(records []audit.Record) (bundle []byte) {
 
 func (w *Folder) create() (*os.File, error) {
 	file, err := os.OpenFile(filepath.Join(w.dir, w.prefix+rand.Text()+audit.BundleSuffix), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err == nil {
-		lock(file)
+	if err != nil {
+		return nil, err
 	}
-	return file, err
+	lock(file)
+	if err := syncFolder(w.dir); err != nil {
+		_, _ = file.Close(), os.Remove(file.Name()) // it is empty
+		return nil, err
+	}
+	return file, nil
 }
 
 // rewrite puts all that is kept in a new bundle. Only once that is synced does it remove the old ones.
@@ -254,7 +275,7 @@ func (w *Folder) rewrite() {
 		return
 	}
 	_, err = file.Write(bundle)
-	w.failure = errors.Join(err, file.Sync(), syncFolder(w.dir))
+	w.failure = errors.Join(err, syncFile(file))
 	if w.failure != nil {
 		_, _ = file.Close(), os.Remove(file.Name()) // the old ones stand
 		return
@@ -264,7 +285,6 @@ func (w *Folder) rewrite() {
 	w.size = len(bundle)
 	w.sum = crc32.ChecksumIEEE(bundle)
 	w.tookDamage = false
-	w.unsynced = false
 }
 
 // removeOld removes this process's bundle, and those that it took over. One that stays is taken over again.

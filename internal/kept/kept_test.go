@@ -1,10 +1,8 @@
 package kept
 
 import (
-	"errors"
 	"testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -37,21 +35,4 @@ func BenchmarkKeep(b *testing.B) {
 	if _, err := w.Close(); err != nil {
 		b.Fatal(err)
 	}
-}
-
-func TestKnownBugAPowerCutLosesTheLastCommits(t *testing.T) {
-	l := ledgertest.New(1, 3, 0)
-	w := Open(New(), t.TempDir(), l.ID)
-	if err := w.set.Add(l.Lineage, l.Commit(1, 1)); err != nil {
-		t.Fatal(err)
-	}
-	w.Append() // the most that any holder does before it acts on a commit
-	var broken error
-	if w.unsynced {
-		broken = errors.New("the commit is not synced")
-	}
-	if _, err := w.Close(); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, broken, "not synced")
 }

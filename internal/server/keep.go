@@ -21,7 +21,7 @@ import (
 // If they have another, the log has forked: the node saves both commits and raises the alarm.
 
 // settleEvery is how often the kept commits are compared with the node's own chain.
-// It is short enough that they seldom wait until their file would be synced.
+// It is short enough that other nodes seldom have to be asked about them.
 const settleEvery = kept.ConfirmEvery / 4
 
 var errNotInLog = errors.New("it sent a certified block that cannot be in this node's log")
@@ -58,7 +58,7 @@ func (s *server) proveKept(ctx context.Context, from api.LogClient, commits ...*
 	return s.earlier.Prove(ctx, s.lineage, kept.Prover{LogClient: from, Judge: judge}, blocks...)
 }
 
-// keep judges another node's commit, and holds it if it may be acted on. It writes the commit, and waits for no sync unless it finds a conflict.
+// keep judges another node's commit, and holds it if it may be acted on. It waits until the commit is synced.
 func (s *server) keep(commit *ledger.Commit) error {
 	if s.halted() {
 		return errForked

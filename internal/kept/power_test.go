@@ -1,0 +1,93 @@
+package kept
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+// A volatileDisk knows what a power cut would leave of each file: what it held when it was last synced.
+type volatileDisk struct {
+	mu      sync.Mutex
+	durable map[string][]byte
+	syncs   int
+}
+
+func useVolatileDisk(t *testing.T) *volatileDisk {
+	d := &volatileDisk{durable: map[string][]byte{}}
+	usual := syncFile
+	t.Cleanup(func() { syncFile = usual })
+	syncFile = func(file *os.File) error {
+		data, err := os.ReadFile(file.Name())
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.durable[file.Name()] = data
+		d.syncs++
+		return err
+	}
+	return d
+}
+
+func (d *volatileDisk) wantDurable(t *testing.T, commit *ledger.Commit) {
+	t.Helper()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var tips []ledger.Tip
+	for _, data := range d.durable {
+		if _, err := audit.ReadBundle(bytes.NewReader(data), func(r audit.Record) { tips = append(tips, tipOf(r.Commit)) }); err != nil {
+			t.Error(err)
+		}
+	}
+	if !slices.Contains(tips, tipOf(commit)) {
+		t.Errorf("a power cut would lose block %d", tipOf(commit).Height)
+	}
+}
+
+func TestAPowerCutLosesNoCommitThatWasActedOn(t *testing.T) {
+	disk := useVolatileDisk(t)
+	l := ledgertest.New(1, 3, 0)
+	w := Open(New(), filepath.Join(t.TempDir(), "not", "yet", "made"), l.ID)
+	var commits []*ledger.Commit
+	for range 20 {
+		height := l.Append("5 mg").Height
+		commits = append(commits, l.Commit(height, height))
+	}
+	var holders sync.WaitGroup
+	for _, commit := range slices.Concat(commits, commits) { // the second to bring a commit must wait too
+		holders.Go(func() {
+			if err := w.set.Add(l.Lineage, commit); err != nil {
+				t.Error(err)
+			}
+			w.Append()
+			disk.wantDurable(t, commit)
+		})
+	}
+	holders.Wait()
+	if disk.syncs > len(commits) {
+		t.Errorf("%d commits took %d syncs", len(commits), disk.syncs)
+	}
+	_, err := w.Close()
+	must(t, err)
+}
+
+func TestAPowerCutLosesNoCommitThatAKilledProcessLeftUnsynced(t *testing.T) {
+	disk := useVolatileDisk(t)
+	l, dir := ledgertest.New(1, 3, 0), t.TempDir()
+	commit := l.Commit(1, 1)
+	left := filepath.Join(dir, Open(New(), "", l.ID).prefix+"killed"+audit.BundleSuffix)
+	must(t, os.WriteFile(left, Bundle([]audit.Record{{Commit: commit}}), 0o600))
+
+	w := Open(New(), dir, l.ID)
+	must(t, w.set.Add(l.Lineage, commit))
+	w.Append()
+	disk.wantDurable(t, commit)
+	_, err := w.Close()
+	must(t, err)
+}
