@@ -116,19 +116,32 @@ func TestACommitThatLacksItsLineageLeavesTheAuditUndecided(t *testing.T) {
 	}
 }
 
-// The recovery's base is committed, but the evidence has no certificate of that era on its side, and rule P4 needs one.
-func TestKnownBugAReceiptFromAfterARecoveryNamesNoOldDisk(t *testing.T) {
-	attack := attack("lost-bookings")
+// afterARecovery returns an auditor that has a receipt of an attack's right branch, and one of a new era that goes on from the left.
+func afterARecovery(attack ledgertest.Attack) *audit.Auditor {
 	l := attack.Left
 	l.Open(l.ByRecovery(nil, l.Seat(0), l.Group(0, 1, 2), l.Group(0, 1, 2)))
-	a := auditor(l, attack.Receipts[1], l.Receipt(l.Append("in the new era").First))
+	return auditor(l, attack.Receipts[1], l.Receipt(l.Append("in the new era").First))
+}
+
+// The evidence has no certificate of the old era on the kept side. The recovery's base stands in for one.
+func TestAReceiptFromAfterARecoveryNamesTheOldDisks(t *testing.T) {
+	attack := attack("lost-bookings")
+	if named := culprits(t, attack.Left, afterARecovery(attack).Report()); !slices.Equal(named, attack.Culprits) {
+		t.Errorf("named %q", named)
+	}
+}
+
+// The votes that were hidden are in neither receipt.
+func TestKnownBugAReceiptFromAfterARecoveryLacksTheHiddenVotes(t *testing.T) {
+	attack := attack("lost-votes")
+	a := afterARecovery(attack)
 	var broken error
 	if r := a.Report(); r.Fork != nil && len(r.Verdict) == 0 {
 		broken = errors.New("the fork names no one")
 	}
 	knownbug.Expect(t, broken, "names no one")
 	a.AddReceipt(attack.Receipts[0])
-	if named := culprits(t, l, a.Report()); !slices.Equal(named, attack.Culprits) {
+	if named := culprits(t, attack.Left, a.Report()); !slices.Equal(named, attack.Culprits) {
 		t.Errorf("with a receipt from before the recovery, named %q", named)
 	}
 }

@@ -88,17 +88,25 @@ func (q *inquiry) addFork(p *ledger.Proof) bool {
 // holds a contradiction (docs/threat-model.md), so it takes the earliest, whose lines are the shortest.
 func (a *Auditor) forks() (forks []*ledger.Fork) {
 	tops := a.certifiedTops()
-	for _, c := range a.valid {
-		dropped := slices.IndexFunc(tops, func(top ledger.Commit) bool { return c.Drops(&top.Proposals[0].Header) })
-		if dropped < 0 {
-			continue
-		}
+	firstBehind := func(c *ledger.Charter) int {
 		hash := c.Hash()
-		kept := slices.IndexFunc(tops, func(top ledger.Commit) bool {
+		return slices.IndexFunc(tops, func(top ledger.Commit) bool {
 			h := &top.Proposals[0].Header
 			return !h.Round.Less(c.Round) && a.lineage.Meet(h.Charter, hash) == c.Round
 		})
-		if kept >= 0 {
+	}
+	recoveries := slices.DeleteFunc(slices.Clone(a.valid), func(c *ledger.Charter) bool { return c.Recovery == nil })
+	for _, c := range a.valid {
+		dropped := slices.IndexFunc(tops, func(top ledger.Commit) bool { return c.Drops(&top.Proposals[0].Header) })
+		for _, r := range recoveries { // a later block can stand in for a recovery's base
+			if dropped < 0 && c.Drops(&r.Base.Header) {
+				dropped = firstBehind(r)
+			}
+		}
+		if dropped < 0 {
+			continue
+		}
+		if kept := firstBehind(c); kept >= 0 {
 			forks = append(forks, a.forkOf(tops[dropped], tops[kept]))
 		}
 	}

@@ -16,8 +16,13 @@ one side of the fork. So a real fork elsewhere does not serve, and nor do answer
 **Found by an independent check.** A verdict with a long proof of lost state was too large to report, so a liar in the same verdict kept its key. The lies now go first, in a request of their own
 (`TestALongProofOfLostStateDoesNotShieldALiar` in `client`). The tests of flipped bits sampled a fork's charters, and flip them as before again.
 
-**Still open.** The fork needs a certificate of the dropped side from the fork's own era. If the log was recovered on that side, and the evidence has only a later receipt from it, old disks that were
-named before are not. Any receipt from before the recovery mends that. `TestKnownBugAReceiptFromAfterARecoveryNamesNoOldDisk` shows it. The cure is to let P4 take a base in the dropped line as the dropped block.
+**A bug of that fix.** The fork needed a certificate of the dropped side from the fork's own era. If the log was recovered on that side, and the evidence had only a later receipt from it,
+old disks that had forgotten a booking were not named. P4 now also takes a recovery's base as the dropped block, in both verifiers. That costs a change of rule, and of no encoding.
+The tests are `TestAReceiptFromAfterARecoveryNamesTheOldDisks`, and the vectors `lost-state-before-a-recovery` and `lost-state-before-a-restore`.
+
+**Still open.** If the fork came of hidden *votes*, by a liar or by old disks, those two receipts still name no one (`TestKnownBugAReceiptFromAfterARecoveryLacksTheHiddenVotes`).
+No auditor can do better with them. They hold the promises and none of the votes, so they are the same whichever of the promisers had voted. Any receipt from before the recovery mends that.
+A recovery could carry its base's certificate, in every receipt of its era. That has not been tried.
 
 ## What cannot be closed
 

@@ -7,7 +7,8 @@ import (
 	"slices"
 )
 
-// A Fork is two commits that cannot be in one log: the line of charters behind Kept has one that drops Dropped.
+// A Fork is two commits that cannot be in one log: the line of charters behind Kept has one that drops Dropped,
+// or drops a block from which a recovery went on towards Dropped.
 //
 // A node that is restored from a backup gives a false account of its past, and is honest. Anyone can put its statements
 // into quorums of a made-up group. So they name no one unless they opened a round, on one side of a fork.
@@ -19,6 +20,12 @@ type Fork struct {
 // Drops reports whether the charter's round goes on without a block of an earlier round, which no recovery has written off.
 func (c *Charter) Drops(h *Header) bool {
 	return h.Round.Less(c.Round) && h.Above(&c.Base.Header) && !h.Round.Less(c.Since())
+}
+
+// DropsLine reports whether the charter drops a committed block, or the base of a recovery in that block's line of charters.
+// Such a base is committed too, and may be all that a receipt of the new era shows of the old one.
+func (c *Charter) DropsLine(h *Header, line []*Charter) bool {
+	return c.Drops(h) || slices.ContainsFunc(line, func(d *Charter) bool { return d.Recovery != nil && c.Drops(&d.Base.Header) })
 }
 
 // checkFork applies rule P4.
@@ -55,7 +62,7 @@ func (f *Fork) Explains(p *Proof) error {
 	block := &f.Dropped.Proposals[0].Header
 	dropped := line(block)
 	kept := line(&f.Kept.Proposals[0].Header)
-	if len(dropped) == 0 || !slices.ContainsFunc(kept, func(c *Charter) bool { return c.Drops(block) }) {
+	if len(dropped) == 0 || !slices.ContainsFunc(kept, func(c *Charter) bool { return c.DropsLine(block, dropped) }) {
 		return errors.New("it shows no fork")
 	}
 

@@ -73,6 +73,25 @@ func (c court) lostBookingBeforeAFork() *ledger.Proof {
 	return &ledger.Proof{Offence: ledger.LostState, Accused: c.enrolments(0, 1), Quorums: [2]ledger.Quorum{first.Matches, second.Matches}, Fork: f}
 }
 
+// lostBookingBeforeARecovery has two old disks forget a booking, so that a round is dropped. The log is recovered on that round,
+// and only a block of the new era is certified. Unless forks is set, the later round goes on from the earlier, and drops nothing.
+func (c court) lostBookingBeforeARecovery(forks bool) *ledger.Proof {
+	all := c.Group(0, 1, 2)
+	recovered, other := c.Fork(), c.Fork()
+	first := recovered.ByYield(c.Seat(1), all)
+	c.Answer(&first.Matches, 0, c.Seat(0), c.Seat(1))
+	recovered.Open(first)
+	if !forks {
+		other = recovered.Fork()
+	}
+	second := other.ByPromises(c.Seat(0), all)
+	second.Matches.Statements[0].Listed = nil
+	c.Answer(&second.Matches, 2, c.Seat(0), c.Seat(1), c.Seat(2))
+	other.Open(second)
+	recovered.Open(recovered.ByRecovery(nil, c.Seat(0), all, all))
+	return &ledger.Proof{Offence: ledger.LostState, Accused: c.enrolments(0, 1), Quorums: [2]ledger.Quorum{first.Matches, second.Matches}, Fork: forkOf(recovered, other)}
+}
+
 // wrongVouch returns a sound proof against node 1 and the operator.
 func (c court) wrongVouch() *ledger.Proof {
 	f, next := c.hideVotes(func(next *ledger.Charter) {

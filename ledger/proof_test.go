@@ -238,6 +238,8 @@ func (c court) lostCases() []proofCase {
 	vouched := c.lostState(three, both, []int{1, 2}, 1, 1)
 	vouched.Vouches = []ledger.Vouch{c.Vouch(c.Seat(1), c.round(0, 6))}
 	return []proofCase{
+		{"lost-state-before-a-recovery", "", c.lostBookingBeforeARecovery(true)},
+		{"lost-state-before-a-restore", noFork, c.lostBookingBeforeARecovery(false)},
 		{"lost-state", "", c.lostVotes()},
 		{"lost-state-without-fork", noFork, c.lostState(three, both, all, 2, 0, 1)},
 		{"lost-state-beside-a-fork", noPart, altered(func(p *ledger.Proof) { p.Fork = c.lostVotes().Fork })},

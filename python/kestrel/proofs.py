@@ -48,7 +48,8 @@ def check_fork(offence, evidence, log):
         return [q for h in hashes for q in (*by_hash[h].stops, by_hash[h].matches, *by_hash[h].promises)]
 
     block, left, right = dropped.proposals[0].header, line(dropped), line(kept)
-    require(left and any(drops(by_hash[h], block) for h in right), "P4: it shows no fork")
+    bases = [by_hash[h].base.header for h in left if by_hash[h].recovery is not None]
+    require(left and any(drops(by_hash[h], b) for h in right for b in (block, *bases)), "P4: it shows no fork")
     parting = quorums(left ^ right)
     if offence == "lost state":
         tip, votes = dropped.certificate
