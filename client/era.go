@@ -25,13 +25,18 @@ type EraError struct {
 	// File is where the commits of those blocks were saved, in [Profile.KeptDir], or empty.
 	File string
 
-	unsure bool // From is 0 because the client cannot tell
+	end    ledger.Position // where the loss begins if the log had not forked
+	shared ledger.Position // where it may begin if it had
+	unsure bool            // the client cannot tell even the first
 }
 
 func (e *EraError) Unwrap() error { return ErrNewEra }
 
 func (e *EraError) Error() string {
-	text := fmt.Sprintf("%v: era %d goes on from position %d, and entries that were acknowledged at or after it may be lost", ErrNewEra, e.Era, e.From)
+	text := fmt.Sprintf("%v: era %d goes on from position %d, and entries that were acknowledged at or after it may be lost", ErrNewEra, e.Era, e.end)
+	if e.shared < e.end {
+		text += fmt.Sprintf("; so may those from position %d on, if the log had forked, which this client cannot rule out", e.shared)
+	}
 	if e.unsure {
 		text = fmt.Sprintf("%v: era %d has begun, and this client cannot tell from which position acknowledged entries may be lost", ErrNewEra, e.Era)
 	}
@@ -87,6 +92,9 @@ func (v *verifier) followEras(ctx context.Context, from link) error {
 	if err != nil && !v.isOverridden(head) { // the answer may have brought a recovery that settles it
 		return err
 	}
+	if r := v.overrider(head); r == nil || len(r.Proof) == 0 {
+		v.proveTrail(ctx, from)
+	}
 	return v.leaveEra()
 }
 
@@ -117,9 +125,9 @@ func (v *verifier) leaveEra() error {
 		return v.ended()
 	}
 	latest := recoveries[len(recoveries)-1]
-	e := &EraError{Era: latest.Era(), From: latest.End}
+	e := &EraError{Era: latest.Era(), end: latest.End, shared: latest.End}
 	if heir := v.lineage.Heir(v.era); heir != nil && v.used {
-		e.From = min(e.From, heir.End)
+		e.end = min(e.end, heir.End)
 	}
 	records := v.kept.All()
 	for _, record := range records {
@@ -129,10 +137,15 @@ func (v *verifier) leaveEra() error {
 			return nil
 		default:
 			from, sure := v.lineage.LostFrom(&record.Commit.Proposals[len(record.Commit.Proposals)-1].Header)
-			e.From = min(e.From, from)
+			e.end = min(e.end, from)
+			e.shared = min(e.shared, v.sharedWith(r, record.Commit))
 			e.unsure = e.unsure || !sure
 			e.Lost = true
 		}
+	}
+	e.From = min(e.end, e.shared)
+	if v.used && e.Era > v.era { // this client is about to end, and has verified nothing below its lowest
+		e.From = min(e.end, max(e.shared, v.trail.lowest))
 	}
 	if e.Lost {
 		e.File, _ = v.folder.Save(fmt.Sprintf("before-era-%d", e.Era), kept.Bundle(records)) // the caller sees that there is no file

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/audit"
@@ -56,22 +59,47 @@ func TestAClientThatMissedARecoveryDoesNotUnderstateTheLoss(t *testing.T) {
 	}
 }
 
-// If the recovery's signer knew of no fork, a longer branch of the same round looks like the end that a restore cuts off.
-func TestKnownBugARecoveryWithoutTheForksProofUnderstatesTheLoss(t *testing.T) {
-	l, abandoned := ledgertest.RecoveredFork(false)
+// longerBranchLost returns a verifier that keeps a block of a fork's longer branch, which parted at position 1. The recovery's signer
+// knew of no fork, so that block looks like the end that a restore cuts off.
+func longerBranchLost() *verifier {
+	_, abandoned := ledgertest.RecoveredFork(false)
 	for range 9 {
 		abandoned.Append("lost")
 	}
 	v := verifierOf(abandoned, "")
 	v.kept.Inherit(audit.Record{Commit: abandoned.Commit(12, 12)})
 	v.used = true
-	e, ok := errors.AsType[*EraError](v.leaveEra())
-	if !ok {
-		t.Fatalf("it is not told of era %d", l.Lineage.Latest())
+	return v
+}
+
+func TestARecoveryWithoutTheForksProofDoesNotUnderstateTheLoss(t *testing.T) {
+	err := longerBranchLost().leaveEra()
+	if e, ok := errors.AsType[*EraError](err); !ok || e.From > 1 || !strings.Contains(e.Error(), "so may those from position 0") {
+		t.Errorf("position 1 is lost, and it says: %v", err)
+	}
+}
+
+// The HL7 bridge goes on from its cursor on this answer.
+func TestKnownBugSurvivedBelievesARecoveryThatKnewOfNoFork(t *testing.T) {
+	c := &Client{verifier: longerBranchLost()}
+	if err := c.verifier.leaveEra(); !errors.Is(err, ErrNewEra) {
+		t.Fatalf("it is not told of the era: %v", err)
 	}
 	var broken error
-	if e.From > 1 {
-		broken = fmt.Errorf("position 1 is lost, and it says: %w", e)
+	if survived := c.Survived(0); survived > 1 {
+		broken = fmt.Errorf("position 1 is lost, and it says that %d entries survived", survived)
 	}
-	knownbug.Expect(t, broken, "goes on from position 6")
+	knownbug.Expect(t, broken, "6 entries survived")
+}
+
+func TestATrailStaysShortAndInOrder(t *testing.T) {
+	var tr trail
+	const top = 100 * maxTrail
+	for h := range ledger.Height(top) {
+		tr.add(&ledger.Header{Height: h + 1})
+	}
+	inOrder := slices.IsSortedFunc(tr.heads, func(a, b ledger.Header) int { return cmp.Compare(a.Height, b.Height) })
+	if n := len(tr.heads); n > maxTrail || !inOrder || tr.heads[0].Height != 1 || tr.heads[n-maxTrail/2].Height != top-maxTrail/2+1 {
+		t.Errorf("it has %d heads, from %d, and in order: %v", n, tr.heads[0].Height, inOrder)
+	}
 }

@@ -91,6 +91,41 @@ func TestARunningClientIsToldWhetherARecoveryKeptItsBranch(t *testing.T) {
 	}
 }
 
+// Both clients have blocks beyond the recovery's base, and nothing in those says where their branch left the log.
+func TestARunningClientTellsARestoreFromAForkThatNoOneSaw(t *testing.T) {
+	t.Parallel()
+	for name, forked := range map[string]bool{"a restore": false, "a fork": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newLetters(t, 1)
+			lost := f.forkAtI()
+			f.do(func() {
+				if !forked {
+					lost = f.log.Fork()
+				}
+				f.nodes[0].view = lost
+			})
+			c := f.dial(client.Options{Node: "n1"})
+			for range 3 {
+				_, err := c.End(deadline(t), false)
+				check(t, err)
+				f.do(func() {
+					for range 5 { // so that it verifies no block next to the base
+						lost.Append("lost")
+					}
+				})
+			}
+			f.beginEra()
+			f.do(func() { f.nodes[0].view = nil })
+
+			_, err := read(t, c, client.Query{From: 99})
+			era, ok := errors.AsType[*client.EraError](err)
+			if !ok || !era.Lost || forked && era.From > 8 || !forked && era.From != 11 {
+				t.Errorf("it ends with %v, and holds %+v", err, era)
+			}
+		})
+	}
+}
+
 func TestAKeptBlockOfTheAbandonedBranchIsReportedBesideThoseOfTheNewEra(t *testing.T) {
 	t.Parallel()
 	f := newLetters(t, 2)

@@ -7,11 +7,11 @@ import (
 )
 
 // Survived returns how many of an earlier era's first entries the log is known to have still, as of the latest era that this client has met.
-// It is 0 if the client cannot tell, as after a fork, when it depends on which branch was read.
+// It is 0 if the client cannot tell, as after a fork, when it depends on which branch was read. It takes a recovery's word that there was no fork.
 func (c *Client) Survived(era uint64) ledger.Position {
 	survived := ledger.Position(math.MaxUint64)
 	if lost := c.Overridden(); lost != nil {
-		survived = lost.From
+		survived = lost.end
 	}
 	// A recovery need not go on from the era before it, so walk back from both to the era that they share.
 	for latest := c.verifier.lineage.Latest(); latest != era; {

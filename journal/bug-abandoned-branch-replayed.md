@@ -22,8 +22,14 @@ has the headers of a descent, those entries cannot be read.
 A recovery with no proof to carry is marked as following a fork all the same, if a kept node was halted, the archive shows another branch, or the proof is too long
 (`TestARecoveryWithNoProofSaysThatItsSurvivorsShowAFork`). Readers then treat it as any recovered fork. To refuse instead would stop the log if no one can be blamed.
 
-**What is left.** If `consortium recover` is given no proof, and nothing that it reads shows the fork, a client of a *longer* branch of the same round cannot tell it from a plain restore.
-It is told that it lost blocks, but from the base's end. So give `consortium recover` the `--proof`. `orphans` is right either way.
-(`TestKnownBugARecoveryWithoutTheForksProofUnderstatesTheLoss`.)
-One attempt had the client say that it cannot tell, unless its lost block names the base by a hash. That ends the wrong answer, but a client keeps few headers,
-so ordinary restores then gave no position either, and `TestAnOldBackupBeginsANewEra` failed. It was not kept.
+**A fork that the recovery's signer never saw.** A client of a *longer* branch of the same round took that for a plain restore, and said that the loss began at the base's end.
+One attempt had the client say that it cannot tell, unless its lost block names the base by a hash. Ordinary restores then gave no position either, and it was not kept.
+
+Now a running client remembers up to 256 of its heads (`client/trail.go`), and has a node prove the highest that is not above the base. `EraError.From` is no higher than that proof
+reaches, or than the first position that the client verified. Where the proof stops short of the base, the error says so, and from which position a fork may have lost entries.
+The tests are `TestARunningClientTellsARestoreFromAForkThatNoOneSaw` and `TestARecoveryWithoutTheForksProofDoesNotUnderstateTheLoss`.
+It costs one call, and about 100 KB. After a plain restore `From` may now be lower than the base's end, and is usually 0 for what an earlier process verified.
+
+**What is left.** `Client.Survived` still takes such a recovery's word, and the HL7 bridge moves its cursor into the new era on that (`TestKnownBugSurvivedBelievesARecoveryThatKnewOfNoFork`).
+To answer with `From` would have most bridges deliver the whole log again after a plain restore. The cure is a cursor that names the block of its last entry, which has not been tried.
+So give `consortium recover` the `--proof`. `orphans` is right either way.
