@@ -156,6 +156,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [After a recovered fork, the archive gave the abandoned branch](bug-archive-gave-abandoned-branch.md)
 - [After a recovery, a liar could halt an erased founder for good](bug-erased-founder-stayed-halted.md)
 - [After a recovery, clients took the abandoned branch for the log, or were told too little](bug-abandoned-branch-replayed.md)
+- [A node that had lost its disk and its mark was given its recovery's seat twice](bug-seat-given-twice.md)
 - [After a restore, the HL7 bridge told its operator to skip its backlog](bug-cursor-after-restore.md)
 - [After an anchor, a new client could not read the log](bug-anchor-stops-reads.md)
 - [An HL7 cancellation overtook its order](bug-cancellation-overtakes.md)
@@ -202,7 +203,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [The status said "healthy" beside an archive's lost blocks](bug-healthy-beside-lost-blocks.md)
 - [The status was the quickest node's word](bug-status-was-one-nodes-word.md)
 - [A lying leader could hide that a member lacked history](bug-leader-hid-a-short-copy.md)
-- [Three limits of the last resort that are still open](bug-last-resort-still-open.md)
+- [Two limits of the last resort that are still open](bug-last-resort-still-open.md)
 - [Two cut links at the leader stopped 98% of appends](bug-two-cut-links.md)
 - [Two replicas waited for each other for good](bug-replicas-wait-for-each-other.md)
 - [After a recovery from the archive, old reads wait for a spare that is off](bug-old-reads-wait-for-a-dead-spare.md)

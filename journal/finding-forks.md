@@ -33,7 +33,7 @@ gateway and its readers' streams, in code that never otherwise runs. Stopped, it
 memory. The first idea was to empty the losers and let them fetch, but a node that was missed could then feed them the wrong
 branch. So the recovery file carries the blocks from the last checkpoint, and every node starts exactly at the base.
 
-**Whose lives.** Nodes drawing their own seats for the recovery takes a second trip to every machine. The root key's holder
+**Whose lives** ([since changed](bug-seat-given-twice.md)). Nodes drawing their own seats for the recovery takes a second trip to every machine. The root key's holder
 draws them instead. The danger in a life that comes from a file is that it is taken again after a disk is lost. So a node
 takes it only with a memory from before the era. Getting that twice takes a backup, or running the command on a node that was
 erased and has not caught up, and either is an old disk, which the margin allows for. A review found that the second

@@ -17,7 +17,7 @@ func rootCommand() *cobra.Command {
 		demoCommand(), devCommand(), benchCommand(),
 		// Setting up.
 		consortiumCommand(), joinCommand(),
-		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), applyRecoveryCommand()),
+		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), drawSeatCommand(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
 		appendCommand(), readCommand(), lookupCommand(),

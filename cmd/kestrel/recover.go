@@ -25,7 +25,7 @@ func signRecoveryCommand(dir *string) *cobra.Command {
 	var r setup.Restoration
 	var proof, profile string
 	cmd := &cobra.Command{
-		Use:   "recover --dir DIR --key FILE [--keep DATA,...] [--archive URL] --nodes NAME,...",
+		Use:   "recover --dir DIR --key FILE [--keep DATA,...] [--archive URL] --nodes NAME=SEAT,...",
 		Short: "The last resort: sign that the log goes on in a new era, from what is left of it",
 		Long: `Sign that the log goes on from the last block that survives whole in some nodes'
 data folders and the archive, with the named nodes as its acceptors and
@@ -57,7 +57,7 @@ See "The last resort" in docs/runbook.md.`,
 	flags.StringVar(&r.KeyFile, "key", "", "the recovery key's `FILE` (default: where found left it)")
 	flags.StringSliceVar(&r.Folders, "keep", nil, "the `DATA` folders, or copies, of stopped nodes on the branch to keep")
 	flags.StringVar(&r.Archive, "archive", "", "the archive's `URL`, if there is one and it holds that branch")
-	flags.StringSliceVar(&r.Nodes, "nodes", nil, "the next acceptors and matchmakers")
+	flags.StringSliceVar(&r.Nodes, "nodes", nil, "the next acceptors and matchmakers, each as the `NAME=SEAT` from kestrel node draw-seat; a dry run needs only names")
 	flags.StringVar(&proof, "proof", "", "after a fork, the proof `FILE` (default: those that the kept nodes saved)")
 	flags.StringSliceVar(&r.Revoke, "revoke", nil, "the `NAME`s of keys to revoke, such as any that were revoked in the blocks that are lost")
 	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
@@ -173,6 +173,32 @@ func describeDamage(d recovery.Damage) (text string) {
 	return text
 }
 
+func drawSeatCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "draw-seat --config FILE",
+		Short: "Draw the seat that a node is to have in a new era",
+		Long: `Draw the seat that a node is to have in a new era, and print NAME=SEAT for the
+registrar. A ticket is left beside the configuration file, and the node gets
+the seat only for that. Make no backup of that folder until the node is recovered.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := config.Load(path)
+			if err != nil {
+				return cli.Exit(cli.ExitUsage, err)
+			}
+			drawn, err := recovery.DrawSeat(c.Name, filepath.Dir(path))
+			if err != nil {
+				return err
+			}
+			return cli.Print(cmd, map[string]string{"seat": drawn}, "%s", drawn)
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")
+	cli.Require(cmd, "config")
+	return cmd
+}
+
 func applyRecoveryCommand() *cobra.Command {
 	var path string
 	var history []string
@@ -212,7 +238,7 @@ func describeRecovered(name string, plan *recovery.Plan, outcome recovery.Outcom
 	}
 	text := fmt.Sprintf("%s now stands at position %d, in era %d, and may be started.", name, plan.Base().End(), plan.Era())
 	if !outcome.Seated {
-		text += " It has no vote in the first election."
+		text += " It has no vote in the first election: it is not named, or lacks the unused ticket of the seat that is."
 	}
 	if outcome.SetAside != "" {
 		text += fmt.Sprintf("\nIts old data is in %s. Keep it, and give it to `kestrel orphans`.", outcome.SetAside)

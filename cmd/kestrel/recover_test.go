@@ -232,9 +232,9 @@ func (f forked) recover(keep string) (honest, aside []string, length int) {
 	}
 	sign := []string{"consortium", "recover", "--json", "--dir", filepath.Join(filepath.Dir(f.GenesisPath()), "consortium"), "--keep", f.node(keep).DataDir}
 	if f.Offence.Lie() {
-		kestrel(t, "", append(sign, "--nodes", strings.Join(slices.Concat(honest, f.Liars), ","))...).exits(cli.ExitUsage, "is convicted")
+		kestrel(t, "", append(sign, "--nodes", drawSeats(t, f.node, slices.Concat(honest, f.Liars)))...).exits(cli.ExitUsage, "is convicted")
 	}
-	kestrel(t, "", append(sign, "--nodes", strings.Join(honest, ","))...).decode(&signed)
+	kestrel(t, "", append(sign, "--nodes", drawSeats(t, f.node, honest))...).decode(&signed)
 	for _, name := range honest {
 		var first, again recovery.Outcome
 		kestrel(t, "", "node", "recover", "--json", "--config", f.node(name).Config, signed.Recovery).decode(&first)

@@ -79,7 +79,24 @@ func (d disaster) up() {
 	check(d.t, err)
 }
 
+// drawSeats has each node draw a seat, and returns the value for --nodes.
+func drawSeats(t *testing.T, node func(string) dev.Node, names []string) string {
+	t.Helper()
+	var seats []string
+	for _, name := range names {
+		var drawn struct{ Seat string }
+		kestrel(t, "", "node", "draw-seat", "--json", "--config", node(name).Config).decode(&drawn)
+		seats = append(seats, drawn.Seat)
+	}
+	return strings.Join(seats, ",")
+}
+
+// consortium runs a command of the registrar's. The nodes that a recovery names first draw their seats.
 func (d disaster) consortium(command string, args ...string) outcome {
+	if i := slices.Index(args, "--nodes"); i >= 0 && command == "recover" {
+		args = slices.Clone(args)
+		args[i+1] = drawSeats(d.t, d.node, strings.Split(args[i+1], ","))
+	}
 	return kestrel(d.t, "", append([]string{"consortium", command, "--dir", filepath.Join(d.options.Dir, "consortium")}, args...)...)
 }
 

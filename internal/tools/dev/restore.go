@@ -34,7 +34,10 @@ func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
 	r := setup.Restoration{Archive: c.settings.Archive, GiveUp: setup.DefaultGiveUp}
 	r.Choose = func(membership *state.Membership, holder string) (_ []string, err error) {
 		seated, err = c.chooseSeats(nodes, membership, holder)
-		return seated, err
+		if err != nil {
+			return nil, err
+		}
+		return c.drawSeats(seated...)
 	}
 	for _, n := range nodes {
 		if n.PID != 0 {
@@ -57,6 +60,18 @@ func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
 		return nil, err
 	}
 	return restored, c.beginEra(restored, seated)
+}
+
+// drawSeats has each node draw a seat for the next recovery.
+func (c *Cluster) drawSeats(names ...string) (drawn []string, _ error) {
+	for _, name := range names {
+		seat, err := recovery.DrawSeat(name, filepath.Dir(c.configPath(name)))
+		if err != nil {
+			return nil, err
+		}
+		drawn = append(drawn, seat)
+	}
+	return drawn, nil
 }
 
 // chooseSeats keeps as many of the acceptors as it can, and the node that has the history.

@@ -25,7 +25,7 @@ type Outcome struct {
 // Apply brings a stopped node's data folder to the plan's base. It may be repeated, and must be if it is interrupted.
 //
 // A node may take its seat in the recovery only once, or the seat could forget what it has signed. An erased
-// disk cannot tell, so Apply leaves a mark in keyDir, which holds the node's key and outlasts its disk.
+// disk cannot tell, so Apply gives the seat only for its ticket in keyDir (see [DrawSeat]), and leaves a mark there in its place.
 // It copies the kept branch's history from the given other folders too.
 func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir string, history ...string) (Outcome, error) {
 	if _, err := p.Check(genesis); err != nil {
@@ -34,7 +34,8 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	dir = filepath.Clean(dir)
 	mark := func(in, kind string) string { return filepath.Join(in, fmt.Sprintf("era-%d.%s", p.Era(), kind)) }
 	m := marks{tried: mark(keyDir, "tried"), begun: mark(keyDir, "begun"), unused: mark(dir, "unused")}
-	_, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
+	seat, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
+	m.ticket = ticketPath(keyDir, seat.Incarnation)
 	free, err := m.seatIsFree()
 	if err != nil {
 		return Outcome{}, err
@@ -49,9 +50,12 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 // The marks say whether a node may have had its seat. Tried is written before the seat is, so that no failure leaves a seat
 // without it. Unused is on the disk that is to hold the seat, until it does, so that a failure in between does not cost the seat.
 // Begun comes last, and outweighs unused, which a copy of the folder may still have.
-type marks struct{ tried, begun, unused string }
+type marks struct{ ticket, tried, begun, unused string }
 
 func (m marks) seatIsFree() (bool, error) {
+	if drawn, err := exists(m.ticket); !drawn {
+		return false, err
+	}
 	if begun, err := exists(m.begun); begun || err != nil {
 		return false, err
 	}
@@ -72,10 +76,15 @@ func (m marks) finish() error {
 	if err := touch(m.begun); err != nil {
 		return err
 	}
-	if err := os.Remove(m.unused); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	return errors.Join(remove(m.ticket), remove(m.unused))
+}
+
+// remove removes a file, durably, if it is there.
+func remove(path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return disks.SyncDir(filepath.Dir(m.unused))
+	return disks.SyncDir(filepath.Dir(path))
 }
 
 // touch makes an empty file, durably.

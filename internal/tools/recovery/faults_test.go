@@ -138,7 +138,7 @@ func TestApplyingCanFailAtAnyWriteAndBeRepeated(t *testing.T) {
 	for _, full := range []string{"", packstore.Dir} { // the whole disk, or the bodies first
 		faulty.only = full
 		for writes, failed := int64(0), true; failed; writes++ {
-			keys := t.TempDir()
+			keys := keysWithTicket(t, plan, l.Seat(0).Node)
 			dir := filepath.Join(keys, "data")
 			faulty.writesLeft.Store(writes)
 			outcome, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys, history)
@@ -200,12 +200,14 @@ func TestNoSeatIsGivenWithoutItsMark(t *testing.T) {
 	useFaultyDisks(t)
 	l, snapshot := sample()
 	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
-	keys := filepath.Join(t.TempDir(), "keys") // which is not there, so that nothing can be written in it
+	keys := keysWithTicket(t, plan, l.Seat(0).Node)
+	sound := disks
+	disks = unsyncable{sound, keys}
 	dir := filepath.Join(t.TempDir(), "data")
 	if _, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys); err == nil {
 		t.Fatal("it left no mark, and succeeded")
 	}
-	check(t, os.Mkdir(keys, 0o700))
+	disks = sound
 	outcome, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys)
 	if err != nil || !outcome.Seated {
 		t.Fatalf("once the mark can be written: %+v, %v", outcome, err)
@@ -267,7 +269,7 @@ func TestACopyFromAFailedAttemptGivesNoSeatAgain(t *testing.T) {
 	l, snapshot := sample()
 	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
 	for writes := int64(0); ; writes++ {
-		keys := t.TempDir()
+		keys := keysWithTicket(t, plan, l.Seat(0).Node)
 		first, second := filepath.Join(keys, "first"), filepath.Join(keys, "second")
 		faulty.writesLeft.Store(writes)
 		_, err := plan.Apply(l.Genesis, l.Seat(0).Node, first, keys)

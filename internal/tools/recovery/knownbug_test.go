@@ -12,26 +12,6 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-func TestKnownBugALostMarkGivesASeatTwice(t *testing.T) {
-	useFaultyDisks(t)
-	l, snapshot := sample()
-	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
-	seatings := 0
-	for range 2 { // the second time, the node's folder has come back from a backup with only its key
-		keys := t.TempDir()
-		outcome, err := plan.Apply(l.Genesis, l.Seat(0).Node, filepath.Join(keys, "data"), keys)
-		check(t, err)
-		if outcome.Seated {
-			seatings++
-		}
-	}
-	var broken error
-	if seatings > 1 {
-		broken = errors.New("the node took its seat twice")
-	}
-	knownbug.Expect(t, broken, "took its seat twice")
-}
-
 func TestKnownBugARecoveryNeedsRoomForASecondCopy(t *testing.T) {
 	useFaultyDisks(t)
 	l, snapshot := sample()

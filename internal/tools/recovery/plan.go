@@ -16,7 +16,6 @@ import (
 
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -77,7 +76,8 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 
 // A Choice is what the consortium has decided.
 type Choice struct {
-	Nodes   []state.NodeInfo // the next acceptors and matchmakers, enrolled under Root
+	Nodes   []state.NodeInfo                  // the next acceptors and matchmakers, enrolled under Root
+	Drawn   map[ledger.Key]ledger.Incarnation // by each of those; see [DrawSeat]
 	Root    ledger.Key
 	Revoke  []ledger.Key
 	Verdict ledger.Verdict // after a fork; its liars are revoked too
@@ -124,7 +124,11 @@ func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (chan
 	var seats []ledger.Seat
 	for _, nodeInfo := range c.Nodes {
 		key := nodeInfo.Enrolment.Key
-		seats = append(seats, ledger.Seat{Node: key, Incarnation: enrol.NewIncarnation()})
+		incarnation, drawn := c.Drawn[key]
+		if !drawn {
+			return nil, fmt.Errorf("%s has drawn no seat", nodeInfo.Enrolment.Name)
+		}
+		seats = append(seats, ledger.Seat{Node: key, Incarnation: incarnation})
 		m := membership.Member(key)
 		if m != nil { // it may have moved since it was enrolled
 			nodeInfo.PeerAddress = m.PeerAddress

@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
@@ -113,8 +114,9 @@ func planFrom(t *testing.T, l *ledgertest.Log, dirs ...string) *Plan {
 
 func signed(t *testing.T, l *ledgertest.Log, draft *Draft) *Plan {
 	t.Helper()
-	choice := Choice{Root: l.Genesis.Root}
+	choice := Choice{Root: l.Genesis.Root, Drawn: map[ledger.Key]ledger.Incarnation{}}
 	for _, m := range draft.Membership.Members {
+		choice.Drawn[m.Key()] = enrol.NewIncarnation()
 		choice.Nodes = append(choice.Nodes, m.NodeInfo)
 	}
 	plan, err := draft.Sign(l.RecoveryKey, choice)

@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/tools/recovery"
@@ -33,8 +34,9 @@ func (w *world) recovered(l *ledgertest.Log, era uint64, revoke ...ledger.Key) *
 	w.must(err)
 	draft, err := survivors.Draft(w.t.Context(), false)
 	w.must(err)
-	choice := recovery.Choice{Root: l.Genesis.Root, LeastEra: era, Revoke: revoke}
+	choice := recovery.Choice{Root: l.Genesis.Root, LeastEra: era, Revoke: revoke, Drawn: map[ledger.Key]ledger.Incarnation{}}
 	for _, m := range draft.Membership.Members {
+		choice.Drawn[m.Key()] = enrol.NewIncarnation()
 		choice.Nodes = append(choice.Nodes, m.NodeInfo)
 	}
 	plan, err := draft.Sign(l.RecoveryKey, choice)

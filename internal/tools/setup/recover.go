@@ -32,7 +32,7 @@ type Restoration struct {
 	Folders []string // of stopped nodes on the branch to keep
 	Archive string   // a URL, or empty
 
-	// Nodes names the next acceptors and matchmakers. If it is empty, Choose is asked, given the membership
+	// Nodes names the next acceptors and matchmakers, as [recovery.DrawSeat] does. If it is empty, Choose is asked, given the membership
 	// at the base and the folder that has the history.
 	Nodes  []string
 	Choose func(membership *state.Membership, holder string) ([]string, error)
@@ -190,12 +190,17 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *re
 }
 
 func (c *Consortium) choice(r Restoration, root ed25519.PrivateKey) (recovery.Choice, error) {
-	choice := recovery.Choice{Root: ledger.KeyOf(root), Verdict: r.Verdict}
-	for _, name := range r.Nodes {
+	choice := recovery.Choice{Root: ledger.KeyOf(root), Verdict: r.Verdict, Drawn: map[ledger.Key]ledger.Incarnation{}}
+	for _, drawn := range r.Nodes {
+		name, incarnation, err := recovery.ParseSeat(drawn)
+		if err != nil {
+			return choice, inputError{err}
+		}
 		f, err := c.founder(name)
 		if err != nil {
 			return choice, err
 		}
+		choice.Drawn[f.Enrolment.Key] = incarnation
 		choice.Nodes = append(choice.Nodes, state.NodeInfo{Enrolment: f.Enrolment.Sign(root), PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress})
 	}
 	for _, name := range r.Revoke {
