@@ -31,5 +31,5 @@ The tests are `TestARunningClientTellsARestoreFromAForkThatNoOneSaw` and `TestAR
 It costs one call, and about 100 KB. After a plain restore `From` may now be lower than the base's end, and is usually 0 for what an earlier process verified.
 
 **What is left.** `Client.Survived` still takes such a recovery's word, and the HL7 bridge moves its cursor into the new era on that (`TestKnownBugSurvivedBelievesARecoveryThatKnewOfNoFork`).
-To answer with `From` would have most bridges deliver the whole log again after a plain restore. The cure is a cursor that names the block of its last entry, which has not been tried.
+A page's `era_from` takes that word too. To answer with `From` would have most bridges deliver the whole log again after a plain restore. The cure is a cursor that names the block of its last entry, which has not been tried.
 So give `consortium recover` the `--proof`. `orphans` is right either way.

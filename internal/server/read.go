@@ -44,9 +44,10 @@ type cursor struct {
 	request    *api.ReadRequest
 	filter     filter
 	next, stop ledger.Position
-	height     ledger.Height // of the block to read next; 0 until the first entry exists
-	before     []byte        // for the first response
-	pages      allowance     // one for each page that the client has yet to take
+	height     ledger.Height  // of the block to read next; 0 until the first entry exists
+	previous   *ledger.Commit // of the block before that, once the cursor has read one
+	before     []byte         // for the first response
+	pages      allowance      // one for each page that the client has yet to take
 }
 
 func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor, error) {
@@ -174,6 +175,9 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c.join(span); err != nil {
+		return nil, err
+	}
 	res := c.server.emptyPage(c.next)
 	last := span.Blocks[len(span.Blocks)-1]
 	c.next = min(last.End(), c.stop)
@@ -198,6 +202,17 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 		return nil, err
 	}
 	return res, c.server.pay(ctx, span)
+}
+
+// join requires that a span go on from the last that was read. It may not if a snapshot has since moved the node to
+// another branch of a fork. A reader of plain entries could not tell, and the two commits prove the fork.
+func (c *cursor) join(span *ledger.Span) error {
+	if c.previous != nil && span.Blocks[0].Parent != c.previous.Certificate.Tip.Hash {
+		c.server.raiseAlarm(c.previous, new(span.Commit(0)))
+		return errForked
+	}
+	c.previous = new(span.Commit(len(span.Blocks) - 1))
+	return nil
 }
 
 // isFetching reports whether this node is a replica, and a block's bodies are on their way to it.
