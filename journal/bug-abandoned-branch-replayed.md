@@ -28,6 +28,7 @@ One attempt had the client say that it cannot tell, unless its lost block names 
 Now a running client remembers up to 256 of its heads (`client/trail.go`), and has a node prove the highest that is not above the base. `EraError.From` is no higher than that proof
 reaches, or than the first position that the client verified. Where the proof stops short of the base, the error says so, and from which position a fork may have lost entries.
 The tests are `TestARunningClientTellsARestoreFromAForkThatNoOneSaw` and `TestARecoveryWithoutTheForksProofDoesNotUnderstateTheLoss`.
+The Python follower had the same fault, and keeps such a trail too (`python/tests/test_eras.py`).
 It costs one call, and about 100 KB. After a plain restore `From` may now be lower than the base's end, and is usually 0 for what an earlier process verified.
 
 **What is left.** `Client.Survived` still takes such a recovery's word, and the HL7 bridge moves its cursor into the new era on that (`TestKnownBugSurvivedBelievesARecoveryThatKnewOfNoFork`).

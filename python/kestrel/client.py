@@ -19,6 +19,7 @@ from .receipts import check_entry, check_listed, check_placement, is_valid, posi
 from .structures import Charter, Commit, Entry, Header, Mark, NoncePath, Placement, Receipt, Refusal, end_of, era_of, tip_of
 
 TIMEOUT_SECONDS = 30  # for a whole call, over all the nodes that it tries
+MAX_TRAIL = 256  # blocks that a follower remembers: each of the latest, and fewer and fewer of those before
 QUIET_SECONDS = 5  # after which a follower asks a second node; longer than a node serves without a leader
 QUIET_PAUSE_SECONDS = 0.05
 PAGE_ENTRIES = 1024
@@ -113,29 +114,38 @@ class Client:
         """
         self._nodes.retry(self._head, timeout)
         latest = self._lineage.latest_era
-        position, last = start, None
+        position, last, trail = start, None, []
         while True:
             page = self._await_page(position, timeout)
             if self._lineage.latest_era > latest:
-                raise NewEra(self._kept_until(position, last, latest, timeout), self._lineage.latest_era)
+                raise NewEra(self._kept_until(start, position, trail, latest, timeout), self._lineage.latest_era)
             for receipt in page:
                 block = receipt.commit.proposals[0].header
                 if last is not None and era_of(block.round) != era_of(last.round):
                     raise NewEra(position, era_of(block.round))
+                if len(trail) == MAX_TRAIL:
+                    del trail[1 : MAX_TRAIL // 2 : 2]
+                if block != last:
+                    trail.append(block)
                 position, last = position + 1, block
                 yield receipt
 
-    def _kept_until(self, position, last, era, timeout):
-        """Returns a position up to which a new era has what a follower of the given era has had, which ends in the block last.
+    def _kept_until(self, start, position, trail, era, timeout):
+        """Returns a position up to which a new era has what a follower of the given era has had, from start to position.
 
-        That is 0 if it cannot tell, as after a fork.
+        That is 0 if it cannot tell, as after a fork. A recovery's signer may not have known of one, so a block of the trail must be proved.
         """
         with self._lineage_lock:
             heir = self._lineage.heir(era)
         if heir is None:
             return 0
-        if last is None or last.height > heir.base.height:
-            return 0 if heir.proof else min(position, heir.end)
+        below = [block for block in trail if block.height <= heir.base.height]
+        if heir.proof and (not trail or len(below) < len(trail)):
+            return 0
+        if not below:
+            return min(start, heir.end)
+        last = below[-1]
+        position = min(position, end_of(last))
 
         def attempt(node, seconds):
             return node, self._is_kept(last, node, seconds)
