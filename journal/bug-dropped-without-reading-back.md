@@ -15,18 +15,7 @@ That is open: `TestKnownBugFalseObjectsHoldUpDrops`. The cure is names that carr
 
 **Not chosen.** Sharing the reading among acceptors leaves the others free to drop, and no one acceptor has every body. A store's own checksum says what was put, not what can be read, and a folder has none.
 
-Replicas and spares still go by a listing. No promise rests on their copies.
-But one with a longer retention than the acceptors can drop the last sound copy of a block that has rotted in the archive. That is open: `TestKnownBugAReplicaDropsWhatHasRottedInTheArchive`.
-
-**An attempt that was not kept.** With the exception for replicas taken out of `Keeper.inspect`, the replica in that test keeps the block, and the package's other tests pass.
-But every replica that has a retention then reads the whole log back. For sixty at the peak that is 8 GB/s from the store (worked out, not measured), and a store that cannot send it fills every disk,
-the acceptors' too. A replica would also need a way to close a gap, which only acceptors do now. Three ways to read less were thought through, and not built:
-
-- *Read only if this retention is the longer.* A node knows no retention but its own.
-- *Read only what no peer still holds.* Two replicas would each count on the other's copy. An acceptor's word would be better, but no one acceptor has every body, and with equal retentions the answer is often no.
-- *Read within a budget.* That passes the test and leaves the bug at the peak. It is what the acceptors did before this fix.
-
-The cure is for the log to record the height below which the acceptors have dropped, so that only a replica that lags far behind it reads back. That changes the replicated state.
+Replicas and spares still went by a listing. That is [fixed too](bug-replica-dropped-last-sound-copy.md).
 
 **An independent check** found that with `expire=`, one header that an acceptor could not read made the blocks below it pass for expired, so that it dropped them without reading their bodies back.
 It now goes by each block's own time: `TestRotOnANodesOwnDiskDoesNotMakeYoungBlocksPassForExpired`.

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -24,7 +25,11 @@ func (n *node) openArchive(c *replicate.Config) (err error) {
 		Archive: c.Archive, Lineage: n.lineage, Key: n.config.Credentials.PrivateKey, Discard: n.config.Discard, Logger: n.log,
 		Status: n.status.Load, Outline: n.store.ReadBlock, Certificate: n.certificate,
 		Proposal: func(h ledger.Height) (*ledger.Proposal, error) { return n.replicator.History.Proposal(h) },
-		Send:     func(to ledger.Key, frame []byte) { n.network.Send(to, peer.Attestations, frame) },
+		Held:     func() disk.Ranges { return n.store.Inventory().Held },
+		Ancestor: func(ctx context.Context, h ledger.Height) (*ledger.Header, error) {
+			return n.replicator.History.Ancestor(ctx, h)
+		},
+		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.Attestations, frame) },
 		Read: func(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
 			return n.replicator.History.ReadFromNodes(ctx, from, maxBytes)
 		},

@@ -64,6 +64,11 @@ func (h *History) committed(ctx context.Context, height ledger.Height) (*ledger.
 	return h.descend(height, func(s descentStep) (*ledger.Header, error) { return h.fetchHeader(ctx, s) })
 }
 
+// Ancestor is committed, for the node's archiver.
+func (h *History) Ancestor(ctx context.Context, height ledger.Height) (*ledger.Header, error) {
+	return h.committed(ctx, height)
+}
+
 // Proposal returns that of a block on this node's chain. It uses this node's disk and memory alone.
 func (h *History) Proposal(height ledger.Height) (*ledger.Proposal, error) {
 	p, err := h.store.Proposal(height)

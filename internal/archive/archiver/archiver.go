@@ -30,6 +30,7 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -54,6 +55,12 @@ type Config struct {
 	Outline  func(ledger.Height) (*ledger.Block, error)    // a committed block, from this node alone
 	Proposal func(ledger.Height) (*ledger.Proposal, error) // likewise
 	Send     func(to ledger.Key, frame []byte)             // never blocks, and may lose the frame
+
+	// Held returns the blocks whose outlines this node has.
+	Held func() disk.Ranges
+
+	// Ancestor returns the header of a block on this node's chain. It may ask other nodes and the archive.
+	Ancestor func(context.Context, ledger.Height) (*ledger.Header, error)
 
 	// Certificate returns that of a committed block, or nil if this node has none for just that block.
 	Certificate func(ledger.Height) *ledger.Certificate
@@ -114,12 +121,15 @@ func New(config Config) *Keeper {
 }
 
 // checkBranch requires that this node has committed a segment's last block.
-func (k *Keeper) checkBranch(_ context.Context, p *archive.Segment) error {
-	own, err := k.config.Proposal(p.Name.High)
+func (k *Keeper) checkBranch(ctx context.Context, p *archive.Segment) error {
+	if own, err := k.config.Proposal(p.Name.High); err == nil {
+		return p.CheckBranch(&own.Header)
+	}
+	own, err := k.config.Ancestor(ctx, p.Name.High)
 	if err != nil {
 		return fmt.Errorf("this node cannot yet compare %v with its own: %w", p.Name.Range, err)
 	}
-	return p.CheckBranch(&own.Header)
+	return p.CheckBranch(own)
 }
 
 // Run does this node's part until ctx ends.

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -66,15 +67,43 @@ func TestRotOnANodesOwnDiskDoesNotMakeYoungBlocksPassForExpired(t *testing.T) {
 }
 
 // The acceptors may have a shorter retention, so the replica's copy can be the last that is sound.
-func TestKnownBugAReplicaDropsWhatHasRottedInTheArchive(t *testing.T) {
+func TestAReplicaKeepsAndMendsWhatHasRottedInTheArchive(t *testing.T) {
+	for name, archives := range map[string]bool{"an archiver": true, "no archiver": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 1, func(c *cluster) {
+				c.member(3).HasArchive = archives
+				c.grow(3)
+				c.archiveWithRot(3)
+				c.start(3) // and no acceptor, whose scrub may take years to come to the block
+				if below := c.nodes[3].Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below != 3 {
+					c.Fatalf("block 3 is damaged, and the replica may drop those below %d", below)
+				}
+				c.await("the replica may drop it", func() bool { return c.releases(3, c.top()) })
+				if lost := c.firstLost(1); lost != 0 || len(c.nodes[3].Problems()) > 0 {
+					c.Errorf("the archive lacks block %d, and the replica says %v", lost, c.nodes[3].Problems())
+				}
+			})
+		})
+	}
+}
+
+// A node that was away has skipped some blocks. It may have no headers for them, and so no way to link the older ones by itself.
+func TestAReplicaReadsBackOnlyWhatItHolds(t *testing.T) {
 	simulate(t, 3, 1, func(c *cluster) {
 		c.grow(3)
 		c.archiveWithRot(3)
-		var err error
-		if below := c.keeper(3).Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below > 3 {
-			err = fmt.Errorf("block 3 is damaged, and the replica may drop those below %d", below)
+		k := c.keeper(3)
+		k.config.Held = func() disk.Ranges { return disk.Ranges{{Low: 1, High: 1}, {Low: 5, High: c.top()}} }
+		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
+			if h < 5 {
+				return nil, errMissing
+			}
+			return c.proposal(h)
 		}
-		knownbug.Expect(c, err, "the replica may drop")
+		k.config.Ancestor = func(_ context.Context, h ledger.Height) (*ledger.Header, error) { return &c.log.Block(h).Header, nil }
+		if below := k.Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below <= c.top() {
+			c.Errorf("all that the replica holds is sound in the archive, and it may drop only the blocks below %d", below)
+		}
 	})
 }
 

@@ -111,6 +111,8 @@ func (c *cluster) keeper(i int) *Keeper {
 	return New(Config{
 		Archive: c.open(), Lineage: c.log.Lineage, Key: c.log.Nodes[i].Private, Logger: slog.New(slog.DiscardHandler),
 		Status: func() *paxos.Status { return c.status(i) }, Outline: c.outline, Proposal: c.proposal,
+		Held:        func() disk.Ranges { return disk.Ranges{{Low: 1, High: c.top()}} },
+		Ancestor:    func(context.Context, ledger.Height) (*ledger.Header, error) { return nil, errMissing },
 		Certificate: func(h ledger.Height) *ledger.Certificate { return c.certificate(i, h) },
 		Read: func(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
 			if c.readTime != nil {

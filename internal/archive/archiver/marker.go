@@ -86,12 +86,16 @@ func (k *Keeper) isArchiver(status *paxos.Status) bool {
 	return status.Following && k.archivers.has(k.self)
 }
 
+func (k *Keeper) isAcceptor(status *paxos.Status) bool {
+	self := status.Membership.Member(k.self)
+	return self != nil && self.Acceptor
+}
+
 // watching returns the status, and whether this node should look after the archive: it is an acceptor, and has found the recorded marker.
 func (k *Keeper) watching() (*paxos.Status, bool) {
 	status := k.config.Status()
-	self := status.Membership.Member(k.self)
 	marker := k.foundMarker(status)
-	return status, self != nil && self.Acceptor && marker != ledger.Hash{} && marker == status.Membership.Archive
+	return status, k.isAcceptor(status) && marker != ledger.Hash{} && marker == status.Membership.Archive
 }
 
 // rest is how long a chore waits that is not this node's for now. An idle replica should cost next to nothing.
@@ -105,9 +109,8 @@ func (k *Keeper) rest(status *paxos.Status) time.Duration {
 // probeStore finds out whether the store itself protects the archive from the nodes.
 func (k *Keeper) probeStore(ctx context.Context) time.Duration {
 	status := k.config.Status()
-	self := status.Membership.Member(k.self)
 	marker := k.foundMarker(status)
-	if self == nil || !self.Acceptor || marker == (ledger.Hash{}) {
+	if !k.isAcceptor(status) || marker == (ledger.Hash{}) {
 		return k.rest(status)
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)

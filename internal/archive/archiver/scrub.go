@@ -102,11 +102,6 @@ func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, heights disk
 	if err := k.checkMarker(ctx, status.Membership.Archive, false); err != nil {
 		return 0, err
 	}
-	if self := status.Membership.Member(k.self); self == nil || !self.Acceptor {
-		k.setGaps(func(disk.Ranges) disk.Ranges { return nil }) // only acceptors mend, so others go by the listing alone
-		k.noteUnread(false)
-		return heights.High, k.list(ctx, status, heights)
-	}
 	err := k.readBack(ctx, status, heights)
 	k.noteUnread(k.scrub.guardNext <= heights.High)
 	if err != nil {
@@ -121,8 +116,16 @@ func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, heights disk
 func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, heights disk.Range) error {
 	s := &k.scrub
 	s.guardNext = max(s.guardNext, heights.Low)
+	var skipped disk.Ranges
+	if !k.isAcceptor(status) { // an acceptor may have a block's bodies, though it has lost the outline
+		skipped = k.config.Held().Holes(heights)
+	}
 	for began := time.Now(); s.guardNext <= heights.High && time.Since(began) < checkTimeout; {
 		next := s.guardNext
+		if hole, ok := skipped.Around(next); ok {
+			s.guardNext = hole.High + 1
+			continue
+		}
 		if k.depth(status, next) == archive.WithBodies {
 			next = k.reader.ReadBack(ctx, disk.Range{Low: next, High: heights.High})
 		}
@@ -315,24 +318,21 @@ func (k *Keeper) readAll(ctx context.Context) time.Duration {
 }
 
 // mend closes each gap that the archive no longer has, and uploads again what the nodes still hold of the others.
-// The acceptors come to it one after another, so that the later ones find it mended.
+// A node that is no acceptor mends too, since no acceptor may know of the gap that keeps it from dropping.
 func (k *Keeper) mend(ctx context.Context) time.Duration {
 	status, watching := k.watching()
 	s := &k.scrub
-	if !watching {
+	if !watching && k.isAcceptor(status) {
 		return max(k.rest(status), choreEvery)
 	}
 	gaps := k.gaps(status)
 	if len(gaps) == 0 {
 		s.gapsSince = time.Time{}
-		return choreEvery / 4
+		return max(k.rest(status), choreEvery/4)
 	} else if s.gapsSince.IsZero() {
 		s.gapsSince = time.Now()
 	}
-	k.mu.Lock()
-	place := slices.Index(k.archivers.acceptors, k.self)
-	k.mu.Unlock()
-	mayUpload := time.Since(s.gapsSince) >= time.Duration(place)*choreEvery
+	mayUpload := time.Since(s.gapsSince) >= time.Duration(k.placeToMend())*choreEvery
 	for _, gap := range slices.Backward(gaps) {
 		// The newest blocks are the likeliest to be on nodes, so it goes down until it meets one that is not.
 		for gap.Len() > 0 && ctx.Err() == nil {
@@ -345,6 +345,16 @@ func (k *Keeper) mend(ctx context.Context) time.Duration {
 		}
 	}
 	return choreEvery
+}
+
+// placeToMend has the nodes come to a gap one after another, so that the later ones find it mended. The acceptors are first.
+func (k *Keeper) placeToMend() int {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if place := slices.Index(k.archivers.acceptors, k.self); place >= 0 {
+		return place
+	}
+	return len(k.archivers.acceptors) + int(k.self[0])%maxReplicas
 }
 
 // mendAt returns blocks that have the top of a gap, once it has read them back from the archive.

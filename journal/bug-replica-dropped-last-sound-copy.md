@@ -1,0 +1,20 @@
+# A replica dropped the last sound copy of entries that had rotted in the archive
+
+**How it showed.** In a test, a bit was flipped in a block's archived bodies, and a replica let the block go. If its retention is longer than the acceptors', no sound copy is then left.
+
+**Cause.** Only acceptors [read back before a drop](bug-dropped-without-reading-back.md). Other nodes went by a listing, which cannot see rot.
+
+**Fix.** Every node reads back what it drops. One that finds a gap keeps its blocks and uploads them again itself, after the acceptors have had their turns, since none of them may know of the gap.
+A replica does not read the blocks that it skipped while it was away. If it lacks the headers that link a segment to its chain, it fetches them.
+
+**Tests.** `TestAReplicaKeepsAndMendsWhatHasRottedInTheArchive`, `TestAReplicaReadsBackOnlyWhatItHolds`.
+
+**Cost.** Large at the peak, and worked out, not measured. Once its retention is full, each replica receives 139 MB/s more and needs about one more core. For sixty, the store must send 8.3 GB/s more.
+A store that cannot lets disks fill, the acceptors' too, and the status says so. A replica with no retention drops nothing, and reads nothing. No format changes.
+
+**Not chosen.** Each of these reads less.
+
+- *Read only if this retention is the longer.* A node knows no retention but its own.
+- *Read only what no peer still holds.* Two replicas would each count on the other's copy. An acceptor's word would be better, but no one acceptor has every body.
+- *Read within a budget.* That leaves the bug at the peak.
+- *Have the log record the height below which the acceptors have dropped*, so that only a replica that lags far behind it reads back. That would be sound, and changes the replicated state.
