@@ -7,7 +7,7 @@ though the outlines, bodies and charters were all sound.
 
 **Fix.** Where no evidence will do, a reader lists `outlines/`. It works out the proposals and certificates from those, takes the charters from `charters/`, and tries each object of bodies for the same blocks.
 The result passes every check that stored evidence must. Finding a block, the next block, the end and an ancestor all go this way, so they agree on what the archive holds.
-The acceptors still count lost evidence as a gap, since an audit reads nothing else. If no node holds the blocks, they store the segment again from its own outlines and bodies.
+The acceptors still count lost evidence as a gap, since an auditor may have a right to nothing else. If no node holds the blocks, they store the segment again from its own outlines and bodies.
 
 **Tests.** `TestEntriesWhoseEvidenceIsLostAreRead`, `TestFalseOutlinesAndBodiesAreNotSalvaged`, `TestLostEvidenceIsMadeAgainFromTheOutlines`,
 `TestARestoreKnowsHowMuchAHoleInTheArchiveCosts`, `TestAnArchiveIsReadWithNoClusterAndNeverPastDamage`. The last two used to require that such entries be given up.
@@ -18,4 +18,4 @@ A salvaged segment is fetched whole, even for one pack. If the bodies are lost o
 **An independent check** found that withheld outlines just beyond the end, with no evidence, now stopped a restore even with `--declare-lost`.
 It again goes on, and names the object: `TestWithheldOutlinesBeyondTheEndCanBeDeclaredLost`.
 It also found that a liar can leave a certified block that the log dropped as outlines and bodies alone. A reader and a restore take that as they would with its evidence, but an audit of the archive does not see it.
-That is open: `TestKnownBugAnAuditMissesABranchThatHasOnlyOutlines`. An audit cannot simply read the outlines, which hold hashes of patients' keys. A reader could save what it has worked out, for the audit; that is not built.
+That is [fixed](bug-audit-missed-outlines.md).

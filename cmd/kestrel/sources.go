@@ -82,7 +82,7 @@ func (s *sources) read(names []string) {
 		case "https":
 			s.note(name, withExitCode(s.readNode(name, strings.Trim(rest, "/"))))
 		case "file", "s3":
-			s.note(name, archive.ReadEvidence(s.cmd.Context(), name, s.log, s.add))
+			s.note(name, s.readArchiveAt(name))
 		default:
 			s.note(name, cli.Exit(cli.ExitUsage, s.readPath(name, true)))
 		}
@@ -215,7 +215,17 @@ func (s *sources) readArchive(dir string) error {
 		return err
 	}
 	address := url.URL{Scheme: "file", Path: filepath.ToSlash(dir)}
-	return archive.ReadEvidence(s.cmd.Context(), address.String(), s.log, s.add)
+	return s.readArchiveAt(address.String())
+}
+
+// readArchiveAt needs no right to the outlines, which hold hashes of patients' keys.
+func (s *sources) readArchiveAt(address string) error {
+	err := archive.ReadEvidence(s.cmd.Context(), address, s.log, s.add)
+	if errors.Is(err, archive.ErrOutlinesUnread) {
+		cli.Progress(s.cmd, "passed over part of %s: %v", address, err)
+		return nil
+	}
+	return err
 }
 
 func (s *sources) readFile(path string, named bool) error {

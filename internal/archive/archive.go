@@ -11,6 +11,7 @@
 //	charters.go  the lineage, kept apart from the segments
 //	reader.go    finding and verifying the segment for a height
 //	salvage.go   reading a segment whose evidence is lost
+//	audit.go     the evidence of every branch, unverified
 //	end.go       telling damage from the end, and where the archive goes on after a loss
 //	read.go      pages of blocks, with all their packs or only some
 //	cache.go     segments in memory, and reading ahead
@@ -45,6 +46,8 @@ var (
 	ErrDamaged = errors.New("damaged or missing")
 	// ErrWithheld reports an object that the store has and will not give. Its writer may have locked it, or it may be in cold storage.
 	ErrWithheld = errors.New("the store will not give it")
+	// ErrOutlinesUnread reports that an audit has had all the evidence, and that the store has refused it outlines.
+	ErrOutlinesUnread = errors.New("the store refuses outlines, so a branch that has been left with no evidence would not be seen")
 
 	errShort = fmt.Errorf("%w: it is cut short", ErrDamaged)
 )

@@ -289,7 +289,9 @@ func (r *Reader) findErasInCharters(ctx context.Context) (err error) {
 // Nothing is verified but their hashes. It leaves out any that it cannot get, which whoever verifies the segment will notice.
 func (a *Archive) visitChartersBefore(ctx context.Context, p *Segment, seen map[ledger.Hash]bool, visit func(*blockstore.Evidence) error) error {
 	hash := p.Evidence.Proposals[0].Charter
-	if c := p.charter(hash); c != nil {
+	if p.Name.ofOutlines { // they hold no charter
+		hash = p.Proposal(p.Name.High).Charter
+	} else if c := p.charter(hash); c != nil {
 		hash = c.Base.Charter
 	}
 	var names []Name

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -292,36 +291,4 @@ func (r *Reader) Locate(ctx context.Context, position ledger.Position, top ledge
 		}
 	}
 	return 0, ErrNotArchived
-}
-
-// ReadEvidence hands visit the evidence of each segment, by height, of every era and branch. It reads no
-// entries. No signature is checked, and an object that is damaged is left out.
-// If the store withholds an object, the rest are visited, and then the error is ErrWithheld.
-func ReadEvidence(ctx context.Context, address string, log ledger.Hash, visit func(*blockstore.Evidence) error) error {
-	a, err := Open(address, log)
-	if err != nil {
-		return err
-	}
-	found := false
-	seen := map[ledger.Hash]bool{log: true}
-	var withheld error
-	listErr := a.each(ctx, Evidence, 0, func(n Name) bool {
-		var p *Segment
-		if p, err = a.getEvidence(ctx, n); err == nil {
-			if err = a.visitChartersBefore(ctx, p, seen, visit); err == nil {
-				err = visit(&p.Evidence)
-			}
-			found = true
-		} else if errors.Is(err, ErrWithheld) {
-			withheld = err
-			err = nil
-		} else if Lacks(err) {
-			err = nil
-		}
-		return err == nil
-	})
-	if err = errors.Join(err, listErr, withheld); err == nil && !found {
-		return fmt.Errorf("the archive %s holds nothing of log %v", address, log)
-	}
-	return err
 }

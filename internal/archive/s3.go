@@ -137,7 +137,9 @@ func (b *s3) list(ctx context.Context, dir, after string, limit int) ([]listed, 
 	var found []listed
 	options := minio.ListObjectsOptions{Prefix: b.prefix + dir + "/", StartAfter: b.prefix + after, Recursive: true, MaxKeys: limit}
 	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-		if object.Err != nil {
+		if minio.ToErrorResponse(object.Err).StatusCode == http.StatusForbidden {
+			return nil, fmt.Errorf("%w: %w", fs.ErrPermission, object.Err)
+		} else if object.Err != nil {
 			return nil, object.Err
 		}
 		found = append(found, listed{strings.TrimPrefix(object.Key, b.prefix), object.Size})

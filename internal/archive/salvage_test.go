@@ -2,11 +2,13 @@ package archive
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -78,19 +80,63 @@ func TestFalseOutlinesAndBodiesAreNotSalvaged(t *testing.T) {
 	}
 }
 
-// An audit reads no outlines, and the acceptors store again only their own branch. So a liar need only leave the evidence out.
-func TestKnownBugAnAuditMissesABranchThatHasOnlyOutlines(t *testing.T) {
-	s := newSample(t, "file://"+t.TempDir()).fill(40)
-	ghost := s.log.Fork()
-	ghost.Append("certified, and then left out")
-	s.lose(Evidence, s.store(ghost, 41, 41))
-	s.wantBlock(s.reader(), ghost, 41)
-	unseen := errors.New("a reader is given block 41, and an audit is not")
-	check(t, ReadEvidence(t.Context(), s.address, s.log.ID, func(e *blockstore.Evidence) error {
-		if slices.Contains(e.Proposals, ghost.Head()) {
-			unseen = nil
+// The acceptors store again only their own branch, so nothing gives a liar's outlines their evidence.
+func TestAnAuditSeesABranchThatHasOnlyOutlines(t *testing.T) {
+	for name, falseEvidence := range map[string]bool{"no evidence": false, "evidence that names them, and is of other blocks": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSample(t, "file://"+t.TempDir()).fill(40)
+			ghost := s.log.Fork()
+			ghost.Append("certified, and then left out")
+			ghost.Open(ghost.ByYield(ghost.Seat(1), ghost.Group(0, 1, 2)))
+			p, err := s.getEvidence(t.Context(), s.store(ghost, 41, 42))
+			check(t, err)
+			s.lose(Evidence, p.Name)
+			if falseEvidence {
+				p.Evidence.Charters = nil
+				p.Evidence.Proposals[0].Time++
+				_, err = s.put(t.Context(), Evidence, p.Name, p)
+				check(t, err)
+			}
+			s.wantBlock(s.reader(), ghost, 41)
+			auditor := ledger.NewLineage(s.log.Genesis)
+			seen := false
+			check(t, ReadEvidence(t.Context(), s.address, s.log.ID, func(e *blockstore.Evidence) error {
+				if slices.Contains(e.Proposals, ghost.Block(41).Proposal) {
+					seen = auditor.CheckCommit(&ledger.Commit{Proposals: e.Proposals, Certificate: e.Certificates[len(e.Certificates)-1]}) == nil
+				}
+				return auditor.Add(e.Charters...)
+			}))
+			if !seen {
+				t.Error("a reader is given block 41, and an audit is not")
+			}
+		})
+	}
+}
+
+func TestAnAuditorWithNoRightToTheOutlinesGetsAllTheEvidence(t *testing.T) {
+	for name, refused := range map[string]func(*http.Request) string{
+		"no listing": func(r *http.Request) string { return r.URL.Query().Get("prefix") },
+		"no reading": func(r *http.Request) string { return r.URL.Path },
+	} {
+		for _, status := range []int{http.StatusForbidden, http.StatusTeapot} {
+			t.Run(fmt.Sprint(name, " ", status), func(t *testing.T) {
+				s := newSample(t, serveS3(t, func(w http.ResponseWriter, r *http.Request) bool {
+					refuse := r.Method == http.MethodGet && strings.Contains(refused(r), "/outlines/")
+					if refuse {
+						w.WriteHeader(status)
+					}
+					return refuse
+				})).fill(10)
+				audited := 0
+				err := ReadEvidence(t.Context(), s.address, s.log.ID, func(e *blockstore.Evidence) error {
+					audited += len(e.Proposals)
+					return nil
+				})
+				// An outage must not pass for a want of rights.
+				if audited != 10 || err == nil || errors.Is(err, ErrOutlinesUnread) != (status == http.StatusForbidden) {
+					t.Errorf("an audit gets %d blocks of 10, and is told: %v", audited, err)
+				}
+			})
 		}
-		return nil
-	}))
-	knownbug.Expect(t, unseen, "an audit is not")
+	}
 }
