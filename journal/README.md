@@ -166,6 +166,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [An acknowledged cancellation vanished, and no one was named](bug-receipt-passed-on-and-forgotten.md)
 - [An anchor stopped trims, self-healing and replacement](bug-anchor-stops-the-leader.md)
 - [An archive segment that ended in a dropped block passed its check](bug-segment-ends-in-dropped-block.md)
+- [An archive that had lost an era's records gave the branch that the era had abandoned](bug-archive-unknown-era.md)
 - [An audit missed a branch that a liar had archived with no evidence](bug-audit-missed-outlines.md)
 - [An empty mark made a conditional append a plain one](bug-empty-mark.md)
 - [An entry landed behind another than the one that its writer sent](bug-writer-spliced.md)

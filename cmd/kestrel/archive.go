@@ -88,12 +88,13 @@ func archiveReadCommand() *cobra.Command {
 	cmd.Flags().Uint64Var((*uint64)(&r.from), "from", 0, "the first `POSITION` to read")
 	cmd.Flags().Uint64Var(&r.limit, "limit", 0, "stop after `N` entries; 0 is no limit")
 	cmd.Flags().BoolVar(&raw, "raw", false, "print only payloads, one a line")
-	cmd.Flags().BoolVar(&r.unlinked, "unlinked", false, "also print entries that a gap cuts off from a later recovery, unless that knew of a fork; they may be of a branch that it gave up")
+	cmd.Flags().BoolVar(&r.unlinked, "unlinked", false, "also print entries that a gap cuts off from a later recovery, unless that knew of a fork, and go on past objects of an unknown era; they may be of a branch that it gave up")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long the archive may take over one answer")
 	return withArchive(cmd, func(a *archive.Archive, lineage *ledger.Lineage) error {
 		out := newPromptWriter(cmd.OutOrStdout())
 		show := shower(cmd, raw)
 		r.reader, r.lineage, r.show = archive.NewReader(a, lineage), lineage, func(e *client.Entry) error { return show(out, e) }
+		r.warn = func(err error) { cli.Progress(cmd, "these entries may not be the log's: %v", err) }
 		err := r.run(cmd.Context())
 		if err != nil && !r.unlinked && lineage.Latest() > 0 {
 			err = fmt.Errorf("%w\nIf a gap cuts off entries from before a recovery, see --unlinked", err)
@@ -107,6 +108,7 @@ type archiveRead struct {
 	reader  *archive.Reader
 	lineage *ledger.Lineage
 	show    func(*client.Entry) error
+	warn    func(error)
 	timeout time.Duration
 
 	unlinked bool // see [archive.Reader.KeepToEras]
@@ -162,7 +164,12 @@ func (r *archiveRead) findTop(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	r.reader.KeepToEras(r.unlinked)
-	if _, err := r.reader.FindEras(ctx); err != nil {
+	switch _, err := r.reader.FindEras(ctx); {
+	case errors.Is(err, archive.ErrUnknownEra) && r.unlinked:
+		r.warn(err)
+	case errors.Is(err, archive.ErrUnknownEra):
+		return fmt.Errorf("%w. Restore that era's objects, or else see --unlinked", err)
+	case err != nil:
 		return err
 	}
 	if r.top, err = r.reader.Last(ctx); err != nil {

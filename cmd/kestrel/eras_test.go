@@ -46,6 +46,52 @@ func TestAnArchiveNeverGivesTheBranchThatARecoveryAbandoned(t *testing.T) {
 	}
 }
 
+// The branch that was given up is far longer than the new era, so a search for the archive's end does not come upon the era.
+func TestAnArchiveThatHasLostAnErasRecordsDoesNotGiveWhatItAbandoned(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Append("kept")
+	abandoned := l.Fork()
+	for range ledger.MaxSpanBlocks + 10 {
+		abandoned.Append("abandoned")
+	}
+	for i := range l.Nodes {
+		l.Nodes[i].Seat.Incarnation++
+	}
+	l.Open(l.ByRecovery(nil, l.Seat(0), l.Group(0, 1, 2), l.Group(0, 1, 2)))
+	l.Append("new era")
+
+	dir, marker := t.TempDir(), ledger.Hash{9}
+	address, genesis := "file://"+dir+"/mount", saveJSON(t, dir+"/genesis.json", l.Genesis)
+	a, err := archive.Open(address, l.ID)
+	check(t, errors.Join(err, a.Mark(t.Context(), marker)))
+	put := func(l *ledgertest.Log, low, high ledger.Height) {
+		_, err := a.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(low, high)})
+		check(t, err)
+	}
+	put(l, 1, 2)
+	put(abandoned, 3, 100)
+	put(abandoned, 101, abandoned.Head().Height)
+	put(l, 3, 3)
+	put(l, 4, 4)
+	lose := func(pattern string) {
+		paths, err := filepath.Glob(dir + "/mount/*/" + pattern)
+		if len(paths) != 1 {
+			t.Fatalf("%s is %v: %v", pattern, paths, err)
+		}
+		check(t, os.Remove(paths[0]))
+	}
+	read := func(flags ...string) outcome {
+		return kestrel(t, "", append([]string{"archive", "read", "--genesis", genesis, address, "--raw", "--limit", "2"}, flags...)...)
+	}
+	lose("charters/*/*/*/*-*-1-*-*") // and the recovery has no object of its own
+	read().exits(cli.ExitDone).prints("kept\nnew era\n")
+	read("--from", "50").exits(cli.ExitDone).prints("")
+
+	lose("evidence/*/*/*/003-3-1-*") // the last copy of the recovery
+	read().exits(cli.ExitFailed, "era 1").prints("")
+	read("--unlinked").exits(cli.ExitDone, "era 1").prints("kept\nabandoned\n")
+}
+
 func TestVerifySaysThatAReceiptStandsOnlyWithADescentFromTheRecovery(t *testing.T) {
 	l, abandoned := ledgertest.RecoveredFork(true)
 	dir := t.TempDir()

@@ -16,6 +16,7 @@
 //	read.go      pages of blocks, with all their packs or only some
 //	cache.go     segments in memory, and reading ahead
 //	snapshot.go  the replicated state, and the recoveries that begin eras
+//	era.go       finding the eras, and keeping to the branch that each has kept
 //	folder.go, s3.go   the two kinds of store
 package archive
 
@@ -46,6 +47,8 @@ var (
 	ErrDamaged = errors.New("damaged or missing")
 	// ErrWithheld reports an object that the store has and will not give. Its writer may have locked it, or it may be in cold storage.
 	ErrWithheld = errors.New("the store will not give it")
+	// ErrUnknownEra reports an object that is named as of an era whose recovery cannot be had. It is that era's, or a liar's.
+	ErrUnknownEra = errors.New("that era may have given up blocks before it")
 	// ErrOutlinesUnread reports that an audit has had all the evidence, and that the store has refused it outlines.
 	ErrOutlinesUnread = errors.New("the store refuses outlines, so a branch that has been left with no evidence would not be seen")
 

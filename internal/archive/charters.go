@@ -248,43 +248,6 @@ func (r *Reader) LearnLine(ctx context.Context, block *ledger.Header, downTo led
 	return nil
 }
 
-// findErasInCharters adds to the lineage the recoveries that only charters hold.
-// A recovery's own object may be lost, and is written only some seconds after its era's first segment.
-// It fails with ErrWithheld if the store withholds a charter of an era that is still unknown in the end.
-func (r *Reader) findErasInCharters(ctx context.Context) (err error) {
-	withheld := map[uint64]error{} // by era
-	listErr := r.archive.each(ctx, charters, 0, func(n Name) bool {
-		if n.Era == 0 || r.lineage.Recovery(n.Era) != nil {
-			return true
-		}
-		c := new(ledger.Charter)
-		if err = r.archive.get(ctx, charters, n, c); err != nil {
-			if errors.Is(err, ErrWithheld) && len(withheld) < maxListed {
-				withheld[n.Era] = err
-			}
-			if Unusable(err) {
-				err = nil
-			}
-			return err == nil
-		}
-		recovery := c.Recovery
-		if c.Anchor != nil {
-			recovery = c.Anchor.Recovery
-		}
-		if recovery != nil {
-			_ = r.lineage.AddRecovery(recovery) // a false one adds nothing
-		}
-		return true
-	})
-	err = cmp.Or(err, listErr)
-	for era, why := range withheld {
-		if r.lineage.Recovery(era) == nil {
-			err = cmp.Or(err, why)
-		}
-	}
-	return err
-}
-
 // visitChartersBefore hands visit, oldest first, the charters that a segment needs and that no earlier segment had.
 // Nothing is verified but their hashes. It leaves out any that it cannot get, which whoever verifies the segment will notice.
 func (a *Archive) visitChartersBefore(ctx context.Context, p *Segment, seen map[ledger.Hash]bool, visit func(*blockstore.Evidence) error) error {

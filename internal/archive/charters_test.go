@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -185,4 +186,26 @@ func (s *sample) storeEra() {
 	}
 	era.Open(era.ByRecovery(nil, era.Seat(0), era.Group(0, 1, 2), era.Group(0, 1, 2)))
 	s.store(era, 41, 41)
+}
+
+// The search is cut down to one segment here, so that the branch which was given up can be short.
+func TestKnownBugAnEraThatOnlyOldSegmentsShowIsMissed(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(40)
+	s.storeEra()
+	for range maxGhostBlocks {
+		s.log.Append("given up")
+	}
+	s.store(s.log, 46, 200)
+	s.store(s.log, 201, s.log.Head().Height)
+	check(t, os.RemoveAll(s.file(string(charters))))
+	r := s.reader()
+	r.eraSegments = 1
+	r.KeepToEras(false)
+	_, err := r.FindEras(t.Context())
+	check(t, err)
+	var broken error
+	if _, err := r.Read(t.Context(), 201, 1); err == nil {
+		broken = errors.New("a reader is given a block that era 1 gave up")
+	}
+	knownbug.Expect(t, broken, "era 1 gave up")
 }

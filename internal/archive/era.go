@@ -1,10 +1,117 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/kestrel/ledger"
 )
+
+// newestSegments is about how many of the highest segments are searched for signs of an era, since an old archive takes hours to list.
+// A new era's first segments lie below the end of the branch that it gave up.
+const newestSegments = 1 << 14
+
+// FindEras adds to the lineage the recoveries in the archive, and returns the eras of those that have an object of their own.
+// A reader with no cluster must call it, after [Reader.KeepToEras], or it may return blocks that a later era has given up.
+// If an object's name claims an era that is still unknown in the end, the rest are added, and then the error is ErrUnknownEra.
+func (r *Reader) FindEras(ctx context.Context) (found []uint64, err error) {
+	s := &eraSearch{Reader: r, doubts: map[uint64]error{}}
+	listErr := r.archive.eachOfAnySize(ctx, eras, 0, func(n Name, _ int64) bool {
+		recovery := new(ledger.Recovery)
+		why := r.archive.get(ctx, eras, n, recovery)
+		if why == nil && r.lineage.AddRecovery(recovery) == nil {
+			found = append(found, recovery.Era())
+		}
+		err = s.note(eras, n, why)
+		return err == nil
+	})
+	if err = cmp.Or(err, listErr); err == nil {
+		err = s.inCharters(ctx)
+	}
+	if err == nil && r.eras != nil {
+		err = s.inSegments(ctx)
+	}
+	for _, era := range slices.Sorted(maps.Keys(s.doubts)) {
+		if s.unknown(era) {
+			err = cmp.Or(err, s.doubts[era])
+		}
+	}
+	return found, err
+}
+
+// An eraSearch is one call of FindEras.
+type eraSearch struct {
+	*Reader
+	doubts map[uint64]error // by era
+}
+
+func (s *eraSearch) unknown(era uint64) bool { return era > 0 && s.lineage.Recovery(era) == nil }
+
+// note takes the outcome of reading an object, and remembers the object if its era is still unknown. It returns a failure of the store.
+func (s *eraSearch) note(kind Kind, n Name, why error) error {
+	if why != nil && !Unusable(why) {
+		return why
+	}
+	if s.unknown(n.Era) && s.doubts[n.Era] == nil && len(s.doubts) < maxListed {
+		s.doubts[n.Era] = fmt.Errorf("object %s is named as of era %d, whose recovery cannot be had (%w), and %w",
+			n.path(kind), n.Era, cmp.Or(why, ErrNotArchived), ErrUnknownEra)
+	}
+	return nil
+}
+
+// inCharters finds the recoveries that only charters hold.
+// A recovery's own object may be lost, and is written only some seconds after its era's first segment.
+func (s *eraSearch) inCharters(ctx context.Context) (err error) {
+	listErr := s.archive.eachOfAnySize(ctx, charters, 0, func(n Name, _ int64) bool {
+		if !s.unknown(n.Era) {
+			return true
+		}
+		c := new(ledger.Charter)
+		why := s.archive.get(ctx, charters, n, c)
+		recovery := c.Recovery
+		if c.Anchor != nil {
+			recovery = c.Anchor.Recovery
+		}
+		if why == nil && recovery != nil {
+			_ = s.lineage.AddRecovery(recovery) // a false one adds nothing
+		}
+		err = s.note(charters, n, why)
+		return err == nil
+	})
+	return cmp.Or(err, listErr)
+}
+
+// inSegments finds the recoveries that only an era's first segment holds.
+func (s *eraSearch) inSegments(ctx context.Context) error {
+	top, err := s.Top(ctx)
+	high := ledger.Height(maxHeight)
+	for listed, blocks := 0, ledger.Height(maxGhostBlocks); err == nil && listed < s.eraSegments && high > 0; blocks *= 2 {
+		low := top - min(top, blocks) + 1
+		for _, kind := range []Kind{Evidence, Outlines} {
+			listErr := s.archive.eachOfAnySize(ctx, kind, low, func(n Name, _ int64) bool {
+				if n.High > high || err != nil {
+					return false
+				}
+				n.ofOutlines = kind == Outlines
+				if !n.ofOutlines && n.High <= top {
+					listed++
+				}
+				if s.unknown(n.Era) {
+					_, why := s.Get(ctx, n, EvidenceOnly)
+					err = s.note(kind, n, why)
+				}
+				return err == nil
+			})
+			err = cmp.Or(err, listErr)
+		}
+		high = low - 1
+	}
+	return err
+}
 
 // KeepToEras has the reader pass over the segments of every branch that a recovery has abandoned. A reader
 // with no chain of its own must call it before it reads: a name or a height does not tell such a segment from the log's.

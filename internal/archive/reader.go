@@ -41,11 +41,13 @@ type Reader struct {
 	cache     cache
 	eras      *Linker // see KeepToEras
 	unlinked  bool
+
+	eraSegments int // see newestSegments
 }
 
 // NewReader returns a reader that adds to the lineage the charters that it needs from the archive.
 func NewReader(a *Archive, lineage *ledger.Lineage) *Reader {
-	return &Reader{archive: a, lineage: lineage, downloads: semaphore.NewWeighted(maxSearches)}
+	return &Reader{archive: a, lineage: lineage, downloads: semaphore.NewWeighted(maxSearches), eraSegments: newestSegments}
 }
 
 // Find reads the first sound segment that has the block at h. If there is none, [Lacks] is true of the error.

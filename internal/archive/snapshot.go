@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -115,29 +114,6 @@ func (r *Reader) Snapshot(ctx context.Context, n Name) (*state.Snapshot, error) 
 		return nil, damaged(snapshots, n, errors.New("it lacks some of its chunks"))
 	}
 	return snapshot, nil
-}
-
-// FindEras adds to the lineage the recoveries in the archive, and returns the eras of those that have an object of their own.
-// A reader with no cluster must call it first, or it may return blocks that a later era has given up. If the store
-// withholds an object, the rest are added, and then the error is ErrWithheld.
-func (r *Reader) FindEras(ctx context.Context) (found []uint64, err error) {
-	var withheld error
-	listErr := r.archive.each(ctx, eras, 0, func(n Name) bool {
-		recovery := new(ledger.Recovery)
-		if err = r.archive.get(ctx, eras, n, recovery); err == nil && r.lineage.AddRecovery(recovery) == nil {
-			found = append(found, recovery.Era())
-		} else if errors.Is(err, ErrWithheld) {
-			withheld = err
-			err = nil
-		} else if Lacks(err) {
-			err = nil
-		}
-		return err == nil
-	})
-	if err = cmp.Or(err, listErr); err == nil {
-		err = r.findErasInCharters(ctx)
-	}
-	return found, cmp.Or(err, withheld)
 }
 
 // PutRecovery stores the recovery that began an era.

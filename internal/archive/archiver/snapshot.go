@@ -82,7 +82,7 @@ func (k *Keeper) oldestUseful(status *paxos.Status) ledger.Height {
 
 func (k *Keeper) keepRecoveries(ctx context.Context, marker ledger.Hash) error {
 	found, err := k.reader.FindEras(ctx)
-	if errors.Is(err, archive.ErrWithheld) {
+	if errors.Is(err, archive.ErrUnknownEra) {
 		err = nil // if that was a recovery, it is put again
 	}
 	for _, recovery := range k.config.Lineage.Recoveries() {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
@@ -12,7 +13,10 @@ import (
 const archivedBytes = 8 << 20
 
 // archived is an archive as a survivor.
-type archived struct{ reader *archive.Reader }
+type archived struct {
+	reader     *archive.Reader
+	unknownEra error // names an object of an era whose recovery cannot be had, or is nil
+}
 
 func openArchive(ctx context.Context, address string, lineage *ledger.Lineage) (*archived, error) {
 	a, err := archive.Open(address, lineage.ID())
@@ -25,7 +29,10 @@ func openArchive(ctx context.Context, address string, lineage *ledger.Lineage) (
 	reader := archive.NewReader(a, lineage)
 	reader.KeepToEras(true) // a gap must not bar the last resort, and a plan has only blocks that lead to its own base
 	_, err = reader.FindEras(ctx)
-	return &archived{reader}, err
+	if errors.Is(err, archive.ErrUnknownEra) {
+		return &archived{reader, err}, nil
+	}
+	return &archived{reader: reader}, err
 }
 
 // read returns only outlines if the archive has lost the block's bodies, and nothing if it has no sound copy of those either.

@@ -194,6 +194,46 @@ func TestARestoreGivesUpNothingBecauseASnapshotCannotBeRead(t *testing.T) {
 	}
 }
 
+// Any node can leave a withheld object, and must not prevent a restore that way.
+func TestAWithheldObjectOfAnUnknownEraCanBeDeclaredLost(t *testing.T) {
+	for _, kind := range []string{"eras", "charters"} {
+		t.Run(kind, func(t *testing.T) {
+			l, _ := sample()
+			stray := fmt.Sprintf("%s/000000/000/000/005-5-7-1-%064x", kind, 0)
+			backend := s3mem.New()
+			check(t, backend.CreateBucket("orders"))
+			_, err := backend.PutObject("orders", fmt.Sprintf("log/%x/%s", l.ID[:], stray), map[string]string{}, strings.NewReader("x"), 1, nil)
+			check(t, err)
+			s3 := gofakes3.New(backend).Server()
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, stray) {
+					w.WriteHeader(http.StatusForbidden)
+				} else {
+					s3.ServeHTTP(w, r)
+				}
+			}))
+			t.Cleanup(server.Close)
+			t.Setenv("AWS_ACCESS_KEY_ID", "test")
+			t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+			address := "s3://orders/log?region=test&endpoint=" + server.URL
+			a, err := archive.Open(address, l.ID)
+			check(t, errors.Join(err, a.Mark(t.Context(), marker)))
+			_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(1, l.Head().Height)})
+			check(t, err)
+
+			survivors := openArchived(t, l, address)
+			if _, err := survivors.Draft(t.Context(), false); err == nil || !strings.Contains(err.Error(), stray) {
+				t.Errorf("the object may be a true recovery, and the restore says: %v", err)
+			}
+			draft, err := survivors.Draft(t.Context(), true)
+			check(t, err)
+			if wantWholeLog(t, l, &draft.Plan); !strings.Contains(fmt.Sprint(draft.Damage.Doubt), stray) {
+				t.Errorf("the operator is told: %v", draft.Damage.Doubt)
+			}
+		})
+	}
+}
+
 func TestARestoreNamesTheOldBlocksThatNoSurvivorHas(t *testing.T) {
 	for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
 		l, snapshot := trimmed()

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"example.com/kestrel/internal/archive"
@@ -26,7 +27,7 @@ type Damage struct {
 	Unlisted blockstore.Range
 	// Unread is the old blocks that were not all read and verified, so that rot among them may have gone unnoticed. It includes Unlisted.
 	Unread blockstore.Range
-	// Doubt names an object above the end that cannot be verified, and has been declared lost. It may be nil.
+	// Doubt names an object, above the end or of an unknown era, that cannot be verified, and has been declared lost. It may be nil.
 	Doubt error
 }
 
@@ -36,6 +37,8 @@ func (s *Survivors) damageBelow(ctx context.Context, keepFrom ledger.Height) (Da
 	d := Damage{Doubt: s.doubt}
 	if s.archive == nil {
 		d.Missing = d.Missing.With(old)
+	} else {
+		d.Doubt = errors.Join(s.archive.unknownEra, s.doubt)
 	}
 	began := time.Now()
 	for s.archive != nil && old.Len() > 0 {

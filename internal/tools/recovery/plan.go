@@ -52,6 +52,9 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 		return nil, fmt.Errorf("%w: the archive goes on beyond block %d, and there is no telling how far: %w. Restore the object, or else declare it lost",
 			ErrNoBase, s.Top.Height, s.doubt)
 	}
+	if s.archive != nil && s.archive.unknownEra != nil && !declareLost {
+		return nil, fmt.Errorf("%w: the archive's %w. Restore that era's objects, or else declare it lost", ErrNoBase, s.archive.unknownEra)
+	}
 	s.declaring = declareLost
 	s.lost = blockstore.Range{}
 	p, base, err := s.salvage(ctx)
