@@ -12,6 +12,9 @@ A replica does not read the blocks that it skipped while it was away. If it lack
 **Cost.** Large at the peak, and worked out, not measured. Once its retention is full, each replica receives 139 MB/s more and needs about one more core. For sixty, the store must send 8.3 GB/s more.
 A store that cannot lets disks fill, the acceptors' too, and the status says so. A replica with no retention drops nothing, and reads nothing. No format changes.
 
+The simulated story `filtered-read` shows it: with four replicas that drop, the hospitals read back 4.8 bytes for each committed byte, against a bound of 1.5.
+Its bounds are unchanged, and in stories that keep little they now leave out one whole reading of each object of bodies by each machine.
+
 **Not chosen.** Each of these reads less.
 
 - *Read only if this retention is the longer.* A node knows no retention but its own.

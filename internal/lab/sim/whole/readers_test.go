@@ -115,6 +115,7 @@ func keepLittle(c *cluster) {
 	for _, m := range c.members() {
 		m.config.RetainBytes = 16 * mb
 	}
+	c.rereads.dropping = true
 }
 
 // The visitor begins a minute behind. It is timed until it is within the usual lag of the end.
@@ -159,10 +160,14 @@ func readOneHospital(c *cluster) {
 }
 
 // rereads counts the bytes of bodies that each machine takes from the bucket. It leaves out an object's first reading, which is its check.
+// If the nodes drop blocks, it counts apart the one whole reading that each machine owes an object before that.
 type rereads struct {
-	mu    sync.Mutex
-	read  map[string]bool // by path
-	bytes map[string]int  // by machine
+	dropping bool
+
+	mu         sync.Mutex
+	read       map[string]bool // by path, and by machine and path
+	bytes      map[string]int  // by machine
+	beforeDrop map[string]int  // likewise
 }
 
 func (r *rereads) note(request *http.Request, answer http.Header) {
@@ -174,11 +179,17 @@ func (r *rereads) note(request *http.Request, answer http.Header) {
 	if r.read == nil {
 		r.read = map[string]bool{}
 		r.bytes = map[string]int{}
+		r.beforeDrop = map[string]int{}
 	}
 	if r.read[request.URL.Path] {
 		machine, _, _ := strings.Cut(request.RemoteAddr, ":")
 		length, _ := strconv.Atoi(answer.Get("Content-Length")) // a refusal has none
-		r.bytes[machine] += length
+		if own := machine + request.URL.Path; r.dropping && request.Header.Get("Range") == "" && !r.read[own] {
+			r.read[own] = true
+			r.beforeDrop[machine] += length
+		} else {
+			r.bytes[machine] += length
+		}
 	}
 	r.read[request.URL.Path] = true
 }
@@ -187,4 +198,13 @@ func (r *rereads) by(machine string) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.bytes[machine]
+}
+
+func (r *rereads) beforeDrops(hospitals []*hospital) (bytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, h := range hospitals {
+		bytes += r.beforeDrop[h.Name]
+	}
+	return bytes
 }
