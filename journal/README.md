@@ -153,6 +153,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [An election waited for a block that had come after its holder's promise](bug-block-after-promise.md)
 - [A vouch could be saved up, and spent on a disk that was restored later](bug-saved-up-vouch.md)
 - [A replica dropped the last sound copy of entries that had rotted in the archive](bug-replica-dropped-last-sound-copy.md)
+- [A lost outline was not mended, and a restore cannot go past it (partly open)](bug-lost-outline-stops-a-restore.md)
 - [Acceptors dropped copies that they had not read back from the archive](bug-dropped-without-reading-back.md)
 - [After a recovered fork, the archive gave the abandoned branch](bug-archive-gave-abandoned-branch.md)
 - [After a recovery, a liar could halt an erased founder for good](bug-erased-founder-stayed-halted.md)

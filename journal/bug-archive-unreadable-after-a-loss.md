@@ -22,7 +22,7 @@ A snapshot was archived every 65,536 blocks, even if a gap or the expiry had mad
 
 **Still open.** A restore needs a checkpoint above the last lost or expired outline, and the log makes one only every 1,024 blocks or 512 MiB, or at a replacement.
 Until then the later entries can be read with `kestrel archive read`, and cannot be restored: `TestKnownBugEntriesAfterALostOutlineAreRestoredOnlyFromTheNextCheckpoint`.
-The cure is a checkpoint that the acceptors can ask for, which changes the consensus messages.
+[Its own page](bug-lost-outline-stops-a-restore.md) says what has been done since, and why the rest cannot be.
 
 **An independent check** found that a withheld charter hid an era that had no object of its own, so that a reader could take blocks which the era gave up. That is now an error: `TestAWithheldCharterDoesNotHideAnEra`.
 It also found that a segment whose evidence alone is lost cannot be read, though its outlines and bodies hold all that it takes to verify it.

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io/fs"
 	"slices"
 
@@ -73,4 +74,38 @@ func (a *Archive) salvageBodies(ctx context.Context, p *Segment) error {
 		return nil
 	}
 	return cmp.Or(listErr, ctx.Err(), failure)
+}
+
+// Rejoin returns the whole blocks of a segment whose outlines are lost, from its verified evidence, its bodies and a node's own outlines.
+// certificate returns nil for a block that the node has none for.
+func (r *Reader) Rejoin(ctx context.Context, evidence *Segment, outline func(ledger.Height) (*ledger.Block, error),
+	certificate func(ledger.Height) *ledger.Certificate,
+) (Spans, error) {
+	p := &Segment{Name: evidence.Name, bodies: evidence.bodies}
+	kept := evidence.Evidence.Certificates
+	var blocks []*ledger.Block
+	for h := p.Name.Low; h <= p.Name.High; h++ {
+		b, err := outline(h)
+		if err != nil {
+			return nil, err
+		} else if b.Header != evidence.Proposal(h).Header {
+			return nil, fmt.Errorf("this node's block %d is not the archive's", h)
+		}
+		blocks = append(blocks, b.Outline())
+		end := certificate(h)
+		if kept[0].Tip.Height == h {
+			end = &kept[0]
+			kept = kept[1:]
+		}
+		if end != nil {
+			p.Spans = append(p.Spans, ledger.Span{Blocks: blocks, Certificate: *end})
+			blocks = nil
+		}
+	}
+	for i := range p.Spans {
+		if err := r.lineage.JudgeSpan(&p.Spans[i]); err != nil {
+			return nil, err
+		}
+	}
+	return p.Spans, r.archive.getNamedBodies(ctx, p)
 }

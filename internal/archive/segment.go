@@ -32,7 +32,7 @@ type Segment struct {
 
 	began            ledger.Height // the first block of the first block's round, where that charter is
 	outlines, bodies Name
-	sizes            []uint64 // of the bodies, so that one can be fetched alone
+	sizes            []uint64 // of the bodies, so that one can be fetched alone; nil if the outlines are not the archive's
 }
 
 // Code codes the evidence object.
@@ -290,7 +290,7 @@ func (a *Archive) getNamedBodies(ctx context.Context, p *Segment) error {
 	}
 	for i, l := range listings {
 		l.Body = bodies.list[i]
-		if uint64(len(l.Body)) != p.sizes[i] || l.CheckHashes() != nil {
+		if p.sizes != nil && uint64(len(l.Body)) != p.sizes[i] || l.CheckHashes() != nil {
 			return damaged(Bodies, p.bodies, fmt.Errorf("pack %d of %s has not its own body", l.Number, l.Signer.Name))
 		}
 	}

@@ -183,3 +183,24 @@ func (c *cluster) record() ledger.Hash {
 	c.membership.ArchivedFrom = 1
 	return marker
 }
+
+// A restore cannot go past a lost outline. Nodes keep the outlines long after the bodies, and always those since the last checkpoint.
+func TestLostOutlinesAreMadeAgainFromANodesOwnAndTheArchivesBodies(t *testing.T) {
+	for name, lose := range map[string]func(c *cluster, path string){
+		"deleted": func(c *cluster, path string) { c.must(os.Remove(path)) },
+		"rotten":  (*cluster).flipBit,
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 0, func(c *cluster) {
+				c.start()
+				c.grow(3)
+				c.awaitArchived()
+				c.locked(func() { c.bodiesDropped = c.log.Head().Height + 1 })
+				for _, path := range c.objects(archive.Outlines) {
+					lose(c, path)
+				}
+				c.await("the archive is whole again", func() bool { return c.firstLost(1) == 0 })
+			})
+		})
+	}
+}

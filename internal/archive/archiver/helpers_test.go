@@ -35,12 +35,13 @@ type cluster struct {
 	settings  string // of the archive's address
 	nodes     []*node
 
-	mu         sync.Mutex
-	membership *state.Membership
-	snapshot   *state.Snapshot
-	readTime   func(node int) time.Duration // of one span, if it takes any
-	dropped    ledger.Height                // no node has the blocks below
-	frozen     bool                         // KeepFrom stays
+	mu            sync.Mutex
+	membership    *state.Membership
+	snapshot      *state.Snapshot
+	readTime      func(node int) time.Duration // of one span, if it takes any
+	dropped       ledger.Height                // no node has the blocks below
+	bodiesDropped ledger.Height                // nor the bodies below
+	frozen        bool                         // KeepFrom stays
 	// end, if it is set, gives the acceptors a certificate for every block, and may change it.
 	end func(node int, end *ledger.Certificate)
 	// route may change a notice on its way, or lose it by returning false.
@@ -117,6 +118,10 @@ func (c *cluster) keeper(i int) *Keeper {
 		Read: func(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
 			if c.readTime != nil {
 				time.Sleep(c.readTime(i))
+			}
+			var dropped bool
+			if c.locked(func() { dropped = from < c.bodiesDropped }); dropped {
+				return nil, errMissing
 			}
 			return c.read(ctx, from, maxBytes)
 		},

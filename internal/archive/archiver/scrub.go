@@ -371,7 +371,9 @@ func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Rang
 			}
 		}
 		if errors.Is(err, errUnreadable) {
-			err = k.salvage(ctx, status.Membership.Archive, gap.High)
+			if err = k.salvage(ctx, status.Membership.Archive, gap.High); archive.Unusable(err) {
+				err = k.rejoin(ctx, status.Membership.Archive, gap.High)
+			}
 		}
 		if err == nil {
 			p, err = k.reader.Find(ctx, gap.High, depth)
@@ -394,6 +396,22 @@ func (k *Keeper) salvage(ctx context.Context, marker ledger.Hash, h ledger.Heigh
 	p, err := reader.Find(ctx, h, archive.WithBodies)
 	if err == nil {
 		_, err = k.archive.Put(ctx, marker, lineage, p.Spans)
+	}
+	return err
+}
+
+// rejoin stores a segment again from its own bodies and this node's outlines, if only its outlines are lost. A restore cannot go past those.
+func (k *Keeper) rejoin(ctx context.Context, marker ledger.Hash, h ledger.Height) error {
+	if _, err := k.config.Outline(h); err != nil {
+		return err
+	}
+	p, err := k.reader.Find(ctx, h, archive.EvidenceOnly)
+	if err != nil {
+		return err
+	}
+	spans, err := k.reader.Rejoin(ctx, p, k.config.Outline, k.config.Certificate)
+	if err == nil {
+		_, err = k.archive.Put(ctx, marker, k.config.Lineage, spans)
 	}
 	return err
 }
