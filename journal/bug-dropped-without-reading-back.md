@@ -27,4 +27,8 @@ so nodes whose mounts are missing drop nothing, and say that the archive is behi
 A wrong place that they do share holds all that they drop, and once the marker is recorded no other place passes.
 
 *One node can destroy an archive that allows deletes.* That is still open: `TestKnownBugOneNodeCanDestroyAnArchiveThatAllowsDeletes`.
-No node can protect a store from credentials that it must share. The cure is to drop nothing to such a store unless operators of two hospitals allow it, which needs a new command in the log. It was not tried.
+No fix in the nodes is possible. A node that can delete an object can do so at any time, with no message to any other node.
+Take two runs that are the same until the last honest node drops a block. In one, a corrupt node then deletes the block's objects. No honest node can tell the runs apart before it drops, so it drops in both or in neither.
+If in both, entries are lost. If in neither, nothing is ever dropped to such a store, every disk fills, and the log stops; an operator can have that today, by setting no retention.
+More copies, signatures or encryption in the same store are deleted with the rest. To ask two hospitals' leave before the first drop would change who chose the risk, and not the loss.
+Nor can a node prove that a store is safe, since it can try only its own credentials. So the protection has to be the store's, and the status says when the store is seen to lack it.
