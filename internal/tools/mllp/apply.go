@@ -31,9 +31,15 @@ type slot struct {
 // A chart stands in for a lookup: it has a hash of the id of each of a patient's messages in the window, up to a mark.
 // If it is stale, the append that is conditional on its mark fails.
 type chart struct {
-	key  string
-	ids  []uint64
-	mark ledger.Mark
+	key       string
+	ids       []uint64
+	cancelled bool // one of the messages is a cancellation, so only a lookup can judge a new order
+	mark      ledger.Mark
+}
+
+func (c *chart) add(id uint64, m message) {
+	c.ids = append(c.ids, id)
+	c.cancelled = c.cancelled || m.cancels()
 }
 
 // check returns the order in a message, or why it is not fit for the log.
@@ -63,6 +69,8 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeProcessing, "MSH-11 must be P, for production")
 	case m.fragment():
 		return unfit(codeSegment, "a message in fragments (MSH-14, DSC) is not taken: send it whole")
+	case slices.ContainsFunc(m.controls(), control.cancelsNoNamedOrder):
+		return unfit(codeMissing, "a cancellation must give its order's number, in ORC-2 or ORC-3")
 	case placeInDoubt(payload):
 		return unfit(codeSegment, "a line begins with ZKR, and may be part of a field that holds a line feed: escape the line feed, or leave the line out")
 	}
@@ -107,7 +115,7 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	id := maphash.Comparable(s.seed, o.id())
 	known := slot.last
 	slot.last = nil
-	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id)
+	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.places())
 	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
 		history, err := s.lookup(ctx, s.Client, o)
 		if err != nil {
@@ -119,14 +127,14 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 		known = &chart{key: strings.Clone(o.key), mark: history.AsOf}
 		for _, e := range history.Entries {
 			earlier, _ := parse(e.Payload)
-			known.ids = append(known.ids, maphash.Comparable(s.seed, earlier.id()))
+			known.add(maphash.Comparable(s.seed, earlier.id()), earlier)
 		}
 	}
 	position, err := s.appendIf(ctx, o, known.mark)
 	if err != nil {
 		return answer{}, err
 	}
-	known.ids = append(known.ids, id)
+	known.add(id, o.message)
 	known.mark.Position = position + 1
 	if len(known.ids) <= maxChartIDs {
 		slot.last = known
@@ -208,7 +216,7 @@ func (s *server) appendIf(ctx context.Context, o order, mark ledger.Mark) (_ led
 	return receipt.Position, nil
 }
 
-// judge answers an order that is in the history already, or whose condition the history fails.
+// judge answers an order that is in the history already, that the history has cancelled, or whose condition the history fails.
 func (o order) judge(history *client.History, hospital string) (_ answer, decided bool) {
 	era := history.AsOf.Era
 	var clash *client.Entry
@@ -222,9 +230,14 @@ func (o order) judge(history *client.History, hospital string) (_ answer, decide
 			clash = &history.Entries[i]
 		}
 	}
+	cancellation := o.overtakenBy(history.Entries, hospital)
 	switch {
 	case clash != nil:
 		return refuse(codeDuplicate, "the sender used this control id for a different message, at position %d", clash.Position), true
+	case cancellation != nil:
+		a := refuse(codeLocked, "the order's cancellation came first, at position %d: if it is still wanted, give it a new order number", cancellation.Position)
+		a.segment = placeSegment("ZKW", era, cancellation.Position, hospital)
+		return a, true
 	case o.since == nil:
 		return answer{}, false
 	case o.since.Era != era && o.since.Position > 0: // "no entry at all" means the same in every era

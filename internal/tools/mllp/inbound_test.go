@@ -28,7 +28,7 @@ func ask(conn net.Conn, text string) (string, error) {
 // No slot of this bridge can be locked, so it settles no order.
 func TestNothingOvertakesAMessageThatGotAR(t *testing.T) {
 	s := &server{Inbound: Inbound{Timeout: time.Nanosecond, Metrics: NewMetrics(), Logger: slog.New(slog.DiscardHandler)}, seed: maphash.MakeSeed()}
-	cancellation := strings.Replace(anOrder, "|17|", "|18|", 1) + "ORC|CA\r"
+	cancellation := strings.Replace(anOrder, "|17|", "|18|", 1) + "ORC|CA|1\r"
 	for _, frame := range []string{anOrder, batchHeader + anOrder + "BTS|1\r"} {
 		ours, theirs := net.Pipe()
 		go s.converse(t.Context(), theirs)
