@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/http"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/packer"
@@ -44,7 +45,11 @@ type acceptorLink struct {
 }
 
 func (h acceptorLink) Open(ctx context.Context) (packer.PackStream, error) {
-	return packstream.Open(ctx, h.transport, h.address, nil)
+	header := http.Header{}
+	if h.client.options.Node != "" {
+		header.Set(packstream.TiedHeader, "1")
+	}
+	return packstream.Open(ctx, h.transport, h.address, header)
 }
 
 func (h acceptorLink) Learn(_ context.Context, charter *ledger.Charter, commit *ledger.Commit) {

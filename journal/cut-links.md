@@ -40,9 +40,9 @@ A timeout that is shorter than one commit still never succeeds.
 
 **A fourth stall** was at an acceptor that hears its leader and cannot connect to it. [It now proves freshness through another](each-finding.md#what-this-found).
 
-**Still open.** A client that is tied to another hospital's acceptor signs for itself. If that acceptor hears no leader, it cannot tell
-the client that a pack is listed, and the client waits. Such a client reaches none of the majority, so the promise does not cover it.
-And with fifteen nodes and their clients on three cores, that check's cuts still kept some resends waiting for 20 to 50 s. The cause of that is not known.
+**A fifth stall** was of [a client that is tied to another hospital's acceptor](bug-tied-client-stalls.md).
+
+**Still open.** With fifteen nodes and their clients on three cores, that check's cuts still kept some resends waiting for 20 to 50 s. The cause of that is not known.
 
 **A wrong guess.** We expected random histories to miss any rule of the router. But the remedy for a stall makes up for most rules, at a cost in time.
 So each rule has a short story in the simulator that counts probes or bytes, and `-long` takes each rule out in turn.

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/internal/server/gateway"
@@ -47,15 +48,22 @@ func (s *server) servePacks(w http.ResponseWriter, r *http.Request) error {
 	defer stop()
 
 	err = s.use(ctx, func(ctx context.Context) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
 		quota := s.newFrameQuota(ctx)
 		stream.Admit = quota.take
 		client := guardedPacks{stream, s, ctx, quota}
 		sender := callOf(ctx).sender
 		// A node's packer may know that this spare is a newcomer before the spare does.
 		if !s.takesPacks() && (!sender.Node || s.relayed()) {
-			return s.passPacks(ctx, client)
+			return s.passPacks(ctx, client, s.takesPacks)
+		}
+		if r.Header.Get(packstream.TiedHeader) != "" && !sender.Node {
+			cutOff := s.node.Status().Leader.Node == ledger.Key{} && s.staysCutOff(ctx)
+			go s.watchLead(ctx, cutOff, cancel)
+			if cutOff {
+				return s.passPacks(ctx, client, func() bool { return false })
+			}
 		}
 		return s.gateway.Serve(ctx, client, s.passBarrier, s.senderOf(callOf(ctx)), func(signer *ledger.Enrolment) error {
 			if signer.Key != caller(ctx).Key {
@@ -72,6 +80,28 @@ func (s *server) servePacks(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// watchLead ends a tied client's stream once this acceptor has lost its leader, or if it was cut off, has one again.
+// Without a leader it cannot learn that a pack is listed, so it passes the client's next stream on.
+func (s *server) watchLead(ctx context.Context, cutOff bool, end context.CancelCauseFunc) {
+	if cutOff {
+		_, _ = s.await(ctx, func(status *paxos.Status) bool { return status.Leader.Node != ledger.Key{} }) // if it fails, the stream is over
+		end(errors.New("this node hears a leader again"))
+		return
+	}
+	beat := s.newHeartbeat()
+	defer beat.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-beat.C:
+		}
+		if err := beat.check(); err != nil {
+			end(err)
+		}
+	}
+}
+
 func (s *server) senderOf(c *call) gateway.Sender {
 	switch {
 	case !c.passedOn():
@@ -84,8 +114,8 @@ func (s *server) senderOf(c *call) gateway.Sender {
 
 // passPacks joins a client's stream to one at the upstream. The client's packer has no other acceptor to go to, so it falls to this
 // node to leave an acceptor that is silent, has no seat or gets no pack listed. That ends the stream, as does this
-// node's becoming an acceptor. The packer then opens another.
-func (s *server) passPacks(ctx context.Context, client gateway.PackStream) error {
+// node's coming to take packs itself. The packer then opens another.
+func (s *server) passPacks(ctx context.Context, client gateway.PackStream, takesOver func() bool) error {
 	if callOf(ctx).sender.Node {
 		return errors.New("this node is no acceptor, as far as it knows")
 	}
@@ -96,6 +126,9 @@ func (s *server) passPacks(ctx context.Context, client gateway.PackStream) error
 		first *api.PackStreamResponse
 	}
 	to, stream, err := forwardNamed(ctx, s.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (o opened, err error) {
+		if a.Key == s.credentials.Key {
+			return o, errNoSeat
+		}
 		o.call, err = s.upstream.openPacks(ctx, a)
 		if err == nil {
 			o.first, err = o.call.Receive()
@@ -117,7 +150,7 @@ func (s *server) passPacks(ctx context.Context, client gateway.PackStream) error
 		end(errNoSeat)
 	})
 	defer useless.Stop()
-	for ; err == nil && !s.takesPacks() && !s.upstream.barred(to.Key); res, err = call.Receive() {
+	for ; err == nil && !takesOver() && !s.upstream.barred(to.Key); res, err = call.Receive() {
 		if err = s.keepAll(ctx, to, res); err != nil {
 			break
 		}

@@ -27,6 +27,9 @@ const (
 	maxRefusalBytes = 16 << 10
 )
 
+// TiedHeader says that the packer may use no other node. An acceptor that hears no leader then passes its packs on.
+const TiedHeader = "Kestrel-Tied"
+
 // A Client is the packer's end of a stream. One goroutine may send while another receives.
 type Client struct {
 	socket *socket

@@ -10,11 +10,10 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/lab/knownbug"
 )
 
-// The acceptor still reaches others, and its own hospital's clients would go on appending.
-func TestKnownBugAClientTiedToAnotherHospitalsAcceptorStallsIfThatHearsNoLeader(t *testing.T) {
+// The acceptor still reaches others, and passes the client's packs on to one.
+func TestAClientTiedToAnotherHospitalsAcceptorAppendsThoughThatHearsNoLeader(t *testing.T) {
 	defer takeTurn(t)()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(context.Background())
@@ -35,21 +34,29 @@ func TestKnownBugAClientTiedToAnotherHospitalsAcceptorStallsIfThatHearsNoLeader(
 			_, err := w.Append(ctx, "", []byte("order"))
 			return err
 		}
+		cutFor := func(d time.Duration) *member {
+			leader, _ := c.roles()
+			c.network.Path(leader.Machine, far.Machine).Stall(d)
+			c.network.Path(far.Machine, leader.Machine).Stall(d)
+			return leader
+		}
 		c.must(order())
+
+		// The stream is passed on, and then taken back.
+		cutFor(4 * settleFor)
+		for range 3 {
+			time.Sleep(2 * settleFor)
+			c.must(order())
+		}
 
 		// If the lead moves meanwhile, the acceptor hears a leader again, and is cut off from that one too.
 		for range majority - 1 {
-			leader, _ := c.roles()
-			c.network.Path(leader.Machine, far.Machine).Stall(idleConnectionsEnd / 2)
-			c.network.Path(far.Machine, leader.Machine).Stall(idleConnectionsEnd / 2)
+			leader := cutFor(idleConnectionsEnd / 2)
 			time.Sleep(settleFor)
-			if err = order(); err != nil {
-				break
-			}
+			c.must(order())
 			if now, _ := c.roles(); now == leader {
 				break
 			}
 		}
-		knownbug.Expect(t, err, "deadline exceeded")
 	})
 }
