@@ -41,7 +41,8 @@ type LookupOptions struct {
 // A History is a key's entries from CompleteFrom up to AsOf.
 //
 // Each entry comes with its receipt, so none can be made up, altered, moved or repeated. That none is left out is
-// the word of the Sources: one node of the client's own hospital or the one in [Options.Node], or else two other hospitals' nodes.
+// the word of the Sources: two hospitals' nodes, or the one in [Options.Node]. The client's own hospital's node
+// is enough for positions that the second no longer covers, and in a cluster that has no second hospital.
 type History struct {
 	Entries []Entry     `json:"entries"` // in order
 	AsOf    ledger.Mark `json:"as_of"`   // for [Writer.AppendIf]
@@ -96,7 +97,7 @@ func (c *Client) learnEnd(ctx context.Context, fresh bool) error {
 	return shared.do(ctx, func() error { return c.pickByEnd(ctx, anyNode, fresh).err })
 }
 
-// believedPage returns the start of a key's history, on the word of a trusted node or of two hospitals.
+// believedPage returns the start of a key's history, on the word of two hospitals, or of a trusted node if there is no second to ask.
 func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledger.Mark) (*History, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -104,9 +105,10 @@ func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledge
 		return c.verifier.lookupPage(ctx, n, asked, asOf)
 	}
 	first := pickAfter(ctx, c.nodes, lookupHedge, c.hasOwnWord, ask)
+	oneWillDo := c.options.Node != "" || c.nodes.enoughHospitals() == 1
 	if first.err != nil && c.ownNodeInDoubt() {
 		return nil, noting(first.err, errNoStanding)
-	} else if first.err != nil || c.trusts(first.node) {
+	} else if first.err != nil || oneWillDo && c.trusts(first.node) {
 		return first.value, first.err
 	}
 	another := func(n *node) bool {
@@ -117,10 +119,12 @@ func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledge
 		return nil, second.err
 	}
 	a, b := first.value, second.value
+	furthest := first.node
 	if b.CompleteFrom < a.CompleteFrom {
 		a, b = b, a
+		furthest = second.node
 	}
-	if a.CompleteFrom < b.CompleteFrom { // one node's word must not make the history incomplete
+	if a.CompleteFrom < b.CompleteFrom && !c.trusts(furthest) { // one node's word must not make the history incomplete
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		aThird := func(n *node) bool {
@@ -134,6 +138,9 @@ func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledge
 		}
 	}
 	both := &History{AsOf: asOf, CompleteFrom: max(a.CompleteFrom, b.CompleteFrom), Sources: slices.Concat(a.Sources, b.Sources)}
+	if c.trusts(furthest) { // a hospital may keep more history than the acceptors do
+		both.CompleteFrom = a.CompleteFrom
+	}
 	both.AsOf.Position = max(min(a.AsOf.Position, b.AsOf.Position), both.CompleteFrom)
 	both.Entries = slices.DeleteFunc(slices.Concat(a.Entries, b.Entries), func(e Entry) bool {
 		return e.Position < both.CompleteFrom || e.Position >= both.AsOf.Position
@@ -143,7 +150,7 @@ func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledge
 	return both, nil
 }
 
-// trusts reports whether the node's word is enough to show that no entry is left out.
+// trusts reports whether the node's word that no entry is left out is enough where no other node can check it.
 func (c *Client) trusts(n *node) bool {
 	return c.believesAlone(n) && c.hasOwnWord(n)
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"example.com/kestrel/client"
@@ -69,17 +70,55 @@ func TestOneOtherHospitalCannotFalsifyALookup(t *testing.T) {
 	}
 }
 
-// Only an index that is authenticated could show that an answer is whole.
-func TestKnownBugOwnNodeCanLeaveAnEntryOutOfALookup(t *testing.T) {
-	t.Parallel()
-	f := newFakeCluster(t, 1)
+// withOrders returns three nodes, of which n1 is the client's own, and a log of two orders for ann.
+func withOrders(t *testing.T) *fakeCluster {
+	f := newFakeCluster(t, 3)
 	f.do(func() {
-		e := ledgertest.Entry(1, "warfarin")
-		e.Key = "ann"
-		f.log.Add(state.Controls{}, e)
-		f.nodes[0].onLookup = func(r *api.LookupResponse) { r.Selections = nil }
+		for i, drug := range []string{"warfarin", "heparin"} {
+			e := ledgertest.Entry(uint64(i+1), drug)
+			e.Key = "ann"
+			f.log.Add(state.Controls{}, e)
+		}
 	})
+	return f
+}
+
+func TestOwnNodeCannotLeaveAnEntryOutOfALookup(t *testing.T) {
+	t.Parallel()
+	f := withOrders(t)
+	f.do(func() { f.nodes[0].onLookup = func(r *api.LookupResponse) { r.Selections = nil } })
+	c := f.dial(client.Options{})
+	for ctx, asked := deadline(t), false; !asked; { // on a busy machine the client may pass n1 over
+		h, err := c.Lookup(ctx, "ann", client.LookupOptions{})
+		if check(t, err); len(h.Entries) != 2 {
+			t.Fatalf("it found %d of 2 orders, on the word of %v", len(h.Entries), h.Sources)
+		}
+		asked = slices.Contains(h.Sources, "n1")
+	}
+}
+
+func TestOwnNodeMayReachFurtherBackThanTheOthers(t *testing.T) {
+	t.Parallel()
+	f := withOrders(t)
+	f.do(func() {
+		f.nodes[1].onLookup = func(r *api.LookupResponse) {
+			r.CompleteFrom = 1
+			r.Selections = r.Selections[1:]
+		}
+	})
+	f.nodes[2].kill()
 	h, err := f.dial(client.Options{}).Lookup(deadline(t), "ann", client.LookupOptions{})
+	if check(t, err); len(h.Entries) != 2 || h.CompleteFrom != 0 {
+		t.Errorf("it found %d of 2 orders, from position %d", len(h.Entries), h.CompleteFrom)
+	}
+}
+
+// Only an index that is authenticated could show that one node's answer is whole.
+func TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup(t *testing.T) {
+	t.Parallel()
+	f := withOrders(t)
+	f.do(func() { f.nodes[0].onLookup = func(r *api.LookupResponse) { r.Selections = nil } })
+	h, err := f.dial(client.Options{Node: "n1"}).Lookup(deadline(t), "ann", client.LookupOptions{})
 	var broken error
 	if err == nil && len(h.Entries) == 0 {
 		broken = errors.New("the lookup left an order out")

@@ -7,5 +7,18 @@
 
 **Cost.** A Python lookup takes one more call. On a log whose index is shortened, `kestrel lookup` needs `--from`.
 
-**Still open.** A node of the client's own hospital, or two others together, can leave an entry out: `TestKnownBugOwnNodeCanLeaveAnEntryOutOfALookup`.
-Only an authenticated index would show that, and none was tried. A JSON caller gets proof of freshness only if it sends `Head` a nonce and checks the answer, as Python does.
+## The client's own node
+
+**How it showed.** A corrupt node of the client's own hospital left an order out, and the client asked no other.
+
+**Fix.** The Go client always asks a second hospital, and joins the answers. Where the second no longer reaches so far back, it still takes its own node's word.
+
+**Tests.** `TestOwnNodeCannotLeaveAnEntryOutOfALookup` fails without the fix. `TestOwnNodeMayReachFurtherBackThanTheOthers` guards the exception.
+
+**Cost.** Each page takes two calls in turn, and one goes to an acceptor, which allows a certificate 5,000 a second. So acceptors come to keep an index.
+A lookup, and so an HL7 message, waits while no other hospital's acceptor is in reach with an index that is built. On a long log, replace acceptors one at a time, or use `--node` meanwhile.
+
+**Still open.** A caller that asks one node has that node's word: `TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup`. That is `--node`, plain JSON and the Python client,
+whose lookups go only to its own hospital. Two liars together can do the same to any client. No signed block commits to an index, so a short answer is the true one of a log
+in which that entry has another key, and only the outlines of the whole range tell the two apart. An authenticated index would be a new signed format, and none was tried.
+A JSON caller gets proof of freshness only if it sends `Head` a nonce and checks the answer, as Python does.

@@ -20,8 +20,8 @@ func lookupCommand() *cobra.Command {
 		Use:   "lookup KEY",
 		Short: "Print a key's verified entries, and the mark to append with",
 		Long: "Print a key's verified entries, and the mark to give to `kestrel append --unchanged-since`.\n\n" +
-			"Each entry is proved to hold its position. That none is left out is the word of your own hospital's node,\n" +
-			"or else of two other hospitals' nodes. The answer names them, and says from which position it is complete.\n" +
+			"Each entry is proved to hold its position. That none is left out is the word of two hospitals' nodes,\n" +
+			"or of the one that --node names. The answer names them, and says from which position it is complete.\n" +
 			"If that is later than --from, it gives no mark, and fails.",
 		Example: "  kestrel lookup patient-17 --fresh\n  kestrel lookup patient-17 --receipts proofs --json",
 		Args:    cobra.ExactArgs(1),

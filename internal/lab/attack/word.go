@@ -45,6 +45,7 @@ func init() {
 		WithoutFix: []plant.Edit{
 			{File: "client/members.go", Old: "member := d.votes(key) ||", New: "member := true ||"},
 			{File: "client/members.go", Old: "if d.votes(id.Key) {", New: "if true {"},
+			{File: "client/lookup.go", Old: "oneWillDo && c.trusts(", New: "(oneWillDo || true) && c.trusts("},
 		},
 	})
 	register(Attack{
