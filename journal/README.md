@@ -162,6 +162,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [After a restore, the HL7 bridge told its operator to skip its backlog](bug-cursor-after-restore.md)
 - [After an anchor, a new client could not read the log](bug-anchor-stops-reads.md)
 - [A client that was tied to an acceptor with no leader stalled](bug-tied-client-stalls.md)
+- [A named node's status, and plain JSON, are that node's word (open)](bug-named-nodes-word.md)
 - [An HL7 cancellation overtook its order](bug-cancellation-overtakes.md)
 - [An HL7 message waits for the archive (open)](bug-hl7-waits-for-archive.md)
 - [An abandoned request for charters raced with the next](bug-charters-race.md)

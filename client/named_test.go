@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/knownbug"
+)
+
+func TestANamedNodeCannotMakeAFreshReadStale(t *testing.T) {
+	t.Parallel()
+	f := newLetters(t, 3)
+	c := f.dial(client.Options{Node: "n3", Timeout: time.Second})
+	f.do(func() { f.nodes[2].stale = true })
+	if got, err := read(t, c, client.Query{Fresh: true}); !client.Retryable(err) {
+		t.Errorf("with no proof that it is fresh, the read gives %q, %v", got, err)
+	}
+}
+
+// The client may use no other node, and the others sign nothing of their health.
+func TestKnownBugANamedNodeCanSayThatTheClusterIsHealthy(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	f.do(func() { f.nodes[2].say(ledBy("n3", "n3", nil)) })
+	c := f.dial(client.Options{Node: "n3"})
+	f.nodes[1].kill()
+	s, err := c.Status(deadline(t))
+	check(t, err)
+	if s.Healthy {
+		err = errors.New("the status is healthy, and n2 is down")
+	}
+	knownbug.Expect(t, err, "the status is healthy")
+}
