@@ -10,7 +10,7 @@ Withholding the mark at delivery was reasoned about and not built. It needs a lo
 
 **Cost.** A listener must copy the mark as text. A conditional message takes two lookups in place of one; that was not measured.
 `LookupRequest` has a new field. An `H` mark reads all of the patient's HL7 messages.
-While a flood under one patient's key lasts, it still fails the bridge's own conditional appends for that patient. That was only reasoned, and it ends when the key is revoked.
+While a flood under one patient's key lasts, it still fails the bridge's own conditional appends for that patient. It ends when the key is revoked: [the floods](bug-floods-by-one-writer.md).
 
 An independent check then got an order past an unseen one in other ways.
 

@@ -2,11 +2,13 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
 
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
@@ -24,6 +26,33 @@ func TestNewestFirstAgreesWithAPlainSort(t *testing.T) {
 			t.Errorf("heights that spread over %d are out of order", spread)
 		}
 	}
+}
+
+// Every node does that work in its consensus loop, and one writer can ask for it several times a second.
+func TestKnownBugNewWriterIDsMakeEveryNodeRewriteTheTable(t *testing.T) {
+	var s Sessions
+	add := func(writer int) {
+		h := s.hospitalOrNew("mercy")
+		spot := h.locate("kiosk", pack.HashWriter("@"+strconv.Itoa(writer)))
+		old, _ := h.session(&spot)
+		s.put(h, &spot, old, Session{Next: 2, Last: ledger.Height(1 + writer/ledger.MaxPackEntries)})
+	}
+	for writer := range MaxSessions {
+		add(writer)
+	}
+	before := IDsOf(s.chunks())
+	add(MaxSessions)
+	rewritten := 0
+	for _, chunk := range s.chunks() {
+		if !slices.Contains(before, chunk.id()) {
+			rewritten += len(chunk.Data) / rowBytes
+		}
+	}
+	var broken error
+	if rewritten > maxRecentRows {
+		broken = fmt.Errorf("one entry had %d rows sorted and hashed again", rewritten)
+	}
+	knownbug.Expect(t, broken, "hashed again")
 }
 
 // Each round adds as many new writers as expire at once.

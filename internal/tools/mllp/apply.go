@@ -117,11 +117,11 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	slot.last = nil
 	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.places())
 	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
-		history, err := s.lookup(ctx, s.Client, o)
+		history, err := s.lookup(ctx, s.index, o)
 		if err != nil {
 			return answer{}, err
 		}
-		if a, decided, err := s.decide(o, history, s.Client.Hospital()); decided || err != nil {
+		if a, decided, err := s.decide(o, history, s.index.Hospital()); decided || err != nil {
 			return a, err
 		}
 		known = &chart{key: strings.Clone(o.key), mark: history.AsOf}
@@ -139,7 +139,7 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	if len(known.ids) <= maxChartIDs {
 		slot.last = known
 	}
-	return accept("appended", known.mark.Era, position, s.Client.Hospital()), nil
+	return accept("appended", known.mark.Era, position, s.index.Hospital()), nil
 }
 
 // decide is judge, if the history reaches back far enough. Otherwise the order may be in the log out of sight,
@@ -197,7 +197,7 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.H
 	return history, nil
 }
 
-func (s *server) appendIf(ctx context.Context, o order, mark ledger.Mark) (_ ledger.Position, err error) {
+func (s *server) appendByWriter(ctx context.Context, o order, mark ledger.Mark) (_ ledger.Position, err error) {
 	var writer *client.Writer
 	select {
 	case writer = <-s.writers:

@@ -14,6 +14,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/peer/handshake"
+	"example.com/kestrel/ledger"
 )
 
 const (
@@ -40,6 +41,9 @@ type Inbound struct {
 
 type server struct {
 	Inbound
+	index    keyIndex
+	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
+
 	stop    context.CancelCauseFunc
 	end     atomic.Uint64       // a length that the log has had
 	writers chan *client.Writer // idle ones; there is at most one for each order in flight
@@ -51,6 +55,8 @@ type server struct {
 func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
 	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
+	s.index = in.Client
+	s.appendIf = s.appendByWriter
 	for i := range s.slots {
 		s.slots[i].lock = make(chan struct{}, 1)
 	}
