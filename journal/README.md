@@ -164,6 +164,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A client that was tied to an acceptor with no leader stalled](bug-tied-client-stalls.md)
 - [A named node's status, and plain JSON, are that node's word (open)](bug-named-nodes-word.md)
 - [One writer's flood holds up a patient, or every hospital (open)](bug-floods-by-one-writer.md)
+- [A delivered HL7 message has another control id (open, and no fix is possible)](bug-delivered-control-id.md)
 - [An HL7 cancellation overtook its order](bug-cancellation-overtakes.md)
 - [An HL7 message waits for the archive (open)](bug-hl7-waits-for-archive.md)
 - [An abandoned request for charters raced with the next](bug-charters-race.md)

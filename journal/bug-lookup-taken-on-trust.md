@@ -17,6 +17,7 @@
 
 **Cost.** Each page takes two calls in turn, and one goes to an acceptor, which allows a certificate 5,000 a second. So acceptors come to keep an index.
 A lookup, and so an HL7 message, waits while no other hospital's acceptor is in reach with an index that is built. On a long log, replace acceptors one at a time, or use `--node` meanwhile.
+Fault runs see less of one node's wrong index, since the second hospital makes up for it. The planted `index-answers-early` was still caught on the first seed in three runs of three.
 
 **Still open.** A caller that asks one node has that node's word: `TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup`. That is `--node`, plain JSON and the Python client,
 whose lookups go only to its own hospital. Two liars together can do the same to any client. No signed block commits to an index, so a short answer is the true one of a log
