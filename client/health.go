@@ -25,7 +25,7 @@ import (
 //   - that there is a quorum from most acceptors, of two hospitals, or from a block that follows its own nonce;
 //   - that the log has forked from a proof, or from two hospitals; and who is convicted from two hospitals;
 //   - that a node leads only if another hospital's node names it, with the same groups, and its acceptors are the charter's;
-//   - that the cluster is healthy from such a leader or from two hospitals, and only if every seated member has answered for itself.
+//   - that the cluster is healthy from such a leader or from two hospitals, and only if two are fresh and every seated member has answered for itself.
 //
 // Followers repeat their leader's verdict, so only their own answers can check it. Those also bound how many more failures it can take.
 //
@@ -269,7 +269,8 @@ func (rs *reports) judge() (_ *api.StatusResponse, settled bool) {
 		return !rs.agreed(func(other *api.StatusResponse) bool { return slices.Contains(other.GetConvicted(), name) })
 	})
 	leader := s.Fresh && leads(s) && rs.backed(best)
-	s.Healthy = s.Healthy && s.Fresh && rs.backed(best) && (leader || rs.agreed((*api.StatusResponse).GetHealthy))
+	witnessed := rs.agreed((*api.StatusResponse).GetFresh) // or no height but the leader's could show that a member is behind
+	s.Healthy = s.Healthy && s.Fresh && witnessed && rs.backed(best) && (leader || rs.agreed((*api.StatusResponse).GetHealthy))
 	if !leader {
 		s.Tolerates = nil
 		s.Routine = false

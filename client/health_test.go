@@ -215,3 +215,20 @@ func TestALeaderCannotHideThatAMemberLacksHistory(t *testing.T) {
 		})
 	}
 }
+
+// The leader commits no follower's nonce, and gives a low height, so that none of them seems to be behind.
+func TestALeaderThatAloneIsFreshCannotHideThatAMemberLacksHistory(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	f.do(func() {
+		f.nodes[0].say(ledBy("n1", "n1", func(s *api.StatusResponse) { s.Height = 1 }))
+		for n, height := range map[*fakeNode]uint64{f.nodes[1]: 1, f.nodes[2]: 9} {
+			n.say(ledBy("n1", n.member.GetName(), func(s *api.StatusResponse) { s.Fresh, s.Healthy, s.Height = false, false, height }))
+		}
+	})
+	s, err := f.dial(client.Options{}).Status(deadline(t))
+	check(t, err)
+	if !s.Fresh || s.Healthy || len(s.Problems) == 0 {
+		t.Errorf("the status is %+v", *s)
+	}
+}

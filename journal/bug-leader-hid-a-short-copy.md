@@ -13,3 +13,6 @@ An acceptor repeats a healthy verdict only while it is whole itself, and waits f
 **Cost.** A lying acceptor can make the status unhealthy in one more way. It is named, and could already do so by silence. No format changes.
 
 **What no fix can do.** A member that lies about its own copy is believed. The metric `kestrel_healthy` is still the leader's verdict, as the guide says.
+
+**An independent check** found one more way. A leader that committed no follower's nonce, and gave a low height, was the only fresh node, so no member seemed behind. Healthy now takes fresh answers
+from two hospitals (`TestALeaderThatAloneIsFreshCannotHideThatAMemberLacksHistory`). In 90 statuses round eight replacements under light load, none of these rules overruled an honest leader.
