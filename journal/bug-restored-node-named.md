@@ -41,3 +41,6 @@ The process sees the same in both. In the first it is a sound leader and signs i
 Only something outside the image, asked before every signature, could stop it: a counter in hardware, a hypervisor's generation id, or a quorum of other nodes.
 Kestrel assumes neither device, and none was at hand to test on. The quorum would be a second consensus under the first, with a round trip before every vote. It was not tried.
 `TestKnownBugAProcessThatIsResumedTwiceIsConvicted` shows it.
+
+**An independent check** finds the first argument valid, and the second only where the two copies fork the log, since promise 17 asks for no name without a fork.
+That test has no fork. To convict only with one would spare such a machine, and also a liar whose fork has failed. That is a choice, which was not tried, and no impossibility.

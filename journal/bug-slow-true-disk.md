@@ -27,8 +27,8 @@ and a corrupt spare can now hold up such an election too, until a vouch (`TestAF
 
 Take five nodes, A to E, that hold the same log. E leads.
 
-1. E's machine is destroyed, and A to D restart from their own sound disks.
-2. C and D are cut off. E commits an entry with A and B, and its writer gets the receipt and leaves. A and B are restored from backups taken just before.
+1. C and D are cut off for a while. As that begins, E's machine is destroyed, and A and B are switched off. Then A to D restart from their own sound disks.
+2. C and D are cut off for as long. E commits an entry with A and B, as promise 43 says it must, and its writer gets the receipt and leaves. A and B are restored from backups taken just before.
    A to D restart, and nothing that E sends arrives for a time T.
 
 Until T, A to D have the same disks and get the same messages in both. So whatever the protocol, they do the same in both.
@@ -44,3 +44,6 @@ and in the second with the entry's block, before it has noted the commit on its 
 
 `margin` in genesis chooses which promise gives way. At the largest minority (2 of five, 3 of seven) both stories wait, and no entry is lost. The price is a vouch in the first.
 `TestOnlyTheMarginChoosesBetweenASilentTrueDiskAndADeadOne` plays both and checks that the four disks are the same. `TestKnownBugTwoOldDisksAndASilentTrueOneLoseEntries` shows the loss under the default.
+
+**An independent check** finds the argument valid, once C and D are cut off in both stories, as they now are: a protocol could have noted that on their disks.
+But no command sets `margin`. `kestrel consortium genesis` always writes 1, so a wider one is no remedy that a hospital has today.
