@@ -16,3 +16,5 @@ and a promise with a higher tip takes the place of the first. No claim is waited
 
 **Rejected.** Ignoring the claim of a node that has promised: hearsay does not say whose claim it is, and the block may be one that old disks have lost.
 Always keeping the highest promise: a liar could then keep any campaign fetching.
+
+**An independent check** found no harm in a second promise: no offence sets two promises against each other, and the base is at least as high as every promise in the charter.
