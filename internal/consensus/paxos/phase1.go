@@ -34,7 +34,7 @@ func (c *candidate) settled() *ledger.Charter {
 	if done && !c.dropsCommits(&charter) {
 		return c.enrol(&charter)
 	}
-	if done {
+	if len(b.holders) > 0 {
 		prepare.Promise = addSeats(prepare.Promise, c.seatsAbove(&charter.Base)...)
 	}
 	if c.due(&b.askAt) {

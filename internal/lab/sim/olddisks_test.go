@@ -258,3 +258,32 @@ func TestABlockThatComesAfterAPromiseDoesNotStallTheElection(t *testing.T) {
 		})
 	}
 }
+
+// The holder's disk was erased, so it cannot answer for its old seat, and that group's promises wait for it.
+// Only the promise of its new seat can name the block, and the campaign used not to ask for that again.
+func TestAClaimFromANewSeatDoesNotStallThePromisesOfTheOld(t *testing.T) {
+	s := tell(t, Options{Acceptors: 7})
+	s.Run(time.Second)
+	leader, followers := s.Leader(), s.followers()
+	candidate, erased := followers[0], followers[1]
+	var first paxos.Message
+	s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
+		if p, is := m.(*paxos.Propose); is && first == nil && p.Charter != nil && p.Round != s.charter.Round {
+			first = m
+			s.after(0, leader.Destroy)
+		}
+		return from != leader || first == nil
+	}
+	erased.Restore(0)
+	erased.Start()
+	s.await("the leader opens a round to seat it", func() bool { return leader.destroyed })
+	s.Intercept = func(from, _ *Machine, m paxos.Message) bool {
+		if from == erased && answers(ledger.KindPromise)(m) {
+			s.after(time.Millisecond, func() { erased.step(leader, first) })
+		}
+		_, stands := m.(*paxos.PreVote)
+		return !stands || from == candidate
+	}
+	s.restart(followers[4:]...)
+	s.append()
+}
