@@ -107,6 +107,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [changed-tests.md](changed-tests.md): an independent check of the fault tests that were changed, and which had become weaker.
 - [changed-tests-3.md](changed-tests-3.md): a check of tests that were changed after they failed; why receipts seemed to lack copies, and three checks made stricter.
 - [changed-tests-4.md](changed-tests-4.md): which fault tests have their first limits again, and which are still looser.
+- [changed-tests-5.md](changed-tests-5.md): the first limits put back, the seven that now fail as known bugs, and what CI still does not run.
 - [promise-check-1.md](promise-check-1.md): the 62 promises, checked from outside, and what broke.
 - [reproductions.md](reproductions.md): each known bug's first reproduction, run again after the fixes.
 - [promise-check-2.md](promise-check-2.md): the same check, after the fixes.

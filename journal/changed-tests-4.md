@@ -1,6 +1,7 @@
 # Are the fault tests as strict as they were first written?
 
 This is an independent check of the tests from 0ec0944 to a43ed21. [Earlier](changed-tests.md) [ones](changed-tests-3.md) have their own pages.
+[A later check](changed-tests-5.md) put back the limits that this page finds looser, or made them expected failures, and says which remain.
 It compared the numbers and the assertions of every function in the tests and the lab that both commits have, matched each of the 26 tests whose names are gone with its successor,
 and read the changes to `.ci/run`, the Makefile and the lab's checker. It would not see a change that keeps every number and assertion, unless this page names it, nor a limit that was loosened before its first commit.
 
@@ -14,7 +15,7 @@ All have their first limits and workloads again, but for the two marked. Each pa
 | `TestABacklogOnUnevenNodesMakesNoMoreUploads` | 83 uploads, and the first read times. 10 runs of 10 passed |
 | `TestLatenessMakesNoMoreBytes` | both squeezes, and 8 s |
 | `…SaysWhenItIsSecondsBehind`, `…NeverFetchesItsOwnPacks`, `TestWithNoArchive…`, `TestHistoryYields…` | 2 s, 150 ms, 150 ms and 30 ms |
-| `TestAFailedForwarderCostsUnderASecond` | 16 replicas and three victims. It runs for 8 s, where it first ran for 4 |
+| `TestAFailedForwarderCostsUnderASecond` | 16 replicas and three victims. It runs for 8 s, where it first ran for 4. That diluted its bound on bytes, which now holds at both times |
 | `TestAFloodOfAsksHurtsNoOneElse` | the whole flood |
 | `TestEachNodeMovesTheLogAboutOnce` | 35 replicas and 200 ms. **Still looser**, below |
 | `…IsExcused`, now `TestAReplicaThatWritesMuchDoesNotCarry` | the first times and limits. **Still looser**, below |
@@ -30,17 +31,17 @@ Each bounds bytes, time or load. None is about lost data or a wrong answer, and 
 | `TestAReplicaThatWritesMuchDoesNotCarry` | a replica was spared for serving a reader, and two of eight busy ones were; it is spared for writing, and none of eight is | design |
 | six tests of the mempool | 3 copies of a pack, and up to 0.4 more; 5, and as many more | design |
 | `TestASmallPackOnAQuietLogRidesInItsBlock` | no copy; 1, the packer's own | what is counted |
-| `TestLostCopiesAndOffersAreSentAgain` † | 6 copies in all; 7, and those sent before the loss are no longer counted. One acceptor's queue is no longer lost | design |
+| `TestLostCopiesAndOffersAreSentAgain` † | 7 copies in all, with the packer's own; 8 | design |
 | `TestAPackerKeepsToItsOwnNodeUntilThatLeaves` † | it also required a full node's packs to be shared evenly | the mechanism is gone |
 | chaos, when a clock jumps over 12 hours | the clock stayed wrong; it is set back before health is demanded | a promise was narrowed |
 | stories `slow-bucket`, those in which all are short, and `log-stops` | the archive's bytes were 1.5 times the log; 1.75 and 3. `log-stops` may send more | the first two bounds fail now and then |
 | stories of whole nodes | entries sent while the start's backlog drains have no bound on their waits | |
 | `make race` | packages with a virtual clock get one processor, and fewer clusters run at once | the race detector crashes |
 
-**Gone with their mechanisms, and with no successor:** `TestARefusedCopyDoesNotMakeItsHolderSeemLate`, `TestCongestionWindowReopensWhenTheLogStaysSlow` and `TestTheAssuredRateHoldsWhileOthersBookTheSpareLink`.
+**Gone with their mechanisms, and with no successor:** `TestCongestionWindowReopensWhenTheLogStaysSlow` and `TestTheAssuredRateHoldsWhileOthersBookTheSpareLink`. `TestARefusedCopyDoesNotMakeItsHolderSeemLate` has since come back.
 `TestBackfillHurriesOnlyForASlowRelease` has a successor that tests another rule. The other tests whose names are gone are above, or were renamed and are as strict or stricter.
 
-**Not run by CI.** The four stories behind `-missed` (`lost-quorum`, `lost-sources`, `restock` and `late-reader`) fail in some runs or in all. They are skipped, and not marked as expected to fail.
+**Not run by CI.** The four stories behind `-missed` (`lost-quorum`, `lost-sources`, `restock` and `late-reader`) fail in some runs or in all. They are marked as known to miss, and skipped. CI runs short forms of `lost-quorum` and `late-reader`, which are expected to fail.
 CI does not give `internal/lab/sim/whole` the flag `-long`, so it also skips ten stories there, `silent-leader` and `filtered-read` among them, and the bugs that are planted for their judge.
 
 ## Tests that were changed to make them steady

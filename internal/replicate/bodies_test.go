@@ -36,7 +36,7 @@ func (w *world) wantThrift(byAcceptors float64) {
 func TestEachNodeMovesTheLogAboutOnce(t *testing.T) {
 	for replicas, roots := range map[int]float64{1: 1, 3: 1, 8: 1, 24: 1, 35: 2} {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
-			play(t, setting{replicas: replicas, archived: true}, func(w *world) {
+			playEachWay(t, setting{replicas: replicas, archived: true}, func(w *world) {
 				w.passArchived(2 * time.Second)
 				w.wantAll(w.replicas, 200*time.Millisecond)
 				all, byAcceptor, received := w.times(w.acceptors)
@@ -51,7 +51,7 @@ func TestEachNodeMovesTheLogAboutOnce(t *testing.T) {
 }
 
 func TestAReplicaNeverFetchesItsOwnPacks(t *testing.T) {
-	play(t, eight, func(w *world) {
+	playEachWay(t, eight, func(w *world) {
 		w.makes = w.replicas
 		w.passArchived(2 * time.Second)
 		w.wantAll(w.replicas, 150*time.Millisecond)
@@ -64,7 +64,7 @@ func TestAReplicaNeverFetchesItsOwnPacks(t *testing.T) {
 func TestAReplicaThatWritesMuchDoesNotCarry(t *testing.T) {
 	for busy, excused := range map[int]int{1: 1, 2: 2, 8: 0} { // when all are busy, all carry
 		t.Run(fmt.Sprint(busy), func(t *testing.T) {
-			play(t, eight, func(w *world) {
+			playEachWay(t, eight, func(w *world) {
 				w.makes = slices.Repeat(w.replicas[:busy], packers)
 				w.passArchived(3 * time.Second)
 				w.reset()
@@ -139,8 +139,10 @@ func TestAFailedForwarderCostsUnderASecond(t *testing.T) {
 				playIt(t, setting{replicas: 16, archived: true}, func(w *world) {
 					w.passArchived(500 * time.Millisecond)
 					w.locked(func() { fail(w.nodes[victim]) })
-					w.passArchived(2 * backoffFor)
+					w.passArchived(backoffFor)
 					w.replicas = slices.DeleteFunc(slices.Clone(w.replicas), func(m *member) bool { return m == w.nodes[victim] })
+					w.wantThrift(1.3) // a longer run would dilute what the failure cost
+					w.passArchived(backoffFor)
 					w.wantAll(w.replicas, time.Second)
 					w.wantThrift(1.3)
 				})

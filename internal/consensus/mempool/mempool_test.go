@@ -343,7 +343,8 @@ func TestAGeneralSlowdownCostsFewCopies(t *testing.T) {
 	r.settle(10*time.Millisecond, 5.4)
 }
 
-func TestLostCopiesAndOffersAreSentAgain(t *testing.T) {
+// loseCopies loses all that a packer's only acceptor has forwarded and offered.
+func loseCopies(t *testing.T) *rig {
 	r := newRigOf(t, false, origin)
 	r.frozen = map[int]bool{0: true, 1: true, 2: true, 4: true, 5: true, 6: true}
 	r.load(5 * time.Millisecond)
@@ -354,6 +355,11 @@ func TestLostCopiesAndOffersAreSentAgain(t *testing.T) {
 			r.queued[i] = nil
 		}
 	}
+	return r
+}
+
+func TestLostCopiesAndOffersAreSentAgain(t *testing.T) {
+	r := loseCopies(t)
 	clear(r.copies)
 	r.settle(3*time.Second, 7) // six are forwarded, after one from the packer
 }
@@ -397,6 +403,24 @@ func TestAFalseOfferDoesNotStandInTheTrueOnesWay(t *testing.T) {
 	r.queued[leader] = append(r.queued[leader], delivery{1, &Offer{Packs: []ledger.Pack{forged}}})
 	r.send(p)
 	r.settle(10*time.Millisecond, 5)
+}
+
+// A corrupt packer can race its own packs, so that holders refuse what one acceptor took. Others' packs must not avoid those holders.
+func TestARefusedCopyDoesNotMakeItsHolderSeemLate(t *testing.T) {
+	r := newRig(t)
+	r.pools[origin].Submit(r.pack(large), Everything)
+	r.turn(origin, nil)
+	r.log.List(state.Controls{}, r.pack(100))
+	r.run(5 * time.Millisecond)
+	if len(r.listed) > 0 || r.copies[4] != 1 || len(r.pools[4].held) > 0 {
+		t.Fatalf("no copy was refused: %d packs are listed, and the copies went to %v", len(r.listed), r.copies)
+	}
+	clear(r.copies)
+	r.load(200 * time.Millisecond)
+	r.run(10 * time.Millisecond)
+	if len(r.listed) != 200 || !slices.Equal(r.copies, []int{0, 200, 0, 200, 200, 200, 200}) {
+		t.Errorf("%d packs are listed, and the copies went to %v", len(r.listed), r.copies)
+	}
 }
 
 func TestAHolderBoundsWhatOneKeyLeavesUnlisted(t *testing.T) {

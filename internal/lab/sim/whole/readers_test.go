@@ -118,16 +118,18 @@ func keepLittle(c *cluster) {
 	c.rereads.dropping = true
 }
 
-// The visitor begins a minute behind. It is timed until it is within the usual lag of the end.
-func readLate(c *cluster) {
-	time.Sleep(time.Minute)
+func readLate(c *cluster) { c.catchUp(time.Minute) }
+
+// catchUp has a visitor begin some time behind. It is timed until it is within the usual lag of the end, but for no longer than that time.
+func (c *cluster) catchUp(late time.Duration) {
+	time.Sleep(late)
 	_, followers := c.roles()
 	v := c.visit(followers[0])
 	began := time.Now()
 	behind := c.counts().committed * entryBytes
 	defer c.startRead(v, client.Query{Follow: true})()
 	left := behind
-	for ; left > logRate && time.Since(began) < time.Minute; time.Sleep(pollEvery) {
+	for ; left > logRate && time.Since(began) < late; time.Sleep(pollEvery) {
 		read, _ := v.progress()
 		left = (c.counts().committed - read) * entryBytes
 	}

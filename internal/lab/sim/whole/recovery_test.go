@@ -33,10 +33,18 @@ func silenceHolder(c *cluster) {
 
 // Two thousand writers offer a backlog all at once: first to a sound log, which gives its best rate, and then to one with no quorum.
 func loseQuorum(c *cluster) {
-	const (
-		writersEach = 500
-		slower      = 1.1 // two drains of a sound log may differ by this much
-	)
+	const slower = 1.1 // two drains of a sound log may differ by this much
+	writers := c.manyWriters()
+	c.offerBacklog(writers)
+	best := c.drainRate("the backlog of a sound log")
+	time.Sleep(settleFor)
+
+	c.within(recovery, "the wait for a receipt, once there is a quorum", c.outage(writers), silentWait)
+	c.atMost(recovery, "the best rate over that of the drain", best/c.drainRate("the backlog of the outage"), slower)
+}
+
+func (c *cluster) manyWriters() map[*hospital][]*client.Writer {
+	const writersEach = 500
 	writers := map[*hospital][]*client.Writer{}
 	for _, h := range c.hospitals {
 		for range writersEach {
@@ -45,10 +53,11 @@ func loseQuorum(c *cluster) {
 			writers[h] = append(writers[h], w)
 		}
 	}
-	c.offerBacklog(writers)
-	best := c.drainRate("the backlog of a sound log")
-	time.Sleep(settleFor)
+	return writers
+}
 
+// outage silences a majority while the writers offer a backlog. It returns how long the first receipt took, once there was a quorum.
+func (c *cluster) outage(writers map[*hospital][]*client.Writer) time.Duration {
 	leader, followers := c.roles()
 	for _, m := range append(followers[:majority-1], leader) {
 		silence(m, quorumLostFor)
@@ -58,8 +67,7 @@ func loseQuorum(c *cluster) {
 	began := time.Now()
 	stuck := c.counts().committed
 	c.await(progress, "the log to go on", func() bool { return c.counts().committed > stuck })
-	c.within(recovery, "the wait for a receipt, once there is a quorum", time.Since(began), silentWait)
-	c.atMost(recovery, "the best rate over that of the drain", best/c.drainRate("the backlog of the outage"), slower)
+	return time.Since(began)
 }
 
 // offerBacklog has each writer send three entries.

@@ -47,7 +47,7 @@ func TestStories(t *testing.T) {
 
 func TestKnownBugSomeStoriesMissATarget(t *testing.T) {
 	if !*missed {
-		t.Skip("it takes minutes, and needs -missed, which a later step of CI gives")
+		t.Skip("it takes minutes, and needs -missed")
 	}
 	debug.SetGCPercent(50)
 	for name, s := range missedStories {
