@@ -74,3 +74,5 @@ A small program raced a write with a write, and a copy with a read, at the start
 All 24 races were reported with the setting, and all without it. Neither reported any of twelve sound cases. Neither reported any of twelve unsynchronised reads of a buffer that had only been allocated.
 
 The simulator keeps its seeds and its verdict. The attacks and chaos keep their own loads and limits, and no longer share the machine with it.
+
+A second reader, who wrote none of them, went through the edits to existing tests that this page describes. Each keeps every assertion and limit, and only adds cases or moves lines into a helper.
