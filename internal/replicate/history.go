@@ -69,6 +69,7 @@ type History struct {
 
 	checked        atomic.Bool   // the store's files have been found to be there
 	lineageWhole   atomic.Bool   // every charter from genesis is here
+	archiveWon     atomic.Bool   // the archive gave the last answer of peersOrArchive
 	peersLackBelow atomic.Uint64 // the height below which peers have probably dropped their bodies
 	discardable    atomic.Uint64 // the height below which the operator lets entries go
 }

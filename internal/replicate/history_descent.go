@@ -149,6 +149,19 @@ func (h *History) knownHeader(s descentStep) *ledger.Header {
 
 // fetchHeader gets a step's header from a peer or the archive, and remembers those of the next steps that come with it.
 func (h *History) fetchHeader(ctx context.Context, s descentStep) (*ledger.Header, error) {
+	proposals, err := peersOrArchive(ctx, h,
+		func(ctx context.Context) ([]ledger.Proposal, error) { return h.askHeaders(ctx, s) },
+		func(ctx context.Context) ([]ledger.Proposal, error) { return h.archive.Proposals(ctx, s.hash, s.way()) })
+	if err != nil {
+		return nil, err
+	}
+	for i := range proposals {
+		h.headers.add(proposals[i].Header)
+	}
+	return &proposals[0].Header, nil
+}
+
+func (h *History) askHeaders(ctx context.Context, s descentStep) ([]ledger.Proposal, error) {
 	r := request{Heights: blockstore.Range{Low: s.to, High: s.height}}
 	e, err := ask(ctx, h, askHeaders, r, func(e *blockstore.Evidence) error {
 		if len(e.Proposals) == 0 || len(e.Proposals) > len(s.way()) || e.Proposals[0].Hash() != s.hash {
@@ -156,17 +169,10 @@ func (h *History) fetchHeader(ctx context.Context, s descentStep) (*ledger.Heade
 		}
 		return nil
 	})
-	if err != nil && h.archive != nil {
-		e = new(blockstore.Evidence)
-		e.Proposals, err = h.archive.Proposals(ctx, s.hash, s.way())
-	}
 	if err != nil {
 		return nil, err
 	}
-	for i := range e.Proposals {
-		h.headers.add(e.Proposals[i].Header)
-	}
-	return &e.Proposals[0].Header, nil
+	return e.Proposals, nil
 }
 
 // descent answers askHeaders, as far down as this disk goes.

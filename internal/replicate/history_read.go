@@ -307,27 +307,35 @@ func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height,
 	case p >= committed.End():
 		return 0, fmt.Errorf("position %d is not committed yet: %w", p, blockstore.ErrMissing)
 	}
-	// A peer's answer is only a hint. The block itself is the proof, and without it there is nothing to read.
-	var unreadable error
-	r := request{Heights: blockstore.Range{Low: 1, High: committed.Height}, Position: p}
-	hint, err := ask(ctx, h, askHeight, r, func(hint *blockstore.Range) error {
-		unreadable = h.confirm(ctx, hint.Low, p)
-		if errors.Is(unreadable, errElsewhere) {
-			return unreadable
+	found, err := peersOrArchive(ctx, h,
+		func(ctx context.Context) (location, error) { return h.askHeight(ctx, p, committed.Height) },
+		func(ctx context.Context) (location, error) {
+			height, err := h.archive.Locate(ctx, p, committed.Height)
+			return location{height: height}, err
+		})
+	if err != nil {
+		return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
+	}
+	return found.height, found.unreadable
+}
+
+// A location is the block that has some position.
+type location struct {
+	height     ledger.Height
+	unreadable error // why that block could not be read
+}
+
+// askHeight takes a peer's answer only as a hint. The block itself is the proof, and without it there is nothing to read.
+func (h *History) askHeight(ctx context.Context, p ledger.Position, top ledger.Height) (found location, _ error) {
+	r := request{Heights: blockstore.Range{Low: 1, High: top}, Position: p}
+	_, err := ask(ctx, h, askHeight, r, func(hint *blockstore.Range) error {
+		found = location{hint.Low, h.confirm(ctx, hint.Low, p)}
+		if errors.Is(found.unreadable, errElsewhere) {
+			return found.unreadable
 		}
 		return nil
 	})
-	switch {
-	case err == nil:
-		return hint.Low, unreadable
-	case h.archive != nil:
-		if height, err = h.archive.Locate(ctx, p, committed.Height); err != nil { // no peer has the old evidence
-			return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
-		}
-		return height, nil
-	default:
-		return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
-	}
+	return found, err
 }
 
 // locateOwn is Locate, by the evidence on this disk.
