@@ -1,11 +1,15 @@
-# The registrar cannot sign an anchor once every node has moved
+# The registrar could not sign an anchor once every node had moved
 
-**This is open.** Nothing is lost or wrong. It breaks promise 59.
+Nothing was lost or wrong. It broke promise 59.
 
 **How it showed.** In `outside/run 304 all-moved`, three acceptors changed their addresses one at a time. The log went on and was healthy, but `kestrel consortium anchor` said for 45 s that no node answered.
 
-**Cause.** It dials only the addresses in the enrolment requests, [as the last resort once did](bug-recovery-used-old-addresses.md), and takes no profile. By the code, new profiles get the same old addresses.
+**Cause.** It dialled only the addresses in the enrolment requests, [as the last resort once did](bug-recovery-used-old-addresses.md), and took no profile. New profiles got the same old addresses.
 
-**Tried.** No fix. One running node that is still where it was enrolled is enough: after a replacement the command worked again.
+**Fix.** The command takes `--addresses`, and says so when no node answers. Each run leaves the members' addresses in the consortium's folder.
+Later anchors, new profiles and the last resort's check that the old log is over all try those too. Nothing else in the registrar's commands dials a node.
 
-**Test.** `TestKnownBugNoAnchorOnceEveryNodeHasMoved`.
+**Test.** `TestAnAnchorIsSignedOnceEveryNodeHasMoved`. After a move, `outside/run` now gives `--addresses`, as the runbook says.
+
+**Cost.** If every node moves between two anchors, a person must give one address: no node knows where the registrar is.
+A profile that is issued before that anchor needs its `addresses` edited, as a new node needs its `seeds`.

@@ -17,8 +17,14 @@ func (c *cluster) operate(e event) {
 	switch e.Do {
 	case "anchor":
 		until := now() + ns(e.For)
+		args := []string{"consortium", "anchor", "--dir", c.path("consortium")}
+		c.locked(func() {
+			if c.Done["move"] > 0 { // as the runbook says
+				args = append(args, "--addresses", strings.Join(c.addresses(clientPort), ","))
+			}
+		})
 		c.timed.Go(func() {
-			for c.insist(59, "", "consortium", "anchor", "--dir", c.path("consortium")) && now() < until {
+			for c.insist(59, "", args...) && now() < until {
 				time.Sleep(300 * time.Millisecond)
 			}
 		})

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +14,7 @@ import (
 
 func anchorCommand(dir *string) *cobra.Command {
 	var options client.Options
+	var addresses []string
 	cmd := &cobra.Command{
 		Use:   "anchor --dir DIR",
 		Short: "Sign the present charter, so that receipts, clients and newcomers need none before it",
@@ -24,7 +27,10 @@ and sign the present one. Run it about once a week, or every hundred charters.`,
 				return setupError(err)
 			}
 			options.OnLineage = reportLineage(cmd)
-			anchored, added, err := c.Anchor(cmd.Context(), options)
+			anchored, added, err := c.Anchor(cmd.Context(), options, addresses...)
+			if errors.Is(err, client.ErrUnavailable) && len(addresses) == 0 {
+				err = fmt.Errorf("%w; if the nodes have moved, give one's client address with --addresses", err)
+			}
 			if err != nil {
 				return withExitCode(setupError(err))
 			}
@@ -33,5 +39,6 @@ and sign the present one. Run it about once a week, or every hundred charters.`,
 		},
 	}
 	cmd.Flags().DurationVar(&options.Timeout, "timeout", 10*time.Second, "give up after this long without progress; 0 is never")
+	cmd.Flags().StringSliceVar(&addresses, "addresses", nil, "client addresses of running nodes, needed if all have moved since the last anchor")
 	return cmd
 }

@@ -1,15 +1,19 @@
 package main
 
 import (
-	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/setup"
 )
 
-func TestKnownBugNoAnchorOnceEveryNodeHasMoved(t *testing.T) {
+func TestAnAnchorIsSignedOnceEveryNodeHasMoved(t *testing.T) {
 	d := newDisaster(t, 3, false)
 	addresses, err := dev.ReserveAddresses(d.options.Dir, 6)
 	check(t, err)
@@ -18,9 +22,21 @@ func TestKnownBugNoAnchorOnceEveryNodeHasMoved(t *testing.T) {
 	}
 	check(t, d.Stop("n4"))
 
-	var broken error
-	if anchor := d.consortium("anchor", "--timeout", "3s"); anchor.code != cli.ExitDone {
-		broken = errors.New(anchor.stderr)
+	// A client saves the addresses only if two hospitals have listed them in time. The last resort asks with this reader too.
+	await(t, "the registrar knows the new addresses", func() bool {
+		d.consortium("anchor", "--timeout", "1m", "--addresses", addresses[1]).exits(cli.ExitDone)
+		reader, err := d.Consortium().Reader()
+		check(t, err)
+		return slices.Contains(reader.Addresses, addresses[3])
+	})
+	d.consortium("anchor", "--timeout", "1m").exits(cli.ExitDone)
+
+	request, err := enrol.NewRequest("ward", enrol.NewKey(), enrol.NewP256Key(), nil)
+	check(t, err)
+	check(t, d.Consortium().Enrol(request, "north", []string{"reader"}))
+	profile, err := os.ReadFile(filepath.Join(d.Consortium().Issued("ward"), setup.ProfileFile))
+	check(t, err)
+	if !strings.Contains(string(profile), addresses[3]) {
+		t.Errorf("a new profile has only the old addresses:\n%s", profile)
 	}
-	knownbug.Expect(t, broken, "the cluster is unavailable")
 }

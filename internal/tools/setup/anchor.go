@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/enrol"
@@ -15,6 +18,15 @@ import (
 
 // lineageDir holds every charter that the registrar has verified. Its bundle is the published lineage.
 const lineageDir = "lineage"
+
+// addressesFile has the nodes' client addresses as of the last anchor. Nodes may have moved since they were enrolled.
+const addressesFile = "addresses.members"
+
+// lastAddresses returns those of addressesFile. They are only hints: a node is known by its certificate.
+func (c *Consortium) lastAddresses() []string {
+	text, _ := os.ReadFile(filepath.Join(c.dir, addressesFile)) // there is none before the first anchor
+	return strings.Fields(string(text))
+}
 
 // LineagePath returns the evidence bundle of every charter from genesis to the last anchor.
 func (c *Consortium) LineagePath() string {
@@ -36,7 +48,7 @@ func (c *Consortium) Reader() (*client.Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	profile := &client.Profile{Genesis: genesis, Root: grant.Root, Certificate: grant.Certificate, Key: key}
+	profile := &client.Profile{Genesis: genesis, Root: grant.Root, Certificate: grant.Certificate, Key: key, Addresses: c.lastAddresses()}
 	for _, h := range holders {
 		if h.Node {
 			profile.Addresses = append(profile.Addresses, h.request.Node.ClientAddress)
@@ -47,11 +59,14 @@ func (c *Consortium) Reader() (*client.Profile, error) {
 
 // Anchor verifies every charter since the last anchor, adds them to the published lineage, anchors the
 // present one and hands that to the cluster. It returns the anchored charter, and how many were new.
-func (c *Consortium) Anchor(ctx context.Context, options client.Options) (_ *ledger.Charter, added int, _ error) {
+// It looks for nodes at the given client addresses too.
+func (c *Consortium) Anchor(ctx context.Context, options client.Options, addresses ...string) (_ *ledger.Charter, added int, _ error) {
 	profile, err := c.Reader()
 	if err != nil {
 		return nil, 0, err
 	}
+	profile.Addresses = slices.Concat(addresses, profile.Addresses)
+	profile.CacheFile = filepath.Join(c.dir, addressesFile)
 	profile.LineageDir = filepath.Join(c.dir, "lineage-cache")
 	lineage := ledger.NewLineage(profile.Genesis)
 	dir := filepath.Join(c.dir, lineageDir)

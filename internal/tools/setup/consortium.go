@@ -278,7 +278,9 @@ func (c *Consortium) profile(id enrol.Identity) ([]byte, error) {
 			far = append(far, h.request.Node.ClientAddress)
 		}
 	}
-	addresses, err := config.Value(slices.Concat(near, far))
+	enrolled := slices.Concat(near, far)
+	moved := slices.DeleteFunc(c.lastAddresses(), func(address string) bool { return slices.Contains(enrolled, address) })
+	addresses, err := config.Value(slices.Concat(near, moved, far))
 	var enrolment string
 	if id.Operator {
 		enrolment = fmt.Sprintf("enrolment = %q\n", enrolmentFile)
