@@ -145,3 +145,15 @@ func TestKnownBugAReceiptFromAfterARecoveryLacksTheHiddenVotes(t *testing.T) {
 		t.Errorf("with a receipt from before the recovery, named %q", named)
 	}
 }
+
+// The reader that began at the anchor has never had the charters in which the lie was told.
+func TestKnownBugTwoReadersAcrossAnAnchorNameNoOne(t *testing.T) {
+	attack := attack("hidden-vote")
+	l := attack.Right
+	r := auditor(l, attack.Receipts[0], anchoredReceipt(l)).Report()
+	var broken error
+	if len(r.Verdict) == 0 && len(r.Gaps) > 0 {
+		broken = errors.New("the audit names no one, and asks for more charters")
+	}
+	knownbug.Expect(t, broken, "asks for more charters")
+}

@@ -35,6 +35,6 @@ judged against what the others take, on the pieces after its own. Simulated at s
 replica has few certificates, and at the peak a piece is only about 15 blocks. An acceptor now sends the uploader the certificate that it needs.
 With eight replicas the overlap fell from 123 blocks in 49 pieces (20,000 appends a second) to 1 in 27 (10,000 a second). Larger pieces would have lengthened the lag and every lookup.
 
-The scrubs could read 56 MiB/s, which is the rest of the 1.8. They now read 9 at most, so less of a busy log is read back before it is dropped.
+The scrubs could read 56 MiB/s, which is the rest of the 1.8. They now read 9 at most, of which the acceptors share 2 for old objects, so less of a busy log is read back before it is dropped.
 
 **Not measured:** the bucket's bytes and the lag at 120 MB/s on real machines.

@@ -3,7 +3,7 @@
 An independent check ran [`outside/run`](../outside/README.md) against [the 62 promises](../docs/promises.md), at 9327c12. It changed no product code, limit, scenario or rule.
 It had 8 of 32 cores, which other work shared, at a load of up to 270. Each seed was run once. Later commits were not checked.
 
-**The fifteen scenarios broke nothing. New ones for the runbook broke 46 and 59.** Both bugs are waits, and both are open. No run lost an entry outside a recovery, or gave a wrong answer.
+**The fifteen scenarios broke nothing. New ones for the runbook broke 46 and 59.** Both bugs were waits, and both have since been fixed. No run lost an entry outside a recovery, or gave a wrong answer.
 
 | Run | Appends | Result |
 |---|--:|---|
@@ -31,7 +31,7 @@ Still untried from outside: liars, hostile keys, wrong clocks, expired certifica
 
 The check compared the README, SECURITY.md, the Python package's README and the guides, but not the figures and benchmarks. The README's own list of promises is unchanged.
 It restored what SECURITY.md had dropped: the list of what counts, that a liar cannot prevent its replacement, that operators' actions stay in the log, and that the status reports an archive which allows deletes.
-These remain. None is among the known issues, and no page shows that a fix is impossible.
+These remain. [Each is judged below](#which-of-those-are-bugs).
 
 | At 0ec0944 | Now | Recorded in |
 |---|---|---|
@@ -43,8 +43,24 @@ These remain. None is among the known issues, and no page shows that a fix is im
 | acceptors scrub the archive at up to 4 MiB/s | at 2 MiB/s between them | [archive-copies.md](archive-copies.md) |
 | one key may append 384 MiB a second | 256 MiB, by default | [fair-shares.md](fair-shares.md) |
 
-Two new caveats admit what was never kept, and are not among the known issues either. A caller that gives no link is kept in order only within one call or stream (44, 58; [links.md](links.md)).
+Two new caveats admit what was never kept. A caller that gives no link is kept in order only within one call or stream (44, 58; [links.md](links.md)).
 And two readers' folders do not decide an audit if one began at an anchor after the fork (17, 36; [nodes-keep-commits.md](nodes-keep-commits.md)).
+
+## Which of those are bugs
+
+Each was read against the wording of the 62 promises.
+
+| What | Verdict | Why |
+|---|---|---|
+| An audit across an anchor | Breaks 17 and 36. Open: `TestKnownBugTwoReadersAcrossAnAnchorNameNoOne` | The false promise is in a charter that neither reader need ever have been sent, so no auditor can do better with what they hold. Every new client would have to fetch and keep the whole lineage, which anchors exist to spare it (61). That was not tried. The audit says that it is not decided, and what to add |
+| A caller with no link | Breaks 44. Open: `TestKnownBugANewCallWithNoLinkLandsBehindAnotherLife` | Two lives of a writer send different entries as number 2, and the same one as 3. The two calls for 3 are the same bytes, so a node must take both or neither. Taking neither refuses every caller that gives no link, against 58 |
+| HL7 messages pass a refused one | Breaks 56. Open: `TestKnownBugOtherPatientsPassARefusedMessage` | 56 forbids both a change of order and a stop for good. If a listener never takes some message, one of them must happen, and no bridge can tell "never" from "not yet". [The choice](hl7-delivery.md) keeps each patient's order |
+| Payloads in the console | Neither a broken promise nor a fix's cost | 41 names errors, logs and metrics. The console shows only what its profile may read (40), when the viewer looks a key up. SECURITY.md's list is narrower for that feature |
+| Writers remembered | The cost of bounding the state, [recorded](chunks-and-bounds.md) | 30 gives no number. A forgotten writer is still refused, and never taken for a new one |
+| Lookups by a client that reaches no acceptor | The cost of not believing a released node, [recorded](one-nodes-word.md) | It gets an error, and no answer that 27 forbids |
+| Large refusals over gRPC | The cost of fitting in trailers, [recorded](bug-empty-mark.md) | The refusal is the same, and a second call gives the proof that 26 asks for |
+| The scrub's rate | The cost of reading less from the archive, [recorded](archive-copies.md) | 32 and 35 give no rate |
+| One key's limit | The cost of keeping 41, [recorded](fair-shares.md) | It is a setting, and twice the peak of 16 |
 
 ## The verdicts of seed 302
 

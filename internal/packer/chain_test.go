@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/ledger"
@@ -63,6 +64,21 @@ func TestNoEntryLandsBehindAnotherLifeOfItsWriter(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The last call is the same, byte for byte, as the next one of the life that the log has.
+func TestKnownBugANewCallWithNoLinkLandsBehindAnotherLife(t *testing.T) {
+	c := newCluster(t, 1)
+	m := c.newPacker()
+	c.sendWithNoLinks(m, c.entry("w", 1, "admit"), c.entry("w", 2, "morphine")).positions()
+	if c.sendWithNoLinks(m, c.entry("w", 2, "warfarin")).answers()[0].Err == nil {
+		t.Fatal("two entries have one number")
+	}
+	var broken error
+	if c.sendWithNoLinks(m, c.entry("w", 3, "dispense it")).answers()[0].Err == nil {
+		broken = errors.New("an entry landed without the one that its sender sent before it")
+	}
+	knownbug.Expect(t, broken, "landed without")
 }
 
 func TestAWriterMayKeepItsLinkOnlyAtTimes(t *testing.T) {

@@ -3,6 +3,7 @@ package mllp
 import (
 	"bufio"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"example.com/kestrel/internal/lab/knownbug"
 )
 
 func check(t *testing.T, err error) {
@@ -69,4 +72,36 @@ func TestACancellationWaitsBehindAnOrderThatIsGivenUp(t *testing.T) {
 	if want := []string{"other", "other", "other", "order", "cancel", "later"}; !slices.Equal(filed, want) {
 		t.Errorf("the listener has %q, want %q", filed, want)
 	}
+}
+
+// The listener refuses one order until it has accepted something else.
+func TestKnownBugOtherPatientsPassARefusedMessage(t *testing.T) {
+	filed := make(chan string, 2)
+	converse := func(conn net.Conn) {
+		for r := bufio.NewReader(conn); awaitFrame(r) == nil; {
+			text, _ := readFrame(r, nil)
+			note, status := strings.TrimPrefix(string(text), anOrder), "AE"
+			if note != "first" || len(filed) > 0 {
+				status = "AA"
+				filed <- note
+			}
+			_ = writeFrame(conn, split(string(text)).ack(answer{status: status}))
+		}
+	}
+	dial := func(context.Context) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go converse(theirs)
+		return ours, nil
+	}
+	d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
+	defer d.listeners[0].hangUp()
+	check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
+	check(t, d.deliverByPatient(t.Context(), []outgoing{{name: "1-ann.hl7", text: anOrder + "first"}}))
+	check(t, d.deliverByPatient(t.Context(), []outgoing{{name: "2-bob.hl7", text: anOrder + "second"}}))
+	check(t, d.retryWaiting(t.Context()))
+	var broken error
+	if len(filed) == 2 && <-filed == "second" {
+		broken = errors.New("the listener got the messages out of the log's order")
+	}
+	knownbug.Expect(t, broken, "out of the log's order")
 }
