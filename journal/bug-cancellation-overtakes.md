@@ -17,12 +17,19 @@ With no quorum nothing records the first try, so no bridge can know to hold the 
 
 **Fix.** The lookup that finds resends now also finds a cancellation of the order's number that had no order before it, and the order gets `AE`.
 The append is conditional on that lookup, so a copy that is still in flight fails too. It needs no state, and holds after a restart and at a second bridge.
-A cancellation with no order number cannot be told from that of another order, so it gets `AE`. The standard asks for the number.
 
 **Tests.** `TestACancellationNeverOvertakesItsOrderOnANewConnection` in `cmd/kestrel`, and `TestAnOrderIsRefusedOnceItsCancellationIsInTheLog`. Both fail without the fix.
 
-**Cost.** Those two refusals. A number that is cancelled twice, or whose order is older than the window, cannot be placed again within the window.
+**Cost.** That refusal, which is of the whole message. A number that is cancelled twice, or whose order is older than the window, cannot be placed again within the window.
 A new order always costs a lookup if its patient has had a cancellation. Other messages, such as a change of dose, keep their order only on one connection.
 
 Two other cures were reasoned about. Holding the patient until the order is sent again would block every later message if the engine has dropped it.
 Having the bridge append the order itself could do so hours after it was given by other means. Neither would outlive a restart.
+
+**An independent check** broke the first form of this fix. That refused a cancellation with no number, and its whole batch, which left orders live with no fault at all. It is taken again.
+An order still followed its cancellation if a sibling shared its placer's number, if only namespaces differed, after `RP`, or if an ORM or a dispense had used the number.
+Such siblings and dispenses were also wrongly refused. `cancel_test.go` has each case, and each failed before.
+
+**Still open.** A cancellation that shares no number with its order: `TestKnownBugACancellationThatSharesNoNumberWithItsOrderCanOvertakeIt`. In one run the order got `AR` and was then cancelled.
+In another, an older order was cancelled and this one is new. With no quorum the first try left no trace, so a second bridge gets the same messages and log in both.
+It would have to refuse the new order, or the cancellation, and either is worse. A change or a hold can come first too. It does not show that its order is unwanted, so the order is taken.

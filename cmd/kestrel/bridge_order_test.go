@@ -14,7 +14,6 @@ func TestACancellationNeverOvertakesItsOrderOnANewConnection(t *testing.T) {
 	check(t, c.Stop("n1"))
 	b.answers(order, "\rMSA|AR|m1|")
 	check(t, c.Start(deadline(t), "n1"))
-	b.answers(hl7("RDE", "m2", "ann", "ORC|CA"), "\rMSA|AE|m2|", "order's number")
 	wantAck(t, b.insist(hl7("RDE", "m2", "ann", "ORC|CA|7")), "\rMSA|AA|m2|", "\rZKR|0|")
 	other := hl7("RDE", "m3", "ann", "ORC|NW|8")
 	wantAck(t, b.insist(other), "\rMSA|AA|m3|")

@@ -69,8 +69,6 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeProcessing, "MSH-11 must be P, for production")
 	case m.fragment():
 		return unfit(codeSegment, "a message in fragments (MSH-14, DSC) is not taken: send it whole")
-	case slices.ContainsFunc(m.controls(), control.cancelsNoNamedOrder):
-		return unfit(codeMissing, "a cancellation must give its order's number, in ORC-2 or ORC-3")
 	case placeInDoubt(payload):
 		return unfit(codeSegment, "a line begins with ZKR, and may be part of a field that holds a line feed: escape the line feed, or leave the line out")
 	}
@@ -235,7 +233,8 @@ func (o order) judge(history *client.History, hospital string) (_ answer, decide
 	case clash != nil:
 		return refuse(codeDuplicate, "the sender used this control id for a different message, at position %d", clash.Position), true
 	case cancellation != nil:
-		a := refuse(codeLocked, "the order's cancellation came first, at position %d: if it is still wanted, give it a new order number", cancellation.Position)
+		a := refuse(codeLocked, "an order's cancellation came first, at position %d: if it is still wanted, give it a new order number. "+
+			"Send the message's other orders and cancellations again without it", cancellation.Position)
 		a.segment = placeSegment("ZKW", era, cancellation.Position, hospital)
 		return a, true
 	case o.since == nil:

@@ -1,94 +1,106 @@
 package mllp
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/kestrel/client"
 )
 
 // An order that got AR may be sent again after its own cancellation: on another connection, or to another bridge.
-// Only the log is common to those. So a cancellation must name its order, and an order is refused once the log has cancelled it.
+// Only the log is common to those. So an order is refused once the log has cancelled it.
+// A cancellation is never refused for naming no order, since that would leave its order live.
 
 // Order control codes (ORC-1), from HL7's table 0119.
 var (
 	placingCodes    = []string{"NW", "RO", "CH"}
-	cancellingCodes = []string{"CA", "CR", "OC", "DC", "DR", "OD"}
+	cancellingCodes = []string{"CA", "CR", "OC", "DC", "DR", "OD", "RP", "RQ", "RU"}
 )
 
 // Fields of both ORC and OBR.
 const placerNumber, fillerNumber = 2, 3
 
-// An orderNumber names an order among one hospital's for one patient. It leaves out the namespace, which senders do not always repeat.
-type orderNumber struct {
-	field int
-	id    string
+// An orderNumber names an order among one hospital's for one patient. Senders do not always repeat its namespace.
+type orderNumber struct{ id, namespace string }
+
+// or returns the number in a field, unless there is one already.
+func (n orderNumber) or(field string) orderNumber {
+	if id := piece(field, "^", 0); n.id == "" && id != `""` {
+		return orderNumber{id, piece(field, "^", 1)}
+	}
+	return n
+}
+
+func (n orderNumber) contradicts(other orderNumber) bool {
+	differ := func(a, b string) bool { return a != "" && b != "" && a != b }
+	return differ(n.id, other.id) || differ(n.namespace, other.namespace)
 }
 
 // A control is what one ORC segment does, and to which order.
 type control struct {
-	code    string
-	numbers []orderNumber
+	places, cancels bool
+	placer, filler  orderNumber
 }
 
-func (c control) places() bool  { return slices.Contains(placingCodes, c.code) }
-func (c control) cancels() bool { return slices.Contains(cancellingCodes, c.code) }
-
-func (c control) cancelsNoNamedOrder() bool { return c.cancels() && len(c.numbers) == 0 }
+// sameOrder needs one number in common, and none at odds: the children of an order may share the placer's.
+func (c control) sameOrder(other control) bool {
+	shared := c.placer.id != "" && other.placer.id != "" || c.filler.id != "" && other.filler.id != ""
+	return shared && !c.placer.contradicts(other.placer) && !c.filler.contradicts(other.filler)
+}
 
 // controls returns one for each ORC segment. The standard lets the OBR that follows give the numbers.
 func (m message) controls() (controls []control) {
 	for _, segment := range m {
 		name := piece(segment, "|", 0)
 		if name == "ORC" {
-			controls = append(controls, control{code: piece(segment, "|", 1)})
+			code := piece(segment, "|", 1)
+			places := slices.Contains(placingCodes, code) && m.code() != "RDS" // a dispense is a fact, whatever its code
+			controls = append(controls, control{places: places, cancels: slices.Contains(cancellingCodes, code)})
 		} else if name != "OBR" || len(controls) == 0 {
 			continue
 		}
 		c := &controls[len(controls)-1]
-		for _, field := range []int{placerNumber, fillerNumber} {
-			id := piece(piece(segment, "|", field), "^", 0)
-			if id != "" && id != `""` {
-				c.numbers = append(c.numbers, orderNumber{field, id})
-			}
-		}
+		c.placer = c.placer.or(piece(segment, "|", placerNumber))
+		c.filler = c.filler.or(piece(segment, "|", fillerNumber))
 	}
 	return controls
 }
 
-func (m message) places() bool  { return slices.ContainsFunc(m.controls(), control.places) }
-func (m message) cancels() bool { return slices.ContainsFunc(m.controls(), control.cancels) }
+func (m message) places() bool {
+	return slices.ContainsFunc(m.controls(), func(c control) bool { return c.places })
+}
+
+func (m message) cancels() bool {
+	return slices.ContainsFunc(m.controls(), func(c control) bool { return c.cancels })
+}
 
 // overtakenBy returns the hospital's entry that has cancelled an order which m places, if any has.
-// A cancellation that found its order open is spent, since some senders change an order by cancelling it and placing its number again.
+// A cancellation that found the order open is spent, since some senders change an order by cancelling it and placing its number again.
+// Only a message of m's type opens it: the pharmacy's RDE follows the prescriber's ORM, and is not the order placed again.
 func (m message) overtakenBy(entries []client.Entry, hospital string) *client.Entry {
-	open := map[orderNumber]bool{}
-	early := map[orderNumber]*client.Entry{}
+	placed := slices.DeleteFunc(m.controls(), func(c control) bool { return !c.places })
+	open := make([]bool, len(placed))
+	early := make([]*client.Entry, len(placed))
 	for i, e := range entries {
 		earlier, err := parse(e.Payload)
 		if err != nil || e.Origin != hospital {
 			continue
 		}
+		sameType := earlier.code() == m.code()
 		for _, c := range earlier.controls() {
-			found := slices.ContainsFunc(c.numbers, func(n orderNumber) bool { return open[n] })
-			for _, n := range c.numbers {
+			for j := range placed {
 				switch {
-				case c.places():
-					open[n] = true
-					delete(early, n)
-				case c.cancels() && found:
-					delete(open, n)
-				case c.cancels():
-					early[n] = &entries[i]
+				case !c.sameOrder(placed[j]):
+				case c.places:
+					open[j] = open[j] || sameType
+					early[j] = nil
+				case c.cancels && open[j]:
+					open[j] = false
+				case c.cancels:
+					early[j] = &entries[i]
 				}
 			}
 		}
 	}
-	for _, c := range m.controls() {
-		for _, n := range c.numbers {
-			if c.places() && early[n] != nil {
-				return early[n]
-			}
-		}
-	}
-	return nil
+	return cmp.Or(early...)
 }

@@ -1,9 +1,12 @@
 package mllp
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+
+	"example.com/kestrel/internal/lab/knownbug"
 )
 
 func TestAnOrderIsRefusedOnceItsCancellationIsInTheLog(t *testing.T) {
@@ -20,7 +23,13 @@ func TestAnOrderIsRefusedOnceItsCancellationIsInTheLog(t *testing.T) {
 		{[]string{"ORC|CA|7"}, "ORC|NW|8|7", "append since 1"},
 		{[]string{"ORC|CA|7"}, "ORC|RE|7", "append since 1"}, // a dispense is a fact
 		{nil, "ORC|CA|7", "append since 0"},                  // the order may be older than the log
-		{nil, "ORC|NW|7\rORC|CA|\"\"", "unfit"},
+		{nil, "ORC|CA", "append since 0"},                    // to refuse it would leave its order live
+		{[]string{"ORC|CA|\"\""}, "ORC|NW|\"\"", "append since 1"},
+		{[]string{"ORC|RP|7\rORC|RO|8"}, "ORC|NW|7", "AE ZKW|0|1|north"},
+		{[]string{"ORC|CH|7|1", "ORC|CA|7|2"}, "ORC|CH|7|2", "AE ZKW|1|2|north"},
+		{[]string{"ORC|CA|7|2"}, "ORC|CH|7|3", "append since 1"},
+		{[]string{"ORC|NW|7^WARD", "ORC|CA|7^ICU"}, "ORC|NW|7^ICU", "AE ZKW|1|2|north"},
+		{[]string{"ORC|CA|7^WARD"}, "ORC|NW|7^ICU", "append since 1"},
 	} {
 		x := new(fakeIndex)
 		for i, segments := range c.log {
@@ -37,4 +46,38 @@ func TestAnOrderIsRefusedOnceItsCancellationIsInTheLog(t *testing.T) {
 	x.add("north", cancellation)
 	x.add("north", cancellation)
 	x.wants(t, anOrder+"ORC|NW|7", "AA ZKR|1|2|north")
+}
+
+// about returns a message of some type about order 7.
+func about(kind, id, code string) string {
+	return strings.Replace(anOrder, "RDE^O11|17", kind+"|"+id, 1) + "ORC|" + code + "|7"
+}
+
+// The pharmacy's messages about an order often repeat its NW.
+func TestOnlyAnOrdersOwnKindOfMessageSpendsItsCancellation(t *testing.T) {
+	for _, kind := range []string{"ORM", "RDS"} {
+		x := new(fakeIndex)
+		x.add("north", about(kind, "1", "NW"))
+		x.add("north", about("ORM", "2", "CA"))
+		x.wants(t, about("RDE", "3", "NW"), "AE ZKW|1|2|north")
+	}
+}
+
+func TestADispenseIsTakenThoughItsOrderIsCancelled(t *testing.T) {
+	x := new(fakeIndex)
+	x.add("north", about("RDE", "1", "CA"))
+	x.wants(t, about("RDS", "2", "NW"), "append since 1")
+	x.add("north", about("RDS", "2", "NW"))
+	x.wants(t, about("RDE", "3", "NW"), "AE ZKW|0|1|north")
+}
+
+// Nothing tells this order from a new one that was written after the cancellation of some other.
+func TestKnownBugACancellationThatSharesNoNumberWithItsOrderCanOvertakeIt(t *testing.T) {
+	x := new(fakeIndex)
+	x.add("north", strings.Replace(anOrder, "|17|", "|18|", 1)+"ORC|CA||9")
+	var broken error
+	if x.try(t, anOrder+"ORC|NW|7") == "append since 1" {
+		broken = errors.New("the cancellation is before its order")
+	}
+	knownbug.Expect(t, broken, "before its order")
 }
