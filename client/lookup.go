@@ -32,6 +32,10 @@ type LookupOptions struct {
 	Fresh bool            // include every append that was acknowledged before the lookup began
 	From  ledger.Position // leave out earlier entries
 
+	// OwnWord takes the word of the client's own hospital's node that no entry is left out, and so needs no other hospital's index.
+	// It suits a caller that trusts that node anyway, as for a condition.
+	OwnWord bool
+
 	// Origin, if set, leaves out other hospitals' entries, however many they are. The history's AsOf still covers them.
 	Origin string
 	// Until, if set, ends the lookup at the first page that has such an entry. The history is then as of that page's end.
@@ -42,7 +46,8 @@ type LookupOptions struct {
 //
 // Each entry comes with its receipt, so none can be made up, altered, moved or repeated. That none is left out is
 // the word of the Sources: two hospitals' nodes, or the one in [Options.Node]. The client's own hospital's node
-// is enough for positions that the second no longer covers, and in a cluster that has no second hospital.
+// is enough for positions that the second no longer covers, and with [LookupOptions.OwnWord].
+// So is one acceptor, if they are all one hospital's.
 type History struct {
 	Entries []Entry     `json:"entries"` // in order
 	AsOf    ledger.Mark `json:"as_of"`   // for [Writer.AppendIf]
@@ -68,7 +73,7 @@ func (c *Client) Lookup(ctx context.Context, key string, options LookupOptions) 
 	h := &History{Entries: []Entry{}, Sources: []string{}, AsOf: ledger.Mark{Era: head.Round.Generation.Era(), Position: head.End()}}
 	h.CompleteFrom = min(options.From, h.AsOf.Position)
 	for from := h.CompleteFrom; from < h.AsOf.Position; dog.feed() {
-		page, err := c.believedPage(ctx, pageRequest{from: from, origin: options.Origin, key: key}, h.AsOf)
+		page, err := c.believedPage(ctx, pageRequest{from: from, origin: options.Origin, key: key}, h.AsOf, options.OwnWord)
 		if err != nil {
 			return nil, err
 		}
@@ -97,18 +102,21 @@ func (c *Client) learnEnd(ctx context.Context, fresh bool) error {
 	return shared.do(ctx, func() error { return c.pickByEnd(ctx, anyNode, fresh).err })
 }
 
-// believedPage returns the start of a key's history, on the word of two hospitals, or of a trusted node if there is no second to ask.
-func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledger.Mark) (*History, error) {
+// believedPage returns the start of a key's history, on the word of two hospitals, or of a trusted node if that is to be enough.
+func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledger.Mark, ownWord bool) (*History, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ask := func(ctx context.Context, n *node) (*History, error) {
 		return c.verifier.lookupPage(ctx, n, asked, asOf)
 	}
 	first := pickAfter(ctx, c.nodes, lookupHedge, c.hasOwnWord, ask)
-	oneWillDo := c.options.Node != "" || c.nodes.enoughHospitals() == 1
+	oneHospital := c.nodes.enoughHospitals() == 1
+	enough := func(n *node) bool {
+		return c.options.Node != "" || (ownWord || oneHospital) && c.trusts(n) || oneHospital && n.view.Load().GetVoting()
+	}
 	if first.err != nil && c.ownNodeInDoubt() {
 		return nil, noting(first.err, errNoStanding)
-	} else if first.err != nil || oneWillDo && c.trusts(first.node) {
+	} else if first.err != nil || enough(first.node) {
 		return first.value, first.err
 	}
 	another := func(n *node) bool {
@@ -118,6 +126,8 @@ func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledge
 	if second.err != nil {
 		return nil, second.err
 	}
+	c.blameDawdler(first, second)
+	c.blameDawdler(second, first)
 	a, b := first.value, second.value
 	furthest := first.node
 	if b.CompleteFrom < a.CompleteFrom {
@@ -148,6 +158,16 @@ func (c *Client) believedPage(ctx context.Context, asked pageRequest, asOf ledge
 	slices.SortFunc(both.Entries, func(a, b Entry) int { return cmp.Compare(a.Position, b.Position) })
 	both.Entries = slices.CompactFunc(both.Entries, func(a, b Entry) bool { return a.Position == b.Position })
 	return both, nil
+}
+
+var errDawdles = errors.New("it ended a page of a lookup early, with nothing in it")
+
+// blameDawdler has another node asked for the next page. A lookup goes only as far as the shorter of two pages,
+// so a liar could otherwise lead it through the log one position at a time.
+func (c *Client) blameDawdler(a, other answer[*History]) {
+	if len(a.value.Entries) == 0 && a.value.AsOf.Position < other.value.AsOf.Position {
+		_ = c.nodes.blame(a.node, errDawdles)
+	}
 }
 
 // trusts reports whether the node's word that no entry is left out is enough where no other node can check it.

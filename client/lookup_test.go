@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -111,6 +112,55 @@ func TestOwnNodeMayReachFurtherBackThanTheOthers(t *testing.T) {
 	if check(t, err); len(h.Entries) != 2 || h.CompleteFrom != 0 {
 		t.Errorf("it found %d of 2 orders, from position %d", len(h.Entries), h.CompleteFrom)
 	}
+}
+
+func TestOneNodeCannotMakeALookupCrawl(t *testing.T) {
+	t.Parallel()
+	const length = 200
+	f := withOrders(t)
+	liar, lies := (*fakeNode)(nil), 0
+	f.do(func() {
+		for i := range uint64(length) {
+			f.log.Add(state.Controls{}, ledgertest.Entry(i+3, "other"))
+		}
+		for _, n := range f.nodes[1:] { // whichever is asked first lies
+			n.onLookup = func(r *api.LookupResponse) {
+				if liar = cmp.Or(liar, n); n == liar {
+					lies++
+					r.Next = r.CompleteFrom + 1
+					r.Selections = nil
+				}
+			}
+		}
+	})
+	h, err := f.dial(client.Options{}).Lookup(deadline(t), "ann", client.LookupOptions{})
+	check(t, err)
+	f.do(func() {
+		if len(h.Entries) != 2 || lies >= length {
+			t.Errorf("it found %d of 2 orders, in %d pages of one position", len(h.Entries), lies)
+		}
+	})
+}
+
+func TestALookupOnItsOwnNodesWordNeedsNoOtherIndex(t *testing.T) {
+	t.Parallel()
+	f := withOrders(t)
+	f.do(func() {
+		for _, n := range f.nodes[1:] {
+			n.onLookup = func(r *api.LookupResponse) { r.Next = 0 } // no answer
+		}
+	})
+	h, err := f.dial(client.Options{}).Lookup(deadline(t), "ann", client.LookupOptions{OwnWord: true})
+	if check(t, err); len(h.Entries) != 2 {
+		t.Errorf("it found %d of 2 orders", len(h.Entries))
+	}
+}
+
+func TestAnotherHospitalLooksUpInAClusterOfOne(t *testing.T) {
+	t.Parallel()
+	f := newLetters(t, 1).elsewhere()
+	_, err := f.dial(client.Options{}).Lookup(deadline(t), "ann", client.LookupOptions{})
+	check(t, err)
 }
 
 // Only an index that is authenticated could show that one node's answer is whole.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/lab/knownbug"
 )
 
@@ -32,4 +33,39 @@ func TestKnownBugANamedNodeCanSayThatTheClusterIsHealthy(t *testing.T) {
 		err = errors.New("the status is healthy, and n2 is down")
 	}
 	knownbug.Expect(t, err, "the status is healthy")
+}
+
+// readCutShort counts ann's two orders, at nodes that leave them out of each selection. The client prefers its own.
+func readCutShort(t *testing.T, fresh bool) (count int) {
+	f := withOrders(t)
+	f.do(func() {
+		for _, n := range f.nodes {
+			n.onPage = func(r *api.ReadResponse) {
+				if r.Selection != nil {
+					r.Selection.Packs = nil
+				}
+			}
+		}
+	})
+	for _, err := range f.dial(client.Options{}).Read(deadline(t), client.Query{Key: "ann", Fresh: fresh}) {
+		check(t, err)
+		count++
+	}
+	return count
+}
+
+func TestOwnNodeCannotLeaveAnEntryOutOfAFreshFilteredRead(t *testing.T) {
+	t.Parallel()
+	if got := readCutShort(t, true); got != 2 {
+		t.Errorf("it read %d of 2 orders", got)
+	}
+}
+
+func TestKnownBugANodeCanLeaveAnEntryOutOfAFilteredRead(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if readCutShort(t, false) != 2 {
+		broken = errors.New("the read left entries out")
+	}
+	knownbug.Expect(t, broken, "left entries out")
 }

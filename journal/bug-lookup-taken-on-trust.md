@@ -16,10 +16,19 @@
 **Tests.** `TestOwnNodeCannotLeaveAnEntryOutOfALookup` fails without the fix. `TestOwnNodeMayReachFurtherBackThanTheOthers` guards the exception.
 
 **Cost.** Each page takes two calls in turn, and one goes to an acceptor, which allows a certificate 5,000 a second. So acceptors come to keep an index.
-A lookup, and so an HL7 message, waits while no other hospital's acceptor is in reach with an index that is built. On a long log, replace acceptors one at a time, or use `--node` meanwhile.
-Fault runs see less of one node's wrong index, since the second hospital makes up for it. The planted `index-answers-early` was still caught on the first seed in three runs of three.
+A lookup without `OwnWord` waits while no other hospital's acceptor is in reach with an index that is built. On a long log, replace acceptors one at a time, or use `--node` meanwhile.
 
-**Still open.** A caller that asks one node has that node's word: `TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup`. That is `--node`, plain JSON and the Python client,
+**An independent check** found that this let one node of another hospital lead a lookup through the log a position at a time. A node whose page is empty and ends first is now left for another (`TestOneNodeCannotMakeALookupCrawl`).
+By reading, it can still do so where no other hospital is left to ask, or as the third node, below where the second reaches.
+It also stopped all HL7 intake while no other hospital had an index, as after the acceptors are replaced together, or when one of two hospitals is down. A hospital's node can anyway write as its bridge,
+so the bridge takes its word again, with `OwnWord` (`TestIntakeNeedsNoOtherHospitalsIndex`). So do the fault runs' races and the attacks, or a second hospital would hide a wrong index or a wrongly trusted node.
+An older hang went too: that of another hospital's lookup in a cluster of one hospital (`TestAnotherHospitalLooksUpInAClusterOfOne`). The second node learns who asked for which key. It has the entries already.
+
+**A fresh filtered read** took the own node's word too. It now fetches every entry of its range, as it did from other hospitals, which costs that range's bytes: give `--from`, or `--node`.
+`TestOwnNodeCannotLeaveAnEntryOutOfAFreshFilteredRead` fails without that. Other filtered reads are still one node's word (`TestKnownBugANodeCanLeaveAnEntryOutOfAFilteredRead`).
+The same cure would make each of them a read of the whole log, which any reader can already choose by leaving the filter out.
+
+**Still open.** A caller that asks one node has that node's word: `TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup`. That is `--node`, `OwnWord`, plain JSON and the Python client,
 whose lookups go only to its own hospital. Two liars together can do the same to any client. No signed block commits to an index, so a short answer is the true one of a log
 in which that entry has another key, and only the outlines of the whole range tell the two apart. An authenticated index would be a new signed format, and none was tried.
 A JSON caller gets proof of freshness only if it sends `Head` a nonce and checks the answer, as Python does.

@@ -10,3 +10,6 @@ It ends that one when it hears a leader again. Other clients' streams are left a
 **Test.** `TestAClientTiedToAnotherHospitalsAcceptorAppendsThoughThatHearsNoLeader`, in `internal/lab/sim/whole`. It fails without the fix.
 
 **Cost.** One new header. While no acceptor has a leader, a tied client connects again every few seconds.
+
+**An independent check** saw the test fail without the header, and pass twenty times with it. By reading, it found no gain for a key that sends the header falsely:
+only an acceptor with no leader passes a stream on, under the same limits and checks as a replica's, and a stream that was passed on is not passed on again.

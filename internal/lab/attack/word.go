@@ -45,7 +45,6 @@ func init() {
 		WithoutFix: []plant.Edit{
 			{File: "client/members.go", Old: "member := d.votes(key) ||", New: "member := true ||"},
 			{File: "client/members.go", Old: "if d.votes(id.Key) {", New: "if true {"},
-			{File: "client/lookup.go", Old: "oneWillDo && c.trusts(", New: "(oneWillDo || true) && c.trusts("},
 		},
 	})
 	register(Attack{
@@ -256,9 +255,9 @@ func sendOrders(ctx context.Context, c *client.Client, count int) (last ledger.P
 	return last, nil
 }
 
-// looksUp reports whether a fresh lookup finds the victim's order.
+// looksUp reports whether a fresh lookup finds the victim's order. A second hospital must not make up for a node that is wrongly trusted.
 func (v *victim) looksUp(ctx context.Context, c *client.Client) bool {
-	h, err := c.Lookup(ctx, v.order.Entry.Key, client.LookupOptions{Fresh: true})
+	h, err := c.Lookup(ctx, v.order.Entry.Key, client.LookupOptions{Fresh: true, OwnWord: true})
 	switch {
 	case err != nil:
 		v.scene.Harm("a fresh lookup fails: %v", err)

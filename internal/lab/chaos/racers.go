@@ -44,7 +44,8 @@ func (t *traffic) races(r *rand.Rand, track int) {
 	keyOf := func(race int) string { return fmt.Sprintf("race-%d-%d", track, race/racesPerKey) }
 	var old ledger.Mark
 	for race := 0; t.rest(r, 1); race++ {
-		h := t.lookUp(pick(r, racers).client, "", keyOf(race), client.LookupOptions{Fresh: r.IntN(4) > 0})
+		// A second hospital's answer would hide one node's wrong index.
+		h := t.lookUp(pick(r, racers).client, "", keyOf(race), client.LookupOptions{Fresh: r.IntN(4) > 0, OwnWord: true})
 		if h == nil {
 			continue
 		}

@@ -161,14 +161,15 @@ type keyIndex interface {
 
 // lookup returns the first entry that fails the order's condition, if any does, and then the hospital's own entries for the patient
 // in the resend window or under the condition. It reads no more, or another hospital could bury the patient in entries.
+// It takes the word of the hospital's own node, which could anyway write a message twice or pass its condition.
 func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.History, error) {
 	end := s.end.Load()
-	own := client.LookupOptions{Fresh: true, From: ledger.Position(end - min(end, s.ResendWindow)), Origin: index.Hospital()}
+	own := client.LookupOptions{Fresh: true, From: ledger.Position(end - min(end, s.ResendWindow)), Origin: index.Hospital(), OwnWord: true}
 	var covered *client.History
 	if o.since != nil {
 		// This lookup comes first. So if the winner is a copy of the order, the second lookup finds that too.
 		var err error
-		covered, err = index.Lookup(ctx, o.key, client.LookupOptions{Fresh: true, From: o.since.from(), Until: o.since.failedBy})
+		covered, err = index.Lookup(ctx, o.key, client.LookupOptions{Fresh: true, From: o.since.from(), Until: o.since.failedBy, OwnWord: true})
 		if err != nil {
 			return nil, err
 		}

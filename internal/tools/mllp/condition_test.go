@@ -16,6 +16,7 @@ type fakeIndex struct {
 	entries      []client.Entry
 	completeFrom ledger.Position
 	archivedTo   ledger.Position // the entries before it are only in an archive that is away
+	alone        bool            // no other hospital has an index that is built
 	given        int
 	afterLookup  func()
 }
@@ -31,6 +32,9 @@ func (x *fakeIndex) add(origin, payload string) *client.Entry {
 }
 
 func (x *fakeIndex) Lookup(_ context.Context, _ string, options client.LookupOptions) (*client.History, error) {
+	if x.alone && !options.OwnWord {
+		return nil, client.ErrUnavailable
+	}
 	end := ledger.Position(len(x.entries))
 	h := &client.History{AsOf: ledger.Mark{Position: end}, CompleteFrom: min(max(options.From, x.completeFrom), end)}
 	for _, e := range x.entries[h.CompleteFrom:] {
@@ -77,6 +81,14 @@ func (x *fakeIndex) wants(t *testing.T, payload, want string) {
 	if got := x.try(t, payload); got != want {
 		t.Errorf("%q gets %q, want %q", strings.TrimPrefix(payload, anOrder), got, want)
 	}
+}
+
+// Acceptors are replaced daily, and a newcomer has no index.
+func TestIntakeNeedsNoOtherHospitalsIndex(t *testing.T) {
+	x := &fakeIndex{alone: true}
+	x.add("south", anOrder)
+	x.wants(t, anOrder, "append since 1")
+	x.wants(t, anOrder+"ZKC|1", "append since 1")
 }
 
 func TestADeliveredMarkCoversOnlyWhatWasDelivered(t *testing.T) {
