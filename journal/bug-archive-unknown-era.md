@@ -19,3 +19,6 @@ A liar's plain junk with a false era in its name now needs the option, as a with
 
 **Still open.** The search is bounded, because an old archive takes hours to list. An era that has left nothing under `eras/` or `charters/`, and ends over 16,000 segments below the branch that it gave up, is missed:
 `TestKnownBugAnEraThatOnlyOldSegmentsShowIsMissed`. The cure is a folder for each era's segments, which changes the layout. It was not tried.
+
+**An independent check** found that junk with names at one height used up the search, so that a short abandoned branch was given. Objects that end together now count as one: `TestFalseObjectsAtOneHeightDoNotCutShortTheSearchForAnEra`.
+Junk at every height can still cut the search to 16,000 blocks. And the option that passes a liar's junk also passes gaps, so an operator who does not want that must have the object removed.

@@ -209,3 +209,27 @@ func TestKnownBugAnEraThatOnlyOldSegmentsShowIsMissed(t *testing.T) {
 	}
 	knownbug.Expect(t, broken, "era 1 gave up")
 }
+
+// The search is cut down to four segments here. The branch that was given up has fewer, and a liar adds names of its own.
+func TestFalseObjectsAtOneHeightDoNotCutShortTheSearchForAnEra(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(40)
+	s.storeEra()
+	for range maxGhostBlocks {
+		s.log.Append("given up")
+	}
+	s.store(s.log, 46, 200)
+	last := s.store(s.log, 201, s.log.Head().Height)
+	check(t, os.RemoveAll(s.file(string(charters))))
+	for range 3 {
+		_, err := s.put(t.Context(), Evidence, last, new(bodyList))
+		check(t, err)
+	}
+	r := s.reader()
+	r.eraSegments = 4
+	r.KeepToEras(false)
+	_, err := r.FindEras(t.Context())
+	check(t, err)
+	if _, err := r.Read(t.Context(), 201, 1); err == nil {
+		t.Error("a reader is given a block that era 1 gave up")
+	}
+}

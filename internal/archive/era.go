@@ -91,13 +91,15 @@ func (s *eraSearch) inSegments(ctx context.Context) error {
 	high := ledger.Height(maxHeight)
 	for listed, blocks := 0, ledger.Height(maxGhostBlocks); err == nil && listed < s.eraSegments && high > 0; blocks *= 2 {
 		low := top - min(top, blocks) + 1
+		var counted ledger.Height // any number of objects that end together count as one, since a liar can add them
 		for _, kind := range []Kind{Evidence, Outlines} {
 			listErr := s.archive.eachOfAnySize(ctx, kind, low, func(n Name, _ int64) bool {
 				if n.High > high || err != nil {
 					return false
 				}
 				n.ofOutlines = kind == Outlines
-				if !n.ofOutlines && n.High <= top {
+				if !n.ofOutlines && n.High <= top && n.High > counted {
+					counted = n.High
 					listed++
 				}
 				if s.unknown(n.Era) {
