@@ -12,3 +12,6 @@ An auditor whom the store refuses the outlines still gets its audit, and is told
 **Cost.** An audit that has the right fetches all the outlines, which are about a twentieth of the log, and each charter once more. At the peak that is some sixty times the evidence (worked out, not measured). No format changes.
 
 **Not chosen.** To read only the outlines that no evidence names would cost next to nothing. But a liar can add false evidence that names its outlines, which a reader passes over. The first test has that case.
+
+**An independent check** saw the first test fail without the fix. By reading, it looked for junk under `outlines/` that would hide a branch or have an honest node named, and found none:
+the auditor takes what comes from there as it takes any evidence, in any order and on its signatures alone.

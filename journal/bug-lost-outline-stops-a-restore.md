@@ -19,3 +19,6 @@ What survives of the two differs only in hashes and signatures, so to tell them 
 
 A restore could instead go on from a state that admits what it does not know, refusing every older writer and condition. No checkpoint names such a state, so that changes how nodes start and what a recovery signs. It was not built.
 A second copy of each outline would only move the question to the loss of both.
+
+**An independent check** found that only the first sound evidence was tried, so that a copy which named other bodies stopped the mend for good.
+Each is now tried: `TestFalseEvidenceDoesNotKeepLostOutlinesFromBeingMadeAgain`.

@@ -76,20 +76,33 @@ func (a *Archive) salvageBodies(ctx context.Context, p *Segment) error {
 	return cmp.Or(listErr, ctx.Err(), failure)
 }
 
-// Rejoin returns the whole blocks of a segment whose outlines are lost, from its verified evidence, its bodies and a node's own outlines.
-// certificate returns nil for a block that the node has none for.
-func (r *Reader) Rejoin(ctx context.Context, evidence *Segment, outline func(ledger.Height) (*ledger.Block, error),
+// Rejoin makes whole a segment that has the block at h and has lost its outlines, from its evidence, its bodies and a node's own outlines.
+// It tries each such segment, since sound evidence can name false bodies. certificate returns nil for a block that the node has none for.
+func (r *Reader) Rejoin(ctx context.Context, h ledger.Height, outline func(ledger.Height) (*ledger.Block, error),
 	certificate func(ledger.Height) *ledger.Certificate,
-) (Spans, error) {
-	p := &Segment{Name: evidence.Name, bodies: evidence.bodies}
-	kept := evidence.Evidence.Certificates
+) (*Segment, error) {
+	return r.first(ctx, h, func(n Name) (*Segment, error) {
+		p, err := r.Get(ctx, n, EvidenceOnly)
+		if err == nil {
+			err = r.takeOutlines(p, outline, certificate)
+		}
+		if err == nil {
+			err = r.archive.getBodies(ctx, p)
+		}
+		return p, err
+	})
+}
+
+// takeOutlines gives a node's own outlines to a segment whose evidence has been checked.
+func (r *Reader) takeOutlines(p *Segment, outline func(ledger.Height) (*ledger.Block, error), certificate func(ledger.Height) *ledger.Certificate) error {
+	kept := p.Evidence.Certificates
 	var blocks []*ledger.Block
 	for h := p.Name.Low; h <= p.Name.High; h++ {
 		b, err := outline(h)
 		if err != nil {
-			return nil, err
-		} else if b.Header != evidence.Proposal(h).Header {
-			return nil, fmt.Errorf("this node's block %d is not the archive's", h)
+			return err
+		} else if b.Header != p.Proposal(h).Header {
+			return fmt.Errorf("this node's block %d is not the archive's", h)
 		}
 		blocks = append(blocks, b.Outline())
 		end := certificate(h)
@@ -104,8 +117,8 @@ func (r *Reader) Rejoin(ctx context.Context, evidence *Segment, outline func(led
 	}
 	for i := range p.Spans {
 		if err := r.lineage.JudgeSpan(&p.Spans[i]); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return p.Spans, r.archive.getNamedBodies(ctx, p)
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -199,8 +200,61 @@ func TestLostOutlinesAreMadeAgainFromANodesOwnAndTheArchivesBodies(t *testing.T)
 				for _, path := range c.objects(archive.Outlines) {
 					lose(c, path)
 				}
-				c.await("the archive is whole again", func() bool { return c.firstLost(1) == 0 })
+				c.await("the archive is whole again", func() bool {
+					time.Sleep(choreEvery) // each look verifies signatures
+					return c.firstLost(1) == 0
+				})
 			})
 		})
 	}
+}
+
+// A liar can store true evidence again, and have it name other bodies. Here its names are listed first.
+func TestFalseEvidenceDoesNotKeepLostOutlinesFromBeingMadeAgain(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.grow(1)
+		marker := c.record()
+		put := func(through ledger.Height) {
+			_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(1, through)})
+			c.must(err)
+		}
+		c.log.Append("not yet archived")
+		put(c.top() - 1)
+		c.removeAll(archive.Bodies)
+		put(c.top())
+		c.removeAll(archive.Outlines)
+		c.bodiesDropped = c.top() + 1
+		c.start(0)
+		c.await("the archive is whole again", func() bool { return c.firstLost(1) == 0 })
+	})
+}
+
+// Replicas with one retention find a loss together. One that is still being mended when their turns come must not be mended by them all.
+func TestReplicasLeaveALongMendToTheNodeThatHasBegunIt(t *testing.T) {
+	const replicas, gaps, most = 6, 12, 3
+	simulate(t, 3, replicas, func(c *cluster) {
+		c.readTime = func(int) time.Duration { return 3 * time.Second }
+		for range 2 * gaps {
+			c.log.Append(payload(c.top() + 1))
+		}
+		marker := c.record()
+		for high := c.top(); high >= 1; high-- {
+			if high%2 == 1 {
+				_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(high, high)})
+				c.must(err)
+			}
+		}
+		before := len(c.objects(archive.Evidence))
+		for i := 3; i < len(c.nodes); i++ {
+			c.start(i)
+			c.releases(i, c.top())
+		}
+		c.await("every replica may drop all", func() bool {
+			time.Sleep(choreEvery)
+			return !slices.ContainsFunc(c.nodes[3:], func(n *node) bool { return len(n.Problems()) > 0 })
+		})
+		if copies := len(c.objects(archive.Evidence)) - before; c.firstLost(1) != 0 || copies > most*gaps {
+			c.Errorf("%d gaps were mended with %d segments, and the first block that is lost is %d", gaps, copies, c.firstLost(1))
+		}
+	})
 }

@@ -332,11 +332,10 @@ func (k *Keeper) mend(ctx context.Context) time.Duration {
 	} else if s.gapsSince.IsZero() {
 		s.gapsSince = time.Now()
 	}
-	mayUpload := time.Since(s.gapsSince) >= time.Duration(k.placeToMend())*choreEvery
 	for _, gap := range slices.Backward(gaps) {
 		// The newest blocks are the likeliest to be on nodes, so it goes down until it meets one that is not.
 		for gap.Len() > 0 && ctx.Err() == nil {
-			sound, err := k.mendAt(ctx, status, gap, mayUpload)
+			sound, err := k.mendAt(ctx, status, gap)
 			if err != nil {
 				break
 			}
@@ -358,12 +357,14 @@ func (k *Keeper) placeToMend() int {
 }
 
 // mendAt returns blocks that have the top of a gap, once it has read them back from the archive.
-func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Range, mayUpload bool) (disk.Range, error) {
+func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Range) (disk.Range, error) {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	depth := k.depth(status, gap.High)
 	p, err := k.reader.Find(ctx, gap.High, depth)
-	if archive.Unusable(err) && mayUpload {
+	if err == nil {
+		k.scrub.gapsSince = time.Now() // another node is at work, so this one waits its turn again
+	} else if archive.Unusable(err) && time.Since(k.scrub.gapsSince) >= time.Duration(k.placeToMend())*choreEvery {
 		// It tries a whole segment, and then ever fewer blocks, down to the oldest that any node holds.
 		for heights := k.topSegment(gap); heights.Len() > 0 && ctx.Err() == nil; heights = heights.Top(heights.Len() / 2) {
 			if _, err = k.upload(ctx, status.Membership.Archive, heights); !errors.Is(err, errUnreadable) {
@@ -405,13 +406,9 @@ func (k *Keeper) rejoin(ctx context.Context, marker ledger.Hash, h ledger.Height
 	if _, err := k.config.Outline(h); err != nil {
 		return err
 	}
-	p, err := k.reader.Find(ctx, h, archive.EvidenceOnly)
-	if err != nil {
-		return err
-	}
-	spans, err := k.reader.Rejoin(ctx, p, k.config.Outline, k.config.Certificate)
+	p, err := k.reader.Rejoin(ctx, h, k.config.Outline, k.config.Certificate)
 	if err == nil {
-		_, err = k.archive.Put(ctx, marker, k.config.Lineage, spans)
+		_, err = k.archive.Put(ctx, marker, k.config.Lineage, p.Spans)
 	}
 	return err
 }
