@@ -13,7 +13,7 @@ A replica does not read the blocks that it skipped while it was away. If it lack
 A store that cannot lets disks fill, the acceptors' too, and the status says so. A replica with no retention drops nothing, and reads nothing. No format changes.
 
 The simulated story `filtered-read` shows it: with four replicas that drop, the hospitals read back 4.8 bytes for each committed byte, against a bound of 1.5.
-Its bounds are unchanged, and in stories that keep little they now leave out one whole reading of each object of bodies by each machine.
+Its bounds are unchanged. They now leave out one whole reading of each of a segment's objects by each replica, up to the size of what lies beyond its retention.
 
 **Not chosen.** Each of these reads less.
 
@@ -21,3 +21,6 @@ Its bounds are unchanged, and in stories that keep little they now leave out one
 - *Read only what no peer still holds.* Two replicas would each count on the other's copy. An acceptor's word would be better, but no one acceptor has every body.
 - *Read within a budget.* That leaves the bug at the peak.
 - *Have the log record the height below which the acceptors have dropped*, so that only a replica that lags far behind it reads back. That would be sound, and changes the replicated state.
+
+**An independent check** found that replicas all joined in a mend that outlasted their turns: six stored 49 segments for 12 gaps. A node that finds a gap mended by another now waits its turn again, and they store 24:
+`TestReplicasLeaveALongMendToTheNodeThatHasBegunIt`. It also found that the story `restock` drops too, and broke its bound, so the count above applies to every story. A filter that fetches whole segments, and a replica that reads back twice, still break it.

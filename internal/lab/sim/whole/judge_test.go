@@ -220,7 +220,7 @@ func (c *cluster) judgeCosts(late tally) {
 }
 
 // judgeArchive leaves out what the acceptors read. That is their scrub, whose rate is fixed and is not scaled here.
-// It also leaves out a replica's one reading of the bodies that it drops.
+// It also leaves out a replica's one reading of the segments that it drops.
 func (c *cluster) judgeArchive() {
 	began := time.Now()
 	c.await(archived, "the archive to have every entry", func() bool { return c.archiveStatus().LagSeconds == 0 })
@@ -230,8 +230,9 @@ func (c *cluster) judgeArchive() {
 	if c.shortFor > 0 {
 		times *= 2 // hospitals fall behind unevenly, so any of the run's few segments may need a stand-in
 	}
-	c.atMost(archived, "the bytes uploaded for each committed byte", all.perByte(func(f Flow) bool { return f.To == c.bucket }), times)
-	readBack := all.bytes(func(f Flow) bool { return f.From == c.bucket && c.isHospital(f.To) }) - float64(c.rereads.beforeDrops(c.hospitals))
+	uploaded := all.bytes(func(f Flow) bool { return f.To == c.bucket })
+	c.atMost(archived, "the bytes uploaded for each committed byte", uploaded/float64(all.committed), times)
+	readBack := all.bytes(func(f Flow) bool { return f.From == c.bucket && c.isHospital(f.To) }) - float64(c.rereads.beforeDrops(c.hospitals, int(uploaded)))
 	c.atMost(archived, "the bytes read back for each committed byte", readBack/float64(all.committed), times)
 }
 

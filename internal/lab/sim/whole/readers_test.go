@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/enrol"
 )
 
@@ -115,7 +116,6 @@ func keepLittle(c *cluster) {
 	for _, m := range c.members() {
 		m.config.RetainBytes = 16 * mb
 	}
-	c.rereads.dropping = true
 }
 
 func readLate(c *cluster) { c.catchUp(time.Minute) }
@@ -162,10 +162,8 @@ func readOneHospital(c *cluster) {
 }
 
 // rereads counts the bytes of bodies that each machine takes from the bucket. It leaves out an object's first reading, which is its check.
-// If the nodes drop blocks, it counts apart the one whole reading that each machine owes an object before that.
+// It counts apart the one whole reading that each machine owes a segment's three objects before it drops their blocks.
 type rereads struct {
-	dropping bool
-
 	mu         sync.Mutex
 	read       map[string]bool // by path, and by machine and path
 	bytes      map[string]int  // by machine
@@ -173,7 +171,8 @@ type rereads struct {
 }
 
 func (r *rereads) note(request *http.Request, answer http.Header) {
-	if request.Method != http.MethodGet || !strings.Contains(request.URL.Path, "/bodies/") {
+	is := func(kind archive.Kind) bool { return strings.Contains(request.URL.Path, "/"+string(kind)+"/") }
+	if request.Method != http.MethodGet || !is(archive.Bodies) && !is(archive.Outlines) && !is(archive.Evidence) {
 		return
 	}
 	r.mu.Lock()
@@ -186,10 +185,10 @@ func (r *rereads) note(request *http.Request, answer http.Header) {
 	if r.read[request.URL.Path] {
 		machine, _, _ := strings.Cut(request.RemoteAddr, ":")
 		length, _ := strconv.Atoi(answer.Get("Content-Length")) // a refusal has none
-		if own := machine + request.URL.Path; r.dropping && request.Header.Get("Range") == "" && !r.read[own] {
+		if own := machine + request.URL.Path; request.Header.Get("Range") == "" && !r.read[own] {
 			r.read[own] = true
 			r.beforeDrop[machine] += length
-		} else {
+		} else if is(archive.Bodies) {
 			r.bytes[machine] += length
 		}
 	}
@@ -202,11 +201,14 @@ func (r *rereads) by(machine string) int {
 	return r.bytes[machine]
 }
 
-func (r *rereads) beforeDrops(hospitals []*hospital) (bytes int) {
+// beforeDrops allows each hospital no more than the part of the archive that is beyond its retention, and a segment that straddles the edge.
+// So nothing is left out in a story that is too short for a drop.
+func (r *rereads) beforeDrops(hospitals []*hospital, uploaded int) (bytes int) {
+	const segmentBytes = 8 * mb
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, h := range hospitals {
-		bytes += r.beforeDrop[h.Name]
+		bytes += min(r.beforeDrop[h.Name], max(0, uploaded-int(h.config.RetainBytes)+segmentBytes))
 	}
 	return bytes
 }
