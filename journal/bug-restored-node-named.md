@@ -20,6 +20,9 @@ one side of the fork. So a real fork elsewhere does not serve, and nor do answer
 old disks that had forgotten a booking were not named. P4 now also takes a recovery's base as the dropped block, in both verifiers. That costs a change of rule, and of no encoding.
 The tests are `TestAReceiptFromAfterARecoveryNamesTheOldDisks`, and the vectors `lost-state-before-a-recovery` and `lost-state-before-a-restore`.
 
+An independent check then had two old disks forget a booking, with no harm, in the era *after* a fork. A proof named them for that earlier fork: on the dropped side by the new rule, and on the kept side by the old one too.
+A quorum of a later era than the fork is now not parting, in both verifiers. The vectors are `lost-state-in-an-era-after-the-dropped-side` and `lost-state-in-an-era-after-the-kept-side`.
+
 **Still open.** If the fork came of hidden *votes*, by a liar or by old disks, those two receipts still name no one (`TestKnownBugAReceiptFromAfterARecoveryLacksTheHiddenVotes`).
 No auditor can do better with them. They hold the promises and none of the votes, so they are the same whichever of the promisers had voted. Any receipt from before the recovery mends that.
 A recovery could carry its base's certificate, in every receipt of its era. That has not been tried.

@@ -62,19 +62,21 @@ func (f *Fork) Explains(p *Proof) error {
 	block := &f.Dropped.Proposals[0].Header
 	dropped := line(block)
 	kept := line(&f.Kept.Proposals[0].Header)
-	if len(dropped) == 0 || !slices.ContainsFunc(kept, func(c *Charter) bool { return c.DropsLine(block, dropped) }) {
+	latest := slices.IndexFunc(kept, func(c *Charter) bool { return c.DropsLine(block, dropped) })
+	if len(dropped) == 0 || latest < 0 {
 		return errors.New("it shows no fork")
 	}
+	era := kept[latest].Round.Generation.Era()
 
 	lines := map[*Charter]int{}
 	for _, c := range slices.Concat(dropped, kept) {
 		lines[c]++
 	}
 	used := []Quorum{{Of: dropped[0].Acceptors, Statements: f.Dropped.Certificate.Statements()}}
-	var parting []Quorum // those on one side only
+	var parting []Quorum // those on one side only, and of no later era than the fork
 	for c, n := range lines {
 		used = append(used, c.Quorums()...)
-		if n == 1 {
+		if n == 1 && c.Round.Generation.Era() <= era {
 			parting = append(parting, c.Quorums()...)
 		}
 	}

@@ -92,6 +92,28 @@ func (c court) lostBookingBeforeARecovery(forks bool) *ledger.Proof {
 	return &ledger.Proof{Offence: ledger.LostState, Accused: c.enrolments(0, 1), Quorums: [2]ledger.Quorum{first.Matches, second.Matches}, Fork: forkOf(recovered, other)}
 }
 
+// lostBookingAfterARecovery has two old disks forget a booking, with no harm, in the era that was begun after a fork.
+// That era goes on from the dropped side or the kept one.
+func (c court) lostBookingAfterARecovery(ofDropped bool) *ledger.Proof {
+	all := c.Group(0, 1, 2)
+	dropped, kept := c.Fork(), c.Fork()
+	dropped.Append("dropped")
+	kept.Open(byPromises(kept))
+	l := kept
+	if ofDropped {
+		l = dropped
+	}
+	l.Open(l.ByRecovery(nil, c.Seat(0), all, all))
+	first := l.ByYield(c.Seat(1), all)
+	c.Answer(&first.Matches, 0, c.Seat(0), c.Seat(1))
+	l.Open(first)
+	second := l.ByPromises(c.Seat(0), all)
+	second.Matches.Statements[0].Listed = nil
+	c.Answer(&second.Matches, 2, c.Seat(0), c.Seat(1), c.Seat(2))
+	l.Open(second)
+	return &ledger.Proof{Offence: ledger.LostState, Accused: c.enrolments(0, 1), Quorums: [2]ledger.Quorum{first.Matches, second.Matches}, Fork: forkOf(dropped, kept)}
+}
+
 // wrongVouch returns a sound proof against node 1 and the operator.
 func (c court) wrongVouch() *ledger.Proof {
 	f, next := c.hideVotes(func(next *ledger.Charter) {

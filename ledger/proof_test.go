@@ -240,6 +240,8 @@ func (c court) lostCases() []proofCase {
 	return []proofCase{
 		{"lost-state-before-a-recovery", "", c.lostBookingBeforeARecovery(true)},
 		{"lost-state-before-a-restore", noFork, c.lostBookingBeforeARecovery(false)},
+		{"lost-state-in-an-era-after-the-dropped-side", noPart, c.lostBookingAfterARecovery(true)},
+		{"lost-state-in-an-era-after-the-kept-side", noPart, c.lostBookingAfterARecovery(false)},
 		{"lost-state", "", c.lostVotes()},
 		{"lost-state-without-fork", noFork, c.lostState(three, both, all, 2, 0, 1)},
 		{"lost-state-beside-a-fork", noPart, altered(func(p *ledger.Proof) { p.Fork = c.lostVotes().Fork })},

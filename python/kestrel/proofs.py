@@ -4,7 +4,7 @@ from .encoding import Kind, digest, includes, leaf, require
 from .lineage import Lineage
 from .log import check_enrolment
 from .structures import (
-    Booking, Quorum, Statement, above, check_answers, end_of, excerpt_of, question, tip_of,
+    Booking, Quorum, Statement, above, check_answers, end_of, era_of, excerpt_of, question, tip_of,
 )
 
 
@@ -49,8 +49,9 @@ def check_fork(offence, evidence, log):
 
     block, left, right = dropped.proposals[0].header, line(dropped), line(kept)
     bases = [by_hash[h].base.header for h in left if by_hash[h].recovery is not None]
-    require(left and any(drops(by_hash[h], b) for h in right for b in (block, *bases)), "P4: it shows no fork")
-    parting = quorums(left ^ right)
+    eras = [era_of(by_hash[h].round) for h in right if any(drops(by_hash[h], b) for b in (block, *bases))]
+    require(left and eras, "P4: it shows no fork")
+    parting = quorums(h for h in left ^ right if era_of(by_hash[h].round) <= max(eras))
     if offence == "lost state":
         tip, votes = dropped.certificate
         statements = tuple(Statement(Kind.VOTE, v.by, None, tip, v.signature) for v in votes)
