@@ -103,3 +103,18 @@ func TestATrailStaysShortAndInOrder(t *testing.T) {
 		t.Errorf("it has %d heads, from %d, and in order: %v", n, tr.heads[0].Height, inOrder)
 	}
 }
+
+// Whatever lies between the base and the head below it is needlessly called in doubt.
+func TestATrailHasAHeadNearAnyBase(t *testing.T) {
+	var tr trail
+	const top = 100 * maxTrail
+	for h := range ledger.Height(top) {
+		tr.add(&ledger.Header{Height: h + 1})
+	}
+	for i, above := range tr.heads[1:] {
+		base, below := above.Height-1, tr.heads[i].Height
+		if base-below > (top-base)/2 {
+			t.Fatalf("if the last %d blocks are lost, so may %d more be", top-base, base-below)
+		}
+	}
+}

@@ -21,13 +21,14 @@ type trail struct {
 	proved *ledger.Header  // the head that a node last showed a recovery to have kept, or nil
 }
 
+// add makes no gap longer than half of what lies above it.
 func (t *trail) add(head *ledger.Header) {
-	if len(t.heads) == maxTrail {
-		const older = maxTrail / 2
-		for i := range older / 2 {
-			t.heads[i] = t.heads[2*i]
+	if len(t.heads) >= maxTrail {
+		for i := len(t.heads) - maxTrail/2 - 1; i > 0; i-- {
+			if above := t.heads[i+1].Height; above-t.heads[i-1].Height <= (head.Height-above)/2 {
+				t.heads = slices.Delete(t.heads, i, i+1)
+			}
 		}
-		t.heads = slices.Delete(t.heads, older/2, older)
 	}
 	t.heads = append(t.heads, *head)
 }

@@ -31,6 +31,9 @@ The tests are `TestARunningClientTellsARestoreFromAForkThatNoOneSaw` and `TestAR
 The Python follower had the same fault, and keeps such a trail too (`python/tests/test_eras.py`).
 It costs one call, and about 100 KB. After a plain restore `From` may now be lower than the base's end, and is usually 0 for what an earlier process verified.
 
+An independent check found that the trail kept nothing between its first head and its last 600 or so. After a plain restore that lost more blocks than that, a follower was sent back to its start.
+Now no gap is longer than half of what lies above it (`TestATrailHasAHeadNearAnyBase`, and its like in Python).
+
 **What is left.** `Client.Survived` still takes such a recovery's word, and the HL7 bridge moves its cursor into the new era on that (`TestKnownBugSurvivedBelievesARecoveryThatKnewOfNoFork`).
 A page's `era_from` takes that word too. To answer with `From` would have most bridges deliver the whole log again after a plain restore. The cure is a cursor that names the block of its last entry, which has not been tried.
 So give `consortium recover` the `--proof`. `orphans` is right either way.

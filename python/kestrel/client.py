@@ -123,10 +123,8 @@ class Client:
                 block = receipt.commit.proposals[0].header
                 if last is not None and era_of(block.round) != era_of(last.round):
                     raise NewEra(position, era_of(block.round))
-                if len(trail) == MAX_TRAIL:
-                    del trail[1 : MAX_TRAIL // 2 : 2]
                 if block != last:
-                    trail.append(block)
+                    remember(trail, block)
                 position, last = position + 1, block
                 yield receipt
 
@@ -358,3 +356,12 @@ class Writer:
         if isinstance(outcome, Refusal):
             raise ConditionFailed(outcome)
         return outcome
+
+
+def remember(trail, block):
+    """Adds a block to a follower's trail. No gap is made longer than half of what lies above it."""
+    if len(trail) >= MAX_TRAIL:
+        for i in range(len(trail) - MAX_TRAIL // 2 - 1, 0, -1):
+            if trail[i + 1].height - trail[i - 1].height <= (block.height - trail[i + 1].height) // 2:
+                del trail[i]
+    trail.append(block)

@@ -29,6 +29,15 @@ class EraTest(unittest.TestCase):
     def test_only_what_is_proved_is_kept(self):
         self.assertEqual(told([1, 3, 8, 9], parted_at=4), 3)
 
+    def test_a_long_loss_does_not_send_a_follower_back_to_its_start(self):
+        top, trail = 20_000, []
+        for height in range(1, top + 1):
+            kestrel.client.remember(trail, SimpleNamespace(height=height))
+            self.assertLessEqual(len(trail), kestrel.client.MAX_TRAIL)
+        for below, above in zip(trail, trail[1:]):
+            base = above.height - 1
+            self.assertLessEqual(base - below.height, (top - base) // 2)
+
     def test_a_follower_with_nothing_below_the_base_goes_back_to_its_start_or_to_the_base(self):
         self.assertEqual(told([8, 9], parted_at=2, start=3), 3)
         self.assertEqual(told([8, 9], parted_at=2, start=7), 5)
