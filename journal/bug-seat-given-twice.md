@@ -14,5 +14,8 @@ To lose files now costs the seat, and never gives it again.
 **Cost.** One more command on each named node, whose output goes to the registrar: `--nodes` takes `NAME=SEAT`. A node that loses its ticket, or whose seat is mistyped, has no vote
 in the first election. If too few have one, the era must be signed again. No format changes.
 
+**An independent check** signed a second era with the first one's command line. Nothing objected, though nodes that had applied the first had no tickets left. The registrar now refuses a seat
+of an era that is in force (`TestASecondRecoveryRefusesTheSeatsOfTheFirst`). So a signing that fails after it has recorded its era is repeated with `--unused`, or with new seats.
+
 **What no fix can cover.** A backup of the key's folder that is made between the two commands has the ticket. A node that is restored from it is in the very state in which it
 had to take the seat. That is an old disk, as in [a restored node](bug-restored-node-named.md), and the margin allows for it.

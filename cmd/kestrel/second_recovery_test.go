@@ -197,3 +197,18 @@ func folderWithProof(t *testing.T, content any) string {
 	saveJSON(t, filepath.Join(folder, forkdetector.Folder, forkdetector.ProofFile), content)
 	return folder
 }
+
+// The nodes have destroyed those tickets. The era would be signed and applied with no error, and could elect no one.
+func TestASecondRecoveryRefusesTheSeatsOfTheFirst(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	_, better := d.staleAndBetter()
+	seats := drawSeats(t, d.node, []string{"n1", "n2", "n3"})
+	sign := func(more ...string) outcome {
+		dir := filepath.Join(d.options.Dir, "consortium")
+		return kestrel(t, "", append([]string{"consortium", "recover", "--dir", dir, "--keep", better, "--nodes", seats}, more...)...)
+	}
+	sign("--nodes", "n4", "--dry-run").exits(cli.ExitDone) // a bare name will do for that
+	sign().exits(cli.ExitDone)
+	sign().exits(cli.ExitUsage, "draw-seat")
+	sign("--unused", "1").exits(cli.ExitDone)
+}

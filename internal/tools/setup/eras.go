@@ -177,3 +177,15 @@ func (c *Consortium) checkEarlierEras(genesis *ledger.Genesis, eras signedEras, 
 	}
 	return nil
 }
+
+// checkSeatsAreNew refuses a seat that one of the eras has. Its ticket may be gone, and too few nodes would then have a vote.
+func (eras signedEras) checkSeatsAreNew(choice recovery.Choice) error {
+	for _, r := range eras {
+		for _, n := range choice.Nodes {
+			if key := n.Enrolment.Key; slices.Contains(r.Signed.Matchmakers, ledger.Seat{Node: key, Incarnation: choice.Drawn[key]}) {
+				return inputf("era %d has that seat of %s already: run `kestrel node draw-seat` again on each named node", r.Signed.Era(), n.Enrolment.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -169,6 +169,9 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *re
 	if err != nil {
 		return nil, err
 	}
+	if err := eras.inForce(r.Unused).checkSeatsAreNew(choice); err != nil {
+		return nil, err
+	}
 	for _, earlier := range eras {
 		choice.LeastEra = max(choice.LeastEra, earlier.Signed.Era()+1)
 	}
