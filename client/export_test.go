@@ -19,3 +19,6 @@ func (c *Client) SurveyForAliases(ctx context.Context) int {
 	defer c.nodes.mu.Unlock()
 	return len(c.nodes.aliases)
 }
+
+// DiskWaits returns how often the client has waited for its kept commits to be synced.
+func (c *Client) DiskWaits() uint64 { return c.verifier.folder.Appends() }

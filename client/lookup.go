@@ -196,8 +196,9 @@ func (v *verifier) lookupPage(ctx context.Context, n *node, wanted pageRequest, 
 		return nil, err
 	}
 	asked := pageRequest{from: h.CompleteFrom, stop: h.AsOf.Position, origin: wanted.origin, key: wanted.key}
+	defer v.sync() // once, or a slow disk would use up the attempt
 	for _, selection := range res.GetSelections() {
-		p, err := v.checkPage(ctx, n.link(), asked, &api.ReadResponse{Selection: selection})
+		p, err := v.openPage(ctx, n.link(), asked, &api.ReadResponse{Selection: selection}, v.checkUnsynced)
 		if err != nil {
 			return nil, err
 		} else if len(p.entries) == 0 {

@@ -46,6 +46,13 @@ func (r pageRequest) selects(e *ledger.Entry) bool {
 
 // checkPage verifies a response, fetching from its sender whatever that takes.
 func (v *verifier) checkPage(ctx context.Context, from link, asked pageRequest, response *api.ReadResponse) (*page, error) {
+	return v.openPage(ctx, from, asked, response, v.check)
+}
+
+// openPage is checkPage, with the given check of the commit.
+func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, response *api.ReadResponse,
+	check func(context.Context, link, *ledger.Commit) error,
+) (*page, error) {
 	p := &page{bytes: len(response.GetSpan()), end: ledger.Position(response.GetEnd()), leaving: response.GetLeaving()}
 	span := new(ledger.Span)
 	selection := response.GetSelection()
@@ -64,7 +71,7 @@ func (v *verifier) checkPage(ctx context.Context, from link, asked pageRequest, 
 	if err != nil {
 		return nil, err
 	}
-	if err := v.check(ctx, from, &p.commit); err != nil {
+	if err := check(ctx, from, &p.commit); err != nil {
 		return nil, err
 	}
 	asked.stop = min(asked.stop, p.last().End())

@@ -59,7 +59,7 @@ func (h acceptorLink) Learn(_ context.Context, charter *ledger.Charter, commit *
 func (h acceptorLink) Hospital() string { return h.peer.Load().Hospital }
 
 func (h acceptorLink) Check(ctx context.Context, commit *ledger.Commit) error {
-	return h.client.verifier.check(ctx, h.link, commit)
+	return h.client.verifier.checkUnsynced(ctx, h.link, commit) // see [stream.release]
 }
 
 // openOwnStream succeeds once an acceptor has answered. If fresh is set, a node that suits must first show that the cluster can get something committed.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,6 +25,8 @@ const (
 	requestBurst    = 4
 	// maxReplies bounds the checked replies that wait for the appender.
 	maxReplies = 16
+	// maxUnsynced bounds those that wait for the disk.
+	maxUnsynced = 64
 )
 
 // A stream is the way to one packer: that of a node of the client's hospital, or the client's own (sign.go).
@@ -112,6 +115,8 @@ func (a *appender) take(s *stream, batch *api.AppendStreamRequest) {
 
 // receive checks signatures, and leaves the paths to the appender, on another core.
 func (s *stream) receive(c *Client) {
+	checked := make(chan reply, maxUnsynced)
+	go s.release(c.verifier, checked)
 	for r := (reply{}); r.err == nil; {
 		r = s.transport.receive()
 		for i := range r.answers {
@@ -123,9 +128,35 @@ func (s *stream) receive(c *Client) {
 			}
 		}
 		select {
-		case s.replies <- r:
+		case checked <- r:
 		case <-s.ctx.Done():
 			return
+		}
+	}
+}
+
+// release passes replies to the appender once their commits are synced. Those that come during one sync share the next.
+func (s *stream) release(v *verifier, checked <-chan reply) {
+	for {
+		var batch []reply
+		select {
+		case r := <-checked:
+			batch = append(batch, r)
+		case <-s.ctx.Done():
+			return
+		}
+		for range len(checked) {
+			batch = append(batch, <-checked)
+		}
+		if slices.ContainsFunc(batch, func(r reply) bool { return len(r.answers) > 0 }) {
+			v.sync()
+		}
+		for _, r := range batch {
+			select {
+			case s.replies <- r:
+			case <-s.ctx.Done():
+				return
+			}
 		}
 	}
 }
@@ -189,7 +220,7 @@ func (n *nodeTransport) receive() reply {
 		go n.client.askMembers(n.ctx, n.link) //nolint:errcheck // the next refresh would also learn who stays
 	}
 	answers, err := packer.ReadAcknowledgements(n.ctx, response.GetAcknowledgements(), func(ctx context.Context, commit *ledger.Commit) error {
-		return n.client.verifier.check(ctx, n.link, commit)
+		return n.client.verifier.checkUnsynced(ctx, n.link, commit) // see [stream.release]
 	})
 	if err != nil {
 		return reply{err: err}

@@ -48,11 +48,13 @@ const (
 // syncFile is replaced by tests that cut the power.
 var syncFile = (*os.File).Sync
 
-// A Folder writes a set to the disk. Only Append, Save and Abandon may be called while another method runs.
+// A Folder writes a set to the disk. Only Append, Appends, Save and Abandon may be called while another method runs.
 type Folder struct {
 	set    *Set
 	dir    string // empty if nothing is to be written
 	prefix string // of the names of this log's bundles
+
+	appends atomic.Uint64
 
 	mu         sync.Mutex // guards all below but abandoned, once Open has returned
 	closed     bool
@@ -205,6 +207,7 @@ func (w *Folder) Abandon() { w.abandoned.Store(true) }
 // Append returns once all that the set was given before the call is synced. Calls that wait together share one sync.
 // After a failure the records are left to the next rewrite.
 func (w *Folder) Append() {
+	w.appends.Add(1)
 	wanted := w.set.added.Load()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -212,6 +215,9 @@ func (w *Folder) Append() {
 		w.append()
 	}
 }
+
+// Appends counts the calls of Append, each of which may have waited for a sync.
+func (w *Folder) Appends() uint64 { return w.appends.Load() }
 
 // Write is Append, and begins a new bundle once enough of this one is of no more use.
 func (w *Folder) Write() {

@@ -28,13 +28,19 @@ var errNotInLog = errors.New("it sent a certified block that cannot be in this n
 
 // keepFrom is keep for a commit that may name charters which the node lacks. It asks the commit's sender for them.
 func (s *server) keepFrom(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
+	defer s.keptFolder.Append()
+	return s.holdFrom(ctx, from, commit)
+}
+
+// holdFrom is keepFrom, but leaves the sync to its caller.
+func (s *server) holdFrom(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
 	if err := s.fetchLineage(ctx, from, commit); err != nil {
 		return err
 	}
 	if err := s.proveKept(ctx, from, commit); err != nil {
 		return err
 	}
-	return s.keep(commit)
+	return s.hold(commit)
 }
 
 // proveKept requires that the latest era descend from each commit of an earlier one. Its sender must show that, unless this node's chain does.
@@ -60,6 +66,12 @@ func (s *server) proveKept(ctx context.Context, from api.LogClient, commits ...*
 
 // keep judges another node's commit, and holds it if it may be acted on. It waits until the commit is synced.
 func (s *server) keep(commit *ledger.Commit) error {
+	defer s.keptFolder.Append()
+	return s.hold(commit)
+}
+
+// hold is keep, but leaves the sync to its caller.
+func (s *server) hold(commit *ledger.Commit) error {
 	if s.halted() {
 		return errForked
 	}
@@ -83,7 +95,6 @@ func (s *server) keep(commit *ledger.Commit) error {
 		s.raiseAlarm(conflict[:]...)
 		return errNotInLog
 	}
-	defer s.keptFolder.Append()
 	return s.kept.Add(s.lineage, new(*commit)) // a copy, so as not to keep whatever the commit is a part of
 }
 

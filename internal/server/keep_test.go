@@ -70,3 +70,17 @@ func TestAKillLosesNoCommitThatANodeHasPassedOn(t *testing.T) {
 	}
 	t.Error("a commit may be passed on before it is in the node's folder")
 }
+
+func TestTheCommitsOfOneResponseShareOneSync(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s.keptFolder = kept.Open(s.kept, "", l.ID)
+	res := new(api.LookupResponse)
+	for range 5 {
+		height := l.Append("order").Height
+		res.Selections = append(res.Selections, &api.Selection{Commit: ledger.Marshal(l.Commit(height, height))})
+	}
+	if err := s.keepAll(t.Context(), nil, res); err != nil || len(s.kept.Waiting()) != 5 || s.keptFolder.Appends() != 1 {
+		t.Errorf("it keeps %d commits, after %d waits for the disk: %v", len(s.kept.Waiting()), s.keptFolder.Appends(), err)
+	}
+}

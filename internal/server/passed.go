@@ -16,14 +16,17 @@ import (
 // This file finds the commits in an acceptor's responses, so that the node keeps each before it passes the response on.
 // Plain entries come with no commit, and so with no evidence. A node with no log asks for proved ones, and decodes them itself.
 
-// keepAll keeps every commit in a response.
+// keepAll keeps every commit in a response, with one sync.
 func (s *server) keepAll(ctx context.Context, from api.LogClient, response any) error {
 	commits, err := commitsIn(response)
 	if err == nil && len(commits) > 1 {
 		err = s.proveKept(ctx, from, commits...) // at once, and not one by one
 	}
 	for i := 0; i < len(commits) && err == nil; i++ {
-		err = s.keepFrom(ctx, from, commits[i])
+		err = s.holdFrom(ctx, from, commits[i])
+	}
+	if len(commits) > 0 {
+		s.keptFolder.Append()
 	}
 	return err
 }
