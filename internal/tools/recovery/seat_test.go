@@ -61,6 +61,28 @@ func TestANodeThatHasLostItsDiskAndItsMarksGetsNoSeatAgain(t *testing.T) {
 	}
 }
 
+// A crash can come after the seat is written, and before the ticket is destroyed. The node can then be started.
+func TestATicketThatACrashLeftGivesNoSeatAgain(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
+	node := l.Seat(0).Node
+	for disk, marks := range map[string][]string{
+		"an erased disk":               {"era-1.tried"},
+		"a copy from a failed attempt": {"era-1.tried", "era-1.begun", "data/era-1.unused"},
+	} {
+		keys := keysWithTicket(t, plan, node)
+		dir := filepath.Join(keys, "data")
+		check(t, os.Mkdir(dir, 0o700))
+		for _, mark := range marks {
+			check(t, touch(filepath.Join(keys, mark)))
+		}
+		if outcome, err := plan.Apply(l.Genesis, node, dir, keys); err != nil || outcome.Seated {
+			t.Errorf("on %s: %+v, %v", disk, outcome, err)
+		}
+	}
+}
+
 func TestOnlyADrawnSeatIsRead(t *testing.T) {
 	keys := t.TempDir()
 	drawn, err := DrawSeat("n1", keys)
