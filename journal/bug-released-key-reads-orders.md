@@ -17,7 +17,10 @@ Its metrics are still on `metrics.listen`, and the commits that it has kept are 
 A node's key is now judged by an empty `Trace` (`TestAReleasedKeyGetsNoEvidenceOrMetricsFromAGatewayOnlyNode`).
 And a stolen operator key's orders to shut out held for a day after its revocation, and could fill its hospital's quota of them. An order now ends with its operator's key
 (`TestAnOrderToShutOutEndsWithItsOperatorsKey`). A gateway-only node did not hear of that, and kept the order. It now has an acceptor judge each such operator's key again
-(`TestAGatewayOnlyNodeDropsARevokedOperatorsOrderToShutOut`). That costs one call a second for each operator with an order there. As with any refusal, an acceptor of the operator's own hospital is believed alone.
+(`TestAGatewayOnlyNodeDropsARevokedOperatorsOrderToShutOut`). That costs one call a second for each operator with an order there.
+An independent check saw that test fail without the fix, and found that one acceptor of the operator's own hospital could lift its orders by a false refusal. It now takes two hospitals' refusals, as a revocation does
+(`TestNeitherOneAcceptorsRefusalNorAFailureLiftsAnOrderToShutOut`), so an order stands while only one hospital answers. The node keeps one certificate for each operator that has given it an order, so the root key bounds those.
 
 **Cut off, or halted.** At first the evidence and metrics were served if no acceptor answered in 2 s, and so to a revoked key. A node that is cut off cannot tell that key from a good one, so it now refuses both
 (`TestACutOffGatewayOnlyNodeGivesARevokedKeyNothing`). A node that a fork had halted asked no acceptor at all, and served them too. It now asks (`TestAHaltedGatewayOnlyNodeStillHasKeysJudged`).
+An independent check saw both tests fail without their fixes, and found no way round them.

@@ -7,10 +7,13 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +24,7 @@ import (
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/packer/packstream"
+	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
@@ -194,7 +198,7 @@ func TestAnOrderToShutOutEndsWithItsOperatorsKey(t *testing.T) {
 
 // The thief never calls again, so the node must ask about that key unprompted.
 func TestAGatewayOnlyNodeDropsARevokedOperatorsOrderToShutOut(t *testing.T) {
-	f := start(t).front(func(c *server.Config) { c.Node = frozen{c.Node, c.Node.Status()} })
+	f, _ := start(t).frontOfTwoHospitals()
 	thief, key := f.client("north")
 	pharmacy := (&node{T: t, url: f.address}).with(enroltest.Credentials(t, f.authority, enrol.Identity{Name: "pharmacy", Hospital: "north", Reader: true}), true)
 	operator, _ := f.client("north")
@@ -263,6 +267,69 @@ func TestAHaltedGatewayOnlyNodeStillHasKeysJudged(t *testing.T) {
 		}
 		if want == "" {
 			f.revoke(key)
+		}
+	}
+}
+
+// A doubter is an acceptor of the hospital "south", which goes by its own status if it is given one.
+type doubter struct {
+	server.Node
+	own atomic.Pointer[paxos.Status]
+}
+
+func (d *doubter) Status() *paxos.Status { return cmp.Or(d.own.Load(), d.Node.Status()) }
+
+// twoAcceptors is a gateway-only node's view, with a second acceptor.
+type twoAcceptors struct {
+	frozen
+	second replicate.Contact
+}
+
+func (a twoAcceptors) Acceptors() []replicate.Contact { return append(a.frozen.Acceptors(), a.second) }
+
+// frontOfTwoHospitals returns a gateway-only node that passes calls on to the test's node, and then to a doubter.
+func (n *node) frontOfTwoHospitals() (*front, *doubter) {
+	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
+	n.must(err)
+	d := &doubter{Node: n}
+	config := server.Config{
+		Credentials: enroltest.Credentials(n, n.authority, enrol.Identity{Name: "n2", Hospital: "south", Node: true}),
+		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Log: n.leader, Barriers: n.gateway.Barriers, Node: d, ForkDetector: calm{n},
+		Logger: slog.New(slog.DiscardHandler), Monitor: http.NotFoundHandler(),
+	}
+	var running sync.WaitGroup
+	n.Cleanup(running.Wait)
+	running.Go(func() { _ = server.Serve(n.Context(), listener, config) }) // any failure shows in the calls
+	second := replicate.Contact{Key: config.Credentials.Key, ClientAddress: listener.Addr().String()}
+	return n.front(func(c *server.Config) { c.Node = twoAcceptors{frozen{c.Node, c.Node.Status()}, second} }), d
+}
+
+// shutOutAt has an operator shut a new reader's key out of a gateway-only node.
+func shutOutAt(f *front, operator *caller) (isShutOut func() bool) {
+	reader := (&node{T: f.T, url: f.address}).with(enroltest.Credentials(f, f.authority, enrol.Identity{Name: "pharmacy", Hospital: "north", Reader: true}), true)
+	for tries := 1; ; tries++ { // the acceptor may be slow to answer for the key
+		if err := operator.shutOut(reader.credentials.Key); err == nil || tries == 30 {
+			f.must(err)
+			return func() bool { return strings.Contains(reader.refusal(api.LogMembersProcedure), "shut") }
+		}
+	}
+}
+
+// It takes two hospitals to revoke an operator, so it takes two to say so. The node reviews its orders about once a second.
+func TestNeitherOneAcceptorsRefusalNorAFailureLiftsAnOrderToShutOut(t *testing.T) {
+	f, south := start(t).frontOfTwoHospitals()
+	operator, key := f.client("north")
+	isShutOut := shutOutAt(f, operator)
+	takesTheKey, fails := f.Status(), f.Status()
+	fails.Seat = ledger.Seat{} // so it takes no call that is passed on
+	south.own.Store(fails)
+	f.revoke(key) // only north says so
+	for _, status := range []*paxos.Status{fails, takesTheKey} {
+		south.own.Store(status)
+		for began := time.Now(); time.Since(began) < 2500*time.Millisecond; time.Sleep(50 * time.Millisecond) {
+			if !isShutOut() {
+				t.Fatal("the order was lifted on one acceptor's word")
+			}
 		}
 	}
 }

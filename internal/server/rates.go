@@ -181,7 +181,9 @@ func (s *server) ShutOut(ctx context.Context, req *api.ShutOutRequest) (*api.Shu
 		return nil, wire(invalid("%s has a seat: replace it, or revoke it", m.Name()))
 	}
 	operator := caller(ctx)
-	s.orderCalls.Store(operator.Key, callOf(ctx))
+	review := *callOf(ctx)
+	review.caller.Hospital = "" // it takes two hospitals to revoke an operator, so its own acceptor is not believed alone
+	s.orderCalls.Store(operator.Key, &review)
 	lasts := time.Duration(req.Seconds) * time.Second
 	if err := s.shutOuts.Order(key, operator.Key, operator.Hospital, lasts, s.deposed); err != nil {
 		return nil, wire(invalid("%w", err))
