@@ -52,17 +52,36 @@ func (c *Client) gatherStatus(ctx context.Context) (*api.StatusResponse, error) 
 	if err := rs.gather(ctx); err != nil {
 		return nil, err
 	}
-	for _, r := range rs.all {
-		if r.value.GetFresh() && (!rs.fresh(r) || !c.nodes.areAcceptors(r.value.GetAcceptors())) { // the commit brings its charter
-			asking, cancel := context.WithTimeout(ctx, asideTimeout)
-			_, err := c.verifier.end(asking, r.node.link(), true)
-			cancel()
-			r.provedFresh = err == nil
+	if copied := rs.proveFresh(ctx); copied {
+		rs = &reports{client: c} // the answers have grown old meanwhile
+		if err := rs.gather(ctx); err != nil {
+			return nil, err
 		}
+		rs.proveFresh(ctx)
 	}
 	rs.checkForks(ctx)
 	status, _ := rs.judge()
 	return status, nil
+}
+
+// proveFresh has a nonce committed for each claim of a quorum that is not borne out, or that names other acceptors than the charter.
+// The commit brings its charter. If that ends a long lineage, it waits for the copy instead, and says so. A proof of a fork does not wait.
+func (rs *reports) proveFresh(ctx context.Context) (copied bool) {
+	c := rs.client
+	forked := slices.ContainsFunc(rs.all, func(r *report) bool { return r.provedFork })
+	for _, r := range rs.all {
+		if !r.value.GetFresh() || rs.fresh(r) && c.nodes.areAcceptors(r.value.GetAcceptors()) {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, asideTimeout)
+		_, err := c.verifier.end(asking, r.node.link(), true)
+		cancel()
+		r.provedFresh = err == nil
+		if err != nil && !forked && c.verifier.fetcher.awaitCopy(ctx) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkForks tells a fork of which one branch goes on from one that a recovery has ended. A fresh head shows the present era.
@@ -174,8 +193,11 @@ func (c *Client) askWhoIsSeated(ctx context.Context) <-chan struct{} {
 }
 
 // grace says when to stop waiting for the other nodes. No one node can hurry the client, and a leader's claim is given every chance.
+// An accusation with no proof waits for all the others too.
 func (rs *reports) grace() <-chan time.Time {
-	claimed := slices.ContainsFunc(rs.all, func(r *report) bool { return r.value.GetFresh() && (leads(r.value) || r.value.GetHealthy()) })
+	claimed := slices.ContainsFunc(rs.all, func(r *report) bool {
+		return r.value.GetFresh() && (leads(r.value) || r.value.GetHealthy()) || len(r.value.GetConvicted()) > 0 && !r.provedFork
+	})
 	switch {
 	case claimed || !rs.agreed(func(*api.StatusResponse) bool { return true }):
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
@@ -94,4 +95,47 @@ func TestKnownBugMostFoundersKeysFeignAQuorumToANewClient(t *testing.T) {
 		err = errors.New("with no quorum, the status is fresh")
 	}
 	knownbug.Expect(t, err, "the status is fresh")
+}
+
+// With no quorum an honest node takes over a second to answer, and the liars claim nothing else that the client would wait for.
+func TestAFoundersDiscardedKeyCannotHurryAConviction(t *testing.T) {
+	t.Parallel()
+	accuse := func(s *api.StatusResponse) {
+		s.Fresh, s.Healthy, s.Tolerates, s.Convicted = false, false, nil, []string{"n3"}
+	}
+	f := withDiscardedFounder(t, accuse, &api.StatusResponse{Height: 1, Acceptors: []string{"n1", "n3", "n4"}})
+	f.do(func() {
+		for _, honest := range f.nodes[2:] {
+			answer := honest.onStatus
+			honest.onStatus = func(ctx context.Context) (*api.StatusResponse, error) {
+				if !await.Sleep(ctx, time.Second) {
+					return nil, ctx.Err()
+				}
+				return answer(ctx)
+			}
+		}
+	})
+	for tries := 1; ; tries++ { // a busy machine may take too long over the answer or the charter
+		status, err := f.dial(client.Options{}).Status(deadline(t))
+		if check(t, err); len(status.Convicted) == 0 {
+			return
+		} else if tries == 10 {
+			t.Fatalf("the status is %+v", *status)
+		}
+	}
+}
+
+// No honest node answers, so the client goes by genesis, in which the liar's two keys are two hospitals'. It asks for no proof of a conviction.
+func TestKnownBugAFoundersDiscardedKeyFeignsAForkAndAConvictionToANewClient(t *testing.T) {
+	t.Parallel()
+	accuse := func(s *api.StatusResponse) { s.Fresh, s.Fork, s.Convicted = false, true, []string{"n3"} }
+	f := withDiscardedFounder(t, accuse, nil)
+	for _, honest := range f.nodes[2:] {
+		honest.kill()
+	}
+	status, err := f.dial(client.Options{}).Status(deadline(t))
+	if check(t, err); status.Fork && len(status.Convicted) > 0 {
+		err = errors.New("with no proof, the status has a fork and convicts an honest node")
+	}
+	knownbug.Expect(t, err, "convicts an honest node")
 }

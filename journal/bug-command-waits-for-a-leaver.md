@@ -13,5 +13,6 @@ so a command still waited if the leaver had reported after the acceptor.
 
 **An independent check** saw that test's last case fail without its fix. It also found that when the client came to need only one word, that could be a leaver's:
 a liar that had left called a revocation done. The one word must now be a seated node's or a newcomer's, for a refusal too (`TestANodeThatHasLeftCannotCallACommandDone`).
+A second check saw that test fail without its fix. By reading, and by real clusters that replace, grow and shrink, it found no command that the fix leaves waiting.
 
 **Cost.** None.

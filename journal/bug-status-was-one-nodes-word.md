@@ -39,7 +39,12 @@ A status that names other acceptors has the client fetch its charter. A convicti
 The cost is that a status with a conviction waits up to 5 s for a hung member, and that one just after a replacement may fetch a charter or commit a nonce.
 `TestFiftyReplacementsEachErasingItsLeaver` took 85 s both before and after, as the median of three runs on 32 cores.
 
+An independent check saw these tests fail without the fix, and broke it twice. A new client called a sound cluster unhealthy if the lineage took more than a few seconds to copy, which it had not done before.
+The status now waits for that copy, unless a fork is proved, and then asks again (`TestANewClientFindsASoundClusterWithALongLineageHealthy`). So a new client's first status of an old log with no anchor takes as long as its first read.
+And liars that claimed no quorum were given only the short grace, so they still convicted a node whose answer took a second. Any conviction without a proof of a fork now waits for all (`TestAFoundersDiscardedKeyCannotHurryAConviction`).
+
 **Still open.** If no honest node teaches the client a later charter in time, the keys of most acceptors of its old one make the status fresh (`TestKnownBugMostFoundersKeysFeignAQuorumToANewClient`),
 and the keys of all of them make it healthy. No client can prevent that. Take founders n1, n2 and n3, with n3 down. In one run n1 and n2 are honest, and the log has a quorum.
 In another n2 was replaced, and the liar n1 runs the first run's code with both keys. A client that knows only genesis gets the same bytes in both, a certified nonce included, and in the first it must say "fresh".
-On the same terms, two hospitals' old keys can still report a conviction or a fork with no proof. That could be closed by asking for the proofs, and has not been tried.
+On the same terms, two hospitals' old keys can still report a conviction or a fork with no proof (`TestKnownBugAFoundersDiscardedKeyFeignsAForkAndAConvictionToANewClient`).
+Asking for the proofs could close that, and has not been tried. A node gives the proof of a conviction only with all its evidence, which a monitor's key may not fetch, so that takes a new field in the status.
