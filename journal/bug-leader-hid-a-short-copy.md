@@ -16,3 +16,4 @@ An acceptor repeats a healthy verdict only while it is whole itself, and waits f
 
 **An independent check** found one more way. A leader that committed no follower's nonce, and gave a low height, was the only fresh node, so no member seemed behind. Healthy now takes fresh answers
 from two hospitals (`TestALeaderThatAloneIsFreshCannotHideThatAMemberLacksHistory`). In 90 statuses round eight replacements under light load, none of these rules overruled an honest leader.
+A second check saw that test fail without its fix, and found no way round it. Fifty replacements in a row still ended healthy.
