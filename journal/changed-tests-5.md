@@ -76,3 +76,5 @@ All 24 races were reported with the setting, and all without it. Neither reporte
 The simulator keeps its seeds and its verdict. The attacks and chaos keep their own loads and limits, and no longer share the machine with it.
 
 A second reader, who wrote none of them, went through the edits to existing tests that this page describes. Each keeps every assertion and limit, and only adds cases or moves lines into a helper.
+
+`TestAGatewayOnlyNodeDropsARevokedOperatorsOrderToShutOut` later gained a second hospital in its setup, since one acceptor may no longer lift an order. A reader who did not write that found its assertions and limits unchanged.
