@@ -122,7 +122,8 @@ def era(number, survivor, members, spare, before):
             shutil.rmtree(folder)
     if survivor != "archive":
         sources += ["--keep", dev / keeper / "data"]
-    plan = lines(run("consortium", "recover", "--json", "--dir", consortium, "--nodes", ",".join(members), "--revoke", leaver, *sources).stdout)[-1]
+    seats = [run("node", "draw-seat", "--config", dev / name / "node.toml").stdout.strip() for name in members]
+    plan = lines(run("consortium", "recover", "--json", "--dir", consortium, "--nodes", ",".join(seats), "--revoke", leaver, *sources).stdout)[-1]
     say(f"era {number} from the {survivor}:", plan)
     acknowledged = dict(enumerate(before))
     for writer in writers:

@@ -19,8 +19,8 @@ func (c *cluster) operate(e event) {
 		until := now() + ns(e.For)
 		args := []string{"consortium", "anchor", "--dir", c.path("consortium")}
 		c.locked(func() {
-			if c.Done["move"] > 0 { // as the runbook says
-				args = append(args, "--addresses", strings.Join(c.addresses(clientPort), ","))
+			for _, m := range who { // the runbook asks for one address, and only if all have moved
+				args = append(args, "--addresses", m.host.address(clientPort))
 			}
 		})
 		c.timed.Go(func() {
