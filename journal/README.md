@@ -216,6 +216,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [Two cut links at the leader stopped 98% of appends](bug-two-cut-links.md)
 - [Two replicas waited for each other for good](bug-replicas-wait-for-each-other.md)
 - [After a recovery from the archive, old reads waited for a spare that was off](bug-old-reads-wait-for-a-dead-spare.md)
+- [One peer could make a kept entry seem discarded](bug-false-hint.md)
 - [The registrar could not sign an anchor once every node had moved](bug-no-anchor-after-moves.md)
 - [Two stuck candidates took turns for ever](bug-candidates-take-turns.md)
 - [Two valid receipts differed, and the audit said "No fork"](bug-audit-skipped-a-receipt.md)

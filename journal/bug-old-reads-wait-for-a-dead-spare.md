@@ -17,3 +17,6 @@ The peers get a start of a quarter of a second, unless the archive gave the last
 **Tests.** `TestOldReadsDoNotWaitForADeadSpare`, in which one block took 29 s, and `TestNeitherPeersNorTheArchiveHoldUpTheOther`. On real processes, the read that had failed gave its 16,000 entries in about a second.
 
 **Cost.** The archive gets a request that may be wasted whenever the peers are slow. Background copying, and a read of blocks that the peers ought to hold and do not, still wait 2 s for a dead peer at each ask.
+
+**An independent check** saw the first test fail without the fix, and got no wrong position from an archived block of another branch (`TestAnArchivedGhostMovesNoPosition`).
+By reading, a hung folder cannot hold up the wait for the loser, since each of its calls returns when cancelled. It found [an older bug](bug-false-hint.md) in the peers' half.

@@ -307,16 +307,23 @@ func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height,
 	case p >= committed.End():
 		return 0, fmt.Errorf("position %d is not committed yet: %w", p, blockstore.ErrMissing)
 	}
+	var byPeers location
 	found, err := peersOrArchive(ctx, h,
-		func(ctx context.Context) (location, error) { return h.askHeight(ctx, p, committed.Height) },
+		func(ctx context.Context) (_ location, err error) {
+			byPeers, err = h.askHeight(ctx, p, committed.Height)
+			return byPeers, err
+		},
 		func(ctx context.Context) (location, error) {
 			height, err := h.archive.Locate(ctx, p, committed.Height)
 			return location{height: height}, err
 		})
-	if err != nil {
-		return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
+	switch {
+	case err == nil:
+		return found.height, found.unreadable
+	case byPeers.unreadable != nil && (errors.Is(err, errNoPeer) || archive.Lacks(err)):
+		return byPeers.height, byPeers.unreadable
 	}
-	return found.height, found.unreadable
+	return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
 }
 
 // A location is the block that has some position.
@@ -325,13 +332,28 @@ type location struct {
 	unreadable error // why that block could not be read
 }
 
-// askHeight takes a peer's answer only as a hint. The block itself is the proof, and without it there is nothing to read.
+// askHeight takes a peer's answer only as a hint. The proof is the block, or its header if it cannot be read:
+// a liar could otherwise make any position seem discarded. With an error, it returns any hint that nothing has refuted.
 func (h *History) askHeight(ctx context.Context, p ledger.Position, top ledger.Height) (found location, _ error) {
 	r := request{Heights: blockstore.Range{Low: 1, High: top}, Position: p}
 	_, err := ask(ctx, h, askHeight, r, func(hint *blockstore.Range) error {
-		found = location{hint.Low, h.confirm(ctx, hint.Low, p)}
-		if errors.Is(found.unreadable, errElsewhere) {
-			return found.unreadable
+		if !r.Heights.Has(hint.Low) {
+			return errElsewhere
+		}
+		at := location{hint.Low, h.confirm(ctx, hint.Low, p)}
+		if errors.Is(at.unreadable, errElsewhere) {
+			return errElsewhere
+		} else if at.unreadable == nil {
+			found = at
+			return nil
+		}
+		own, err := h.committed(ctx, at.height)
+		if err == nil && (p < own.First || p >= own.End()) {
+			return errElsewhere
+		}
+		found = at
+		if err != nil {
+			return errAskOthers
 		}
 		return nil
 	})
