@@ -22,3 +22,5 @@ A liar's plain junk with a false era in its name now needs the option, as a with
 
 **An independent check** found that junk with names at one height used up the search, so that a short abandoned branch was given. Objects that end together now count as one: `TestFalseObjectsAtOneHeightDoNotCutShortTheSearchForAnEra`.
 Junk at every height can still cut the search to 16,000 blocks. And the option that passes a liar's junk also passes gaps, so an operator who does not want that must have the object removed.
+
+A second independent check read the new count, and found no fault: it can only make the search go further.

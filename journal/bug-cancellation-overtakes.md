@@ -33,3 +33,5 @@ Such siblings and dispenses were also wrongly refused. `cancel_test.go` has each
 **Still open.** A cancellation that shares no number with its order: `TestKnownBugACancellationThatSharesNoNumberWithItsOrderCanOvertakeIt`. In one run the order got `AR` and was then cancelled.
 In another, an older order was cancelled and this one is new. With no quorum the first try left no trace, so a second bridge gets the same messages and log in both.
 It would have to refuse the new order, or the cancellation, and either is worse. A change or a hold can come first too. It does not show that its order is unwanted, so the order is taken.
+
+A second independent check read the new rule against replacements, a pharmacy's copy of an order, and a number that is placed again. It found no new fault.

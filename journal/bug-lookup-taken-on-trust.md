@@ -32,3 +32,6 @@ The same cure would make each of them a read of the whole log, which any reader 
 whose lookups go only to its own hospital. Two liars together can do the same to any client. No signed block commits to an index, so a short answer is the true one of a log
 in which that entry has another key, and only the outlines of the whole range tell the two apart. An authenticated index would be a new signed format, and none was tried.
 A JSON caller gets proof of freshness only if it sends `Head` a nonce and checks the answer, as Python does.
+
+A second independent check read the rule that leaves a node whose page is empty and ends first. An honest node can meet it, if a lookup of one hospital's entries passes over many of others'.
+That only ranks it lower for 5 s, and rests it for about a second, which a lookup waits out. It found no way to make a lookup fail.

@@ -22,3 +22,5 @@ A second copy of each outline would only move the question to the loss of both.
 
 **An independent check** found that only the first sound evidence was tried, so that a copy which named other bodies stopped the mend for good.
 Each is now tried: `TestFalseEvidenceDoesNotKeepLostOutlinesFromBeingMadeAgain`.
+
+A second independent check read that change, and found no fault.

@@ -16,7 +16,20 @@ The figures in docs/performance.md were taken before this.
 At 200 ms, `kestrel append` of 500 lines failed too. Now a page of a lookup has one sync, at the client and at a gateway-only node, and replies to appends that wait together share one.
 At 200 ms those two commands take 1.1 s and 4.5 s. The tests are `TestALookupDoesNotWaitForTheDiskAtEachEntry`, `TestRepliesThatWaitTogetherShareOneSyncAndComeAfterIt` and `TestTheCommitsOfOneResponseShareOneSync`.
 
-**A cost that remains.** A node's packer still syncs once for each commit that an acceptor sends it. At 300 appends a second through a replica, the median wait was 8 ms with the usual disk,
-0.3 s with syncs of 25 ms, and 6.4 s with syncs of 200 ms. All were acknowledged. The wait for a sync has no limit, so a replica whose disk hangs acknowledges nothing.
+**A second independent check** held every sync of a real process with `strace`, and found three new faults. A node's packer synced once for each commit, no wait had a limit, and a client's wait counted against the node that it had asked.
+Thirty JSON callers, each with a pause of 0.1 s, appended through their hospital's only replica. A Go client turned to signing for itself, and was answered throughout.
+
+| | Before the syncs | With them | Now |
+|---|---|---|---|
+| The replica's syncs take 200 ms: the median wait | 0.01 s | 2.7 s | 0.3 s |
+| They hang: appends answered in 12 s | 3,071 | none | 2,459, after a pause of 2 s |
+| A client's own syncs take 3 s: `kestrel append` on a busy log | 6 s | fails, and blames the nodes | 18 s |
+
+Now the packer's answers that wait together share one sync (`TestThePackerDoesNotWaitForTheDiskAtEachCommit`, `TestAnAnswerWaitsUntilItsCommitIsSynced`).
+No one waits over 2 s for a sync, writes go on during it, and one of 5 s is warned of (`TestAHungSyncIsWarnedOfAndStopsNoHolder`).
+A hang that begins while the bundle is being replaced still holds its callers, as it did before the syncs. So does closing: in all three versions, a node with a hung disk logged its stop at SIGTERM, and had not exited 4 s later.
+By reading, the check found no reply that is lost, reordered or given before its sync at a client, and no head that lags a receipt.
+
+**Still open.** A power cut during a sync that has outlasted the wait loses its commits: `TestKnownBugAPowerCutDuringASlowSyncLosesItsCommits`. The wait with no limit closes that, and is the middle column.
 
 A folder that refuses writes is still only warned of, and the reader goes on. To refuse would let one full disk stop a ward's orders.

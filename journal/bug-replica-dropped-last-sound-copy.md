@@ -24,3 +24,6 @@ Its bounds are unchanged. They now leave out one whole reading of each of a segm
 
 **An independent check** found that replicas all joined in a mend that outlasted their turns: six stored 49 segments for 12 gaps. A node that finds a gap mended by another now waits its turn again, and they store 24:
 `TestReplicasLeaveALongMendToTheNodeThatHasBegunIt`. It also found that the story `restock` drops too, and broke its bound, so the count above applies to every story. A filter that fetches whole segments, and a replica that reads back twice, still break it.
+
+A second independent check read the new turn. Each gap that proves sound puts off a node's mend of the others, so a store that often fails a read can delay the last replica. That was not reproduced.
+It also [judged the stories' new count](changed-tests-5.md#the-bytes-that-hospitals-read-back).

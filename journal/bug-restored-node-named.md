@@ -47,3 +47,5 @@ Kestrel assumes neither device, and none was at hand to test on. The quorum woul
 
 **An independent check** finds the first argument valid, and the second only where the two copies fork the log, since promise 17 asks for no name without a fork.
 That test has no fork. To convict only with one would spare such a machine, and also a liar whose fork has failed. That is a choice, which was not tried, and no impossibility.
+
+A second independent check read the rule on eras in both verifiers, and ran their vectors. It found no difference, and no culprit that escapes: the quorums that contradict are those of the charter that drops the block, or earlier ones.

@@ -78,3 +78,12 @@ The simulator keeps its seeds and its verdict. The attacks and chaos keep their 
 A second reader, who wrote none of them, went through the edits to existing tests that this page describes. Each keeps every assertion and limit, and only adds cases or moves lines into a helper.
 
 `TestAGatewayOnlyNodeDropsARevokedOperatorsOrderToShutOut` later gained a second hospital in its setup, since one acceptor may no longer lift an order. A reader who did not write that found its assertions and limits unchanged.
+
+## The bytes that hospitals read back
+
+A reader who did not write it judged the change to `judgeArchive` and `rereads` in `internal/lab/sim/whole`. **It is needed, and it is not as strict.**
+The first bound, 1.5 bytes for each committed byte, forbids a replica to read what it drops, and that was [the bug](bug-replica-dropped-last-sound-copy.md). No number, seed or load changed, and a second reading still counts.
+But each replica may now read once, uncounted, all that lies beyond its retention and 8 MB more. That allowance follows the bytes uploaded, repeats included, and nothing checks that a drop came after the reading.
+The filter's count leaves out a machine's first whole reading of an object with no such cap.
+
+So the first bound is back beside it, as `TestKnownBugReplicasThatDropReadTheArchiveManyTimes`. Four replicas that keep little read 3.3 bytes for each.

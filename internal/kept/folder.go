@@ -1,6 +1,7 @@
 package kept
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -26,6 +27,7 @@ import (
 // old one. A new process takes over the bundles that no one holds, so they do not pile up.
 //
 // A client or a node appends and syncs each commit before it acts on it, so neither a kill nor a power cut loses any.
+// It goes on if the disk refuses writes, or takes longer than syncWait, so that one bad disk stops no ward's orders.
 
 // NodeFolder is the name of a node's folder, inside its data folder.
 const NodeFolder = "kept"
@@ -36,6 +38,9 @@ const (
 	// retryEvery is how often a write that has failed is tried again.
 	retryEvery = ConfirmEvery
 
+	// hungAfter is how long a sync may take before it is warned of.
+	hungAfter = 5 * time.Second
+
 	// scrubEvery is how often the bundle is read back. An audit does not decide while a source is damaged.
 	scrubEvery = 5 * time.Second
 
@@ -45,8 +50,14 @@ const (
 	tailBytes = 64 << 10
 )
 
-// syncFile is replaced by tests that cut the power.
-var syncFile = (*os.File).Sync
+// These are replaced by tests that cut the power.
+var (
+	syncFile = (*os.File).Sync
+	// syncWait is the longest wait for a sync. It is under half of a client's attempt, or a slow disk would have honest nodes blamed.
+	syncWait = 2 * time.Second
+)
+
+var errHung = errors.New("a sync has hung")
 
 // A Folder writes a set to the disk. Only Append, Appends, Save and Abandon may be called while another method runs.
 type Folder struct {
@@ -56,12 +67,17 @@ type Folder struct {
 
 	appends atomic.Uint64
 
+	syncing sync.Mutex // is held for a sync, and to replace the file; it is taken before mu
+
 	mu         sync.Mutex // guards all below but abandoned, once Open has returned
 	closed     bool
 	file       *os.File
 	size       int
 	sum        uint32           // of those bytes
-	synced     uint64           // how many of the set's additions have been through a sync
+	writes     uint64           // to any file
+	synced     uint64           // how many of those have been through a sync
+	syncBegan  time.Time        // zero between syncs
+	named      bool             // the file's name is synced
 	replaced   map[string]int64 // bundles to remove once a new one is synced, with their sizes
 	tookDamage bool             // one of those has rotted, or is torn
 	failure    error            // of the last write
@@ -145,11 +161,15 @@ func (w *Folder) Run(ctx context.Context, failed func(error)) {
 			time.Sleep(writeEvery)
 		case <-ticker.C:
 			w.retry()
+			w.flush()
 		case <-scrubs.C:
 			w.scrub()
 		}
 		w.mu.Lock()
 		failure := w.failure
+		if w.syncingFor(hungAfter) {
+			failure = errHung
+		}
 		w.mu.Unlock()
 		if failure != nil && !failing {
 			failed(failure)
@@ -161,9 +181,10 @@ func (w *Folder) Run(ctx context.Context, failed func(error)) {
 // retry writes a new bundle if the last write failed, or if there are bundles to take the place of.
 func (w *Folder) retry() {
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.failure != nil || w.file != nil && len(w.replaced) > 0 {
-		w.rewrite()
+	due := w.failure != nil || w.file != nil && len(w.replaced) > 0
+	w.mu.Unlock()
+	if due {
+		w.replace()
 	}
 }
 
@@ -178,10 +199,17 @@ func (w *Folder) scrub() {
 		damaged = damaged || err == nil && crc32.ChecksumIEEE(data[:min(size, len(data))]) != sum
 	}
 	if damaged {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.rewrite()
+		w.replace()
 	}
+}
+
+// replace is rewrite, between syncs.
+func (w *Folder) replace() {
+	w.syncing.Lock()
+	defer w.syncing.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.rewrite()
 }
 
 // Save syncs evidence to a bundle of its own, which no later process takes over. It returns the path, or "" if there is no folder.
@@ -205,32 +233,75 @@ func (w *Folder) Save(kind string, bundle []byte) (string, error) {
 func (w *Folder) Abandon() { w.abandoned.Store(true) }
 
 // Append returns once all that the set was given before the call is synced. Calls that wait together share one sync.
-// After a failure the records are left to the next rewrite.
+// After a failure the records are left to the next rewrite. If the sync outlasts syncWait, they are only written.
 func (w *Folder) Append() {
 	w.appends.Add(1)
-	wanted := w.set.added.Load()
+	w.flush()
+}
+
+func (w *Folder) flush() {
+	w.mu.Lock()
+	w.append()
+	wanted := w.writes
+	wait := w.synced < wanted && !w.syncingFor(syncWait)
+	w.mu.Unlock()
+	if !wait {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		w.sync(wanted)
+	}()
+	select {
+	case <-done:
+	case <-time.After(syncWait):
+	}
+}
+
+func (w *Folder) syncingFor(d time.Duration) bool {
+	return !w.syncBegan.IsZero() && time.Since(w.syncBegan) >= d
+}
+
+// sync syncs all that is written, unless another call has got as far as the wanted write. Writes go on meanwhile.
+func (w *Folder) sync(wanted uint64) {
+	w.syncing.Lock()
+	defer w.syncing.Unlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.synced < wanted {
-		w.append()
+	if w.synced >= wanted || w.closed {
+		return
 	}
+	file, writes, named := w.file, w.writes, w.named
+	w.syncBegan = time.Now()
+	w.mu.Unlock()
+	err := syncFile(file)
+	if err == nil && !named {
+		err = syncFolder(w.dir)
+	}
+	w.mu.Lock()
+	w.syncBegan = time.Time{}
+	w.synced = writes
+	w.named = true
+	w.failure = cmp.Or(w.failure, err)
 }
 
 // Appends counts the calls of Append, each of which may have waited for a sync.
 func (w *Folder) Appends() uint64 { return w.appends.Load() }
 
-// Write is Append, and begins a new bundle once enough of this one is of no more use.
+// Write is Append with no sync, and begins a new bundle once enough of this one is of no more use.
 func (w *Folder) Write() {
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	if useful := w.append(); w.failure == nil && w.size > slackBytes+2*useful {
-		w.rewrite()
+	useful := w.append()
+	due := w.failure == nil && w.size > slackBytes+2*useful
+	w.mu.Unlock()
+	if due {
+		w.replace()
 	}
 }
 
 // append returns how many bytes are kept.
 func (w *Folder) append() (useful int) {
-	w.synced = w.set.added.Load() // no one sees that until the lock is free
 	records, useful := w.set.takeRecords(false)
 	if w.dir == "" || w.closed || w.failure != nil || len(records) == 0 {
 		return useful
@@ -243,9 +314,7 @@ func (w *Folder) append() (useful int) {
 		_, w.failure = w.file.Write(bundle)
 		w.size += len(bundle)
 		w.sum = crc32.Update(w.sum, crc32.IEEETable, bundle)
-	}
-	if w.failure == nil {
-		w.failure = syncFile(w.file)
+		w.writes++
 	}
 	return useful
 }
@@ -260,15 +329,10 @@ func Bundle(records []audit.Record) (bundle []byte) {
 
 func (w *Folder) create() (*os.File, error) {
 	file, err := os.OpenFile(filepath.Join(w.dir, w.prefix+rand.Text()+audit.BundleSuffix), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		lock(file)
 	}
-	lock(file)
-	if err := syncFolder(w.dir); err != nil {
-		_, _ = file.Close(), os.Remove(file.Name()) // it is empty
-		return nil, err
-	}
-	return file, nil
+	return file, err
 }
 
 // rewrite puts all that is kept in a new bundle. Only once that is synced does it remove the old ones.
@@ -281,7 +345,7 @@ func (w *Folder) rewrite() {
 		return
 	}
 	_, err = file.Write(bundle)
-	w.failure = errors.Join(err, syncFile(file))
+	w.failure = errors.Join(err, syncFile(file), syncFolder(w.dir))
 	if w.failure != nil {
 		_, _ = file.Close(), os.Remove(file.Name()) // the old ones stand
 		return
@@ -291,6 +355,8 @@ func (w *Folder) rewrite() {
 	w.size = len(bundle)
 	w.sum = crc32.ChecksumIEEE(bundle)
 	w.tookDamage = false
+	w.synced = w.writes
+	w.named = true
 }
 
 // removeOld removes this process's bundle, and those that it took over. One that stays is taken over again.
@@ -310,6 +376,8 @@ func (w *Folder) removeOld() {
 
 // Close leaves one small bundle, and returns its path. It writes none if the process has verified nothing new.
 func (w *Folder) Close() (string, error) {
+	w.syncing.Lock()
+	defer w.syncing.Unlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.append()

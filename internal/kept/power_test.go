@@ -2,13 +2,17 @@ package kept
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -22,8 +26,9 @@ type volatileDisk struct {
 
 func useVolatileDisk(t *testing.T) *volatileDisk {
 	d := &volatileDisk{durable: map[string][]byte{}}
-	usual := syncFile
-	t.Cleanup(func() { syncFile = usual })
+	usual, limit := syncFile, syncWait
+	t.Cleanup(func() { syncFile, syncWait = usual, limit })
+	syncWait = time.Hour // the folder's own sync is real, and may be slow
 	syncFile = func(file *os.File) error {
 		data, err := os.ReadFile(file.Name())
 		d.mu.Lock()
@@ -90,4 +95,76 @@ func TestAPowerCutLosesNoCommitThatAKilledProcessLeftUnsynced(t *testing.T) {
 	disk.wantDurable(t, commit)
 	_, err := w.Close()
 	must(t, err)
+}
+
+func TestAHungSyncIsWarnedOfAndStopsNoHolder(t *testing.T) {
+	limit := syncWait
+	disk := useVolatileDisk(t)
+	syncWait = limit
+	synctest.Test(t, func(t *testing.T) {
+		mended := make(chan struct{})
+		sound := syncFile
+		syncFile = func(file *os.File) error {
+			<-mended
+			return sound(file)
+		}
+		l := ledgertest.New(1, 3, 0)
+		w := Open(New(), t.TempDir(), l.ID)
+		began := time.Now()
+		var commit *ledger.Commit
+		for range 3 {
+			height := l.Append("5 mg").Height
+			commit = l.Commit(height, height)
+			must(t, w.set.Add(l.Lineage, commit))
+			w.Append()
+			found := New()
+			if data, err := os.ReadFile(w.file.Name()); err == nil {
+				_, _ = audit.ReadBundle(bytes.NewReader(data), found.Inherit)
+			}
+			if tipOf(found.highest) != tipOf(commit) {
+				t.Errorf("a kill would lose block %d", height)
+			}
+		}
+		if waited := time.Since(began); waited != syncWait {
+			t.Errorf("the holder waited for %v", waited)
+		}
+
+		warned := make(chan error, 1)
+		go w.Run(t.Context(), func(err error) { warned <- err })
+		if err := <-warned; !errors.Is(err, errHung) {
+			t.Errorf("the warning is %v", err)
+		}
+		close(mended)
+		time.Sleep(2 * retryEvery)
+		disk.wantDurable(t, commit)
+		_, err := w.Close()
+		must(t, err)
+	})
+}
+
+func TestKnownBugAPowerCutDuringASlowSyncLosesItsCommits(t *testing.T) {
+	limit := syncWait
+	disk := useVolatileDisk(t)
+	syncWait = limit
+	var lost error
+	synctest.Test(t, func(t *testing.T) {
+		sound := syncFile
+		syncFile = func(file *os.File) error {
+			time.Sleep(2 * syncWait)
+			return sound(file)
+		}
+		l := ledgertest.New(1, 3, 0)
+		w := Open(New(), t.TempDir(), l.ID)
+		must(t, w.set.Add(l.Lineage, l.Commit(1, 1)))
+		w.Append()
+		disk.mu.Lock()
+		if disk.syncs == 0 {
+			lost = errors.New("the holder went on before the sync")
+		}
+		disk.mu.Unlock()
+		time.Sleep(2 * syncWait)
+		_, err := w.Close()
+		must(t, err)
+	})
+	knownbug.Expect(t, lost, "before the sync")
 }

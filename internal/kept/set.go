@@ -10,7 +10,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/audit"
@@ -38,7 +37,6 @@ var ErrFull = errors.New("too many commits await confirmation by a second hospit
 type Set struct {
 	news    await.Signal // there are unwritten records
 	crowded await.Signal
-	added   atomic.Uint64 // counts the calls of Add that left records to write
 
 	mu        sync.Mutex
 	highest   *ledger.Commit // of one block, confirmed or not; nil at first
@@ -96,9 +94,6 @@ func (k *Set) Add(lineage *ledger.Lineage, commit *ledger.Commit) error {
 	if k.file(commit, false) {
 		k.unwritten = append(k.unwritten, audit.Record{Commit: commit})
 		k.news.Raise()
-	}
-	if len(k.unwritten) > 0 {
-		k.added.Add(1)
 	}
 	if k.bytes > crowdedBytes {
 		k.crowded.Raise()

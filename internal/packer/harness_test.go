@@ -30,6 +30,8 @@ type cluster struct {
 	homes   []*home
 	stalled bool                 // there is no quorum
 	signed  map[ledger.Hash]bool // the packs made
+	checked ledger.Height        // the highest block that a packer has checked
+	synced  ledger.Height        // and has then synced
 
 	holdBack func() bool           // whether a pack is to wait for a later block
 	heldBack []gatewaytest.Sending // those that do
@@ -129,6 +131,7 @@ func (c *cluster) newPacker() *packer.Packer {
 	m := packer.New(packer.Config{
 		Log: c.leader.ID, Signer: c.signer.Enrolment, Key: c.signer.Private,
 		Made: func(p *ledger.Pack) { c.do(func() { c.signed[p.ID()] = true }) },
+		Sync: func() { c.do(func() { c.synced = c.checked }) },
 		Acceptors: func() (contacts []packer.Contact) {
 			for i := range c.homes {
 				contacts = append(contacts, packer.Contact{Address: strconv.Itoa(i), Local: i == 0})
@@ -163,6 +166,7 @@ type conn struct {
 func (c conn) Hospital() string { return "other-" + strconv.Itoa(slices.Index(c.home.homes, c.home)) }
 
 func (c conn) Check(_ context.Context, commit *ledger.Commit) error {
+	c.home.do(func() { c.home.checked = max(c.home.checked, commit.Certificate.Tip.Height) })
 	return c.home.leader.Lineage.CheckCommit(commit)
 }
 

@@ -47,6 +47,16 @@ func TestEntriesThatWaitShareAPack(t *testing.T) {
 	}
 }
 
+func TestAnAnswerWaitsUntilItsCommitIsSynced(t *testing.T) {
+	c := newCluster(t, 1)
+	commit := c.send(c.newPacker(), c.entry("w", 1, "5 mg")).answers()[0].Listed.Commit
+	c.do(func() {
+		if height := commit.Certificate.Tip.Height; c.synced < height {
+			t.Errorf("the answer is from block %d, and block %d is synced", height, c.synced)
+		}
+	})
+}
+
 func TestBadEntriesAreRefusedAlone(t *testing.T) {
 	c := newCluster(t, 1)
 	otherSystem, otherHospital := c.entry("w", 1, "x"), c.entry("w", 1, "x")

@@ -232,6 +232,14 @@ func (s *Stream) Ready() <-chan struct{} { return s.ready }
 
 // Take returns the answers that have come. Those of one pack are together.
 func (s *Stream) Take() []Answer {
+	answers := s.take()
+	if wait := s.packer.config.Sync; wait != nil && len(answers) > 0 {
+		wait()
+	}
+	return answers
+}
+
+func (s *Stream) take() []Answer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	answers := s.answers

@@ -31,6 +31,7 @@ func (s *server) newPacker(config *Config) *packer.Packer {
 		return s.dialAcceptor(ctx, config, to)
 	}
 	c.OneWordWillDo = s.oneHospitalVotes
+	c.Sync = s.keptFolder.Append
 	c.Recovery = s.lineage.Recovery
 	return packer.New(c)
 }
@@ -102,5 +103,5 @@ func (h remoteAcceptor) Learn(ctx context.Context, charter *ledger.Charter, comm
 }
 
 func (h remoteAcceptor) Check(ctx context.Context, commit *ledger.Commit) error {
-	return h.server.keepFrom(ctx, h, commit)
+	return h.server.holdFrom(ctx, h, commit) // see [packer.Config.Sync]
 }

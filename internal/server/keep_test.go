@@ -84,3 +84,14 @@ func TestTheCommitsOfOneResponseShareOneSync(t *testing.T) {
 		t.Errorf("it keeps %d commits, after %d waits for the disk: %v", len(s.kept.Waiting()), s.keptFolder.Appends(), err)
 	}
 }
+
+// The packer checks an acceptor's commits in turn. With a sync for each, a slow disk would fall ever further behind the log.
+func TestThePackerDoesNotWaitForTheDiskAtEachCommit(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s.keptFolder = kept.Open(s.kept, "", l.ID)
+	height := l.Append("order").Height
+	if err := (remoteAcceptor{server: s}).Check(t.Context(), l.Commit(height, height)); err != nil || len(s.kept.Waiting()) != 1 || s.keptFolder.Appends() != 0 {
+		t.Errorf("it keeps %d commits, after %d waits for the disk: %v", len(s.kept.Waiting()), s.keptFolder.Appends(), err)
+	}
+}
