@@ -168,3 +168,38 @@ func TestKnownBugAPowerCutDuringASlowSyncLosesItsCommits(t *testing.T) {
 	})
 	knownbug.Expect(t, lost, "before the sync")
 }
+
+// A rewrite holds the folder's lock over its sync, so syncWait does not bound that wait.
+func TestKnownBugADiskThatHangsDuringARewriteStopsItsHolder(t *testing.T) {
+	useVolatileDisk(t)
+	syncWait = 10 * time.Millisecond
+	hung, mended, appended := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	syncFile = func(*os.File) error {
+		select {
+		case hung <- struct{}{}:
+			<-mended
+		case <-mended:
+		}
+		return nil
+	}
+	l := ledgertest.New(1, 3, 0)
+	w := Open(New(), t.TempDir(), l.ID)
+	go w.replace()
+	<-hung
+	must(t, w.set.Add(l.Lineage, l.Commit(1, 1)))
+	go func() {
+		defer close(appended)
+		w.Append()
+	}()
+	var stopped error
+	select {
+	case <-appended:
+	case <-time.After(50 * syncWait):
+		stopped = errors.New("the holder waits for as long as the disk hangs")
+	}
+	close(mended)
+	<-appended
+	_, err := w.Close()
+	must(t, err)
+	knownbug.Expect(t, stopped, "as long as the disk hangs")
+}
