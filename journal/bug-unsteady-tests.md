@@ -32,5 +32,6 @@ The first had done so once before, and was wrongly put down to other work on the
 
 Some of the second column was taken with a larger figure, which was a failed attempt: from 4 MiB on, each node's huge pages cost 1.6 GB of shadow, and the tests filled 125 GB of memory.
 `.ci/run` also now waits for the simulator before the attacks and the long stories, which had the least time to spare.
+The eighty attacks run one after another, and took 485 to 597 s of the 600 that `go test` gives a package. They now run as two commands. Each attack keeps its own limits.
 
 **Cost.** None. No limit, workload or seed changed.
