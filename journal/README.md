@@ -112,6 +112,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [reproductions.md](reproductions.md): each known bug's first reproduction, run again after the fixes.
 - [promise-check-2.md](promise-check-2.md): the same check, after the fixes.
 - [promise-check-3.md](promise-check-3.md): a third time, with the runbook under load; and where the documents promise less than they did.
+- [promise-check-4.md](promise-check-4.md): a fourth time, with slow disks and the first reproductions; two waits under overload.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
