@@ -90,6 +90,8 @@ func TestANodeThatHidesTheOtherAcceptorsCannotCallACommandDone(t *testing.T) {
 		liar.onMembers = func(*api.MembersResponse) { f.do(func() { lists++ }) }
 	})
 	c := f.dial(client.Options{Node: "n4"})
+	_, err := c.End(deadline(t), false) // a charter that is slow to come is left to the first call
+	check(t, err)
 	var atFirst int
 	f.do(func() { atFirst = lists })
 	f.waitFor("the client has taken a list under the new charter", func() bool { return lists > atFirst+1 })

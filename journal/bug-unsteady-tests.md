@@ -34,4 +34,14 @@ Some of the second column was taken with a larger figure, which was a failed att
 `.ci/run` also now waits for the simulator before the attacks and the long stories, which had the least time to spare.
 The eighty attacks run one after another, and took 485 to 597 s of the 600 that `go test` gives a package. They now run as two commands. Each attack keeps its own limits.
 
+**A hunt for more.** Every package's tests were run over and over beside busy loops, in shuffled order: ten minutes plain, and ten under the race detector. Only `client` failed, twice, with 32 tests at once on one processor under the detector. CI runs four, on all processors.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestARunningClientTellsARestore…` | A confirmation in the background was shown the fork that no one was meant to see | The fake node shows no evidence |
+| `TestANodeThatHidesTheOtherAcceptors…` | A charter that takes over a second is left to the first call, and the test made none. Delaying the charter gave the same wait | It makes a call first |
+| Four tests with a timeout of 1 s | That also covered `Dial`, which must succeed | The fake dials until it has, and the calls keep their timeout |
+
+Four more ran out of a timeout or a grace of 2 s or less, and are unchanged. Eight copies of the package's tests at once, each run as CI does, then passed.
+
 **Cost.** None. No limit, workload or seed changed.
