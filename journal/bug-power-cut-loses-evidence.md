@@ -33,3 +33,8 @@ By reading, the check found no reply that is lost, reordered or given before its
 **Still open.** A power cut during a sync that has outlasted the wait loses its commits: `TestKnownBugAPowerCutDuringASlowSyncLosesItsCommits`. The wait with no limit closes that, and is the middle column.
 
 A folder that refuses writes is still only warned of, and the reader goes on. To refuse would let one full disk stop a ward's orders.
+
+**A third independent check** broke that wait twice, in package tests. A caller that came during a sync had 2 s for that one and its own, so with syncs of 1.5 s it went on before its commit was safe.
+Each sync now has 2 s from its own start (`TestAPowerCutLosesNothingIfEachSyncIsInTime`). The cost is that a disk whose syncs take 1 to 2 s holds a caller for up to 4 s.
+And a sync that hung just after a restart was never warned of, since the warner waited behind it to replace the old bundle. It now gives that up after 2 s (`TestASyncThatHangsAfterARestartIsWarnedOf`).
+By reading, no answer leaves the packer before its sync.

@@ -53,7 +53,7 @@ const (
 // These are replaced by tests that cut the power.
 var (
 	syncFile = (*os.File).Sync
-	// syncWait is the longest wait for a sync. It is under half of a client's attempt, or a slow disk would have honest nodes blamed.
+	// syncWait is the longest wait for a sync. Two of them are less than a client's attempt, or a slow disk would have honest nodes blamed.
 	syncWait = 2 * time.Second
 )
 
@@ -65,9 +65,10 @@ type Folder struct {
 	dir    string // empty if nothing is to be written
 	prefix string // of the names of this log's bundles
 
-	appends atomic.Uint64
+	appends   atomic.Uint64
+	syncBegan atomic.Pointer[time.Time] // nil between syncs
 
-	syncing sync.Mutex // is held for a sync, and to replace the file; it is taken before mu
+	syncing chan struct{} // holds an item for a sync, and to replace the file; it is taken before mu
 
 	mu         sync.Mutex // guards all below but abandoned, once Open has returned
 	closed     bool
@@ -76,7 +77,6 @@ type Folder struct {
 	sum        uint32           // of those bytes
 	writes     uint64           // to any file
 	synced     uint64           // how many of those have been through a sync
-	syncBegan  time.Time        // zero between syncs
 	named      bool             // the file's name is synced
 	replaced   map[string]int64 // bundles to remove once a new one is synced, with their sizes
 	tookDamage bool             // one of those has rotted, or is torn
@@ -86,7 +86,7 @@ type Folder struct {
 
 // Open adds to the set what earlier processes kept in a folder, which may be "" for none. If the folder cannot be made, writes fail.
 func Open(k *Set, dir string, log ledger.Hash) *Folder {
-	w := &Folder{set: k, dir: dir, prefix: hex.EncodeToString(log[:8]) + "-", replaced: map[string]int64{}}
+	w := &Folder{set: k, syncing: make(chan struct{}, 1), dir: dir, prefix: hex.EncodeToString(log[:8]) + "-", replaced: map[string]int64{}}
 	if dir == "" {
 		return w
 	}
@@ -203,10 +203,18 @@ func (w *Folder) scrub() {
 	}
 }
 
-// replace is rewrite, between syncs.
+// replace is rewrite, between syncs. If one hangs it is left for later, so that Run can warn of that.
 func (w *Folder) replace() {
-	w.syncing.Lock()
-	defer w.syncing.Unlock()
+	select {
+	case w.syncing <- struct{}{}: // a free turn is always taken, however late this runs
+	default:
+		select {
+		case w.syncing <- struct{}{}:
+		case <-time.After(syncWait):
+			return
+		}
+	}
+	defer func() { <-w.syncing }()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.rewrite()
@@ -253,34 +261,44 @@ func (w *Folder) flush() {
 		defer close(done)
 		w.sync(wanted)
 	}()
-	select {
-	case <-done:
-	case <-time.After(syncWait):
+	// There may be a sync ahead of the one that is wanted. Each is given syncWait from its own start.
+	for limit := time.Now().Add(2 * syncWait); ; {
+		began := cmp.Or(w.syncBegan.Load(), new(time.Now()))
+		left := min(syncWait-time.Since(*began), time.Until(limit))
+		if left <= 0 {
+			return
+		}
+		select {
+		case <-done:
+			return
+		case <-time.After(left):
+		}
 	}
 }
 
 func (w *Folder) syncingFor(d time.Duration) bool {
-	return !w.syncBegan.IsZero() && time.Since(w.syncBegan) >= d
+	began := w.syncBegan.Load()
+	return began != nil && time.Since(*began) >= d
 }
 
 // sync syncs all that is written, unless another call has got as far as the wanted write. Writes go on meanwhile.
 func (w *Folder) sync(wanted uint64) {
-	w.syncing.Lock()
-	defer w.syncing.Unlock()
+	w.syncing <- struct{}{}
+	defer func() { <-w.syncing }()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.synced >= wanted || w.closed {
 		return
 	}
 	file, writes, named := w.file, w.writes, w.named
-	w.syncBegan = time.Now()
+	w.syncBegan.Store(new(time.Now()))
 	w.mu.Unlock()
 	err := syncFile(file)
 	if err == nil && !named {
 		err = syncFolder(w.dir)
 	}
 	w.mu.Lock()
-	w.syncBegan = time.Time{}
+	w.syncBegan.Store(nil)
 	w.synced = writes
 	w.named = true
 	w.failure = cmp.Or(w.failure, err)
@@ -376,8 +394,8 @@ func (w *Folder) removeOld() {
 
 // Close leaves one small bundle, and returns its path. It writes none if the process has verified nothing new.
 func (w *Folder) Close() (string, error) {
-	w.syncing.Lock()
-	defer w.syncing.Unlock()
+	w.syncing <- struct{}{}
+	defer func() { <-w.syncing }()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.append()
