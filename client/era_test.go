@@ -103,7 +103,7 @@ func TestARunningClientTellsARestoreFromAForkThatNoOneSaw(t *testing.T) {
 					lost = f.log.Fork()
 				}
 				f.nodes[0].view = lost
-				f.nodes[0].secretive = true // or a confirmation in the background could be shown the fork
+				f.nodes[0].discreet = true // or a confirmation in the background could be shown the fork
 			})
 			c := f.dial(client.Options{Node: "n1"})
 			for range 3 {

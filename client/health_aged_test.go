@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,5 +36,51 @@ func TestANewClientFindsASoundClusterWithALongLineageHealthy(t *testing.T) {
 		} else if tries == 3 {
 			t.Fatalf("the status is not healthy: %v", status.Problems)
 		}
+	}
+}
+
+// The liar names a charter that does not exist, and slowly sends those that the client has already.
+func TestALiarCannotHoldUpAStatusWithAnOldLineage(t *testing.T) {
+	t.Parallel()
+	const charters, tooMany = 60, 35
+	f := newFakeCluster(t, 3)
+	var first, last *ledger.Charter
+	f.do(func() {
+		first = f.log.Charter()
+		for range charters {
+			f.log.Open(f.log.ByYield(f.log.Charter().Round.Leader, f.log.Charter().Acceptors))
+		}
+		last = f.log.Charter()
+		f.log.Append("a")
+	})
+	c := f.dial(client.Options{})
+	_, err := c.End(deadline(t), false)
+	check(t, err)
+
+	var pages atomic.Int32
+	f.do(func() {
+		for _, n := range f.nodes[:2] {
+			n.say(ledBy("n1", n.member.GetName(), nil))
+		}
+		liar := f.nodes[2]
+		liar.say(ledBy("n1", "n3", func(s *api.StatusResponse) { s.Acceptors = []string{"n1", "n3"} }))
+		liar.onHead = func(res *api.HeadResponse) {
+			height := f.log.Head().Height
+			commit := *f.log.Commit(height, height)
+			p := commit.Proposals[0]
+			p.Charter, p.Round = ledger.Hash{1}, first.Round
+			commit.Proposals, commit.Certificate.Tip = []ledger.Proposal{p}, p.Tip()
+			res.Commit = ledger.Marshal(&commit)
+		}
+		liar.onLineage = func(request *api.LineageRequest) {
+			pages.Add(1)
+			request.Charter = ledger.Marshal(new(last.Hash()))
+			time.Sleep(time.Second / 2)
+		}
+	})
+	_, err = c.Status(deadline(t))
+	check(t, err)
+	if pages.Load() >= tooMany {
+		t.Errorf("the status waited for %d pages that taught the client nothing", pages.Load())
 	}
 }

@@ -14,3 +14,5 @@ If the header cannot be had either, the other peers and the archive are asked. T
 **Cost.** A read of a discarded position fetches some headers too. If those are lost as well, and the archive cannot be asked or linked, the read is refused and does not say "discarded".
 
 **What is left.** By the code, a liar that names a block whose header is lost can still have "discarded" said of a position that neither the archive nor any peer that answers can locate. This was not run.
+
+A second independent check read the fix, and found no other way round it.

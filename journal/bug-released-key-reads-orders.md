@@ -24,3 +24,4 @@ An independent check saw that test fail without the fix, and found that one acce
 **Cut off, or halted.** At first the evidence and metrics were served if no acceptor answered in 2 s, and so to a revoked key. A node that is cut off cannot tell that key from a good one, so it now refuses both
 (`TestACutOffGatewayOnlyNodeGivesARevokedKeyNothing`). A node that a fork had halted asked no acceptor at all, and served them too. It now asks (`TestAHaltedGatewayOnlyNodeStillHasKeysJudged`).
 An independent check saw both tests fail without their fixes, and found no way round them.
+A later check read the rule that two hospitals must refuse an operator, and found no way for one to lift an order.

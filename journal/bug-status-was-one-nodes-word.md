@@ -43,6 +43,10 @@ An independent check saw these tests fail without the fix, and broke it twice. A
 The status now waits for that copy, unless a fork is proved, and then asks again (`TestANewClientFindsASoundClusterWithALongLineageHealthy`). So a new client's first status of an old log with no anchor takes as long as its first read.
 And liars that claimed no quorum were given only the short grace, so they still convicted a node whose answer took a second. Any conviction without a proof of a fork now waits for all (`TestAFoundersDiscardedKeyCannotHurryAConviction`).
 
+A second check broke that wait. One liar named a charter that does not exist, and slowly sent the old ones again. It held the status of a client that lacked nothing for the whole minute that the caller allowed.
+The status now waits only while a page has brought a new charter in the last 5 s (`TestALiarCannotHoldUpAStatusWithAnOldLineage`). So a copy that pauses for longer leaves the status unhealthy, as it did at first.
+By reading, a liar that is first to serve a new client can still send it the true lineage as slowly as 8 KB a second, and its status waits for that as its reads do.
+
 **Still open.** If no honest node teaches the client a later charter in time, the keys of most acceptors of its old one make the status fresh (`TestKnownBugMostFoundersKeysFeignAQuorumToANewClient`),
 and the keys of all of them make it healthy. No client can prevent that. Take founders n1, n2 and n3, with n3 down. In one run n1 and n2 are honest, and the log has a quorum.
 In another n2 was replaced, and the liar n1 runs the first run's code with both keys. A client that knows only genesis gets the same bytes in both, a certified nonce included, and in the first it must say "fresh".

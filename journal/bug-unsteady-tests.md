@@ -38,10 +38,10 @@ The eighty attacks run one after another, and took 485 to 597 s of the 600 that 
 
 | Test | Cause | Fix |
 |---|---|---|
-| `TestARunningClientTellsARestore…` | A confirmation in the background was shown the fork that no one was meant to see | The fake node shows no evidence |
+| `TestARunningClientTellsARestore…` | A confirmation in the background was shown the fork that no one was meant to see | The fake node shows no evidence to a confirmation |
 | `TestANodeThatHidesTheOtherAcceptors…` | A charter that takes over a second is left to the first call, and the test made none. Delaying the charter gave the same wait | It makes a call first |
 | Four tests with a timeout of 1 s | That also covered `Dial`, which must succeed | The fake dials until it has, and the calls keep their timeout |
 
 Four more ran out of a timeout or a grace of 2 s or less, and are unchanged. Eight copies of the package's tests at once, each run as CI does, then passed.
 
-**Cost.** None. No limit, workload or seed changed.
+**Cost.** None. No limit, workload or seed changed, but that a short timeout no longer bounds `Dial`. [An independent check](changed-tests-5.md#the-clients-unsteady-tests-and-the-attacks-in-two-commands) judged the last changes.

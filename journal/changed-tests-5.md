@@ -87,3 +87,14 @@ But each replica may now read once, uncounted, all that lies beyond its retentio
 The filter's count leaves out a machine's first whole reading of an object with no such cap.
 
 So the first bound is back beside it, as `TestKnownBugReplicasThatDropReadTheArchiveManyTimes`. Four replicas that keep little read 3.3 bytes for each.
+
+## The client's unsteady tests, and the attacks in two commands
+
+A reader who did not write them judged these changes.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `TestARunningClientTellsARestore…` | Yes. A client that is shown the fork rightly reports it, and the test called that a failure | It failed 5 of 5 without its fix, but **was less strict**: a client that took an exhibit for proof of its trail failed the old test and passed the new. The node now hides the exhibit only from confirmations, and that client fails again |
+| `TestANodeThatHidesTheOtherAcceptors…` | Yes. It waited for a charter that the client need not fetch before a call | Yes. It failed 5 of 5 without its fix, at both assertions |
+| The repeated `Dial` | Yes. A timeout that was chosen for later calls also bounded the setup | In every assertion and later call, yes. No test with a timeout dials while a node is down. `Dial` itself now has a minute, so one that only sometimes outlasts a short timeout would pass |
+| The attacks in two commands | No test changed. Their sum came near the default limit of `go test` | Yes. The patterns match each of the 68 abuses once, and every fork. Each keeps its own limits; the sum may take twice as long |
