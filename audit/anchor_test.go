@@ -1,12 +1,10 @@
 package audit_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -131,29 +129,22 @@ func TestAReceiptFromAfterARecoveryNamesTheOldDisks(t *testing.T) {
 	}
 }
 
-// The votes that were hidden are in neither receipt.
-func TestKnownBugAReceiptFromAfterARecoveryLacksTheHiddenVotes(t *testing.T) {
-	attack := attack("lost-votes")
-	a := afterARecovery(attack)
-	var broken error
-	if r := a.Report(); r.Fork != nil && len(r.Verdict) == 0 {
-		broken = errors.New("the fork names no one")
-	}
-	knownbug.Expect(t, broken, "names no one")
-	a.AddReceipt(attack.Receipts[0])
-	if named := culprits(t, attack.Left, a.Report()); !slices.Equal(named, attack.Culprits) {
-		t.Errorf("with a receipt from before the recovery, named %q", named)
+// The votes that were hidden are in the charter that began the new era.
+func TestAReceiptFromAfterARecoveryHasTheHiddenVotes(t *testing.T) {
+	for _, name := range []string{"lost-votes", "hidden-vote"} {
+		attack := attack(name)
+		if named := culprits(t, attack.Left, afterARecovery(attack).Report()); !slices.Equal(named, attack.Culprits) {
+			t.Errorf("%s: named %q", name, named)
+		}
 	}
 }
 
-// The reader that began at the anchor has never had the charters in which the lie was told.
-func TestKnownBugTwoReadersAcrossAnAnchorNameNoOne(t *testing.T) {
-	attack := attack("hidden-vote")
-	l := attack.Right
-	r := auditor(l, attack.Receipts[0], anchoredReceipt(l)).Report()
-	var broken error
-	if len(r.Verdict) == 0 && len(r.Gaps) > 0 {
-		broken = errors.New("the audit names no one, and asks for more charters")
+func TestAReceiptThatIsAnchoredAtARecoveryIsClean(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Append("in the old era")
+	l.Open(l.ByRecovery(nil, l.Seat(0), l.Group(0, 1, 2), l.Group(0, 1, 2)))
+	l.Anchor()
+	if r := auditor(l, l.Receipt(l.Append("in the new era").First)).Report(); r.Fork != nil || !r.Decided() {
+		t.Errorf("the report is %+v", r)
 	}
-	knownbug.Expect(t, broken, "asks for more charters")
 }

@@ -29,6 +29,7 @@ type Auditor struct {
 	blocks       []*block
 	byHash       map[ledger.Hash]*block
 	certificates []*ledger.Certificate
+	carried      map[*ledger.Certificate]bool // by valid charters, for their bases
 
 	statements []*statement
 	heard      map[ledger.Hash]*statement // by the hash of its encoding; nil for a forgery
@@ -67,6 +68,7 @@ func New(lineage *ledger.Lineage) *Auditor {
 		charters: map[ledger.Hash]bool{}, invalid: map[ledger.Hash]bool{}, waiting: map[ledger.Hash][]*ledger.Charter{},
 		enrolments: map[enrolled]ledger.Enrolment{},
 		byHash:     map[ledger.Hash]*block{}, heard: map[ledger.Hash]*statement{},
+		carried: map[*ledger.Certificate]bool{},
 	}
 	for _, f := range lineage.Genesis().Founders {
 		a.AddEnrolment(f.Enrolment)
@@ -155,6 +157,11 @@ func (a *Auditor) validate(c *ledger.Charter) {
 		return
 	}
 	a.valid = append(a.valid, c)
+	if len(c.BaseVotes) > 0 {
+		certificate := c.BaseCertificate()
+		a.carried[certificate] = true
+		a.AddCertificate(certificate)
+	}
 	for _, e := range c.Enrolments { // again, for their root key may not have been known
 		a.AddEnrolment(e)
 	}

@@ -24,7 +24,7 @@ func Findings(v ledger.Verdict) []Finding {
 	for _, p := range v {
 		for _, e := range p.Accused {
 			sentence := fmt.Sprintf("%s of %s %s.", e.Name, e.Hospital, accusation(p, &e))
-			findings = append(findings, Finding{e.Name, e.Role, e.Hospital, e.Key, p.Offence, sentence})
+			findings = append(findings, Finding{e.Name, e.Role.Undated(), e.Hospital, e.Key, p.Offence, sentence})
 		}
 	}
 	slices.SortStableFunc(findings, func(x, y Finding) int {

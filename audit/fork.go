@@ -72,7 +72,7 @@ func (a *Auditor) unjudged() (tips []ledger.Tip) {
 	listed := map[*block]bool{}
 	for _, c := range a.certificates {
 		b := a.byHash[c.Tip.Hash]
-		if b != nil && !b.committed && !listed[b] && a.lacks(b.Charter) {
+		if b != nil && !b.committed && !listed[b] && !a.carried[c] && a.lacks(b.Charter) {
 			listed[b] = true
 			tips = append(tips, b.tip())
 		}

@@ -39,7 +39,8 @@ type appender struct {
 
 	// Only run uses the rest.
 	move          *move
-	cutShort      *stream    // was given up on, though the wait for its fresh head had taken part of the time
+	cutShort      *stream // was given up on, though the wait for its fresh head had taken part of the time
+	late          lateStream
 	ready         []*pending // results to hand over
 	timeout       pace.Backoff[time.Duration]
 	returnBackoff pace.Backoff[time.Duration]
@@ -101,6 +102,7 @@ func (a *appender) run() {
 	a.closed = err
 	a.mu.Unlock()
 	a.endMove()
+	a.late.close()
 	a.giveUp(err)
 }
 
@@ -119,12 +121,15 @@ func (a *appender) serve() error {
 			a.seek(nil, true)
 		}
 		var found <-chan answer[*stream]
-		var replies <-chan reply
+		var replies, late <-chan reply
 		if a.move != nil {
 			found = a.move.found
 		}
 		if a.stream != nil {
 			replies = a.stream.replies
+		}
+		if a.late.stream != nil {
+			late = a.late.stream.replies
 		}
 		var err error
 		select {
@@ -134,6 +139,8 @@ func (a *appender) serve() error {
 			err = a.onFound(next)
 		case r := <-replies:
 			err = a.onReply(r)
+		case r := <-late:
+			a.late.hear(r)
 		case <-a.reconsider:
 			a.onMembers()
 		case <-ticker.C:
@@ -150,7 +157,7 @@ func (a *appender) use(s *stream) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, old := range []*stream{a.stream, a.next} {
-		if old != nil && old != s {
+		if old != nil && old != s && old != a.late.stream {
 			old.close()
 		}
 	}
@@ -216,6 +223,9 @@ func (a *appender) onReply(r reply) error {
 
 // apply records a packer's answers. An error means that it is of no more use.
 func (a *appender) apply(r reply) error {
+	if err := a.stream.failedOvertaken(r); err != nil {
+		return err
+	}
 	proved := a.checkProofs(r.answers)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -309,6 +319,7 @@ func (a *appender) onTick() error {
 	if err := a.client.verifier.ended(); err != nil {
 		return err
 	}
+	a.useLate()
 	a.mu.Lock()
 	idle := len(a.sent)+len(a.unsent) == 0
 	a.mu.Unlock()
@@ -325,6 +336,7 @@ func (a *appender) onTick() error {
 		}
 		if s := a.stream; s != nil { // otherwise the search for one goes on, for the caller's next try
 			a.endMove()
+			a.keepLate()
 			if s.proved && s.since.After(a.progressAt) {
 				a.cutShort = s
 			}

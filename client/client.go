@@ -20,12 +20,17 @@ import (
 )
 
 // Options adjusts a client. The zero value suits most.
+// DialContext, Logger and OnLineage are hooks, and off since only the caller can supply them. No journal entry measures a gain from them.
 type Options struct {
 	// Node, if set, names the only node to use. If it is another hospital's, the client signs its own packs.
 	// An operator's signed commands still go to every acceptor.
+	// It is off since the client then has that node's word, and no other to turn to. Set it to examine one node. No gain was measured. See
+	// journal/bug-named-nodes-word.md.
 	Node string
 	// Timeout is how long a call, or the appends in flight, go on without
-	// progress before they fail with a retryable error. Zero means for ever.
+	// progress before they fail with a retryable error. Zero means for ever. Entries that were
+	// sent may still reach the log, and an answer that comes too late for them serves their resends.
+	// It is off so that calls outlast an outage. Set it if the caller has something better to do than wait. No gain was measured. No journal entry names it.
 	Timeout time.Duration
 	// DialContext, if set, makes the client's TCP connections, such as through a proxy. The client adds TLS.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
@@ -35,14 +40,19 @@ type Options struct {
 	// that the client verifies, before it acts on them: some 10 GB a day at the peak, with no
 	// patient data. An audit does not need it, given [Profile.KeptDir]. If a
 	// write fails, reads end with [ErrEvidence], and so does Close; appends go on.
+	// It is off for that size, which journal/believing-no-node.md records. Set it to keep a full record of your own. Its gain was not measured.
 	Evidence io.Writer
 	// Seen, if set, is the evidence that an earlier client saved. The new one then
 	// ends with a [*ForkError] if the log is no longer the one that that client saw.
+	// It is off since it needs such a file. Set it whenever Evidence was set before. No gain was measured. No journal entry names it.
 	Seen io.Reader
 	// OnLineage, if set, is told how far a long copy of the lineage has got. A new client of an old log with
 	// no anchor must verify every charter once. That counts as progress, however long it takes.
 	OnLineage func(reached ledger.Round, bytes int)
 }
+
+// lastSaveTimeout is how long Close waits for charters to be saved. It runs beside the waits to confirm and to save the commits, and is as long as both.
+const lastSaveTimeout = 8 * time.Second
 
 // A Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
@@ -69,6 +79,7 @@ type Client struct {
 	ctx      context.Context // ends as Close begins, and every call with it
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
+	copying  sync.WaitGroup  // the lineage's goroutines, which a disk can hold for ever
 	sockets  context.Context // ends as Close does, and every connection with it
 	hangUp   context.CancelFunc
 	close    func() error // runs once
@@ -107,7 +118,7 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 	c.sockets, c.hangUp = context.WithCancel(context.Background())
 	c.ctx, c.cancel = context.WithCancel(c.sockets)
 	c.nodes, c.appender, c.packer = newDirectory(c, profile), newAppender(c), c.newPacker()
-	c.running.Go(c.verifier.fetcher.run)
+	c.copying.Go(c.verifier.fetcher.run)
 	c.verifier.nodes = c.nodes
 	c.close = sync.OnceValue(c.shutDown)
 	if err := cmp.Or(c.discover(ctx), c.verifier.leaveEra()); err != nil {
@@ -116,7 +127,9 @@ func Dial(ctx context.Context, profile *Profile, options Options) (*Client, erro
 		return nil, err
 	}
 	c.running.Go(c.keepUp)
+	c.copying.Go(c.verifier.fetcher.fill)
 	c.running.Go(c.keepConfirming)
+	c.running.Go(c.keepSyncing)
 	c.running.Go(func() {
 		c.verifier.folder.Run(c.ctx, func(err error) { c.log.Warn("commits are not being saved", "err", err) })
 	})
@@ -137,11 +150,17 @@ func (c *Client) Close() error { return c.close() }
 
 func (c *Client) shutDown() (err error) {
 	c.cancel()
+	saving, giveUp := context.WithTimeout(context.Background(), lastSaveTimeout)
+	go func() {
+		c.copying.Wait()
+		giveUp()
+	}()
 	c.running.Wait()
-	c.verifier.folder.Write()
+	go c.verifier.folder.Write()
 	c.confirmRest()
 	c.hangUp()
 	c.keptFile, err = c.verifier.folder.Close()
+	<-saving.Done()
 	unsaved := c.verifier.saved.close()
 	if fork := c.verifier.fork.Load(); fork != nil {
 		return fork

@@ -24,7 +24,7 @@ func (v *verifier) end(ctx context.Context, from link, fresh bool) (ledger.Posit
 	if err != nil {
 		return 0, err
 	}
-	return commit.Proposals[len(commit.Proposals)-1].End(), v.accept(commit)
+	return commit.Proposals[len(commit.Proposals)-1].End(), v.accept(ctx, commit)
 }
 
 // ask returns a node's head, which is verified and not yet accepted. If the head is above the client's highest
@@ -102,9 +102,21 @@ func (c *Client) confirmAt(n *node, q kept.Question) {
 	defer cancel()
 	commit, err := c.verifier.ask(ctx, n.link(), q)
 	if err == nil {
-		_ = c.verifier.accept(commit) // calls report it
+		_ = c.verifier.hold(commit) // calls report it
+		c.verifier.newHead.Raise()
 	} else if !q.Fresh && c.ctx.Err() == nil {
 		_ = c.nodes.blame(n, err)
+	}
+}
+
+// keepSyncing makes the heads that keepConfirming learns the client's own. That cannot wait for them, since a bad disk makes the wait one for itself.
+func (c *Client) keepSyncing() {
+	for ok := true; ok; ok = await.Sleep(c.ctx, kept.ConfirmEvery/2) {
+		select {
+		case <-c.ctx.Done():
+		case <-c.verifier.newHead:
+			_, _ = c.verifier.sync(c.ctx) // calls report it
+		}
 	}
 }
 

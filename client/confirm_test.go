@@ -125,10 +125,9 @@ func TestWhatIsKeptOfAnOldLogProvesItsHeadWithGenesisAlone(t *testing.T) {
 }
 
 func TestOneHospitalsWordConfirmsNothing(t *testing.T) {
-	t.Parallel()
 	f := newGhost(t)
 	c := f.dial(client.Options{Node: "n1", Timeout: time.Second})
-	got, err := read(t, c, client.Query{})
+	got, err := letters(t, c.ReadWithNoTimeout(deadline(t), client.Query{})) // it waits for real syncs
 	check(t, errors.Join(err, c.Close()))
 	if commits, file := c.Unconfirmed(); got != "abcdefghi" || commits == 0 || file == "" {
 		t.Fatalf("read %q, and left %d commits in %q", got, commits, file)
@@ -140,8 +139,24 @@ func TestOneHospitalsWordConfirmsNothing(t *testing.T) {
 	wantError(t, err, client.ErrForked, false, false)
 }
 
-func TestAGhostIsFoundAsTheClientCloses(t *testing.T) {
+func TestAClientThatCannotSaveHandsOverOnlyWhatIsConfirmed(t *testing.T) {
 	t.Parallel()
+	sound := newLetters(t, 3).keep()
+	c := sound.dial(client.Options{})
+	check(t, os.RemoveAll(sound.profile.KeptDir))
+	if got, err := read(t, c, client.Query{Fresh: true}); got != "abcdefgh" || err != nil {
+		t.Errorf("from honest nodes it read %q: %v", got, err)
+	}
+
+	lying := newGhost(t)
+	c = lying.dial(client.Options{Node: "n1", Timeout: time.Second})
+	check(t, os.RemoveAll(lying.profile.KeptDir))
+	if got, err := read(t, c, client.Query{From: 8}); got != "" || err == nil {
+		t.Errorf("it read %q from a block that is not in the log, and a crash would leave no evidence: %v", got, err)
+	}
+}
+
+func TestAGhostIsFoundAsTheClientCloses(t *testing.T) {
 	f := newGhost(t)
 	f.do(func() { f.nodes[0].onSpan = func(*ledger.Span) error { return nil } }) // so that it is the one used
 	c := f.dial(client.Options{})

@@ -78,7 +78,8 @@ func (n *node) inBackoff() bool {
 type directory struct {
 	client    *Client
 	cacheFile string
-	seeds     []string // addresses at which to look for members, and for nothing else
+	seeds     []string     // addresses at which to look for members, and for nothing else
+	seedsFrom atomic.Int64 // where the next survey begins among them
 
 	mu      sync.Mutex
 	nodes   map[ledger.Key]*node

@@ -65,6 +65,7 @@ func (c *Client) discover(ctx context.Context) error {
 type survey struct {
 	*Client
 	answers chan surveyed
+	seeds   []string // from the first that the last survey did not get to, if that got no list that was up to date
 	asked   map[string]bool
 	waiting map[string]bool
 	current []*enrol.Identity // the nodes whose lists are up to date
@@ -82,12 +83,17 @@ func (c *Client) survey(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	s := &survey{Client: c, answers: make(chan surveyed, maxSurveyed), asked: map[string]bool{}, waiting: map[string]bool{}}
+	from := int(c.nodes.seedsFrom.Load())
+	s.seeds = slices.Concat(c.nodes.seeds[from:], c.nodes.seeds[:from])
 	ticker := time.NewTicker(surveyPause)
 	defer ticker.Stop()
 	err := errors.New("no node answered")
 	for width := surveyWidth; ; {
 		s.askMore(ctx, width)
 		if len(s.waiting) == 0 {
+			if unasked := slices.IndexFunc(s.seeds, func(a string) bool { return a != "" && !s.asked[a] }); unasked > 0 && len(s.current) == 0 {
+				c.nodes.seedsFrom.Store(int64((from + unasked) % len(s.seeds)))
+			}
 			return cmp.Or(err, s.doubt())
 		}
 		var a surveyed
@@ -149,7 +155,7 @@ func (s *survey) believesDenial(by *enrol.Identity) bool {
 
 // askMore asks by address and takes any member's answer, since a new machine may have the address of an old one.
 func (s *survey) askMore(ctx context.Context, width int) {
-	for _, address := range slices.Concat(s.nodes.addresses(s.unheard), s.nodes.addresses(anyNode), s.nodes.seeds) {
+	for _, address := range slices.Concat(s.nodes.addresses(s.unheard), s.nodes.addresses(anyNode), s.seeds) {
 		if ctx.Err() != nil || len(s.waiting) >= width {
 			return
 		} else if s.asked[address] || address == "" {

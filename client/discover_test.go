@@ -77,7 +77,6 @@ func TestOneNodeCannotMakeAFreshReadStale(t *testing.T) {
 }
 
 func TestOneNodesRefusalIsNotFinal(t *testing.T) {
-	t.Parallel()
 	f := newLetters(t, 3)
 	f.do(func() { f.nodes[0].denies = true })
 	_, err := f.dial(client.Options{}).End(deadline(t), true)
@@ -88,7 +87,6 @@ func TestOneNodesRefusalIsNotFinal(t *testing.T) {
 }
 
 func TestARevokedNodeIsLeftOnTheWordOfTwoHospitals(t *testing.T) {
-	t.Parallel()
 	f := newLetters(t, 3)
 	c := f.dial(client.Options{})
 	f.do(func() {

@@ -3,14 +3,12 @@ package client
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/kept"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -77,19 +75,6 @@ func TestARecoveryWithoutTheForksProofDoesNotUnderstateTheLoss(t *testing.T) {
 	if e, ok := errors.AsType[*EraError](err); !ok || e.From > 1 || !strings.Contains(e.Error(), "so may those from position 0") {
 		t.Errorf("position 1 is lost, and it says: %v", err)
 	}
-}
-
-// The HL7 bridge goes on from its cursor on this answer.
-func TestKnownBugSurvivedBelievesARecoveryThatKnewOfNoFork(t *testing.T) {
-	c := &Client{verifier: longerBranchLost()}
-	if err := c.verifier.leaveEra(); !errors.Is(err, ErrNewEra) {
-		t.Fatalf("it is not told of the era: %v", err)
-	}
-	var broken error
-	if survived := c.Survived(0); survived > 1 {
-		broken = fmt.Errorf("position 1 is lost, and it says that %d entries survived", survived)
-	}
-	knownbug.Expect(t, broken, "6 entries survived")
 }
 
 func TestATrailStaysShortAndInOrder(t *testing.T) {

@@ -127,6 +127,53 @@ func TestARunningClientTellsARestoreFromAForkThatNoOneSaw(t *testing.T) {
 	}
 }
 
+// The HL7 bridge goes on from its cursor on this answer. The recovery names no fork, and its base ends at position 11.
+func TestSurvivedTellsARestoreFromAForkThatNoOneSaw(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		forked           bool
+		from, read, want ledger.Position
+	}{
+		"a restore above the reader":  {read: 10, want: 10},
+		"a restore below the reader":  {read: 14, want: 11},
+		"a restore below its start":   {from: 12, read: 14, want: 11},
+		"a reader that has not begun": {from: 5, read: 5, want: 5},
+		"a fork, short of the base":   {forked: true, read: 10, want: 8},
+		"a fork, and beyond the base": {forked: true, read: 14, want: 8},
+		"a fork above the reader":     {forked: true, read: 7, want: 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newLetters(t, 1)
+			lost := f.forkAtI()
+			f.do(func() {
+				if !c.forked {
+					lost = f.log.Fork()
+				}
+				for range 5 {
+					lost.Append("lost")
+				}
+				f.nodes[0].view = lost
+			})
+			landmarks := []client.Landmark{{Next: c.from}}
+			for e, err := range f.dial(client.Options{Node: "n1"}).Read(deadline(t), client.Query{From: c.from}) {
+				if check(t, err); e.Position < c.read {
+					landmarks = append(landmarks, e.Landmark())
+				}
+			}
+			f.beginEra()
+			f.do(func() { f.nodes[0].view = nil })
+
+			later := f.dial(client.Options{Node: "n1"})
+			_, err := later.End(deadline(t), false)
+			check(t, err)
+			if survived, err := later.Survived(deadline(t), 0, landmarks); survived != c.want || err != nil {
+				t.Errorf("it says that %d entries survived, and %d did: %v", survived, c.want, err)
+			}
+		})
+	}
+}
+
 func TestAKeptBlockOfTheAbandonedBranchIsReportedBesideThoseOfTheNewEra(t *testing.T) {
 	t.Parallel()
 	f := newLetters(t, 2)

@@ -13,13 +13,68 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// savedEvidence writes what the verifier has checked to Options.Evidence.
+// savedEvidence writes what the verifier has checked to Options.Evidence. Each line of charters in it goes
+// down to genesis, or to an anchor that is no later than any of its commits. A later anchor would leave a gap.
 type savedEvidence struct {
 	mu       sync.Mutex
 	to       io.Writer
 	charters map[ledger.Hash]bool // written already
-	began    ledger.Round         // of the first commit
+	ends     []ledger.Link        // those of them whose bases' charters are not written
+	lowest   ledger.Round         // of any commit
 	err      error
+}
+
+// unwritten returns the charters that a commit adds to the evidence, oldest first, and those whose bases' charters the lineage lacks.
+// It needs the lock.
+func (s *savedEvidence) unwritten(lineage *ledger.Lineage, commit *ledger.Commit) (charters []*ledger.Charter, loose []ledger.Link) {
+	lowest := s.lowestWith(commit)
+	taken := map[ledger.Hash]bool{lineage.ID(): true}
+	last := &commit.Proposals[len(commit.Proposals)-1]
+	for _, above := range append([]ledger.Link{{Parent: last.Charter, Round: last.Round}}, s.ends...) {
+		for !s.charters[above.Parent] && !taken[above.Parent] && (!above.Anchored || lowest.Less(above.Round)) {
+			c := lineage.Charter(above.Parent)
+			if c == nil {
+				loose = append(loose, above)
+				break
+			}
+			taken[above.Parent] = true
+			charters = append(charters, c)
+			above = ledger.Link{Hash: above.Parent, Parent: c.Base.Charter, Round: c.Round, Anchored: c.Anchor != nil}
+		}
+	}
+	slices.SortFunc(charters, func(a, b *ledger.Charter) int { return a.Round.Compare(b.Round) })
+	return charters, loose
+}
+
+func (s *savedEvidence) lowestWith(commit *ledger.Commit) ledger.Round {
+	if first := commit.Proposals[0].Round; s.charters == nil || first.Less(s.lowest) {
+		return first
+	}
+	return s.lowest
+}
+
+// loose returns the charters whose bases' charters the evidence would lack, if the commit were added now.
+func (s *savedEvidence) loose(lineage *ledger.Lineage, commit *ledger.Commit) (loose []ledger.Link) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.to != nil && s.err == nil {
+		_, loose = s.unwritten(lineage, commit)
+	}
+	return loose
+}
+
+// fetchForEvidence fetches the charters that join a valid commit to those in Options.Evidence. A spare or a gateway-only node may
+// rightly lack those before an anchor. The commit is then saved without them, and the sender of the next is asked.
+func (v *verifier) fetchForEvidence(ctx context.Context, from link, commit *ledger.Commit) error {
+	for loose := v.saved.loose(v.lineage, commit); len(loose) > 0; loose = v.saved.loose(v.lineage, commit) {
+		err := v.fetcher.fetch(ctx, from, loose[0].Parent, loose[0].Round)
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("fetching the lineage: %w", err)
+		} else if err != nil {
+			break
+		}
+	}
+	return nil
 }
 
 // add writes a verified commit, after any of its lineage that is new, in one write.
@@ -29,27 +84,20 @@ func (s *savedEvidence) add(lineage *ledger.Lineage, commit *ledger.Commit) {
 	if s.to == nil || s.err != nil {
 		return
 	}
+	charters, _ := s.unwritten(lineage, commit)
+	s.lowest = s.lowestWith(commit)
 	if s.charters == nil {
 		s.charters = map[ledger.Hash]bool{lineage.ID(): true}
-		s.began = commit.Proposals[0].Round
-	}
-	records := []audit.Record{{Commit: commit}}
-	for hash := commit.Proposals[len(commit.Proposals)-1].Charter; !s.charters[hash]; {
-		c := lineage.Charter(hash)
-		if c == nil {
-			break // below an anchor
-		}
-		records = append(records, audit.Record{Charter: c})
-		s.charters[hash] = true
-		hash = c.Base.Charter
-		if c.Anchor != nil && !s.began.Less(c.Round) && !commit.Proposals[0].Round.Less(c.Round) {
-			break // a later anchor would leave a gap in the bundle
-		}
 	}
 	var bundle []byte
-	for _, r := range slices.Backward(records) {
-		bundle = audit.AppendRecord(bundle, r)
+	for _, c := range charters {
+		bundle = audit.AppendRecord(bundle, audit.Record{Charter: c})
+		link := c.Link()
+		s.charters[link.Hash] = true
+		s.ends = append(s.ends, link)
 	}
+	s.ends = slices.DeleteFunc(s.ends, func(end ledger.Link) bool { return s.charters[end.Parent] })
+	bundle = audit.AppendRecord(bundle, audit.Record{Commit: commit})
 	if _, err := s.to.Write(bundle); err != nil {
 		s.err = fmt.Errorf("%w: %w", ErrEvidence, err)
 	}

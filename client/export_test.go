@@ -1,6 +1,9 @@
 package client
 
-import "context"
+import (
+	"context"
+	"iter"
+)
 
 // KnowsAsMember reports whether the client would take the named node's word.
 func (c *Client) KnowsAsMember(name string) bool {
@@ -22,3 +25,18 @@ func (c *Client) SurveyForAliases(ctx context.Context) int {
 
 // DiskWaits returns how often the client has waited for its kept commits to be synced.
 func (c *Client) DiskWaits() uint64 { return c.verifier.folder.Appends() }
+
+// HangLineageFolder has every save of charters wait, as behind a sync that hangs, until undo ends the client.
+func (c *Client) HangLineageFolder() (undo func()) {
+	c.verifier.fetcher.saving.Lock()
+	return func() {
+		c.cancel()
+		c.verifier.fetcher.saving.Unlock()
+		c.copying.Wait()
+	}
+}
+
+// ReadWithNoTimeout is for a read that must succeed, by a client whose short timeout is meant for another call.
+func (c *Client) ReadWithNoTimeout(ctx context.Context, query Query) iter.Seq2[Entry, error] {
+	return c.read(ctx, query, 0)
+}

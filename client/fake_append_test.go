@@ -27,13 +27,29 @@ func (n *fakeNode) startAppends() {
 		Log: n.log.ID, Signer: signer.Enrolment, Key: signer.Private,
 		Acceptors: func() []packer.Contact { return []packer.Contact{{Local: true}} },
 		Dial: func(context.Context, packer.Contact) packer.Conn {
-			return n.follower.Local(n.follower.Barrier, signer.Enrolment.Hospital)
+			return hookedConn{n.follower.Local(n.follower.Barrier, signer.Enrolment.Hospital), n}
 		},
 	})
 	var running sync.WaitGroup
 	n.t.Cleanup(running.Wait)
 	running.Go(func() { n.packer.Run(n.t.Context()) })
 	running.Go(func() { n.order(n.t.Context()) })
+}
+
+// A hookedConn is the way from a node's packer to its own gateway.
+type hookedConn struct {
+	packer.Conn
+	node *fakeNode
+}
+
+func (c hookedConn) Trace(ctx context.Context, request *api.TraceRequest) (*api.TraceResponse, error) {
+	response, err := c.Conn.Trace(ctx, request)
+	c.node.do(func() {
+		if err == nil && c.node.onTrace != nil {
+			c.node.onTrace(request, response)
+		}
+	})
+	return response, err
 }
 
 func (n *fakeNode) order(ctx context.Context) {

@@ -52,7 +52,6 @@ func (n *fakeNode) Report(_ context.Context, req *api.ReportRequest) (*api.Repor
 
 // A proof of lost state holds every charter since the last anchor. This node takes no request as long as one.
 func TestALongProofOfLostStateDoesNotShieldALiar(t *testing.T) {
-	t.Parallel()
 	f := newFakeCluster(t, 1)
 	left, twin, right := f.log.Fork(), f.log.Fork(), f.log.Fork()
 	acceptors := right.Charter().Acceptors

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -23,7 +24,7 @@ import (
 // Operators stop and erase machines by the status, so it is no one node's word. The client asks every member with a seat, and believes
 //
 //   - that there is a quorum from most acceptors, of two hospitals, or from a block that follows its own nonce;
-//   - that the log has forked from a proof, or from two hospitals; and who is convicted from two hospitals;
+//   - that the log has forked only from a proof; and who is convicted only from a proof that two hospitals say is still to be dealt with;
 //   - that a node leads only if another hospital's node names it, with the same groups, and its acceptors are the charter's;
 //   - that the cluster is healthy from such a leader or from two hospitals, and only if two are fresh and every seated member has answered for itself.
 //
@@ -35,9 +36,13 @@ import (
 // A report is one node's status, with what the client has checked of it.
 type report struct {
 	view
-	provedFork  bool
-	provedFresh bool
-	liveFork    bool // its proof holds in the era that has just committed a nonce, so that commit is on a branch
+	provedFork   bool            // in the latest era that the client knows
+	showedFork   bool            // in any era
+	lacked       []ledger.Header // blocks of its proof of a fork, which cannot be checked without their charters
+	proofs       ledger.Verdict
+	provedFresh  bool
+	provedHeight *bool // nil until it matters
+	liveFork     bool  // its proof holds in the era that has just committed a nonce, so that commit is on a branch
 }
 
 // reports are the answers to one call for the status.
@@ -52,7 +57,7 @@ func (c *Client) gatherStatus(ctx context.Context) (*api.StatusResponse, error) 
 	if err := rs.gather(ctx); err != nil {
 		return nil, err
 	}
-	if copied := rs.proveFresh(ctx); copied {
+	if copied := rs.copyForkedLines(ctx) || rs.proveFresh(ctx); copied {
 		rs = &reports{client: c} // the answers have grown old meanwhile
 		if err := rs.gather(ctx); err != nil {
 			return nil, err
@@ -64,11 +69,34 @@ func (c *Client) gatherStatus(ctx context.Context) (*api.StatusResponse, error) 
 	return status, nil
 }
 
+// copyForkedLines fetches the charters that a proof of a fork leaves out, if they are many. It reports whether it got any.
+func (rs *reports) copyForkedLines(ctx context.Context) (copied bool) {
+	if slices.ContainsFunc(rs.all, func(r *report) bool { return r.provedFork }) {
+		return false
+	}
+	f := rs.client.verifier.fetcher
+	for _, r := range rs.all {
+		for _, h := range r.lacked {
+			before, _ := f.copyState()
+			asking, cancel := context.WithTimeout(ctx, asideTimeout)
+			err := f.fetch(asking, r.node.link(), h.Charter, h.Round)
+			cancel()
+			if err != nil {
+				f.awaitCopy(ctx, before)
+			}
+			copied = copied || f.lineage.Charter(h.Charter) != nil
+		}
+	}
+	return copied
+}
+
 // proveFresh has a nonce committed for each claim of a quorum that is not borne out, or that names other acceptors than the charter.
-// The commit brings its charter. If that ends a long lineage, it waits for the copy instead, and says so. A proof of a fork does not wait.
+// The commit brings its charter. If that ends a long lineage, it waits for the copy, which any of those nodes may send, and says so. A proof of a fork does not wait.
 func (rs *reports) proveFresh(ctx context.Context) (copied bool) {
 	c := rs.client
 	forked := slices.ContainsFunc(rs.all, func(r *report) bool { return r.provedFork })
+	copies, _ := c.verifier.fetcher.copyState()
+	failed := false
 	for _, r := range rs.all {
 		if !r.value.GetFresh() || rs.fresh(r) && c.nodes.areAcceptors(r.value.GetAcceptors()) {
 			continue
@@ -77,11 +105,9 @@ func (rs *reports) proveFresh(ctx context.Context) (copied bool) {
 		_, err := c.verifier.end(asking, r.node.link(), true)
 		cancel()
 		r.provedFresh = err == nil
-		if err != nil && !forked && c.verifier.fetcher.awaitCopy(ctx) {
-			return true
-		}
+		failed = failed || err != nil
 	}
-	return false
+	return failed && !forked && c.verifier.fetcher.awaitCopy(ctx, copies)
 }
 
 // checkForks tells a fork of which one branch goes on from one that a recovery has ended. A fresh head shows the present era.
@@ -94,7 +120,7 @@ func (rs *reports) checkForks(ctx context.Context) {
 		asking, cancel := context.WithTimeout(ctx, asideTimeout)
 		defer cancel()
 		_, err := c.verifier.end(asking, r.node.link(), true)
-		return err == nil
+		return err == nil || errors.Is(err, ErrForked) // a client that has met a fork takes no head, so the proof must stand
 	}
 	if !slices.ContainsFunc(rs.all, func(r *report) bool { return r.provedFork }) || !slices.ContainsFunc(rs.all, commits) {
 		return
@@ -215,12 +241,33 @@ func (c *Client) newReport(ctx context.Context, v view) *report {
 	}
 	if v.err == nil && v.value.GetFork() {
 		v.value.Fresh = false // a halted node commits nothing
-		r.provedFork = c.askProofOfFork(ctx, v.node, c.verifier.lineage.Latest()) == nil
+		era := c.verifier.lineage.Latest()
+		err := c.askProofOfFork(ctx, v.node, era)
+		if lack, ok := errors.AsType[*lackError](err); ok {
+			r.lacked = lack.blocks
+		}
+		r.provedFork = err == nil
+		r.showedFork = r.provedFork || era > 0 && c.askProofOfFork(ctx, v.node, 0) == nil
 	}
+	r.proofs = c.checkConvictions(v.value)
 	return r
 }
 
-// askProofOfFork requires two commits that conflict, in the given era or a later one.
+// checkConvictions returns a status's proofs, up to the first that is bad or names no one new. So a liar cannot have many checked.
+func (c *Client) checkConvictions(s *api.StatusResponse) (proofs ledger.Verdict) {
+	unproved := slices.Clone(s.GetConvicted())
+	for _, encoded := range s.GetProofs() {
+		p := new(ledger.Proof)
+		if ledger.Unmarshal(encoded, p) != nil || !slices.ContainsFunc(unproved, p.Names) || c.verifier.lineage.CheckProof(p) != nil {
+			break
+		}
+		proofs = append(proofs, p)
+		unproved = slices.DeleteFunc(unproved, p.Names)
+	}
+	return proofs
+}
+
+// askProofOfFork requires two commits that conflict, both in the given era or a later one.
 func (c *Client) askProofOfFork(ctx context.Context, n *node, era uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
@@ -230,10 +277,33 @@ func (c *Client) askProofOfFork(ctx context.Context, n *node, era uint64) error 
 		return err
 	}
 	commits, err := audit.ReadExhibit(lineage, res.GetExhibit())
+	if errors.Is(err, ledger.ErrUnknownCharter) {
+		return &lackError{err, lackedBlocks(lineage, res.GetExhibit())}
+	}
+	commits = slices.DeleteFunc(commits, func(c *ledger.Commit) bool { return audit.Era(c) < era }) // any that a recovery gave up conflicts with the log
 	if err == nil && audit.FindConflict(lineage, commits, commits, era) == nil {
 		err = errors.New("it shows no conflict")
 	}
 	return err
+}
+
+// A lackError says that an exhibit rests on charters that the client lacks.
+type lackError struct {
+	error
+	blocks []ledger.Header // unverified
+}
+
+// lackedBlocks returns the last blocks of an exhibit's two sides, if the lineage lacks their charters.
+func lackedBlocks(lineage *ledger.Lineage, exhibit []byte) (blocks []ledger.Header) {
+	_, _ = audit.ReadBundle(bytes.NewReader(exhibit), func(r audit.Record) { // they are only hints
+		if r.Commit == nil || len(r.Commit.Proposals) == 0 || len(blocks) == len(audit.Conflict{}) {
+			return
+		}
+		if last := r.Commit.Proposals[len(r.Commit.Proposals)-1].Header; lineage.Charter(last.Charter) == nil {
+			blocks = append(blocks, last)
+		}
+	})
+	return blocks
 }
 
 // agreed reports whether nodes of enough hospitals say so. Only those that a verified charter seats count:
@@ -258,8 +328,18 @@ func (rs *reports) fresh(r *report) bool {
 	return r.value.GetFresh() && (r.provedFresh || rs.agreed(says) && rs.client.nodes.mostAcceptors(rs.sayers(says)))
 }
 
+// forked takes the proof of an earlier era's fork only if two hospitals are still halted.
 func (rs *reports) forked(r *report) bool {
-	return r.value.GetFork() && (r.provedFork || rs.agreed((*api.StatusResponse).GetFork))
+	shown := slices.ContainsFunc(rs.all, func(r *report) bool { return r.showedFork })
+	return r.value.GetFork() && (r.provedFork || shown && rs.agreed((*api.StatusResponse).GetFork))
+}
+
+// convicted takes two hospitals beside the proof, which outlives the revocation of its culprit.
+func (rs *reports) convicted(name string) bool {
+	proves := func(r *report) bool {
+		return slices.ContainsFunc(r.proofs, func(p *ledger.Proof) bool { return p.Names(name) })
+	}
+	return slices.ContainsFunc(rs.all, proves) && rs.agreed(func(s *api.StatusResponse) bool { return slices.Contains(s.GetConvicted(), name) })
 }
 
 // backed reports whether another hospital has the same leader and groups as a report, and the charter has the same acceptors.
@@ -287,9 +367,7 @@ func (rs *reports) judge() (_ *api.StatusResponse, settled bool) {
 	if s.Fork != best.value.GetFork() {
 		s.Problems = nil // they accuse whom it likes
 	}
-	s.Convicted = slices.DeleteFunc(s.Convicted, func(name string) bool {
-		return !rs.agreed(func(other *api.StatusResponse) bool { return slices.Contains(other.GetConvicted(), name) })
-	})
+	s.Convicted = slices.DeleteFunc(s.Convicted, func(name string) bool { return !rs.convicted(name) })
 	leader := s.Fresh && leads(s) && rs.backed(best)
 	witnessed := rs.agreed((*api.StatusResponse).GetFresh) // or no height but the leader's could show that a member is behind
 	s.Healthy = s.Healthy && s.Fresh && witnessed && rs.backed(best) && (leader || rs.agreed((*api.StatusResponse).GetHealthy))
@@ -351,19 +429,47 @@ func (rs *reports) checkCopies(s *api.StatusResponse) {
 		return
 	}
 	for _, name := range s.GetAcceptors() {
-		if slices.ContainsFunc(rs.all, func(r *report) bool { return r.node.name() == name && rs.lacksHistory(r.value) }) {
-			s.Healthy = false
-			s.Routine = false
-			s.Problems = append(s.Problems, fmt.Sprintf("%s says that it lacks some history, though %s finds no fault: erase no disk while it says so", name, s.Node))
+		for _, r := range rs.all {
+			if r.node.name() != name {
+				continue
+			}
+			if problem := rs.shortCopy(r.value, s.Node); problem != "" {
+				s.Healthy = false
+				s.Routine = false
+				s.Problems = append(s.Problems, problem)
+				break
+			}
 		}
 	}
 }
 
-// lacksHistory reports whether a node, by its own word, is not whole, or could not catch up with the others in the time of a status.
-func (rs *reports) lacksHistory(s *api.StatusResponse) bool {
+// shortCopy says so if a node, by its own word, is not whole, or could not catch up with the others in the time of a status.
+// It takes a commit or two hospitals to show that the others are ahead. One node's word still keeps the status from saying that all is well.
+func (rs *reports) shortCopy(s *api.StatusResponse, judge string) string {
 	short := func(p *api.Peer) bool { return p.GetName() == s.GetNode() && p.GetAlive() && !p.GetWhole() }
-	ahead := func(r *report) bool { return r.value.GetFresh() && r.value.GetHeight() > s.GetHeight() }
-	return slices.ContainsFunc(s.GetPeers(), short) || !s.GetFresh() && slices.ContainsFunc(rs.all, ahead)
+	ahead := func(o *api.StatusResponse) bool {
+		return !s.GetFresh() && o.GetFresh() && o.GetHeight() > s.GetHeight()
+	}
+	proves := func(r *report) bool { return ahead(r.value) && rs.provesHeight(r) }
+	claimant := slices.IndexFunc(rs.all, func(r *report) bool { return ahead(r.value) })
+	switch {
+	case slices.ContainsFunc(s.GetPeers(), short), claimant >= 0 && (rs.agreed(ahead) || slices.ContainsFunc(rs.all, proves)):
+		return fmt.Sprintf("%s says that it lacks some history, though %s finds no fault: erase no disk while it says so", s.GetNode(), judge)
+	case claimant >= 0:
+		r := rs.all[claimant]
+		return fmt.Sprintf("%s alone says that the log has reached block %d, and this client could not verify that: ask again before you erase a disk", r.node.name(), r.value.GetHeight())
+	}
+	return ""
+}
+
+// provesHeight reports whether a status has a valid commit of the height that it gives.
+func (rs *reports) provesHeight(r *report) bool {
+	if r.provedHeight == nil {
+		var head ledger.Commit
+		sound := ledger.Unmarshal(r.value.GetCommit(), &head) == nil && len(head.Proposals) <= audit.MaxCommitBlocks && rs.client.verifier.lineage.JudgeCommit(&head) == nil
+		r.provedHeight = new(sound && uint64(head.Certificate.Tip.Height) == r.value.GetHeight())
+	}
+	return *r.provedHeight
 }
 
 // namedStatus returns the status of the node that the caller has named. That is its word, unless it only repeats an acceptor's cry of a fork.

@@ -42,6 +42,16 @@ func TestANewClientFindsASoundClusterWithALongLineageHealthy(t *testing.T) {
 // The liar names a charter that does not exist, and slowly sends those that the client has already.
 func TestALiarCannotHoldUpAStatusWithAnOldLineage(t *testing.T) {
 	t.Parallel()
+	sendOldLineage(t, false)
+}
+
+// A variant is as valid as its charter, and has another hash.
+func TestALiarCannotHoldUpAStatusWithVariantsOfOldCharters(t *testing.T) {
+	t.Parallel()
+	sendOldLineage(t, true)
+}
+
+func sendOldLineage(t *testing.T, varies bool) {
 	const charters, tooMany = 60, 35
 	f := newFakeCluster(t, 3)
 	var first, last *ledger.Charter
@@ -63,6 +73,7 @@ func TestALiarCannotHoldUpAStatusWithAnOldLineage(t *testing.T) {
 			n.say(ledBy("n1", n.member.GetName(), nil))
 		}
 		liar := f.nodes[2]
+		liar.varies = varies
 		liar.say(ledBy("n1", "n3", func(s *api.StatusResponse) { s.Acceptors = []string{"n1", "n3"} }))
 		liar.onHead = func(res *api.HeadResponse) {
 			height := f.log.Head().Height

@@ -3,11 +3,13 @@ package client_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/await"
@@ -125,17 +127,45 @@ func TestAFoundersDiscardedKeyCannotHurryAConviction(t *testing.T) {
 	}
 }
 
-// No honest node answers, so the client goes by genesis, in which the liar's two keys are two hospitals'. It asks for no proof of a conviction.
-func TestKnownBugAFoundersDiscardedKeyFeignsAForkAndAConvictionToANewClient(t *testing.T) {
+// No honest node answers, so the client goes by genesis, in which the liar's two keys are two hospitals'.
+func TestAFoundersDiscardedKeyFeignsNoForkAndNoConviction(t *testing.T) {
 	t.Parallel()
-	accuse := func(s *api.StatusResponse) { s.Fresh, s.Fork, s.Convicted = false, true, []string{"n3"} }
-	f := withDiscardedFounder(t, accuse, nil)
-	for _, honest := range f.nodes[2:] {
-		honest.kill()
+	for name, forge := range map[string]func(*fakeCluster) [][]byte{
+		"no proof":                 func(*fakeCluster) [][]byte { return nil },
+		"a proof against the liar": func(f *fakeCluster) [][]byte { return [][]byte{ledger.Marshal(doubleProposal(f))} },
+		"that proof under n3's name": func(f *fakeCluster) [][]byte {
+			p := doubleProposal(f)
+			p.Accused[0].Name = "n3"
+			return [][]byte{ledger.Marshal(p)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := withDiscardedFounder(t, nil, nil)
+			f.do(func() {
+				accuse := func(s *api.StatusResponse) {
+					s.Fresh, s.Fork, s.Convicted, s.Proofs = false, true, []string{"n3"}, forge(f)
+				}
+				for _, liar := range f.nodes[:2] {
+					liar.say(ledBy("n1", liar.member.GetName(), accuse))
+				}
+			})
+			for _, honest := range f.nodes[2:] {
+				honest.kill()
+			}
+			status, err := f.dial(client.Options{}).Status(deadline(t))
+			if check(t, err); status.Fork || len(status.Convicted) > 0 {
+				t.Errorf("with no proof, the status is %+v", *status)
+			}
+		})
 	}
-	status, err := f.dial(client.Options{}).Status(deadline(t))
-	if check(t, err); status.Fork && len(status.Convicted) > 0 {
-		err = errors.New("with no proof, the status has a fork and convicts an honest node")
-	}
-	knownbug.Expect(t, err, "convicts an honest node")
+}
+
+// doubleProposal returns a true proof against n1. It needs the cluster's lock.
+func doubleProposal(f *fakeCluster) *ledger.Proof {
+	left, right := f.log.Fork(), f.log.Fork()
+	height := left.Append("5 mg").Height
+	right.Append("50 mg")
+	verdict := (&audit.Conflict{left.Commit(height, height), right.Commit(height, height)}).Verdict(f.log.Lineage)
+	return verdict[slices.IndexFunc(verdict, func(p *ledger.Proof) bool { return p.Offence == ledger.DoubleProposal })]
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
 )
 
 // say has a node give a status, or none if it is nil.
@@ -99,7 +100,10 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 			say: statuses{ledBy("n1", "n1", nil), ledBy("n1", "n2", nil), ledBy("n3", "n3", forked)}, proof: true, commits: true, fork: true, tolerates: -1,
 		},
 		"two hospitals have halted": {
-			say: statuses{ledBy("n1", "n1", forked), nil, ledBy("n3", "n3", forked)}, fork: true, tolerates: -1, convicted: 1,
+			say: statuses{ledBy("n1", "n1", forked), nil, ledBy("n3", "n3", forked)}, proof: true, fork: true, tolerates: -1, convicted: 1,
+		},
+		"two hospitals cry fork, and have no proof": {
+			say: statuses{ledBy("n1", "n1", forked), nil, ledBy("n3", "n3", forked)}, tolerates: -1,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,6 +120,13 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 					height := left.Append("5 mg").Height
 					right.Append("50 mg")
 					f.nodes[2].exhibit = audit.Exhibit(f.log.Lineage, left.Commit(height, height), right.Commit(height, height))
+					conflict := audit.Conflict{left.Commit(height, height), right.Commit(height, height)}
+					for _, p := range conflict.Verdict(f.log.Lineage) {
+						if p.Names("n2") {
+							c.say[2].Proofs = append(c.say[2].Proofs, ledger.Marshal(p))
+						}
+					}
+					f.nodes[2].say(c.say[2])
 				}
 			})
 			s, err := operator.Status(deadline(t))
@@ -130,9 +141,19 @@ func TestNoOneNodesWordMakesTheStatus(t *testing.T) {
 
 // The live branch says only that n3 is down, and says so while the client is fetching n3's proof.
 func TestALiveBranchCannotOutrunAProofOfTheFork(t *testing.T) {
-	t.Parallel()
+	wantForkBesideALiveBranch(t, false)
+}
+
+func TestAClientThatHasMetTheForkDoesNotGiveTheLiveBranchsStatus(t *testing.T) {
+	wantForkBesideALiveBranch(t, true)
+}
+
+// wantForkBesideALiveBranch has two nodes go on, and a third be slow with its proof of the fork. The client may have met the fork before.
+func wantForkBesideALiveBranch(t *testing.T, met bool) {
 	f := newFakeCluster(t, 3)
 	operator := f.dial(client.Options{})
+	_, err := operator.End(deadline(t), false) // so that each routine question names a commit, and only that for the proof names none
+	check(t, err)
 	asked := make(chan struct{})
 	f.do(func() {
 		for _, n := range f.nodes[:2] {
@@ -151,11 +172,22 @@ func TestALiveBranchCannotOutrunAProofOfTheFork(t *testing.T) {
 		halted := f.nodes[2]
 		halted.say(&api.StatusResponse{Fork: true})
 		halted.exhibit = audit.Exhibit(f.log.Lineage, left.Commit(height, height), right.Commit(height, height))
-		halted.beforeHead = sync.OnceFunc(func() {
+		delay := sync.OnceFunc(func() {
 			close(asked)
 			time.Sleep(200 * time.Millisecond)
 		})
+		halted.beforeHead = func(request *api.HeadRequest) {
+			if len(request.GetSeen()) == 1 {
+				delay()
+			}
+		}
 	})
+	if met {
+		f.do(func() { f.nodes[0].exhibit, f.nodes[1].exhibit = f.nodes[2].exhibit, f.nodes[2].exhibit })
+		_, err = operator.End(deadline(t), false)
+		wantError(t, err, client.ErrForked, false, false)
+		f.do(func() { f.nodes[0].exhibit, f.nodes[1].exhibit = nil, nil })
+	}
 	s, err := operator.Status(deadline(t))
 	check(t, err)
 	if !s.Fork {
@@ -216,9 +248,41 @@ func TestALeaderCannotHideThatAMemberLacksHistory(t *testing.T) {
 	}
 }
 
+// The nonce of n2 came late, and it has all that the leader has. Only a commit bears out the height that n3 alone gives.
+func TestALiarsHeightNamesNoMemberAsShort(t *testing.T) {
+	t.Parallel()
+	for name, lies := range map[string]bool{"a huge height": true, "a true one": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t, 3)
+			f.do(func() {
+				height := f.log.Append("a").Height
+				f.nodes[0].say(ledBy("n1", "n1", func(s *api.StatusResponse) { s.Height = 1 }))
+				f.nodes[1].say(ledBy("n1", "n2", func(s *api.StatusResponse) { s.Fresh, s.Healthy, s.Height = false, false, 1 }))
+				f.nodes[2].say(ledBy("n1", "n3", func(s *api.StatusResponse) {
+					commit := f.log.Commit(height, height)
+					if lies {
+						commit.Proposals[0].Height = 1 << 40
+						commit.Certificate.Tip = commit.Proposals[0].Tip()
+					}
+					s.Height, s.Commit = uint64(commit.Certificate.Tip.Height), ledger.Marshal(commit)
+				}))
+			})
+			c := f.dial(client.Options{})
+			_, err := c.End(deadline(t), false)
+			check(t, err)
+			s, err := c.Status(deadline(t))
+			check(t, err)
+			problems := strings.Join(s.Problems, " ")
+			if s.Healthy || strings.Contains(problems, "n2 says that it lacks") == lies || strings.Contains(problems, "n3 alone") != lies {
+				t.Errorf("the status is %+v", *s)
+			}
+		})
+	}
+}
+
 // The leader commits no follower's nonce, and gives a low height, so that none of them seems to be behind.
 func TestALeaderThatAloneIsFreshCannotHideThatAMemberLacksHistory(t *testing.T) {
-	t.Parallel()
 	f := newFakeCluster(t, 3)
 	f.do(func() {
 		f.nodes[0].say(ledBy("n1", "n1", func(s *api.StatusResponse) { s.Height = 1 }))

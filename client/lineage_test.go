@@ -48,7 +48,6 @@ func TestALongLineageIsFetchedOnceAndMendedIfItRots(t *testing.T) {
 
 // A writer whose id is given needs no head, so its first append is what waits for the lineage.
 func TestAnAppendOutwaitsItsTimeoutWhileTheLineageIsCopied(t *testing.T) {
-	t.Parallel()
 	const timeout, charters = 2 * time.Second, 100
 	f := newFakeCluster(t, 2)
 	f.charterDelay = 3 * timeout / charters
@@ -80,5 +79,23 @@ func TestANewClientReadsAPageWhoseLastRoundIsAnchored(t *testing.T) {
 	})
 	if got, err := read(t, f.dial(client.Options{}), client.Query{Limit: 3}); got != "abc" || err != nil {
 		t.Errorf("it read %q, %v", got, err)
+	}
+}
+
+func TestCloseGivesUpOnChartersThatTheDiskDoesNotTake(t *testing.T) {
+	f := newFakeCluster(t, 2)
+	f.profile.LineageDir = t.TempDir()
+	c := f.dial(client.Options{})
+	defer c.HangLineageFolder()()
+	f.do(func() { f.openRounds(20) })
+	_, err := c.End(deadline(t), false)
+	check(t, err)
+	closed := make(chan error, 1)
+	go func() { closed <- c.Close() }()
+	select {
+	case err := <-closed:
+		check(t, err)
+	case <-deadline(t).Done():
+		t.Error("Close waits for the disk")
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"example.com/kestrel/internal/tools/scratch"
 )
 
+// A test in which a step must succeed within a few seconds does not call t.Parallel. On one busy processor the others would starve it.
+
 // TestMain runs the examples against real nodes, whose profile is in KESTREL_PROFILE.
 func TestMain(m *testing.M) {
 	noderun.Divert()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"example.com/kestrel/internal/api"
@@ -97,8 +98,9 @@ func (p *page) addBlock(asked pageRequest, b *ledger.Block, commit ledger.Commit
 	if err := b.Outline().CheckBody(); err != nil {
 		return err
 	}
-	e := Entry{Time: timeOf(&b.Header)}
+	e := Entry{Time: timeOf(&b.Header), Block: b.Hash()}
 	end := b.First
+	packs := sync.OnceValue(func() *ledger.PackTree { return ledger.NewPackTree(b.Packs) })
 	for i := range b.Packs {
 		l := &b.Packs[i]
 		first := end
@@ -113,6 +115,7 @@ func (p *page) addBlock(asked pageRequest, b *ledger.Block, commit ledger.Commit
 		if err != nil {
 			return err
 		}
+		var placement *ledger.Placement // its entries' receipts share it
 		for e.Position = max(first, asked.from); e.Position < min(end, asked.stop); e.Position++ {
 			index := l.Skips.Index(uint64(e.Position - first))
 			if err := e.Decode(entries[index]); err != nil {
@@ -121,7 +124,9 @@ func (p *page) addBlock(asked pageRequest, b *ledger.Block, commit ledger.Commit
 			if asked.whole && !asked.selects(&e.Entry) {
 				continue
 			} else if asked.whole {
-				placement := ledger.NewPackTree(b.Packs).Place(i)
+				if placement == nil {
+					placement = packs().Place(i)
+				}
 				e.Receipt = &ledger.Receipt{Position: e.Position, Entry: e.Entry, Index: index, Path: tree.Path(int(index)), Pack: placement, Commit: commit}
 			}
 			if err := p.add(asked, &l.PackHeader, &e); err != nil {
@@ -137,7 +142,7 @@ func (p *page) addSelected(asked pageRequest, s *api.SelectedPack) error {
 	receipts, err := api.OpenSelected(&p.commit, s)
 	for i := 0; i < len(receipts) && err == nil; i++ {
 		r := &receipts[i]
-		e := Entry{Entry: r.Entry, Position: r.Position, Time: timeOf(&r.Commit.Proposals[0].Header)}
+		e := Entry{Entry: r.Entry, Position: r.Position, Time: timeOf(&r.Commit.Proposals[0].Header), Block: r.Commit.Proposals[0].Hash()}
 		if asked.origin+asked.key != "" {
 			e.Receipt = r
 		}

@@ -19,6 +19,8 @@ const (
 	// attemptTimeout is how long a node may keep the client waiting with no sign of life: to connect, to answer a ping or a call,
 	// or between the messages of a stream. A node that is alive says so every second.
 	attemptTimeout = 5 * time.Second
+	// Connecting and a fresh head take several round trips. So within one call, a node that has run out of time has twice as long at its next try.
+	maxAttemptTimeout = 4 * attemptTimeout
 	// asideTimeout bounds a call that is made on the side, and whose answer no caller needs.
 	asideTimeout = 2 * time.Second
 	maxAttempts  = 8 // at once
@@ -48,6 +50,7 @@ func pickAfter[T any](ctx context.Context, d *directory, hedge time.Duration, su
 			cancel()
 		}
 	}()
+	timeouts := map[*node]time.Duration{}
 	var last error
 	var refused refusals
 	var refusedAt time.Time // first
@@ -65,7 +68,8 @@ func pickAfter[T any](ctx context.Context, d *directory, hedge time.Duration, su
 		})
 		if len(idle) > 0 && len(attempts) < maxAttempts {
 			n := idle[0]
-			attempts[n] = attempt(ctx, n, try, answers)
+			timeouts[n] = cmp.Or(timeouts[n], attemptTimeout)
+			attempts[n] = attempt(ctx, n, timeouts[n], try, answers)
 			wait = hedge
 			hedge = hedgeDelay
 			tried = append(tried[max(0, len(tried)-maxAttempts):], n)
@@ -94,6 +98,9 @@ func pickAfter[T any](ctx context.Context, d *directory, hedge time.Duration, su
 			if agreed := refused.agreed(d.client); agreed != nil {
 				return answer[T]{err: agreed}
 			}
+			if errors.Is(a.err, errSilent) {
+				timeouts[a.node] = min(2*timeouts[a.node], maxAttemptTimeout)
+			}
 			attempts[a.node]()
 			delete(attempts, a.node)
 		}
@@ -110,10 +117,10 @@ func noteOvertaken(tried []*node, winner *node) {
 
 var errSilent = errors.New("it did not answer")
 
-func attempt[T any](ctx context.Context, n *node, try func(context.Context, *node) (T, error), answers chan<- answer[T]) context.CancelFunc {
+func attempt[T any](ctx context.Context, n *node, timeout time.Duration, try func(context.Context, *node) (T, error), answers chan<- answer[T]) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		timer := time.AfterFunc(attemptTimeout, cancel)
+		timer := time.AfterFunc(timeout, cancel)
 		value, err := try(ctx, n)
 		if !timer.Stop() {
 			err = errSilent

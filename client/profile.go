@@ -1,10 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -33,6 +31,7 @@ type Profile struct {
 	// that the profile still works when all the nodes that it names are gone.
 	CacheFile string
 	// LineageDir, if set, is a folder for the charters that clients have verified, so that none is fetched twice.
+	// Those before an anchor are copied there in the background, since an audit may need any of them.
 	// What is there is trusted as genesis is.
 	LineageDir string
 	// KeptDir, if set, is a folder for the commits that nodes of two hospitals have not yet confirmed, and for the
@@ -136,14 +135,21 @@ func (p *Profile) addresses() []string {
 	return addresses
 }
 
-// saveCache replaces the cache file, if it can: a profile may well be read-only.
+// saveCache writes the cache file, if it can: a profile may well be read-only. It waits for no sync. So it writes over
+// the old list and never shortens the file, since a power cut would leave a new or a truncated file empty.
 func saveCache(path string, addresses []string) {
-	data := []byte(strings.Join(addresses, "\n") + "\n")
-	if old, _ := os.ReadFile(path); path == "" || bytes.Equal(old, data) {
+	old, _ := os.ReadFile(path)
+	if path == "" || slices.Equal(strings.Fields(string(old)), addresses) {
 		return
 	}
-	scratch := path + "." + rand.Text() // many processes may share one profile
-	if os.WriteFile(scratch, data, 0o600) != nil || os.Rename(scratch, path) != nil {
-		_ = os.Remove(scratch)
+	text := strings.Join(addresses, "\n") + "\n"
+	text += strings.Repeat("\n", max(0, len(old)-len(text)))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if (errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist)) && os.Remove(path) == nil { // another user's, as after sudo
+		file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if err == nil {
+		_, _ = file.WriteString(text) // in one call, as many processes may share one profile
+		_ = file.Close()
 	}
 }

@@ -20,11 +20,13 @@ const noStop = ledger.Position(math.MaxUint64)
 // A Query says what to read. The zero value reads the whole log, as far as the
 // first node asked has it, and at least as far as this client has seen it.
 type Query struct {
-	From   ledger.Position
-	Last   uint64 // if not 0, start this many entries before the end instead of at From
-	Limit  uint64 // if not 0, stop after this many entries
-	Fresh  bool   // include every append that was acknowledged before the read began
-	Follow bool   // wait for new entries instead of stopping at the end
+	From  ledger.Position
+	Last  uint64 // if not 0, start this many entries before the end instead of at From
+	Limit uint64 // if not 0, stop after this many entries
+	// Fresh is off since it needs a quorum and a wait for a commit: set it before acting on what is read (journal/believing-no-node.md). Follow is off so
+	// that a read ends: set it to keep up with the log (no journal entry is about it). Neither's gain was measured.
+	Fresh  bool // include every append that was acknowledged before the read began
+	Follow bool // wait for new entries instead of stopping at the end
 
 	// Since, if set, starts the read at the first entry whose Time is not before it, instead of at From.
 	Since time.Time
@@ -35,6 +37,7 @@ type Query struct {
 	// Follow takes that on trust only from the node
 	// in [Options.Node]; from any other it fetches every entry, and filters them itself.
 	// Last still counts every entry, and Limit those that are yielded.
+	// They are off so that a read is whole. Set them to fetch less. No gain was measured. See journal/believing-no-node.md.
 	Origin, Key string
 }
 
@@ -43,6 +46,7 @@ type Query struct {
 type Entry struct {
 	Position ledger.Position `json:"position"`
 	Time     time.Time       `json:"time"` // when its block was made, by the leader's clock; it never falls
+	Block    ledger.Hash     `json:"-"`    // the hash of its block
 	ledger.Entry
 	Receipt *ledger.Receipt `json:"-"` // only in a filtered read; see [Client.WithLineage]
 }
@@ -54,8 +58,12 @@ type Entry struct {
 //
 // The read leaves a node that is silent, slow or being replaced, and uses several while it is behind.
 func (c *Client) Read(ctx context.Context, query Query) iter.Seq2[Entry, error] {
+	return c.read(ctx, query, c.options.Timeout)
+}
+
+func (c *Client) read(ctx context.Context, query Query, timeout time.Duration) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
+		ctx, dog, cancel := c.watch(ctx, timeout)
 		defer cancel()
 		r := &reader{client: c, query: query, dog: dog, yield: yield}
 		if err := r.run(ctx); err != nil {
@@ -76,6 +84,7 @@ type reader struct {
 
 	next, stop ledger.Position // what is left to read
 	height     ledger.Height   // of the highest block that a page has had
+	reread     ledger.Height   // of the highest empty block after the anchor that has come again since then
 	feeds      []*feed         // for consecutive stretches, the first of them from next
 	sources
 
@@ -223,7 +232,13 @@ func (r *reader) take(f *feed, p *page) error {
 		f.last = last
 	}
 	if last == nil || last.Height <= r.height && last.End() <= r.next {
-		if head.End() <= r.next { // a sign of life is no progress while the node holds entries back
+		switch {
+		case last != nil && r.anchor != nil && last.Height > max(r.anchor.Height, r.reread):
+			// A new feed begins at the anchor, and an idle log may have days of empty blocks after that. Each counts once more.
+			r.reread = last.Height
+			r.progress(p)
+			r.dog.feed()
+		case head.End() <= r.next: // a sign of life is no progress while the node holds entries back
 			r.dog.feed()
 		}
 		return nil
@@ -243,6 +258,7 @@ func (r *reader) take(f *feed, p *page) error {
 	}
 	r.progress(p)
 	r.height = max(r.height, last.Height)
+	r.reread = 0
 	if next := min(last.End(), f.stop); next > r.next {
 		i := slices.IndexFunc(p.commit.Proposals, func(b ledger.Proposal) bool { return b.End() >= next })
 		r.proof = ledger.Commit{Proposals: p.commit.Proposals[i:], Certificate: p.commit.Certificate}

@@ -17,8 +17,8 @@ const statusGrace = 500 * time.Millisecond
 // forkedStatusGrace is longer, for when the answer in hand is that of a halted node.
 const forkedStatusGrace = 4 * statusGrace
 
-// Status is one node's view of the cluster, less what other nodes do not bear out: no one node can make it fresh, healthy
-// or forked, or convict another. The rest is that node's word. With [Options.Node], all of it is.
+// Status is one node's view of the cluster, less what other nodes do not bear out: no one node can make it fresh or healthy,
+// and a fork or a conviction takes a proof. The rest is that node's word. With [Options.Node], all of it is.
 type Status struct {
 	Node  string `json:"node"`  // who answered
 	Fresh bool   `json:"fresh"` // it reached a quorum while it was being asked

@@ -39,8 +39,9 @@ type stream struct {
 	proved    bool // a fresh head came before it
 
 	// Set by the appender.
-	since time.Time
-	close context.CancelFunc
+	since     time.Time
+	close     context.CancelFunc
+	overtaken map[uint64]bool // the indexes of its entries with no link that the late stream has answered
 }
 
 // A transport takes entries to a packer, and brings answers back.
@@ -69,7 +70,7 @@ func (r reply) doubted(from *node) reply {
 }
 
 func newStream(ctx context.Context, n *node, c transport) *stream {
-	return &stream{ctx: ctx, node: n, transport: c, work: await.NewSignal(), replies: make(chan reply, maxReplies)}
+	return &stream{ctx: ctx, node: n, transport: c, work: await.NewSignal(), replies: make(chan reply, maxReplies), overtaken: map[uint64]bool{}}
 }
 
 // send writes at once when idle. Under load, entries gather between requests.
@@ -149,12 +150,17 @@ func (s *stream) release(v *verifier, checked <-chan reply) {
 			batch = append(batch, <-checked)
 		}
 		if slices.ContainsFunc(batch, func(r reply) bool { return len(r.answers) > 0 }) {
-			v.sync()
+			if _, err := v.sync(s.ctx); err != nil {
+				batch = []reply{{err: err}}
+			}
 		}
 		for _, r := range batch {
 			select {
 			case s.replies <- r:
 			case <-s.ctx.Done():
+				return
+			}
+			if r.err != nil {
 				return
 			}
 		}

@@ -69,7 +69,7 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	if err != nil {
 		return err
 	}
-	request := ledger.AdminRequest{Operator: *c.credentials.Enrolment, Seen: seen, Command: command}
+	request := ledger.AdminRequest{Operator: *c.credentials.OperatorEnrolment(), Seen: seen, Command: command}
 	req := &api.SubmitRequest{AdminRequest: ledger.Marshal(request.Sign(c.verifier.lineage.ID(), c.credentials.PrivateKey))}
 	s.began = time.Now()
 	if len(s.newcomers) > 0 {

@@ -1,14 +1,53 @@
 package client
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"math"
+	"slices"
 
 	"example.com/kestrel/ledger"
 )
 
-// Survived returns how many of an earlier era's first entries the log is known to have still, as of the latest era that this client has met.
-// It is 0 if the client cannot tell, as after a fork, when it depends on which branch was read. It takes a recovery's word that there was no fork.
-func (c *Client) Survived(era uint64) ledger.Position {
+// A Landmark is how far a reader had got, and on which branch. A block's hash stands for all the entries up to its end.
+type Landmark struct {
+	Next  ledger.Position `json:"next"`
+	Block ledger.Hash     `json:"block"` // of the entry before Next; zero if the reader began at Next, and had read nothing
+}
+
+// Landmark returns that of a reader whose last entry is e.
+func (e *Entry) Landmark() Landmark { return Landmark{e.Position + 1, e.Block} }
+
+// Survived returns the position from which a reader of an earlier era can go on and miss nothing: that of the highest of its landmarks
+// which the log is proved to have still, or 0. A recovery's word is not enough, since its signer may not have known of a fork.
+// It is as of the latest era that this client has met.
+func (c *Client) Survived(ctx context.Context, era uint64, landmarks []Landmark) (ledger.Position, error) {
+	most := c.mostSurvived(era)
+	landmarks = slices.SortedFunc(slices.Values(landmarks), func(a, b Landmark) int { return cmp.Compare(b.Next, a.Next) })
+	began := ledger.Position(0)
+	for _, l := range landmarks {
+		if l.Block == (ledger.Hash{}) {
+			began = min(l.Next, most)
+		}
+	}
+	for _, l := range slices.Compact(landmarks) {
+		if l.Next > most || l.Next <= began {
+			continue
+		}
+		for e, err := range c.Read(ctx, Query{From: l.Next - 1, Limit: 1}) {
+			if _, gone := errors.AsType[*GoneError](err); err != nil && !gone {
+				return 0, err
+			} else if err == nil && e.Landmark() == l {
+				return l.Next, nil
+			}
+		}
+	}
+	return began, nil
+}
+
+// mostSurvived returns how many of an era's first entries the recoveries since then say that they have kept. It is 0 after a fork that they name.
+func (c *Client) mostSurvived(era uint64) ledger.Position {
 	survived := ledger.Position(math.MaxUint64)
 	if lost := c.Overridden(); lost != nil {
 		survived = lost.end

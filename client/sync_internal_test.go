@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	"example.com/kestrel/internal/kept"
@@ -39,5 +41,22 @@ func TestRepliesThatWaitTogetherShareOneSyncAndComeAfterIt(t *testing.T) {
 	}
 	if waits := v.folder.Appends(); waits != 1 || v.latest() != l.Head().Header {
 		t.Errorf("it waited %d times, and its head is block %d", waits, v.latest().Height)
+	}
+}
+
+func TestACommitThatIsNeitherSavedNorConfirmedIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	l, dir := ledgertest.New(1, 3, 0), t.TempDir()
+	v := newVerifier(l.Genesis)
+	v.lineage = l.Lineage
+	v.head = l.Head().Header
+	v.folder = kept.Open(v.kept, dir, l.ID)
+	defer v.folder.Close()
+	if err := os.Remove(dir); err != nil {
+		t.Fatal(err)
+	}
+	height := l.Append("5 mg").Height
+	if err := v.accept(t.Context(), l.Commit(height, height)); !errors.Is(err, kept.ErrUnsaved) || !Retryable(err) || v.latest().Height == height {
+		t.Errorf("its head is block %d, and the error is %v", v.latest().Height, err)
 	}
 }

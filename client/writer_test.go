@@ -144,7 +144,6 @@ func (f *fakeCluster) untilAtNode(w *client.Writer, n *fakeNode) {
 }
 
 func TestWriterSignsForItselfUntilItsHospitalHasANode(t *testing.T) {
-	t.Parallel()
 	f := newFakeCluster(t, 2)
 	f.nodes[0].kill()
 	c := f.dial(client.Options{})
@@ -187,7 +186,6 @@ func TestANodeThatIsOnlyListedAsTheHospitalsGetsNoEntries(t *testing.T) {
 }
 
 func TestStalledClusterGetsNoResends(t *testing.T) {
-	t.Parallel()
 	f, payloads := newFakeCluster(t, 3), orders(10)
 	c := f.dial(client.Options{Timeout: 3 * time.Second})
 	f.do(func() { f.onlyFirst = true })
@@ -343,7 +341,6 @@ func TestClientFollowsTheClusterOffEveryOriginalNode(t *testing.T) {
 }
 
 func TestNamedNodeIsTheOnlyOneUsed(t *testing.T) {
-	t.Parallel()
 	f := newFakeCluster(t, 2)
 	_, err := client.Dial(deadline(t), f.profile, client.Options{Node: "n9"})
 	wantError(t, err, client.ErrInvalid, false, false)

@@ -108,15 +108,26 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [changed-tests-3.md](changed-tests-3.md): a check of tests that were changed after they failed; why receipts seemed to lack copies, and three checks made stricter.
 - [changed-tests-4.md](changed-tests-4.md): which fault tests have their first limits again, and which are still looser.
 - [changed-tests-5.md](changed-tests-5.md): the first limits put back, the seven that now fail as known bugs, and what CI still does not run.
+- [changed-tests-6.md](changed-tests-6.md): the tests that the later fixes changed, and two that had lost something.
+- [fixes-that-no-test-pinned.md](fixes-that-no-test-pinned.md): three lines that could go with no test failing, and their tests.
 - [promise-check-1.md](promise-check-1.md): the 62 promises, checked from outside, and what broke.
 - [reproductions.md](reproductions.md): each known bug's first reproduction, run again after the fixes.
 - [promise-check-2.md](promise-check-2.md): the same check, after the fixes.
 - [promise-check-3.md](promise-check-3.md): a third time, with the runbook under load; and where the documents promise less than they did.
 - [promise-check-4.md](promise-check-4.md): a fourth time, with slow disks and the first reproductions; two waits under overload.
+- [promise-check-5.md](promise-check-5.md): a fifth time, with wrong clocks, expiring certificates and real liars; four waits and stops.
+- [changed-checks-of-recovery-and-expiry.md](changed-checks-of-recovery-and-expiry.md): why a live folder may show a recovered fork, and why `expiries` has longer certificates.
+- [thirty-minutes.md](thirty-minutes.md): half an hour of load, with replacements, anchors and restarts. HL7 orders stalled, and memory was not shown to level off.
+- [leads-tried.md](leads-tried.md): six suspicions that testers had left, tried on real nodes; five were bugs.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.
 - [review-of-access.md](review-of-access.md): the same for rights, revocation and limits.
+- [review-stores.md](review-stores.md): lost renames, faults of a bucket, and other versions' files: what broke and what held.
+- [review-keys.md](review-keys.md): real gRPC libraries, and what one key could still do to a node's memory.
 - [review-of-ghost-blocks.md](review-of-ghost-blocks.md): seven ways in which a node or a tool acted on what was not in the log.
+- [review-data-path.md](review-data-path.md): committed blocks that harm those who apply or read them: six that did, and what held.
+- Independent testers tried the fixes to [forks and evidence](fixes-tried-forks.md), [the archive](fixes-tried-archive.md), [elections](fixes-tried-stall.md) and [keys](fixes-tried-keys.md). Each page is as of `eb71775`; what broke has its own page under [Bugs](#bugs).
+- Others then tried the next fixes: to [the clients and the HL7 bridge](fixes-tried-clients.md), [nodes and requests](fixes-tried-nodes.md), [recoveries](fixes-tried-recovery.md), [their commands](fixes-tried-commands.md), [long stays](fixes-tried-long-stay.md), [leavers and far resends](fixes-tried-waits.md), [the slow leader](fixes-tried-leader.md), [heartbeats](fixes-tried-heartbeats.md) and [the fixes that those led to](fixes-tried-last.md).
 - [the-last-single-words.md](the-last-single-words.md): the answers that still rested on one node, a ghost at the archive's end, and staging an attack once.
 - [a-strangers-reading.md](a-strangers-reading.md): what stopped an independent reader of the documents and the code.
 
@@ -127,12 +138,24 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - ["Discarded: read from there on" skipped entries that could be read](bug-discarded-named-too-late-a-position.md)
 - [A JSON follower passed over the first entries of a new era](bug-json-follower-skips-era.md)
 - [A Python follower skipped the first orders of a new era](bug-python-follower-skipped-new-era.md)
+- [A Python follower passed from one branch to another](bug-python-follower-did-not-link.md)
 - [A clone that ran for five seconds kept its original's address in the log](bug-clone-keeps-address.md)
 - [A disk that could not be read for a moment lost its log](bug-unreadable-taken-for-lost.md)
+- [One writer's 33 invalid appends took 3 GiB of a node](bug-error-quotes-the-request.md)
+- [A key that was barred during a call got an empty answer, as a success](bug-barred-key-gets-empty-answer.md)
+- [An operator's requests outlived its certificate](bug-request-outlives-certificate.md)
+- [One writer took a node over 1 GiB with tiny entries](bug-tiny-entries-fill-memory.md)
+- [A node that started with a wrong clock stayed down](bug-wrong-clock-at-start.md)
+- [A running Python client ignored its renewed certificate](bug-python-ignores-renewal.md)
+- [A few large entries kept gRPC clients from a patient's history](bug-pages-too-large-for-grpc.md)
 - [A gap in the archive passed for the end of the log](bug-archive-gap-passed-for-the-end.md)
 - [A hung disk counted as a seat](bug-hung-disk-counts.md)
 - [A key with no seat stopped the log with forged yields](bug-forged-yields-stop-the-log.md)
 - [A leader's clock that was wrong for half a second stopped the log for good](bug-clock-wrong-for-a-moment.md)
+- [A leader that could not reach a restarted acceptor left it without a seat](bug-stranded-acceptor.md)
+- [The lead went round without end, for an acceptor that no leader could seat](bug-lead-goes-round.md)
+- [A leader whose inbound link was slow kept the lead](bug-slow-leader-stays.md)
+- [A node with the right time could not work with a majority whose clocks were wrong](bug-clocks-of-the-majority.md)
 - [A machine that was swapped back in never caught up](bug-swapped-back-in.md)
 - [A new receipt overwrote the only record of a lost order](bug-receipt-overwritten.md)
 - [A node on a thin link chased snapshots for ever](bug-chasing-snapshots.md)
@@ -140,35 +163,56 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A node that was restored from a backup was named with no fork](bug-restored-node-named.md)
 - [A node with no archive said that archived entries were discarded](bug-node-without-archive.md)
 - [A power loss at the HL7 bridge repeated a second's messages](bug-hl7-power-loss-repeats.md)
+- [A pack in an era's first block stopped every node that was not recovered](bug-pack-in-an-eras-first-block.md)
+- [A Python follower could not pass a large span](bug-python-page-too-large.md)
+- [One block could stop every fresh filtered read](bug-filtered-read-rebuilt-the-tree.md)
+- [A follower of an idle log timed out when its stream broke](bug-empty-blocks-again.md)
+- [A leader's false time reordered the record of actions](bug-action-with-a-false-time.md)
+- [After a crash, a voter could not give out a body that its vote rested on](bug-riding-body-after-a-crash.md)
 - [A read that was behind could hang for good](bug-read-hangs-behind.md)
 - [A reader's evidence could be lost to a kill, or be too long for any node to take](bug-evidence-lost-or-refused.md)
+- [A store's fault passed for the end of the archive, or for a lost object](bug-store-fault-passed-for-the-end.md)
+- [A power cut could undo files that a command had saved](bug-saved-files-not-durable.md)
 - [A power cut lost a reader's last seconds of evidence](bug-power-cut-loses-evidence.md)
 - [A released key read new orders, and a revoked operator was obeyed by a gateway-only node](bug-released-key-reads-orders.md)
 - [A released node answered fresh lookups with nothing](bug-released-node-empties-lookups.md)
 - [A replica indexed a block that was not in the log](bug-dropped-block-indexed.md)
 - [A resend from far back was never answered](bug-resend-never-answered.md)
+- [A resend from five minutes back waited 76 s for a remote archive](bug-resend-waited-for-each-segment.md)
+- [A resent backlog went in one entry at a time](bug-resent-backlog-crawls.md)
+- [A receipt from after a recovery lacked the votes that had been hidden](bug-recovery-lacked-the-votes.md)
 - [A resend was answered from an abandoned era](bug-resend-answered-from-old-era.md)
 - [A revoked acceptor kept a gateway-only node, and any node's key could pass for an acceptor](bug-stolen-key-keeps-a-gateway.md)
+- [A recovery took a survivor's rotten old block for whole](bug-recovery-kept-rot.md)
+- [A recovery said that no survivor had entries which a restored folder had](bug-recovery-missed-restored-entries.md)
+- [One bad sector cost a recovery entries that the last disk had whole](bug-recovery-lost-what-a-disk-had-twice.md)
+- [A recovery named the wrong folder as the history](bug-recovery-named-the-wrong-history.md)
 - [A second recovery ignored the first](bug-second-recovery.md)
 - [A short or stale lookup passed for a whole one](bug-lookup-taken-on-trust.md)
 - [A slow node with the only true disk was passed over, and the log forked](bug-slow-true-disk.md)
 - [An election waited for a block that had come after its holder's promise](bug-block-after-promise.md)
+- [A snapshot made a node serve the other branch of a fork](bug-snapshot-crosses-a-fork.md)
 - [A vouch could be saved up, and spent on a disk that was restored later](bug-saved-up-vouch.md)
 - [A replica dropped the last sound copy of entries that had rotted in the archive](bug-replica-dropped-last-sound-copy.md)
-- [A lost outline was not mended, and a restore cannot go past it (partly open)](bug-lost-outline-stops-a-restore.md)
+- [A node dropped bodies unread if it had lost their outlines](bug-dropped-bodies-without-outlines.md)
+- [A restore could not go past a lost outline, and dropped the entries after it](bug-lost-outline-stops-a-restore.md)
 - [Acceptors dropped copies that they had not read back from the archive](bug-dropped-without-reading-back.md)
 - [After a recovered fork, the archive gave the abandoned branch](bug-archive-gave-abandoned-branch.md)
 - [After a recovery, a liar could halt an erased founder for good](bug-erased-founder-stayed-halted.md)
 - [After a recovery, clients took the abandoned branch for the log, or were told too little](bug-abandoned-branch-replayed.md)
+- [The HL7 bridge believed a recovery that knew of no fork](bug-bridge-believed-a-recovery.md)
 - [A node that had lost its disk and its mark was given its recovery's seat twice](bug-seat-given-twice.md)
 - [After a restore, the HL7 bridge told its operator to skip its backlog](bug-cursor-after-restore.md)
 - [After an anchor, a new client could not read the log](bug-anchor-stops-reads.md)
+- [Two readers' folders named no one across an anchor](bug-two-readers-across-an-anchor.md) (partly open)
+- [A liar that sent the lineage slowly held up a new client](bug-slow-lineage.md)
 - [A client that was tied to an acceptor with no leader stalled](bug-tied-client-stalls.md)
 - [A named node's status, and plain JSON, are that node's word (open)](bug-named-nodes-word.md)
 - [One writer's flood holds up a patient, or every hospital (open)](bug-floods-by-one-writer.md)
 - [A delivered HL7 message has another control id (open, and no fix is possible)](bug-delivered-control-id.md)
 - [An HL7 cancellation overtook its order](bug-cancellation-overtakes.md)
 - [An HL7 message waits for the archive (open)](bug-hl7-waits-for-archive.md)
+- [An HL7 patient with many archived messages got `AR` for ever (partly open)](bug-hl7-long-stay.md)
 - [An abandoned request for charters raced with the next](bug-charters-race.md)
 - [An acknowledged cancellation vanished, and no one was named](bug-receipt-passed-on-and-forgotten.md)
 - [An anchor stopped trims, self-healing and replacement](bug-anchor-stops-the-leader.md)
@@ -180,11 +224,13 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [An erased matchmaker idled until a client called it](bug-matchmaker-idles.md)
 - [An expired node went on receiving orders, and counted in the status](bug-expired-node-kept-its-connections.md)
 - [An operator's command waited for a node that had left](bug-command-waits-for-a-leaver.md)
+- [A leaver that restarted got no seat while its newcomer was down](bug-restarted-leaver-had-no-seat.md)
 - [An unchecked segment was uploaded over and over, until its folder could not be listed](bug-archive-uploaded-over-and-over.md)
 - [Any node could tell a leaderless member that it was released](bug-rumour-of-release.md)
-- [Four admitted faults of consensus, reproduced and still open](bug-open-in-consensus.md)
+- [Three admitted faults of consensus, reproduced and still open](bug-open-in-consensus.md)
 - [History was copied without certificates, so reads could not pass it](bug-history-without-certificates.md)
 - [Nodes with slow clocks looked healthy, and won elections](bug-slow-clocks-win-elections.md)
+- [On a slow network, one timeout stopped a writer for good](bug-timeout-follows-timeout.md)
 - [One acceptor's word ended a read or a writer](bug-one-acceptor-ends-a-call.md)
 - [One archive object that could not be fetched hid the true one](bug-withheld-object-hides-true-one.md)
 - [One key could fill a node's or a client's memory, in four ways](bug-one-key-filled-memory.md)
@@ -196,22 +242,55 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [One source could keep an audit from ending](bug-audit-never-ended.md)
 - [One writer, with 0.6 MB, stopped every other hospital](bug-one-writer-fills-every-acceptor.md)
 - [Replacements left the archive as the only copy](bug-archive-as-only-copy.md)
+- [Where round trips were long, no replacement ended, and leaders came and went](bug-long-round-trips.md)
 - [Rot in a block that the next start needed was never mended](bug-rot-after-the-checkpoint.md)
 - [Rot in a node's kept commits was never mended](bug-rot-in-kept-commits.md)
 - [Sound entries could not be read once their segment's evidence was lost](bug-lost-evidence-hid-sound-entries.md)
 - [Strangers could keep senders out of the HL7 bridge, or write through it](bug-bridge-strangers.md)
 - [Tests that failed only now and then](bug-unsteady-tests.md)
+- [An evidence file lacked the charters that make its commit valid](bug-evidence-lacked-charters.md)
+- [Closing a client waited for a hung disk, on a log with an anchor](bug-close-waited-for-the-lineage.md)
+- [A client that had met a fork gave the live branch's status](bug-forked-client-gave-a-branchs-status.md)
+- [A gateway-only node that was restarted after the founders had gone never served again](bug-gateway-forgot-the-acceptors.md)
+- [The second copy of the outlines was not taken when it was needed](bug-second-copy-not-taken.md)
+- [A lost outline that had a copy in `replay/` was never mended](bug-kept-outline-hid-a-gap.md)
+- [A cancelled replacement was carried out](bug-cancel-recorded-nothing.md)
+- [Two programs that could not work together had one protocol version](bug-same-version-other-protocol.md)
+- [One command under sudo could strand a client](bug-members-file-of-another-user.md)
+- [A replica never followed again after released machines got their roles back](bug-replica-shunned-returned-members.md)
+- [`verify --era` said that a lost order's receipt stood](bug-verify-believed-old-evidence.md)
+- [A replica stopped serving while every acceptor was being replaced](bug-replica-shunned-seated-leavers.md)
+- [The HL7 bridge answered `AE` for a message that was in the log (partly open)](bug-hl7-refused-a-live-order.md)
+- [A Python follower stayed on a slow node](bug-python-follower-kept-a-slow-node.md)
+- [After many replacements a new client could not start](bug-profiles-full-of-dead-addresses.md)
+- [A read was told that entries were discarded which a node had (partly open)](bug-sound-entries-called-discarded.md)
+- [A crash of the HL7 bridge repeated two messages](bug-crash-repeated-two-messages.md)
+- [One lost segment hid every earlier entry (partly open)](bug-lost-segment-hid-earlier-entries.md)
+- [A survivor that has lost its snapshot (partly open)](bug-survivor-without-a-snapshot.md)
+- [A paged read ends early at a gateway that moves (open)](bug-paged-read-ends-early.md)
+- [After a pause, the status advises shutting out an honest spare (open)](bug-pause-blames-a-spare.md)
+- [A folder's lock outlived its closing, in tests](bug-closed-lock-still-held.md)
+- [A test of a lying leader could hang](bug-take-back-test-hung.md)
+- [A test counted on a recovery's base being next to an entry](bug-backup-test-counted-on-a-near-base.md)
+- [A test measured a newcomer's state before it was written](bug-large-state-test-killed-too-soon.md)
 - [The HL7 bridge cut an order short, and made listeners drop others](bug-hl7-orders-dropped.md)
 - [The HL7 bridge judged conditions on too little, and looked up too much](bug-hl7-conditions.md)
 - [The HL7 bridge misread a line feed, a misspelt condition and a full message type](bug-hl7-text.md)
+- [One HL7 patient had several keys](bug-hl7-one-patient-two-keys.md)
+- [The HL7 bridge gave up an order that the listener would have taken](bug-hl7-closed-connection-counted.md)
 - [The Python client never used a new node at a revoked one's address](bug-python-address-reused.md)
 - [The index of keys hung or panicked its node, and could find entries twice](bug-index-took-its-node-down.md)
 - [The last resort went by the addresses of enrolment day](bug-recovery-used-old-addresses.md)
 - [The only way past one unmendable gap wrote off every block below it](bug-one-gap-wrote-off-all-below.md)
+- [A recovery put a replaced root key back](bug-recovery-put-old-root-back.md)
+- [A recovery took a refusal for silence](bug-recovery-took-refusal-for-silence.md)
+- [`kestrel orphans` passed over sources in silence](bug-orphans-passed-over-sources.md)
+- [A dry run claimed a new root key, a killed `join` could not be repeated, and `revoke` disowned a member](bug-small-faults-of-the-registrar.md)
 - [The root key could begin an era](bug-root-key-began-an-era.md)
 - [The status advised shutting out an honest node](bug-honest-node-called-noisy.md)
 - [The status said "healthy" beside an archive's lost blocks](bug-healthy-beside-lost-blocks.md)
 - [The status was the quickest node's word](bug-status-was-one-nodes-word.md)
+- [The status had a fork and a conviction on two keys' word](bug-status-convicted-without-proof.md)
 - [A lying leader could hide that a member lacked history](bug-leader-hid-a-short-copy.md)
 - [Two limits of the last resort that are still open](bug-last-resort-still-open.md)
 - [Two cut links at the leader stopped 98% of appends](bug-two-cut-links.md)
@@ -226,6 +305,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [With millions of writers, no node could join again](bug-snapshot-outgrows-frame.md)
 - [`Writer.Resume` reported success for a refused order](bug-resume-reports-success.md)
 - [`node recover`, repeated after its disk had filled, left entries behind](bug-repeated-recover-left-entries-behind.md)
+- [`kestrel orphans` listed few of the entries that a restore had saved](bug-orphans-passed-over-held-blocks.md)
 - [`revoke --node` skipped its guard, and ended the log](bug-revoke-without-its-guard.md)
 - [`verify --era` said that a receipt of the abandoned branch stands](bug-verify-passed-abandoned-receipt.md)
 

@@ -33,7 +33,8 @@ It costs one call, and about 100 KB. After a plain restore `From` may now be low
 
 An independent check found that the trail kept nothing between its first head and its last 600 or so. After a plain restore that lost more blocks than that, a follower was sent back to its start.
 Now no gap is longer than half of what lies above it (`TestATrailHasAHeadNearAnyBase`, and its like in Python).
+Another saw those tests, and the Python follower's, fail without their fixes. It found that the Python follower does not link its blocks, so one that had passed from one branch to the other was told that nothing was lost.
+Each block of its trail is now proved, at up to 256 calls (`test_a_follower_that_passed_from_one_branch_to_the_other_is_sent_back`, with faked proofs). A block that the trail had dropped was still missed, until the follower [linked each page to the last](bug-python-follower-did-not-link.md).
 
-**What is left.** `Client.Survived` still takes such a recovery's word, and the HL7 bridge moves its cursor into the new era on that (`TestKnownBugSurvivedBelievesARecoveryThatKnewOfNoFork`).
-A page's `era_from` takes that word too. To answer with `From` would have most bridges deliver the whole log again after a plain restore. The cure is a cursor that names the block of its last entry, which has not been tried.
+`Client.Survived` still took such a recovery's word, and the HL7 bridge moved its cursor into the new era on that. That is [now fixed](bug-bridge-believed-a-recovery.md), but not for a page's `era_from`.
 So give `consortium recover` the `--proof`. `orphans` is right either way.

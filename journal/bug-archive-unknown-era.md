@@ -17,10 +17,16 @@ One rule then covers all three places: if a name claims an era whose recovery is
 **Cost.** Each such read or restore lists the evidence and outlines of about 16,000 segments more, and finds the archive's end once more. Both take seconds on a remote store (worked out, not measured).
 A liar's plain junk with a false era in its name now needs the option, as a withheld object does. No reader can tell it from the last trace of a true era. No format changes.
 
-**Still open.** The search is bounded, because an old archive takes hours to list. An era that has left nothing under `eras/` or `charters/`, and ends over 16,000 segments below the branch that it gave up, is missed:
-`TestKnownBugAnEraThatOnlyOldSegmentsShowIsMissed`. The cure is a folder for each era's segments, which changes the layout. It was not tried.
+**That search was bounded**, because an old archive takes hours to list. It missed an era that had left nothing under `eras/` or `charters/`, and ended over 16,000 segments below the branch that it gave up.
+An independent check found that junk could cut it shorter still (`TestFalseObjectsAtOneHeightDoNotCutShortTheSearchForAnEra`).
 
-**An independent check** found that junk with names at one height used up the search, so that a short abandoned branch was given. Objects that end together now count as one: `TestFalseObjectsAtOneHeightDoNotCutShortTheSearchForAnEra`.
-Junk at every height can still cut the search to 16,000 blocks. And the option that passes a liar's junk also passes gaps, so an operator who does not want that must have the object removed.
+**Second fix.** The names of a later era's segments now begin with the era, so they lie together, after the first era's. One short listing for each era shows every era that has any object left, wherever it ends.
+Other reads list only the eras whose recoveries they know, and merge those by height, so false eras cost a node nothing.
 
-A second independent check read the new count, and found no fault: it can only make the search go further.
+**Tests.** `TestAnEraThatOnlyOldSegmentsShowIsFound`, `TestAnArchiveOfTheFirstLayoutIsRefusedUntouched`.
+
+**Cost.** The layout changes. The marker says which it is, and nodes, audits, `kestrel archive read` and a restore refuse an archive of the first layout, untouched.
+Each search for a block makes one more listing for each recovery that the log has had. The listing of 16,000 segments is gone.
+
+An archive that has lost *every* object of an era is, byte for byte, the archive as it was before that era. No reader of it alone can tell. A restore also has the consortium's record of each era.
+The option that passes a liar's junk also passes gaps, so an operator who does not want that must have the object removed.

@@ -20,3 +20,5 @@ Always keeping the highest promise: a liar could then keep any campaign fetching
 **An independent check** found no harm in a second promise: no offence sets two promises against each other, and the base is at least as high as every promise in the charter.
 It found the same wait where the holder's disk had been erased: its claim held up the old seats' promises, and its new seat was not asked again until those were enough.
 Now any claim that holds up the promises has the seats asked (`TestAClaimFromANewSeatDoesNotStallThePromisesOfTheOld`).
+
+Another check saw that test fail without the fix. By reading, every seat that was asked before still is, and no more often.

@@ -19,5 +19,5 @@ And a node takes a block that is no later than a parent which it holds.
 A leader now goes by the live acceptors, if they are a majority and none of those is behind the log's time (`TestTheWrongClockOfADeadAcceptorBacksNoLeaders`).
 So on a log that has been idle for over a day, a slow clock that the majority needs can date a block early, where it would have refused it.
 
-**Still open.** Most clocks are wrong together, only a minority gets the block that they date, and another acceptor restarts. The log then waits for a vouch for that one's disk
-(`TestKnownBugMostClocksWrongForAMomentAndARestartStopTheLog`). To take such a block as a round's base would let one corrupt leader fix the log's time in the future.
+**Later.** Most clocks could be wrong together, while only a minority got the block that they dated, and another acceptor restarted. The log then waited for a vouch.
+[That is mostly fixed](bug-clocks-of-the-majority.md).

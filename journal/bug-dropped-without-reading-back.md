@@ -10,8 +10,9 @@ At the peak it read 3% of what it dropped. A false object of the right name pass
 **Test.** `TestAnAcceptorDropsNothingThatItHasNotReadBack`.
 
 **Cost.** Large at the peak, and worked out, not measured: once retention is full, each acceptor receives 139 MB/s more and needs about one more core,
-and the archive sends seven times as much. A store that cannot do that lets disks fill. False objects that are slow to read now hold drops up until they are removed, where they used to let them through unread.
-That is open: `TestKnownBugFalseObjectsHoldUpDrops`. The cure is names that carry their two signatures.
+and the archive sends seven times as much. A store that cannot do that lets disks fill. False objects that are slow to read now hold drops up, where they used to let them through unread.
+A node remembers up to 16,000 that have failed and tries those last, so each look gets further than the one before: `TestFalseObjectsThatOutlastOneLookDoNotHoldUpDropsForGood`.
+A liar that adds them faster than they can be read still stops drops. That is open: `TestKnownBugASteadyFlowOfFalseObjectsHoldsUpDrops`. The cure is names that carry their two signatures, which was not tried.
 
 **Not chosen.** Sharing the reading among acceptors leaves the others free to drop, and no one acceptor has every body. A store's own checksum says what was put, not what can be read, and a folder has none.
 

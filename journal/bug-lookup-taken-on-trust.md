@@ -28,8 +28,16 @@ An older hang went too: that of another hospital's lookup in a cluster of one ho
 `TestOwnNodeCannotLeaveAnEntryOutOfAFreshFilteredRead` fails without that. Other filtered reads are still one node's word (`TestKnownBugANodeCanLeaveAnEntryOutOfAFilteredRead`).
 The same cure would make each of them a read of the whole log, which any reader can already choose by leaving the filter out.
 
-**Still open.** A caller that asks one node has that node's word: `TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup`. That is `--node`, `OwnWord`, plain JSON and the Python client,
-whose lookups go only to its own hospital. Two liars together can do the same to any client. No signed block commits to an index, so a short answer is the true one of a log
+**The Python client** asked only its own hospital's node, which could leave an order out. It now asks an acceptor of another hospital too, by the charter of its fresh block, and joins the answers.
+`test_no_one_node_can_leave_an_entry_out_of_a_lookup` and `test_a_lookup_takes_one_nodes_word_only_if_it_is_named` fail without that.
+The cost is Go's: each history is fetched twice, and a client that reaches no other hospital's acceptor gets `Unavailable` unless it gives `trust_node`.
+Each second node has half of the time that is left, so one that crawls only slows the lookup.
+An independent check saw those tests fail without the fix, and found no way to leave an entry out. But another hospital's node could hold a lookup for ever, whatever its timeout, by sending its answer slowly.
+That half is now enforced on the socket, and any answer must come at 8 KB a second once it has had twice its timeout (`test_another_hospital_cannot_hold_a_lookup_beyond_its_timeout`,
+`test_a_node_that_sends_a_byte_at_a_time_is_left`). So a slower link serves no large answer. By reading, a node that keeps up that rate can still hold other calls beyond their timeouts, for up to 64 MB an answer.
+
+**Still open.** A caller that asks one node has that node's word: `TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup`. That is `--node`, `trust_node`, `OwnWord` and plain JSON.
+Two liars together can do the same to any client. No signed block commits to an index, so a short answer is the true one of a log
 in which that entry has another key, and only the outlines of the whole range tell the two apart. An authenticated index would be a new signed format, and none was tried.
 A JSON caller gets proof of freshness only if it sends `Head` a nonce and checks the answer, as Python does.
 

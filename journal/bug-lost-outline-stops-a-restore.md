@@ -1,26 +1,37 @@
-# A lost outline was not mended, and a restore cannot go past it (partly open)
+# A restore could not go past a lost outline, and dropped the entries after it
 
-**How it showed.** In a test, the archive lost one object under `outlines/`, above its last checkpoint. A restore with no disk gave up the sound blocks after it.
+**How it showed.** In a test, the archive lost one object under `outlines/`, above its last checkpoint. A restore with no disk gave up the sound blocks after it, and no tool would read them afterwards.
+The same followed with no fault at all, if outlines expired in a log that made under 1,024 blocks in all that time.
 
-**Cause.** A restore replays outlines from a checkpoint. And the acceptors mended a gap only from whole blocks, so once the bodies were dropped it stayed for good,
-though they still had the outlines and the archive still had the bodies.
+**Cause.** A restore replays outlines from a checkpoint, and the archive had one copy of each, which might expire.
 
-**Fix.** A node now stores such a segment again from its own outlines and the archive's evidence and bodies, and verifies all three first. Every node keeps its outlines since the last checkpoint.
-So while an acceptor runs, the loss is mended as soon as the scrub finds it: at the next listing if the object is gone, and at the next reading if it has rotted.
+**First fix.** A node stored such a segment again from its own outlines and the archive's bodies. That helped only while a node was left.
+An independent check found that false evidence could stop it (`TestFalseEvidenceDoesNotKeepLostOutlinesFromBeingMadeAgain`).
 
-**Test.** `TestLostOutlinesAreMadeAgainFromANodesOwnAndTheArchivesBodies`.
+**Second fix**, which replaces that.
 
-**Cost.** One more try for each gap that cannot be mended, each second. No format changes.
+1. A segment's bodies end with a second copy of its outlines, and the checker refuses a segment without it. So a restore goes past any one lost object: it works out the evidence,
+   takes the other copy of the outlines, or declares the bodies lost. Nodes mend lost outlines from that copy.
+2. With `expire=`, the acceptors copy the outlines from the last checkpoint up into `replay/`, which does not expire, once they are a twentieth of that time old.
+   They archive a newer snapshot at the same age. If every node is lost sooner, then by the time that an outline without a copy expires, every later block is within a tenth of its own expiry, and counts as expired anyway.
+   The age is at least a minute (or half of `expire=`), so that argument needs an expiry of twenty minutes or more.
+3. Before a recovery is signed, the blocks that it gives up and that the archive has whole are saved, with their certificates and charters, in a folder for `kestrel orphans`.
+   That includes the archive's branch of a fork, if the folders' is kept. If they cannot be saved, nothing is signed. Only `--declare-lost` passes over a segment that the store withholds.
 
-**Still open.** Every disk may be lost before that, or the outlines may have expired in a log that made under 1,024 blocks in all that time: `TestKnownBugEntriesAfterALostOutlineAreRestoredOnlyFromTheNextCheckpoint`.
+**Tests.** `TestARestoreGoesPastALostOutline`, `TestASegmentWhoseBodiesLackTheirOutlinesIsRefused`, `TestLostOutlinesAreMadeAgainFromANodesOwnAndTheArchivesBodies`;
+`TestTheOutlinesSinceTheLastCheckpointOutliveTheirExpiry`, `TestARestoreGoesPastBlocksThatHaveExpired`;
+`TestWhatARestoreGivesUpIsSavedWithItsProofs`, `TestTheArchivesBranchIsSavedIfTheFoldersIsKept`, `TestEntriesBeyondALostSegmentAreListedAfterARestore`.
 
-No restore can then work out the true state. Take two logs, in one of which the lost block revokes a key or seats a node, and in the other does not. Control records are in the outline alone.
-What survives of the two differs only in hashes and signatures, so to tell them apart is to invert SHA-256. Nor would a checkpoint on request help, since no node is left to make one.
+**Cost.** The archive's format changes, to version 3. The archive, and each whole read of it, grows by the size of the outlines: about 5% with entries of 1 KB that do not compress, and more with others (worked out, not measured).
+In a quiet log, some outlines and up to ten times as many snapshots stay for good; both hold hashes of keys. A recovery needs time and room to save what it gives up.
 
-A restore could instead go on from a state that admits what it does not know, refusing every older writer and condition. No checkpoint names such a state, so that changes how nodes start and what a recovery signs. It was not built.
-A second copy of each outline would only move the question to the loss of both.
+## What is left
 
-**An independent check** found that only the first sound evidence was tried, so that a copy which named other bodies stopped the mend for good.
-Each is now tried: `TestFalseEvidenceDoesNotKeepLostOutlinesFromBeingMadeAgain`.
+If both the outlines and the bodies of one segment are lost, and every disk too, the later entries are saved but the log goes on from before them:
+`TestKnownBugEntriesAfterASegmentThatIsWhollyLostAreSavedButNotRestored`.
 
-A second independent check read that change, and found no fault.
+No restore can then work out the true state. Take two logs, in one of which the lost block revokes a key or seats a node, and in the other does not.
+What survives of the two differs only in hashes and signatures, so to tell them apart is to invert SHA-256. Nor would a checkpoint on request help, since no node is left to make one. A third copy would move the question to the loss of three.
+
+A restore could instead go on from a state that admits what it does not know, refusing every older writer and condition. It would still trust a key that the lost block revoked.
+No checkpoint names such a state, so it would change how nodes start and what a recovery signs. It was not built.

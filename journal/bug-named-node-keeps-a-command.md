@@ -14,5 +14,4 @@ The fork attacks gave each side its own replacement through a tied client. They 
 **An independent check** got the same result once the founders had gone. A node that listed none of the other acceptors made the cluster look too small to need two words.
 The verified charter now says how many acceptors there are (`TestANodeThatHidesTheOtherAcceptorsCannotCallACommandDone`).
 
-**What is left.** A request has no date, so it outlives its operator's certificate: `TestKnownBugARequestOutlivesItsOperatorsCertificate`.
-A date in the request would not be enough, since the key signs that itself. The enrolment needs one, which changes the signed formats.
+**What was left.** A request had no date, so it [outlived its operator's certificate](bug-request-outlives-certificate.md).

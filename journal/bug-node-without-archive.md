@@ -10,4 +10,7 @@
 
 **Cost.** Such a node cannot be seated.
 
+The log records its archive only at the first trim, and until then such a node could still get a role. It is now refused as soon as most acceptors have said that they have an address,
+which is as many as that trim takes: `TestANodeWithNoAddressForTheArchiveGetsNoRoleBeforeTheFirstTrim`. Fewer cannot bar a newcomer, so no one liar can.
+
 [archive-copies.md](archive-copies.md) has the options, and [each-finding.md](each-finding.md) the runs with and without the fix.

@@ -14,5 +14,5 @@ it is asked again every 2 s, after all other work. After 30 s the status calls i
 
 **Cost.** A node that misses two pre-votes waits up to 2 s for the next. One whose round trip to the leader is over 500 ms may not be seated until its link is better.
 
-**Still open.** A leader that cannot reach a restarted acceptor keeps the lead, though another leader could seat it (`TestKnownBugALeaderThatCannotReachARestartedAcceptorLeavesItWithoutASeat`).
-No fix was tried. The leader cannot tell that node from a dead one, so the others would have to report it, and one deaf or lying node must not keep the lead moving.
+**Later.** A leader that could not reach a restarted acceptor kept the lead, though another leader could have seated it. [It now makes way](bug-stranded-acceptor.md).
+And the 500 ms are [stretched](bug-long-round-trips.md) when most acceptors are far away.

@@ -10,6 +10,6 @@
 
 **Cost.** An acceptor remembers each search in progress.
 
-**What failed first.** Keeping the place was not enough when many bodies were discarded.
+**What failed first.** Keeping the place was not enough when many bodies were discarded. Nor did it make the search [fast enough](bug-resend-waited-for-each-segment.md).
 
 [one-nodes-word.md](one-nodes-word.md) has the options, and [each-finding.md](each-finding.md) the runs with and without the fix.

@@ -23,9 +23,7 @@ The tests are `TestAReceiptFromAfterARecoveryNamesTheOldDisks`, and the vectors 
 An independent check then had two old disks forget a booking, with no harm, in the era *after* a fork. A proof named them for that earlier fork: on the dropped side by the new rule, and on the kept side by the old one too.
 A quorum of a later era than the fork is now not parting, in both verifiers. The vectors are `lost-state-in-an-era-after-the-dropped-side` and `lost-state-in-an-era-after-the-kept-side`.
 
-**Still open.** If the fork came of hidden *votes*, by a liar or by old disks, those two receipts still name no one (`TestKnownBugAReceiptFromAfterARecoveryLacksTheHiddenVotes`).
-No auditor can do better with them. They hold the promises and none of the votes, so they are the same whichever of the promisers had voted. Any receipt from before the recovery mends that.
-A recovery could carry its base's certificate, in every receipt of its era. That has not been tried.
+If the fork came of hidden *votes*, those two receipts still named no one, which is [now fixed](bug-recovery-lacked-the-votes.md).
 
 ## What cannot be closed
 
@@ -46,6 +44,15 @@ Kestrel assumes neither device, and none was at hand to test on. The quorum woul
 `TestKnownBugAProcessThatIsResumedTwiceIsConvicted` shows it.
 
 **An independent check** finds the first argument valid, and the second only where the two copies fork the log, since promise 17 asks for no name without a fork.
-That test has no fork. To convict only with one would spare such a machine, and also a liar whose fork has failed. That is a choice, which was not tried, and no impossibility.
+That test has no fork. To convict only with one would spare such a machine, and also a liar whose fork has failed. That is a choice, and no impossibility.
+
+**An attempt to convict only with a fork.** The auditor and the nodes were made to drop every proof while they knew of no fork. That keeps promises 17 and 36, which speak only of forks. It was not kept:
+
+- It closes only half of the bug. Where the two copies do fork the log, 17 requires a name, and the only contradiction is that machine's.
+- A liar whose fork has failed, or is not yet known, is then neither named nor barred, and may try until one holds. So it spares an operator's error at the price of patients' orders.
+  `TestLieThatCausedNoForkIsStillProved` and `TestProofWithoutForkBarsTheLiarAndHaltsNothing` failed for that reason, and two tests of framing because their liar went unnamed.
+- Barring is the right treatment for both copies too: until one is stopped, they can fork the log at any block.
+
+A verdict cannot treat the two apart, since they sign the same bytes. So promise 19 holds of such a machine only if a liar with the same signatures goes free.
 
 A second independent check read the rule on eras in both verifiers, and ran their vectors. It found no difference, and no culprit that escapes: the quorums that contradict are those of the charter that drops the block, or earlier ones.

@@ -17,6 +17,7 @@ in the first election. If too few have one, the era must be signed again. No for
 **An independent check** signed a second era with the first one's command line. Nothing objected, though nodes that had applied the first had no tickets left. The registrar now refuses a seat
 of an era that is in force (`TestASecondRecoveryRefusesTheSeatsOfTheFirst`). So a signing that fails after it has recorded its era is repeated with `--unused`, or with new seats.
 It also found that the ticket hid the marks from the older tests, which passed with their checks taken out. `TestATicketThatACrashLeftGivesNoSeatAgain` does not.
+Another check saw both tests fail without what they guard, and by reading found no way round.
 
 **What no fix can cover.** A backup of the key's folder that is made between the two commands has the ticket. A node that is restored from it is in the very state in which it
 had to take the seat. That is an old disk, as in [a restored node](bug-restored-node-named.md), and the margin allows for it.

@@ -35,5 +35,6 @@ It also added `TestTheOldRootKeyStaysIfItCannotBeRenamed`.
 A second check found that rot in the record's hashes made a stale disk pass for another branch, with the advice to add `--unused`.
 They now have a digest (`TestRotInAnErasRecordMakesNoStaleDiskPassForAnotherBranch`).
 
-**Still open.** If all that is left is a folder that missed an era and goes beyond its base, the command refuses, though it could go on from that base
-(`TestKnownBugASurvivorThatMissedAnEraIsNotEnoughAlone`). `kestrel node recover` on that folder's node mends it, if the era's plan still exists.
+**A survivor that missed an era** and goes beyond its base was refused, though the log could go on from that base. `--back-to ERA` now does so. It is not the default, since a better disk
+may instead mean that the era was never used. The survivor may have no certificate of just that block, so the era's record now ends with one; a record without it is refused as damaged.
+`TestASurvivorThatMissedAnEraIsEnoughAlone`, `TestADiskThatMissedAnEraGoesBackToItsBase`. The survivors still need a checkpoint at or below that base, or every block from the first.

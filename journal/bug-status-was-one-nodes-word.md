@@ -45,10 +45,29 @@ And liars that claimed no quorum were given only the short grace, so they still 
 
 A second check broke that wait. One liar named a charter that does not exist, and slowly sent the old ones again. It held the status of a client that lacked nothing for the whole minute that the caller allowed.
 The status now waits only while a page has brought a new charter in the last 5 s (`TestALiarCannotHoldUpAStatusWithAnOldLineage`). So a copy that pauses for longer leaves the status unhealthy, as it did at first.
-By reading, a liar that is first to serve a new client can still send it the true lineage as slowly as 8 KB a second, and its status waits for that as its reads do.
+A third check saw that test fail without the fix, and held the status again with variants of the old charters, which have other hashes. Only a later round now counts (`TestALiarCannotHoldUpAStatusWithVariantsOfOldCharters`).
+A liar could still send a new client the true lineage slowly, which is [now fixed](bug-slow-lineage.md).
 
-**Still open.** If no honest node teaches the client a later charter in time, the keys of most acceptors of its old one make the status fresh (`TestKnownBugMostFoundersKeysFeignAQuorumToANewClient`),
-and the keys of all of them make it healthy. No client can prevent that. Take founders n1, n2 and n3, with n3 down. In one run n1 and n2 are honest, and the log has a quorum.
-In another n2 was replaced, and the liar n1 runs the first run's code with both keys. A client that knows only genesis gets the same bytes in both, a certified nonce included, and in the first it must say "fresh".
-On the same terms, two hospitals' old keys can still report a conviction or a fork with no proof (`TestKnownBugAFoundersDiscardedKeyFeignsAForkAndAConvictionToANewClient`).
-Asking for the proofs could close that, and has not been tried. A node gives the proof of a conviction only with all its evidence, which a monitor's key may not fetch, so that takes a new field in the status.
+**A liar's height.** A member whose nonce had come late was said to lack history if any fresh node gave a greater height, so a liar's huge height named an honest member.
+That now takes a valid commit of that height, or two hospitals (`TestALiarsHeightNamesNoMemberAsShort`). One node's bare word still keeps the status from being healthy, and the status names that node.
+The cost is a check of one commit. If the client lacks its charter, an honest node's height is reported as unverified, and the member that is behind is not named.
+
+Two hospitals' old keys could also report a conviction or a fork with no proof, which is [now fixed](bug-status-convicted-without-proof.md).
+
+## Why no fix is possible for most founders' keys
+
+If no honest node teaches the client a later charter in time, the keys of most acceptors of its old one make the status fresh (`TestKnownBugMostFoundersKeysFeignAQuorumToANewClient`),
+and the keys of all of them make it healthy. Take founders n1, n2 and n3, a client whose profile dates from genesis, and two runs.
+
+1. No node lies, and none was replaced. n3 is down. n1 and n2 are a quorum, so promises 43 and 48 make the client take their commits, and say that there is a quorum.
+2. n2 was replaced by n4, and its disk was thrown out with its key. n3 and n4 are down, so there is no quorum. The liar n1 has found that disk. It runs the honest program twice, from its own state and that of n2 before the replacement, at their addresses.
+
+The two programs of the second run are those of the first, with the same keys and state. So whatever the client asks, it gets the same bytes at the same times, a certified nonce included. It must say "fresh" in the first run, and so does in the second.
+That holds of any protocol, since the liar runs whichever is chosen. With the keys of all three, the same goes for "healthy". Each way out needs something that the second run does not give:
+
+- *Waiting for every founder* fails the first run, in which one is down for as long as it likes.
+- *Erasing or evolving the key at its release* needs the leaver to run. A dead machine is replaced too, and its disk has the key as it was.
+- *A revocation, an anchor or a later charter* must reach the client, and in the second run only the liar answers.
+- *A short life for certificates* ends the lie when the old key's expires. Until then the runs are the same, however short it is, unless a signer outside the nodes is asked at each call. The root key is offline, and that signer would be one more node that can fail or lie.
+
+So the cure lies outside the protocol: destroy a replaced node's key, or let the client reach one honest node.

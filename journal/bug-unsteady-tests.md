@@ -45,3 +45,21 @@ The eighty attacks run one after another, and took 485 to 597 s of the 600 that 
 Four more ran out of a timeout or a grace of 2 s or less, and are unchanged. Eight copies of the package's tests at once, each run as CI does, then passed.
 
 **Cost.** None. No limit, workload or seed changed, but that a short timeout no longer bounds `Dial`. [An independent check](changed-tests-5.md#the-clients-unsteady-tests-and-the-attacks-in-two-commands) judged the last changes.
+
+## The client's tests that starved each other
+
+An independent check found seven more in `client`, with `-race -cpu 1 -parallel 32` on a busy machine. One such run failed all seven, and four others. These changes have yet to be checked by someone who did not write them.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestALiveBranchCannotOutrunAProofOfTheFork` | [The product was wrong](bug-forked-client-gave-a-branchs-status.md). Also, the client's routine call for the head could pass for its call for the proof, and let the other nodes answer too soon | The client first asks for the log's end, so that the fake can tell the two calls apart. The test runs alone, and shares its body with a new one |
+| `TestNoOneNodesWordMakesTheStatus`, where a branch goes on | By reading, the same fault of the product | None |
+| `TestOneHospitalsWordConfirmsNothing` | Its timeout of 1 s is meant for `Close`, and also covered a read with real syncs | That read has only the test's minute, and `Close` keeps its second. The test runs alone |
+| `TestAnAppendOutwaitsItsTimeout…`, `TestAReadThatMeetsAnUnreadableBlockTimesOut`, `TestNamedNodeIsTheOnlyOneUsed`, `TestTimeoutCountsNeither…`, `TestStalledClusterGetsNoResends`, `TestALeaderThatAloneIsFresh…`, `TestALongProofOfLostState…` | The fake nodes share one processor with 31 other tests, and gave no answer in 1 to 3 s. The client rightly gave up | They run alone |
+| `TestARevokedNodeIsLeft…` | For the same reason its 300 calls and more took over its minute | It runs alone |
+| `TestOneNodesRefusalIsNotFinal`, `TestAGhostIsFoundAsTheClientCloses`, `TestWriterSignsForItselfUntil…` | They failed in the next such run. By reading, the first two outran the client's 1 s for a second opinion and its 2 s to confirm. The third ran out of its minute | They run alone |
+
+"Alone" means only that `t.Parallel` is gone. No workload or assertion changed, and one step left its timeout: the first read of `TestOneHospitalsWordConfirmsNothing` has the test's minute, where it had 1 s. The package's tests take longer by the sum of their times.
+
+None of these failed once it ran alone. But two such runs of the whole package did not pass: on a share of one processor, five of the tests that still run together ran out of their minute.
+They were `TestALongReadKeepsLittle`, `TestOneNodeCannotMakeALookupCrawl`, `TestANamedNodeCannotMakeAFreshReadStale` and the two `TestALiarCannotHoldUpAStatus…`. They are unchanged.

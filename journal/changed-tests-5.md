@@ -30,7 +30,7 @@ The looser tests stay. Each of these is a `TestKnownBug…` beside them, and fai
 | `ALateReaderLeavesMuchOfItsLinkIdle` | `late-reader`, ten seconds behind and not a minute: it gains with four fifths of its spare link | with at most a fifth in its first 10 s. Left to run once, it caught up in 12.5 s |
 | `MostClocksAheadHoldUpAReplacement` | Chaos demanded that replacements end, whatever the clocks | With four of seven clocks two days ahead, a newcomer with the right time gets no seat until they are set |
 
-The last is new. The newcomer goes by the majority, and calls itself unfit. That rule is what keeps a node with a wrong clock from a seat, and the node cannot tell the two cases apart. No fix was tried.
+The last is new. The newcomer goes by the majority, and calls itself unfit. That rule is what keeps a node with a wrong clock from a seat, and the node cannot tell the two cases apart. [It has since been fixed](bug-clocks-of-the-majority.md), and its test is an ordinary one.
 
 ## Still looser, or still not run by CI
 

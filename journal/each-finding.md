@@ -69,6 +69,6 @@ The liar now feeds the true log, and 48 runs of 48 were staged.
 
 ## What is left
 
-- The log says that it has an archive only from its first trim. Until then a node with no address for it can get a role.
+- The log says that it has an archive only from its first trim. Until then a node with no address for it could get a role. That is [fixed](bug-node-without-archive.md).
 - A read or a lookup whose first block is slow to come may take 25 s to give its error. Only a duplicate lookup always returns within a second.
 - In one run with a fix out, a status of three healthy acceptors found no quorum, which fails the test. The machine was overloaded, and the cause is not known.

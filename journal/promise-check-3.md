@@ -52,7 +52,7 @@ Each was read against the wording of the 62 promises.
 
 | What | Verdict | Why |
 |---|---|---|
-| An audit across an anchor | Breaks 17 and 36. Open: `TestKnownBugTwoReadersAcrossAnAnchorNameNoOne` | The false promise is in a charter that neither reader need ever have been sent, so no auditor can do better with what they hold. Every new client would have to fetch and keep the whole lineage, which anchors exist to spare it (61). That was not tried. The audit says that it is not decided, and what to add |
+| An audit across an anchor | Breaks 17 and 36. Since then [partly fixed](bug-two-readers-across-an-anchor.md) | The false promise is in a charter that neither reader need ever have been sent, so no auditor can do better with what they hold. Every new client would have to fetch and keep the whole lineage, which anchors exist to spare it (61). That was not tried. The audit says that it is not decided, and what to add |
 | A caller with no link | Breaks 44. Open: `TestKnownBugANewCallWithNoLinkLandsBehindAnotherLife` | Two lives of a writer send different entries as number 2, and the same one as 3. The two calls for 3 are the same bytes, so a node must take both or neither. Taking neither refuses every caller that gives no link, against 58 |
 | HL7 messages pass a refused one | Breaks 56. Open: `TestKnownBugOtherPatientsPassARefusedMessage` | 56 forbids both a change of order and a stop for good. If a listener never takes some message, one of them must happen, and no bridge can tell "never" from "not yet". [The choice](hl7-delivery.md) keeps each patient's order |
 | Payloads in the console | Neither a broken promise nor a fix's cost | 41 names errors, logs and metrics. The console shows only what its profile may read (40), when the viewer looks a key up. SECURITY.md's list is narrower for that feature |

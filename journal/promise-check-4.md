@@ -25,6 +25,8 @@ Dials to running nodes timed out, though the kernel answers those. The network w
 That is not proof, and the control does not cancel the failure. Clients resent over 100,000 times, which may have prolonged it.
 Older code was not put under the same overload, so it is not known whether it would have done better.
 
+Two bugs were found later that prolonged it: [timeouts that followed timeouts](bug-timeout-follows-timeout.md), and [a backlog that crawled](bug-resent-backlog-crawls.md).
+
 ## Slow disks
 
 Clients and nodes now [sync the commits that they keep](bug-power-cut-loses-evidence.md). The check took the load of `moves`, and slowed each sync for 8 to 12 s at a time:

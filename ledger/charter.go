@@ -17,6 +17,9 @@ type Charter struct {
 	Acceptors Group
 	Base      Proposal
 	Recovery  *Recovery // only if the base is of an earlier era
+	// BaseVotes certify the base, and come only with a recovery. They are what a receipt of
+	// the new era has of the old one's votes, and an audit needs them to show that one was hidden.
+	BaseVotes []Vote
 
 	Stops    []Quorum    // one for each generation that has ended since the base (see Since)
 	Matches  Quorum      // the round's own booking, with lists of the earlier ones
@@ -36,6 +39,9 @@ func (c *Charter) Hash() Hash { return digest(kindCharter, fields(c.codeHashed))
 
 // Booking returns the round and its acceptors.
 func (c *Charter) Booking() Booking { return Booking{c.Round, c.Acceptors.Hash()} }
+
+// BaseCertificate returns that of the base. It has no votes unless the charter has a recovery.
+func (c *Charter) BaseCertificate() *Certificate { return &Certificate{c.Base.Tip(), c.BaseVotes} }
 
 // Matchmakers returns the group of the round's generation.
 func (c *Charter) Matchmakers() Group { return c.Matches.Of }
@@ -103,6 +109,9 @@ func (c *Charter) codeHashed(codec *Codec) {
 	c.Acceptors.Code(codec)
 	c.Base.Code(codec)
 	Optional(codec, &c.Recovery)
+	if c.Recovery != nil {
+		List(codec, &c.BaseVotes)
+	}
 	List(codec, &c.Stops)
 	c.Matches.Code(codec)
 	List(codec, &c.Promises)
@@ -138,6 +147,12 @@ func (l *Lineage) checkCharter(c *Charter) error {
 		}
 		if err := l.AddRecovery(c.Recovery); err != nil {
 			return err
+		}
+		if c.Base.Height == 0 && len(c.BaseVotes) > 0 {
+			return errors.New("it holds needless votes for the start")
+		}
+		if err := l.CheckCertificate(c.BaseCertificate(), &c.Base.Header); err != nil && c.Base.Height > 0 {
+			return fmt.Errorf("base: %w", err)
 		}
 		first = c.Recovery.Matchmakers
 	}

@@ -251,6 +251,8 @@ var recoveryRules = []charterRule{
 	{"recovery-by-root", "bad signature", byRecovery, func(d draft) { d.c.Recovery = d.c.Recovery.Sign(d.ID, d.Root) }},
 	{"recovery-without-proof", "", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Proof = nil }) }},
 	{"recovery-with-unread-proof", "", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Proof = []byte{1} }) }},
+	{"recovery-without-votes", "certificate of block", byRecovery, func(d draft) { d.c.BaseVotes = nil }},
+	{"recovery-with-forged-vote", "bad signature", byRecovery, func(d draft) { d.c.BaseVotes[0].Signature[0] ^= 1 }},
 	{"recovery-of-other-end", "another base", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.End++ }) }},
 	{"recovery-of-other-base", "another base", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Base = d.Block(1).Tip() }) }},
 	{"recovery-within-an-era", "begin an era", byRecovery, func(d draft) { d.recovery(func(r *ledger.Recovery) { r.Generation++ }) }},

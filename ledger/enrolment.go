@@ -3,6 +3,8 @@ package ledger
 import (
 	"crypto/ed25519"
 	"fmt"
+	"strconv"
+	"strings"
 )
 
 // A Role is what an enrolled key may sign.
@@ -15,8 +17,43 @@ const (
 	RoleWriter   Role = "writer"
 )
 
-// An Enrolment is the root key's word on whose a key is. It has no dates, so
-// that old evidence stays valid, and no log id, because genesis holds some.
+const datedOperator = string(RoleOperator) + " until "
+
+// OperatorUntil is the role of an operator whose requests are void after a time, given as in a header.
+func OperatorUntil(time uint64) Role { return Role(datedOperator + strconv.FormatUint(time, 10)) }
+
+// until returns the time that was given to OperatorUntil, if that made the role.
+func (r Role) until() (time uint64, dated bool) {
+	digits, dated := strings.CutPrefix(string(r), datedOperator)
+	if !dated {
+		return 0, false
+	}
+	time, _ = strconv.ParseUint(digits, 10, 64) // a number that does not parse fails the comparison below
+	return time, r == OperatorUntil(time)
+}
+
+// Undated returns the role without an operator's date.
+func (r Role) Undated() Role {
+	if _, dated := r.until(); dated {
+		return RoleOperator
+	}
+	return r
+}
+
+// ExpiredAt reports whether the role is an operator's whose date is before a time.
+func (r Role) ExpiredAt(time uint64) bool {
+	until, dated := r.until()
+	return dated && time > until
+}
+
+// MayAskAt reports whether the role is an operator's whose date is not before a time. One with no date would never end, so it may not.
+func (r Role) MayAskAt(time uint64) bool {
+	until, dated := r.until()
+	return dated && time <= until
+}
+
+// An Enrolment is the root key's word on whose a key is. It verifies for ever, so
+// that old evidence stays valid, and has no log id, because genesis holds some.
 type Enrolment struct {
 	Role      Role      `json:"role"`
 	Name      string    `json:"name"`
@@ -34,7 +71,7 @@ func (e Enrolment) Sign(root ed25519.PrivateKey) Enrolment {
 
 // Verify checks that root enrolled the key in the given role.
 func (e *Enrolment) Verify(root Key, role Role) error {
-	if e.Role != role || max(len(e.Name), len(e.Hospital)) > MaxStringBytes {
+	if e.Role.Undated() != role || max(len(e.Name), len(e.Hospital)) > MaxStringBytes {
 		return fmt.Errorf("key %v is not enrolled as a %s", e.Key, role)
 	}
 	if err := verify(root, message(kindEnrolment, e.codeClaim), e.Signature); err != nil {

@@ -103,7 +103,7 @@ func ParseMark(text string) (Mark, error) {
 	if m := (Mark{e, Position(p)}); m.String() == text {
 		return m, nil
 	}
-	return Mark{}, fmt.Errorf("%w: %q is not a mark: want POSITION or ERA:POSITION, as a lookup gives it", ErrMalformed, text)
+	return Mark{}, fmt.Errorf("%w: %.48q is not a mark: want POSITION or ERA:POSITION, as a lookup gives it", ErrMalformed, text)
 }
 
 func (m Mark) MarshalText() ([]byte, error) { return []byte(m.String()), nil }

@@ -160,7 +160,7 @@ func (l *Lineage) Highest() Link {
 }
 
 // Unanchored returns the place of a charter that has neither an anchor nor its base's charter,
-// if the line that ends in the given one begins at such. Only a charter store's losses leave any.
+// if the line that ends in the given one begins at such. A charter store's losses leave some, and so does a copy that goes newest first.
 func (l *Lineage) Unanchored(to Hash) (lowest Link, _ bool) {
 	for e := range l.ancestry(to, Round{}) {
 		lowest = e.Link

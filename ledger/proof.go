@@ -48,6 +48,11 @@ func ProveWrongVouch(node Enrolment, a, b *Statement, vouches []Vouch) *Proof {
 	return p
 }
 
+// Names reports whether one of the accused is enrolled under the name.
+func (p *Proof) Names(name string) bool {
+	return slices.ContainsFunc(p.Accused, func(e Enrolment) bool { return e.Name == name })
+}
+
 // recalled returns those of the pair that are not firm.
 func (p *Proof) recalled() (statements []*Statement) {
 	for i := range p.Pair {

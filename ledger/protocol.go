@@ -11,9 +11,9 @@ type Protocol uint8
 
 const (
 	// FirstProtocol is the version at which every log begins. The lower numbers were never released.
-	FirstProtocol Protocol = 5
+	FirstProtocol Protocol = 6
 	// LatestProtocol is the highest version that this program has. It has every one from the first.
-	LatestProtocol Protocol = 5
+	LatestProtocol Protocol = 6
 )
 
 // ErrOldProgram reports a protocol version that is later than this program's.

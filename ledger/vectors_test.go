@@ -16,6 +16,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// Off, so that the test checks the files and does not rewrite them: turn it on after a change that is meant. It has no gain to measure. No journal entry
+// names it.
 var update = flag.Bool("update", false, "rewrite the test vectors, which is a change of format")
 
 const vectorDir = "../testdata/vectors"

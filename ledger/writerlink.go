@@ -29,7 +29,7 @@ func (l WriterLink) String() string { return fmt.Sprintf("%016x", uint64(l)) }
 func ParseWriterLink(text string) (WriterLink, error) {
 	n, _ := strconv.ParseUint(text, 16, 64) // a number that does not parse fails the comparison below
 	if WriterLink(n).String() != text {
-		return 0, fmt.Errorf("%w: %q is not a link: want sixteen hexadecimal digits, in lower case", ErrMalformed, text)
+		return 0, fmt.Errorf("%w: %.48q is not a link: want sixteen hexadecimal digits, in lower case", ErrMalformed, text)
 	}
 	return WriterLink(n), nil
 }

@@ -12,7 +12,7 @@ draw = random.Random(int(sys.argv[3]) if len(sys.argv) > 3 else 1)
 dev, archive = home / "dev", f"file://{home}/archive"
 consortium, genesis = dev / "consortium", dev / "genesis.json"
 os.environ["KESTREL_PROFILE"] = str(dev / "profile.toml")
-began, broken, clients = time.time(), [], []
+began, broken, clients, era_starts = time.time(), [], [], []
 replica = "n9"
 
 
@@ -125,6 +125,7 @@ def era(number, survivor, members, spare, before):
     seats = [run("node", "draw-seat", "--config", dev / name / "node.toml").stdout.strip() for name in members]
     plan = lines(run("consortium", "recover", "--json", "--dir", consortium, "--nodes", ",".join(seats), "--revoke", leaver, *sources).stdout)[-1]
     say(f"era {number} from the {survivor}:", plan)
+    era_starts.append(plan["next_position"])
     acknowledged = dict(enumerate(before))
     for writer in writers:
         acknowledged |= writer.acknowledged()
@@ -187,10 +188,16 @@ try:
         log = era(number, survivor, members, spare, log)
     run("dev", "down", "--dir", dev)
     sources = ["--json", "--genesis", genesis, *dev.glob("*/data"), home / "archive"]
+    # What a recovery gave up counts as a fork that has been recovered. A live folder may have some of that, but only in kept/before-era-*.
+    verdict = lines(run("audit", *sources, must=False).stdout)[-1]
+    say("audit of the live folders:", verdict)
+    if verdict["named"] or verdict["fork"] is not False and not (verdict.get("recovered") and verdict["position"] in era_starts):
+        breach("the audit of the live folders names a node, is not decided, or finds a fork that no recovery explains")
+    given_up = [path.rename(home / f"given-up-{i}-{path.name}") for i, path in enumerate(list(dev.glob("*/data/kept/before-era-*")))]
+    say("given up, and kept by nodes:", [path.name for path in given_up])
     if run("audit", *sources, must=False).returncode:
         breach("the audit of what was kept did not say that there is no fork")
-    # What a recovery gave up counts as a fork that has been recovered.
-    verdict = lines(run("audit", *sources, *dev.glob("*/data.*"), *home.glob("receipts*"), must=False).stdout)[-1]
+    verdict = lines(run("audit", *sources, *given_up, *dev.glob("*/data.*"), *home.glob("receipts*"), must=False).stdout)[-1]
     say("audit:", verdict)
     if verdict["named"] or verdict["fork"] and not verdict["recovered"]:
         breach("the audit of what was given up names a node, or finds a fork that no recovery explains")

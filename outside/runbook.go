@@ -37,12 +37,23 @@ func (c *cluster) operate(e event) {
 		c.revokeClient()
 	case "renew":
 		for _, m := range who {
-			c.locked(func() { c.admit(m); c.deliver(m.name) })
+			c.locked(func() {
+				c.admit(m)
+				if c.deliver(m.name); e.Is == "late" {
+					c.up(m)
+				}
+			})
 		}
 		for h := range hospitals {
 			c.enrol(systemName(h), h, "writer,reader")
 			c.deliver(systemName(h))
 		}
+	case "shorten":
+		c.shortenAll(who, e)
+	case "expiry":
+		c.awaitExpiry(who)
+	case "expire_clients":
+		c.expireClients()
 	case "actions":
 		c.checkActions()
 	}

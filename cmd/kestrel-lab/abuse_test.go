@@ -10,6 +10,7 @@ import (
 	"example.com/kestrel/internal/tools/cli"
 )
 
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/each-finding.md.
 var withoutFixes = flag.Bool("without-fixes", false, "also build without each attack's fix, and require the harm")
 
 func TestAbuse(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAbuse(t *testing.T) {
 			if err := plant.Applies(t.Context(), a.WithoutFix); err != nil || len(a.WithoutFix) == 0 {
 				t.Errorf("the attack's fix cannot be taken out: %v", err)
 			}
-			if !*everyAttack && a.Name != "frame" {
+			if !*everyAttack && a.Name != "frame" && a.Name != "take-back" {
 				t.Skip("needs -every-attack")
 			}
 			if code, last := lab(t.Context(), t, func(string) {}, "abuse --attack "+a.Name); code != cli.ExitDone {

@@ -51,6 +51,7 @@ func ageCommand() *cobra.Command {
 	flags.StringVar(&cluster.Dir, "dir", "", "the cluster's folder")
 	flags.IntVar(&o.Charters, "charters", o.Charters, "how many charters, and released members")
 	flags.IntVar(&o.Writers, "writers", o.Writers, "how many writers")
+	// It only chooses a scenario, for timing a log with anchors or without. No journal entry names it.
 	flags.BoolVar(&o.Anchored, "anchored", o.Anchored, "anchor every hundredth charter")
 	cli.Require(cmd, "dir")
 	return cmd

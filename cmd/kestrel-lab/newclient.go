@@ -76,6 +76,7 @@ func newClientCommand() *cobra.Command {
 	flags.DurationVar(&n.killAfter, "kill-after", 0, "first start a client, and kill it after this long")
 	flags.StringVar(&n.writer, "writer", "", "give the client this writer's `ID`")
 	flags.IntVar(&n.age.Charters, "charters", n.age.Charters, "how many charters, and released members")
+	// Off, since it only chooses a scenario: turn it on to run that. It has no gain to measure. No journal entry names it.
 	flags.BoolVar(&n.age.Anchored, "anchored", false, "anchor every hundredth charter")
 	return cmd
 }

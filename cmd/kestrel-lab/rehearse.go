@@ -39,6 +39,7 @@ func planCommand(dir *string) *cobra.Command {
 	flags.Var(&p.Retain, "retain", "how much of the log each node keeps")
 	flags.Var(&p.Preallocate, "preallocate", "how much each acceptor and spare fills with blank files at its start")
 	flags.Var(&p.Link, "link", "what each node is told that its link carries in a second; nothing is capped")
+	// Sets one_copy, to compare it with five copies. Off as it is in node.toml; journal/five-copies.md has the figures.
 	flags.BoolVar(&p.OneCopy, "one-copy", false, "hospitals send one copy of each pack, and acceptors make the rest")
 	flags.DurationVar(&p.Expire, "expire", time.Minute, "how long the archive, which is in memory, keeps entries")
 	flags.IntVar(&p.Port, "port", 7400, "the first node's port; the bucket takes the one before")
@@ -62,6 +63,7 @@ func playCommand(dir *string) *cobra.Command {
 	cmd.Flags().Int64Var(&start, "start", 0, "when the load begins, in Unix `seconds`: the same on every machine, and half a minute ahead")
 	cmd.Flags().StringVar(&m.Data, "data", "", "a `folder` for the nodes")
 	cmd.Flags().StringVar(&m.Out, "out", "", "a `folder` for logs and results")
+	// Off, since it only chooses an output: turn it on to get that. It has no gain to measure. No journal entry names it.
 	cmd.Flags().BoolVar(&m.Profiles, "profiles", false, "also save a processor profile of each node, from half way through")
 	cli.Require(cmd, "host", "start", "data", "out")
 	return cmd

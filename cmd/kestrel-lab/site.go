@@ -52,8 +52,10 @@ type site struct {
 
 func (s *site) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&s.linkMB, "link", 0, "cap all of each node's traffic at this many `MB` a second, each way")
+	// Off, since it only chooses a scenario: turn it on to run that. It has no gain to measure. No journal entry names it.
 	flags.BoolVar(&s.simulated, "simulated", false, "simulate --link even where the kernel could shape it")
 	flags.IntVar(&s.replicas, "replicas", 0, "hospitals' nodes, which take the appends and follow the log")
+	// Cut the reader's lag from 2.1-2.6 s to 0.3-0.4 s (journal/one-machine.md). Off as forward_none is; turn it on with --link.
 	flags.BoolVar(&s.excuseReader, "excuse-reader", false, "set forward_none at the replica whose link also carries the checking reader")
 	flags.StringVar(&s.archive, "archive", "", "`s3` has the cluster archive to an S3 server that the lab starts")
 	flags.DurationVar(&s.archiveDelay, "archive-delay", 0, "have that server wait this long before each request")

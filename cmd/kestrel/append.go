@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -110,7 +109,7 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	if a.receipts != "" {
-		if err := os.MkdirAll(a.receipts, 0o700); err != nil {
+		if err := makeFolder(a.receipts); err != nil {
 			return cli.Exit(cli.ExitUsage, err)
 		}
 	}

@@ -87,7 +87,11 @@ func archiveReadCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var((*uint64)(&r.from), "from", 0, "the first `POSITION` to read")
 	cmd.Flags().Uint64Var(&r.limit, "limit", 0, "stop after `N` entries; 0 is no limit")
+	// Gives bare payloads, for a pipe. Off, since it drops positions and keys; turn it on when only the payloads matter. No gain was measured. No journal
+	// entry names it.
 	cmd.Flags().BoolVar(&raw, "raw", false, "print only payloads, one a line")
+	// Reaches entries that a gap cuts off. Off, since they may be of an abandoned branch; turn it on to salvage a damaged archive. No gain was measured. See
+	// journal/bug-archive-gave-abandoned-branch.md.
 	cmd.Flags().BoolVar(&r.unlinked, "unlinked", false, "also print entries that a gap cuts off from a later recovery, unless that knew of a fork, and go on past objects of an unknown era; they may be of a branch that it gave up")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long the archive may take over one answer")
 	return withArchive(cmd, func(a *archive.Archive, lineage *ledger.Lineage) error {
@@ -181,6 +185,9 @@ func (r *archiveRead) findTop(ctx context.Context) (err error) {
 	}
 	if err == nil && r.top == nil {
 		return errors.Join(errors.New("the archive holds nothing of this log that can be verified"), r.above.Err(0))
+	}
+	if err == nil && r.above.Doubt == nil {
+		r.above.Doubt = r.reader.WithheldAbove(r.top.Height)
 	}
 	return err
 }

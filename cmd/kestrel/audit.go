@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -95,7 +94,7 @@ func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) err
 	}
 	if len(named) > 0 && out != "" {
 		proof, err := json.Marshal(r.Verdict)
-		if err = cmp.Or(err, os.WriteFile(out, append(proof, '\n'), 0o644)); err != nil { //nolint:gosec // a proof is for all to see
+		if err = cmp.Or(err, saveFile(out, append(proof, '\n'), 0o644)); err != nil { // a proof is for all to see
 			return fmt.Errorf("the proof was not saved: %w", err)
 		}
 		cli.Progress(cmd, "The proof is in %s. Anyone with genesis can check it with kestrel verify.", out)

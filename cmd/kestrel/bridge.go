@@ -44,7 +44,11 @@ take is kept in a folder beside the cursor, and tried again. docs/hl7.md has the
 	flags.StringVar(&f.in.Authority, "authority", "",
 		"key messages by the PID-3 identifier from this assigning authority `NAME` or OID (default: the first identifier)")
 	flags.Uint64Var(&f.in.ResendWindow, "resend-window", mllp.DefaultResendWindow, "recognise a resend until the log has grown by this many `ENTRIES`")
+	// Tells a stray 0x1C from a frame's end, where the bridge otherwise waits 50 ms for more. Off, since some senders leave the carriage return out; turn it
+	// on if all of yours send it. No other gain was measured. See journal/hl7-delivery.md.
 	flags.BoolVar(&f.in.RequireFinalCR, "require-final-cr", false, "refuse a message whose last segment does not end with a carriage return")
+	// Lets training messages through. Off, since they would be stored as real orders; turn it on only for a test log. No gain was measured.
+	// journal/hl7-delivery.md says why they are refused.
 	flags.BoolVar(&f.in.AllowTraining, "allow-training", false, "take and deliver training and test messages too (MSH-11 T or D)")
 	flags.StringVar(&f.deliver, "deliver", "", "deliver messages to the listener at this `HOST:PORT`")
 	flags.StringVar(&f.out.CursorFile, "cursor", "", "the `FILE` that records how far the listener has acknowledged")
@@ -52,7 +56,11 @@ take is kept in a folder beside the cursor, and tried again. docs/hl7.md has the
 	flags.StringVar(&f.out.Origin, "hospital", "", "deliver only the messages from the hospital with this `NAME`")
 	flags.StringVar(&f.out.Key, "key", "", "deliver only the messages with this `KEY`")
 	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
+	// Gives the listener each message's position, mark and first control id. Off, since it adds a segment to the message; turn it on if the listener needs
+	// those. No gain was measured. See journal/bug-delivered-control-id.md.
 	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark, hospital and first control id")
+	// Suits a listener that takes one message on a connection. Off, since each message then costs a connection; turn it on for such a listener. No gain was
+	// measured. No journal entry names it.
 	flags.BoolVar(&f.out.Reconnect, "reconnect", false, "deliver each message on a new connection")
 	flags.IntVar(&f.out.Connections, "connections", 1, "deliver on this many connections at once; with more than one, only each patient's messages stay in order")
 	flags.DurationVar(&f.out.RetryEvery, "retry-every", mllp.DefaultRetryEvery, "how often to try the messages that the listener has not taken")
@@ -60,6 +68,8 @@ take is kept in a folder beside the cursor, and tried again. docs/hl7.md has the
 	flags.StringVar(&f.certificate, "tls-cert", "", "use TLS, with the certificate in this PEM `FILE`")
 	flags.StringVar(&f.key, "tls-key", "", "the PEM `FILE` with that certificate's key")
 	flags.StringVar(&f.ca, "tls-ca", "", "the PEM `FILE` of the authority that must have signed each sender's and listener's certificate")
+	// Serves systems that have no TLS. Off, since orders would cross the network in the clear, from anyone; turn it on only on a network that is protected
+	// otherwise. No gain was measured. No journal entry names it.
 	flags.BoolVar(&f.insecure, "insecure", false, "allow addresses beyond loopback without TLS")
 	return withClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
 }

@@ -286,3 +286,31 @@ func TestBridgeDeliversItsBacklogAfterARestore(t *testing.T) {
 	d.bridge(d.ProfilePath(), to...).reaches(mllp.Lag{Next: 3, Delivered: 2})
 	pharmacy.has(t, "delivered", "backlog", "new")
 }
+
+// Only the trail can show that the log still has the first order, since the cursor's own block is lost.
+func TestBridgeGoesBackToALandmarkThatARestoreKept(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	var pharmacy dispensary
+	cursor := filepath.Join(t.TempDir(), "cursor")
+	to := []string{"--deliver", listen(t, pharmacy.handle), "--cursor", cursor}
+	order := func(note string) {
+		d.run(hl7("RDE", note, "ann", "NTE|"+note)+"\n", "append --key ann").exits(cli.ExitDone)
+	}
+	order("kept")
+	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
+	check(t, d.Stop("n2"))
+	order("lost")
+	out := d.bridge(d.ProfilePath(), to...)
+	out.reaches(mllp.Lag{Next: 2, Delivered: 2})
+	out.kill()
+	d.strike("n2")
+	d.restore()
+	order("new")
+	d.run("", "bridge mllp "+strings.Join(to, " ")).exits(cli.ExitFailed, "set next_position in the cursor to 1")
+
+	saved, err := os.ReadFile(cursor)
+	check(t, err)
+	check(t, os.WriteFile(cursor, []byte(strings.Replace(string(saved), `"next_position":2`, `"next_position":1`, 1)), 0o600))
+	d.bridge(d.ProfilePath(), to...).reaches(mllp.Lag{Next: 2, Delivered: 1})
+	pharmacy.has(t, "kept", "lost", "new")
+}

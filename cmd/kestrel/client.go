@@ -55,7 +55,7 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) er
 			if failed != nil {
 				return failed
 			}
-			defer func() { err = cmp.Or(err, closeBundle(bundle)) }()
+			defer func() { err = cmp.Or(err, closeSaved(bundle)) }()
 			flags.options.Evidence = bundle
 			if info, err := bundle.Stat(); err == nil && info.Mode().IsRegular() {
 				flags.options.Seen = io.NewSectionReader(bundle, 0, info.Size())

@@ -63,6 +63,8 @@ func demoCommand() *cobra.Command {
 			return cli.Print(cmd, d.result, "")
 		},
 	}
+	// Leaves a cluster to explore. Off, so that the demo shows the fork and ends; turn it on to try the console. No gain was measured. No journal entry
+	// names it.
 	cmd.Flags().BoolVar(&stay, "stay", false, "in place of the fork, keep the cluster up with a console for your browser")
 	return cmd
 }

@@ -103,6 +103,8 @@ func TestVerifySaysThatAReceiptStandsOnlyWithADescentFromTheRecovery(t *testing.
 
 	later, evidence, file := saveJSON(t, dir+"/later.json", l.Receipt(6)), dir+"/all.evidence", dir+"/recovery-1"
 	check(t, os.WriteFile(evidence, audit.Exhibit(l.Lineage, l.Commit(1, 9)), 0o600))
+	stale := dir + "/spare.evidence" // of a node that has seen no block of the new era
+	check(t, os.WriteFile(stale, audit.Exhibit(l.Lineage, l.Commit(1, 2)), 0o600))
 	plan := recovery.Plan{Recovery: chain.Recovery{Signed: *l.Lineage.Recovery(1)}, Charters: older.Lineage, Spans: []ledger.Span{*l.Span(1, 7)}}
 	check(t, os.WriteFile(file, ledger.Marshal(&plan), 0o600))
 
@@ -112,6 +114,7 @@ func TestVerifySaysThatAReceiptStandsOnlyWithADescentFromTheRecovery(t *testing.
 	}{
 		{lost, evidence, "true", cli.ExitFailed}, {lost, file, "true", cli.ExitFailed}, {lost, later, "null", cli.ExitFailed},
 		{alone, evidence, "false", cli.ExitDone}, {alone, file, "false", cli.ExitDone}, {kept, later, "false", cli.ExitDone},
+		{lost, stale, "null", cli.ExitFailed}, {later, evidence, "null", cli.ExitFailed}, {later, file, "false", cli.ExitDone},
 	} {
 		o := kestrel(t, "", "verify", "--json", "--genesis", genesis, "--era", c.era, c.receipt)
 		if o.code != c.code || !strings.Contains(o.stdout, `"overridden":`+c.overridden) {

@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"cmp"
-	"errors"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -69,7 +68,7 @@ func export(from *sources, names []string, path string) error {
 		_, _ = out.Write(audit.AppendRecord(nil, r)) // Flush reports the error
 	}
 	from.read(names)
-	if err := cmp.Or(out.Flush(), closeBundle(file), from.failed); err != nil {
+	if err := cmp.Or(out.Flush(), closeSaved(file), from.failed); err != nil {
 		return err
 	}
 	return cli.Print(from.cmd, map[string]any{"blocks": blocks}, "Added the evidence of %d blocks to %s.", blocks, path)
@@ -79,11 +78,4 @@ func export(from *sources, names []string, path string) error {
 func openBundle(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644) //nolint:gosec // it holds no patient data
 	return file, cli.Exit(cli.ExitUsage, err)
-}
-
-func closeBundle(file *os.File) (err error) {
-	if info, _ := file.Stat(); info != nil && info.Mode().IsRegular() {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
 }

@@ -48,7 +48,7 @@ func TestANewOrderUnderADiscardedNumberIsNeverCalledDone(t *testing.T) {
 func TestAReadEndsAtABlockThatNoNodeAndNoArchiveHas(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	const firstBytes = 2000 // an object of no entries is far smaller
+	const firstBytes = 2000
 	archive := t.TempDir()
 	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Retain: 1 << 20, Archive: "file://" + archive, DieWithParent: true})
 	bodies := func() []string {
@@ -61,10 +61,7 @@ func TestAReadEndsAtABlockThatNoNodeAndNoArchiveHas(t *testing.T) {
 	first := hex.EncodeToString(random) + "\n"
 	c.run(first, "append").exits(cli.ExitDone)
 	await(t, "the first entry is archived", func() bool {
-		return slices.ContainsFunc(bodies(), func(path string) bool {
-			info, err := os.Stat(path)
-			return err == nil && info.Size() >= firstBytes
-		})
+		return kestrel(t, "", "archive", "read", "--genesis", c.GenesisPath(), "--raw", "file://"+archive).stdout == first
 	})
 	kept := bodies()
 	c.run("second\n", "append").exits(cli.ExitDone)

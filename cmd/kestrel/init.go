@@ -41,12 +41,14 @@ func nodeInitCommand() *cobra.Command {
 	flags.StringVar(&f.Client.Listen, "client-listen", "", "the address to bind for clients (default: the port of --client, on every interface)")
 	flags.StringVar(&dataDir, "data-dir", "", "the folder for the log (default DIR/data)")
 	flags.StringSliceVar(&f.Peer.Seeds, "seeds", nil, "peer addresses of running nodes, needed once the founders are gone")
+	// These set node.toml's switches. [config.File] says of each what it gains, why it is off, when to turn it on, and which journal entry has it.
 	flags.BoolVar(&f.Replica, "replica", false, "follow and serve the log, instead of waiting as a spare")
 	flags.BoolVar(&f.GatewayOnly, "gateway-only", false, "hold no log: only pass clients' calls on to an acceptor")
 	flags.StringVar(&f.Site, "site", "", "where the node runs; replicas prefer parents of their own site (default: its hospital)")
 	flags.Var(&f.History.RetainBytes, "retain", "how much of the log to keep on this disk, such as 2TB (default all)")
 	flags.Var(&f.History.RetainAge, "retain-age", "for how long to keep entries on this disk, such as 30d (default for ever)")
 	flags.StringVar(&f.History.Archive, "archive", "", "where older entries go: file:///PATH or s3://BUCKET/PREFIX; the same on every node")
+	// Off, since entries are lost for good: see Discard in [config.File].
 	flags.BoolVar(&f.History.Discard, "discard", false, "let older entries be lost for good, if a majority of the acceptors do")
 	flags.StringVar(&f.Access.File, "access-record", "", "record who reads, writes and is denied in this `FILE`, relative to --dir (default: no record)")
 	flags.DurationVar(&f.ReplaceAfter, "replace-after", f.ReplaceAfter, "agree to give a spare the roles of a member that is dead for this long; 0 is never")

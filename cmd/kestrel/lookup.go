@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -27,12 +26,14 @@ func lookupCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
+	// Includes every acknowledged append. Off, since it needs a quorum and a wait for a commit; turn it on before acting on the answer. No gain was
+	// measured. See "Fresh reads" in journal/believing-no-node.md.
 	flags.BoolVar(&options.Fresh, "fresh", false, "include every append acknowledged before now")
 	flags.Uint64Var((*uint64)(&options.From), "from", 0, "leave out the entries before this `POSITION`")
 	flags.StringVar(&receipts, "receipts", "", "save each entry's proof as `DIR`/POSITION.json")
 	return withClient(cmd, func(c *client.Client, args []string) error {
 		if receipts != "" {
-			if err := os.MkdirAll(receipts, 0o700); err != nil {
+			if err := makeFolder(receipts); err != nil {
 				return cli.Exit(cli.ExitUsage, err)
 			}
 		}

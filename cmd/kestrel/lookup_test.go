@@ -93,6 +93,16 @@ func TestALookupCanLeaveOutOtherHospitalsAndEndEarly(t *testing.T) {
 		if len(h.Entries) <= 7 || len(h.Entries) >= own || int(h.AsOf.Position) != len(h.Entries) {
 			t.Errorf("%s ended early with %d entries, as of %v", hospital, len(h.Entries), h.AsOf)
 		}
+		var marks []int
+		_, err = reader.Lookup(deadline(t), "ann", client.LookupOptions{Origin: c.hospital(), Progress: func(soFar client.History) {
+			marks = append(marks, int(soFar.AsOf.Position))
+			if want := min(max(int(soFar.AsOf.Position)-buried, 0), own); len(soFar.Entries) != want {
+				t.Errorf("%s was told of %d entries as of %v, want %d", hospital, len(soFar.Entries), soFar.AsOf, want)
+			}
+		}})
+		if err != nil || len(marks) < 2 || marks[0] > buried {
+			t.Errorf("%s was told of pages that end at %v (%v), want the empty ones too", hospital, marks, err)
+		}
 	}
 }
 

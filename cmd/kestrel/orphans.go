@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -28,7 +27,7 @@ func orphansCommand() *cobra.Command {
 same position in the log now. DIR gets HOSPITAL.jsonl for each hospital, with the
 entries and their payloads, so it is patient data.
 
-A SOURCE is a data folder that was set aside, a receipt, or a folder of those.`,
+A SOURCE is a data folder that was set aside or saved, a receipt, or a folder of those.`,
 		Example: "  kestrel orphans --out orphans /var/lib/kestrel.before-recovery-1 receipts/",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -40,7 +39,7 @@ A SOURCE is a data folder that was set aside, a receipt, or a folder of those.`,
 			return err
 		}
 		for _, source := range args {
-			if err := addOrphans(orphans, source); err != nil {
+			if err := addOrphans(cmd, orphans, source); err != nil {
 				return cli.Exit(cli.ExitUsage, err)
 			}
 		}
@@ -55,25 +54,57 @@ A SOURCE is a data folder that was set aside, a receipt, or a folder of those.`,
 	})
 }
 
-func addOrphans(orphans *recovery.Orphans, source string) error {
-	return filepath.WalkDir(source, func(path string, entry fs.DirEntry, err error) error {
+// addOrphans adds a data folder, a receipt, or all that a folder of those holds. It follows a link to a folder only if
+// that is the source itself, so that there can be no loop.
+func addOrphans(cmd *cobra.Command, orphans *recovery.Orphans, source string) error {
+	info, err := os.Stat(source)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		err = orphans.AddFolder(source)
+	} else {
+		err = addReceipt(orphans, source)
+	}
+	if errors.Is(err, blockstore.ErrNoData) {
+		return addGathered(cmd, orphans, source)
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", source, err)
+	}
+	return nil
+}
+
+// addGathered adds the sources in a folder. One with none may be a disk that is not mounted, or an archive.
+func addGathered(cmd *cobra.Command, orphans *recovery.Orphans, dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	var others []string
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		info, err := os.Stat(path)
 		switch {
 		case err != nil:
-			return err
-		case entry.IsDir():
-			if err = orphans.AddFolder(path); errors.Is(err, blockstore.ErrNoData) {
-				return nil
-			} else if err == nil {
-				return fs.SkipDir
-			}
-		case path == source || filepath.Ext(path) == ".json":
-			err = addReceipt(orphans, path)
+		case info.IsDir() && !entry.IsDir():
+			err = fmt.Errorf("%s: it is a link to a folder: name it as a source of its own", path)
+		case info.IsDir() || filepath.Ext(path) == ".json":
+			err = addOrphans(cmd, orphans, path)
+		default:
+			others = append(others, entry.Name())
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return err
 		}
-		return nil
-	})
+	}
+	if len(others) == len(entries) {
+		return fmt.Errorf("%s holds no data folder and no receipt: see that it is mounted, or leave it out. "+
+			"An archive is no source: give the folder that `kestrel consortium recover --archive` saved", dir)
+	}
+	if len(others) > 0 {
+		cli.Progress(cmd, "%s: passed over files that are not named as receipts: %s", dir, someOf(others))
+	}
+	return nil
 }
 
 func addReceipt(orphans *recovery.Orphans, path string) error {
@@ -93,6 +124,9 @@ func writeOrphans(cmd *cobra.Command, list []*recovery.Orphan, dir string) error
 	if err := os.Mkdir(dir, 0o700); err != nil { // lists of an earlier run would pass for this one's
 		return cli.Exit(cli.ExitUsage, err)
 	}
+	if err := makeFolder(dir); err != nil {
+		return err
+	}
 	if len(list) == 0 {
 		cli.Progress(cmd, "These sources hold no orphans.")
 	}
@@ -110,7 +144,7 @@ func writeOrphans(cmd *cobra.Command, list []*recovery.Orphan, dir string) error
 		}
 		name := url.PathEscape(hospital) // a liar can make up an origin
 		path := filepath.Join(dir, name+".jsonl")
-		if err := os.WriteFile(path, lines, 0o600); err != nil {
+		if err := saveFile(path, lines, 0o600); err != nil {
 			return err
 		}
 		lost := fates[recovery.Lost]

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,11 +47,16 @@ func readCommand() *cobra.Command {
 	flags.Uint64Var(&query.Last, "last", 0, "start `N` entries before the end")
 	flags.StringVar(&since, "since", "", "start at a `TIME`, such as 2027-01-04T08:00:00Z, or this long ago, such as 90m or 30d")
 	flags.Uint64Var(&query.Limit, "limit", 0, "stop after `N` entries; 0 is no limit")
+	// Includes every acknowledged append. Off, since it needs a quorum and a wait for a commit; turn it on before acting on the answer. No gain was
+	// measured. See "Fresh reads" in journal/believing-no-node.md.
 	flags.BoolVar(&query.Fresh, "fresh", false, "include every append acknowledged before now")
+	// Gives new entries as they commit. Off, so that a read ends; turn it on to feed another program. No gain was measured. No journal entry names it.
 	flags.BoolVar(&query.Follow, "follow", false, "wait for new entries, until interrupted")
 	flags.StringVar(&query.Origin, "hospital", "", "only the entries from this hospital")
 	flags.StringVar(&query.Key, "key", "", "only the entries with this key")
 	flags.StringVar(&receipts, "receipts", "", "with --hospital or --key, save each entry's proof as `DIR`/POSITION.json")
+	// Gives bare payloads, for a pipe. Off, since it drops positions and keys; turn it on when only the payloads matter. No gain was measured. No journal
+	// entry names it.
 	flags.BoolVar(&raw, "raw", false, "print only payloads, one a line")
 	cmd.MarkFlagsMutuallyExclusive("from", "last", "since")
 	return withClient(cmd, func(c *client.Client, _ []string) error { return read(cmd, c, query, raw, receipts) })
@@ -79,7 +83,7 @@ func read(cmd *cobra.Command, c *client.Client, query client.Query, raw bool, re
 	out := newPromptWriter(cmd.OutOrStdout())
 	show := shower(cmd, raw)
 	if receipts != "" {
-		if err := os.MkdirAll(receipts, 0o700); err != nil {
+		if err := makeFolder(receipts); err != nil {
 			return cli.Exit(cli.ExitUsage, err)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -37,7 +36,7 @@ func saveDocument(path string, document any) error {
 		}
 		old, failed := os.ReadFile(path)
 		if failed == nil && bytes.Equal(old, data) {
-			return nil
+			return syncSaved(path) // the command that wrote it may have been killed before it could
 		} else if failed == nil {
 			// The name must be new: by now another command may have put its own file at the path.
 			failed = os.Rename(path, fmt.Sprintf("%s.%s.json", strings.TrimSuffix(path, ".json"), rand.Text()))
@@ -59,5 +58,5 @@ func writeNew(path string, data []byte) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return vfs.OS{}.SyncDir(filepath.Dir(path))
+	return syncPath(filepath.Dir(path))
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/internal/tools/setup"
@@ -60,12 +61,19 @@ See "The last resort" in docs/runbook.md.`,
 	flags.StringSliceVar(&r.Nodes, "nodes", nil, "the next acceptors and matchmakers, each as the `NAME=SEAT` from kestrel node draw-seat; a dry run needs only names")
 	flags.StringVar(&proof, "proof", "", "after a fork, the proof `FILE` (default: those that the kept nodes saved)")
 	flags.StringSliceVar(&r.Revoke, "revoke", nil, "the `NAME`s of keys to revoke, such as any that were revoked in the blocks that are lost")
+	// Ends the use of a lost or stolen root key. Off, since every holder then needs new files; turn it on only for such a key. No gain was measured. See
+	// journal/bug-recovery-put-old-root-back.md.
 	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
 	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
-	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes whose claim to hold more is not believed")
+	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes that cannot be asked, or whose claim to hold more is not believed")
 	flags.DurationVar(&r.GiveUp, "give-up", setup.DefaultGiveUp, "refuse if the survivors show that more than this much of the log would be given up")
+	// Keeps what follows a hole. Off, since the log then answers for nothing before the hole; turn it on when no survivor can fill it. No gain was measured.
+	// See journal/last-resort.md.
 	flags.BoolVar(&r.DeclareLost, "declare-lost", false, "go on from the last block known, and declare lost the entries before it that do not survive")
 	flags.UintSliceVar(&r.Unused, "unused", nil, "the `ERA`s that were signed and never given to any node or client, so that what they gave up may be kept")
+	flags.Uint64Var(&r.BackTo, "back-to", 0, "go on from the base of this `ERA`, if nothing of it is left and the survivors go beyond that base")
+	// Shows what would be lost before anything is signed. Off, since the command is for signing; turn it on for a first look. No gain was measured.
+	// journal/bug-unreadable-taken-for-lost.md only mentions it.
 	flags.BoolVar(&r.DryRun, "dry-run", false, "say where the log would go on from, and sign nothing")
 	cli.Require(cmd, "nodes")
 	return cmd
@@ -114,6 +122,10 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += fmt.Sprintf("\nThe survivors end too far below the base of era %d to show that they are of the branch that it kept. "+
 			"If the log ever forked, have the hospitals check their receipts.", r.Unlinked)
 	}
+	if r.ArchiveLeftOut {
+		text += "\nTHE LOG HAS AN ARCHIVE, AND IT WAS NOT GIVEN. Any later entries in it are given up and not saved, so `kestrel orphans` cannot list them. " +
+			"Unless it holds the other branch of a fork, run this again with --archive before any node is given an era, and with --unused if one was signed."
+	}
 	if r.Rival != nil {
 		text += fmt.Sprintf("\nTHE LOG HAS FORKED. The folders' branch is kept, and the archive's, which goes to position %d, is given up. "+
 			"Run an audit of both, and make sure that the folders are of the branch to keep.", r.Rival.End())
@@ -121,6 +133,10 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	if r.Lost.High > 0 {
 		text += fmt.Sprintf("\nENTRIES OF BLOCKS %d TO %d ARE DECLARED LOST. They keep their positions. Copy what is left of those blocks and "+
 			"all earlier ones, for the log no longer answers for them.", r.Lost.Low, r.Lost.High)
+	}
+	if r.GivenUp != "" {
+		text += fmt.Sprintf("\n%d entries that are given up could still be read from the archive, and are saved with their proofs in %s, which holds patient data. "+
+			"Give it to `kestrel orphans`.", r.GivenUpEntries, r.GivenUp)
 	}
 	text += describeDamage(r.Damage)
 	if len(r.Answered) == 0 {
@@ -134,31 +150,45 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result := map[string]any{"next_position": r.Base.End(), "height": r.Base.Height, "known_lost": known, "named": named}
 	result["may_be_lost_from"] = atRisk
 	result["archive_on_other_branch"] = r.Rival != nil
+	result["archive_left_out"] = r.ArchiveLeftOut
 	result["declared_lost_through_height"] = r.Lost.High
-	missing := [][2]ledger.Height{}
-	for _, run := range r.Damage.Missing {
-		missing = append(missing, [2]ledger.Height{run.Low, run.High})
-	}
-	result["missing_old_heights"] = missing
+	result["missing_old_heights"] = heightPairs(r.Damage.Missing)
 	result["unlisted_through_height"] = r.Damage.Unlisted.High
 	result["unread_through_height"] = r.Damage.Unread.High
-	result["end_in_doubt"] = r.Damage.Doubt != nil
+	result["given_up_saved_in"] = r.GivenUp
+	result["end_in_doubt"] = r.Damage.Doubt != nil || r.Damage.Unverified != nil
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()
-		if r.Plan.Holder != "" && len(r.Nodes) > 0 {
-			text += fmt.Sprintf("\nThe history is in %s. If its node is not among those named, give one of them that folder with --history.", r.Plan.Holder)
+		history := r.Plan.History(r.Damage)
+		result["history"] = append([]string{}, history...)
+		if len(r.Damage.OnlyIn) > 0 && len(r.Nodes) > 0 {
+			text += fmt.Sprintf("\nOLD ENTRIES ARE IN NO ARCHIVE THAT WAS GIVEN, AND NOT IN THE RECOVERY. Give one of the named nodes `--history %s`, "+
+				"even if its own folder is among those, and keep the folders until the log has been read from its start.", strings.Join(history, ","))
+		} else if r.Plan.Holder != "" && len(r.Nodes) > 0 {
+			text += fmt.Sprintf("\nThe history is in %s. If that is a copy, or its node is not among those named, give one of them that folder with --history.", r.Plan.Holder)
 		}
 		text += fmt.Sprintf("\nWrote %s, which begins era %d and holds patient data. %s", r.File, r.Plan.Era(), next)
 	}
-	if r.NewRoot {
+	if r.NewRoot && r.Plan != nil {
 		text += "\nThe root key is new. First send every node and client the files in its issued folder."
 	}
 	return cli.Print(cmd, result, "%s", text)
 }
 
+func heightPairs(heights disk.Ranges) [][2]ledger.Height {
+	pairs := [][2]ledger.Height{}
+	for _, run := range heights {
+		pairs = append(pairs, [2]ledger.Height{run.Low, run.High})
+	}
+	return pairs
+}
+
 func describeDamage(d recovery.Damage) (text string) {
 	if d.Doubt != nil {
 		text += fmt.Sprintf("\nTHE LOG MAY HAVE GONE FURTHER, and there is no telling how far: the archive's %v.", d.Doubt)
+	}
+	if d.Unverified != nil {
+		text += fmt.Sprintf("\nTHE LOG MAY HAVE GONE FURTHER: %v.", d.Unverified)
 	}
 	for _, run := range d.Missing {
 		text += fmt.Sprintf("\nNO SURVIVOR HAS THE ENTRIES OF BLOCKS %d TO %d. They are lost, unless they were discarded on purpose or are in an archive that was not given.",
@@ -223,17 +253,26 @@ evidence and for ` + "`kestrel orphans`" + `. It is safe to repeat.`,
 			if err != nil {
 				return err
 			}
-			return cli.Print(cmd, outcome, "%s", describeRecovered(c.Name, &plan, outcome))
+			result := struct {
+				recovery.Outcome
+				Rotten   [][2]ledger.Height `json:"rotten_heights"`
+				Uncopied [][2]ledger.Height `json:"uncopied_heights"`
+			}{outcome, heightPairs(outcome.Rotten), heightPairs(outcome.Uncopied)}
+			return cli.Print(cmd, result, "%s", describeRecovered(c.Name, &plan, outcome, history))
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")
-	cmd.Flags().StringSliceVar(&history, "history", nil, "copy the history from these `DATA` folders of other, stopped nodes too")
+	cmd.Flags().StringSliceVar(&history, "history", nil, "copy the history from these `DATA` folders of stopped nodes too, even if this one has been recovered already")
 	cli.Require(cmd, "config")
 	return cmd
 }
 
-func describeRecovered(name string, plan *recovery.Plan, outcome recovery.Outcome) string {
-	if outcome.Already {
+func describeRecovered(name string, plan *recovery.Plan, outcome recovery.Outcome, history []string) string {
+	if outcome.Already && len(outcome.Uncopied) > 0 {
+		return name + " has been recovered already." + describeUncopied(outcome.Uncopied)
+	} else if outcome.Already && len(history) > 0 {
+		return fmt.Sprintf("%s has been recovered already. It now has the history in %s too.", name, strings.Join(history, ", "))
+	} else if outcome.Already {
 		return name + " has been recovered already. Nothing was changed."
 	}
 	text := fmt.Sprintf("%s now stands at position %d, in era %d, and may be started.", name, plan.Base().End(), plan.Era())
@@ -242,6 +281,18 @@ func describeRecovered(name string, plan *recovery.Plan, outcome recovery.Outcom
 	}
 	if outcome.SetAside != "" {
 		text += fmt.Sprintf("\nIts old data is in %s. Keep it, and give it to `kestrel orphans`.", outcome.SetAside)
+	}
+	for _, run := range outcome.Rotten {
+		text += fmt.Sprintf("\nBLOCKS %d TO %d HAVE ROTTED IN ITS FOLDER. Unless another node has them, repeat this with --history and the folder that the recovery was made from.",
+			run.Low, run.High)
+	}
+	return text + describeUncopied(outcome.Uncopied)
+}
+
+func describeUncopied(heights disk.Ranges) (text string) {
+	for _, run := range heights {
+		text += fmt.Sprintf("\nBLOCKS %d TO %d OF THE HISTORY WERE NOT COPIED: nothing in this node's folder shows that they are of the branch that is kept. "+
+			"Keep those folders. Let the node run until it has the evidence, then stop it and repeat this.", run.Low, run.High)
 	}
 	return text
 }

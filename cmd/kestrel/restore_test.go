@@ -63,7 +63,8 @@ func (d disaster) strike(spared ...string) {
 type restored struct {
 	Recovery string
 	Era      uint64
-	Next     int `json:"next_position"`
+	Next     int    `json:"next_position"`
+	Saved    string `json:"given_up_saved_in"`
 }
 
 func (d disaster) restore() (r restored) {
@@ -152,10 +153,42 @@ func TestAnOldBackupBeginsANewEra(t *testing.T) {
 	if listed, _ := os.ReadFile(filepath.Join(orphans, "hospital-01.jsonl")); strings.Count(string(listed), "\n") != 1 || !strings.Contains(string(listed), `"orphaned"`) {
 		t.Errorf("the orphans are %s", listed)
 	}
+	kept := filepath.Join(receipts, "0.json")
 	for _, era := range []string{r.Recovery, later[0]} {
-		d.verify("--era", era, filepath.Join(receipts, "0.json")).exits(cli.ExitDone)
+		if verdict := d.verify("--era", era, kept); era == r.Recovery || leadsDown(t, later[0], kept) {
+			verdict.exits(cli.ExitDone)
+		} else {
+			verdict.exits(cli.ExitFailed, "cannot tell")
+		}
 		d.verify("--era", era, filepath.Join(receipts, "1.json")).exits(cli.ExitFailed, "overridden")
 	}
+}
+
+// leadsDown reports whether the headers in two receipts lead from the base of the later one's era to the earlier one's block.
+// They do not if a few empty blocks came between, as when the node that was backed up had led.
+func leadsDown(t *testing.T, later, earlier string) bool {
+	t.Helper()
+	headers := ledger.Headers{}
+	var base, block ledger.Hash
+	for _, path := range []string{later, earlier} {
+		var receipt ledger.Receipt
+		data, err := os.ReadFile(path)
+		check(t, errors.Join(err, json.Unmarshal(data, &receipt)))
+		block = receipt.Commit.Proposals[0].Hash()
+		for _, p := range receipt.Commit.Proposals {
+			headers[p.Hash()] = &p.Header
+		}
+		for _, c := range receipt.Lineage {
+			headers[c.Base.Hash()] = &c.Base.Header
+			if c.Recovery != nil {
+				base = c.Base.Hash()
+			}
+		}
+	}
+	if headers[base] == nil {
+		t.Fatal("the later receipt has no recovery")
+	}
+	return headers.Ancestry(base)[block]
 }
 
 // TestOneDiskOrTheArchiveIsEnough strikes under load, so that the last disk lacks the bodies of some committed packs.
@@ -317,4 +350,45 @@ func TestEntriesThatNoDiskHasAreDeclaredLost(t *testing.T) {
 	d.run("third\n", "append").exits(cli.ExitDone).prints("2\n")
 	d.run("", "read --from 1").exits(cli.ExitFailed, "before position 2 have been discarded")
 	d.run("", "read --raw --fresh --from 2 --node n1").exits(cli.ExitDone).prints("third\n")
+}
+
+func TestEntriesBeyondALostSegmentAreListedAfterARestore(t *testing.T) {
+	slowtest.Mark(t)
+	d, receipts := newDisaster(t, 3, true), t.TempDir()
+	var kept [3]ledger.Receipt
+	operator := d.dial()
+	for i, order := range []string{"kept\n", "lost\n", "saved\n"} { // each gets a segment of its own
+		d.run(order, "append --receipts "+receipts).exits(cli.ExitDone)
+		data, err := os.ReadFile(filepath.Join(receipts, fmt.Sprintf("%d.json", i)))
+		check(t, errors.Join(err, json.Unmarshal(data, &kept[i])))
+		await(t, "the log has recorded that the entry is archived", func() bool {
+			status, err := operator.Status(deadline(t))
+			return err == nil && status.Archive != nil && status.Archive.KeepFrom > kept[i].Commit.Proposals[0].Height
+		})
+	}
+	check(t, operator.Close())
+	d.strike()
+	lost := kept[1].Commit.Proposals[0].Height
+	for _, kind := range []string{"outlines", "bodies"} {
+		paths, err := filepath.Glob(strings.TrimPrefix(d.options.Archive, "file://") + "/*/" + kind + "/*/*/*/[0-9]*")
+		check(t, err)
+		for _, path := range paths {
+			var low, thousands, high ledger.Height
+			_, err := fmt.Sscanf(filepath.Base(filepath.Dir(path))+"-"+filepath.Base(path), "%d-%d-%d-", &thousands, &high, &low)
+			if check(t, err); low <= lost && lost <= 1000*thousands+high {
+				check(t, os.Remove(path))
+			}
+		}
+	}
+	r := d.restore()
+	if r.Next != 1 || r.Saved == "" {
+		t.Fatalf("the restore is %+v", r)
+	}
+	orphans := filepath.Join(t.TempDir(), "orphans")
+	d.run("", "orphans --out "+orphans+" "+r.Saved).exits(cli.ExitDone)
+	var orphan recovery.Orphan
+	data, err := os.ReadFile(filepath.Join(orphans, kept[2].Entry.Origin+".jsonl"))
+	if check(t, errors.Join(err, json.Unmarshal(data, &orphan))); string(orphan.Payload) != "saved" || orphan.Fate != recovery.Lost {
+		t.Errorf("the orphans are %s", data)
+	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -29,9 +30,11 @@ refused only once operators of two hospitals have revoked it.`,
 		Example: "  kestrel revoke n3\n  kestrel revoke consortium/issued/pharmacy/certificate.pem",
 		Args:    cobra.ExactArgs(1),
 	}
+	// Revokes a node that the quorum needs. Off, since that may stop the log for good; turn it on only if the key does more harm than a stop. No gain was
+	// measured. See journal/bug-revoke-without-its-guard.md.
 	cmd.Flags().BoolVar(&force, "force", false, "revoke a node even though the log can take no more failures, which may stop it for good")
 	return withClient(cmd, func(c *client.Client, args []string) error {
-		id, err := identify(c, args[0])
+		id, err := identify(cmd.Context(), c, args[0])
 		if err != nil {
 			return err
 		}
@@ -82,7 +85,7 @@ func checkDispensable(s *client.Status, name string) error {
 }
 
 // identify works out whose key an argument means. The name is empty if only the key is known.
-func identify(c *client.Client, who string) (enrol.Identity, error) {
+func identify(ctx context.Context, c *client.Client, who string) (enrol.Identity, error) {
 	var key ledger.Key
 	isKey := key.UnmarshalText([]byte(who)) == nil
 	for _, e := range c.Enrolments() {
@@ -94,11 +97,19 @@ func identify(c *client.Client, who string) (enrol.Identity, error) {
 		return enrol.Identity{Key: key}, nil
 	}
 	certificate, err := enrol.ReadCertificate(who)
-	if err != nil {
+	if err != nil && isListed(ctx, c, who) { // a replaced root key may be stolen, so its word on a name's key is not taken
+		return enrol.Identity{}, cli.Usagef("%[1]s is listed as a member, but the present root key has not enrolled it there: "+
+			"give its certificate, which the consortium keeps as issued/%[1]s/certificate.pem", who)
+	} else if err != nil {
 		return enrol.Identity{}, cli.Usagef("%q is not a member, a key or a certificate: %v", who, err)
 	}
 	id, err := enrol.IdentityOf(certificate)
 	return id, cli.Exit(cli.ExitUsage, err)
+}
+
+func isListed(ctx context.Context, c *client.Client, name string) bool {
+	status, err := c.Status(ctx)
+	return err == nil && slices.ContainsFunc(status.Members, func(m client.Member) bool { return m.Name == name })
 }
 
 func reportCommand() *cobra.Command {

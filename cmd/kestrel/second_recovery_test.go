@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
@@ -211,4 +212,19 @@ func TestASecondRecoveryRefusesTheSeatsOfTheFirst(t *testing.T) {
 	sign().exits(cli.ExitDone)
 	sign().exits(cli.ExitUsage, "draw-seat")
 	sign("--unused", "1").exits(cli.ExitDone)
+}
+
+func TestADiskThatMissedAnEraGoesBackToItsBase(t *testing.T) {
+	slowtest.Mark(t)
+	d := newDisaster(t, 3, false)
+	stale, better := d.staleAndBetter()
+	var r restored
+	d.consortium("recover", "--json", "--nodes", "n1,n2,n3", "--keep", stale).decode(&r)
+	check(t, errors.Join(os.Remove(r.Recovery), os.RemoveAll(stale)))
+	d.consortium("recover", "--json", "--nodes", "n1,n2,n3", "--keep", better, "--back-to", "1").decode(&r)
+	for _, name := range []string{"n1", "n2", "n3", "n4"} {
+		kestrel(t, "", "node", "recover", "--config", d.node(name).Config, r.Recovery).exits(cli.ExitDone)
+	}
+	d.up()
+	d.run("", "read --raw --fresh").exits(cli.ExitDone).prints("early\n")
 }

@@ -28,7 +28,7 @@ The lasting cure is to revoke the key.`,
 	}
 	cmd.Flags().DurationVar(&lasts, "for", time.Hour, "how long, up to 24h; 0 lets the key in again")
 	return withClient(cmd, func(c *client.Client, args []string) error {
-		id, err := identify(c, args[0])
+		id, err := identify(cmd.Context(), c, args[0])
 		switch {
 		case err != nil:
 			return err

@@ -41,7 +41,7 @@ func verify(cmd *cobra.Command, genesisPath, path string, later []string) error 
 		return cli.Exit(cli.ExitUsage, err)
 	}
 	lineage := ledger.NewLineage(genesis)
-	known := eras{lineage, ledger.Headers{}}
+	known := eras{lineage, ledger.Headers{}, map[uint64]bool{}, len(later) > 0}
 	for _, path := range later {
 		if err := known.learn(path); err != nil {
 			return cli.Usagef("%s shows no later era of this log: %v", path, err)

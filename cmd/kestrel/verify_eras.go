@@ -16,13 +16,15 @@ import (
 
 var (
 	errOverridden = errors.New("a later era has overridden the receipt")
-	errUndecided  = errors.New("cannot tell whether a later era kept the receipt: add --era with the evidence of a recovered node (kestrel evidence export)")
+	errUndecided  = errors.New("cannot tell whether a later era kept the receipt: add --era with the evidence of a recovered acceptor that is running (kestrel evidence export)")
 )
 
 // eras is what `verify` knows of the log's recoveries, and of the branches that they kept.
 type eras struct {
 	lineage *ledger.Lineage
-	headers ledger.Headers // unverified: each is under its own hash, so a false one links nothing
+	headers ledger.Headers  // unverified: each is under its own hash, so a false one links nothing
+	named   map[uint64]bool // the eras whose recoveries' own files were given
+	asked   bool            // whether any file was
 }
 
 // learn takes a recovery's file, a receipt or an evidence bundle.
@@ -55,6 +57,7 @@ func (e eras) learn(path string) error {
 			e.headers[plan.Links[i].Hash()] = &plan.Links[i]
 		}
 		e.link(nil, plan.Charters...)
+		e.named[plan.Era()] = true
 		return errors.Join(e.lineage.AddRecovery(&plan.Recovery.Signed), e.lineage.Add(plan.Charters...))
 	}
 	return errors.New("it is no recovery, receipt or evidence bundle")
@@ -70,13 +73,17 @@ func (e eras) link(proposals []ledger.Proposal, charters ...*ledger.Charter) {
 	}
 }
 
-// judge returns nil if a valid block stands. Otherwise it returns the recovery in question, and errOverridden or errUndecided.
+// judge returns nil if a valid block stands. Otherwise it returns the recovery in question, if it knows that, and errOverridden or errUndecided.
+// Evidence that shows no later era than the block's may only be too old: a spare's is, and a recovered folder's before its start.
 func (e eras) judge(block *ledger.Header) (*ledger.Recovery, error) {
 	if r := e.lineage.Overrider(block); r != nil {
 		return r, errOverridden
 	}
-	heir := e.lineage.Heir(block.Round.Generation.Era())
-	if heir == nil {
+	era := block.Round.Generation.Era()
+	heir := e.lineage.Heir(era)
+	if heir == nil && e.asked && !e.named[era] {
+		return nil, errUndecided
+	} else if heir == nil {
 		return nil, nil
 	}
 	kept := e.headers.Ancestry(heir.Base.Hash)
@@ -97,6 +104,10 @@ func (e eras) requireKept(cmd *cobra.Command, receipt *ledger.Receipt, result ma
 	r, err := e.judge(&receipt.Commit.Proposals[0].Header)
 	if err == nil {
 		return nil
+	} else if r == nil {
+		result["overridden"] = nil
+		_ = cli.Print(cmd, result, "Valid, but NOT DECIDED: %s.\nThese files show no recovery after that block. If there has been one, they are from before it.", did)
+		return err
 	}
 	result["era"] = r.Era()
 	result["era_from_position"] = r.End

@@ -413,6 +413,8 @@ type AppendRequest struct {
 	// For no condition, leave it out: an empty mark is invalid, and so is null.
 	UnchangedSince *string `protobuf:"bytes,5,opt,name=unchanged_since,json=unchangedSince,proto3,oneof" json:"unchanged_since,omitempty"`
 	// Include the lineage in the receipt or the refusal, so that genesis alone can check it.
+	// Off, since the lineage can be large. Set it for a checker that has only genesis. No gain was measured. No journal entry
+	// names it.
 	WithLineage bool `protobuf:"varint,6,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
 	// Optional. The link of the writer's entries before this one, as sixteen hexadecimal digits: see docs/api.md.
 	// The entry is appended only behind those. With none, only entries of the same call are checked.
@@ -558,8 +560,12 @@ type AppendBatchRequest struct {
 	// If one is invalid, the call fails and none is sent. None may ask for the lineage.
 	Entries []*AppendRequest `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Give each entry's receipt as well as its position.
+	// Off, since receipts make the answer larger. Set it to check or keep them. No gain was measured. No journal entry names
+	// it.
 	WithReceipts bool `protobuf:"varint,2,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// Allow an entry behind a conditional one of its writer. It is appended even if that condition fails.
+	// Off, so that no entry outlives a refusal unawares. Set it if the entries do not depend on each other. No gain was
+	// measured. No journal entry names it.
 	PastConditions bool `protobuf:"varint,3,opt,name=past_conditions,json=pastConditions,proto3" json:"past_conditions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1097,10 +1103,14 @@ type PackStreamRequest struct {
 	// If it is given, the acceptor checks the pack whole, and holds it.
 	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	// Have the pack listed, and send back what became of it.
+	// Off for an acceptor that is only to hold a copy. A packer sets it for the one that is to sponsor the pack. No gain was
+	// measured. See journal/five-copies.md.
 	Offer bool `protobuf:"varint,4,opt,name=offer,proto3" json:"offer,omitempty"`
 	// If not 0, the acceptor sends it back once it has had a barrier committed.
 	Probe uint64 `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Copy the pack to the other acceptors, except those with these keys. It needs the body.
+	// One copy cut the busiest uplink from 170 MB/s to 77. Off, since it added 42 ms. Set it on a thin uplink. See
+	// journal/five-copies.md.
 	Forward       bool     `protobuf:"varint,6,opt,name=forward,proto3" json:"forward,omitempty"`
 	Except        [][]byte `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1661,10 +1671,14 @@ type ReadRequest struct {
 	Limit uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Take the end of the log to be after every append that was acknowledged
 	// before this call began. Without it, the end is wherever this node has got to.
+	// Off, since it needs a quorum and a wait for a commit. Set it before acting on the answer. No gain was measured. See
+	// journal/believing-no-node.md.
 	Fresh bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// Do not stop at the end of the log.
+	// Off, so that a read ends. Set it to keep up with the log. No gain was measured. No journal entry names it.
 	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
 	// Send spans, which the client can verify, in place of decoded entries.
+	// Off, since the caller must decode them. Set it to take no node's word. No gain was measured. See journal/python.md.
 	Spans bool `protobuf:"varint,6,opt,name=spans,proto3" json:"spans,omitempty"`
 	// If set, send only the entries from this hospital, or with this key, or both.
 	// From, last and limit still count positions. With spans, a selection comes in
@@ -1675,6 +1689,8 @@ type ReadRequest struct {
 	// A read that follows the log from a time to come starts at the end.
 	SinceUnixMs uint64 `protobuf:"varint,9,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
 	// With spans, send selections even with no filter. That costs less for a few entries.
+	// Off, since each entry then comes with a proof. Set it for a short read, or a verifier that knows only receipts. No gain
+	// was measured. See journal/python.md.
 	Selections    bool `protobuf:"varint,10,opt,name=selections,proto3" json:"selections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2167,8 +2183,12 @@ type LookupRequest struct {
 	// Answer as of this mark, in place of the end of the log.
 	AsOf string `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Send selections, which the client can verify, in place of decoded entries.
+	// Off, since the caller must decode them. Set it to take no node's word for an entry. No gain was measured. See
+	// journal/python.md.
 	Selections bool `protobuf:"varint,5,opt,name=selections,proto3" json:"selections,omitempty"`
 	// Give each entry's receipt too.
+	// Off, since receipts make the answer larger. Set it to check or keep them. No gain was measured. No journal entry names
+	// it.
 	WithReceipts bool `protobuf:"varint,6,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// If set, give only this hospital's entries. Such a lookup gives no mark, which would cover entries that it leaves
 	// out. So it needs as_of, and its last page is the one whose next reaches that.
@@ -2360,6 +2380,8 @@ type ReceiptRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Include the lineage in the receipt, so that genesis alone can check it.
+	// Off, since the lineage can be large. Set it for a checker that has only genesis. No gain was measured. No journal entry
+	// names it.
 	WithLineage   bool `protobuf:"varint,2,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2723,9 +2745,15 @@ type LineageRequest struct {
 	// An encoded ledger.Round. Only charters of later rounds are wanted. Empty means all.
 	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Skip nothing. Otherwise a caller that has no charter, or is far behind an anchor, gets those from the latest anchor on.
+	// Off, since an old log's lineage is long. Set it to check what lies behind an anchor. No gain was measured. See
+	// journal/anchors.md.
 	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
 	// About how much to send. 0 means the most, which is 1 MiB.
-	MaxBytes      uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Send that charter and those before it, newest first, and nothing else. The caller can check each by its hash alone.
+	// Off, since a new client goes forwards. Set it to fill in what an anchor skipped. No gain was measured. See
+	// journal/bug-two-readers-across-an-anchor.md.
+	NewestFirst   bool `protobuf:"varint,5,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2788,9 +2816,16 @@ func (x *LineageRequest) GetMaxBytes() uint64 {
 	return 0
 }
 
+func (x *LineageRequest) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
 type LineageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each is an encoded ledger.Charter. Oldest first.
+	// Each is an encoded ledger.Charter. Oldest first, unless the request says otherwise.
 	Charters [][]byte `protobuf:"bytes,1,rep,name=charters,proto3" json:"charters,omitempty"`
 	// There are more: ask again, after the last one's round.
 	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
@@ -2935,6 +2970,8 @@ func (x *EvidenceResponse) GetBundle() []byte {
 type MembersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leave out released members, and other hospitals' replicas and gateway-only nodes, unless they are barred.
+	// Off, so that the list is whole. Set it in a client that only looks for nodes to use. No gain was measured. No journal
+	// entry names it.
 	Brief bool `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With brief: the name of one more member to list.
 	Also          string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
@@ -3304,6 +3341,8 @@ type StatusResponse struct {
 	Fork bool `protobuf:"varint,17,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The names of those that it has proof against, and that operators have yet to deal with.
 	Convicted []string `protobuf:"bytes,18,rep,name=convicted,proto3" json:"convicted,omitempty"`
+	// Encoded ledger.Proofs that name them, as far as those fit in a megabyte. Believe no conviction without one.
+	Proofs [][]byte `protobuf:"bytes,35,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// The replicas that have not lately been heard of as following the log. Word of
 	// them comes up through their parents, and takes some seconds. Set only if fresh.
 	SilentReplicas []string `protobuf:"bytes,24,rep,name=silent_replicas,json=silentReplicas,proto3" json:"silent_replicas,omitempty"`
@@ -3416,6 +3455,13 @@ func (x *StatusResponse) GetFork() bool {
 func (x *StatusResponse) GetConvicted() []string {
 	if x != nil {
 		return x.Convicted
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
 	}
 	return nil
 }
@@ -4104,6 +4150,8 @@ func (x *ShutOutResponse) GetAnyHospital() bool {
 type ActionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give only the height, at once, even without a quorum.
+	// Off, since it gives no actions. Set it to learn only how far a node has got. No gain was measured. No journal entry
+	// names it.
 	OnlyHeight    bool `protobuf:"varint,1,opt,name=only_height,json=onlyHeight,proto3" json:"only_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4485,12 +4533,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aexhibit\x18\x01 \x01(\fR\aexhibit\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x16\n" +
 	"\x06anchor\x18\x03 \x01(\fR\x06anchor\"\x10\n" +
-	"\x0eReportResponse\"s\n" +
+	"\x0eReportResponse\"\x96\x01\n" +
 	"\x0eLineageRequest\x12\x18\n" +
 	"\acharter\x18\x01 \x01(\fR\acharter\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"Y\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12!\n" +
+	"\fnewest_first\x18\x05 \x01(\bR\vnewestFirst\"Y\n" +
 	"\x0fLineageResponse\x12\x1a\n" +
 	"\bcharters\x18\x01 \x03(\fR\bcharters\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x16\n" +
@@ -4527,7 +4576,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\"\x0f\n" +
-	"\rStatusRequest\"\xf4\x05\n" +
+	"\rStatusRequest\"\x8c\x06\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -4536,7 +4585,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aroutine\x18\x19 \x01(\bR\aroutine\x12!\n" +
 	"\ttolerates\x18\x10 \x01(\rH\x00R\ttolerates\x88\x01\x01\x12\x12\n" +
 	"\x04fork\x18\x11 \x01(\bR\x04fork\x12\x1c\n" +
-	"\tconvicted\x18\x12 \x03(\tR\tconvicted\x12'\n" +
+	"\tconvicted\x18\x12 \x03(\tR\tconvicted\x12\x16\n" +
+	"\x06proofs\x18# \x03(\fR\x06proofs\x12'\n" +
 	"\x0fsilent_replicas\x18\x18 \x03(\tR\x0esilentReplicas\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12\x1c\n" +
 	"\tacceptors\x18\x06 \x03(\tR\tacceptors\x12 \n" +

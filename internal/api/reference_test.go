@@ -9,6 +9,8 @@ import (
 	"testing"
 )
 
+// Off, so that the test checks the files and does not rewrite them: turn it on after a change that is meant. It has no gain to measure. No journal entry
+// names it.
 var update = flag.Bool("update", false, "write the API reference")
 
 const (

@@ -6,11 +6,13 @@
 // its context, and a [Reader] returns only what it has verified against genesis.
 //
 //	archive.go   the address, and objects by name
+//	list.go      listing objects by height, across the eras
 //	marker.go    which archive this is, and whether its store protects it
 //	segment.go   a run of blocks, as three objects
 //	charters.go  the lineage, kept apart from the segments
 //	reader.go    finding and verifying the segment for a height
 //	salvage.go   reading a segment whose evidence is lost
+//	replay.go    the other copies of outlines, which a restore cannot do without
 //	audit.go     the evidence of every branch, unverified
 //	end.go       telling damage from the end, and where the archive goes on after a loss
 //	read.go      pages of blocks, with all their packs or only some
@@ -70,6 +72,7 @@ type bucket interface {
 	// get fails with fs.ErrNotExist, with ErrWithheld, or with ErrDamaged if the name is not that of a plain object of at most maxBytes.
 	get(ctx context.Context, name string, maxBytes uint64) ([]byte, error)
 	// getPart is get for some bytes of an object. It fails with ErrDamaged if the object ends before them.
+	// No hash or listing bears out its answer, so only get can show that an object is lost.
 	getPart(ctx context.Context, name string, p part) ([]byte, error)
 	// list returns, in order, up to limit objects under dir whose names sort after the given one.
 	list(ctx context.Context, dir, after string, limit int) ([]listed, error)
@@ -184,11 +187,12 @@ const (
 	chunks    Kind = "chunks"
 	eras      Kind = "eras"
 	charters  Kind = "charters"
+	replay    Kind = "replay" // outlines that a restore needs, and that must not expire
 )
 
 // maxBytes bounds what is read on the strength of a name. Bodies are also bounded by their verified outlines.
 var maxBytes = map[Kind]uint64{
-	Evidence: 32 << 20, Outlines: ledger.MaxObjectBytes, Bodies: ledger.MaxObjectBytes,
+	Evidence: 32 << 20, Outlines: ledger.MaxObjectBytes, Bodies: ledger.MaxObjectBytes, replay: ledger.MaxObjectBytes,
 	snapshots: 2 * partBytes, chunks: 2 * partBytes, eras: 32 << 20, charters: 32 << 20,
 }
 
@@ -200,20 +204,35 @@ type Name struct {
 	Hash  ledger.Hash
 
 	ofOutlines bool // it stands for a segment, in place of the name of its evidence
+	ofBodies   bool // with ofOutlines: it is the name of the bodies, whose copy of the outlines is meant
 }
 
-// A name begins with its last height, so that one listing finds the object for
+// eraWord begins the name of a segment's object if that is of a later era than the first. It sorts after every digit.
+const eraWord = "era"
+
+// eraPath is how the names of an era's objects begin. Each era's segments lie together, so that a short listing shows every era that has any.
+func eraPath(kind Kind, era uint64) string {
+	if era == 0 || kind != Evidence && kind != Outlines && kind != Bodies {
+		return string(kind) + "/"
+	}
+	return fmt.Sprintf("%s/%s%010d-", kind, eraWord, era)
+}
+
+// A name goes on with its last height, so that one listing finds an era's object for
 // any height. The digits are split so that no folder grows large.
-func heightPath(kind Kind, h ledger.Height) string {
-	return fmt.Sprintf("%s/%06d/%03d/%03d/%03d", kind, h/1e9, h/1e6%1e3, h/1e3%1e3, h%1e3)
+func heightPath(kind Kind, era uint64, h ledger.Height) string {
+	return fmt.Sprintf("%s%06d/%03d/%03d/%03d", eraPath(kind, era), h/1e9, h/1e6%1e3, h/1e3%1e3, h%1e3)
 }
 
 func (n Name) path(kind Kind) string {
-	return fmt.Sprintf("%s-%d-%d-%d-%x", heightPath(kind, n.High), n.Low, n.Era, n.Bytes, n.Hash[:])
+	return fmt.Sprintf("%s-%d-%d-%d-%x", heightPath(kind, n.Era, n.High), n.Low, n.Era, n.Bytes, n.Hash[:])
 }
 
 func parseName(kind Kind, path string) (n Name, ok bool) {
 	fields := strings.Split(strings.ReplaceAll(strings.TrimPrefix(path, string(kind)), "/", ""), "-")
+	if strings.HasPrefix(fields[0], eraWord) {
+		fields = fields[1:]
+	}
 	var numbers [4]uint64
 	if len(fields) != len(numbers)+1 {
 		return n, false
@@ -229,7 +248,7 @@ func parseName(kind Kind, path string) (n Name, ok bool) {
 }
 
 // label begins every object: the project's name, the format's version and the log's id.
-func (a *Archive) label() []byte { return append([]byte("kestrel\x02"), a.log[:]...) }
+func (a *Archive) label() []byte { return append([]byte("kestrel\x03"), a.log[:]...) }
 
 // After its label an object has random bytes. So no one can foresee a name, and take it
 // first in a store that refuses overwrites, and a damaged object's replacement has a name of its own.
@@ -262,8 +281,14 @@ func (a *Archive) get(ctx context.Context, kind Kind, n Name, v ledger.Coder) er
 	if err != nil {
 		return explain(kind, n, err)
 	}
-	body, ok := bytes.CutPrefix(data, a.label())
-	if !ok || len(body) < saltBytes || uint64(len(data)) != n.Bytes || sha256.Sum256(data) != n.Hash {
+	if uint64(len(data)) != n.Bytes || sha256.Sum256(data) != n.Hash {
+		return damaged(kind, n, errors.New("it differs from its name"))
+	}
+	label := a.label()
+	body, ok := bytes.CutPrefix(data, label)
+	if at := len("kestrel"); len(data) > at && bytes.Equal(data[:at], label[:at]) && data[at] != label[at] {
+		return damaged(kind, n, fmt.Errorf("it has format version %d and this program reads %d: run the release that wrote it", data[at], label[at]))
+	} else if !ok || len(body) < saltBytes {
 		return damaged(kind, n, errors.New("it differs from its name"))
 	}
 	return damaged(kind, n, ledger.Unmarshal(body[saltBytes:], v))
@@ -286,41 +311,4 @@ func damaged(kind Kind, n Name, why error) error {
 		return nil
 	}
 	return fmt.Errorf("the %s of %v: %w: %w", kind, n.Range, ErrDamaged, why)
-}
-
-// A listing starts small, since most want one name, and grows.
-const (
-	firstListed = 16
-	maxListed   = 1000
-)
-
-// each visits, by where they end, the objects that end at or after a height, until visit returns false.
-// It passes over what is not named as an object, or has not the size that its name says.
-func (a *Archive) each(ctx context.Context, kind Kind, from ledger.Height, visit func(Name) bool) error {
-	return a.eachOfAnySize(ctx, kind, from, func(n Name, bytes int64) bool {
-		return int64(n.Bytes) != bytes || visit(n) //nolint:gosec // bounded
-	})
-}
-
-// eachOfAnySize is each, and also visits an object that has been cut short or has grown.
-func (a *Archive) eachOfAnySize(ctx context.Context, kind Kind, from ledger.Height, visit func(n Name, bytes int64) bool) error {
-	after := heightPath(kind, from)
-	for limit := firstListed; ; limit = min(2*limit, maxListed) {
-		page, err := a.bucket.list(ctx, string(kind), after, limit)
-		if err != nil {
-			return fmt.Errorf("the archive cannot be listed: %w", err)
-		}
-		for _, object := range page {
-			if object.name <= after {
-				return errors.New("the archive lists its objects out of order")
-			}
-			after = object.name
-			if n, ok := parseName(kind, object.name); ok && !visit(n, object.bytes) {
-				return nil
-			}
-		}
-		if len(page) < limit {
-			return nil
-		}
-	}
 }

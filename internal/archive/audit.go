@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// ReadEvidence hands visit the evidence of each segment, by height, of every era and branch. It then does the same
+// ReadEvidence hands visit the evidence of each segment, by era and height, of every branch. It then does the same
 // with what else the outlines prove, since a reader would take that too. It reads no entries, and hands on nothing
 // of any patient. No signature is checked, and an object that is damaged is left out.
 //
@@ -20,6 +20,9 @@ import (
 func ReadEvidence(ctx context.Context, address string, log ledger.Hash, visit func(*blockstore.Evidence) error) error {
 	a, err := Open(address, log)
 	if err != nil {
+		return err
+	}
+	if err := a.checkLayout(ctx); err != nil {
 		return err
 	}
 	r := &evidenceRead{archive: a, visit: visit, visited: map[ledger.Hash]bool{}}
@@ -56,7 +59,7 @@ type evidenceRead struct {
 // read visits the objects of a kind. It returns why the store has withheld one, and any other failure.
 func (r *evidenceRead) read(ctx context.Context, kind Kind) (withheld, err error) {
 	seen := map[ledger.Hash]bool{r.archive.log: true}
-	listErr := r.archive.each(ctx, kind, 0, func(n Name) bool {
+	listErr := merge(ctx, rightSized(func(n Name) bool {
 		n.ofOutlines = kind == Outlines
 		var p *Segment
 		if p, err = r.archive.getEvidence(ctx, n); err == nil {
@@ -68,7 +71,7 @@ func (r *evidenceRead) read(ctx context.Context, kind Kind) (withheld, err error
 			err = nil
 		}
 		return err == nil
-	})
+	}), r.archive.everyEra(kind))
 	if errors.Is(listErr, fs.ErrPermission) {
 		listErr = fmt.Errorf("%s: %w: %w", kind, errUnlistable, listErr)
 	}

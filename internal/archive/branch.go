@@ -166,15 +166,19 @@ func (r *Reader) lastThrough(ctx context.Context, high ledger.Height) (last *led
 	if err != nil || top == 0 {
 		return nil, err
 	}
+	sound := map[Name]bool{} // by heights and era alone, so that the bodies of those are not downloaded
 	listErr := r.eachSegment(ctx, top-min(top, maxGhostBlocks), func() bool { return err != nil }, func(n Name) bool {
-		if n.High > top || r.givenUp(n) {
+		claim := Name{Range: n.Range, Era: n.Era}
+		if n.High > top || r.givenUp(n) || n.ofBodies && sound[claim] {
 			return n.High <= top
 		}
 		var p *Segment
 		p, err = r.Get(ctx, n, EvidenceOnly)
 		if Unusable(err) {
+			r.passed.note(n, err)
 			err = nil
 		} else if err == nil {
+			sound[claim] = true
 			last = later(last, &p.Proposal(n.High).Header)
 		}
 		return err == nil

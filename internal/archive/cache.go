@@ -31,6 +31,10 @@ type slot struct {
 	began time.Time
 	used  bool
 	run   *run // nil until a reader goes through the segment
+
+	behind    bool      // it was fetched for a descending reader: see behind.go
+	descended bool      // such a reader has come to it
+	listedAt  time.Time // when the segments below it were last listed
 }
 
 // A run is segments that have been read one after another.
@@ -45,6 +49,8 @@ type cache struct {
 	mu    sync.Mutex
 	slots []*slot
 	runs  []*run // the latest, in the same order; they outlast their slots, which another reader's burst may push out
+
+	listing int // how many listings for descending readers are under way
 }
 
 // find returns a slot that claims a height at some depth or more, or nil.
@@ -125,7 +131,7 @@ func (c *cache) reserve(after *slot, n Name, depth Depth) *slot {
 	for _, s := range c.slots {
 		if s.name == n && s.depth >= depth {
 			return nil
-		} else if !s.used {
+		} else if !s.used && !s.behind {
 			waiting++
 		}
 	}
@@ -180,7 +186,7 @@ func (r *Reader) readAhead(ctx context.Context, s *slot, depth Depth, needed Cho
 		var downloads sync.WaitGroup
 		defer downloads.Wait()
 		next := s.name.High + 1
-		_ = r.archive.each(ctx, Evidence, next, func(n Name) bool { // the reader will meet any failure itself
+		_ = r.each(ctx, Evidence, next, func(n Name) bool { // the reader will meet any failure itself
 			if !n.Has(next) || r.givenUp(n) {
 				return n.High < next+maxSegmentBlocks
 			}

@@ -2,13 +2,13 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -188,29 +188,57 @@ func (s *sample) storeEra() {
 	s.store(era, 41, 41)
 }
 
-// The search is cut down to one segment here, so that the branch which was given up can be short.
-func TestKnownBugAnEraThatOnlyOldSegmentsShowIsMissed(t *testing.T) {
-	s := newSample(t, "file://"+t.TempDir()).fill(40)
-	s.storeEra()
-	for range maxGhostBlocks {
-		s.log.Append("given up")
-	}
-	s.store(s.log, 46, 200)
-	s.store(s.log, 201, s.log.Head().Height)
-	check(t, os.RemoveAll(s.file(string(charters))))
-	r := s.reader()
-	r.eraSegments = 1
-	r.KeepToEras(false)
-	_, err := r.FindEras(t.Context())
-	check(t, err)
-	var broken error
-	if _, err := r.Read(t.Context(), 201, 1); err == nil {
-		broken = errors.New("a reader is given a block that era 1 gave up")
-	}
-	knownbug.Expect(t, broken, "era 1 gave up")
+// The era's one segment lies far below the end of the branch that it gave up. Whichever of its objects is left, it shows.
+func TestAnEraThatOnlyOldSegmentsShowIsFound(t *testing.T) {
+	eachStore(t, func(t *testing.T, address string) {
+		s := newSample(t, address).fill(40)
+		s.storeEra()
+		for range maxGhostBlocks {
+			s.log.Append("given up")
+		}
+		s.store(s.log, 46, 200)
+		s.store(s.log, 201, s.log.Head().Height)
+		for _, kind := range []Kind{charters, Evidence, Outlines} {
+			objects, err := s.bucket.list(t.Context(), string(kind), string(kind), maxListed)
+			check(t, err)
+			for _, object := range objects {
+				if n, _ := parseName(kind, object.name); n.Era == 1 {
+					check(t, s.bucket.remove(t.Context(), object.name))
+				}
+			}
+			r := s.reader()
+			r.KeepToEras(false)
+			_, err = r.FindEras(t.Context())
+			if kind == charters {
+				check(t, err)
+				if _, err := r.Read(t.Context(), 201, 1); err == nil {
+					t.Error("a reader is given a block that era 1 gave up")
+				}
+			} else if !errors.Is(err, ErrUnknownEra) {
+				t.Errorf("with the era's %s lost too, the reader is told: %v", kind, err)
+			}
+		}
+	})
 }
 
-// The search is cut down to four segments here. The branch that was given up has fewer, and a liar adds names of its own.
+func TestAnArchiveOfTheFirstLayoutIsRefusedUntouched(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir())
+	check(t, os.WriteFile(s.file(markerName), fmt.Appendf(nil, "%x\n", marker[:]), 0o600))
+	_, findErr := s.reader().FindEras(t.Context())
+	_, putErr := s.Put(t.Context(), marker, s.log.Lineage, Spans{*s.log.Span(1, 5)})
+	_, probeErr := s.Protected(t.Context(), marker)
+	check(t, s.Mark(t.Context(), marker))
+	for _, err := range []error{ReadEvidence(t.Context(), s.address, s.log.ID, nil), findErr, putErr, probeErr, s.CheckMarker(t.Context(), marker)} {
+		if !errors.Is(err, ErrOldLayout) {
+			t.Errorf("got %v", err)
+		}
+	}
+	if files, err := os.ReadDir(s.file("")); len(files) != 1 {
+		t.Errorf("it holds %v: %v", files, err)
+	}
+}
+
+// A liar adds names of its own at the end of the branch that was given up.
 func TestFalseObjectsAtOneHeightDoNotCutShortTheSearchForAnEra(t *testing.T) {
 	s := newSample(t, "file://"+t.TempDir()).fill(40)
 	s.storeEra()
@@ -225,7 +253,6 @@ func TestFalseObjectsAtOneHeightDoNotCutShortTheSearchForAnEra(t *testing.T) {
 		check(t, err)
 	}
 	r := s.reader()
-	r.eraSegments = 4
 	r.KeepToEras(false)
 	_, err := r.FindEras(t.Context())
 	check(t, err)

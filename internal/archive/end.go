@@ -3,7 +3,9 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
@@ -11,9 +13,9 @@ import (
 
 // An Overhang is what an archive holds above the last block that it has sound evidence of. The log did not end at that block.
 type Overhang struct {
-	// Committed is the highest block that outlines show to be certified, though their evidence is missing. It may be nil.
+	// Committed is the highest block that outlines, or their copy in the bodies, show to be certified, though their evidence is missing. It may be nil.
 	Committed *ledger.Header
-	// Doubt names evidence or outlines, above that block too, that cannot be verified. The object is damaged, or a liar's. It may be nil.
+	// Doubt names an object, above that block too, that cannot be verified. The object is damaged, or a liar's. It may be nil.
 	Doubt error
 }
 
@@ -22,19 +24,19 @@ func (o Overhang) Err(top ledger.Height) error {
 	if o.Committed == nil {
 		return o.Doubt
 	}
-	return fmt.Errorf("the evidence of %v is %w, and the log goes on at least to position %d",
+	return fmt.Errorf("the evidence of %v is %w, and the log goes on at least to position %d; an upload that was cut off looks the same, and a running node repeats it",
 		disk.Range{Low: top + 1, High: o.Committed.Height}, ErrDamaged, o.Committed.End())
 }
 
 // Above looks for signs that the log goes on above a height, so that damage does not pass for the end.
-// Bodies alone are no sign: they cannot be verified, and an upload that is under way leaves those.
+// An upload that is under way leaves such signs too.
 func (r *Reader) Above(ctx context.Context, top ledger.Height) (o Overhang, err error) {
 	doubt := func(kind Kind, n Name, why error) {
 		if !r.givenUp(n) { // its charters may have brought a recovery
 			o.Doubt = fmt.Errorf("object %s cannot be verified: %w", n.path(kind), why)
 		}
 	}
-	listErr := r.archive.eachOfAnySize(ctx, Outlines, top+1, func(n Name, _ int64) bool {
+	listErr := r.eachOfAnySize(ctx, Outlines, top+1, func(n Name, _ int64) bool {
 		if r.givenUp(n) {
 			return true
 		}
@@ -55,7 +57,7 @@ func (r *Reader) Above(ctx context.Context, top ledger.Height) (o Overhang, err 
 	if o.Committed != nil {
 		top = o.Committed.Height
 	}
-	listErr = r.archive.eachOfAnySize(ctx, Evidence, top+1, func(n Name, _ int64) bool {
+	listErr = r.eachOfAnySize(ctx, Evidence, top+1, func(n Name, _ int64) bool {
 		if r.givenUp(n) {
 			return true
 		}
@@ -69,7 +71,59 @@ func (r *Reader) Above(ctx context.Context, top ledger.Height) (o Overhang, err 
 		}
 		return err == nil
 	})
+	if err = cmp.Or(err, listErr); err != nil || o.Err(top) != nil {
+		return o, err
+	}
+	return r.bodiesAbove(ctx, top)
+}
+
+// bodiesAbove is Above for a segment that has nothing else left. Bodies are large, so the first sign will do.
+func (r *Reader) bodiesAbove(ctx context.Context, top ledger.Height) (o Overhang, err error) {
+	listErr := r.eachOfAnySize(ctx, Bodies, top+1, func(n Name, _ int64) bool {
+		if r.givenUp(n) {
+			return true
+		}
+		var p *Segment
+		switch p, err = r.Get(ctx, n.standingIn(Bodies), EvidenceOnly); {
+		case err == nil:
+			o.Committed = &p.Proposal(n.High).Header
+		case Unusable(err) && r.givenUp(n): // its charters have brought a recovery
+			err = nil
+			return true
+		case Unusable(err):
+			o.Doubt = fmt.Errorf("object %s cannot be verified: %w", n.path(Bodies), err)
+			err = nil
+		}
+		return false
+	})
 	return o, cmp.Or(err, listErr)
+}
+
+// passedOver is the highest segment that the store has withheld from a search for the end.
+type passedOver struct {
+	mu   sync.Mutex
+	name Name
+	why  error
+}
+
+func (p *passedOver) note(n Name, why error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if errors.Is(why, ErrWithheld) && n.High > p.name.High {
+		p.name = n
+		p.why = why
+	}
+}
+
+// WithheldAbove fails if a search for the end was refused a segment above the given height. The store
+// may give that segment by now, and then [Reader.Above] sees only what an upload under way would leave.
+func (r *Reader) WithheldAbove(top ledger.Height) error {
+	r.passed.mu.Lock()
+	defer r.passed.mu.Unlock()
+	if n := r.passed.name; n.High > top && !r.givenUp(n) {
+		return r.passed.why
+	}
+	return nil
 }
 
 // lastOutlined returns the last header of an outlines object, if its certificate is sound.
@@ -99,7 +153,7 @@ func (r *Reader) lastOutlined(ctx context.Context, n Name) (*ledger.Header, erro
 func (r *Reader) Resume(ctx context.Context, lost, limit ledger.Height) (first ledger.Height, err error) {
 	first = limit
 	var tried ledger.Height
-	listErr := r.archive.each(ctx, Bodies, lost+1, func(n Name) bool {
+	listErr := r.each(ctx, Bodies, lost+1, func(n Name) bool {
 		if n.Low > lost && n.Low < first && n.Low != tried && !r.givenUp(n) {
 			tried = n.Low
 			if _, err = r.At(ctx, n.Low, WithBodies); err == nil || Unusable(err) && !Lacks(err) {

@@ -11,16 +11,18 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// newestSegments is about how many of the highest segments are searched for signs of an era, since an old archive takes hours to list.
-// A new era's first segments lie below the end of the branch that it gave up.
-const newestSegments = 1 << 14
+// maxSegmentsTried bounds the segments of an era that are read in search of its recovery. If none has it, the era stays unknown.
+const maxSegmentsTried = 1 << 14
 
 // FindEras adds to the lineage the recoveries in the archive, and returns the eras of those that have an object of their own.
 // A reader with no cluster must call it, after [Reader.KeepToEras], or it may return blocks that a later era has given up.
 // If an object's name claims an era that is still unknown in the end, the rest are added, and then the error is ErrUnknownEra.
 func (r *Reader) FindEras(ctx context.Context) (found []uint64, err error) {
+	if err := r.archive.checkLayout(ctx); err != nil {
+		return nil, err
+	}
 	s := &eraSearch{Reader: r, doubts: map[uint64]error{}}
-	listErr := r.archive.eachOfAnySize(ctx, eras, 0, func(n Name, _ int64) bool {
+	listErr := merge(ctx, func(n Name, _ int64) bool {
 		recovery := new(ledger.Recovery)
 		why := r.archive.get(ctx, eras, n, recovery)
 		if why == nil && r.lineage.AddRecovery(recovery) == nil {
@@ -28,12 +30,14 @@ func (r *Reader) FindEras(ctx context.Context) (found []uint64, err error) {
 		}
 		err = s.note(eras, n, why)
 		return err == nil
-	})
+	}, r.archive.everyEra(eras))
 	if err = cmp.Or(err, listErr); err == nil {
 		err = s.inCharters(ctx)
 	}
-	if err == nil && r.eras != nil {
-		err = s.inSegments(ctx)
+	for _, kind := range []Kind{Evidence, Outlines, Bodies} {
+		if err == nil && r.eras != nil {
+			err = s.inSegments(ctx, kind)
+		}
 	}
 	for _, era := range slices.Sorted(maps.Keys(s.doubts)) {
 		if s.unknown(era) {
@@ -66,7 +70,7 @@ func (s *eraSearch) note(kind Kind, n Name, why error) error {
 // inCharters finds the recoveries that only charters hold.
 // A recovery's own object may be lost, and is written only some seconds after its era's first segment.
 func (s *eraSearch) inCharters(ctx context.Context) (err error) {
-	listErr := s.archive.eachOfAnySize(ctx, charters, 0, func(n Name, _ int64) bool {
+	listErr := merge(ctx, func(n Name, _ int64) bool {
 		if !s.unknown(n.Era) {
 			return true
 		}
@@ -81,38 +85,30 @@ func (s *eraSearch) inCharters(ctx context.Context) (err error) {
 		}
 		err = s.note(charters, n, why)
 		return err == nil
-	})
+	}, s.archive.everyEra(charters))
 	return cmp.Or(err, listErr)
 }
 
-// inSegments finds the recoveries that only an era's first segment holds.
-func (s *eraSearch) inSegments(ctx context.Context) error {
-	top, err := s.Top(ctx)
-	high := ledger.Height(maxHeight)
-	for listed, blocks := 0, ledger.Height(maxGhostBlocks); err == nil && listed < s.eraSegments && high > 0; blocks *= 2 {
-		low := top - min(top, blocks) + 1
-		var counted ledger.Height // any number of objects that end together count as one, since a liar can add them
-		for _, kind := range []Kind{Evidence, Outlines} {
-			listErr := s.archive.eachOfAnySize(ctx, kind, low, func(n Name, _ int64) bool {
-				if n.High > high || err != nil {
-					return false
-				}
-				n.ofOutlines = kind == Outlines
-				if !n.ofOutlines && n.High <= top && n.High > counted {
-					counted = n.High
-					listed++
-				}
-				if s.unknown(n.Era) {
-					_, why := s.Get(ctx, n, EvidenceOnly)
-					err = s.note(kind, n, why)
-				}
-				return err == nil
-			})
-			err = cmp.Or(err, listErr)
+// inSegments meets every era that has an object of a kind, and finds the recoveries that only an era's first segment holds.
+func (s *eraSearch) inSegments(ctx context.Context, kind Kind) error {
+	c := s.archive.everyEra(kind)
+	c.leave(0)
+	for tried := map[uint64]int{}; ; {
+		if more, err := c.next(ctx); !more {
+			return err
 		}
-		high = low - 1
+		n := c.name
+		var why error
+		if s.unknown(n.Era) && kind == Evidence { // the others hold no charter
+			_, why = s.Get(ctx, n, EvidenceOnly)
+			tried[n.Era]++
+		}
+		if err := s.note(kind, n, why); err != nil {
+			return err
+		} else if !s.unknown(n.Era) || kind != Evidence || tried[n.Era] >= maxSegmentsTried {
+			c.leave(n.Era)
+		}
 	}
-	return err
 }
 
 // KeepToEras has the reader pass over the segments of every branch that a recovery has abandoned. A reader

@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -31,6 +32,7 @@ type folder struct {
 	dir   string
 	calls chan struct{}
 	sync  func(*os.File) error
+	seen  atomic.Bool // it has been there
 
 	mostNames int
 }
@@ -71,7 +73,14 @@ func (f *folder) open(create bool) (*os.Root, error) {
 			return nil, err
 		}
 	}
-	return os.OpenRoot(f.dir + "/") // with the slash, a pipe of that name is refused and not waited for
+	root, err := os.OpenRoot(f.dir + "/") // with the slash, a pipe of that name is refused and not waited for
+	if err == nil {
+		f.seen.Store(true)
+	} else if errors.Is(err, fs.ErrNotExist) && f.seen.Load() {
+		// It must not pass for an archive that ends here, or has lost its objects.
+		return nil, fmt.Errorf("the folder %s has gone, so %w: mount it", f.dir, ErrNoMarker)
+	}
+	return root, err
 }
 
 func (f *folder) put(ctx context.Context, name string, data []byte, replace bool) error {

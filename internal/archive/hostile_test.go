@@ -50,7 +50,9 @@ func TestOnlyPlainFilesOfTheRightSizeAreRead(t *testing.T) {
 			check(t, os.Rename(path, path+".true"))
 			check(t, set(path))
 			bytes := allocated(func() {
-				_, err = s.reader().Get(t.Context(), p.Name, WithBodies)
+				r := s.reader()
+				r.NeedsEvidence = true // or it takes the other copy of the outlines
+				_, err = r.Get(t.Context(), p.Name, WithBodies)
 				err = errors.Join(err, s.CheckMarker(t.Context(), marker))
 			})
 			if !errors.Is(err, ErrDamaged) || bytes > 16<<20 {
@@ -110,7 +112,7 @@ func TestFalseObjectsHideNothingAndAreNeverReturned(t *testing.T) {
 		check(t, p.describe(s.log.Lineage))
 		lie(p, &bodies)
 		var errs [3]error
-		p.bodies, errs[0] = s.put(t.Context(), Bodies, p.Name, &bodies)
+		p.bodies, errs[0] = s.put(t.Context(), Bodies, p.Name, bodiesOf{p, bodies})
 		p.outlines, errs[1] = s.put(t.Context(), Outlines, p.Name, outlinesOf{p})
 		p.Name, errs[2] = s.put(t.Context(), Evidence, p.Name, p)
 		check(t, errors.Join(errs[:]...))

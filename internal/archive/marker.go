@@ -14,7 +14,11 @@ import (
 // ErrNoMarker reports a place that is not, or not yet, the log's archive. An empty mount point is one.
 var ErrNoMarker = errors.New("it has no marker")
 
+// ErrOldLayout reports an archive that an earlier version wrote.
+var ErrOldLayout = errors.New("it has an earlier layout, which this version neither reads nor writes: read it with the version that wrote it")
+
 const (
+	layoutWords    = "layout 2 " // begin the marker's object; the first layout had none
 	markerName     = "marker"
 	probeName      = "probe"
 	maxMarkerBytes = 256
@@ -28,10 +32,21 @@ func (a *Archive) Marker(ctx context.Context) (marker ledger.Hash, err error) {
 	} else if err != nil {
 		return marker, fmt.Errorf("its marker: %w", err)
 	}
-	if marker.UnmarshalText(bytes.TrimSpace(data)) != nil || marker == (ledger.Hash{}) {
+	digits, present := bytes.CutPrefix(bytes.TrimSpace(data), []byte(layoutWords))
+	if marker.UnmarshalText(digits) != nil || marker == (ledger.Hash{}) {
 		return ledger.Hash{}, fmt.Errorf("its marker: %w", ErrDamaged)
+	} else if !present {
+		return ledger.Hash{}, ErrOldLayout
 	}
 	return marker, nil
+}
+
+// checkLayout refuses an archive whose later eras' segments would not be seen. A reader needs the marker for nothing else, and may have no right to it.
+func (a *Archive) checkLayout(ctx context.Context) error {
+	if _, err := a.Marker(ctx); errors.Is(err, ErrOldLayout) {
+		return fmt.Errorf("the archive: %w", err)
+	}
+	return nil
 }
 
 // Mark makes the place an archive, unless it has a marker already. The zero marker stands for a new one.
@@ -40,7 +55,7 @@ func (a *Archive) Mark(ctx context.Context, marker ledger.Hash) error {
 	if marker == (ledger.Hash{}) {
 		rand.Read(marker[:])
 	}
-	err := a.bucket.put(ctx, markerName, fmt.Appendf(nil, "%x\n", marker[:]), false)
+	err := a.bucket.put(ctx, markerName, fmt.Appendf(nil, "%s%x\n", layoutWords, marker[:]), false)
 	if errors.Is(err, fs.ErrExist) {
 		return nil
 	}
@@ -66,11 +81,15 @@ func (a *Archive) Protected(ctx context.Context, marker ledger.Hash) (bool, erro
 	if err := a.bucket.put(ctx, probeName, kept, false); err != nil && !errors.Is(err, fs.ErrExist) {
 		return false, err
 	}
-	// A refusal cannot be told from an outage by its error, so the object itself is the answer.
-	overwritten := a.bucket.put(ctx, probeName, []byte("It does not.\n"), true) == nil
-	if a.bucket.remove(ctx, probeName) == nil || overwritten {
+	overwriteErr := a.bucket.put(ctx, probeName, []byte("It does not.\n"), true)
+	removeErr := a.bucket.remove(ctx, probeName)
+	switch {
+	case overwriteErr == nil, removeErr == nil:
 		return false, nil
+	case isOutage(overwriteErr), isOutage(removeErr):
+		return false, errors.Join(overwriteErr, removeErr)
 	}
+	// A change may have been made in spite of its error, so the object itself is the answer.
 	data, err := a.bucket.get(ctx, probeName, maxMarkerBytes)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
 		return false, nil

@@ -43,6 +43,8 @@ func (r *Reader) read(ctx context.Context, from ledger.Height, maxBytes int, dep
 	}
 	if maxBytes >= leastPageBytes {
 		r.readAhead(ctx, s, depth, anyPack)
+	} else if stride, descending := ctx.Value(strideKey{}).(ledger.Height); descending {
+		r.readBehind(ctx, s, stride)
 	}
 	return s.segment.page(from, maxBytes, func(b *ledger.Block) int { return ledger.Size(b) }), nil
 }

@@ -100,17 +100,18 @@ func TestALookupAndAFilterFetchOnlyTheirPacks(t *testing.T) {
 }
 
 func TestADamagedPackIsFetchedFromAnotherSegment(t *testing.T) {
-	for name, damage := range map[string]func([]byte) []byte{
-		"a changed bit": func(data []byte) []byte { data[len(data)-1] ^= 1; return data },
-		"cut short":     func(data []byte) []byte { return data[:len(data)-1] },
+	for name, damage := range map[string]func(data []byte, end int) []byte{
+		"a changed bit": func(data []byte, end int) []byte { data[end-1] ^= 1; return data },
+		"cut short":     func(data []byte, end int) []byte { return data[:end-1] },
 	} {
 		s := newSample(t, "file://"+t.TempDir()).fill(5)
 		p, err := s.reader().Find(t.Context(), 5, EvidenceOnly)
 		check(t, err)
 		data, err := os.ReadFile(s.file(p.bodies.path(Bodies)))
 		check(t, err)
-		check(t, os.WriteFile(s.file(p.bodies.path(Bodies)), damage(data), 0o600))
 		b := s.log.Block(5)
+		end := bytes.Index(data, b.Packs[0].Body) + len(b.Packs[0].Body)
+		check(t, os.WriteFile(s.file(p.bodies.path(Bodies)), damage(data, end), 0o600))
 		if _, err := s.reader().ReadSome(t.Context(), 5, 1, at(b.First)); !Lacks(err) {
 			t.Errorf("%s, with no other copy: %v", name, err)
 		}

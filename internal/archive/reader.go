@@ -32,22 +32,25 @@ type Reader struct {
 	// Accept, if it is set, may refuse a certified segment. It sees the evidence. A node must set it,
 	// since a certified block may have been left out of the log: see [Segment.CheckBranch].
 	Accept func(context.Context, *Segment) error
-	// NeedsEvidence has the reader pass over a segment that has lost its evidence. Those who keep the archive whole set it.
+	// NeedsEvidence has the reader pass over a segment that has lost its evidence or its outlines. Those who keep the archive whole set it.
 	NeedsEvidence bool
+	// TakesBodiesAlone has the reader take a segment that has lost both. An audit reads no bodies, and would not see a branch that a liar
+	// had left only there. So this is for those who put what they take on the record: a restore, and a node that stores the segment again.
+	TakesBodiesAlone bool
 
 	archive   *Archive
 	lineage   *ledger.Lineage
 	downloads *semaphore.Weighted
 	cache     cache
+	suspects  suspects
 	eras      *Linker // see KeepToEras
 	unlinked  bool
-
-	eraSegments int // see newestSegments
+	passed    passedOver
 }
 
 // NewReader returns a reader that adds to the lineage the charters that it needs from the archive.
 func NewReader(a *Archive, lineage *ledger.Lineage) *Reader {
-	return &Reader{archive: a, lineage: lineage, downloads: semaphore.NewWeighted(maxSearches), eraSegments: newestSegments}
+	return &Reader{archive: a, lineage: lineage, downloads: semaphore.NewWeighted(maxSearches)}
 }
 
 // Find reads the first sound segment that has the block at h. If there is none, [Lacks] is true of the error.
@@ -66,11 +69,11 @@ func (r *Reader) first(ctx context.Context, h ledger.Height, get func(Name) (*Se
 	var found, bare *Segment
 	failure := ErrNotArchived
 	settled := func() bool { return found != nil || bare != nil || !Unusable(failure) || ctx.Err() != nil }
-	listErr := r.eachSegment(ctx, h, settled, func(n Name) bool {
-		if !n.Has(h) || r.givenUp(n) {
-			return n.High < h+maxSegmentBlocks
-		}
+	try := func(n Name) bool {
 		p, err := get(n)
+		if err != nil && r.NeedsEvidence {
+			r.suspects.add(n)
+		}
 		switch {
 		case err == nil && p.Evidence.Bare():
 			bare = p
@@ -81,13 +84,55 @@ func (r *Reader) first(ctx context.Context, h ledger.Height, get func(Name) (*Se
 			failure = err
 		}
 		return found == nil && ctx.Err() == nil
+	}
+	var last []Name
+	listErr := r.eachSegment(ctx, h, settled, func(n Name) bool {
+		if !n.Has(h) || r.givenUp(n) {
+			return n.High < h+maxSegmentBlocks
+		} else if r.suspects.turn(n) > 0 {
+			last = append(last, n)
+			return true
+		}
+		return try(n)
 	})
+	slices.SortFunc(last, func(a, b Name) int { return cmp.Compare(r.suspects.turn(a), r.suspects.turn(b)) })
+	for more := found == nil && ctx.Err() == nil; more && len(last) > 0; last = last[1:] {
+		more = try(last[0])
+	}
 	if found != nil {
 		return found, nil
 	} else if bare != nil && listErr == nil && Unusable(failure) {
 		return bare, nil
 	}
 	return nil, cmp.Or(listErr, ctx.Err(), failure)
+}
+
+// maxSuspects bounds the failures that a reader remembers.
+const maxSuspects = 1 << 14
+
+// suspects is the segments that have failed. They are tried after the others, so a search that
+// false objects have made run out of time gets further when it is repeated. None is ever left out.
+type suspects struct {
+	mu       sync.Mutex
+	turns    map[Name]uint64
+	failures uint64
+}
+
+func (s *suspects) add(n Name) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.turns == nil || len(s.turns) >= maxSuspects {
+		s.turns = map[Name]uint64{}
+	}
+	s.failures++
+	s.turns[n] = s.failures
+}
+
+// turn is greater the later a segment last failed, and 0 if it has not.
+func (s *suspects) turn(n Name) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.turns[n]
 }
 
 // Lacks reports whether an error shows that the archive has no sound copy, rather than that it could not be asked.
@@ -123,7 +168,7 @@ func (r *Reader) Get(ctx context.Context, n Name, depth Depth) (*Segment, error)
 	}
 	err = r.accept(ctx, p)
 	if err == nil && depth >= WithOutlines {
-		err = r.archive.getOutlines(ctx, r.lineage, p)
+		err = r.getOutlines(ctx, p, depth)
 	}
 	if err == nil && depth >= WithBodies {
 		err = r.archive.getBodies(ctx, p)
@@ -173,7 +218,7 @@ func (r *Reader) Gaps(ctx context.Context, kind Kind, heights disk.Range) (disk.
 	if len(gaps) == 0 {
 		return nil, nil
 	}
-	err := r.archive.each(ctx, kind, heights.Low, func(n Name) bool {
+	err := r.each(ctx, kind, heights.Low, func(n Name) bool {
 		if !r.givenUp(n) {
 			gaps = gaps.Without(n.Range)
 		}
@@ -187,8 +232,8 @@ func (r *Reader) Gaps(ctx context.Context, kind Kind, heights disk.Range) (disk.
 func (r *Reader) ReadBack(ctx context.Context, heights disk.Range) ledger.Height {
 	var names []Name
 	next := heights.Low
-	_ = r.archive.each(ctx, Evidence, next, func(n Name) bool { // Find will meet any failure itself
-		if !n.Has(next) || r.givenUp(n) {
+	_ = r.each(ctx, Evidence, next, func(n Name) bool { // Find will meet any failure itself
+		if !n.Has(next) || r.givenUp(n) || r.suspects.turn(n) > 0 {
 			return n.High < next+maxSegmentBlocks
 		}
 		names = append(names, n)
@@ -219,6 +264,7 @@ func (r *Reader) Next(ctx context.Context, from ledger.Height) (ledger.Height, e
 			if _, err = r.Get(ctx, n, EvidenceOnly); err == nil {
 				next = n.Low
 			} else if Unusable(err) {
+				r.passed.note(n, err)
 				err = nil
 			}
 		}
@@ -234,7 +280,7 @@ func (r *Reader) Next(ctx context.Context, from ledger.Height) (ledger.Height, e
 
 // After returns where, by its name, the first segment begins that lies wholly above h. The error is ErrNotArchived if there is none.
 func (r *Reader) After(ctx context.Context, h ledger.Height) (next ledger.Height, err error) {
-	err = r.archive.each(ctx, Evidence, h, func(n Name) bool {
+	err = r.each(ctx, Evidence, h, func(n Name) bool {
 		if n.Low > h && !r.givenUp(n) {
 			next = n.Low
 		}
@@ -269,18 +315,21 @@ func (r *Reader) topThrough(ctx context.Context, high ledger.Height) (top ledger
 
 // Locate returns the height of the block that has an entry at the position, by bisecting the segments up to top.
 func (r *Reader) Locate(ctx context.Context, position ledger.Position, top ledger.Height) (ledger.Height, error) {
+	var unread error
 	for left := (disk.Range{Low: 1, High: top}); left.Len() > 0; {
 		middle := left.Low + (left.High-left.Low)/2
 		next, err := r.Next(ctx, middle)
 		if Lacks(err) {
 			left.High = middle - 1
 			continue
-		} else if err != nil {
-			return 0, err
 		}
-		p, err := r.Find(ctx, next, EvidenceOnly)
-		if err != nil {
-			return 0, err
+		var p *Segment
+		if err == nil {
+			p, err = r.Find(ctx, next, EvidenceOnly)
+		}
+		if err != nil { // as just below a gap, where nothing links a segment to the log, though earlier ones are linked
+			unread, left.High = cmp.Or(unread, err), middle-1
+			continue
 		}
 		all := p.Evidence.Proposals
 		switch i := slices.IndexFunc(all, func(b ledger.Proposal) bool { return position < b.End() }); {
@@ -292,5 +341,5 @@ func (r *Reader) Locate(ctx context.Context, position ledger.Position, top ledge
 			return all[i].Height, nil
 		}
 	}
-	return 0, ErrNotArchived
+	return 0, cmp.Or(unread, ErrNotArchived)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -68,6 +70,7 @@ func openS3(u *url.URL, dir string, dial Dial) (*s3, error) {
 }
 
 // boundedAnswers cuts off the answers that the S3 client would otherwise read to their end, however far that is.
+// It also fails a listing or a put that has the status of a success and the body of something else, which the client would accept.
 type boundedAnswers struct{ http.RoundTripper }
 
 func (t boundedAnswers) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -80,7 +83,49 @@ func (t boundedAnswers) RoundTrip(request *http.Request) (*http.Response, error)
 	if !asksObject || !succeeded {
 		response.Body = http.MaxBytesReader(nil, response.Body, maxAnswerBytes)
 	}
-	return response, err
+	switch {
+	case succeeded && request.URL.Query().Has("list-type"):
+		err = expectDocument(response, func(root string) bool { return root == "ListBucketResult" })
+	case succeeded && request.Method == http.MethodPut:
+		err = expectDocument(response, func(root string) bool { return root != "Error" && root != "html" })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// expectDocument judges an answer by the name of its first element, which is empty if it has none. The body can still be read.
+func expectDocument(response *http.Response, expected func(root string) bool) error {
+	body, err := io.ReadAll(response.Body)
+	if err := errors.Join(err, response.Body.Close()); err != nil {
+		return err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	if !expected(firstElement(body)) {
+		return fmt.Errorf("the store, or a proxy before it, claims success with another answer than was asked for: %.200q", body)
+	}
+	return nil
+}
+
+func firstElement(document []byte) string {
+	for decoder := xml.NewDecoder(bytes.NewReader(document)); ; {
+		token, err := decoder.RawToken()
+		if err != nil {
+			return ""
+		} else if start, ok := token.(xml.StartElement); ok {
+			return start.Name.Local
+		}
+	}
+}
+
+// isOutage reports whether an error says that a store could not judge a request, as opposed to refusing it.
+func isOutage(err error) bool {
+	passing := []int{
+		http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusInternalServerError,
+		http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+	}
+	return errors.As(err, new(*url.Error)) || slices.Contains(passing, minio.ToErrorResponse(err).StatusCode)
 }
 
 func (b *s3) put(ctx context.Context, name string, data []byte, replace bool) error {
@@ -96,8 +141,22 @@ func (b *s3) put(ctx context.Context, name string, data []byte, replace bool) er
 	return err
 }
 
+// get does not take one answer's word that an object is missing or of the wrong size, since a proxy's page looks just so.
+// The listing must agree. Only the marker and the probe lie in no folder, and their size is not known beforehand.
 func (b *s3) get(ctx context.Context, name string, maxBytes uint64) ([]byte, error) {
-	return b.getWith(ctx, name, maxBytes, minio.GetObjectOptions{})
+	data, err := b.getWith(ctx, name, maxBytes, minio.GetObjectOptions{})
+	dir, _, inFolder := strings.Cut(name, "/")
+	seemsLost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) || err == nil && uint64(len(data)) != maxBytes
+	if !seemsLost || !inFolder {
+		return data, err
+	}
+	near, listErr := b.list(ctx, dir, name[:len(name)-1], firstListed)
+	if listErr != nil {
+		return nil, fmt.Errorf("it seems lost, and the archive cannot be listed: %w", listErr)
+	} else if slices.Contains(near, listed{name, int64(maxBytes)}) { //nolint:gosec // bounded
+		return nil, fmt.Errorf("%w, though it lists it, so try again first", ErrWithheld)
+	}
+	return data, err
 }
 
 func (b *s3) getPart(ctx context.Context, name string, p part) ([]byte, error) {
@@ -121,11 +180,18 @@ func (b *s3) getWith(ctx context.Context, name string, maxBytes uint64, options 
 		return nil, err
 	}
 	defer body.Close()
-	if info.Size < 0 || uint64(info.Size) > maxBytes {
+	var data []byte
+	most := int64(maxBytes) //nolint:gosec // bounded
+	switch {
+	case info.Size < 0: // a proxy may leave out the length
+		data, err = io.ReadAll(io.LimitReader(body, most+1))
+	case info.Size <= most:
+		data = make([]byte, info.Size)
+		_, err = io.ReadFull(body, data)
+	}
+	if max(info.Size, int64(len(data))) > most {
 		return nil, fmt.Errorf("%w: it is not an object of at most %d bytes", ErrDamaged, maxBytes)
 	}
-	data := make([]byte, info.Size)
-	_, err = io.ReadFull(body, data)
 	return data, err
 }
 

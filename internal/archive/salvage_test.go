@@ -68,7 +68,7 @@ func TestFalseOutlinesAndBodiesAreNotSalvaged(t *testing.T) {
 		}
 		check(t, p.describe(s.log.Lineage))
 		lie(p, bodies)
-		_, err := s.put(t.Context(), Bodies, p.Name, &bodies)
+		_, err := s.put(t.Context(), Bodies, p.Name, bodiesOf{p, bodies})
 		check(t, err)
 		_, err = s.put(t.Context(), Outlines, p.Name, outlinesOf{p})
 		check(t, err)
@@ -138,5 +138,45 @@ func TestAnAuditorWithNoRightToTheOutlinesGetsAllTheEvidence(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// An uploader that left out the second copy would make one lost object fatal again.
+func TestASegmentWhoseBodiesLackTheirOutlinesIsRefused(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(5)
+	p, err := s.reader().Find(t.Context(), 3, WithBodies)
+	check(t, err)
+	var bodies bodyList
+	for _, l := range p.Spans.listings() {
+		bodies = append(bodies, l.Body)
+	}
+	for copied, want := range map[*Segment]error{p: nil, new(Segment): ErrDamaged} {
+		p.bodies, err = s.put(t.Context(), Bodies, p.Name, bodiesOf{copied, bodies})
+		check(t, err)
+		name, err := s.put(t.Context(), Evidence, p.Name, p)
+		check(t, err)
+		if _, err := s.reader().Get(t.Context(), name, WithBodies); !errors.Is(err, want) {
+			t.Errorf("want %v, and got %v", want, err)
+		}
+	}
+}
+
+func TestASegmentWithOnlyItsBodiesLeftIsNotTheEnd(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(20)
+	p, err := s.reader().Find(t.Context(), 20, EvidenceOnly)
+	check(t, err)
+	s.lose(Evidence, p.Name)
+	s.lose(Outlines, p.outlines)
+	if _, err := s.reader().Read(t.Context(), 18, 1); !Lacks(err) {
+		t.Errorf("a plain reader is given a block that an audit would not see: %v", err)
+	}
+	above, err := s.reader().Above(t.Context(), 15)
+	if check(t, err); above.Committed == nil || above.Committed.Height != 20 {
+		t.Errorf("above block 15: %v", above.Err(15))
+	}
+	check(t, os.WriteFile(s.file(p.bodies.path(Bodies)), make([]byte, p.bodies.Bytes), 0o600))
+	above, err = s.reader().Above(t.Context(), 15)
+	if check(t, err); above.Doubt == nil {
+		t.Error("rotten bodies pass for the end")
 	}
 }

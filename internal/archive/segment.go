@@ -24,7 +24,7 @@ const (
 //
 //	evidence   the charters of the rounds that begin in it, the proposals, the last certificate of each round and of each 256 heights
 //	outlines   the blocks without their bodies, as spans, and the size of each body
-//	bodies     the packs' bodies as their packers sent them, in the order of the listings
+//	bodies     the packs' bodies as their packers sent them, in the order of the listings, and then the outlines once more
 type Segment struct {
 	Name     Name // of the evidence, which names the other two; or of the outlines, if that is lost
 	Evidence blockstore.Evidence
@@ -32,7 +32,7 @@ type Segment struct {
 
 	began            ledger.Height // the first block of the first block's round, where that charter is
 	outlines, bodies Name
-	sizes            []uint64 // of the bodies, so that one can be fetched alone; nil if the outlines are not the archive's
+	sizes            []uint64 // of the bodies, so that one can be fetched alone
 }
 
 // Code codes the evidence object.
@@ -59,6 +59,14 @@ func (p *Segment) Proposal(h ledger.Height) *ledger.Proposal {
 func (p *Segment) CheckBranch(own *ledger.Header) error {
 	if p.Proposal(own.Height).Header != *own {
 		return damaged(Evidence, p.Name, fmt.Errorf("its block %d is certified and is not this node's: the log has forked; run an audit", own.Height))
+	}
+	return nil
+}
+
+// CheckChild is CheckBranch, given the node's block just above the segment.
+func (p *Segment) CheckChild(own *ledger.Header) error {
+	if p.Proposal(p.Name.High).Hash() != own.Parent {
+		return damaged(Evidence, p.Name, fmt.Errorf("its block %d is certified and is not this node's: the log has forked; run an audit", p.Name.High))
 	}
 	return nil
 }
@@ -103,6 +111,22 @@ type bodyList [][]byte
 
 func (b *bodyList) Code(c *ledger.Codec) { ledger.Each(c, (*[][]byte)(b), c.Bytes) }
 
+// bodiesOf codes a segment's bodies object.
+type bodiesOf struct {
+	segment *Segment
+	bodies  bodyList
+}
+
+func (b bodiesOf) Code(c *ledger.Codec) {
+	b.bodies.Code(c)
+	c.Bytes(new(b.segment.encodeOutlines()))
+}
+
+// encodeOutlines returns the content of a segment's outlines object.
+func (p *Segment) encodeOutlines() []byte {
+	return ledger.Marshal(outlinesOf{&Segment{Spans: p.Spans.outlines(), sizes: p.sizes}})
+}
+
 // Put stores whole blocks as a segment, in the archive that has the given marker and in no other place.
 // The charters go first and the evidence last, so that a segment which can be found is whole, and can be verified.
 func (a *Archive) Put(ctx context.Context, marker ledger.Hash, lineage *ledger.Lineage, whole Spans) (Name, error) {
@@ -120,7 +144,7 @@ func (a *Archive) Put(ctx context.Context, marker ledger.Hash, lineage *ledger.L
 		err = a.putLine(ctx, lineage, p.Proposal(p.Name.High).Charter)
 	}
 	if err == nil {
-		p.bodies, err = a.put(ctx, Bodies, p.Name, &bodies)
+		p.bodies, err = a.put(ctx, Bodies, p.Name, bodiesOf{p, bodies})
 	}
 	if err == nil {
 		p.outlines, err = a.put(ctx, Outlines, p.Name, outlinesOf{p})
@@ -231,14 +255,6 @@ func (p *Segment) checkEvidence(lineage *ledger.Lineage) error {
 	return err
 }
 
-// getOutlines adds the outlines to a segment whose evidence has been checked.
-func (a *Archive) getOutlines(ctx context.Context, lineage *ledger.Lineage, p *Segment) error {
-	if err := a.get(ctx, Outlines, p.outlines, outlinesOf{p}); err != nil {
-		return err
-	}
-	return damaged(Outlines, p.outlines, p.checkOutlines(lineage))
-}
-
 func (p *Segment) checkOutlines(lineage *ledger.Lineage) error {
 	e := p.Spans.evidence()
 	e.Charters = p.Evidence.Charters
@@ -277,7 +293,7 @@ func (a *Archive) getBodies(ctx context.Context, p *Segment) error {
 
 func (a *Archive) getNamedBodies(ctx context.Context, p *Segment) error {
 	listings := p.Spans.listings()
-	most := uint64(bodySlackBytes)
+	most := bodySlackBytes + 2*p.outlines.Bytes // another upload's outlines may have more certificates
 	for _, l := range listings {
 		most += l.Bytes + bodySlackBytes
 	}
@@ -288,19 +304,23 @@ func (a *Archive) getNamedBodies(ctx context.Context, p *Segment) error {
 	if err := a.get(ctx, Bodies, p.bodies, &bodies); err != nil {
 		return err
 	}
+	if !p.Name.ofOutlines && !bytes.Equal(bodies.outlines, p.encodeOutlines()) {
+		return damaged(Bodies, p.bodies, errors.New("they lack the second copy of their outlines"))
+	}
 	for i, l := range listings {
 		l.Body = bodies.list[i]
-		if p.sizes != nil && uint64(len(l.Body)) != p.sizes[i] || l.CheckHashes() != nil {
+		if uint64(len(l.Body)) != p.sizes[i] || l.CheckHashes() != nil {
 			return damaged(Bodies, p.bodies, fmt.Errorf("pack %d of %s has not its own body", l.Number, l.Signer.Name))
 		}
 	}
 	return nil
 }
 
-// countedBodies decodes a bodyList of a known length, so that millions of empty bodies cost nothing.
+// countedBodies decodes a bodies object of a known length, so that millions of empty bodies cost nothing.
 type countedBodies struct {
-	want int
-	list bodyList
+	want     int
+	list     bodyList
+	outlines []byte
 }
 
 func (b *countedBodies) Code(c *ledger.Codec) {
@@ -313,4 +333,5 @@ func (b *countedBodies) Code(c *ledger.Codec) {
 	if len(b.list) < b.want {
 		c.Reject("fewer bodies than packs")
 	}
+	c.Bytes(&b.outlines)
 }

@@ -81,18 +81,23 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) {
 		return nil, err
 	}
 	template := newLeafTemplate(id, hosts)
+	grant := &Grant{Root: a.Root}
 	if id.Writer {
-		template.URIs = []*url.URL{writerURI(id.enrolment(ledger.RoleWriter).Sign(a.PrivateKey))}
+		template.URIs = append(template.URIs, enrolmentURI(writerScheme, id.enrolment(ledger.RoleWriter).Sign(a.PrivateKey)))
+	}
+	switch {
+	case id.Node:
+		grant.Enrolment = new(id.enrolment(ledger.RoleNode).Sign(a.PrivateKey))
+	case id.Operator:
+		until := uint64(max(0, template.NotAfter.Truncate(time.Second).UnixMilli())) // a certificate has whole seconds
+		grant.Enrolment = new(id.enrolment(ledger.OperatorUntil(until)).Sign(a.PrivateKey))
+		template.URIs = append(template.URIs, enrolmentURI(operatorScheme, *grant.Enrolment))
 	}
 	certificate, err := certify(template, ed25519.PublicKey(id.Key[:]), a.Root, a.PrivateKey)
 	if err != nil {
 		return nil, err
 	}
-	grant := &Grant{Root: a.Root, Certificate: certificate}
-	if role := id.role(); role != "" {
-		enrolment := id.enrolment(role).Sign(a.PrivateKey)
-		grant.Enrolment = &enrolment
-	}
+	grant.Certificate = certificate
 	return grant, nil
 }
 

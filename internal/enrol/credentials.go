@@ -22,6 +22,9 @@ type Credentials struct {
 	files   Files // empty unless they were loaded
 }
 
+// ErrOutOfDate reports a certificate that has ended or not yet begun, by a clock that may be wrong.
+var ErrOutOfDate = errors.New("set this machine's clock, or if that is right, have the request enrolled again")
+
 // NewCredentials checks that a grant is sound, in date, and for this key.
 func NewCredentials(key ed25519.PrivateKey, grant Grant) (*Credentials, error) {
 	rootKey, ok := grant.Root.PublicKey.(ed25519.PublicKey)
@@ -35,7 +38,10 @@ func NewCredentials(key ed25519.PrivateKey, grant Grant) (*Credentials, error) {
 		c.roots.AddCert(p256Root)
 	}
 	c.renewal = &renewal{current: grant.Certificate}
-	if c.Identity, err = c.Verify(grant.Certificate); err != nil {
+	c.Identity, err = c.Verify(grant.Certificate)
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+		return nil, fmt.Errorf("%w: %w", err, ErrOutOfDate)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: have the request enrolled again", err)
 	}
 	if c.Key != ledger.KeyOf(key) || grant.Certificate.PublicKeyAlgorithm != x509.Ed25519 {

@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/json"
@@ -66,6 +67,19 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	key, ok := parsed.(ed25519.PrivateKey)
 	if !ok {
 		return nil, fmt.Errorf("%s holds a key that is not Ed25519", path)
+	}
+	return key, nil
+}
+
+// ReadP256Key reads the twin of a key.
+func ReadP256Key(path string) (*ecdsa.PrivateKey, error) {
+	parsed, err := readPEM(path, keyBlock, x509.ParsePKCS8PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	key, ok := parsed.(*ecdsa.PrivateKey)
+	if !ok {
+		return nil, fmt.Errorf("%s holds a key that is not P-256", path)
 	}
 	return key, nil
 }

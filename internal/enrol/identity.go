@@ -7,8 +7,8 @@
 //
 // A grant's X.509 certificate opens connections, and expires. Its subject holds
 // the name (CN), the hospital (O) and the rights (OU). Nodes and operators also
-// get a [ledger.Enrolment], which backs what they sign, for ever. So does a writer,
-// which signs packs: its enrolment is inside its certificate (writer.go).
+// get a [ledger.Enrolment], which backs what they sign, for ever, though an operator's
+// requests end with its certificate. A writer signs packs, and its enrolment is inside its certificate (writer.go).
 // Each key also has a P-256 twin, for TLS with programs that lack Ed25519 (p256.go).
 package enrol
 

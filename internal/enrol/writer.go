@@ -1,6 +1,8 @@
 package enrol
 
 import (
+	"cmp"
+	"crypto/x509"
 	"encoding/base64"
 	"net/url"
 
@@ -12,8 +14,11 @@ import (
 // that is a writer too has an enrolment for each role.
 const writerScheme = "kestrel-writer"
 
-func writerURI(e ledger.Enrolment) *url.URL {
-	return &url.URL{Scheme: writerScheme, Opaque: base64.RawURLEncoding.EncodeToString(ledger.Marshal(&e))}
+// An operator's enrolment ends with its certificate. So it is in the certificate too, and renewing that file renews both.
+const operatorScheme = "kestrel-operator"
+
+func enrolmentURI(scheme string, e ledger.Enrolment) *url.URL {
+	return &url.URL{Scheme: scheme, Opaque: base64.RawURLEncoding.EncodeToString(ledger.Marshal(&e))}
 }
 
 // enrolment returns the identity's enrolment in a role, unsigned.
@@ -26,12 +31,20 @@ func (c *Credentials) Signer() *ledger.Enrolment {
 	if c.Node {
 		return c.Enrolment
 	}
-	for _, uri := range c.Certificate.URIs {
-		e := new(ledger.Enrolment)
-		encoded, err := base64.RawURLEncoding.DecodeString(uri.Opaque)
-		if uri.Scheme == writerScheme && err == nil && ledger.Unmarshal(encoded, e) == nil && e.Key == c.Key {
-			return e
-		}
+	return c.enrolmentIn(c.Certificate, writerScheme)
+}
+
+// OperatorEnrolment returns the enrolment that goes with an operator's present certificate, or else the one that it was given.
+func (c *Credentials) OperatorEnrolment() *ledger.Enrolment {
+	certificate, _ := c.Current() // the old one serves until a good one comes
+	return cmp.Or(c.enrolmentIn(certificate, operatorScheme), c.Enrolment)
+}
+
+func (c *Credentials) enrolmentIn(certificate *x509.Certificate, scheme string) *ledger.Enrolment {
+	e := new(ledger.Enrolment)
+	encoded, err := base64.RawURLEncoding.DecodeString(uriOf(certificate, scheme))
+	if err != nil || ledger.Unmarshal(encoded, e) != nil || e.Key != c.Key {
+		return nil
 	}
-	return nil
+	return e
 }

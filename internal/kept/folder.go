@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/ledger"
 )
 
@@ -27,7 +28,7 @@ import (
 // old one. A new process takes over the bundles that no one holds, so they do not pile up.
 //
 // A client or a node appends and syncs each commit before it acts on it, so neither a kill nor a power cut loses any.
-// It goes on if the disk refuses writes, or takes longer than syncWait, so that one bad disk stops no ward's orders.
+// If the disk refuses writes or is late, it waits until the commit is confirmed instead, so that one bad disk stops no ward's orders.
 
 // NodeFolder is the name of a node's folder, inside its data folder.
 const NodeFolder = "kept"
@@ -46,6 +47,8 @@ const (
 
 	// slackBytes is how much of a bundle may be of no more use, beyond as much as is of use.
 	slackBytes = 1 << 20
+	// maxMeanwhileBytes is how much may be appended during a rewrite. After more, it is done again.
+	maxMeanwhileBytes = 16 << 20
 	// tailBytes is how much is read of a bundle that another process holds. That shows how far that one has got.
 	tailBytes = 64 << 10
 )
@@ -53,13 +56,16 @@ const (
 // These are replaced by tests that cut the power.
 var (
 	syncFile = (*os.File).Sync
-	// syncWait is the longest wait for a sync. Two of them are less than a client's attempt, or a slow disk would have honest nodes blamed.
+	// syncWait is the longest wait for the disk alone. It is well within a client's attempt, or a slow disk would have honest nodes blamed.
 	syncWait = 2 * time.Second
 )
 
-var errHung = errors.New("a sync has hung")
+var errHung = errors.New("a write or a sync has hung")
 
-// A Folder writes a set to the disk. Only Append, Appends, Save and Abandon may be called while another method runs.
+// ErrUnsaved reports that commits may not be acted on yet.
+var ErrUnsaved = errors.New("the commits could be neither saved nor confirmed by two hospitals in time")
+
+// A Folder writes a set to the disk. Its methods may be called at once, but Run and Close only once each.
 type Folder struct {
 	set    *Set
 	dir    string // empty if nothing is to be written
@@ -67,6 +73,10 @@ type Folder struct {
 
 	appends   atomic.Uint64
 	syncBegan atomic.Pointer[time.Time] // nil between syncs
+
+	turn       sync.Mutex    // guards these two, and is never held over a use of the disk
+	nextFlush  chan struct{} // nil if none is wanted
+	flushBegan time.Time     // zero if none is under way
 
 	syncing chan struct{} // holds an item for a sync, and to replace the file; it is taken before mu
 
@@ -81,6 +91,8 @@ type Folder struct {
 	replaced   map[string]int64 // bundles to remove once a new one is synced, with their sizes
 	tookDamage bool             // one of those has rotted, or is torn
 	failure    error            // of the last write
+	rewriting  bool
+	meanwhile  []byte // what has been appended since the rewrite began
 	abandoned  atomic.Bool
 }
 
@@ -128,7 +140,7 @@ func (w *Folder) load(path string) {
 	if err != nil || info.Size() == 0 { // its owner may be about to lock it
 		return
 	}
-	// Its owner may not have got as far as the sync, and this process will not write those commits again.
+	// Its owner may not have got as far as the sync, and this process writes only those commits that it is shown again.
 	defer syncFile(file) //nolint:errcheck // some systems sync no file that is only open for reading
 	if free {
 		if skipped, err := audit.ReadBundle(file, w.set.Inherit); err == nil {
@@ -146,31 +158,58 @@ func (w *Folder) load(path string) {
 	w.set.Inherit(highest)
 }
 
-// Run writes until ctx ends. It tells failed when writes begin to fail, and tries again each second.
+// Run writes until ctx ends. It tells failed when writes begin to fail or hang, and tries again each second.
+// It returns even if the disk hangs.
 func (w *Folder) Run(ctx context.Context, failed func(error)) {
+	failures := make(chan error)
+	go w.run(ctx, func(err error) {
+		select {
+		case failures <- err:
+		case <-ctx.Done():
+		}
+	})
+	for {
+		select {
+		case err := <-failures:
+			failed(err)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *Folder) run(ctx context.Context, failed func(error)) {
 	ticker := time.NewTicker(retryEvery)
 	defer ticker.Stop()
 	scrubs := time.NewTicker(scrubEvery)
 	defer scrubs.Stop()
 	for failing := false; ; {
+		var work func()
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.set.news:
-			w.Write()
-			time.Sleep(writeEvery)
+			work = func() {
+				w.Write()
+				await.Sleep(ctx, writeEvery)
+			}
 		case <-ticker.C:
-			w.retry()
-			w.flush()
+			work = func() {
+				w.retry()
+				w.flushSoon()
+			}
 		case <-scrubs.C:
-			w.scrub()
+			work = w.scrub
 		}
+		warning := time.AfterFunc(hungAfter, func() { failed(errHung) }) // a rewrite waits for as long as the disk takes
+		work()
 		w.mu.Lock()
 		failure := w.failure
 		if w.syncingFor(hungAfter) {
 			failure = errHung
 		}
 		w.mu.Unlock()
+		warning.Stop()
 		if failure != nil && !failing {
 			failed(failure)
 		}
@@ -217,7 +256,9 @@ func (w *Folder) replace() {
 	defer func() { <-w.syncing }()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.rewrite()
+	if !w.closed {
+		w.rewrite()
+	}
 }
 
 // Save syncs evidence to a bundle of its own, which no later process takes over. It returns the path, or "" if there is no folder.
@@ -240,39 +281,86 @@ func (w *Folder) Save(kind string, bundle []byte) (string, error) {
 // Abandon has Close remove what is kept, once a recovery has left it behind and its evidence is saved.
 func (w *Folder) Abandon() { w.abandoned.Store(true) }
 
-// Append returns once all that the set was given before the call is synced. Calls that wait together share one sync.
-// After a failure the records are left to the next rewrite. If the sync outlasts syncWait, they are only written.
-func (w *Folder) Append() {
+// Append returns once no power cut can lose what the set was given before the call. Calls that wait together share one sync.
+// If the disk fails or is late, it has the holder ask for confirmation at once, and that will do instead.
+// After an error nothing that was given may be acted on.
+func (w *Folder) Append(ctx context.Context) error {
 	w.appends.Add(1)
-	w.flush()
+	if w.dir == "" {
+		w.set.takeRecords(false)
+		return nil
+	}
+	mark := w.set.mark()
+	if w.set.isSaved(mark) {
+		return nil
+	}
+	began := time.Now()
+	flushed, busy := w.flushSoon()
+	select {
+	case <-flushed:
+	case <-time.After(syncWait - busy):
+	case <-ctx.Done():
+	}
+	if w.set.isSaved(mark) {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, began.Add(patience()))
+	defer cancel()
+	return w.set.awaitSafe(ctx, mark)
 }
 
+// patience is how long Append and Close wait in all.
+func patience() time.Duration { return 3 * syncWait }
+
+// flushSoon has all that the set has been given written and synced, by another goroutine, since any use of a disk can hang.
+// It returns what is closed when that has been tried, and for how long an earlier flush has been under way.
+func (w *Folder) flushSoon() (flushed <-chan struct{}, busy time.Duration) {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	if w.nextFlush == nil {
+		w.nextFlush = make(chan struct{})
+	}
+	if w.flushBegan.IsZero() {
+		w.flushBegan = time.Now()
+		go w.flushAll()
+	}
+	return w.nextFlush, time.Since(w.flushBegan)
+}
+
+func (w *Folder) flushAll() {
+	for {
+		w.turn.Lock()
+		flushed := w.nextFlush
+		w.nextFlush = nil
+		w.flushBegan = time.Now()
+		if flushed == nil {
+			w.flushBegan = time.Time{}
+			w.turn.Unlock()
+			return
+		}
+		w.turn.Unlock()
+		w.flush()
+		close(flushed)
+	}
+}
+
+// flush tells the set how much of it is synced. After a failure the records are left to the next rewrite.
 func (w *Folder) flush() {
+	mark := w.set.mark()
 	w.mu.Lock()
-	w.append()
-	wanted := w.writes
-	wait := w.synced < wanted && !w.syncingFor(syncWait)
-	w.mu.Unlock()
-	if !wait {
+	defer w.mu.Unlock()
+	if w.closed {
 		return
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	w.append()
+	wanted := w.writes
+	if w.synced < wanted {
+		w.mu.Unlock()
 		w.sync(wanted)
-	}()
-	// There may be a sync ahead of the one that is wanted. Each is given syncWait from its own start.
-	for limit := time.Now().Add(2 * syncWait); ; {
-		began := cmp.Or(w.syncBegan.Load(), new(time.Now()))
-		left := min(syncWait-time.Since(*began), time.Until(limit))
-		if left <= 0 {
-			return
-		}
-		select {
-		case <-done:
-			return
-		case <-time.After(left):
-		}
+		w.mu.Lock()
+	}
+	if w.failure == nil && w.synced >= wanted {
+		w.set.noteSaved(mark)
 	}
 }
 
@@ -290,12 +378,18 @@ func (w *Folder) sync(wanted uint64) {
 	if w.synced >= wanted || w.closed {
 		return
 	}
+	if w.file == nil { // a rewrite has failed, and the records are left to the next
+		return
+	}
 	file, writes, named := w.file, w.writes, w.named
 	w.syncBegan.Store(new(time.Now()))
 	w.mu.Unlock()
 	err := syncFile(file)
 	if err == nil && !named {
 		err = syncFolder(w.dir)
+	}
+	if err == nil {
+		_, err = os.Stat(file.Name()) // a file that has been removed still takes writes and syncs
 	}
 	w.mu.Lock()
 	w.syncBegan.Store(nil)
@@ -321,10 +415,19 @@ func (w *Folder) Write() {
 // append returns how many bytes are kept.
 func (w *Folder) append() (useful int) {
 	records, useful := w.set.takeRecords(false)
-	if w.dir == "" || w.closed || w.failure != nil || len(records) == 0 {
+	if w.dir == "" || w.closed || w.failure != nil && !w.rewriting || len(records) == 0 {
 		return useful
 	}
 	bundle := Bundle(records)
+	if w.rewriting {
+		w.writes++
+		if len(w.meanwhile) <= maxMeanwhileBytes {
+			w.meanwhile = append(w.meanwhile, bundle...)
+		}
+	}
+	if w.failure != nil {
+		return useful
+	}
 	if w.file == nil {
 		w.file, w.failure = w.create()
 	}
@@ -354,46 +457,99 @@ func (w *Folder) create() (*os.File, error) {
 }
 
 // rewrite puts all that is kept in a new bundle. Only once that is synced does it remove the old ones.
+// It needs both locks, and lets go of mu while it waits for the disk. Appends then go to the old bundle, and are copied afterwards.
 func (w *Folder) rewrite() {
+	w.append()
 	records, _ := w.set.takeRecords(true)
+	w.writes++ // some of those may be in no file yet
+	writes := w.writes
+	w.rewriting = true
+	w.syncBegan.Store(new(time.Now()))
+	w.mu.Unlock()
 	bundle := Bundle(records)
-	file, err := w.create()
+	file, err := w.createSynced(bundle)
+	w.mu.Lock()
+	meanwhile := w.meanwhile
+	w.meanwhile = nil
+	w.rewriting = false
+	w.syncBegan.Store(nil)
+	if err == nil {
+		err = errHung
+		if len(meanwhile) <= maxMeanwhileBytes {
+			_, err = file.Write(meanwhile)
+		}
+		if err != nil {
+			discard(file)
+		}
+	}
 	w.failure = err
 	if err != nil {
-		return
+		return // the old ones stand
 	}
-	_, err = file.Write(bundle)
-	w.failure = errors.Join(err, syncFile(file), syncFolder(w.dir))
-	if w.failure != nil {
-		_, _ = file.Close(), os.Remove(file.Name()) // the old ones stand
-		return
-	}
-	w.removeOld()
+	old := w.file
 	w.file = file
-	w.size = len(bundle)
-	w.sum = crc32.ChecksumIEEE(bundle)
+	w.size = len(bundle) + len(meanwhile)
+	w.sum = crc32.Update(crc32.ChecksumIEEE(bundle), crc32.IEEETable, meanwhile)
 	w.tookDamage = false
-	w.synced = w.writes
+	w.synced = writes
 	w.named = true
+	w.removeOld(old)
 }
 
-// removeOld removes this process's bundle, and those that it took over. One that stays is taken over again.
-func (w *Folder) removeOld() {
-	if w.file != nil {
-		_ = w.file.Close()
-		_ = os.Remove(w.file.Name())
-		w.file = nil
+// createSynced returns a new file that durably holds the bundle. It needs no lock.
+func (w *Folder) createSynced(bundle []byte) (*os.File, error) {
+	file, err := w.create()
+	if err != nil {
+		return nil, err
 	}
-	for path, size := range w.replaced {
+	_, err = file.Write(bundle)
+	if err = errors.Join(err, syncFile(file), syncFolder(w.dir)); err != nil {
+		discard(file)
+		return nil, err
+	}
+	return file, nil
+}
+
+func discard(file *os.File) { _, _ = file.Close(), os.Remove(file.Name()) }
+
+// removeOld removes a bundle of this process's, if it is given one, and those that it took over. One that stays is taken over again.
+// Like rewrite, it lets go of mu meanwhile.
+func (w *Folder) removeOld(own *os.File) {
+	replaced := w.replaced
+	w.replaced = nil
+	w.syncBegan.Store(new(time.Now()))
+	w.mu.Unlock()
+	if own != nil {
+		discard(own)
+	}
+	for path, size := range replaced {
 		if info, err := os.Stat(path); err == nil && info.Size() == size { // where there are no locks, its owner may have been alive
 			_ = os.Remove(path)
 		}
 	}
-	clear(w.replaced)
+	w.mu.Lock()
+	w.syncBegan.Store(nil)
 }
 
 // Close leaves one small bundle, and returns its path. It writes none if the process has verified nothing new.
+// If the disk hangs it gives up, and what was synced stays.
 func (w *Folder) Close() (string, error) {
+	var path string
+	closed := make(chan error, 1)
+	go func() {
+		var err error
+		path, err = w.close()
+		closed <- err
+	}()
+	select {
+	case err := <-closed:
+		return path, err
+	case <-time.After(patience()):
+		return "", errHung
+	}
+}
+
+func (w *Folder) close() (string, error) {
 	w.syncing <- struct{}{}
 	defer func() { <-w.syncing }()
 	w.mu.Lock()
@@ -403,7 +559,9 @@ func (w *Folder) Close() (string, error) {
 	switch {
 	case w.dir == "":
 	case w.abandoned.Load():
-		w.removeOld()
+		old := w.file
+		w.file = nil
+		w.removeOld(old)
 	case w.file != nil || w.failure != nil:
 		w.rewrite()
 	}

@@ -6,6 +6,8 @@
 package kept
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -46,6 +48,10 @@ type Set struct {
 	given     ledger.Height    // see Insist
 	bytes     int              // of waiting
 	thinAt    int
+	added     uint64        // how many commits this process has added
+	saved     uint64        // how many of those, from the first, are synced
+	safer     chan struct{} // closed when one is synced or let go; nil if no one waits
+	forgotAt  time.Time     // when a recovery last gave up one that was not synced
 
 	charters  map[ledger.Hash]*ledger.Charter // the newest, and any that honest nodes may lack
 	round     ledger.Round                    // the highest that has been kept
@@ -55,8 +61,11 @@ type Set struct {
 // An unconfirmed commit is filed under the height of its last block.
 type unconfirmed struct {
 	*ledger.Commit
-	bytes     int
-	since     time.Time
+	bytes int
+	since time.Time
+	// A commit stands for those that this process added with these numbers, counted from 1. They differ only after thinning.
+	first, last uint64
+
 	inherited bool   // from another process
 	hospital  string // that has confirmed it, if one has
 }
@@ -92,6 +101,11 @@ func (k *Set) Add(lineage *ledger.Lineage, commit *ledger.Commit) error {
 		k.addCharters(lineage, commit.Proposals[len(commit.Proposals)-1].Charter)
 	}
 	if k.file(commit, false) {
+		k.added++
+		if u := k.waiting[tipOf(commit).Height]; tipOf(u.Commit) == tipOf(commit) {
+			u.first = cmp.Or(u.first, k.added)
+			u.last = k.added
+		}
 		k.unwritten = append(k.unwritten, audit.Record{Commit: commit})
 		k.news.Raise()
 	}
@@ -144,15 +158,17 @@ func IsWhole(c *ledger.Commit) bool {
 	return c != nil && len(c.Proposals) > 0 && c.Certificate.Tip == c.Proposals[len(c.Proposals)-1].Tip()
 }
 
-// file adds a commit to those that wait, and reports whether it is new.
+// file adds a commit to those that wait, and reports whether it is new to this process.
+// One that was only inherited is, since the other process may have failed to sync it.
 func (k *Set) file(commit *ledger.Commit, inherited bool) bool {
 	tip := tipOf(commit)
 	switch old := k.waiting[tip.Height]; {
 	case tip == tipOf(k.confirmed), slices.ContainsFunc(k.rivals, func(c *ledger.Commit) bool { return tipOf(c) == tip }):
 		return false
 	case old != nil && tipOf(old.Commit) == tip:
+		isNew := old.inherited && !inherited
 		old.inherited = old.inherited && inherited
-		return false
+		return isNew
 	case old != nil:
 		k.rivals = append(k.rivals, Last(commit))
 		return true
@@ -170,6 +186,14 @@ func (k *Set) file(commit *ledger.Commit, inherited bool) bool {
 func (k *Set) drop(u *unconfirmed) {
 	delete(k.waiting, tipOf(u.Commit).Height)
 	k.bytes -= u.bytes
+	k.wake()
+}
+
+func (k *Set) wake() {
+	if k.safer != nil {
+		close(k.safer)
+		k.safer = nil
+	}
 }
 
 // ends returns, lowest first, the lowest commit and each one whose child is not kept. They stand for the rest.
@@ -190,11 +214,13 @@ func (k *Set) ends() (ends []*unconfirmed) {
 
 func (k *Set) thin() {
 	ends := k.ends()
+	unsaved := k.firstUnsaved()
 	k.waiting = map[ledger.Height]*unconfirmed{}
 	k.bytes = 0
 	for _, u := range ends {
 		u.Commit = Last(u.Commit)
 		u.bytes = ledger.Size(u.Commit)
+		u.first, u.last = unsaved, k.added
 		k.waiting[tipOf(u.Commit).Height] = u
 		k.bytes += u.bytes
 	}
@@ -294,6 +320,9 @@ func (k *Set) tidy() {
 func (k *Set) Forget(givenUp func(*ledger.Commit) bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.saved < k.added && slices.ContainsFunc(k.rivals, givenUp) {
+		k.forgotAt = time.Now()
+	}
 	k.rivals = slices.DeleteFunc(k.rivals, givenUp)
 	if k.confirmed != nil && givenUp(k.confirmed) {
 		k.confirmed = nil
@@ -301,6 +330,9 @@ func (k *Set) Forget(givenUp func(*ledger.Commit) bool) {
 	k.highest = k.confirmed
 	for height, u := range k.waiting {
 		if givenUp(u.Commit) {
+			if u.last > k.saved {
+				k.forgotAt = time.Now()
+			}
 			k.drop(u)
 		} else if height > tipOf(k.highest).Height {
 			k.highest = Last(u.Commit)
@@ -310,6 +342,9 @@ func (k *Set) Forget(givenUp func(*ledger.Commit) bool) {
 	k.rivals = nil
 	for _, c := range rivals {
 		k.file(c, true)
+		if u := k.waiting[tipOf(c).Height]; u != nil && u.Commit == c {
+			u.first, u.last = k.saved+1, k.added
+		}
 	}
 }
 
@@ -338,6 +373,77 @@ func (k *Set) Backlog() (own int, waited time.Duration) {
 		}
 	}
 	return own, waited
+}
+
+// mark stands for all that has been added so far.
+func (k *Set) mark() uint64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.added
+}
+
+func (k *Set) noteSaved(mark uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.saved = max(k.saved, mark)
+	k.wake()
+}
+
+func (k *Set) isSaved(mark uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return mark <= k.saved
+}
+
+// awaitSafe has the holder ask for confirmation, again and again, until all up to a mark is safe.
+func (k *Set) awaitSafe(ctx context.Context, mark uint64) error {
+	for {
+		k.mu.Lock()
+		if k.safer == nil {
+			k.safer = make(chan struct{})
+		}
+		safer := k.safer
+		k.mu.Unlock()
+		safe := k.isSafe(mark)
+		if k.mayHaveForgotten(mark) {
+			return ErrUnsaved
+		} else if safe {
+			return nil
+		}
+		k.crowded.Raise()
+		select {
+		case <-safer:
+		case <-time.After(ConfirmPause):
+		case <-ctx.Done():
+			return ErrUnsaved
+		}
+	}
+}
+
+// isSafe reports whether each commit up to a mark is synced, or is confirmed and so on an honest node's disk.
+func (k *Set) isSafe(mark uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return mark <= k.saved || len(k.rivals) == 0 && mark < k.firstUnsaved()
+}
+
+// mayHaveForgotten reports whether an answer that is still under way may rest on a commit that was given up before it was synced.
+// Such a commit no longer waits, and yet was never confirmed.
+func (k *Set) mayHaveForgotten(mark uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return mark > k.saved && time.Since(k.forgotAt) < patience()
+}
+
+// firstUnsaved returns the lowest number of a commit that is neither synced nor confirmed, or the next number.
+func (k *Set) firstUnsaved() uint64 {
+	first := k.added + 1
+	for _, u := range k.waiting {
+		if u.last > k.saved {
+			first = min(first, u.first)
+		}
+	}
+	return first
 }
 
 // takeRecords returns what has not been written yet, or all that is kept, and how much is kept.

@@ -24,11 +24,11 @@ func TestAPowerCutLosesNothingIfEachSyncIsInTime(t *testing.T) {
 		l := ledgertest.New(1, 3, 0)
 		w := Open(New(), t.TempDir(), l.ID)
 		must(t, w.set.Add(l.Lineage, l.Commit(1, 1)))
-		go w.Append()
+		go w.Append(t.Context()) //nolint:errcheck // the second caller is the one tested
 		synctest.Wait()
 		height := l.Append("5 mg").Height
 		must(t, w.set.Add(l.Lineage, l.Commit(height, height)))
-		w.Append()
+		must(t, w.Append(t.Context()))
 		disk.mu.Lock()
 		if disk.syncs < 2 {
 			t.Error("the holder went on before a sync that began after its write had ended")
@@ -61,7 +61,8 @@ func TestASyncThatHangsAfterARestartIsWarnedOf(t *testing.T) {
 		}
 		height := l.Append("5 mg").Height
 		must(t, w.set.Add(l.Lineage, l.Commit(height, height)))
-		w.Append()
+		confirmWhenAsked(t, w)
+		must(t, w.Append(t.Context()))
 		warned := make(chan error, 1)
 		go w.Run(t.Context(), func(err error) { warned <- err })
 		select {

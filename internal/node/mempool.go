@@ -81,16 +81,22 @@ func (n *node) storePacks(effects *paxos.Effects) {
 		turnedDown()
 	}
 	clear(n.unstored)
-	// A vote may rest on a body that rides in a block, and the copy of the block that is committed need not carry it.
 	for _, w := range effects.Write {
-		for i := 0; w.Block != nil && i < len(w.Block.Packs); i++ {
-			if p := &w.Block.Packs[i].Pack; p.Body != nil {
-				n.packs.Put(p, nil)
-			}
+		if w.Block != nil {
+			n.storeRiders(w.Block)
 		}
 	}
 	for _, want := range effects.Want {
 		n.replicator.BodyFetcher.Want(want.Pack, want.From, n.onSynced(&want.Pack.PackHeader))
+	}
+}
+
+// storeRiders puts the bodies that ride in a pending block. A vote may rest on them, and other copies of the block need not carry them.
+func (n *node) storeRiders(b *ledger.Block) {
+	for i := range b.Packs {
+		if p := &b.Packs[i].Pack; p.Body != nil {
+			n.packs.Put(p, nil)
+		}
 	}
 }
 

@@ -151,6 +151,9 @@ func (n *node) machineProblems() (problems []string) {
 	if err != nil {
 		say("it keeps its old certificate, for the new one is no good: %v", err)
 	}
+	if n.lineage.CheckNode(n.config.Credentials.Enrolment) != nil {
+		say("its enrolment is not valid under the root key of era %d, so its packs are refused: copy its newly issued files over, and restart it", n.lineage.Latest())
+	}
 	if time.Until(certificate.NotAfter) < expiryWarning {
 		say("its certificate expires on %s: enrol its request again, and copy certificate.pem and p256-certificate.pem over",
 			certificate.NotAfter.Format(time.DateOnly))

@@ -182,7 +182,14 @@ func (n *node) openStores() (durable *chain.Disk, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close())
 	}
+	for _, b := range durable.Pending {
+		n.storeRiders(b) // a crash may have come before the pack store's sync
+	}
 	return durable, nil
+}
+
+func (n *node) dataFolder() disk.Folder {
+	return disk.Folder{FS: n.machine.FS, Dir: n.config.DataDir, Log: n.lineage.ID()}
 }
 
 // startTasks starts all that runs beside the loop.
@@ -207,6 +214,9 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	}
 	if n.keeper != nil {
 		start(n.keeper.Run)
+	}
+	if n.roster != nil {
+		start(func(ctx context.Context) { n.roster.KeepSaved(ctx, n.dataFolder(), n.log) })
 	}
 	start(n.forkDetector.Run)
 	start(n.checkSelf)
@@ -240,6 +250,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 			AddAnchor:    n.replicator.History.AddAnchor,
 			Archive:      n.archiveStatus,
 			Fetched:      n.replicator.BodyFetcher.Whole,
+			OneBranch:    n.replicator.History.AwaitOneBranch,
 			Packer:       n.packerConfig(),
 			Evidence: func(w io.Writer) error {
 				if _, err := w.Write(n.forkDetector.Compare(nil)); err != nil { // the other side of any fork
@@ -271,6 +282,9 @@ func (n *node) begin(durable *chain.Disk) (err error) {
 	}, durable, n.machine.Now())
 	n.status.Store(n.core.Status())
 	n.learnAddresses(nil, n.Status().Membership)
+	if n.roster != nil {
+		n.roster.Load(n.dataFolder(), n.log)
+	}
 	if err := n.openReplicator(); err != nil {
 		return err
 	}

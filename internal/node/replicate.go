@@ -132,12 +132,13 @@ func (n *node) Heard() func(member int) bool { return n.replicator.Relay.Heard()
 // Unreachable reports whether this node has failed to connect to another.
 func (n *node) Unreachable(node ledger.Key) bool { return n.network.Unreachable(node) }
 
-// Acceptors lists the nodes that should be acceptors, as far as this one knows. It takes no parent's word for them.
+// Acceptors lists the acceptors, as far as this one knows. It takes no parent's word for them.
 func (n *node) Acceptors() []replicate.Contact {
 	if n.roster != nil {
 		return n.roster.Contacts()
 	}
-	return replicate.Contacts(n.Status().Membership)
+	status := n.Status()
+	return replicate.VotingContacts(status.Membership, status.Charter)
 }
 
 // holding says what this node can be counted on for: the history knows of its outlines, and the body fetcher of its bodies.

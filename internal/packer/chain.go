@@ -85,14 +85,25 @@ func (s *Stream) settle(e *entry, failed bool) {
 // awaitsEarlier reports whether the entry may not begin a run yet.
 func (e *entry) awaitsEarlier() bool { return e.link == 0 && e.chain.open[0] < e.sequence }
 
+// interrupts reports whether the entry is another stream's copy, in the way of a run that has no link. After a resend,
+// two streams' copies alternate in the queue. If each ended the other's run, the writer would get one entry in for each round trip.
+func (e *entry) interrupts(previous *entry) bool {
+	return previous.link == 0 && e.chain != previous.chain && e.sequence <= previous.sequence+1
+}
+
 // fill moves those of the writer's entries that may be signed now into a pack, until the pack costs limit.
 func (w *writer) fill(f *flight, limit int) {
 	var previous *entry
+	var passed []*entry
 	for !w.returned && len(w.waiting) > 0 && f.cost < limit {
 		e := w.waiting[0]
 		continues := previous != nil && previous.chain == e.chain && previous.sequence+1 == e.sequence
-		if !continues && e.awaitsEarlier() {
-			return
+		if previous != nil && e.interrupts(previous) {
+			passed = append(passed, w.pop())
+			continue
+		}
+		if !continues && (len(passed) > 0 || e.awaitsEarlier()) {
+			break
 		}
 		previous = w.pop()
 		switch c := e.chain; {
@@ -111,6 +122,7 @@ func (w *writer) fill(f *flight, limit int) {
 		f.entries = append(f.entries, e)
 		f.cost += cost(e.encoded)
 	}
+	w.waiting = slices.Insert(w.waiting, 0, passed...)
 }
 
 // used records that the entry's own pack has used up its sequence number.

@@ -119,3 +119,40 @@ func TestAStreamRemembersOnlySoManyFailedWriters(t *testing.T) {
 	}
 	t.Error("the stream goes on")
 }
+
+// Each pack here is a round trip to the log.
+func TestTwoCopiesOfABacklogWithNoLinksDoNotGoOneEntryAtATime(t *testing.T) {
+	for name, closes := range map[string]bool{"the first stream is closed": true, "both are open": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			m, orders := c.newPacker(), c.orders("w", 1, 64, 100)
+			c.send(m, orders[0]).positions()
+
+			// Both packs begin with a resend, so the rest of each comes back.
+			var before int
+			c.do(func() { c.stalled, before = true, len(c.signed) })
+			first := c.sendWithNoLinks(m, orders...)
+			c.waitFor("a pack", func() bool { return len(c.signed) > before })
+			second := c.sendWithNoLinks(m, orders...)
+			c.waitFor("another", func() bool { return len(c.signed) > before+1 })
+			if closes {
+				first.stream.Close()
+			}
+			c.do(func() { c.stalled = false })
+
+			for i, position := range second.positions() {
+				if position != ledger.Position(i) {
+					t.Fatalf("entry %d is at %d", i+1, position)
+				}
+			}
+			if !closes {
+				first.positions()
+			}
+			c.do(func() {
+				if packs := len(c.signed) - before; packs > 8 {
+					t.Errorf("%d entries took %d packs", len(orders), packs)
+				}
+			})
+		})
+	}
+}

@@ -32,6 +32,7 @@ type cluster struct {
 	signed  map[ledger.Hash]bool // the packs made
 	checked ledger.Height        // the highest block that a packer has checked
 	synced  ledger.Height        // and has then synced
+	unsaved error                // what a sync returns
 
 	holdBack func() bool           // whether a pack is to wait for a later block
 	heldBack []gatewaytest.Sending // those that do
@@ -131,7 +132,10 @@ func (c *cluster) newPacker() *packer.Packer {
 	m := packer.New(packer.Config{
 		Log: c.leader.ID, Signer: c.signer.Enrolment, Key: c.signer.Private,
 		Made: func(p *ledger.Pack) { c.do(func() { c.signed[p.ID()] = true }) },
-		Sync: func() { c.do(func() { c.synced = c.checked }) },
+		Sync: func() (err error) {
+			c.do(func() { c.synced, err = c.checked, c.unsaved })
+			return err
+		},
 		Acceptors: func() (contacts []packer.Contact) {
 			for i := range c.homes {
 				contacts = append(contacts, packer.Contact{Address: strconv.Itoa(i), Local: i == 0})

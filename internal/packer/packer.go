@@ -56,8 +56,9 @@ type Config struct {
 	Recovery func(era uint64) *ledger.Recovery // so that a gap can name the era that may have caused it
 	// OneWordWillDo reports that no second hospital can be asked: all the acceptors are one's, or the caller has named the only node to use.
 	OneWordWillDo func() bool
-	// Sync, if set, waits until the commits that have been checked are on the disk. Answers that are taken together share one call.
-	Sync func()
+	// Sync, if set, waits until the commits that have been checked are on the disk. Answers that are taken together share one call,
+	// and if it fails their outcome is unknown.
+	Sync func() error
 
 	// Acceptors lists the nodes to connect to, with leavers and newcomers.
 	Acceptors func() []Contact

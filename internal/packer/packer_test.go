@@ -47,6 +47,15 @@ func TestEntriesThatWaitShareAPack(t *testing.T) {
 	}
 }
 
+func TestNoReceiptIsGivenIfItsCommitCannotBeSaved(t *testing.T) {
+	c := newCluster(t, 1)
+	unsaved := errors.New("the disk hangs")
+	c.do(func() { c.unsaved = unsaved })
+	if a := c.send(c.newPacker(), c.entry("w", 1, "5 mg")).answers()[0]; a.Listed != nil || !errors.Is(a.Err, unsaved) {
+		t.Errorf("the answer is %+v", a)
+	}
+}
+
 func TestAnAnswerWaitsUntilItsCommitIsSynced(t *testing.T) {
 	c := newCluster(t, 1)
 	commit := c.send(c.newPacker(), c.entry("w", 1, "5 mg")).answers()[0].Listed.Commit

@@ -234,7 +234,11 @@ func (s *Stream) Ready() <-chan struct{} { return s.ready }
 func (s *Stream) Take() []Answer {
 	answers := s.take()
 	if wait := s.packer.config.Sync; wait != nil && len(answers) > 0 {
-		wait()
+		if err := wait(); err != nil {
+			for i, a := range answers {
+				answers[i] = Answer{Index: a.Index, Err: err}
+			}
+		}
 	}
 	return answers
 }

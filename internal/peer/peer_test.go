@@ -448,7 +448,7 @@ func TestGreetEndsWithItsContext(t *testing.T) {
 
 func TestHelloIsPinnedAndNamesAnUnknownVersion(t *testing.T) {
 	h := hello{version: ledger.FirstProtocol, log: ledger.Hash{0xab}, lane: copiesLane, address: "a:1"}
-	want := "05ab" + strings.Repeat("00", 31) + "0203613a31"
+	want := "06ab" + strings.Repeat("00", 31) + "0203613a31"
 	if got := fmt.Sprintf("%x", ledger.Marshal(&h)); got != want {
 		t.Errorf("a hello is %s, want %s", got, want)
 	}

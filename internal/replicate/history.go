@@ -62,6 +62,7 @@ type History struct {
 	archive  *archive.Reader // nil if there is none
 	peers    peers
 	headers  headers
+	skips    skips
 	requests chan incoming
 	problems problems
 	stock    stock
@@ -81,6 +82,7 @@ func newHistory(c historyConfig) *History {
 	}
 	h := &History{config: c, store: c.Store, packs: c.Packs, requests: make(chan incoming, maxWaitingRequests)}
 	h.problems.logger = c.Logger
+	h.skips.linking = make(chan struct{}, 1)
 	for _, hole := range c.Store.Inventory().Held.Holes(blockstore.Range{Low: 1, High: maxHeight}) {
 		c.Packs.Doubt(hole)
 	}

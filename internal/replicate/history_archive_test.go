@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -175,5 +178,128 @@ func TestADiscardedReadNamesTheFirstEntryThatAPeerHas(t *testing.T) {
 			return ledger.Append(ledger.Marshal(&envelope{found, e.ID}), &blockstore.Range{Low: 6, High: 6})
 		})
 		wantFirst(21)
+	})
+}
+
+// The node has the bodies of blocks 1 to 30 without their outlines, as after rot in its block store.
+func TestBodiesWhoseOutlinesAreLostGoOnlyIfTheArchiverReleasesThem(t *testing.T) {
+	for name, lowest := range map[string]ledger.Height{"it has seen them listed": 1, "it has not": 31} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 60, func(c *historyCluster) {
+				config := c.archived("file://"+c.TempDir(), 0)
+				archiver := &rottenArchiver{rotten: 8}
+				config.Archiver = archiver
+				config.RetainBytes = 1
+				c.keepFrom.Store(31)
+				n := c.nodes[0]
+				packs, err := packstore.Open(dataDir, packstore.Options{Log: c.log.ID, FS: n.fs, SegmentBytes: 16 << 10})
+				c.must(err)
+				for _, b := range c.log.Span(1, 30).Blocks {
+					for i := range b.Packs {
+						synced := make(chan struct{})
+						packs.Put(&b.Packs[i].Pack, func() { close(synced) })
+						<-synced
+					}
+					if b.Height >= lowest {
+						packs.Listed(b.Outline())
+					}
+				}
+				c.must(packs.Close())
+				for c.log.Head().Height <= 31+ledger.PackWindow && lowest > 1 { // until then a later block might list them
+					c.log.Append("more")
+				}
+				top := c.log.Head().Height
+				c.start(0, config).followOutlines(top-10, top, true)
+				c.keepFrom.Store(uint64(top))
+				time.Sleep(time.Minute)
+				rotten := &c.log.Block(8).Packs[0].PackHeader
+				if !n.packs.Has(rotten) || !n.Held().Has(8) {
+					c.Fatalf("the archive's copy of block 8 is rotten, and the node has let its own go: it holds %v", n.Held())
+				}
+				archiver.mended.Store(true)
+				c.await("it drops the body", func() bool { return !n.packs.Has(rotten) })
+			})
+		})
+	}
+}
+
+// rottenArchiver releases all that it is asked about, but for one block.
+type rottenArchiver struct {
+	fakeArchiver
+	rotten ledger.Height
+	mended atomic.Bool
+}
+
+func (r *rottenArchiver) Release(_ context.Context, heights blockstore.Range) ledger.Height {
+	if heights.Has(r.rotten) && !r.mended.Load() {
+		return r.rotten
+	}
+	return heights.High + 1
+}
+
+func TestANodeWithNoAddressForTheArchiveDropsNothing(t *testing.T) {
+	simulate(t, 60, func(c *historyCluster) {
+		c.log.State.Membership.Archive = ledger.Hash{1}
+		c.keepFrom.Store(50)
+		n := c.start(0, historyConfig{RetainBytes: 1}).follow(1, 60)
+		if time.Sleep(time.Minute); n.Holding().From != 1 {
+			c.Errorf("it cannot read the archive back, and says %+v", n.Holding())
+		}
+	})
+}
+
+// The node has every outline, and the bodies of all but blocks 21 to 40.
+func TestEntriesBelowADiscardedGapAreNotCalledDiscarded(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		c.keepFrom.Store(41)
+		n := c.start(0, historyConfig{Discard: true}).followOutlines(1, 20, true).followOutlines(21, 40, false).followOutlines(41, 50, true)
+		next := ledger.Height(1)
+		for pages := 0; next <= 20; pages++ {
+			span, err := n.Read(c.Context(), next, 1<<20)
+			if err != nil || pages == 15 {
+				c.Fatalf("page %d, from block %d: %v", pages, next, err)
+			}
+			next = span.Certificate.Tip.Height + 1
+		}
+		_, err := n.Read(c.Context(), next, 1<<20)
+		if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(41).First {
+			c.Errorf("at the gap, the read ends with %v", err)
+		}
+	})
+}
+
+// Blocks 21 and 22 have one certificate, and only the second has lost its bodies. A page ends at a certificate.
+func TestKnownBugAnEntryThatSharesACertificateWithADiscardedOneIsCalledDiscarded(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		c.keepFrom.Store(41)
+		n := c.start(0, historyConfig{Discard: true}).followOutlines(1, 20, true)
+		span := c.log.Span(21, 22)
+		for i := range span.Blocks[0].Packs {
+			n.packs.Put(&span.Blocks[0].Packs[i].Pack, func() {})
+		}
+		span.Blocks = []*ledger.Block{span.Blocks[0].Outline(), span.Blocks[1].Outline()}
+		n.write(chain.Write{Block: span.Blocks[0]}, chain.Write{Block: span.Blocks[1]}, chain.Write{Commit: span})
+		n.followOutlines(23, 50, true)
+		_, err := n.ReadSome(c.Context(), 21, 1, func(_ *ledger.Listing, at ledger.Position) bool { return at < span.Blocks[0].End() })
+		c.must(err)
+		_, err = n.Read(c.Context(), 21, 1)
+		knownbug.Expect(c, err, "discarded for good")
+	})
+}
+
+// The way down from block 51 begins in the lost segment. The way from block 63 passes over it.
+func TestALostSegmentDoesNotHideTheEntriesBeforeIt(t *testing.T) {
+	simulate(t, 63, func(c *historyCluster) {
+		dir := c.TempDir()
+		config := c.archived("file://"+dir, 50)
+		lost, err := filepath.Glob(dir + "/*/*/*/*/*/050-*")
+		if err != nil || len(lost) < 2 {
+			c.Fatalf("the segment's objects are %q: %v", lost, err)
+		}
+		for _, name := range lost {
+			c.must(os.Remove(name))
+		}
+		c.keepFrom.Store(51)
+		c.start(0, config).follow(51, 63).wantLog(1, 30)
 	})
 }

@@ -39,13 +39,26 @@ func (h *History) retain(ctx context.Context) time.Duration {
 		h.discardable.Store(uint64(retainFrom))
 	}
 	below := min(retainFrom, h.keepFrom())
-	if held := h.store.Inventory().Held; h.config.Archiver != nil && len(held) > 0 {
+	if h.config.Archiver == nil && !h.config.Discard && h.config.Status().Membership.HasArchive() {
+		return h.unhurried(rest) // it cannot read back what it would drop, and the status says that it has no address
+	}
+	h.packs.MarkDue(below)
+	if held := h.Held(); h.config.Archiver != nil && len(held) > 0 {
 		below = h.config.Archiver.Release(ctx, blockstore.Range{Low: held[0].Low, High: below - 1})
 	}
 	if below > 1 {
 		h.notePeersLack(below)
-		_ = h.packs.Drop(below) // each reports its own failure
+		_ = h.packs.DropDue(below) // each reports its own failure
 		_ = h.store.Drop(below)
 	}
 	return h.unhurried(rest)
+}
+
+// Held returns the blocks of which this node has the outline, or may have a body that is due to be dropped.
+func (h *History) Held() blockstore.Ranges {
+	held := h.store.Inventory().Held
+	for _, bodies := range h.packs.Due() {
+		held = held.With(bodies)
+	}
+	return held
 }

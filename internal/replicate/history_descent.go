@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"example.com/kestrel/internal/archive"
@@ -95,6 +96,25 @@ func (h *History) descend(to ledger.Height, fetch func(descentStep) (*ledger.Hea
 	if err != nil {
 		return nil, fmt.Errorf("block %d: %w: %w", to, errUnlinked, err)
 	}
+	header, lacking, err := h.descendFrom(at, to, fetch)
+	if err == nil {
+		return header, nil
+	}
+	// The short way may lead into a gap that the way from the last block passes over.
+	top := h.store.Unbroken().High
+	if top > at.Height && !slices.Contains(ledger.Descent(top, to), lacking) {
+		if head, unread := h.foothold(top); unread == nil {
+			header, _, err = h.descendFrom(head, to, fetch)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("block %d: %w: %v", to, errUnlinked, err) //nolint:errorlint // a lack of headers does not show that entries are gone
+	}
+	return header, nil
+}
+
+// descendFrom returns the header at a height below a committed one, or the height of the first that it could not get.
+func (h *History) descendFrom(at *ledger.Header, to ledger.Height, fetch func(descentStep) (*ledger.Header, error)) (_ *ledger.Header, lacking ledger.Height, err error) {
 	for _, height := range ledger.Descent(at.Height, to) {
 		next := descentStep{height, at.Skip, to}
 		if height == at.Height-1 {
@@ -106,10 +126,10 @@ func (h *History) descend(to ledger.Height, fetch func(descentStep) (*ledger.Hea
 		}
 		at, err = fetch(next)
 		if err != nil {
-			return nil, fmt.Errorf("block %d: %w: %v", to, errUnlinked, err) //nolint:errorlint // a lack of headers does not show that entries are gone
+			return nil, height, err
 		}
 	}
-	return at, nil
+	return at, 0, nil
 }
 
 // foothold returns the lowest header, at or above a height, that has no hole above it.

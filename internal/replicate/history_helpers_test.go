@@ -128,7 +128,11 @@ func (n *historyNode) status() *paxos.Status {
 	membership.KeepFrom = ledger.Height(n.cluster.keepFrom.Load())
 	membership.Members = slices.Clone(membership.Members)
 	membership.Members[len(membership.Members)-1].Replica = n.cluster.replica
-	return &paxos.Status{Following: true, Relayed: membership.Member(n.key).Relayed(), Membership: &membership, Committed: *n.committed.Load()}
+	status := &paxos.Status{Following: true, Relayed: membership.Member(n.key).Relayed(), Membership: &membership, Committed: *n.committed.Load()}
+	if membership.HasArchive() { // restocking asks who is seated
+		status.Charter = n.cluster.log.Charter()
+	}
+	return status
 }
 
 func (n *historyNode) send(to ledger.Key, frame []byte) {

@@ -40,9 +40,28 @@ func (h *History) Read(ctx context.Context, from ledger.Height, maxBytes int) (*
 
 // ReadSome is Read, but gets only the bodies that are needed. It may return others too.
 func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed Choice) (*ledger.Span, error) {
+	span, err := h.readPage(ctx, from, maxBytes, needed)
+	if maxBytes <= 1 || ctx.Err() != nil || !h.seemsDiscarded(from, err) {
+		return span, h.explain(ctx, from, err)
+	}
+	// The body that is lacking may be a later block's. A failure can take seconds, so the page grows from the least.
+	span, err = h.readPage(ctx, from, 1, needed)
+	for bytes := leastPageBytes; err == nil && bytes < maxBytes; bytes *= 2 {
+		longer, failed := h.readPage(ctx, from, bytes, needed)
+		if failed != nil {
+			break
+		}
+		span = longer
+	}
+	return span, h.explain(ctx, from, err)
+}
+
+const leastPageBytes = 1 << 10
+
+func (h *History) readPage(ctx context.Context, from ledger.Height, maxBytes int, needed Choice) (*ledger.Span, error) {
 	span, err := h.readAnywhere(ctx, from, maxBytes, needed)
 	if err != nil {
-		return nil, h.explain(ctx, from, err)
+		return nil, err
 	}
 	// It takes seconds to learn that no peer has a body, so peers come second for what they are likely to have dropped.
 	archiveFirst := h.archive != nil && uint64(from) < h.peersLackBelow.Load() && h.lacksBody(span, needed)
@@ -53,13 +72,13 @@ func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int
 		} else if span, peersErr := h.withBodies(ctx, span, needed); peersErr == nil {
 			return span, nil
 		}
-		return nil, h.explain(ctx, from, err)
+		return nil, err
 	}
 	if span, err = h.withBodies(ctx, span, needed); err != nil && h.archive != nil && ctx.Err() == nil {
 		h.notePeersLack(min(from+lackMarginBlocks, h.keepFrom()))
 		span, err = h.readArchive(ctx, from, maxBytes, needed)
 	}
-	return span, h.explain(ctx, from, err)
+	return span, err
 }
 
 // Peers that lack one block's bodies are taken to lack those of this many more.
@@ -111,14 +130,20 @@ func (h *History) explain(ctx context.Context, from ledger.Height, err error) er
 	if h.archive == nil && h.config.Status().Membership.HasArchive() {
 		return fmt.Errorf("block %d cannot be read here, since this node has no address for the log's archive: %w", from, err)
 	}
-	discarded := errors.Is(err, errNoPeer)
-	if h.archive != nil {
-		discarded = archive.Lacks(err) && h.writtenOff(from)
-	}
-	if discarded && from < h.keepFrom() {
+	if h.seemsDiscarded(from, err) {
 		return h.gone(ctx, from)
 	}
 	return fmt.Errorf("block %d cannot be read now: %w", from, err)
+}
+
+// seemsDiscarded reports whether a read has failed for want of entries that need not be kept.
+func (h *History) seemsDiscarded(from ledger.Height, err error) bool {
+	if err == nil || from >= h.keepFrom() {
+		return false
+	} else if h.archive != nil {
+		return archive.Lacks(err) && h.writtenOff(from)
+	}
+	return errors.Is(err, errNoPeer)
 }
 
 // readAnywhere returns outlines. Unless needed is nil the bodies count against maxBytes, and those from the archive come at once.
@@ -307,21 +332,14 @@ func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height,
 	case p >= committed.End():
 		return 0, fmt.Errorf("position %d is not committed yet: %w", p, blockstore.ErrMissing)
 	}
-	var byPeers location
 	found, err := peersOrArchive(ctx, h,
-		func(ctx context.Context) (_ location, err error) {
-			byPeers, err = h.askHeight(ctx, p, committed.Height)
-			return byPeers, err
-		},
+		func(ctx context.Context) (location, error) { return h.askHeight(ctx, p, committed.Height) },
 		func(ctx context.Context) (location, error) {
 			height, err := h.archive.Locate(ctx, p, committed.Height)
 			return location{height: height}, err
 		})
-	switch {
-	case err == nil:
+	if err == nil {
 		return found.height, found.unreadable
-	case byPeers.unreadable != nil && (errors.Is(err, errNoPeer) || archive.Lacks(err)):
-		return byPeers.height, byPeers.unreadable
 	}
 	return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
 }
@@ -333,7 +351,7 @@ type location struct {
 }
 
 // askHeight takes a peer's answer only as a hint. The proof is the block, or its header if it cannot be read:
-// a liar could otherwise make any position seem discarded. With an error, it returns any hint that nothing has refuted.
+// a liar could otherwise make any position seem discarded.
 func (h *History) askHeight(ctx context.Context, p ledger.Position, top ledger.Height) (found location, _ error) {
 	r := request{Heights: blockstore.Range{Low: 1, High: top}, Position: p}
 	_, err := ask(ctx, h, askHeight, r, func(hint *blockstore.Range) error {
@@ -348,13 +366,12 @@ func (h *History) askHeight(ctx context.Context, p ledger.Position, top ledger.H
 			return nil
 		}
 		own, err := h.committed(ctx, at.height)
-		if err == nil && (p < own.First || p >= own.End()) {
+		if err != nil {
+			return errAskOthers
+		} else if p < own.First || p >= own.End() {
 			return errElsewhere
 		}
 		found = at
-		if err != nil {
-			return errAskOthers
-		}
 		return nil
 	})
 	return found, err

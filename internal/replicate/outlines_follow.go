@@ -40,7 +40,7 @@ type spanFollower struct {
 	strangers map[ledger.Key]ledger.Key // for each key that is only hearsay: the parent that first named it
 	admitted  bool                      // by the primary parent's word
 	primaryAt time.Duration             // when those came
-	touchedAt time.Duration             // when any parent last answered
+	touchedAt time.Duration             // when any parent last answered that has not left
 	reportAt  time.Duration
 }
 
@@ -121,7 +121,10 @@ func (f *spanFollower) onArrival(ctx context.Context, a *spanArrival) {
 		p.silent = false
 		f.config.Health.forgive(p.key, newOutlines)
 	}
-	p.heardAt, f.touchedAt = f.now, f.now
+	p.heardAt = f.now
+	if !f.hasLeft(p.key) {
+		f.touchedAt = f.now
+	}
 	f.onNews(p, a.response)
 	if a.response.Refused {
 		f.leave(p, "it is full, or has nothing to give")

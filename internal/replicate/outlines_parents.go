@@ -22,6 +22,9 @@ const (
 	// A site that was cut off would otherwise descend on them when it came back.
 	firstRanks  = 21
 	resortEvery = 4
+
+	// After so many searches in a row, a replica also tries the members that it has seen leave.
+	lostSearches = 16
 )
 
 // A parentage is the nodes that a follower may take the log from.
@@ -29,15 +32,17 @@ type parentage struct {
 	parents map[ledger.Key]*parent // every candidate that has been looked at
 	polled  []*parent              // the primary parent, and then its hedges
 	search  int                    // how often it has run out of candidates since a replica last had it as primary parent
+	lost    int                    // and since it last had any present member as that
 
 	searchAt time.Duration // when the next search may begin
 	unledAt  time.Duration // when it last left a primary parent that heard no leader
 
-	// These follow from the membership, the seeds and the search.
+	// These follow from the membership, the charter, the seeds and the search.
 	place
 	planned    bool
 	member     int // this node's index in the membership, or -1 if that lacks its node info
 	membership *state.Membership
+	charter    *ledger.Charter
 	seedCount  int
 	confirmed  []Contact
 
@@ -118,12 +123,18 @@ func (f *spanFollower) choose() {
 	if i := slices.IndexFunc(f.polled, f.led); i > 0 && f.polled[0].unledSince > 0 {
 		f.polled = slices.Concat(f.polled[i:i+1], f.polled[:i], f.polled[i+1:])
 	}
-	switch primary := f.primary(); {
+	primary := f.primary()
+	if primary != nil && f.lost > 0 && f.led(primary) && !f.hasLeft(primary.key) {
+		f.planned = f.planned && f.lost < lostSearches
+		f.lost = 0
+	}
+	switch {
 	case primary != nil && f.search > 0 && f.led(primary) && f.relayed(primary):
 		f.search = 0
 		f.planned = false
 	case primary == nil && f.now >= f.searchAt:
 		f.search++
+		f.lost++
 		f.planned = false
 		f.searchAt = f.now + retryAfter
 		f.config.Health.shorten(newOutlines, retryAfter)
@@ -175,7 +186,7 @@ func (f *spanFollower) plan() {
 	if f.config.Confirmed != nil {
 		confirmed = f.config.Confirmed()
 	}
-	if f.planned && sameMembers(f.membership, membership) && f.seedCount == len(seeds) && slices.Equal(f.confirmed, confirmed) {
+	if f.planned && sameMembers(f.membership, membership) && f.charter == f.status.Charter && f.seedCount == len(seeds) && slices.Equal(f.confirmed, confirmed) {
 		return
 	}
 	f.confirmed = confirmed
@@ -184,6 +195,7 @@ func (f *spanFollower) plan() {
 	}
 	f.planned = true
 	f.membership = membership
+	f.charter = f.status.Charter
 	f.seedCount = len(seeds)
 	f.member = -1
 	f.place = place{}
@@ -202,6 +214,34 @@ func (f *spanFollower) plan() {
 		resorts = nil
 	}
 	f.candidates = f.usable(append(f.candidates, resorts...))
+	if f.lost >= lostSearches && !f.config.NodeInfo.GatewayOnly {
+		f.addFormerMembers()
+	}
+}
+
+// addFormerMembers makes the last candidates of those that have left. They may have roles again, which only they could tell this node.
+func (f *spanFollower) addFormerMembers() {
+	for i := range f.membership.Members {
+		if m := &f.membership.Members[i]; m.Key() != f.self && f.hasLeft(m.Key()) && !f.membership.IsRevoked(m.Key()) {
+			f.config.Learn(m.Key(), m.PeerAddress)
+			f.candidates = append(f.candidates, m.Key())
+		}
+	}
+}
+
+// hasLeft reports whether a member is released, or is leaving and has lost its seat, as far as this node knows.
+func (f *spanFollower) hasLeft(key ledger.Key) bool {
+	m := f.membership.Member(key)
+	return m != nil && (m.Standing == state.Released || m.IsLeaver() && !f.isSeatedLeaver(m))
+}
+
+// isSeatedLeaver reports whether a leaver still votes. Its successor may not have the log until then.
+func (f *spanFollower) isSeatedLeaver(m *state.Member) bool {
+	if !m.IsLeaver() || f.membership.IsRevoked(m.Key()) {
+		return false
+	}
+	_, seated := f.charter.Acceptors.SeatOf(m.Key())
+	return seated
 }
 
 // resorts lists the nodes that may have the log at first hand.
@@ -215,7 +255,7 @@ func (f *spanFollower) resorts(seeds []ledger.Key) []ledger.Key {
 		named = append(named, contact.Key)
 	}
 	named = rotate(named, int(f.self[0]))
-	known := rotate(acceptors(f.membership), int(f.self[0]))
+	known := slices.Concat(rotate(f.membership.Keys(f.isSeatedLeaver), int(f.self[0])), rotate(acceptors(f.membership), int(f.self[0])))
 	spares := f.membership.Keys((*state.Member).Spare) // they may be acceptors by now
 	switch {
 	case !f.unplaced():
@@ -246,12 +286,10 @@ func (f *spanFollower) survey() {
 	f.ask(f.parents[key], spanAsk{})
 }
 
-// usable leaves out repeats, this node, and those that are leaving.
+// usable leaves out repeats, this node, and those that have left.
 func (f *spanFollower) usable(keys []ledger.Key) (usable []ledger.Key) {
 	for _, key := range keys {
-		m := f.membership.Member(key)
-		leaving := m != nil && (m.Standing == state.Released || m.IsLeaver())
-		if key != f.self && key != (ledger.Key{}) && !slices.Contains(usable, key) && !leaving {
+		if key != f.self && key != (ledger.Key{}) && !slices.Contains(usable, key) && !f.hasLeft(key) {
 			usable = append(usable, key)
 		}
 	}

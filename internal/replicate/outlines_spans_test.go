@@ -15,6 +15,7 @@ func TestAPrimaryParentThatSendsWildHeightsIsLeft(t *testing.T) {
 	p.Blocks[0].Height, p.Certificate.Tip.Height = 1000, 2
 	r := NewRelay(RelayConfig{Health: new(health), Lineage: log.Lineage}, &paxos.Status{Membership: &state.Membership{}})
 	f := newSpanFollower(r)
+	f.membership = f.status.Membership // as the plan that finds a parent does
 	primary := &parent{key: ledger.Key{1}, polling: polling{asked: 1, from: 1}}
 	f.parents[primary.key], f.polled = primary, []*parent{primary}
 	r.expect(primary.key)

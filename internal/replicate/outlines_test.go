@@ -332,3 +332,70 @@ func TestAParentWhoseBlocksDoNotFollowIsStillCompared(t *testing.T) {
 		}
 	})
 }
+
+// The replica was off while the only acceptor that it knows of gave the roles back to those that it saw released.
+func TestAReplicaFindsReleasedMembersThatHaveRolesAgain(t *testing.T) {
+	playRelays(t, 1, smallPayload, func(w *relayWorld) {
+		replica := w.nodes[worldAcceptors]
+		stale := *w.membership
+		stale.Members = slices.Clone(stale.Members)
+		for i := 1; i < worldAcceptors; i++ {
+			stale.Members[i] = state.Member{NodeInfo: stale.Members[i].NodeInfo, Standing: state.Released}
+		}
+		w.locked(func() {
+			w.nodes[0].dead = true
+			replica.membership = &stale
+		})
+		w.pass(20 * time.Second)
+		w.locked(func() {
+			if head := w.log.Head().Height; replica.height+4*worldBlocks < head {
+				w.Errorf("the replica is at block %d of %d", replica.height, head)
+			}
+		})
+	})
+}
+
+// Every acceptor is being replaced, and the newcomers say nothing. Until a round opens, only the leavers have the log.
+func TestAReplicaFollowsLeaversThatAreStillSeated(t *testing.T) {
+	playRelays(t, 1+worldAcceptors, smallPayload, func(w *relayWorld) {
+		replica := w.nodes[worldAcceptors]
+		changed := *w.membership
+		changed.Members = slices.Clone(changed.Members)
+		w.locked(func() {
+			for i := range worldAcceptors {
+				leaver, newcomer := &changed.Members[i], &changed.Members[worldAcceptors+1+i]
+				*newcomer = state.Member{NodeInfo: newcomer.NodeInfo, Acceptor: true, Rank: leaver.Rank}
+				*leaver = state.Member{NodeInfo: leaver.NodeInfo, Standing: state.Leaving, Successor: newcomer.Key()}
+				w.nodes[worldAcceptors+1+i].dead = true
+			}
+			replica.membership = &changed
+			replica.worstLag = 0
+		})
+		w.pass(20 * time.Second)
+		w.locked(func() {
+			if head := w.log.Head().Height; replica.height+4*worldBlocks < head || replica.worstLag > 2*time.Second {
+				w.Errorf("the replica is at block %d of %d, and has been %v behind", replica.height, head, replica.worstLag)
+			}
+		})
+	})
+}
+
+// A node that is in touch greets none of its seeds.
+func TestAReleasedMembersRefusalsDoNotKeepAReplicaInTouch(t *testing.T) {
+	playRelays(t, 1, smallPayload, func(w *relayWorld) {
+		replica := w.nodes[worldAcceptors]
+		changed := *w.membership
+		changed.Members = slices.Clone(changed.Members)
+		changed.Members[0] = state.Member{NodeInfo: changed.Members[0].NodeInfo, Standing: state.Released}
+		w.locked(func() {
+			w.nodes[0].membership = &changed
+			w.nodes[1].dead = true
+			w.nodes[2].dead = true
+			replica.membership = &changed
+		})
+		w.pass(wordLife + 20*time.Second)
+		if replica.News().InTouch {
+			w.Error("it is in touch")
+		}
+	})
+}

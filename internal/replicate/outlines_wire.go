@@ -69,6 +69,24 @@ func Contacts(membership *state.Membership) []Contact {
 	return contacts
 }
 
+// VotingContacts is Contacts, with a leaver that still votes in the place of each newcomer that does not yet. A newcomer may be dead, or lack the log.
+func VotingContacts(membership *state.Membership, charter *ledger.Charter) []Contact {
+	votes := func(key ledger.Key) bool {
+		_, seated := charter.Acceptors.SeatOf(key)
+		return seated
+	}
+	leavers := membership.Keys(func(m *state.Member) bool { return m.IsLeaver() && votes(m.Key()) && !membership.IsRevoked(m.Key()) })
+	contacts := Contacts(membership)
+	for i := range contacts {
+		if len(leavers) > 0 && !votes(contacts[i].Key) {
+			m := membership.Member(leavers[0])
+			contacts[i] = Contact{m.Key(), m.PeerAddress, m.ClientAddress}
+			leavers = leavers[1:]
+		}
+	}
+	return contacts
+}
+
 func (a *spanAsk) frame() []byte { return ledger.Append([]byte{spanAskFrame}, a) }
 
 func (p *spanReply) frame() []byte {

@@ -99,6 +99,7 @@ func (w *relayWorld) member(key ledger.Key) *relayMember { return w.nodes[w.memb
 
 func (w *relayWorld) status(m *relayMember) *paxos.Status {
 	s := &paxos.Status{Seat: ledger.Seat{Node: m.nodeInfo.Enrolment.Key}, Relayed: m.nodeInfo.Replica, Leader: w.log.Seat(0), Membership: m.membership}
+	s.Charter = w.log.Charters[0]
 	if m.height > 0 {
 		s.Committed = w.log.Block(m.height).Header
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/internal/packer/packstream"
+	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/ledger"
 )
 
@@ -31,7 +32,7 @@ func (s *server) newPacker(config *Config) *packer.Packer {
 		return s.dialAcceptor(ctx, config, to)
 	}
 	c.OneWordWillDo = s.oneHospitalVotes
-	c.Sync = s.keptFolder.Append
+	c.Sync = func() error { return s.keptFolder.Append(context.Background()) }
 	c.Recovery = s.lineage.Recovery
 	return packer.New(c)
 }
@@ -45,7 +46,11 @@ func (s *server) acceptors() (contacts []packer.Contact) {
 			contacts = append(contacts, contact)
 		}
 	}
-	for _, contact := range s.node.Acceptors() {
+	wanted := replicate.Contacts(status.Membership)
+	if s.gatewayOnly {
+		wanted = s.node.Acceptors()
+	}
+	for _, contact := range wanted {
 		add(contact.Key, contact.ClientAddress)
 	}
 	for _, key := range status.Charter.Acceptors.Nodes() {

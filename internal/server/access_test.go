@@ -22,6 +22,7 @@ import (
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -250,6 +251,29 @@ func TestALateReplacementDoesNotUndoItsCancelling(t *testing.T) {
 	}
 	c.post("Admin/Actions", `{}`, 200, `"command":"replace n2=n4","operator":"pharmacy"`, `"command":"cancel the replacement of n2"`)
 	c.wantStage(c.replace("n2", "n4"), api.Stage_STAGE_COMMITTED)
+}
+
+// The first request is held up, as by a lost quorum. The second finds nothing to do, and must still keep the first out.
+func TestARequestThatFindsNothingToDoOvertakesAnEarlierOne(t *testing.T) {
+	for _, r := range []struct{ first, second ledger.Command }{
+		{ledger.Replacing("n2=n5"), ledger.Cancelling("n2")},
+		{ledger.Replacing("n2=n5"), ledger.Adding("n2")},
+		{ledger.Replacing("n4=n3"), ledger.Replacing("n3=n4")},
+	} {
+		t.Run(string(r.second), func(t *testing.T) {
+			c := start(t).grpc()
+			c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n3=n4")) })
+			c.lead((*gatewaytest.Leader).Reconcile)
+			c.lead(func(l *gatewaytest.Leader) { l.Release(l.State.Membership.Named("n3").Key()) })
+			late := new(ledger.AdminRequest)
+			c.must(ledger.Unmarshal(c.adminRequest(r.first), late))
+			c.wantStage(c.command(r.second), api.Stage_STAGE_DONE)
+			c.change(state.Change{Kind: state.Request, AdminRequest: late})
+			if outcome := c.Status().Membership.Actions.Outcome(late); !outcome.Refusal.Refused() {
+				t.Errorf("it was done, and then the earlier %q was too", r.first)
+			}
+		})
+	}
 }
 
 func TestAConnectionEndsWithItsCertificate(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
 )
 
 // maxVouchSearchBytes is how much of the lineage is searched for vouches: about the last 1,500 charters.
@@ -20,7 +21,7 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 			return nil
 		})
 	}
-	return res, s.use(ctx, func(ctx context.Context) error {
+	return res, s.useChain(ctx, func(ctx context.Context) error {
 		status, err := s.freshStatus(ctx)
 		if err != nil {
 			return err
@@ -32,22 +33,29 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 		if membership.Actions.Trims > 0 {
 			actions = append(slices.Clip(actions), membership.Actions.LastTrim)
 		}
+		// No voter checks a change's time. So the order is the log's, and no action is later than the last block.
+		heights := map[*api.Action]ledger.Height{}
+		add := func(height ledger.Height, a *api.Action) {
+			a.UnixMs = min(a.UnixMs, status.Committed.Time)
+			heights[a] = height
+			res.Actions = append(res.Actions, a)
+		}
 		for i := range actions {
 			a := &actions[i]
-			res.Actions = append(res.Actions, &api.Action{
+			add(a.Height, &api.Action{
 				UnixMs: a.Time, Operator: a.Operator, Command: membership.Describe(a), Refusal: a.Refusal.String(), Witnesses: a.Witnesses,
 			})
 		}
 		// A vouch counts only if a round was opened with it, and is then in that round's charter.
 		for _, charter := range s.lineage.Ancestors(status.Committed.Charter, maxVouchSearchBytes) {
 			for _, v := range charter.Vouches {
-				res.Actions = append(res.Actions, &api.Action{
+				add(charter.Base.Height, &api.Action{
 					UnixMs: charter.Base.Time, Operator: v.Operator.Name,
 					Command: fmt.Sprintf("vouch for the disk of %s, in round %v", membership.NameOf(v.Seat.Node), v.Round),
 				})
 			}
 		}
-		slices.SortStableFunc(res.Actions, func(a, b *api.Action) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
+		slices.SortStableFunc(res.Actions, func(a, b *api.Action) int { return cmp.Compare(heights[a], heights[b]) })
 		return nil
 	})
 }

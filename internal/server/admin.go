@@ -84,13 +84,16 @@ func (s *server) progress(status *paxos.Status, request *ledger.AdminRequest, be
 		return &api.SubmitResponse{Detail: s.credentials.Name + " is catching up"}, nil
 	case outcome != nil && outcome.Refusal.Refused():
 		return nil, invalid("%v", outcome.Refusal)
-	case membership.Satisfies(request):
+	case membership.Satisfies(request) && (outcome != nil || before >= api.Stage_STAGE_COMMITTED || !mustBeRecorded(order)):
 		return effect(status, order), nil
 	case outcome != nil, before >= api.Stage_STAGE_COMMITTED:
 		return nil, invalid("the change was cancelled, or undone by a later one")
 	}
 	if err := membership.CheckRequest(request, state.Place{Lineage: s.lineage, Charter: status.Charter, Height: status.Committed.Height + 1}); err != nil {
 		return nil, invalid("%w", err)
+	}
+	if !request.Operator.Role.MayAskAt(uint64(max(0, time.Now().UnixMilli()))) {
+		return nil, invalid("the enrolment of %s has expired, or has no date: use the one that came with its renewed certificate", request.Operator.Name)
 	}
 	unknown := func(name string) bool { return membership.Named(name) == nil }
 	if name, lacking := unadmitted(membership, order); lacking && !slices.ContainsFunc(order.Old, unknown) {
@@ -99,6 +102,10 @@ func (s *server) progress(status *paxos.Status, request *ledger.AdminRequest, be
 	}
 	return &api.SubmitResponse{Stage: api.Stage_STAGE_SUBMITTED, Detail: "waiting for the leader to commit the request"}, nil
 }
+
+// mustBeRecorded reports whether an order that finds nothing to do must go in the log all the same, to keep out an earlier one that is still on its way.
+// Nor can a node that is catching up tell whether the change that it sees under way is the one that is asked for.
+func mustBeRecorded(order state.Order) bool { return len(order.Old)+len(order.New) > 0 }
 
 // unadmitted returns the first of an order's newcomers that the membership lacks.
 func unadmitted(membership *state.Membership, order state.Order) (name string, lacking bool) {

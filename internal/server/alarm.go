@@ -99,6 +99,27 @@ func (s *server) addAlarm(res *api.StatusResponse, membership *state.Membership)
 			res.Convicted = append(res.Convicted, f.Node)
 		}
 	}
+	res.Proofs = proofsAgainst(res.Convicted, alarm.Verdict)
 	res.Fork = alarm.Fork != nil
 	res.Healthy = res.Healthy && !res.Fork
+}
+
+// maxStatusProofBytes leaves out only a proof of an old disk that has a very long line of charters.
+const maxStatusProofBytes = 1 << 20
+
+// proofsAgainst encodes enough of a verdict to name each of the convicted. Proofs of lies are small, and come first.
+func proofsAgainst(convicted []string, verdict ledger.Verdict) (proofs [][]byte) {
+	unproved := slices.Clone(convicted)
+	room := maxStatusProofBytes
+	for _, lies := range []bool{true, false} {
+		for _, p := range verdict {
+			if p.Offence.Lie() != lies || !slices.ContainsFunc(unproved, p.Names) || ledger.Size(p) > room {
+				continue
+			}
+			proofs = append(proofs, ledger.Marshal(p))
+			room -= ledger.Size(p)
+			unproved = slices.DeleteFunc(unproved, p.Names)
+		}
+	}
+	return proofs
 }

@@ -18,7 +18,13 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-type appendStream = connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]
+type appendCall = connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]
+
+// An appendStream is a call that counts each entry until its answer has been written.
+type appendStream struct {
+	*appendCall
+	owed *streamQuota
+}
 
 func (s *server) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
 	res := new(api.AppendResponse)
@@ -56,6 +62,11 @@ func (s *server) AppendBatch(ctx context.Context, req *api.AppendBatchRequest) (
 	if i := behindCondition(req.Entries); i >= 0 && !req.PastConditions {
 		return nil, wire(invalid("entry %d would be appended even if its writer's condition before it failed: send it later, or set past_conditions", i))
 	}
+	free, err := s.holdDecoded(ctx, len(req.Entries))
+	if err != nil {
+		return nil, err
+	}
+	defer free()
 	res := new(api.AppendBatchResponse)
 	return res, s.appendAll(ctx, req.Entries, func(entry *ledger.Entry, a *packer.Answer) error {
 		o, err := s.outcome(entry, a, req.WithReceipts, false)
@@ -206,7 +217,11 @@ func (s *server) watchKey(ctx context.Context, end context.CancelCauseFunc) {
 	}
 }
 
-func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
+func (s *server) AppendStream(ctx context.Context, call *appendCall) error {
+	// The answers are held until the call returns, which may be long after its deadline.
+	held, done := context.WithCancel(context.WithoutCancel(ctx))
+	defer done()
+	client := appendStream{call, s.newStreamQuota(held, owedAnswers, "answers that it has yet to read")}
 	return s.use(ctx, func(ctx context.Context) error {
 		ctx, end := context.WithCancelCause(ctx)
 		defer end(nil)
@@ -229,7 +244,7 @@ func (s *server) AppendStream(ctx context.Context, client *appendStream) error {
 }
 
 // receiveEntries returns nil once the client has closed its side.
-func (s *server) receiveEntries(ctx context.Context, client *appendStream, stream *packer.Stream) error {
+func (s *server) receiveEntries(ctx context.Context, client appendStream, stream *packer.Stream) error {
 	for {
 		req, err := client.Receive()
 		switch {
@@ -244,13 +259,16 @@ func (s *server) receiveEntries(ctx context.Context, client *appendStream, strea
 		if err := s.meters.appendBytes.spend(ctx, entriesCost(req.Entries)); err != nil {
 			return err
 		}
+		if err := client.owed.take(int64(len(req.Entries))); err != nil {
+			return err
+		}
 		if err := stream.SendRequest(ctx, req); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *server) answerEntries(ctx context.Context, client *appendStream, stream *packer.Stream, received <-chan error) error {
+func (s *server) answerEntries(ctx context.Context, client appendStream, stream *packer.Stream, received <-chan error) error {
 	beat := s.newHeartbeat()
 	defer beat.Stop()
 	beat.Reset(api.LifeInterval)
@@ -287,7 +305,7 @@ func (s *server) answerEntries(ctx context.Context, client *appendStream, stream
 	return err
 }
 
-func sendAnswers(client *appendStream, answers []packer.Answer) error {
+func sendAnswers(client appendStream, answers []packer.Answer) error {
 	for some := range slices.Chunk(answers, api.MaxResponseAnswers) {
 		res := &api.AppendStreamResponse{Acknowledgements: packer.Acknowledgements(some)}
 		for i := range some {
@@ -298,6 +316,7 @@ func sendAnswers(client *appendStream, answers []packer.Answer) error {
 		if err := client.Send(res); err != nil {
 			return err
 		}
+		client.owed.release(int64(len(some)))
 	}
 	return nil
 }
@@ -307,7 +326,7 @@ func (s *server) LastSequence(ctx context.Context, req *api.LastSequenceRequest)
 		return s.passLastSequence(ctx, req)
 	}
 	res := new(api.LastSequenceResponse)
-	return res, s.use(ctx, func(ctx context.Context) error {
+	return res, s.useChain(ctx, func(ctx context.Context) error {
 		var sample ledger.Entry
 		if err := readEntry(ctx, &api.AppendRequest{Writer: req.Writer, Sequence: 1, Payload: []byte{0}}, &sample); err != nil {
 			return err

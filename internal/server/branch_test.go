@@ -2,6 +2,9 @@ package server_test
 
 import (
 	"context"
+	"errors"
+	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -63,5 +66,58 @@ func TestAReadDoesNotGoOnFromOneBranchOntoAnother(t *testing.T) {
 	commits, err := audit.ReadExhibit(lineage, <-exhibits)
 	if c.must(err); audit.FindConflict(lineage, commits, commits, 0) == nil {
 		t.Error("the alarm shows no fork")
+	}
+}
+
+func TestANodeThatMayHaveLeftItsBranchAnswersNothingFromItsChain(t *testing.T) {
+	var moved atomic.Bool
+	c := start(t, func(c *server.Config) {
+		c.OneBranch = func(context.Context) error {
+			if moved.Load() {
+				return errors.New("it has moved")
+			}
+			return nil
+		}
+	}).grpc()
+	ctx := t.Context()
+	c.fill("take 5 mg")
+	open, err := c.log.Read(ctx, &api.ReadRequest{From: 1, Follow: true})
+	if c.must(err); !open.Receive() {
+		t.Fatal(open.Err())
+	}
+	moved.Store(true)
+	c.fill("take 50 mg")
+	late, err := c.log.Read(ctx, &api.ReadRequest{Fresh: true})
+	if c.must(err); late.Receive() {
+		t.Fatalf("a new read gets %v", late.Msg())
+	}
+	for open.Receive() {
+		if len(open.Msg().GetEntries()) > 0 {
+			t.Fatalf("an open read gets %v", open.Msg())
+		}
+	}
+	errs := map[string]error{"an open read": open.Err(), "a new read": late.Err()}
+	_, errs["a page"] = c.log.ReadPage(ctx, &api.ReadRequest{})
+	_, errs["a receipt"] = c.log.Receipt(ctx, &api.ReceiptRequest{})
+	_, errs["a lookup"] = c.log.Lookup(ctx, &api.LookupRequest{Key: "patient", From: 2})
+	_, errs["the head"] = c.log.Head(ctx, &api.HeadRequest{})
+	_, errs["a writer's number"] = c.log.LastSequence(ctx, &api.LastSequenceRequest{Writer: "w"})
+	for name, err := range errs {
+		if err == nil || !strings.Contains(err.Error(), "it has moved") {
+			t.Errorf("%s ends with %v", name, err)
+		}
+	}
+}
+
+func neverSkipped(context.Context) error { return nil }
+
+// So every test of a whole node fails if the node leaves the check out.
+func TestALogIsNotServedWithNoCheckOfItsBranch(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err == nil {
+		err = server.Serve(t.Context(), listener, server.Config{})
+	}
+	if err == nil || !strings.Contains(err.Error(), "no check of its branch") {
+		t.Errorf("serving ended in %v", err)
 	}
 }

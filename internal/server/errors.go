@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -61,10 +62,16 @@ func classify(err error) *api.Failure {
 	case errors.Is(err, errOtherHospital):
 		f.Reason = api.Reason_REASON_OTHER_HOSPITAL
 	default:
-		return packer.Failure(err)
+		f = packer.Failure(err)
+	}
+	if len(f.Message) > maxMessageBytes {
+		f.Message = strings.ToValidUTF8(f.Message[:maxMessageBytes], "") + "..."
 	}
 	return f
 }
+
+// maxMessageBytes bounds an error's text, which may quote a request or another node. gRPC sends it twice, in headers, which no limit counts.
+const maxMessageBytes = 1 << 10
 
 // wire returns a call's error as its client should get it.
 func wire(err error) error {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/server/gateway"
 	"example.com/kestrel/ledger"
 )
@@ -40,3 +41,23 @@ var NewTransport = newTransport
 func (r *Roster) Hear(from ledger.Key, members []*api.Member) { r.hear(from, members) }
 
 func (r *Roster) Seat(block *ledger.Header) { r.seat(block) }
+
+// Usages lets a test see and take what callers have of a server's limits.
+type Usages struct{ usages usages }
+
+func (u *Usages) Watch(c *Config) { c.usages = &u.usages }
+
+// LeaveBodyBytes takes all but some of a key's room for requests.
+func (u *Usages) LeaveBodyBytes(id enrol.Identity, left int64) (free func()) {
+	a := u.usages.allowance(id, bodyBytes)
+	taken := hospitalLimits[bodyBytes]/2 - left
+	a.try(taken)
+	return func() { a.release(taken) }
+}
+
+// Owes reports whether a key's streams are charged for just so many answers.
+func (u *Usages) Owes(id enrol.Identity, answers int64) bool {
+	a := u.usages.allowance(id, owedAnswers)
+	left := hospitalLimits[owedAnswers]/2 - answers
+	return !a.ownLacks(left) && a.ownLacks(left+1)
+}

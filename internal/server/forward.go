@@ -188,6 +188,7 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 			}
 			return page, read.checkPage(page)
 		})
+		cutPage(res)
 		return err
 	})
 	return res, err
@@ -239,7 +240,7 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, client *connec
 		}
 		sentAt = time.Now()
 		page.End = max(page.End, read.end)
-		if err := client.Send(page); err != nil {
+		if err := inPieces(client.Send)(page); err != nil {
 			return err
 		}
 	}

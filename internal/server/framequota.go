@@ -9,9 +9,8 @@ import (
 	"example.com/kestrel/internal/api"
 )
 
-// A frameQuota counts the message that a stream is reading, or working on, against its client's frameBytes.
-// Quota for a whole message is taken before any of it is read, so streams that wait never hold any.
-type frameQuota struct {
+// A streamQuota is what one stream holds of one of its client's limits.
+type streamQuota struct {
 	ctx   context.Context
 	limit allowance
 	held  atomic.Int64
@@ -19,33 +18,45 @@ type frameQuota struct {
 	overLimit func()
 }
 
-// newFrameQuota returns one stream's quota, which is freed when ctx ends.
-func (s *server) newFrameQuota(ctx context.Context) *frameQuota {
-	r := &frameQuota{ctx: ctx, limit: s.allowance(ctx, frameBytes)}
+// newFrameQuota returns a quota for the message that a stream is reading, or working on.
+// Quota for a whole message is taken before any of it is read, so streams that wait never hold any.
+func (s *server) newFrameQuota(ctx context.Context) *streamQuota {
+	return s.newStreamQuota(ctx, frameBytes, "messages of streams at once")
+}
+
+// newStreamQuota returns a quota that is freed when ctx ends. The status gives name for a key that has to wait.
+func (s *server) newStreamQuota(ctx context.Context, of resource, name string) *streamQuota {
+	r := &streamQuota{ctx: ctx, limit: s.allowance(ctx, of)}
 	r.overLimit = func() {
 		if c := callOf(ctx); !c.passedOn() {
-			noteNoise(s.noisy, c.sender, "messages of streams at once")
+			noteNoise(s.noisy, c.sender, name)
 		}
 	}
 	context.AfterFunc(ctx, r.free)
 	return r
 }
 
-func (r *frameQuota) take(bytes int64) error {
-	if r.limit.ownLacks(bytes) {
+func (r *streamQuota) take(n int64) error {
+	if r.limit.ownLacks(n) {
 		r.overLimit()
 	}
-	if err := r.limit.awaitMany(r.ctx, bytes); err != nil {
+	if err := r.limit.awaitMany(r.ctx, n); err != nil {
 		return err
 	}
-	r.held.Add(bytes)
+	r.held.Add(n)
 	if r.ctx.Err() != nil {
 		r.free()
 	}
 	return context.Cause(r.ctx)
 }
 
-func (r *frameQuota) free() { r.limit.release(r.held.Swap(0)) }
+// release gives back part of what was taken. It must not be called once the quota's context has ended.
+func (r *streamQuota) release(n int64) {
+	r.held.Add(-n)
+	r.limit.release(n)
+}
+
+func (r *streamQuota) free() { r.limit.release(r.held.Swap(0)) }
 
 // prefixBytes is what comes before each message of a gRPC or Connect stream: a byte of flags, and the length in four.
 const prefixBytes = 5
@@ -53,7 +64,7 @@ const prefixBytes = 5
 // A framedBody takes quota for each message of a streaming request. It keeps that until the next message is asked for.
 type framedBody struct {
 	io.ReadCloser
-	quota  *frameQuota
+	quota  *streamQuota
 	prefix []byte // of the next message, so far
 	left   int64  // of the present message
 }

@@ -127,7 +127,7 @@ func lastOf(commit *ledger.Commit) *ledger.Header {
 func (s *server) keepInTime(ctx context.Context, commit *ledger.Commit) error {
 	for {
 		head := s.gateway.Head()
-		if err := s.keep(commit); !errors.Is(err, ledger.ErrUnknownCharter) || head.Height >= commit.Certificate.Tip.Height {
+		if err := s.keep(ctx, commit); !errors.Is(err, ledger.ErrUnknownCharter) || head.Height >= commit.Certificate.Tip.Height {
 			return err
 		}
 		select {

@@ -161,6 +161,10 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 	w.check = func() error { return s.checkKey(ctx) }
 	w.answers = s.allowance(ctx, answerBytes)
 	mux.ServeHTTP(w, r)
+	if w.withheld != nil { // the web server would send 200 and no bytes, which in protobuf is an answer
+		clear(w.Header())
+		return w.withheld
+	}
 	w.finish(r)
 	return nil
 }
@@ -223,12 +227,29 @@ type timedWriter struct {
 	unread  io.Closer // an HTTP/2 request's body, until the answer begins
 	timeout time.Duration
 	renewed time.Time
+
+	begun    bool  // the status has been sent, or chosen
+	withheld error // why the check stopped an answer that has not begun
+}
+
+func (w *timedWriter) begin() {
+	w.begun = true
+	w.withheld = nil
+}
+
+func (w *timedWriter) WriteHeader(status int) {
+	w.begin()
+	w.ResponseWriter.WriteHeader(status)
 }
 
 func (w *timedWriter) Write(p []byte) (int, error) {
 	if err := w.check(); err != nil {
+		if !w.begun {
+			w.withheld = err
+		}
 		return 0, err
 	}
+	w.begin()
 	if held := min(int64(len(p)), maxCountedAnswerBytes); held > smallAnswerBytes {
 		if !w.answers.try(held) {
 			// The status may have gone already, so only a break can tell the client.
@@ -246,7 +267,10 @@ func (w *timedWriter) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
-func (w *timedWriter) Flush() { _ = w.control.Flush() } // if it fails, so will the next write
+func (w *timedWriter) Flush() {
+	w.begin()
+	_ = w.control.Flush() // if it fails, so will the next write
+}
 
 // dropUnread frees what has come of the request, which may be a whole window.
 func (w *timedWriter) dropUnread() {

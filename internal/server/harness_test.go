@@ -64,7 +64,7 @@ func start(t *testing.T, adjust ...func(*server.Config)) *node {
 		Credentials: enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n1", Hospital: "north", Node: true}),
 		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Log: n.leader, Barriers: n.gateway.Barriers, Node: n, ForkDetector: calm{n}, Logger: slog.New(slog.DiscardHandler),
 		Dial:    func(context.Context, string) (net.Conn, error) { return nil, errors.New("there is no other node") },
-		Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
+		Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), OneBranch: neverSkipped,
 	}
 	n.certified = config.Credentials.Key
 	for _, f := range adjust {

@@ -22,12 +22,15 @@ func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRespo
 	if res.Exhibit != nil {
 		return res, nil
 	}
-	err = s.use(ctx, func(ctx context.Context) error {
+	err = s.useChain(ctx, func(ctx context.Context) error {
 		commit, err := s.headCommit(ctx, req, res)
 		if err != nil {
 			return err
 		}
 		whole = s.addDescent(ctx, req, res, commit, seen) || s.addOldDescent(ctx, res, commit, seen)
+		if req.Confirm == api.Confirm_CONFIRM_UNSPECIFIED { // or else the descent is to every header seen already
+			s.addGap(ctx, res, commit, seen)
+		}
 		if isFresh(req) || req.Confirm == api.Confirm_CONFIRM_SOON { // it may only now have reached their heights
 			if exhibit := s.compare(seen); exhibit != nil {
 				res = &api.HeadResponse{Exhibit: exhibit}
@@ -131,6 +134,31 @@ func (s *server) addOldDescent(ctx context.Context, res *api.HeadResponse, commi
 		reached = true
 	}
 	return reached
+}
+
+// addGap links two blocks of the latest era that have only empty ones between them, if the caller has seen just those.
+// A page begins with the block of its first entry, so a reader of pages needs this to link one to the last, even if the archive alone has them.
+func (s *server) addGap(ctx context.Context, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) {
+	if len(seen) != 2 {
+		return
+	}
+	low, high := &seen[0], &seen[1]
+	if low.Count == 0 || low.End() != high.First || low.Round.Generation.Era() < s.lineage.Latest() {
+		return
+	}
+	if low.Height == 0 || low.Height >= high.Height || high.Height > commit.Certificate.Tip.Height {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	way := ledger.Descent(high.Height, low.Height)
+	for _, height := range way[:len(way)-1] {
+		h, err := s.blocks.Header(ctx, height)
+		if err != nil {
+			return // the caller asks another node
+		}
+		res.Descent = append(res.Descent, ledger.Marshal(h))
+	}
 }
 
 func decodeSeen(seen [][]byte) ([]ledger.Header, error) {

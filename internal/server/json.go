@@ -33,7 +33,7 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if len(data) == 0 {
 		return nil
 	}
-	if bytes.Count(data, []byte{','}) > maxFields {
+	if most := maxFields(message); bytes.Count(data, []byte{','}) >= most && countElements(data) > most {
 		return errFields
 	}
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
@@ -44,6 +44,32 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 		return refuseNullMarks(data)
 	}
 	return nil
+}
+
+// countElements counts the elements of a text's lists, and one for each empty list. A request's lists are all at its top level.
+func countElements(text []byte) (elements int) {
+	const listDepth = 2
+	depth := 0
+	inString := false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '"':
+			inString = !inString
+		case inString && c == '\\':
+			i++
+		case inString:
+		case c == '{':
+			depth++
+		case c == '[':
+			depth++
+			elements++
+		case c == '}', c == ']':
+			depth--
+		case c == ',' && depth == listDepth:
+			elements++
+		}
+	}
+	return elements
 }
 
 // jsonMarks is the marks of an append or a batch, under both names that protojson takes.

@@ -19,3 +19,10 @@ func FuzzJSONErrorsNeverQuoteAPayload(f *testing.F) {
 		}
 	})
 }
+
+func TestAFailuresMessageIsCutBetweenCharacters(t *testing.T) {
+	failure := api.FailureOf(wire(invalid("%s", strings.Repeat("é", 1<<20))))
+	if n := len(failure.GetMessage()); n == 0 || n > 2*maxMessageBytes {
+		t.Errorf("the message has %d bytes", n)
+	}
+}

@@ -28,8 +28,7 @@ var errNotInLog = errors.New("it sent a certified block that cannot be in this n
 
 // keepFrom is keep for a commit that may name charters which the node lacks. It asks the commit's sender for them.
 func (s *server) keepFrom(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
-	defer s.keptFolder.Append()
-	return s.holdFrom(ctx, from, commit)
+	return s.synced(ctx, s.holdFrom(ctx, from, commit))
 }
 
 // holdFrom is keepFrom, but leaves the sync to its caller.
@@ -65,9 +64,16 @@ func (s *server) proveKept(ctx context.Context, from api.LogClient, commits ...*
 }
 
 // keep judges another node's commit, and holds it if it may be acted on. It waits until the commit is synced.
-func (s *server) keep(commit *ledger.Commit) error {
-	defer s.keptFolder.Append()
-	return s.hold(commit)
+func (s *server) keep(ctx context.Context, commit *ledger.Commit) error {
+	return s.synced(ctx, s.hold(commit))
+}
+
+// synced returns an error of holding commits, if there was one, and otherwise waits until they may be acted on.
+func (s *server) synced(ctx context.Context, held error) error {
+	if held != nil {
+		return held
+	}
+	return s.keptFolder.Append(ctx)
 }
 
 // hold is keep, but leaves the sync to its caller.

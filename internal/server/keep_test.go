@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"os"
 	"testing"
 
 	"example.com/kestrel/internal/api"
@@ -58,7 +60,7 @@ func TestAKillLosesNoCommitThatANodeHasPassedOn(t *testing.T) {
 	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
 	s.keptFolder = kept.Open(s.kept, dir, l.ID)
 	defer s.keptFolder.Close()
-	if err := s.keep(l.Commit(last, last)); err != nil {
+	if err := s.keep(t.Context(), l.Commit(last, last)); err != nil {
 		t.Fatal(err)
 	}
 	found := kept.New()
@@ -69,6 +71,21 @@ func TestAKillLosesNoCommitThatANodeHasPassedOn(t *testing.T) {
 		}
 	}
 	t.Error("a commit may be passed on before it is in the node's folder")
+}
+
+func TestANodePassesOnNoCommitThatIsNeitherSavedNorConfirmed(t *testing.T) {
+	t.Parallel()
+	l, dir := ledgertest.New(1, 3, 0), t.TempDir()
+	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s.keptFolder = kept.Open(s.kept, dir, l.ID)
+	defer s.keptFolder.Close()
+	if err := os.Remove(dir); err != nil {
+		t.Fatal(err)
+	}
+	height := l.Append("order").Height
+	if err := s.keep(t.Context(), l.Commit(height, height)); !errors.Is(err, kept.ErrUnsaved) {
+		t.Errorf("keeping the commit ended in %v", err)
+	}
 }
 
 func TestTheCommitsOfOneResponseShareOneSync(t *testing.T) {

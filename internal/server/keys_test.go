@@ -295,7 +295,7 @@ func (n *node) frontOfTwoHospitals() (*front, *doubter) {
 	config := server.Config{
 		Credentials: enroltest.Credentials(n, n.authority, enrol.Identity{Name: "n2", Hospital: "south", Node: true}),
 		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Log: n.leader, Barriers: n.gateway.Barriers, Node: d, ForkDetector: calm{n},
-		Logger: slog.New(slog.DiscardHandler), Monitor: http.NotFoundHandler(),
+		Logger: slog.New(slog.DiscardHandler), Monitor: http.NotFoundHandler(), OneBranch: neverSkipped,
 	}
 	var running sync.WaitGroup
 	n.Cleanup(running.Wait)

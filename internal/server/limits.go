@@ -23,6 +23,7 @@ const (
 	bodyBytes        // of calls in progress, append streams aside
 	frameBytes       // of streams of entries or packs: the messages that are being read, or worked on
 	answerBytes      // that are being written
+	owedAnswers      // to the entries of streams, until they have been written
 	refusals         // that are being written
 	heldPages        // read from the log, and not yet taken by their client
 	receipts         // that are being made from a block on disk, or with a whole lineage
@@ -45,6 +46,7 @@ var hospitalLimits = [resources]int64{
 	bodyBytes:   64 << 20,
 	frameBytes:  32 << 20,
 	answerBytes: 256 << 20,
+	owedAnswers: 2 * maxStreamFields, // so that a key has room for any one message
 	refusals:    1 << 11,
 	ownReads:    16,
 

@@ -29,17 +29,25 @@ func (s *server) Lineage(_ context.Context, req *api.LineageRequest) (*api.Linea
 	if !s.lineage.Has(ledger.Link{Hash: to}) {
 		return nil, wire(fmt.Errorf("%w %v: this node may be behind", ledger.ErrUnknownCharter, to))
 	}
-	page, more := s.lineage.Page(to, after, int(min(cmp.Or(req.MaxBytes, maxLineageBytes), maxLineageBytes)), req.Whole)
-	res := &api.LineageResponse{More: more}
-	for _, c := range page {
-		res.Charters = append(res.Charters, ledger.Marshal(c))
+	maxBytes := int(min(cmp.Or(req.MaxBytes, maxLineageBytes), maxLineageBytes))
+	if req.NewestFirst {
+		return &api.LineageResponse{Charters: encodeCharters(s.lineage.Ancestors(to, maxBytes))}, nil
 	}
+	page, more := s.lineage.Page(to, after, maxBytes, req.Whole)
+	res := &api.LineageResponse{Charters: encodeCharters(page), More: more}
 	if latest := s.lineage.LatestAnchor(); latest.Anchored && !after.Less(latest.Round) && !more {
 		if c := s.lineage.Charter(latest.Hash); c != nil {
 			res.Anchor = ledger.Marshal(c)
 		}
 	}
 	return res, nil
+}
+
+func encodeCharters(charters []*ledger.Charter) (encoded [][]byte) {
+	for _, c := range charters {
+		encoded = append(encoded, ledger.Marshal(c))
+	}
+	return encoded
 }
 
 // takeAnchor keeps an anchor that the registrar has sent.

@@ -37,13 +37,16 @@ type Index interface {
 
 func (f forwarder) Lookup(ctx context.Context, req *api.LookupRequest) (res *api.LookupResponse, err error) {
 	if f.gatewayOnly {
-		return f.passLookup(ctx, req)
+		res, err = f.passLookup(ctx, req)
+		cutLookup(res)
+		return res, err
 	}
 	err = f.reading(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, logTimeout)
 		defer cancel()
 		return f.allowance(ctx, heldPages).during(ctx, func() error {
 			res, err = f.lookup(ctx, req)
+			cutLookup(res)
 			return err
 		})
 	})

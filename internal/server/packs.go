@@ -204,10 +204,15 @@ func (s *server) Trace(ctx context.Context, req *api.TraceRequest) (res *api.Tra
 			return nil, wire(invalid("%s may look up only its own entries", id.Name))
 		}
 	}
+	free, err := s.holdDecoded(ctx, len(req.Entries))
+	if err != nil {
+		return nil, err
+	}
+	defer free()
 	if !s.takesPacks() {
 		return s.passTrace(ctx, req)
 	}
-	err = s.use(ctx, func(ctx context.Context) error {
+	err = s.useChain(ctx, func(ctx context.Context) error {
 		return s.allowance(ctx, duplicateLookups).during(ctx, func() (err error) {
 			res, err = s.gateway.Trace(ctx, callOf(ctx).sender.Hospital, id.Hospital, req.Entries)
 			return err

@@ -26,7 +26,7 @@ func (s *server) keepAll(ctx context.Context, from api.LogClient, response any) 
 		err = s.holdFrom(ctx, from, commits[i])
 	}
 	if len(commits) > 0 {
-		s.keptFolder.Append()
+		err = s.synced(ctx, err)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -9,9 +10,32 @@ import (
 	"example.com/kestrel/internal/api"
 )
 
-// maxFields is more than a request of the smallest valid entries can have.
-// Empty ones would take twelve times their size to hold.
-const maxFields = api.MaxRequestBytes / 16
+const (
+	// maxStreamFields is more than a stream's message of the smallest valid entries can have.
+	// Empty ones would take twelve times their size to hold.
+	maxStreamFields = api.MaxRequestBytes / 16
+	// maxCallFields is more than any other valid request has. Empty entries of a batch would take seventy times their size.
+	maxCallFields = 2 * api.MaxResponseAnswers
+	// decodedEntryBytes is about what an entry of a call takes while the call waits, however short its encoding.
+	decodedEntryBytes = 512
+)
+
+func maxFields(message any) int {
+	if _, ok := message.(*api.AppendStreamRequest); ok {
+		return maxStreamFields
+	}
+	return maxCallFields
+}
+
+// holdDecoded counts a call's entries against its client's bodyBytes, until free is called.
+func (s *server) holdDecoded(ctx context.Context, entries int) (free func(), _ error) {
+	limit := s.allowance(ctx, bodyBytes)
+	bytes := int64(entries) * decodedEntryBytes
+	if !limit.try(bytes) {
+		return nil, wire(errBusy)
+	}
+	return func() { limit.release(bytes) }, nil
+}
 
 var errFields = errors.New("the request has too many fields")
 
@@ -28,11 +52,12 @@ func (protoCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 }
 
 func (protoCodec) Unmarshal(data []byte, message any) error {
+	most := maxFields(message)
 	for rest, fields := data, 0; len(rest) > 0; fields++ {
 		_, _, n := protowire.ConsumeField(rest)
 		if n < 0 {
 			return protowire.ParseError(n)
-		} else if fields == maxFields {
+		} else if fields == most {
 			return errFields
 		}
 		rest = rest[n:]

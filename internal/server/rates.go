@@ -110,7 +110,7 @@ type guardedPacks struct {
 	*packstream.Server
 	server *server
 	ctx    context.Context
-	quota  *frameQuota
+	quota  *streamQuota
 }
 
 // Receive has each pack paid for before it is unpacked, at the size that its header gives. It unpacks to that or is refused.

@@ -128,10 +128,16 @@ func (s *server) emptyPage(at ledger.Position) *api.ReadResponse {
 	head := s.gateway.Head()
 	res := &api.ReadResponse{From: uint64(at), Next: uint64(at), End: uint64(head.End()), Leaving: self != nil && self.IsLeaver()}
 	res.Era = head.Round.Generation.Era()
-	if r := s.lineage.Recovery(res.Era); r != nil && len(r.Proof) == 0 && r.Base.Round.Generation.Era()+1 == res.Era {
-		res.EraFrom = uint64(r.End)
-	}
+	res.EraFrom = uint64(eraFrom(s.lineage, res.Era))
 	return res
+}
+
+// eraFrom returns where the era before may have lost entries, on the word of the recovery.
+func eraFrom(lineage *ledger.Lineage, era uint64) ledger.Position {
+	if r := lineage.Recovery(era); r != nil && len(r.Proof) == 0 && r.Base.Round.Generation.Era()+1 == era {
+		return r.End
+	}
+	return 0
 }
 
 // step waits for the next span and reads it. The caller releases one of c.pages once the response is written.
@@ -176,6 +182,9 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 		return nil, err
 	}
 	if err := c.join(span); err != nil {
+		return nil, err
+	}
+	if err := c.server.checkBranch(ctx); err != nil {
 		return nil, err
 	}
 	res := c.server.emptyPage(c.next)
@@ -287,6 +296,9 @@ func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect
 			return err
 		}
 		first := s.emptyPage(c.next)
+		if err := s.checkBranch(ctx); err != nil {
+			return err
+		}
 		interval := api.Heartbeat
 		first.Before = c.before
 		if req.Spans {
@@ -295,7 +307,7 @@ func (s *server) Read(ctx context.Context, req *api.ReadRequest, client *connect
 		if err := client.Send(first); err != nil {
 			return err
 		}
-		return c.follow(ctx, interval, client.Send)
+		return c.follow(ctx, interval, inPieces(client.Send))
 	})
 }
 
@@ -326,6 +338,7 @@ func (s *server) ReadPage(request context.Context, req *api.ReadRequest) (res *a
 		}
 		if err == nil {
 			res.Before = c.before
+			cutPage(res)
 		}
 		return err
 	})

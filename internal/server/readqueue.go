@@ -51,7 +51,7 @@ func newReadQueue(spare func(bytes int) time.Duration) *readQueue {
 
 // reading runs a call that reads the log, unless there are too many.
 func (s *server) reading(ctx context.Context, call func(context.Context) error) error {
-	return s.use(ctx, func(ctx context.Context) error {
+	return s.useChain(ctx, func(ctx context.Context) error {
 		q := s.reads
 		defer q.open.Add(-1)
 		open := q.open.Add(1)

@@ -45,6 +45,8 @@ type Roster struct {
 	accusing  map[ledger.Key][]ledger.Key    // for each acceptor that answered when last asked: the keys that it bars
 	barred    map[ledger.Key]bool
 	usable    bool
+
+	charterHash ledger.Hash
 }
 
 // NewRoster starts from genesis. Hints gives the nodes that others have named as acceptors.
@@ -112,7 +114,11 @@ func (r *Roster) seat(block *ledger.Header) {
 	if r == nil || !r.latest().Round.Less(block.Round) {
 		return
 	}
-	charter := r.lineage.Charter(block.Charter)
+	r.seatCharter(block.Charter)
+}
+
+func (r *Roster) seatCharter(hash ledger.Hash) {
+	charter := r.lineage.Charter(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if charter == nil || !r.charter.Round.Less(charter.Round) {
@@ -130,7 +136,12 @@ func (r *Roster) seat(block *ledger.Header) {
 			newcomers = newcomers[1:]
 		}
 	}
+	if r.charter.Round.Generation.Era() < charter.Round.Generation.Era() { // a recovery may have given up the block that barred a key
+		clear(r.barred)
+		clear(r.accusing)
+	}
 	r.charter = charter
+	r.charterHash = hash
 	r.seated = slices.Concat(seated, newcomers)
 	maps.DeleteFunc(r.accusing, func(key ledger.Key, _ []ledger.Key) bool { return !slices.Contains(nodes, key) })
 }

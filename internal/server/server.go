@@ -76,6 +76,7 @@ type Config struct {
 	AddAnchor    func(*ledger.Charter) error
 	Archive      func(*paxos.Status) *api.ArchiveStatus // may be nil, or return nil
 	Fetched      func() (from, through ledger.Height)   // blocks whose bodies are all here; may be nil
+	OneBranch    func(context.Context) error            // as [replicate.History.AwaitOneBranch]; may be nil only if GatewayOnly
 	Monitor      http.Handler                           // serves metrics and health checks
 	Ready        func() error                           // says why clients should not be sent here; may be nil
 	Logger       *slog.Logger
@@ -92,7 +93,9 @@ type Config struct {
 	GatewayOnly bool                                                        // the node holds no log
 	Dial        func(ctx context.Context, address string) (net.Conn, error) // to an acceptor's client port
 
-	stallTimeout time.Duration // for tests
+	// For tests.
+	stallTimeout time.Duration
+	usages       *usages
 }
 
 // A Node is the consensus core, as far as a server can see it. Only the methods with a context block.
@@ -114,6 +117,7 @@ type server struct {
 	addAnchor    func(*ledger.Charter) error
 	archive      func(*paxos.Status) *api.ArchiveStatus
 	fetched      func() (from, through ledger.Height)
+	oneBranch    func(context.Context) error
 	gateway      *gateway.Gateway
 	blocks       Log
 	index        Index
@@ -131,7 +135,7 @@ type server struct {
 	gatewayOnly  bool
 
 	stallTimeout time.Duration
-	usages       usages
+	usages       *usages
 	meters       meters
 	noisy        *budget.Noisy
 	shutOuts     *budget.ShutOuts
@@ -151,12 +155,16 @@ type server struct {
 
 // Serve answers clients on listener, which it closes, until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	if config.OneBranch == nil && !config.GatewayOnly {
+		return errors.Join(errors.New("a node that holds a log may not serve it with no check of its branch"), listener.Close())
+	}
 	s := &server{
 		credentials:  config.Credentials,
 		lineage:      config.Lineage,
 		addAnchor:    config.AddAnchor,
 		archive:      config.Archive,
 		fetched:      config.Fetched,
+		oneBranch:    config.OneBranch,
 		gateway:      config.Gateway,
 		barriers:     config.Barriers,
 		blocks:       config.Log,
@@ -183,9 +191,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s.logs = rate.Sometimes{First: firstLogLines, Interval: logEvery}
 	s.recorder = recorder{config.Access}
 	s.packer = s.newPacker(&config)
+	s.usages = cmp.Or(config.usages, new(usages))
 	s.stallTimeout = cmp.Or(config.stallTimeout, stallTimeout)
 	s.connLimiter = connLimiter{
-		usages:     &s.usages,
+		usages:     s.usages,
 		barred:     s.barred,
 		noisy:      s.noisy,
 		handshakes: handshake.New(maxPendingHandshakes, hangUp),

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -470,4 +471,28 @@ func TestAReleasedNodeStopsReportingAnotherReplacement(t *testing.T) {
 		}
 	}
 	c.wantReason(other.Err(), api.Reason_REASON_RELEASED)
+}
+
+// No voter checks the time in a change.
+func TestALeadersFalseTimeNeitherSpoilsNorReordersTheActions(t *testing.T) {
+	n := start(t)
+	n.lead(func(l *gatewaytest.Leader) {
+		for i, millis := range []uint64{1 << 60, 0} {
+			change := l.Request(l.Operator, ledger.Cancelling(fmt.Sprint("node", i)))
+			change.Time = millis
+			l.Change(change)
+		}
+	})
+	res, err := n.grpc().admin.Actions(t.Context(), &api.ActionsRequest{})
+	n.must(err)
+	var commands []string
+	for _, a := range res.GetActions() {
+		commands = append(commands, a.GetCommand())
+		if a.GetUnixMs() > n.Status().Committed.Time {
+			t.Errorf("%q is dated %d, which is after the log's last block", a.GetCommand(), a.GetUnixMs())
+		}
+	}
+	if want := []string{"cancel the replacement of node0", "cancel the replacement of node1"}; !slices.Equal(commands, want) {
+		t.Errorf("the actions are %q", commands)
+	}
 }

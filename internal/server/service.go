@@ -79,6 +79,28 @@ func (s *server) use(ctx context.Context, call func(context.Context) error) erro
 	return s.outlast(func() error { return call(ctx) })
 }
 
+// useChain is use for a call whose one answer comes from this node's own chain.
+func (s *server) useChain(ctx context.Context, call func(context.Context) error) error {
+	return s.use(ctx, func(ctx context.Context) error {
+		err := call(ctx)
+		return cmp.Or(s.checkBranch(ctx), err) // a refusal is an answer too
+	})
+}
+
+// checkBranch withholds an answer that is ready, if a snapshot may have moved the node off the branch that it has served.
+func (s *server) checkBranch(ctx context.Context) error {
+	if s.oneBranch == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	err := s.oneBranch(ctx)
+	if err != nil && s.halted() {
+		return errForked
+	}
+	return err
+}
+
 // outlast is use for a call that goes on if the node is released meanwhile.
 func (s *server) outlast(call func() error) error {
 	status := s.node.Status()

@@ -13,7 +13,7 @@ from .errors import ConditionFailed, Error, NewEra, Refused
 from .files import json_base64, json_mark, json_string, read_file, read_genesis, write_receipt
 from .lineage import Lineage, UnknownCharter
 from .log import Log
-from .nodes import Nodes
+from .nodes import NODE_FAULTS, Nodes, TryAnother, within
 from .profile import Profile
 from .receipts import check_entry, check_listed, check_placement, is_valid, position_of
 from .structures import Charter, Commit, Entry, Header, Mark, NoncePath, Placement, Receipt, Refusal, end_of, era_of, tip_of
@@ -21,21 +21,24 @@ from .structures import Charter, Commit, Entry, Header, Mark, NoncePath, Placeme
 TIMEOUT_SECONDS = 30  # for a whole call, over all the nodes that it tries
 MAX_TRAIL = 256  # blocks that a follower remembers: each of the latest, and fewer and fewer of those before
 QUIET_SECONDS = 5  # after which a follower asks a second node; longer than a node serves without a leader
+SLOW_PAGE_SECONDS = 10  # and after this much more, if the page is still coming; the second node has no such limit, as the client's own link may be thin
 QUIET_PAUSE_SECONDS = 0.05
 PAGE_ENTRIES = 1024
 MAX_PROVED_BLOCKS = 16384
 NEW_LINK = "0" * 16
 
-History = namedtuple("History", "receipts as_of complete_from source")
-History.__doc__ = """A key's entries from complete_from up to the mark as_of, on the word of the node source."""
+History = namedtuple("History", "receipts as_of complete_from source second_source", defaults=[None])
+History.__doc__ = """A key's entries from complete_from up to the mark as_of, on the word of the node source, and of second_source unless that is None."""
 
 
 class Client:
     """A connection to a cluster, given the path of a profile.toml. Threads may share it.
 
-    trust_node names a node of the client's hospital whose word is taken even if no acceptor can be reached to confirm that it is a member.
+    trust_node names a node of the client's hospital whose word is taken alone: that it is a member, and that a lookup is whole.
     """
 
+    # trust_node lets a lookup go on with no other hospital's index. It is off since that node could then hide an entry. Set
+    # it if you trust the node anyway. Its gain was not measured: see journal/bug-lookup-taken-on-trust.md.
     def __init__(self, profile, trust_node=None):
         self._profile = Profile(profile)
         genesis = read_genesis(self._profile.genesis)
@@ -78,45 +81,68 @@ class Client:
         return end_of(self._nodes.retry(self._fresh_block, timeout))
 
     def lookup(self, key, start=0, timeout=TIMEOUT_SECONDS):
-        """Returns the History of a key from a position on, as a node of the client's hospital gives it. Its mark is proved to be fresh."""
+        """Returns the History of a key from a position on. Its mark is proved to be fresh.
+
+        It joins the answers of a node of the client's hospital and of another hospital's acceptor, so that neither can leave an entry out.
+        """
         def attempt(node, seconds):
-            receipts, position, complete_from = [], start, start
             head = self._fresh_block(node, seconds)
             as_of = Mark(era_of(head.round), end_of(head))
-            while time.monotonic() < deadline:
-                request = {"key": key, "from": position, "as_of": str(as_of), "selections": True}
-                answer = self._nodes.call(node, "Lookup", request, seconds, own=True)
-                self._nodes.require_word(node, seconds)
-                page = [r for s in answer["selections"] for r in self._receipts(s, node, seconds)]
-                if int(answer["complete_from"]) > position:
-                    complete_from = int(answer["complete_from"])
-                for receipt in page:
-                    require(receipt.entry.key == key and receipt.position >= position,
-                            "an entry is of another key, or out of order")
-                    position = receipt.position + 1
-                receipts += page
-                if answer["as_of"]:
-                    require(json_mark(answer["as_of"]) == as_of, "it answered as of another mark than the fresh one")
-                    require(not page or position <= as_of.position, "an entry lies beyond the mark")
-                    return History(receipts, as_of, complete_from, answer["node"])
-                require(int(answer["next"]) >= max(position, request["from"] + 1), "a page makes no headway")
-                position = int(answer["next"])
-            raise TimeoutError("the history has too many pages")
+            self._nodes.require_word(node, seconds)
+            history = self._history(node, key, start, as_of, seconds, deadline, own=True)
+            others = {name for name, hospital in self._acceptors_at(head).items() if hospital != self._profile.hospital}
+            if not others or self._nodes.is_trusted(node):
+                return history
+            problem = "none is known"
+            for other in self._nodes.named(others):
+                if time.monotonic() >= deadline:
+                    break
+                until = (time.monotonic() + deadline) / 2  # so that one which crawls leaves time for the next
+                try:
+                    with self._nodes.until(until):
+                        return joined(history, self._history(other, key, start, as_of, seconds, until, among=others))
+                except (Refused, *NODE_FAULTS) as fault:
+                    problem = self._nodes.back_off(other, fault)
+            raise TryAnother(f"no other hospital's acceptor has borne out its lookup ({problem}); to take its word alone, give it as trust_node")
 
         deadline = time.monotonic() + timeout
         return self._nodes.retry(attempt, timeout, own=True)
+
+    def _history(self, node, key, start, as_of, seconds, deadline, **who):
+        """Returns one node's account of a key. The last arguments say, as in Nodes.call, who the node must be."""
+        receipts, position, complete_from = [], start, start
+        while time.monotonic() < deadline:
+            request = {"key": key, "from": position, "as_of": str(as_of), "selections": True}
+            answer = self._nodes.call(node, "Lookup", request, within(seconds, deadline), **who)
+            page = [r for s in answer["selections"] for r in self._receipts(s, node, seconds)]
+            if int(answer["complete_from"]) > position:
+                complete_from = int(answer["complete_from"])
+            for receipt in page:
+                require(receipt.entry.key == key and receipt.position >= position,
+                        "an entry is of another key, or out of order")
+                position = receipt.position + 1
+            receipts += page
+            if answer["as_of"]:
+                require(json_mark(answer["as_of"]) == as_of, "it answered as of another mark than the fresh one")
+                require(not receipts or receipts[-1].position < as_of.position, "an entry lies beyond the mark")
+                return History(receipts, as_of, complete_from, answer["node"] if who.get("own") else node.name)
+            require(int(answer["next"]) >= max(position, request["from"] + 1), "a page makes no headway")
+            position = int(answer["next"])
+        raise TimeoutError("the history has too many pages")
 
     def follow(self, start=0, timeout=math.inf):
         """Yields the Receipt of every entry from a position on, in order and with no gap, for ever.
 
         It raises Unavailable if no node answers for timeout seconds. A quiet log is no error.
         It raises NewEra if the log is recovered meanwhile, and where old history changes era.
+        Each page is linked to the last, so it never passes to another branch of a fork: it raises Refused, with REASON_FORKED.
         """
         self._nodes.retry(self._head, timeout)
         latest = self._lineage.latest_era
         position, last, trail = start, None, []
+        receipt = None  # the last that was delivered
         while True:
-            page = self._await_page(position, timeout)
+            page = self._await_page(position, receipt, timeout)
             if self._lineage.latest_era > latest:
                 raise NewEra(self._kept_until(start, position, trail, latest, timeout), self._lineage.latest_era)
             for receipt in page:
@@ -131,7 +157,7 @@ class Client:
     def _kept_until(self, start, position, trail, era, timeout):
         """Returns a position up to which a new era has what a follower of the given era has had, from start to position.
 
-        That is 0 if it cannot tell, as after a fork. A recovery's signer may not have known of one, so a block of the trail must be proved.
+        That is 0 if it cannot tell, as after a fork. A recovery's signer may not have known of one, so the blocks of the trail must be proved.
         """
         with self._lineage_lock:
             heir = self._lineage.heir(era)
@@ -142,14 +168,16 @@ class Client:
             return 0
         if not below:
             return min(start, heir.end)
-        last = below[-1]
-        position = min(position, end_of(last))
 
-        def attempt(node, seconds):
-            return node, self._is_kept(last, node, seconds)
+        def is_kept(block):
+            def attempt(node, seconds):
+                return node, self._is_kept(block, node, seconds)
 
-        first, kept = self._nodes.retry(attempt, timeout)
-        return position if kept or self._nodes.retry(attempt, timeout, avoid=first)[1] else 0
+            first, kept = self._nodes.retry(attempt, timeout)
+            return kept or self._nodes.retry(attempt, timeout, avoid=first)[1]
+
+        # A corrupt majority can sign false skips, so the last block does not stand for the others.
+        return min(position, end_of(below[-1])) if all(map(is_kept, reversed(below))) else 0
 
     def _is_kept(self, block, node, seconds):
         """Reports whether a block is of the latest era, or the node proves that that era descends from it.
@@ -166,11 +194,7 @@ class Client:
         self._check_certified(commit, node, seconds)
         head, era = commit.proposals[-1].header, self._lineage.latest_era
         require(era_of(head.round) == era, "its head is of an earlier era")
-        headers = [head, *(decode(Header, json_base64(text)) for text in answer["descent"])]
-        reached = {tip_of(head).hash}
-        for header in sorted(headers, key=lambda header: -header.height):
-            if tip_of(header).hash in reached:
-                reached |= {header.parent, header.skip}
+        reached = ancestry(head, descent_of(answer))
         if wanted in reached:
             if len(self._kept) >= MAX_PROVED_BLOCKS:
                 self._kept.clear()
@@ -200,7 +224,10 @@ class Client:
         return commit.proposals[-1].header
 
     def _prove_acceptors(self, node, seconds):
-        header = self._fresh_block(node, seconds)
+        return self._acceptors_at(self._fresh_block(node, seconds))
+
+    def _acceptors_at(self, header):
+        """Returns the hospital of each acceptor of a verified block, by its name."""
         charter = self._lineage.charters[header.charter]
         seated = {seat.node for seat in charter.acceptors}
         return {e.name: e.hospital for e in charter.enrolments if e.key in seated}
@@ -228,34 +255,56 @@ class Client:
 
         return self._nodes.retry(attempt, timeout, own=True)
 
-    def _await_page(self, position, timeout):
-        """Returns the next entries, or none after some seconds."""
+    def _await_page(self, position, before, timeout):
+        """Returns the next entries, or none after some seconds. They follow the Receipt before, unless that is None."""
         def wait(node, seconds):
             try:
-                return node, self._page(node, position, max(seconds, QUIET_SECONDS), follow=True)
+                return node, self._page(node, position, before, max(seconds, QUIET_SECONDS), follow=True)
             except TimeoutError:
                 return node, []
 
         def look(node, seconds):
             self._head(node, seconds)  # after a restore, the log may end below the position
-            return self._page(node, position, seconds)
+            return self._page(node, position, before, seconds)
 
         quiet, page = self._nodes.retry(wait, timeout)
         if page:
             return page
-        # Either the log is quiet, or that node is paused, behind or holding entries back.
+        # Either the log is quiet, or that node is paused, slow, behind or holding entries back.
         time.sleep(QUIET_PAUSE_SECONDS)
         page = self._nodes.retry(look, timeout, avoid=quiet)
         if page:
             self._nodes.back_off(quiet, TimeoutError("another node had entries first"))
         return page
 
-    def _page(self, node, position, seconds, follow=False):
+    def _page(self, node, position, before, seconds, follow=False):
         request = {"from": position, "limit": PAGE_ENTRIES, "follow": follow, "spans": True, "selections": True}
-        selection = self._nodes.call(node, "ReadPage", request, seconds).get("selection")
+        with self._nodes.until(time.monotonic() + seconds + SLOW_PAGE_SECONDS if follow else math.inf):
+            selection = self._nodes.call(node, "ReadPage", request, seconds).get("selection")
         page = self._receipts(selection, node, seconds) if selection else []
         require(all(r.position == position + i for i, r in enumerate(page)), "a page has a gap")
+        if page and before:
+            self._check_link([p.header for p in before.commit.proposals], page[0].commit.proposals[0].header, node, seconds)
         return page
+
+    def _check_link(self, known, block, node, seconds):
+        """Requires that a block is the first of the known ones, or descends from it. The node gives any empty blocks between them."""
+        last, wanted = known[0], tip_of(known[0]).hash
+        if era_of(last.round) < self._lineage.latest_era:
+            return  # such blocks are proved one by one to be on the branch that was kept, or the follower is about to stop
+        if wanted in ancestry(block, known):
+            return
+        forked = block.height <= last.height + 1
+        if not forked:
+            answer = self._nodes.call(node, "Head", {"seen": [base64.b64encode(h.write()).decode() for h in (last, block)]}, seconds)
+            forked = bool(answer.get("exhibit"))
+            if not forked and wanted in ancestry(block, descent_of(answer)):
+                return
+        self._head(node, seconds)
+        if era_of(last.round) < self._lineage.latest_era:
+            return  # a recovery explains it, and the follower stops before this page
+        require(forked, "a page is not proved to follow the last")
+        raise Refused("REASON_FORKED", f"the log has forked: block {block.height} is not on the branch that this follower has had", {})
 
     def _receipts(self, selection, node, seconds):
         """Verifies a selection, and returns a Receipt for each of its entries."""
@@ -305,6 +354,26 @@ class Client:
                 with self._lineage_lock:
                     self._lineage.add(charter)
                 after = charter.round
+
+
+def descent_of(answer):
+    return [decode(Header, json_base64(text)) for text in answer["descent"]]
+
+
+def ancestry(top, headers):
+    """Returns the hashes of a block, and of those that it is shown to descend from by headers that may be false."""
+    reached = {tip_of(top).hash}
+    for header in sorted([top, *headers], key=lambda header: -header.height):
+        if tip_of(header).hash in reached:
+            reached |= {header.parent, header.skip}
+    return reached
+
+
+def joined(own, second):
+    """Returns the own node's History, with whatever else the second has of its range."""
+    more = {r.position: r for r in second.receipts if r.position >= own.complete_from}
+    receipts = more | {r.position: r for r in own.receipts}
+    return own._replace(receipts=[receipts[position] for position in sorted(receipts)], second_source=second.source)
 
 
 def link_after(link, entry):

@@ -74,10 +74,26 @@ def optional(item):
     )
 
 
+OnlyWith = namedtuple("OnlyWith", "other read write")
+
+
+def only_with(other, item):
+    """Makes a field that is there only if an earlier, optional field of its struct is."""
+    return OnlyWith(other, item.read, lambda value: b"" if value is None else item.write(value))
+
+
 def struct(type_name, /, **fields):
     """Makes a type whose values are named tuples, and so are ordered field by field."""
     cls = namedtuple(type_name, fields)
-    cls.read = lambda r: cls(*(field.read(r) for field in fields.values()))
+
+    def read(reader):
+        values = {}
+        for name, field in fields.items():
+            absent = isinstance(field, OnlyWith) and values[field.other] is None
+            values[name] = None if absent else field.read(reader)
+        return cls(*values.values())
+
+    cls.read = read
     cls.write = lambda value: b"".join(f.write(v) for f, v in zip(fields.values(), value))
     # The body is every field but the last, which is a signature or an anchor.
     cls.body = lambda value: b"".join(f.write(v) for f, v in zip(fields.values(), value[:-1]))

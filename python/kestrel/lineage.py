@@ -91,9 +91,12 @@ class Lineage:
                     "R4: a block changes round away from its charter's base")
         tip, votes = commit.certificate
         require(tip == tip_of(headers[-1]), "R5: the certificate is for another block")
+        self._check_votes(charters[-1], tip, votes)
+
+    def _check_votes(self, charter, tip, votes):
         statements = [Statement(Kind.VOTE, vote.by, None, tip, vote.signature) for vote in votes]
         self.log.check_quorum(
-            Quorum(charters[-1].acceptors, statements), self.log.genesis.least_acceptors, ())
+            Quorum(charter.acceptors, statements), self.log.genesis.least_acceptors, ())
 
     def _root_given(self, recovery, era):
         """Returns the root of a charter's era, given the recovery that comes with it, if any."""
@@ -125,6 +128,10 @@ class Lineage:
         if recovery is not None:
             require((recovery.base, recovery.end) == (tip_of(base), end_of(base)),
                     "C2: the recovery names another base")
+            if charter.base == self.log.start:
+                require(not charter.base_votes, "C2: it holds needless votes for the start")
+            else:
+                self._check_votes(parent, tip_of(base), charter.base_votes)
             since = ZERO_ROUND._replace(generation=recovery.generation)
             earliest, debts = recovery.matchmakers, []
         for vouch in charter.vouches:

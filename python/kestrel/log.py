@@ -1,5 +1,7 @@
 """What genesis alone can check: signatures, recoveries and quorums (docs/formats.md, sections 3 and 5)."""
 
+import re
+
 from .encoding import U64, Kind, check_signature, digest, require
 from .structures import (
     GENERATIONS_PER_ERA, ZERO_HEADER, Proposal, Seat, check_group, excerpt_of,
@@ -7,7 +9,9 @@ from .structures import (
 
 
 def check_enrolment(enrolment, root, *roles):
-    require(enrolment.role in roles, f"a key is not enrolled for the role {' or '.join(roles)}")
+    dated = re.fullmatch("operator until (0|[1-9][0-9]*)", enrolment.role)
+    role = "operator" if dated and int(dated[1]) < 1 << 64 else enrolment.role
+    require(role in roles, f"a key is not enrolled for the role {' or '.join(roles)}")
     check_signature(root, Kind.ENROLMENT, enrolment.body(), enrolment.signature)
 
 

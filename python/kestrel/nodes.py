@@ -6,14 +6,18 @@ member: the acceptors of two other hospitals list it, or it has proved that a fr
 """
 
 import http.client
+import itertools
 import json
 import logging
 import math
 import re
+import ssl
 import threading
 import time
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from enum import Enum
+from queue import SimpleQueue
 
 from .encoding import Invalid, require
 from .errors import Refused, Unavailable
@@ -25,8 +29,10 @@ BACKOFF_SECONDS = 10  # for how long a node that failed is tried last
 DISCOVERY_SECONDS = 10  # how often the members are asked for while all is well
 MAX_LISTED = 256  # members taken from one node's list
 MAX_KNOWN = 1024
+MAX_ASKED_IN_TURN, MAX_ASKED_AT_ONCE = 8, 64  # addresses, while none has answered
 MAX_IDLE_CONNECTIONS = 16  # to one node
-MAX_ANSWER_BYTES = 64 << 20
+MAX_ANSWER_BYTES = 96 << 20  # a page goes on to a certificate, which can take 64 MiB, and base64 adds a third
+LEAST_BYTES_PER_SECOND = 8 << 10  # of an answer, once it has had twice its timeout
 
 logger = logging.getLogger("kestrel")
 
@@ -53,12 +59,27 @@ class Node:
     idle: list = field(default_factory=list)
 
 
+class PacedSocket(ssl.SSLSocket):
+    """Gives up on an answer that crawls. A socket's timeout alone starts again with each byte."""
+
+    due = math.inf  # each byte that comes puts it off
+    deadline = math.inf
+
+    def recv_into(self, *args):
+        if time.monotonic() > min(self.due, self.deadline):
+            raise TimeoutError("its answer comes too slowly")
+        count = super().recv_into(*args)
+        self.due += count / LEAST_BYTES_PER_SECOND
+        return count
+
+
 class Nodes:
     """The nodes that a client knows. Threads may share it."""
 
     def __init__(self, profile, prove_acceptors, trusted=None):
         """prove_acceptors(node, seconds) has a node prove who the acceptors are now, and returns the hospital of each by its name."""
         self._profile = profile
+        self._thread = threading.local()
         self._prove_acceptors = prove_acceptors
         self._acceptors, self._proved_at = {}, -math.inf
         self._trusted = trusted  # the name of a node that is taken for a member
@@ -82,7 +103,7 @@ class Nodes:
         self._discover(DISCOVERY_SECONDS, deadline)
         while True:
             nodes = [node for node in self._ranked() if not own or self._is_own(node)]
-            for node in sorted(nodes, key=lambda node: node is avoid):
+            for node in sorted(nodes, key=lambda node: (node is avoid, in_backoff(node), avoid is not None and node.hospital == avoid.hospital)):
                 if time.monotonic() >= deadline:
                     break
                 try:
@@ -103,10 +124,26 @@ class Nodes:
             self._discover(pause, deadline)
             seconds, pause = min(2 * seconds, MAX_TIMEOUT_SECONDS), min(2 * pause, MAX_PAUSE_SECONDS)
 
+    @contextmanager
+    def until(self, deadline):
+        """Ends this thread's calls at a deadline, however fast their answers are coming."""
+        self._thread.deadline = deadline
+        try:
+            yield
+        finally:
+            del self._thread.deadline
+
     def require_word(self, node, seconds):
         """Raises TryAnother unless a node that has answered is known to be a member."""
         if not self._has_word(node, seconds):
             raise TryAnother("too few acceptors have confirmed that it is a member; if they are out of reach, give it as trust_node")
+
+    def is_trusted(self, node):
+        return node.name == self._trusted
+
+    def named(self, names):
+        """Returns other hospitals' nodes that have one of the names, or have yet to show theirs, in the order to try them."""
+        return [node for node in self._ranked() if not self._is_own(node) and (not node.name or node.name in names)]
 
     def _has_word(self, node, seconds):
         """Reports whether a node is a member. If two hospitals do not list it, it must show who the acceptors are."""
@@ -131,16 +168,16 @@ class Nodes:
         logger.log(logging.WARNING if isinstance(fault, Invalid) else logging.INFO, "%s", problem)
         return problem
 
-    def call(self, node, method, request, seconds, own=False):
-        """Makes one call at one node. With own, it sends nothing to another hospital's node."""
+    def call(self, node, method, request, seconds, own=False, among=None):
+        """Makes one call at one node. With own, it sends nothing to another hospital's node, and with among, nothing to one of another name."""
         with self._lock:
             connection = node.idle.pop() if node.idle else None
         if connection:
             try:
-                return self._exchange(node, connection, method, request, seconds, own)
+                return self._exchange(node, connection, method, request, seconds, own, among)
             except (ConnectionError, http.client.HTTPException):
                 pass  # the node may have closed it while it was idle
-        return self._exchange(node, self._connect(node, seconds), method, request, seconds, own)
+        return self._exchange(node, self._connect(node, seconds), method, request, seconds, own, among)
 
     def close(self):
         with self._lock:
@@ -148,7 +185,9 @@ class Nodes:
                 hang_up(node)
 
     def _connect(self, node, seconds):
-        connection = http.client.HTTPSConnection(node.address, timeout=seconds, context=self._profile.tls)
+        tls = self._profile.tls  # a renewal makes a new one
+        tls.sslsocket_class = PacedSocket
+        connection = http.client.HTTPSConnection(node.address, timeout=seconds, context=tls)
         connection.auto_open = False  # a new connection must show its certificate here
         connection.connect()
         subject = [pair for part in connection.sock.getpeercert()["subject"] for pair in part]
@@ -158,8 +197,10 @@ class Nodes:
         node.name, node.hospital = dict(subject)["commonName"], dict(subject)["organizationName"]
         return connection
 
-    def _exchange(self, node, connection, method, request, seconds, own):
+    def _exchange(self, node, connection, method, request, seconds, own, among):
         try:
+            if among is not None and node.name not in among:
+                raise TryAnother("it is not one of the nodes that were wanted")
             if node.name in self._barred or (own and not self._is_own(node)):
                 raise TryAnother("it is barred, or is another hospital's")
             if method != "Members" and self._is_own(node) and self._standing(node.name) is Standing.GONE:
@@ -167,6 +208,8 @@ class Nodes:
             connection.sock.settimeout(seconds)
             connection.request("POST", f"/kestrel.v1.Log/{method}", json.dumps(request).encode(),
                                {"Content-Type": "application/json"})
+            connection.sock.due = time.monotonic() + 2 * seconds
+            connection.sock.deadline = getattr(self._thread, "deadline", math.inf)
             with connection.getresponse() as response:
                 body = response.read(MAX_ANSWER_BYTES)
                 require(response.isclosed(), "its answer is too large, or is cut short")
@@ -190,8 +233,7 @@ class Nodes:
     def _ranked(self):
         """Returns the nodes in the order to try them."""
         def rank(node):
-            in_backoff = node.failed_at > time.monotonic() - BACKOFF_SECONDS
-            return in_backoff, not node.listed, node.spare, not self._is_own(node), node.failed_at
+            return in_backoff(node), not node.listed, node.spare, not self._is_own(node), node.failed_at
 
         with self._lock:
             nodes = [node for node in self._known.values() if node.name not in self._barred]
@@ -209,7 +251,9 @@ class Nodes:
             if time.monotonic() - self._discovered_at < age:
                 return
             lists, witnesses = {}, []  # the first by the hospital that gave each
-            for node in self._ranked():
+            queue = self._ranked()
+            while queue:
+                node = queue.pop(0)
                 others = {w.hospital for w in witnesses} - {self._profile.hospital}
                 settled = len(lists) == 2 and others and not self._disputed(witnesses)
                 if time.monotonic() >= deadline or (settled and len(others) >= 2):
@@ -217,11 +261,16 @@ class Nodes:
                 if node.hospital in others or (settled and (node.spare or node.failed_at > -math.inf)):
                     continue
                 try:
-                    answer = self.call(node, "Members", {"brief": True}, within(FIRST_TIMEOUT_SECONDS, deadline))
+                    with self.until(time.monotonic() + within(MAX_TIMEOUT_SECONDS, deadline)):
+                        answer = self.call(node, "Members", {"brief": True}, within(FIRST_TIMEOUT_SECONDS, deadline))
                     members = members_of(answer, node)
                 except (Refused, *NODE_FAULTS) as fault:
                     self.back_off(node, fault)
+                    if not lists and len(queue) > MAX_ASKED_IN_TURN:
+                        queue = self._find_live(queue, deadline)
                     continue
+                if not lists:
+                    queue = self._follow(members, queue)
                 if len(lists) < 2:
                     lists.setdefault(node.hospital, members)
                 if members.current:
@@ -233,6 +282,41 @@ class Nodes:
             self._discovered_at = time.monotonic()
         finally:
             self._discovering.release()
+
+    def _find_live(self, queue, deadline):
+        """Asks the first nodes of a queue at once. Returns the queue with the first that answers in front, or else without them."""
+        asked, answers = queue[:MAX_ASKED_AT_ONCE], SimpleQueue()
+
+        def ask(node):
+            answered = None
+            try:
+                with self.until(time.monotonic() + within(MAX_TIMEOUT_SECONDS, deadline)):
+                    self.call(node, "Members", {"brief": True}, within(FIRST_TIMEOUT_SECONDS, deadline))
+                answered = node
+            except (Refused, *NODE_FAULTS) as fault:
+                self.back_off(node, fault)
+            finally:
+                answers.put(answered)
+
+        for node in asked:
+            threading.Thread(target=ask, args=[node], daemon=True).start()
+        for _ in asked:
+            if live := answers.get():
+                return [live, *(node for node in queue if node is not live)]
+        return queue[len(asked):]
+
+    def _follow(self, members, queue):
+        """Brings forward the nodes that a list names, if most of a queue may be long gone. They take only every other turn, since the list may be false."""
+        if any(node.listed for node in queue):
+            return queue
+        waiting = {node.address: node for node in queue}
+        serving = sorted(members.serving & members.hospitals.keys(), key=hash)
+        with self._lock:
+            for address in serving:
+                if address not in self._known:
+                    self._known[address] = waiting[address] = Node(address)
+        named = [waiting.pop(address) for address in serving if address in waiting]
+        return [node for pair in itertools.zip_longest(named, waiting.values()) for node in pair if node]
 
     def _disputed(self, witnesses):
         """Reports whether the lists leave it in doubt that some node of the client's hospital is a member."""
@@ -318,6 +402,10 @@ def error_of(status, answer):
     if status in (400, 403, 404, 409) and reason != "REASON_OTHER_HOSPITAL":
         return Refused(reason, message, failure)
     return TryAnother(f"{reason}: {message}")
+
+
+def in_backoff(node):
+    return node.failed_at > time.monotonic() - BACKOFF_SECONDS
 
 
 def within(seconds, deadline):

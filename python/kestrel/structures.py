@@ -4,7 +4,7 @@ from collections import namedtuple
 
 from .encoding import (
     U8, U64, Bool, Bytes, Hash, Key, Kind, Signature, String,
-    decode, digest, leaf, list_of, merkle_root, optional, require, struct,
+    decode, digest, leaf, list_of, merkle_root, only_with, optional, require, struct,
 )
 
 MAX_SEATS = 31
@@ -165,6 +165,7 @@ def check_answers(quorum, asked):
 Anchor = struct("Anchor", recovery=optional(Recovery), signature=Signature)
 Charter = struct(
     "Charter", round=Round, acceptors=Group, base=Proposal, recovery=optional(Recovery),
+    base_votes=only_with("recovery", list_of(Vote)),
     stops=list_of(Quorum), matches=Quorum, promises=list_of(Quorum), yields=list_of(Statement),
     vouches=list_of(Vouch), enrolments=list_of(Enrolment), anchor=optional(Anchor))
 

@@ -6,16 +6,19 @@ import json
 import logging
 import shutil
 import signal
+import socket
+import ssl
 import subprocess
 import sys
 import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import kestrel
-from kestrel.nodes import TryAnother, hang_up
+from kestrel.nodes import Node, PacedSocket, TryAnother, hang_up
 
 from .cluster import HANG_SECONDS, HOSPITAL, Cluster, needs_cluster, wait_until
 
@@ -31,6 +34,36 @@ def intercept(client, method, change):
         return change(answer, node) if called == method else answer
 
     client._nodes.call = intercepted
+
+
+class Crawler:
+    """Has the key of n2, and answers one call with so many bytes each tenth of a second, until the client hangs up."""
+
+    def __init__(self, cluster, step):
+        self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self.tls.load_cert_chain(cluster.dir / "n2/certificate.pem", cluster.dir / "n2/key.pem")
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.step, self.outlasted = step, False
+
+    def stand_in(self, client, method, besides="n1"):
+        """Takes the first such call to another node than the client's own, or the one given."""
+        call, unused = client._nodes.call, [Node(f"127.0.0.1:{self.listener.getsockname()[1]}")]
+
+        def diverted(node, called, *args, **options):
+            if called == method and node.name != besides and unused:
+                threading.Thread(target=self._serve, daemon=True).start()
+                node = unused.pop()
+            return call(node, called, *args, **options)
+
+        client._nodes.call = diverted
+
+    def _serve(self):
+        with self.listener, suppress(OSError), self.tls.wrap_socket(self.listener.accept()[0], server_side=True) as peer:
+            peer.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 60000000\r\n\r\n")
+            for _ in range(10 * HANG_SECONDS):
+                peer.sendall(b" " * self.step)
+                time.sleep(0.1)
+            self.outlasted = True
 
 
 def take(iterator, count):
@@ -170,6 +203,59 @@ class EraTest(unittest.TestCase):
 
 
 @needs_cluster
+class LinkTest(unittest.TestCase):
+    def test_a_follower_does_not_pass_to_another_branch(self):
+        cluster = Cluster(self.addCleanup)
+        client = self.enterContext(kestrel.Client(cluster.profile))
+        client.writer(timeout=HANG_SECONDS).append(b"admit", timeout=HANG_SECONDS)
+        cluster.dev("down")
+        shutil.copytree(cluster.dir, cluster.folder / "backup", ignore=shutil.ignore_patterns("*.sock"))
+        cluster.dev("up")
+        client.writer(timeout=HANG_SECONDS).append(b"order morphine", timeout=HANG_SECONDS)
+        follower = client.follow(timeout=HANG_SECONDS)
+        take(follower, 2)
+        cluster.dev("down")
+        shutil.rmtree(cluster.dir)
+        (cluster.folder / "backup").rename(cluster.dir)  # every node forgets, so the log forks
+        cluster.dev("up")
+        with kestrel.Client(cluster.profile) as other:
+            writer = other.writer(timeout=HANG_SECONDS)
+            for payload in b"order aspirin", b"cancel the last order":
+                writer.append(payload, timeout=HANG_SECONDS)
+        self.assertRaisesRegex(kestrel.Refused, "REASON_FORKED", next, follower)
+
+    def test_a_follower_crosses_empty_blocks_at_any_node_that_proves_them(self):
+        cluster = Cluster(self.addCleanup)
+        cluster.add_own_node("front", "127.0.0.2", "--gateway-only")
+        client = self.enterContext(kestrel.Client(cluster.profile))
+        reader = self.enterContext(kestrel.Client(cluster.profile))
+        writer = client.writer(timeout=HANG_SECONDS)
+        first = writer.append(b"order", timeout=HANG_SECONDS)
+        follower = reader.follow(timeout=HANG_SECONDS)
+        self.assertEqual(facts(take(follower, 1)), facts([first]))
+        serving, linked_by, call = None, [], reader._nodes.call
+
+        def only_at_one_node(node, method, request, *args, **options):
+            if method != "Members" and node.name not in ("", serving):
+                raise TryAnother("it is down")
+            answer = call(node, method, request, *args, **options)
+            if "seen" in request:
+                linked_by.append(node.name)
+                if len(linked_by) == 1 or node.name != serving:
+                    answer["descent"] = []
+            return answer
+
+        reader._nodes.call = only_at_one_node
+        for serving in "n2", "front", "n4":  # an acceptor, a node with no log, and a spare
+            for _ in range(50):
+                client.end(HANG_SECONDS)  # each makes an empty block
+            receipt = writer.append(b"order", timeout=HANG_SECONDS)
+            linked_by.clear()
+            self.assertEqual(facts(take(follower, 1)), facts([receipt]))
+            self.assertNotEqual(len(linked_by), 1, "it took a page with no proof")
+
+
+@needs_cluster
 class ClientTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
@@ -208,11 +294,11 @@ class ClientTest(unittest.TestCase):
     def test_a_long_history_comes_whole(self):
         receipts = [self.writer.append(bytes([i]) * (1 << 20), key=self.key) for i in range(6)]
         pages = []
-        intercept(self.client, "Lookup", lambda answer, _: pages.append(1) or answer)
+        intercept(self.client, "Lookup", lambda answer, node: pages.append(node.name) or answer)
         history = self.client.lookup(self.key)
         self.assertTrue(facts(history.receipts) == facts(receipts))
         self.assertEqual(history.complete_from, 0)
-        self.assertGreater(len(pages), 1)
+        self.assertGreater(pages.count("n1"), 1)
 
     def test_an_entry_with_no_outcome_holds_the_writer_until_it_is_resent(self):
         positions = []
@@ -305,6 +391,72 @@ class ClientTest(unittest.TestCase):
         receipt = self.writer.append(b"order")
         intercept(self.client, "ReadPage", lambda answer, node: {} if node.name == "n1" else answer)
         self.assertEqual(facts(take(self.client.follow(receipt.position), 1)), facts([receipt]))
+
+    def test_no_one_node_can_leave_an_entry_out_of_a_lookup(self):
+        receipts = [self.writer.append(payload, key=self.key) for payload in (b"order", b"cancel")]
+        for liars in ({"n1"}, {"n2", "n3"}):  # the hospital's own node, and whichever is asked second
+            def leave_out(answer, node):
+                return {**answer, "selections": answer["selections"][:-1]} if node.name in liars else answer
+
+            with kestrel.Client(self.cluster.profile) as client:
+                intercept(client, "Lookup", leave_out)
+                self.assertEqual(facts(client.lookup(self.key, timeout=HANG_SECONDS).receipts), facts(receipts))
+
+    def test_a_node_that_sends_a_byte_at_a_time_is_left(self):
+        receipt = self.writer.append(b"order", key=self.key)
+        crawler = Crawler(self.cluster, 1)
+        crawler.stand_in(self.client, "Lookup")
+        with self.assertLogs("kestrel") as logged:
+            self.assertEqual(facts(self.client.lookup(self.key, timeout=4 * HANG_SECONDS).receipts), facts([receipt]))
+        self.assertIn("TimeoutError", " ".join(logged.output))
+        self.assertFalse(crawler.outlasted)
+
+    def test_another_hospital_cannot_hold_a_lookup_beyond_its_timeout(self):
+        crawler = Crawler(self.cluster, 16 << 10)
+        crawler.stand_in(self.client, "Lookup")
+        with suppress(kestrel.Unavailable):  # half of the time is left for the next node, which a busy machine may use up
+            self.client.lookup(self.key, timeout=2)
+        self.assertFalse(crawler.outlasted)
+
+    def test_known_bug_a_slow_history_needs_a_longer_timeout(self):
+        """It passes only while the bug shows: no call goes on from where the last ran out of time."""
+        receipts = [self.writer.append(b"order", key=self.key) for _ in range(4)]
+
+        def from_the_archive(answer, node):
+            time.sleep(0.3 * len(answer["selections"]))
+            return answer
+
+        with kestrel.Client(self.cluster.profile) as client:
+            intercept(client, "Lookup", from_the_archive)
+            for _ in range(3):
+                self.assertRaises(kestrel.Unavailable, client.lookup, self.key, timeout=1)
+            self.assertEqual(facts(client.lookup(self.key, timeout=4 * HANG_SECONDS).receipts), facts(receipts))
+
+    def test_a_follower_leaves_a_node_whose_page_keeps_coming_too_slowly(self):
+        receipt = self.writer.append(b"order", key=self.key)
+        crawler = Crawler(self.cluster, 1 << 10)  # which is above the least rate
+        crawler.stand_in(self.client, "ReadPage", besides=None)
+        self.assertEqual(facts(take(self.client.follow(receipt.position), 1)), facts([receipt]))
+        self.assertFalse(crawler.outlasted)
+
+    def test_a_renewal_keeps_the_guard_against_slow_answers(self):
+        self.client._profile._in_use = b"another certificate", self.client._profile.tls  # so the file's is a renewal
+        self.client.close()
+        self.client.end(HANG_SECONDS)
+        sockets = {type(connection.sock) for node in self.client._nodes._known.values() for connection in node.idle}
+        self.assertEqual(sockets, {PacedSocket})
+
+    def test_a_lookup_takes_one_nodes_word_only_if_it_is_named(self):
+        def out_of_reach(answer, node):
+            if node.name != "n1":
+                raise TryAnother("it is behind a firewall")
+            return answer
+
+        intercept(self.client, "Lookup", out_of_reach)
+        self.assertRaises(kestrel.Unavailable, self.client.lookup, self.key, timeout=1)
+        with kestrel.Client(self.cluster.profile, trust_node="n1") as client:
+            intercept(client, "Lookup", out_of_reach)
+            self.assertIsNone(client.lookup(self.key, timeout=HANG_SECONDS).second_source)
 
     def test_another_keys_history_is_not_believed(self):
         self.writer.append(b"order", key=self.key)

@@ -1,25 +1,75 @@
 """Where a follower is told to go on from after a recovery, with the lineage and the nodes faked."""
 
+import contextlib
 import threading
 import unittest
 from types import SimpleNamespace
 
 import kestrel
+from kestrel.structures import ZERO_HEADER, tip_of
 
 
-def told(heights, parted_at, start=0):
-    """The follower has had these blocks, of one entry each. The recovery's base is block 5, and it names no fork."""
+def told(heights, parted_at, start=0, strayed=None, base=5):
+    """The follower has had these blocks, of one entry each, and the one at strayed was of another branch. The recovery names no fork."""
     client = object.__new__(kestrel.Client)
     client._lineage_lock = threading.Lock()
-    heir = SimpleNamespace(base=SimpleNamespace(height=5), end=5, proof=b"")
+    heir = SimpleNamespace(base=SimpleNamespace(height=base), end=base, proof=b"")
     client._lineage = SimpleNamespace(heir=lambda era: heir)
     client._nodes = SimpleNamespace(retry=lambda attempt, seconds, avoid=None: attempt("n1", seconds))
-    client._is_kept = lambda block, node, seconds: block.height < parted_at
-    trail = [SimpleNamespace(height=h, first=h - 1, count=1) for h in heights]
+    client._is_kept = lambda block, node, seconds: block.height < parted_at and block.height != strayed
+    trail = []
+    for h in heights:
+        kestrel.client.remember(trail, SimpleNamespace(height=h, first=h - 1, count=1))
     return client._kept_until(start, heights[-1], trail, 0, 1)
 
 
+def follower_shown(blocks, recovered_at_head=False):
+    """Returns a follower that is shown these blocks, one to a page, and then a recovery that names no fork."""
+    client = object.__new__(kestrel.Client)
+    client._lineage_lock = threading.Lock()
+    heir = SimpleNamespace(base=blocks[-1], end=len(blocks), proof=b"")
+    client._lineage = SimpleNamespace(latest_era=0, heir=lambda era: heir)
+    client._nodes = SimpleNamespace(
+        retry=lambda attempt, seconds, avoid=None: attempt("n1", seconds),
+        until=lambda deadline: contextlib.nullcontext(),
+        call=lambda node, method, request, seconds: {"selection": [request["from"]]})
+    client._is_kept = lambda block, node, seconds: block.time == 0
+    heads = []
+
+    def head(node, seconds):
+        client._lineage.latest_era = int(recovered_at_head and bool(heads))
+        heads.append(node)
+
+    def receipts(selection, node, seconds):
+        (position,) = selection
+        client._lineage.latest_era = int(position == len(blocks) - 1)
+        return [SimpleNamespace(position=position, commit=SimpleNamespace(proposals=[SimpleNamespace(header=blocks[position])]))]
+
+    client._head, client._receipts = head, receipts
+    return client.follow()
+
+
+def chain(length, strayed):
+    """Returns blocks of one entry each. The one at the height strayed is of another branch, and has another time."""
+    blocks = [ZERO_HEADER]
+    for height in range(1, length + 1):
+        blocks.append(ZERO_HEADER._replace(height=height, parent=tip_of(blocks[-1]).hash, first=height - 1, count=1))
+    blocks[strayed] = blocks[strayed]._replace(time=1)
+    return blocks[1:]
+
+
 class EraTest(unittest.TestCase):
+    def test_a_block_of_another_branch_stops_a_follower_before_the_trail_can_drop_it(self):
+        delivered = []
+        with self.assertRaisesRegex(kestrel.Refused, "REASON_FORKED"):
+            delivered.extend(receipt.position for receipt in follower_shown(chain(1001, strayed=3)))
+        self.assertEqual(delivered, [0, 1, 2])
+
+    def test_a_page_that_does_not_link_because_of_a_recovery_sends_a_follower_back(self):
+        with self.assertRaises(kestrel.NewEra) as raised:
+            list(follower_shown(chain(1001, strayed=3), recovered_at_head=True))
+        self.assertEqual(raised.exception.position, 0)
+
     def test_a_restore_keeps_all_below_its_base(self):
         self.assertEqual(told(range(1, 10), parted_at=6), 5)
 
@@ -28,6 +78,9 @@ class EraTest(unittest.TestCase):
 
     def test_only_what_is_proved_is_kept(self):
         self.assertEqual(told([1, 3, 8, 9], parted_at=4), 3)
+
+    def test_a_follower_that_passed_from_one_branch_to_the_other_is_sent_back(self):
+        self.assertLess(told(range(1, 6), parted_at=6, strayed=3), 3)
 
     def test_a_long_loss_does_not_send_a_follower_back_to_its_start(self):
         top, trail = 20_000, []

@@ -41,6 +41,8 @@ const (
 	choreEvery = time.Second
 	idleTick   = 100 * time.Millisecond // while there is none: short beside the time that a segment stays open
 
+	// stopGrace is how long a node that is told to stop waits for the segments that it has begun to store.
+	stopGrace = 3 * time.Second
 )
 
 // Config is what a Keeper needs of its node.
@@ -56,7 +58,7 @@ type Config struct {
 	Proposal func(ledger.Height) (*ledger.Proposal, error) // likewise
 	Send     func(to ledger.Key, frame []byte)             // never blocks, and may lose the frame
 
-	// Held returns the blocks whose outlines this node has.
+	// Held returns the blocks of which this node has the outline, or may have a body that it would drop.
 	Held func() disk.Ranges
 
 	// Ancestor returns the header of a block on this node's chain. It may ask other nodes and the archive.
@@ -77,6 +79,9 @@ type Keeper struct {
 	reader  *archive.Reader
 	wake    await.Signal
 	tasks   sync.WaitGroup
+
+	stopping func() bool   // Run's context has ended
+	grace    time.Duration // stopGrace, except in tests
 
 	marker   atomic.Pointer[ledger.Hash] // set while the place is known to be the log's archive
 	marked   bool                        // findMarker has found one before
@@ -113,6 +118,8 @@ func New(config Config) *Keeper {
 	k.reader = archive.NewReader(k.archive, config.Lineage.Branch())
 	k.reader.Accept = k.checkBranch
 	k.reader.NeedsEvidence = true
+	k.stopping = func() bool { return false }
+	k.grace = stopGrace
 	k.reports.logger = config.Logger
 	k.archivers = newArchivers(config.Status())
 	k.standing.Store(new(Standing))
@@ -132,8 +139,20 @@ func (k *Keeper) checkBranch(ctx context.Context, p *archive.Segment) error {
 	return p.CheckBranch(own)
 }
 
+// checkSalvaged is checkBranch for a segment that may have the only copy of its last header. The block above names that one.
+func (k *Keeper) checkSalvaged(ctx context.Context, p *archive.Segment) error {
+	if own, err := k.config.Proposal(p.Name.High); err == nil {
+		return p.CheckBranch(&own.Header)
+	}
+	if child, err := k.config.Ancestor(ctx, p.Name.High+1); err == nil {
+		return p.CheckChild(child)
+	}
+	return k.checkBranch(ctx, p)
+}
+
 // Run does this node's part until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
+	k.stopping = func() bool { return ctx.Err() != nil }
 	for _, chore := range []func(context.Context) time.Duration{k.findMarker, k.probeStore, k.listAll, k.readAll, k.mend, k.keepSnapshots, k.keepCharters} {
 		k.tasks.Go(func() { repeat(ctx, nil, chore) })
 	}

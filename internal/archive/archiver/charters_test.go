@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"context"
 	"os"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -116,4 +118,107 @@ func TestTheArchiveKeepsASnapshotThatARestoreCanGoOnFrom(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A quiet log may make no checkpoint for longer than its outlines last.
+func TestTheOutlinesSinceTheLastCheckpointOutliveTheirExpiry(t *testing.T) {
+	for name, checkpoints := range map[string]bool{"after a checkpoint": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 0, func(c *cluster) {
+				c.settings = "?expire=2m"
+				c.start(0, 1)
+				c.grow(2)
+				first := ledger.Height(1)
+				if checkpoints {
+					first = c.checkpoint().Height
+				}
+				c.awaitArchived()
+				time.Sleep(time.Minute + 4*snapshotEvery)
+				copies := len(c.objects("replay"))
+				time.Sleep(listingLasts + 2*snapshotEvery)
+				if more := len(c.objects("replay")) - copies; more > 0 {
+					c.Errorf("a second look has stored %d more copies", more)
+				}
+				c.nodes[0].stop()
+				c.nodes[1].stop()
+				c.removeAll(archive.Outlines)
+				c.removeAll(archive.Bodies)
+				reader, _ := c.alone()
+				for h := first; h < c.keepFrom(); h++ {
+					if _, err := reader.Outlines(c.Context(), h, 1); err != nil {
+						c.Errorf("block %d: %v", h, err)
+					}
+				}
+				if _, err := reader.Outlines(c.Context(), 1, 1); checkpoints && err == nil {
+					c.Error("an outline from before the checkpoint has not expired")
+				}
+			})
+		})
+	}
+}
+
+func TestLostOutlinesAreStoredAgainThoughACopyIsKept(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.settings = "?expire=20m"
+		c.start()
+		c.grow(2)
+		c.awaitArchived()
+		time.Sleep(time.Minute + 4*snapshotEvery)
+		if len(c.objects("replay")) == 0 {
+			c.Fatal("no copy is kept")
+		}
+		c.removeAll(archive.Outlines)
+		reader, _ := c.alone()
+		c.await("the outlines are stored again", func() bool {
+			gaps, err := reader.Gaps(c.Context(), archive.Outlines, disk.Range{Low: 1, High: c.keepFrom() - 1})
+			return err == nil && len(gaps) == 0
+		})
+	})
+}
+
+func TestASegmentIsStoredAgainFromItsBodiesAlone(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.start()
+		c.grow(2)
+		c.awaitArchived()
+		c.locked(func() { c.bodiesDropped = c.log.Head().Height + 1 })
+		c.removeAll(archive.Evidence)
+		c.removeAll(archive.Outlines)
+		c.await("the archive is whole again", func() bool {
+			time.Sleep(choreEvery) // each look verifies signatures
+			return c.firstLost(1) == 0
+		})
+	})
+}
+
+// After a restore, no node has the headers of the old blocks.
+func TestASegmentThatHasOnlyItsBodiesIsJudgedByTheBlockAbove(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.grow(2)
+		k := c.keeper(0)
+		marker := ledger.Hash{1}
+		c.must(k.archive.Mark(c.Context(), marker))
+		_, err := k.archive.Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(1, 3)})
+		c.must(err)
+		c.removeAll(archive.Evidence)
+		c.removeAll(archive.Outlines)
+		var above ledger.Header
+		k.config.Proposal = func(ledger.Height) (*ledger.Proposal, error) { return nil, errMissing }
+		k.config.Ancestor = func(_ context.Context, h ledger.Height) (*ledger.Header, error) {
+			if h != above.Height {
+				return nil, errMissing
+			}
+			return &above, nil
+		}
+
+		above = c.log.Block(4).Header
+		above.Parent[0]++
+		if err := k.salvage(c.Context(), marker, 3); err == nil || c.firstLost(1) != 1 {
+			c.Fatalf("a segment of another branch is stored again: %v", err)
+		}
+		above = c.log.Block(4).Header
+		if err := k.salvage(c.Context(), marker, 3); err != nil || c.firstLost(1) != 4 {
+			c.Errorf("the segment is not stored again: %v", err)
+		}
+	})
 }

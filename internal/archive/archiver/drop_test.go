@@ -38,8 +38,9 @@ func TestAnAcceptorDropsNothingThatItHasNotReadBack(t *testing.T) {
 	})
 }
 
-// archiveWithRot archives every block, and flips a bit in the bodies of one, which has a segment to itself. No node runs, so no scrub finds that.
-func (c *cluster) archiveWithRot(rotten ledger.Height) {
+// archiveWithRot archives every block, and flips a bit in the bodies of the third, which has a segment to itself. No node runs, so no scrub finds that.
+func (c *cluster) archiveWithRot() {
+	const rotten = 3
 	marker := c.record()
 	for _, span := range []*ledger.Span{c.log.Span(1, rotten-1), c.log.Span(rotten, rotten), c.log.Span(rotten+1, c.top())} {
 		_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*span})
@@ -53,7 +54,7 @@ func TestRotOnANodesOwnDiskDoesNotMakeYoungBlocksPassForExpired(t *testing.T) {
 	simulate(t, 3, 0, func(c *cluster) {
 		c.settings = "?expire=720h"
 		c.grow(6)
-		c.archiveWithRot(3)
+		c.archiveWithRot()
 		k := c.keeper(0)
 		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
 			if h == c.top()/2+1 {
@@ -74,7 +75,7 @@ func TestAReplicaKeepsAndMendsWhatHasRottedInTheArchive(t *testing.T) {
 			simulate(t, 3, 1, func(c *cluster) {
 				c.member(3).HasArchive = archives
 				c.grow(3)
-				c.archiveWithRot(3)
+				c.archiveWithRot()
 				c.start(3) // and no acceptor, whose scrub may take years to come to the block
 				if below := c.nodes[3].Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below != 3 {
 					c.Fatalf("block 3 is damaged, and the replica may drop those below %d", below)
@@ -92,7 +93,7 @@ func TestAReplicaKeepsAndMendsWhatHasRottedInTheArchive(t *testing.T) {
 func TestAReplicaReadsBackOnlyWhatItHolds(t *testing.T) {
 	simulate(t, 3, 1, func(c *cluster) {
 		c.grow(3)
-		c.archiveWithRot(3)
+		c.archiveWithRot()
 		k := c.keeper(3)
 		k.config.Held = func() disk.Ranges { return disk.Ranges{{Low: 1, High: 1}, {Low: 5, High: c.top()}} }
 		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
@@ -143,35 +144,51 @@ func TestKnownBugOneNodeCanDestroyAnArchiveThatAllowsDeletes(t *testing.T) {
 	})
 }
 
-// A name does not say who wrote its object, so a reader tries each in turn. Here each takes ten seconds.
-func TestKnownBugFalseObjectsHoldUpDrops(t *testing.T) {
-	simulate(t, 3, 0, func(c *cluster) {
-		c.grow(1)
-		marker := c.record()
-		put := func(through ledger.Height) {
-			_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(1, through)})
-			c.must(err)
-		}
-		for range 7 {
+// releaseAmongFalseObjects tries three times to drop blocks behind false segments that take ten seconds each to read.
+// A liar stores seven of them before the first try, and more before each of the others.
+func (c *cluster) releaseAmongFalseObjects(more int) error {
+	c.grow(1)
+	marker := c.record()
+	put := func(through ledger.Height) {
+		_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(1, through)})
+		c.must(err)
+	}
+	put(c.top())
+	sound := c.objects(archive.Bodies)[0]
+	lie := func(times int) {
+		for range times {
 			put(c.top() - 1) // these are listed first
 		}
-		c.removeAll(archive.Bodies)
-		put(c.top())
-		k := c.keeper(0)
-		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
-			time.Sleep(10 * time.Second)
-			return c.proposal(h)
-		}
-		var err error
-		for range 3 {
-			if k.Release(c.Context(), disk.Range{Low: 1, High: c.top()}) > c.top() {
-				err = nil
-				break
+		for _, path := range c.objects(archive.Bodies) {
+			if path != sound {
+				c.must(os.Remove(path))
 			}
-			err = fmt.Errorf("the archive is whole, and the node drops nothing: %v", k.Problems())
-			time.Sleep(choreEvery)
 		}
-		knownbug.Expect(c, err, "drops nothing: [the archive is too slow to read back")
+	}
+	lie(7)
+	k := c.keeper(0)
+	k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
+		time.Sleep(10 * time.Second)
+		return c.proposal(h)
+	}
+	for range 3 {
+		if k.Release(c.Context(), disk.Range{Low: 1, High: c.top()}) > c.top() {
+			return nil
+		}
+		time.Sleep(choreEvery)
+		lie(more)
+	}
+	return fmt.Errorf("the archive is whole, and the node drops nothing: %v", k.Problems())
+}
+
+func TestFalseObjectsThatOutlastOneLookDoNotHoldUpDropsForGood(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) { c.must(c.releaseAmongFalseObjects(0)) })
+}
+
+// A name does not say who wrote its object, so a reader tries each in turn.
+func TestKnownBugASteadyFlowOfFalseObjectsHoldsUpDrops(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		knownbug.Expect(c, c.releaseAmongFalseObjects(7), "drops nothing: [the archive is too slow to read back")
 	})
 }
 
@@ -255,6 +272,43 @@ func TestReplicasLeaveALongMendToTheNodeThatHasBegunIt(t *testing.T) {
 		})
 		if copies := len(c.objects(archive.Evidence)) - before; c.firstLost(1) != 0 || copies > most*gaps {
 			c.Errorf("%d gaps were mended with %d segments, and the first block that is lost is %d", gaps, copies, c.firstLost(1))
+		}
+	})
+}
+
+// A node learns what bodies a file holds only when that file's turn comes, and it may have lost their outlines long before.
+func TestWhatANodeTurnsOutToHoldBelowIsReadBackToo(t *testing.T) {
+	simulate(t, 3, 1, func(c *cluster) {
+		c.grow(3)
+		c.archiveWithRot()
+		k := c.keeper(3)
+		all := disk.Range{Low: 1, High: c.top()}
+		k.config.Held = func() disk.Ranges { return disk.Ranges{all}.Without(disk.Range{Low: 3, High: 3}) }
+		if below := k.Release(c.Context(), all); below <= all.High {
+			c.Fatalf("all that the replica holds is sound in the archive, and it may drop only the blocks below %d", below)
+		}
+		k.config.Held = func() disk.Ranges { return disk.Ranges{all} }
+		if below := k.Release(c.Context(), all); below != 3 {
+			c.Errorf("block 3 is damaged, and the replica may drop those below %d", below)
+		}
+	})
+}
+
+func TestABlockWhoseHeaderANodeLacksDoesNotPassForExpired(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.settings = "?expire=720h"
+		c.grow(6)
+		c.archiveWithRot()
+		k := c.keeper(0)
+		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
+			if h >= 3 && h <= c.top()/2+1 {
+				return nil, errMissing
+			}
+			return c.proposal(h)
+		}
+		k.config.Ancestor = func(_ context.Context, h ledger.Height) (*ledger.Header, error) { return &c.log.Block(h).Header, nil }
+		if below := k.Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below != 3 {
+			c.Errorf("block 3 is damaged, and the node may drop those below %d", below)
 		}
 	})
 }

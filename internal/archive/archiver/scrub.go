@@ -44,7 +44,7 @@ type scrub struct {
 	refusedAt            time.Time
 	inspectedAt          time.Time     // when Release last listed all that it was given
 	inspectedFrom        ledger.Height // and where that began
-	guardNext            ledger.Height // Release has read back the blocks below, or has noted their gaps
+	read                 disk.Ranges   // Release has read these blocks back, or has noted their gaps
 	unreadSince          time.Time     // when it last had read all that it was given; zero while it has
 	listNext, readNext   ledger.Height // zero between passes
 	readBegan, gapsSince time.Time
@@ -59,8 +59,9 @@ func (k *Keeper) Release(ctx context.Context, heights disk.Range) ledger.Height 
 	status := k.config.Status()
 	s := &k.scrub
 	owed := k.owed(status, archive.Evidence).Overlap(heights)
+	held := within(k.config.Held(), owed)
 	switch {
-	case owed.Len() == 0, heights.High == s.cleared && len(k.Problems()) == 0:
+	case len(held) == 0, heights.High == s.cleared && len(s.unread(held)) == 0 && len(k.Problems()) == 0:
 		s.refusing.Store(false)
 		k.noteUnread(false)
 		return heights.High + 1
@@ -76,14 +77,14 @@ func (k *Keeper) Release(ctx context.Context, heights disk.Range) ledger.Height 
 		s.inspectedFrom = owed.Low
 	}
 	below := heights.High + 1
-	if seen, err := k.inspect(ctx, status, unlisted); err != nil {
+	if err := k.inspect(ctx, status, held, unlisted); err != nil {
 		below = 0
-	} else if seen < unlisted.High {
-		below = seen + 1
+	} else if rest := s.unread(held); len(rest) > 0 {
+		below = rest[0].Low
 	}
 	for _, gap := range k.gaps(status) {
-		if lacking := gap.Overlap(owed); lacking.Len() > 0 {
-			below = min(below, lacking.Low)
+		if lacking := within(held, gap); len(lacking) > 0 {
+			below = min(below, lacking[0].Low)
 		}
 	}
 	s.cleared = heights.High
@@ -95,47 +96,66 @@ func (k *Keeper) Release(ctx context.Context, heights disk.Range) ledger.Height 
 	return below
 }
 
-// inspect looks for gaps among blocks that are about to be dropped, and returns the last that it has got to. An error means that it could not tell.
-func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, heights disk.Range) (ledger.Height, error) {
+// within returns the heights of a set that are in a range.
+func within(set disk.Ranges, heights disk.Range) (both disk.Ranges) {
+	for _, run := range set {
+		if part := run.Overlap(heights); part.Len() > 0 {
+			both = append(both, part)
+		}
+	}
+	return both
+}
+
+// unread returns those of some blocks that are yet to be read back.
+func (s *scrub) unread(held disk.Ranges) disk.Ranges {
+	for _, run := range s.read {
+		held = held.Without(run)
+	}
+	return held
+}
+
+// inspect looks for gaps among blocks that are about to be dropped, as far as it gets with reading them. An error means that it could not tell.
+func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, held disk.Ranges, unlisted disk.Range) error {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	if err := k.checkMarker(ctx, status.Membership.Archive, false); err != nil {
-		return 0, err
+		return err
 	}
-	err := k.readBack(ctx, status, heights)
-	k.noteUnread(k.scrub.guardNext <= heights.High)
-	if err != nil {
-		return 0, err
+	err := k.readBack(ctx, status, held)
+	rest := k.scrub.unread(held)
+	k.noteUnread(len(rest) > 0)
+	if len(rest) > 0 {
+		unlisted.High = min(unlisted.High, rest[0].Low-1)
 	}
-	heights.High = min(heights.High, k.scrub.guardNext-1)
-	return heights.High, k.list(ctx, status, heights)
+	for _, run := range within(held, unlisted) {
+		if err == nil {
+			err = k.list(ctx, status, run)
+		}
+	}
+	return err
 }
 
 // readBack reads the blocks, since a listing cannot tell rot or a false object from the true one.
 // It stops after a time, so that those which it has read can be dropped meanwhile.
-func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, heights disk.Range) error {
+func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, held disk.Ranges) error {
 	s := &k.scrub
-	s.guardNext = max(s.guardNext, heights.Low)
-	var skipped disk.Ranges
-	if !k.isAcceptor(status) { // an acceptor may have a block's bodies, though it has lost the outline
-		skipped = k.config.Held().Holes(heights)
-	}
-	for began := time.Now(); s.guardNext <= heights.High && time.Since(began) < checkTimeout; {
-		next := s.guardNext
-		if hole, ok := skipped.Around(next); ok {
-			s.guardNext = hole.High + 1
-			continue
+	for began := time.Now(); time.Since(began) < checkTimeout; {
+		rest := s.unread(held)
+		if len(rest) == 0 {
+			break
 		}
-		if k.depth(status, next) == archive.WithBodies {
-			next = k.reader.ReadBack(ctx, disk.Range{Low: next, High: heights.High})
+		first := rest[0].Low
+		next := first
+		if k.depth(status, first) == archive.WithBodies {
+			next = k.reader.ReadBack(ctx, rest[0])
 		}
-		if next == s.guardNext {
+		if next == first {
 			var err error
-			if next, _, err = k.readAt(ctx, status, next); err != nil {
+			if next, _, err = k.readAt(ctx, status, first); err != nil {
 				return err
 			}
 		}
-		s.guardNext = next
+		s.read = s.read.With(disk.Range{Low: first, High: next - 1})
 	}
 	return nil
 }
@@ -189,7 +209,7 @@ func (k *Keeper) list(ctx context.Context, status *paxos.Status, heights disk.Ra
 
 // readAt verifies the segment that has a block, or notes a gap. It returns the next block to read.
 func (k *Keeper) readAt(ctx context.Context, status *paxos.Status, h ledger.Height) (next ledger.Height, bytes int, err error) {
-	p, err := k.reader.Find(ctx, h, k.depth(status, h))
+	p, err := k.find(ctx, status, h)
 	if err == nil {
 		return p.Name.High + 1, int(p.Bytes()), nil //nolint:gosec // bounded
 	} else if !archive.Unusable(err) {
@@ -203,6 +223,16 @@ func (k *Keeper) readAt(ctx context.Context, status *paxos.Status, h ledger.Heig
 		return h, 0, err
 	}
 	return max(gap.High, h) + 1, segmentBytes, k.noteGaps(ctx, status, gap)
+}
+
+// find reads as much of a segment as the archive must still have. This node may lack the header that tells, so the segment's own has the last word.
+func (k *Keeper) find(ctx context.Context, status *paxos.Status, h ledger.Height) (*archive.Segment, error) {
+	depth := k.depth(status, h)
+	p, err := k.reader.Find(ctx, h, depth)
+	if err == nil && depth < archive.WithBodies && !k.archive.MayHaveExpired(&p.Proposal(p.Name.High).Header) {
+		return k.reader.Find(ctx, h, archive.WithBodies)
+	}
+	return p, err
 }
 
 // depth says how much of a block the archive must still have.
@@ -360,8 +390,7 @@ func (k *Keeper) placeToMend() int {
 func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Range) (disk.Range, error) {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	depth := k.depth(status, gap.High)
-	p, err := k.reader.Find(ctx, gap.High, depth)
+	p, err := k.find(ctx, status, gap.High)
 	if err == nil {
 		k.scrub.gapsSince = time.Now() // another node is at work, so this one waits its turn again
 	} else if archive.Unusable(err) && time.Since(k.scrub.gapsSince) >= time.Duration(k.placeToMend())*choreEvery {
@@ -372,12 +401,10 @@ func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Rang
 			}
 		}
 		if errors.Is(err, errUnreadable) {
-			if err = k.salvage(ctx, status.Membership.Archive, gap.High); archive.Unusable(err) {
-				err = k.rejoin(ctx, status.Membership.Archive, gap.High)
-			}
+			err = k.salvage(ctx, status.Membership.Archive, gap.High)
 		}
 		if err == nil {
-			p, err = k.reader.Find(ctx, gap.High, depth)
+			p, err = k.find(ctx, status, gap.High)
 		}
 	}
 	if err == nil {
@@ -389,26 +416,15 @@ func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Rang
 	return p.Name.Range, nil
 }
 
-// salvage stores a segment again from its own outlines and bodies, if only its evidence is lost.
+// salvage stores a segment again if its bodies are left.
 func (k *Keeper) salvage(ctx context.Context, marker ledger.Hash, h ledger.Height) error {
 	lineage := k.config.Lineage.Branch()
 	reader := archive.NewReader(k.archive, lineage)
-	reader.Accept = k.checkBranch
+	reader.Accept = k.checkSalvaged
+	reader.TakesBodiesAlone = true
 	p, err := reader.Find(ctx, h, archive.WithBodies)
 	if err == nil {
-		_, err = k.archive.Put(ctx, marker, lineage, p.Spans)
-	}
-	return err
-}
-
-// rejoin stores a segment again from its own bodies and this node's outlines, if only its outlines are lost. A restore cannot go past those.
-func (k *Keeper) rejoin(ctx context.Context, marker ledger.Hash, h ledger.Height) error {
-	if _, err := k.config.Outline(h); err != nil {
-		return err
-	}
-	p, err := k.reader.Rejoin(ctx, h, k.config.Outline, k.config.Certificate)
-	if err == nil {
-		_, err = k.archive.Put(ctx, marker, k.config.Lineage, p.Spans)
+		_, err = k.put(ctx, marker, lineage, p.Spans)
 	}
 	return err
 }

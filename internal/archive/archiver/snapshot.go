@@ -28,6 +28,7 @@ const (
 // kept is what one acceptor knows to be in the archive besides the segments and the charters.
 type kept struct {
 	snapshot ledger.Height // the height of a sound snapshot, or 0
+	outlines ledger.Height // those that a restore needs, up to this block, will not expire
 	era      uint64        // the recoveries up to this era
 	until    time.Time     // after this it looks at all of that again
 }
@@ -56,6 +57,7 @@ func (k *Keeper) keepSnapshots(ctx context.Context) time.Duration {
 			k.kept.until = time.Time{}
 		}
 	}
+	k.keepOutlines(ctx, status)
 	if k.kept.until.IsZero() {
 		k.kept.until = time.Now().Add(min(max(listingLasts, snapshotRestFactor*time.Since(began)), disk.LongestScrubPause))
 	}
@@ -63,7 +65,7 @@ func (k *Keeper) keepSnapshots(ctx context.Context) time.Duration {
 }
 
 // oldestUseful returns the height of the oldest snapshot that will do. A restore replays every block from its snapshot
-// on, so none of those may be lost, written off, or half way to expiring. The node's own is the best that there is.
+// on, so none of those may be lost, written off, or ageing. The node's own is the best that there is.
 func (k *Keeper) oldestUseful(status *paxos.Status) ledger.Height {
 	own := status.Snapshot.Height
 	oldest := max(max(own, snapshotBlocks)-snapshotBlocks+1, status.Membership.ArchivedFrom, k.archive.From)
@@ -73,11 +75,39 @@ func (k *Keeper) oldestUseful(status *paxos.Status) ledger.Height {
 	if k.archive.Expire > 0 {
 		heights := disk.Range{Low: oldest, High: own}
 		oldest += ledger.Height(sort.Search(heights.Len(), func(i int) bool { //nolint:gosec // not negative
-			p, err := k.config.Proposal(heights.Low + ledger.Height(i))                         //nolint:gosec // not negative
-			return err == nil && time.Since(time.UnixMilli(int64(p.Time))) < k.archive.Expire/2 //nolint:gosec // a time
+			p, err := k.config.Proposal(heights.Low + ledger.Height(i)) //nolint:gosec // not negative
+			return err == nil && !k.ageing(&p.Header)
 		}))
 	}
 	return min(oldest, own)
+}
+
+// ageing reports whether a restore must no longer count on a block's outline, in a store that may let it expire. If every node
+// is lost before that, all later blocks are nearly as old, and [archive.Archive.MayHaveExpired] holds of them too when this one goes.
+func (k *Keeper) ageing(block *ledger.Header) bool {
+	age := min(k.archive.Expire/2, max(k.archive.Expire/20, time.Minute))
+	return k.archive.Expire > 0 && time.Since(time.UnixMilli(int64(block.Time))) >= age //nolint:gosec // a time
+}
+
+// keepOutlines keeps the outlines from the last checkpoint up from expiring. A quiet log may make no newer checkpoint in time.
+func (k *Keeper) keepOutlines(ctx context.Context, status *paxos.Status) {
+	h := max(k.kept.outlines+1, k.owed(status, archive.Evidence).Low)
+	if status.Snapshot != nil {
+		h = max(h, status.Snapshot.Height)
+	}
+	for k.archive.Expire > 0 && h < status.Membership.KeepFrom {
+		if p, err := k.config.Proposal(h); err != nil || !k.ageing(&p.Header) {
+			return // another acceptor has a header that this one lacks
+		}
+		through, err := k.reader.KeepOutlines(ctx, status.Membership.Archive, h)
+		if archive.Lacks(err) {
+			through = h // a later look tries it again
+		} else if err != nil {
+			return
+		}
+		k.kept.outlines = through
+		h = through + 1
+	}
 }
 
 func (k *Keeper) keepRecoveries(ctx context.Context, marker ledger.Hash) error {

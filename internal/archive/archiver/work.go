@@ -266,12 +266,35 @@ func (k *Keeper) upload(ctx context.Context, marker ledger.Hash, heights disk.Ra
 		}
 	}
 	k.endAt(spans, heights.High)
-	name, err := k.archive.Put(ctx, marker, k.config.Lineage, spans)
+	name, err := k.put(ctx, marker, k.config.Lineage, spans)
 	attestation.Through = name.High
 	attestation.Era = name.Era
 	attestation.Bytes = name.Bytes
 	attestation.Object = name.Hash
 	return attestation, err
+}
+
+// put stores a segment. If the node stops meanwhile it goes on for a little, since readers cannot tell half a segment from damage.
+func (k *Keeper) put(ctx context.Context, marker ledger.Hash, lineage *ledger.Lineage, spans archive.Spans) (archive.Name, error) {
+	if err := ctx.Err(); err != nil {
+		return archive.Name{}, err
+	}
+	putting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		if k.stopping() {
+			select {
+			case <-putting.Done():
+			case <-time.After(k.grace):
+			}
+		}
+		cancel()
+	})()
+	name, err := k.archive.Put(putting, marker, lineage, spans)
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		err = fmt.Errorf("storing %v: %w", name.Range, ctx.Err()) // a timeout is a failure, and a cancellation is none
+	}
+	return name, err
 }
 
 // bytesToRead bounds a read so that it makes one span, and does not stray far into the next segment.

@@ -1,10 +1,12 @@
 package chain
 
 import (
+	"errors"
 	"testing"
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
@@ -76,6 +78,43 @@ func TestAnEraBeginsOnlyAtItsBaseAndOnlyIfItIsSound(t *testing.T) {
 		spoil(n, r)
 		if n.enter(r, true); n.Founding() != nil {
 			t.Errorf("%s: the era has begun", name)
+		}
+	}
+}
+
+// A recovered node is in the era before its first block, and every other node only after it.
+// So the two would judge that block's packs differently.
+func TestWhatARecoveredNodeVotesForEveryNodeCanApply(t *testing.T) {
+	for _, withPack := range []bool{false, true} {
+		l := ledgertest.New(1, 3, 0)
+		voter, replica := newNode(t, l), newNode(t, l)
+		seats := l.Group(0, 1, 2)
+		for i := range seats {
+			seats[i].Incarnation = 50
+		}
+		r := recoveryAt(l)
+		charter := l.ByRecovery(nil, seats[0], seats, seats)
+		charter.Recovery = &r.Signed
+		voter.enter(r, true)
+		voter.must(voter.Keep(charter))
+		replica.must(replica.Keep(charter))
+
+		base := l.Head()
+		b := &state.Block{Block: new(ledger.Block), Controls: state.Controls{Changes: r.Changes}}
+		b.Header = ledger.Header{Round: charter.Round, Charter: charter.Hash(), Height: base.Height + 1, Parent: base.Hash(), First: base.End(), Time: base.Time}
+		leader := voter.State().Clone()
+		if withPack {
+			p := l.PackIn(1, ledgertest.Entry(1, "order"))
+			summary, err := pack.ParseSummary(p)
+			voter.must(errors.Join(err, leader.List(b, p, summary)))
+		}
+		_ = leader.Seal(b) // a liar signs it anyway
+		b.Proposal = l.Propose(b.Header)
+
+		voted := voter.refusal(b)
+		applied := replica.Take(nil, []*state.Block{b}, new(l.Certify(b.Tip(), seats[:2]...)))
+		if (voted == nil) != (applied == nil) || !withPack && voted != nil {
+			t.Errorf("with a pack: %v; a recovered node says %v, and a replica says %v", withPack, voted, applied)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (a *acceptor) onPreVote(from ledger.Key, m *PreVote) {
 	self := a.membership().Member(a.seat.Node)
 	switch {
 	case m.Certified != a.chain.Committed().Charter, m.Round.Less(a.rounds.highest), !m.Planned && a.rounds.wild(m.Round) && from != a.seat.Node:
-		a.view.sendHeartbeat(from, false) // one of the two is behind, and learns so
+		a.view.sendHeartbeat(from) // one of the two is behind, and learns so
 	case self == nil || self.Standing == state.Released:
 	case a.farAhead(m.Clock): // its blocks would be refused
 	case !m.Planned && from != a.seat.Node && a.view.spokenFor():
@@ -67,7 +67,7 @@ func (a *acceptor) onPrepare(from ledger.Key, m *Prepare) error {
 	a.view.wake()
 	round := m.Booking.Round
 	if round.Generation != a.membership().Generation || round.Less(a.rounds.highest) {
-		a.view.sendHeartbeat(from, false)
+		a.view.sendHeartbeat(from)
 		return nil
 	}
 	if from != round.Leader.Node || !slices.Equal(m.Matches.Of, a.membership().Matchmakers) {

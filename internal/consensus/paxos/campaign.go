@@ -218,7 +218,7 @@ func (c *candidate) runForLeader() {
 func (c *candidate) onTransfer(from ledger.Key, m *Transfer) {
 	round := c.chain.Committed().Round
 	current := m.Certified == c.chain.Committed().Charter && m.Generation == c.membership().Generation && round == c.view.opened
-	willing := c.campaign == nil && !c.retiring && c.view.skew == inStep
+	willing := c.campaign == nil && !c.retiring && (c.view.skew == inStep || !c.stays(from))
 	if current && willing && from == round.Leader.Node && len(m.Acceptors) <= ledger.MaxGroupSeats {
 		c.startCampaign(m.Acceptors, round.Leader)
 	}

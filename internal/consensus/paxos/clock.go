@@ -21,8 +21,9 @@ var ErrClock = errors.New("its leader's clock is wrong, or this one is")
 func (e *env) clock() uint64 { return uint64(max(0, e.wall.UnixMilli())) }
 
 // farAhead reports whether a time would move the log's on, to far beyond this node's clock.
+// A time that most acceptors have shown is not: they could have certified it, and a block that it dates may be the only base for a round.
 func (e *env) farAhead(millis uint64) bool {
-	return millis > max(e.chain.Committed().Time, e.clock()+uint64(maxClockLead.Milliseconds()))
+	return millis > max(e.chain.Committed().Time, max(e.clock(), e.agreedClock)+uint64(maxClockLead.Milliseconds()))
 }
 
 // checkClock keeps a node from holding an uncertified block that is far ahead. To hold the block and
@@ -112,8 +113,16 @@ func (v *view) peerSkew(node ledger.Key) skew {
 func (v *view) judgeClock() {
 	acceptors := v.chain.Charter().Acceptors
 	others := map[skew]int{}
+	var clocks []uint64
 	for _, seat := range acceptors {
-		others[v.peerSkew(seat.Node)]++
+		if p := v.peer(seat.Node); p != nil {
+			others[skewOf(p.Clock, v.clock())]++
+			clocks = append(clocks, p.Clock)
+		}
+	}
+	if spare := len(clocks) - acceptors.Majority(); spare >= 0 {
+		slices.Sort(clocks)
+		v.agreedClock = max(v.agreedClock, clocks[spare])
 	}
 	switch {
 	case others[fast] >= acceptors.Majority():
@@ -125,12 +134,10 @@ func (v *view) judgeClock() {
 	}
 }
 
-// compareClocks asks the acceptors for their clocks while the leader's differs from this node's.
-// Followers do not otherwise hear from each other, so this node could not tell which of the two is wrong.
-func (v *view) compareClocks() {
-	if v.peerSkew(v.leader.Leader.Node) != inStep {
-		v.send(v.ownHeartbeat(), v.others(v.chain.Charter().Acceptors.Nodes())...)
-	}
+// mustCompareClocks reports whether this node must ask the acceptors for their clocks: the leader's differs from its own,
+// or its own is far beyond what they last showed. Followers do not otherwise hear from each other.
+func (v *view) mustCompareClocks() bool {
+	return v.peerSkew(v.leader.Leader.Node) != inStep || v.following() && skewOf(v.clock(), v.agreedClock) == fast
 }
 
 // clockProblem says what is wrong with this node's clock, if anything.

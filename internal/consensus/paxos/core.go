@@ -76,7 +76,7 @@ func New(config Config, disk *chain.Disk, now time.Time) *Core {
 	if config.CheckpointBytes <= 0 || config.CheckpointBytes > maxCheckpointBytes {
 		config.CheckpointBytes = maxCheckpointBytes
 	}
-	e := &env{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Incarnation: config.Incarnation}, wall: now}
+	e := &env{Config: config, seat: ledger.Seat{Node: ledger.KeyOf(config.Key), Incarnation: config.Incarnation}, wall: now, stretch: 1}
 	ch, signer := chain.Open(e.Lineage, e.Key, e.Incarnation, disk)
 	e.chain = ch
 	e.signed = signer
@@ -185,7 +185,7 @@ func (c *Core) routeHeartbeat(from ledger.Key, m *Heartbeat) (err error) {
 		err = c.leader.admit(m.NodeInfo)
 	}
 	if !m.Reply {
-		c.view.sendHeartbeat(from, true)
+		c.view.answerHeartbeat(from, m)
 	}
 	return err
 }
@@ -233,13 +233,15 @@ func (c *Core) catchUp() {
 
 // Tick tells the core the time. Call it before each batch of steps, and at Deadline.
 func (c *Core) Tick(now time.Time) {
-	c.now += min(max(now.Sub(c.wall), 0), maxClockStep)
+	step := min(max(now.Sub(c.wall), 0), maxClockStep)
+	c.ran += step
+	c.now += step / time.Duration(c.stretch)
 	c.wall = now
-	c.mempool.Tick(c.now)
-	if c.now < c.choresAt {
+	c.mempool.Tick(c.ran)
+	if c.ran < c.choresAt {
 		return
 	}
-	c.choresAt = c.now + choreEvery
+	c.choresAt = c.ran + choreEvery
 	c.keepNodeInfo()
 	if c.view.relayed() {
 		c.reviewer.review()
@@ -280,7 +282,7 @@ func (c *Core) Deadline() time.Duration {
 	if c.view.leads() && c.leader.proposeAt() < at && c.leader.canPropose() {
 		at = min(at, c.leader.proposeAt())
 	}
-	return at - c.now
+	return at - c.ran
 }
 
 // Observe tells the core what the disk holds, and how many bytes it has yet to sync.
@@ -302,7 +304,7 @@ func (c *Core) Effects() Effects {
 	}
 	c.drainChain()
 	c.driveMempool()
-	for c.view.leads() && c.now >= c.leader.proposeAt() && c.leader.canPropose() {
+	for c.view.leads() && c.ran >= c.leader.proposeAt() && c.leader.canPropose() {
 		c.leader.propose()
 	}
 	c.drainChain()

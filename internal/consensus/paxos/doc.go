@@ -53,7 +53,8 @@
 //
 //	view        view.go, heartbeat.go,         the failure detector: who is alive, leads or campaigns,
 //	            election.go, heed.go,          who has a say, and who is keeping an operator waiting
-//	            suspect.go
+//	            suspect.go, stretch.go,
+//	            stranded.go
 //	rounds      rounds.go                      the highest round, and which numbers are believed
 //	follower    follower.go, catchup.go        taking blocks and certificates, and fetching what is missing
 //	supplier    supplier.go                    answering other nodes' fetches

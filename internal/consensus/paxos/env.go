@@ -23,7 +23,10 @@ type env struct {
 	claim   claim
 
 	wall        time.Time     // the caller's clock at the last tick
-	now         time.Duration // since the start, less any pauses
+	ran         time.Duration // since the start, less any pauses; it paces what the node sends
+	now         time.Duration // the clock of the timeouts, which is slower than ran by the stretch
+	stretch     int           // 1 unless most acceptors are far away (stretch.go)
+	agreedClock uint64        // the latest time that most acceptors' clocks have shown this process at once
 	committedAt time.Duration // when the chain last committed
 
 	// What the caller has said of the node.

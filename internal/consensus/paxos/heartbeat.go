@@ -19,12 +19,15 @@ const (
 
 // beat reports whether a heartbeat is due, and if so counts it.
 func (v *view) beat() bool {
-	if v.now < v.heartbeatAt {
+	if v.ran < v.heartbeatAt {
 		return false
 	}
-	v.heartbeatAt = v.now + heartbeatEvery
+	v.heartbeatAt = v.ran + heartbeatEvery
 	v.heartbeats++
-	v.recent = [...]ledger.Height{v.recent[1], v.recent[2], v.chain.Height()}
+	v.judgeDistance()
+	if v.heartbeats%(3*v.stretch-2) == 0 { // so that the oldest is from before the heartbeats that were last answered
+		v.recent = [...]ledger.Height{v.recent[1], v.recent[2], v.chain.Height()}
+	}
 	var claims []uint64
 	for _, seat := range v.chain.Charter().Acceptors {
 		if p := v.peer(seat.Node); p != nil {
@@ -33,6 +36,7 @@ func (v *view) beat() bool {
 	}
 	v.rounds.raiseLimit(claims, v.leaderAlive())
 	v.judgeClock()
+	v.findStranded()
 	return true
 }
 
@@ -41,11 +45,18 @@ func (v *view) beat() bool {
 func (v *view) sendHeartbeats() {
 	switch {
 	case v.leads():
-		v.heartbeatAsLeader()
+		if v.stretch == 1 || v.heartbeats%2 == 0 { // half are still enough for a follower that is not stretched
+			v.heartbeatAsLeader()
+		}
+	case v.heartbeats < v.askedAround+v.stretch:
+		// The trips may be long because the links are full of these very heartbeats, so they are stretched like the timeouts.
+		// A node that is less stretched misses nothing, since its own are answered. Only the leader must be heard unasked.
 	case !v.trustedLeaderAlive() && (v.following() || v.membership().Member(v.seat.Node) == nil || v.heartbeats%slowHeartbeats == 1):
+		v.askedAround = v.heartbeats
 		v.send(v.ownHeartbeat(), v.searchParty()...)
-	default:
-		v.compareClocks()
+	case v.mustCompareClocks() || v.mustMeasure() || v.waitsForSeat():
+		v.askedAround = v.heartbeats
+		v.send(v.ownHeartbeat(), v.others(v.chain.Charter().Acceptors.Nodes())...)
 	}
 }
 
@@ -82,7 +93,7 @@ func (v *view) searchParty() []ledger.Key {
 	far := v.others(v.contacts, membership.Keys(func(m *state.Member) bool { return m.Standing != state.Released && !m.Relayed() }))
 	var some []ledger.Key
 	for i := range min(searchContacts, len(far)) {
-		some = append(some, far[(v.heartbeats*searchContacts+i)%len(far)])
+		some = append(some, far[(v.heartbeats/v.stretch*searchContacts+i)%len(far)])
 	}
 	if v.hint != (ledger.Key{}) {
 		some = append(some, v.hint)
@@ -93,29 +104,43 @@ func (v *view) searchParty() []ledger.Key {
 func (v *view) ownHeartbeat() *Heartbeat {
 	p := &Heartbeat{
 		NodeInfo: v.NodeInfo, Incarnation: v.seat.Incarnation, Highest: v.rounds.highest, Campaigning: v.campaigning,
-		Committed: v.chain.Height(), Holding: v.holding, Clock: v.clock(), Unfit: v.unfit(), Problems: v.ownProblems(),
+		Committed: v.chain.Height(), Holding: v.holding, Clock: v.clock(), Unfit: v.unfit(), OnlyClock: v.unfitOnlyByClock(),
+		Problems: v.ownProblems(), Sent: v.ran, QuorumTrip: v.quorumTrip,
 	}
 	p.Holding.ArchiveFault = p.Holding.ArchiveFault || v.complainsOfArchive
 	if v.leads() {
-		p.Leading = &Leading{v.signed.Proposed().Tip(), v.chain.Certificate(), v.healthyThrough, v.problems}
+		p.Leading = &Leading{v.signed.Proposed().Tip(), v.chain.Certificate(), v.healthyThrough, v.problems, v.stretch > 1}
 	} else if leader := v.membership().Member(v.leader.Leader.Node); leader != nil && v.leaderAlive() {
 		p.Leader = leader.Key()
 		p.LeaderAddress = leader.PeerAddress
 	}
+	p.Stranded = v.stranded
 	p.Claim = v.diskClaim()
 	p.Claim.Heard = v.hearsay()
 	return p
 }
 
-// sendHeartbeat sends a heartbeat to one node. Unless it is a reply, that node answers with its own.
-func (v *view) sendHeartbeat(to ledger.Key, reply bool) {
+// sendHeartbeat sends a heartbeat to one node, which answers with its own.
+func (v *view) sendHeartbeat(to ledger.Key) {
 	if to != v.seat.Node {
-		p := v.ownHeartbeat()
-		p.Dismissed = v.released(to)
-		p.Reply = reply
-		p.IsLearner = v.leads() && slices.Contains(v.learners(v.led), to)
+		v.send(v.heartbeatFor(to), to)
+	}
+}
+
+func (v *view) answerHeartbeat(to ledger.Key, m *Heartbeat) {
+	if to != v.seat.Node && v.answerDue(to, m) {
+		p := v.heartbeatFor(to)
+		p.Reply = true
+		p.Sent = m.Sent
 		v.send(p, to)
 	}
+}
+
+func (v *view) heartbeatFor(to ledger.Key) *Heartbeat {
+	p := v.ownHeartbeat()
+	p.Dismissed = v.released(to)
+	p.IsLearner = v.leads() && slices.Contains(v.learners(v.led), to)
+	return p
 }
 
 // hear takes in a heartbeat. It reports whether that is from the leader which this node now believes.
@@ -130,6 +155,7 @@ func (v *view) hear(from ledger.Key, m *Heartbeat) bool {
 		if m.Reply || m.Leader == v.seat.Node || !v.leads() || v.now >= p.aliveUntil+deafAfter || p.Heartbeat == nil || p.Incarnation != m.Incarnation {
 			p.hearsAt = v.now
 		}
+		v.noteTrip(p, m)
 		p.heardAt = v.now
 		p.aliveUntil = v.now + lasts
 		p.Heartbeat = m

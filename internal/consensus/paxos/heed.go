@@ -35,7 +35,7 @@ func (v *view) heeds(from ledger.Key, message Message) bool {
 	case *PreVote, *Book, *Stop, *Prepare:
 		if !v.seated(from) {
 			v.wake()
-			v.sendHeartbeat(from, false) // one of the two is behind, and learns so
+			v.sendHeartbeat(from) // one of the two is behind, and learns so
 			return false
 		}
 	}

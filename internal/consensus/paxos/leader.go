@@ -162,8 +162,8 @@ func (l *leader) propose() {
 		l.checkpoint = b.Height
 		l.sinceCheckpoint = 0
 	}
-	l.proposedAt = l.now
-	l.blocks.Charge(l.now, leastBlockGap, burstBlocks*leastBlockGap)
+	l.proposedAt = l.ran
+	l.blocks.Charge(l.ran, leastBlockGap, burstBlocks*leastBlockGap)
 	l.extend(b, snapshot, nil)
 }
 

@@ -50,7 +50,7 @@ func (mm *matchmaker) onBook(from ledger.Key, m *Book) error {
 	}
 	mm.signer.RaiseFloor(mm.chain.Committed().Round)
 	if m.Round.Generation != mm.membership().Generation || !mm.signer.Bookable(m.Round) || mm.rounds.wild(m.Round) {
-		mm.view.sendHeartbeat(from, false) // one of the two is behind, and learns so
+		mm.view.sendHeartbeat(from) // one of the two is behind, and learns so
 		return nil
 	}
 	if _, seated := mm.signer.SeatIn(mm.membership().Matchmakers); !seated {
@@ -93,7 +93,7 @@ func (mm *matchmaker) onStop(from ledger.Key, m *Stop) {
 	certified := mm.chain.Charter()
 	membership := mm.membership()
 	if m.Round.Generation != membership.Generation || certified.Round.Generation+1 != membership.Generation {
-		mm.view.sendHeartbeat(from, false)
+		mm.view.sendHeartbeat(from)
 		return
 	}
 	mm.signer.RaiseFloor(mm.chain.Committed().Round)

@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"time"
+
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -31,18 +33,22 @@ type Heartbeat struct {
 	Holding     Holding
 	Clock       uint64       // the sender's, as a header would give it
 	Unfit       bool         // its disk lags, its clock is wrong or it is stopping, so it should be given no more to do
+	OnlyClock   bool         // it is unfit only by its clock, so it can vote
 	Problems    []string     // its own, for operators
 	Highest     ledger.Round // that it knows to be booked
 	Campaigning ledger.Round // its own, once it has asked to book it
 	Claim       Claim
+	QuorumTrip  time.Duration // its round trip to the quickest majority of the acceptors, or 0 if it has not timed one lately
 
 	Leading       *Leading   // from the leader
 	IsLearner     bool       // from the leader: the receiver is one of its learners; from an acceptor: it should follow the log
 	Dismissed     bool       // the receiver has been released
 	Leader        ledger.Key // from others: who leads, and where
 	LeaderAddress string
+	Stranded      ledger.Key // from a follower: a restarted acceptor that answers it, and has no seat
 
-	Reply bool // it answers a heartbeat, and wants no answer
+	Reply bool          // it answers a heartbeat, and wants no answer
+	Sent  time.Duration // when it was, by the sender's count; a reply repeats that of the heartbeat which it answers
 }
 
 // Seat returns the sender's present seat.
@@ -56,6 +62,7 @@ type Leading struct {
 	Certificate    *ledger.Certificate
 	HealthyThrough ledger.Height
 	Problems       []string
+	Stretched      bool // it finds most acceptors far away
 }
 
 // Fetch asks for the log after the sender's committed block.

@@ -15,6 +15,9 @@ func (c *candidate) settled() *ledger.Charter {
 	charter.Base, _ = c.bestTip()
 	if r := c.chain.Founding(); r != nil && charter.Base == *c.chain.Committed() { // the first round of an era
 		charter.Recovery = &r.Signed
+		if certificate := c.chain.Certificate(); certificate != nil {
+			charter.BaseVotes = certificate.Votes
+		}
 	}
 	charter.Vouches = slices.Clone(b.vouches)
 	base := c.Lineage.Charter(charter.Base.Charter)

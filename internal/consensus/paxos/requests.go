@@ -39,7 +39,7 @@ type held struct {
 // An operator hands it to every acceptor, so that no leader can keep it out unnoticed (suspect.go).
 func (q *requests) onRequest(from ledger.Key, m *Request) error {
 	request := &m.AdminRequest
-	if err := q.membership().CheckRequest(request, q.placeFor(request)); errors.Is(err, state.ErrSpent) {
+	if err := q.check(request, q.placeFor(request)); errors.Is(err, state.ErrSpent) {
 		return nil // it may only be late
 	} else if err != nil {
 		return err
@@ -62,6 +62,15 @@ func (q *requests) onRequest(from ledger.Key, m *Request) error {
 	}
 	q.passOnRequest()
 	return nil
+}
+
+// check is CheckRequest, and also finds a request spent if its operator has expired by this node's clock. No leader is blamed for leaving that out.
+func (q *requests) check(request *ledger.AdminRequest, at state.Place) error {
+	err := q.membership().CheckRequest(request, at)
+	if err == nil && !request.Operator.Role.MayAskAt(q.clock()) {
+		return state.ErrSpent
+	}
+	return err
 }
 
 // isEarly reports whether the next block could not yet hold a request. No leader is blamed for that. But the members
@@ -113,7 +122,7 @@ func (q *requests) holdTimely() {
 
 // passOnRequest sends the oldest request that is still undecided to the leader, at once and then every retryEvery.
 func (q *requests) passOnRequest() {
-	for len(q.held) > 0 && (q.now > q.held[0].until || q.membership().CheckRequest(q.held[0].AdminRequest, q.place()) != nil) {
+	for len(q.held) > 0 && (q.now > q.held[0].until || q.check(q.held[0].AdminRequest, q.place()) != nil) {
 		q.held = q.held[1:]
 		q.passAt = 0
 		q.noteDecided()

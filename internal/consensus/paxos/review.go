@@ -125,6 +125,8 @@ func (rv *reviewer) reviewMembers(r *report) {
 		case rv.view.deaf(m.Key()):
 			r.say("%s cannot be counted on: it is heard, but does not hear the leader", m.Name())
 			r.markStuck(m.Key())
+		case len(p.Problems) > 0 && rv.Lineage.CheckNode(&p.NodeInfo.Enrolment) != nil: // it complains of that, which spares checking the others
+			r.say("%s is not enrolled under this era's root key", m.Name())
 		case membership.HasArchive() && !p.NodeInfo.HasArchive:
 			r.say("%s has no address for the log's archive", m.Name())
 		case m.Acceptor && !certified.Acceptors.Has(p.Seat()), m.Matchmaker && !certified.Matchmakers().Has(p.Seat()):

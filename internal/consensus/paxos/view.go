@@ -28,7 +28,8 @@ type view struct {
 	wantedUntil time.Duration // it follows the log until then, even if it has no role
 	fedUntil    time.Duration // until then it counts on the leader's proposals
 	suspicion   suspicion
-	skew        skew // of this node's clock, against a majority of the acceptors'
+	skew        skew          // of this node's clock, against a majority of the acceptors'
+	quorumTrip  time.Duration // to the quickest majority of the acceptors, or 0 if it has not timed one lately
 
 	leader         ledger.Round  // the last one heard leading
 	leaderUntil    time.Duration // it is taken to be alive until then
@@ -39,6 +40,7 @@ type view struct {
 	rumouredUntil  time.Duration // the same, from a leader that is not known to be seated
 	rumouredBy     ledger.Key
 	hint           ledger.Key // the leader, according to some other node
+	stranded       ledger.Key // see stranded.go
 
 	candidate      ledger.Round                // the last one heard campaigning
 	candidateUntil time.Duration               // it is taken to be alive until then
@@ -49,7 +51,8 @@ type view struct {
 	electAt     time.Duration // when this node may campaign
 	heartbeatAt time.Duration
 	heartbeats  int
-	recent      [3]ledger.Height // this node's committed height at each of its last heartbeats, oldest first
+	askedAround int              // the last of them that it sent while it did not lead
+	recent      [3]ledger.Height // this node's committed height at each of its last heartbeats, oldest first; further apart under a stretch
 
 	peers    map[ledger.Key]*peer
 	contacts []ledger.Key // every node heard of, in order
@@ -63,6 +66,11 @@ type peer struct {
 	aliveUntil time.Duration
 	askAt      time.Duration // when askRival may next fetch from it
 	missed     ledger.Seat   // it was due this new seat, and did not answer the pre-vote in time
+	reported   ledger.Seat   // it had this old seat when this node reported it as stranded
+	reportedAt time.Duration // when this node, or one that it leads, last did
+
+	trip     trip
+	answered time.Duration // by its clock, when it sent the last heartbeat as leader that this node answered
 
 	checked  ledger.Enrolment // the last that seatable has judged
 	seatable bool
@@ -79,6 +87,10 @@ func (v *view) leads() bool { return v.led != nil }
 
 // unfit reports whether this node should not lead, nor be given more to do.
 func (v *view) unfit() bool { return v.congested || v.hung || v.retiring || v.skew != inStep }
+
+func (v *view) unfitOnlyByClock() bool {
+	return v.skew != inStep && !v.congested && !v.hung && !v.retiring
+}
 
 // introduce names a node that may know who leads, in case the membership here is out of date.
 func (v *view) introduce(node ledger.Key) {
@@ -197,20 +209,25 @@ func (v *view) mostBehind() bool {
 }
 
 // restarted reports whether a node with a seat in the group has since restarted, and has caught
-// up enough to be given a new one. It leaves out a node that has missed its turn.
+// up enough to be given a new one. It leaves out a node that must wait for a turn.
 func (v *view) restarted(group ledger.Group) bool {
-	return slices.ContainsFunc(group, func(seat ledger.Seat) bool { return v.dueNewSeat(seat) && !v.missedTurn(seat.Node) })
+	return slices.ContainsFunc(group, func(seat ledger.Seat) bool { return v.dueNewSeat(seat) && !v.waitsForTurn(seat.Node) })
 }
 
-// passedOver is restarted for the nodes that have missed their turn.
+// passedOver is restarted for the nodes that must wait for a turn.
 func (v *view) passedOver(group ledger.Group) bool {
-	return slices.ContainsFunc(group, func(seat ledger.Seat) bool { return v.dueNewSeat(seat) && v.missedTurn(seat.Node) })
+	return slices.ContainsFunc(group, func(seat ledger.Seat) bool { return v.dueNewSeat(seat) && v.waitsForTurn(seat.Node) })
 }
 
+// dueNewSeat is true of a suspect only while the wanted groups are not ready. Until then the log may need its vote, and no replacement can go ahead.
 func (v *view) dueNewSeat(old ledger.Seat) bool {
 	p := v.peer(old.Node)
-	return p != nil && p.Incarnation != old.Incarnation && !v.suspects(old.Node) && v.caughtUp(old.Node, v.chain.Charter().Base.Height+1)
+	restarted := p != nil && p.Incarnation != old.Incarnation && v.caughtUp(old.Node, v.chain.Charter().Base.Height+1)
+	return restarted && (v.trusts(old.Node) || !v.wantedAreReady())
 }
+
+// waitsForTurn reports whether a node's new seat comes after all other work, and only every reseatEvery.
+func (v *view) waitsForTurn(node ledger.Key) bool { return v.missedTurn(node) || v.suspects(node) }
 
 // missedTurn reports whether a node's present process was silent in the last pre-vote that could have seated it.
 func (v *view) missedTurn(node ledger.Key) bool {
@@ -225,17 +242,20 @@ func (v *view) caughtUp(node ledger.Key, height ledger.Height) bool {
 }
 
 // keepsUp reports whether a node is alive and no more than a few heartbeats behind.
-func (v *view) keepsUp(node ledger.Key) bool {
-	return v.caughtUp(node, max(v.recent[0], v.chain.Charter().Base.Height+1)) && !v.peer(node).Unfit
+func (v *view) keepsUp(node ledger.Key) bool { return v.couldVote(node) && !v.peer(node).Unfit }
+
+// couldVote is keepsUp, whatever the node's clock says. No node can tell a wrong clock from the only right one.
+func (v *view) couldVote(node ledger.Key) bool {
+	return v.caughtUp(node, max(v.recent[0], v.chain.Charter().Base.Height+1)) && (!v.peer(node).Unfit || v.peer(node).OnlyClock)
 }
 
-// wantedAreReady reports whether, in each group that the membership wants, every newcomer keeps up and a majority is alive.
+// wantedAreReady reports whether, in each group that the membership wants, every newcomer could vote and a majority is alive.
 func (v *view) wantedAreReady() bool {
 	membership := v.membership()
 	ready := func(nodes []ledger.Key, present ledger.Group) bool {
 		alive := 0
 		for _, node := range nodes {
-			if _, seated := present.SeatOf(node); !seated && !v.keepsUp(node) {
+			if _, seated := present.SeatOf(node); !seated && !v.couldVote(node) {
 				return false
 			} else if v.alive(node) {
 				alive++

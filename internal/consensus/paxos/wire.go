@@ -81,16 +81,20 @@ func (p *Heartbeat) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &p.Clock)
 	codeDuration(c, &p.Holding.Reach)
 	c.Bool(&p.Unfit)
+	c.Bool(&p.OnlyClock)
 	codeProblems(c, &p.Problems, maxOwnProblems)
 	p.Highest.Code(c)
 	p.Campaigning.Code(c)
 	p.Claim.Code(c)
+	codeDuration(c, &p.QuorumTrip)
 	ledger.Optional(c, &p.Leading)
 	c.Bool(&p.IsLearner)
 	c.Bool(&p.Dismissed)
 	p.Leader.Code(c)
 	c.String(&p.LeaderAddress)
+	p.Stranded.Code(c)
 	c.Bool(&p.Reply)
+	codeDuration(c, &p.Sent)
 }
 
 func codeDuration(c *ledger.Codec, d *time.Duration) {
@@ -106,6 +110,7 @@ func (l *Leading) Code(c *ledger.Codec) {
 	ledger.Optional(c, &l.Certificate)
 	ledger.Uint64(c, &l.HealthyThrough)
 	codeProblems(c, &l.Problems, maxProblems)
+	c.Bool(&l.Stretched)
 }
 
 // codeProblems stops at the first that is too many, for each byte of a frame could take sixteen.

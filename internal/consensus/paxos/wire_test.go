@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func FuzzStep(f *testing.F) {
 		&Heartbeat{NodeInfo: state.NodeInfo{Enrolment: log.Genesis.Founders[0].Enrolment}, Leading: &Leading{}},
 		&Fetch{From: 1},
 		&Barrier{state.Barrier{Gateway: log.Seat(0)}},
-		&Request{*log.Request(log.Operator, ledger.Replacing("n1=n2")).AdminRequest},
+		&Request{*log.Request(log.Enrol(ledger.OperatorUntil(math.MaxUint64), "dated"), ledger.Replacing("n1=n2")).AdminRequest},
 		&Petition{Round: charter.Round, Deed: state.Deed{Kind: state.Release, Clearance: true, Last: state.DeedBlocks}},
 		&Witnessed{Round: charter.Round},
 		&Transfer{},

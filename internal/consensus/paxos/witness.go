@@ -77,14 +77,15 @@ const watchFor = 3 * petitionFor
 // A watch is one acceptor's own look at a member that the leader takes for failed. Acceptors
 // do not otherwise hear from each other, so it sends heartbeats to that member and to the spare.
 type watch struct {
-	spare          ledger.Key
-	soundAt, until time.Duration
+	spare   ledger.Key
+	soundAt time.Duration // by env.ran, since ReplaceAfter is not stretched
+	until   time.Duration
 }
 
 // watch starts or prolongs the watch on a member that has a role.
 func (w *witness) watch(node, spare ledger.Key) {
 	if m := w.membership().Member(node); m != nil && m.HasRole() && w.ReplaceAfter > 0 {
-		watched := cmp.Or(w.watches[node], &watch{soundAt: w.now})
+		watched := cmp.Or(w.watches[node], &watch{soundAt: w.ran})
 		w.watches[node] = watched
 		watched.spare = spare
 		watched.until = w.now + watchFor
@@ -100,11 +101,11 @@ func (w *witness) keepWatch() {
 			continue
 		}
 		if w.view.keepsUp(node) {
-			watched.soundAt = w.now
+			watched.soundAt = w.ran
 		}
-		w.view.sendHeartbeat(node, false)
+		w.view.sendHeartbeat(node)
 		if m := w.membership().Member(watched.spare); m != nil && m.Spare() {
-			w.view.sendHeartbeat(watched.spare, false)
+			w.view.sendHeartbeat(watched.spare)
 		}
 	}
 }
@@ -112,5 +113,5 @@ func (w *witness) keepWatch() {
 // findsFailed reports whether this node has watched the member stay dead or behind for ReplaceAfter.
 func (w *witness) findsFailed(node ledger.Key) bool {
 	watched := w.watches[node]
-	return watched != nil && w.now > watched.soundAt+w.ReplaceAfter
+	return watched != nil && w.ran > watched.soundAt+w.ReplaceAfter
 }

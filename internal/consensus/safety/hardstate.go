@@ -77,6 +77,18 @@ func (d Disk) read() (h hardState) {
 	return h
 }
 
+// Recovery returns what [Signer.Recovery] would.
+func (d Disk) Recovery() []byte { return d.read().recovery }
+
+// Unused returns the incarnation that [NewHardState] was given, if the hard state has not changed since.
+func (d Disk) Unused() (incarnation ledger.Incarnation, ok bool) {
+	incarnations := d.read().incarnations
+	if len(incarnations) != 1 {
+		return incarnation, false
+	}
+	return incarnations[0], string(d.HardState) == string(NewHardState(incarnations[0]))
+}
+
 // Highest returns the highest round that the disk shows the node to have promised, booked or held a block of.
 func (d Disk) Highest() ledger.Round { return (&Signer{hard: d.read()}).Highest() }
 

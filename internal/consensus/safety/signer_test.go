@@ -431,3 +431,20 @@ func TestKnownBugAProcessThatIsResumedTwiceIsConvicted(t *testing.T) {
 	}
 	knownbug.Expect(t, broken, "convicted of a double proposal")
 }
+
+func TestOnlyAHardStateThatIsAsItWasMadeIsUnused(t *testing.T) {
+	made := ledger.Incarnation(1)
+	if got, ok := (Disk{HardState: NewHardState(made)}).Unused(); !ok || got != made {
+		t.Errorf("a new hard state: %v, %v", got, ok)
+	}
+	for name, hard := range map[string][]byte{
+		"none":             nil,
+		"damaged":          NewHardState(made)[1:],
+		"with a promise":   ledger.Marshal(&hardState{incarnations: []ledger.Incarnation{made}, promised: ledger.Round{Generation: 1}}),
+		"two incarnations": ledger.Marshal(&hardState{incarnations: []ledger.Incarnation{made, 2}}),
+	} {
+		if _, ok := (Disk{HardState: hard}).Unused(); ok {
+			t.Errorf("%s: it is called unused", name)
+		}
+	}
+}

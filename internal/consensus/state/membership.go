@@ -126,8 +126,24 @@ func (r *Membership) Allows(next []ledger.Key, present ledger.Group, role Role) 
 // HasArchive reports whether the log has recorded an archive. No node's own settings say otherwise.
 func (r *Membership) HasArchive() bool { return r.Archive != ledger.Hash{} }
 
-// LacksArchive reports whether the log has an archive, and the member has no address for it. Such a member is given no role.
-func (r *Membership) LacksArchive(m *Member) bool { return r.HasArchive() && !m.HasArchive }
+// LacksArchive reports whether the log has an archive or is about to, and the member has no address for it. Such a member is given no role.
+func (r *Membership) LacksArchive(m *Member) bool { return r.expectsArchive() && !m.HasArchive }
+
+// expectsArchive reports whether the log has recorded an archive, or enough acceptors have an address for its first trim to record one.
+func (r *Membership) expectsArchive() bool {
+	if r.HasArchive() {
+		return true
+	}
+	lead := 0
+	for i := range r.Members {
+		if m := &r.Members[i]; m.Acceptor && m.HasArchive {
+			lead++
+		} else if m.Acceptor {
+			lead--
+		}
+	}
+	return lead > 0
+}
 
 // Waived reports whether a leaver may be released while the archive is failing, whatever the other acceptors lack.
 // That takes operators of two hospitals, unless one hospital has all the acceptors.

@@ -39,6 +39,9 @@ func (r *Membership) decide(change *Change, at Place) error {
 	if err := r.CheckRequest(request, at); err != nil {
 		return err
 	}
+	if request.Operator.Role.ExpiredAt(change.Time) {
+		return fmt.Errorf("%w: the enrolment of operator %s has expired", ErrSpent, request.Operator.Name)
+	}
 	action := Action{
 		Kind: Request, Height: at.Height, Time: change.Time, Request: request.ID(),
 		Operator: request.Operator.Name, Hospital: request.Operator.Hospital, Command: clip(string(request.Command)),
@@ -154,6 +157,9 @@ func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) R
 			return refuse(overtaken, name)
 		}
 	}
+	if r.Satisfies(request) {
+		r.confirm(names, request.Seen, at.Height)
+	}
 	switch order.Verb {
 	case ledger.VerbReplace:
 		return r.replace(order, at)
@@ -171,6 +177,16 @@ func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) R
 		return r.upgrade(order.Protocol, request.Operator.Hospital)
 	default:
 		return refuse(malformed, "")
+	}
+}
+
+// confirm takes a request that has nothing to change for a decision on the members that its operator saw, so that it overtakes earlier ones.
+// A leaver is left alone, or watching its departure would put that off.
+func (r *Membership) confirm(names []string, seen, at ledger.Height) {
+	for _, name := range names {
+		if m := r.Named(name); !m.IsLeaver() && m.Changed <= seen {
+			m.Changed = at
+		}
 	}
 }
 

@@ -99,8 +99,9 @@ func (s *State) pass(b *Block) {
 
 func (s *State) applyChanges(b *Block) error {
 	at := Place{s.lineage, s.lineage.Charter(b.Charter), b.Height}
-	// Nodes that were recovered have made an era's first changes already, so the state before that block cannot be a checkpoint.
-	if at.beginsEra() && (HashChanges(b.Changes) != at.Charter.Recovery.Changes || b.Checkpoint != nil) {
+	// Nodes that were recovered have made an era's first changes already, and no other node has. So nothing may depend on the state
+	// before that block: it cannot be a checkpoint, and it lists no pack.
+	if at.beginsEra() && (HashChanges(b.Changes) != at.Charter.Recovery.Changes || b.Checkpoint != nil || len(b.Packs) > 0) {
 		return fmt.Errorf("block %d begins an era, and does not hold just the changes that the recovery key signed", b.Height)
 	}
 	if len(b.Changes) > 0 {

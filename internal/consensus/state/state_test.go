@@ -67,7 +67,7 @@ func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 // Nodes of different versions must agree on these bytes, or they reject each other's checkpoints.
 func TestEncodingsArePinned(t *testing.T) {
 	l, snapshot := sampleLog()
-	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "c67b7202c7d7 0dac096da4be" {
+	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "e4c5c087964f aecc3ff16481" {
 		t.Errorf("the control records and the snapshot hash to %s", got)
 	}
 }

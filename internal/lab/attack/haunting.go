@@ -85,7 +85,11 @@ func (h *haunting) say(e *paxos.Envelope) bool {
 
 // freeze returns once the rogue leads a log that stands still. It stays in office until its lockstep ends.
 func (h *haunting) freeze(ctx context.Context) error {
-	if err := h.clocks.begin(ctx, "n1", "n2", "n3", "n4"); err != nil {
+	return h.freezeAmong(ctx, "n1", "n2", "n3", "n4")
+}
+
+func (h *haunting) freezeAmong(ctx context.Context, followers ...string) error {
+	if err := h.clocks.begin(ctx, followers...); err != nil {
 		return err
 	}
 	h.Do(func(*paxos.Core) {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -110,4 +111,28 @@ func TestAStolenKeyDoesNotKeepTheGatewayOnlyNodeThatItWasParentTo(t *testing.T) 
 	if orders.Load() > 0 {
 		t.Errorf("the released key was sent %d calls with orders or lookups", orders.Load())
 	}
+}
+
+func TestAGatewayOnlyNodeThatIsRestartedWhenTheFoundersAreGoneServes(t *testing.T) {
+	slowtest.Mark(t)
+	s := beginWith(t, dev.Options{Acceptors: 3}, 100)
+	gateway, err := s.cluster.AddGateway(s.ctx)
+	s.must(err)
+	withOldSeeds, err := os.ReadFile(gateway.Config)
+	s.must(err)
+	s.appendThrough(gateway.Name)()
+	founders := s.acceptors()
+	for _, name := range founders {
+		s.replaceWithNew(name)
+	}
+	s.appendThrough(gateway.Name)()
+
+	s.must(s.cluster.Stop(gateway.Name))
+	s.must(os.WriteFile(gateway.Config, withOldSeeds, 0o600))
+	s.start(gateway.Name)
+	caller := s.plainCaller("hospital-04", gateway.Name)
+	s.await(func() error {
+		_, err := caller.Append(s.ctx, &api.AppendRequest{Writer: "ward", Sequence: 1, Payload: []byte("5 mg")})
+		return err
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/tools/dev"
 )
 
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/steady-tests.md.
 var long = flag.Bool("long", false, "also run the stories that take over a minute on eight cores")
 
 func TestFiftyReplacementsEachErasingItsLeaver(t *testing.T) {

@@ -290,3 +290,24 @@ func TestAForkAlarmReachesEveryReplica(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaServesWhileEveryAcceptorWaitsForADeadNewcomer(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 3, Spares: 3, Replicas: 1}, 100)
+	replica := s.replicas()[0]
+	leavers := s.acceptors()
+	s.kill("n4", "n5", "n6")
+	ended := make(chan []error, 1)
+	go func() { ended <- s.together(swaps(leavers, "n4", "n5", "n6")) }()
+	s.awaitStatus(standing(leavers[0], "leaving"))
+	for range 2 { // by the second, the replica has seen the request
+		c := s.dial(client.Options{Node: replica})
+		_, err := s.newWriter(c).Append(s.ctx, "", []byte("order"))
+		s.must(err)
+		_, err = c.End(s.ctx, true)
+		s.must(err)
+	}
+	s.start("n4", "n5", "n6")
+	s.must((<-ended)[0])
+	s.erase(leavers...)
+	s.end(replica)
+}

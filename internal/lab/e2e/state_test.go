@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,18 +24,24 @@ func TestNodesJoinALogWhoseStateIsLargerThanAFrame(t *testing.T) {
 	s.replace(swaps(s.acceptors()[1:], "n4"))
 	s.wantFollowing()
 
+	wrote := func() error {
+		chunks, err := os.ReadDir(filepath.Join(s.dataDir("n4"), "chunks"))
+		var bytes int64
+		for _, chunk := range chunks {
+			info, err := chunk.Info()
+			if err != nil {
+				return err
+			}
+			bytes += info.Size()
+		}
+		if err == nil && bytes <= int64(peer.Fetched.MaxFrameBytes()) {
+			err = fmt.Errorf("the state has only %d bytes, which one frame could carry", bytes)
+		}
+		return err
+	}
+	s.await(wrote) // a release needs only a majority, so n4 may still be writing
 	s.kill("n4")
-	chunks, err := os.ReadDir(filepath.Join(s.dataDir("n4"), "chunks"))
-	s.must(err)
-	var bytes int64
-	for _, chunk := range chunks {
-		info, err := chunk.Info()
-		s.must(err)
-		bytes += info.Size()
-	}
-	if bytes <= int64(peer.Fetched.MaxFrameBytes()) {
-		t.Errorf("the state has only %d bytes, which one frame could carry", bytes)
-	}
+	s.must(wrote())
 	s.start("n4")
 	s.wantHealthy()
 	s.end("n4")

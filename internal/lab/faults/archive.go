@@ -41,7 +41,7 @@ func (c *Cluster) TakeArchiveAway(outage Outage) error {
 			return errors.Join(errors.New("there is no archive to swap"), listErr)
 		}
 		dir := filepath.Join(place, logs[0].Name())
-		err = errors.Join(os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "marker"), []byte(strings.Repeat("ab", 32)), 0o600))
+		err = errors.Join(os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "marker"), []byte("layout 2 "+strings.Repeat("ab", 32)), 0o600))
 	}
 	if err != nil {
 		return err
@@ -61,14 +61,26 @@ func (c *Cluster) linkArchive(target string) error {
 
 // ArchivedBodies returns the paths of the archive's objects that hold entries, oldest first.
 func (c *Cluster) ArchivedBodies() (paths []string) {
-	const emptyBytes = 100
 	all, _ := filepath.Glob(filepath.Join(c.ArchiveDir(), "*/bodies/*/*/*/[0-9]*")) // the pattern is sound
 	for _, path := range all {
-		if info, err := os.Stat(path); err == nil && info.Size() > emptyBytes {
+		if holdsBodies(path) {
 			paths = append(paths, path)
 		}
 	}
 	return paths
+}
+
+// holdsBodies reads the count that follows an object's label and random bytes. Its size does not tell, since it holds outlines too.
+func holdsBodies(path string) bool {
+	const headBytes = 56
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var count [4]byte
+	_, err = file.ReadAt(count[:], headBytes)
+	return err == nil && count != [4]byte{}
 }
 
 // DamageObjects deletes the first of every three files, cuts the second short, and flips a bit in the third.

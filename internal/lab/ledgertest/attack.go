@@ -70,7 +70,8 @@ func (l *Log) seats(indices []int) (seats []ledger.Seat) {
 func (l *Log) heard(from ...int) *ledger.Receipt {
 	r := l.Receipt(1)
 	if len(l.Charters) == 1 {
-		r.Commit.Certificate = l.Certify(r.Commit.Certificate.Tip, l.seats(from)...)
+		l.voters = l.seats(from)
+		r.Commit.Certificate = l.Certify(r.Commit.Certificate.Tip, l.voters...)
 	}
 	return r
 }

@@ -76,6 +76,11 @@ func (l *Log) ByRecovery(proof *ledger.Proof, leader ledger.Seat, acceptors, mat
 		r.Proof = ledger.Marshal(proof)
 	}
 	c.Recovery = r.Sign(l.ID, l.RecoveryKey)
+	if l.voters != nil && len(l.Charters) == 1 {
+		c.BaseVotes = l.Certify(head.Tip(), l.voters...).Votes
+	} else if head.Height > 0 {
+		c.BaseVotes = l.Certificate(head.Height).Votes
+	}
 	return l.Complete(c)
 }
 

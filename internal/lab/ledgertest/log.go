@@ -29,6 +29,7 @@ type Log struct {
 	Blocks   []*state.Block    // whole; Blocks[i] has height i+1
 	State    *state.State      // after the last block
 	packs    uint64            // made so far
+	voters   []ledger.Seat     // if set, the only founders that have voted on this branch of an attack
 }
 
 // New founds a log and opens its first round, led by Nodes[0], with the empty block 1.
@@ -48,7 +49,7 @@ func (c *Consortium) Start() *Log {
 
 // Fork returns a copy that grows separately. Growing both makes liars.
 func (l *Log) Fork() *Log {
-	return &Log{l.Consortium, l.Lineage, slices.Clone(l.Charters), slices.Clone(l.Blocks), l.State.Clone(), l.packs}
+	return &Log{l.Consortium, l.Lineage, slices.Clone(l.Charters), slices.Clone(l.Blocks), l.State.Clone(), l.packs, l.voters}
 }
 
 // Head returns the last block's proposal.

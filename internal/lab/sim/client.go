@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -56,7 +57,7 @@ func (w *World) Insist(command ledger.Command, newcomers ...*Machine) {
 }
 
 func (w *World) operatorEnrolment() ledger.Enrolment {
-	return ledger.Enrolment{Role: ledger.RoleOperator, Name: "operator", Hospital: "mercy", Key: ledger.KeyOf(w.operator)}.Sign(w.root)
+	return ledger.Enrolment{Role: ledger.OperatorUntil(math.MaxUint64), Name: "operator", Hospital: "mercy", Key: ledger.KeyOf(w.operator)}.Sign(w.root)
 }
 
 // Replace asks, and for a while keeps asking, for each machine to be replaced by a new one.

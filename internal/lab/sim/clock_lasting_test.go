@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"example.com/kestrel/internal/lab/knownbug"
 )
 
 // Chaos sets a clock back after a long jump, since it then demands health. In these stories no one does.
@@ -49,19 +46,31 @@ func TestAMinorityOfWrongClocksHoldsUpNoReplacement(t *testing.T) {
 	s.await("the leaver is released", released)
 }
 
-// The newcomer goes by the majority, takes its own clock for the wrong one, and says that it is unfit.
-func TestKnownBugMostClocksAheadHoldUpAReplacement(t *testing.T) {
+// The newcomer goes by the majority, and takes its own clock for the wrong one.
+func TestMostClocksAheadHoldUpNoReplacement(t *testing.T) {
 	s, released := replaceWithClocksAhead(t, 4)
-	var broken error
-	if !s.Await(timeout, released) {
-		broken = errors.New("the replacement, whose newcomer has the right time, does not end")
-	}
-	knownbug.Expect(t, broken, "does not end")
-
+	s.await("the leaver is released", released)
 	s.append()
-	s.wrongClocks = true
-	for _, m := range s.machines {
-		m.skew = 0
+}
+
+func TestEveryNodeWithAWrongClockCanBeReplacedAtOnce(t *testing.T) {
+	for _, skew := range []time.Duration{-twoDays, twoDays} {
+		for _, wrong := range []int{3, 5} {
+			t.Run(fmt.Sprint(wrong, " by ", skew), func(t *testing.T) {
+				s := tell(t, Options{Acceptors: 5})
+				old := s.Members()[:wrong]
+				for _, m := range old {
+					m.skew = skew
+				}
+				s.Run(time.Second)
+				s.append()
+				s.Replace(old...)
+				for _, m := range old {
+					s.await("the leaver is released", func() bool { return s.Released(m) })
+				}
+				s.append()
+				s.awaitHealth()
+			})
+		}
 	}
-	s.await("it ends once the clocks are set", released)
 }

@@ -123,6 +123,64 @@ func TestClocksThatAreAllWrongForAMomentStopNothing(t *testing.T) {
 	s.append()
 }
 
+// dateABlockByWrongClocks has the leader and its first follower agree on a wrong time for a moment. That follower restarts, and misses the block that it dates.
+func (s story) dateABlockByWrongClocks() (restarted *Machine) {
+	leader, restarted := s.Leader(), s.followers()[0]
+	s.wrongClocks = true
+	leader.skew, restarted.skew = year, year
+	s.Run(time.Second)
+	restarted.PowerOff()
+	s.writers[0].gateway = leader
+	s.Append(100 * time.Millisecond)
+	leader.skew, restarted.skew = 0, 0
+	restarted.Start()
+	return restarted
+}
+
+func TestMostClocksWrongForAMomentAndARestartStopNothing(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	s.dateABlockByWrongClocks()
+	s.append()
+}
+
+// No follower's clock differs from the leader's, and only the leader holds the block.
+func TestAllClocksWrongForAMomentAndARestartStopNothing(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	leader, other := s.Leader(), s.followers()[1]
+	other.skew = year
+	s.Intercept = func(_, to *Machine, m paxos.Message) bool {
+		return !is[*paxos.Propose](m) && !is[*paxos.Blocks](m) || to == leader
+	}
+	s.dateABlockByWrongClocks()
+	other.skew = 0
+	s.Intercept = nil
+	s.append()
+}
+
+// Among five, a follower and its leader are no majority. It must ask the others for the time, though the leader's agrees with its own.
+func TestAllOfFiveClocksWrongForAMomentAndRestartsStopNothing(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	leader, restarted := s.Leader(), s.followers()[:2]
+	s.wrongClocks = true
+	for range 8 { // in steps, or the leader's last heartbeat would differ for a moment
+		for _, m := range s.Members() {
+			m.skew += twoDays / 4
+		}
+		s.Run(250 * time.Millisecond)
+	}
+	s.Intercept = func(_, to *Machine, m paxos.Message) bool {
+		return !is[*paxos.Propose](m) && !is[*paxos.Blocks](m) || to == leader
+	}
+	s.writers[0].gateway = leader
+	s.Append(100 * time.Millisecond)
+	for _, m := range s.Members() {
+		m.skew = 0
+	}
+	s.restart(restarted...)
+	s.Intercept = nil
+	s.append()
+}
+
 // A node goes by the clocks of a majority, so that a leader cannot stay by telling everyone that theirs are wrong.
 func TestALeaderThatLiesAboutTheTimeIsReplaced(t *testing.T) {
 	replaceDespite(t, map[string]func(story, *Machine, *Machine){

@@ -19,7 +19,8 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed to explore")
 	seeds     = flag.Uint64("seeds", 100, "how many seeds to explore")
-	trace     = flag.Bool("narrate", false, "print what happens")
+	// Off, since it only chooses an output: turn it on to get that. It has no gain to measure. No journal entry names it.
+	trace = flag.Bool("narrate", false, "print what happens")
 )
 
 // explore plays the seeds on every core, and returns the sum of their counts.

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
@@ -30,19 +29,13 @@ func TestKnownBugADeadNewcomerHoldsUpAnotherReplacement(t *testing.T) {
 	s.await("it ends once the first is cancelled", func() bool { return s.Released(second) })
 }
 
-// The leader dates a block by two wrong clocks, and it alone holds that block. The others may not take it, since one leader
-// could then fix the log's time in the future. Nor can they go on without it, since one of them has restarted.
-func TestKnownBugMostClocksWrongForAMomentAndARestartStopTheLog(t *testing.T) {
+// Only the leader has seen the two wrong clocks, and has not restarted since. So the others see just what they would if it were corrupt,
+// and had made the time up. Nor can they go on without its block, since one of them has restarted.
+func TestKnownBugClocksThatOnlyTheLeaderSawWrongAndARestartStopTheLog(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
-	leader, restarted := s.Leader(), s.followers()[0]
-	s.wrongClocks = true
-	leader.skew, restarted.skew = year, year
-	s.Run(time.Second)
-	restarted.PowerOff()
-	s.writers[0].gateway = leader
-	s.Append(100 * time.Millisecond)
-	leader.skew, restarted.skew = 0, 0
-	restarted.Start()
+	s.Isolate(s.followers()[1])
+	restarted := s.dateABlockByWrongClocks()
+	s.Heal()
 
 	var broken error
 	if !s.Append(timeout) {
@@ -54,23 +47,4 @@ func TestKnownBugMostClocksWrongForAMomentAndARestartStopTheLog(t *testing.T) {
 		s.Vouch(restarted)
 		return s.writers[0].acked == s.writers[0].sent
 	})
-}
-
-// Any other acceptor could seat it. But the leader has a quorum and keeps the lead, and only the leader gives seats.
-func TestKnownBugALeaderThatCannotReachARestartedAcceptorLeavesItWithoutASeat(t *testing.T) {
-	s := tell(t, Options{Acceptors: 5})
-	leader, restarted := s.Leader(), s.followers()[0]
-	s.Cut(leader, restarted)
-	s.Cut(restarted, leader)
-	s.restart(restarted)
-	seated := func() bool { return s.charter.Acceptors.Has(restarted.Status().Seat) }
-	var broken error
-	if !s.Await(timeout, seated) {
-		broken = errors.New("the acceptor gets no seat, though three others can reach it")
-	}
-	knownbug.Expect(t, broken, "gets no seat")
-
-	s.append()
-	leader.PowerOff()
-	s.await("another leader seats it", seated)
 }

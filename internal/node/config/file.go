@@ -33,32 +33,48 @@ type File struct {
 	Enrolment   string `toml:"enrolment"`
 	DataDir     string `toml:"data_dir"`
 
-	Replica      bool          `toml:"replica"`
-	GatewayOnly  bool          `toml:"gateway_only"`
+	// Replica gives a hospital its own copy of the log to read. Off, since a node is then a spare, ready for a seat, and takes no share of the log's
+	// traffic. Turn it on for a hospital's own node. journal/background-rate.md measures replicas, but not the gain of having one.
+	Replica bool `toml:"replica"`
+	// GatewayOnly signs a hospital's entries with no disk for the log. Off, since such a node holds no copy and needs an acceptor for every read. Turn it on
+	// where a hospital cannot keep the log. No journal entry measures the gain; journal/bug-released-key-reads-orders.md has a cost.
+	GatewayOnly bool `toml:"gateway_only"`
+	// Site has replicas take the log from others nearby. Empty means the hospital, since only the operator knows what is near. Set it where hospitals share
+	// a site. No gain was measured. journal/relay.md tells of sites under an earlier relay.
 	Site         string        `toml:"site"`
 	ReplaceAfter time.Duration `toml:"replace_after"`
 
 	Peer struct {
-		Listen    string   `toml:"listen"`
-		Advertise string   `toml:"advertise"`
-		Seeds     []string `toml:"seeds"`
+		Listen    string `toml:"listen"`
+		Advertise string `toml:"advertise"`
+		// Seeds let an empty disk find the cluster. Empty, since the founders are always tried. Set them once the founders are replaced. No gain was measured.
+		// No journal entry is about them.
+		Seeds []string `toml:"seeds"`
 	} `toml:"peer"`
 	Client struct {
 		Listen    string `toml:"listen"`
 		Advertise string `toml:"advertise"`
 	} `toml:"client"`
 	Metrics struct {
+		// Listen serves metrics without credentials, and so is off when empty. Set it for a scraper on the same machine. No gain was measured.
+		// journal/bug-released-key-reads-orders.md only mentions it.
 		Listen string `toml:"listen"`
 	} `toml:"metrics"`
 	Access struct {
+		// File records who reads, writes and is denied. Off when empty, for the record holds keys that name patients. Set it where access must be accounted for.
+		// No gain was measured. No journal entry names them.
 		File     string `toml:"file"`
 		MaxBytes Size   `toml:"max_bytes"`
 	} `toml:"access"`
 	Link struct {
 		Bytes           Size `toml:"bytes_per_second"`
 		BackgroundBytes Size `toml:"background_bytes_per_second"`
-		OneCopy         bool `toml:"one_copy"`
-		ForwardNone     bool `toml:"forward_none"`
+		// OneCopy cut the busiest hospital's uplink from 170 MB/s to 77. Off, since the median append took 183 ms against 141, and the acceptors' uplink traffic
+		// tripled. Turn it on for a thin, shared or metered uplink. See journal/five-copies.md.
+		OneCopy bool `toml:"one_copy"`
+		// ForwardNone cut a replica's output from 291 MB/s to 196, and its whole-log reader's lag from 2.1-2.6 s to 0.3-0.4 s. Off, since other replicas must
+		// then carry its share. Turn it on where a hospital's readers share its node's link. See journal/one-machine.md.
+		ForwardNone bool `toml:"forward_none"`
 	} `toml:"link"`
 	Limits struct {
 		AppendBytes Size `toml:"append_bytes_per_second"`
@@ -70,11 +86,20 @@ type File struct {
 		NodeFetchBytes Size `toml:"node_fetch_bytes_per_second"`
 	} `toml:"limits"`
 	History struct {
-		PreallocateBytes Size   `toml:"preallocate_bytes"`
-		RetainBytes      Size   `toml:"retain_bytes"`
-		RetainAge        Age    `toml:"retain_age"`
-		Archive          string `toml:"archive"`
-		Discard          bool   `toml:"discard"`
+		// PreallocateBytes makes syncs overwrites: 0.3 ms against 0.9 for a growing file on an idle disk, and a busy newcomer's took 20 to 35 without it. Off at
+		// zero, since it costs that much writing and a slower first start. Set it on acceptors and spares. See "Blank files" in
+		// journal/the-last-milliseconds.md.
+		PreallocateBytes Size `toml:"preallocate_bytes"`
+		// RetainBytes and RetainAge bound the disk that the log takes. Off at zero, which keeps everything, since entries may leave only for an archive or with
+		// Discard. Set one if the log would outgrow the disk. No gain was measured. journal/archive.md says when a copy may go.
+		RetainBytes Size `toml:"retain_bytes"`
+		RetainAge   Age  `toml:"retain_age"`
+		// Archive keeps old entries and evidence off the nodes, and a recovery can go on from it. Off when empty, since it needs a store of the consortium's.
+		// Set it on every node before limiting retention. See journal/archive.md; its gain is not one of speed, and was not measured.
+		Archive string `toml:"archive"`
+		// Discard bounds the disk with no archive. Off, since entries are then lost for good. Turn it on only for a log whose old entries nobody needs. No gain
+		// was measured. journal/bug-sound-entries-called-discarded.md has a bug that comes with it.
+		Discard bool `toml:"discard"`
 	} `toml:"history"`
 	Index struct {
 		RetainEntries uint64 `toml:"retain_entries"`

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/packer"
@@ -18,6 +19,8 @@ import (
 const (
 	// maxLookupBlocks bounds the outlines that are read for one entry. So a resend of any of a writer's latest 16,384 entries is found.
 	maxLookupBlocks = 1 << 14
+	// Most resends are found within longWalkBlocks, and cost the archive no more than they read.
+	longWalkBlocks = 4
 	// A call returns with what it has after lookupFor, or once that is maxLookupBytes. The next goes on from there (waypoints.go).
 	lookupFor      = api.DuplicateLookupFor
 	maxLookupBytes = 512 << 10
@@ -111,7 +114,7 @@ type hit struct{ asked, index uint64 }
 
 // search answers what the block at height holds, and moves the rest to earlier blocks. What is left there cannot be found.
 func (t *duplicateLookup) search(ctx context.Context, height ledger.Height) error {
-	span, err := t.kept.read(ctx, readKey{height: height}, func(ctx context.Context) (*ledger.Span, error) {
+	span, err := t.kept.read(t.descending(ctx, height), readKey{height: height}, func(ctx context.Context) (*ledger.Span, error) {
 		return t.log.Outlines(ctx, height, 1)
 	})
 	if err != nil {
@@ -130,7 +133,7 @@ func (t *duplicateLookup) search(ctx context.Context, height ledger.Height) erro
 		for _, i := range indexes {
 			switch sequence := t.asked[i].GetSequence(); {
 			case sequence < run.First:
-				t.seek(i, waypoint{run.Writer, run.First, run.Previous, t.reached[i].blocks + 1})
+				t.seek(i, waypoint{run.Writer, run.First, run.Previous, t.reached[i].blocks + 1, height - run.Previous})
 			case sequence-run.First < run.Count:
 				hits[run.Pack] = append(hits[run.Pack], hit{i, run.Index + sequence - run.First})
 			default:
@@ -148,6 +151,20 @@ func (t *duplicateLookup) search(ctx context.Context, height ledger.Height) erro
 		}
 	}
 	return err
+}
+
+// descending has the archive read on below a block, if a walk has come far to reach it.
+func (t *duplicateLookup) descending(ctx context.Context, height ledger.Height) context.Context {
+	var strides []ledger.Height
+	for _, indexes := range t.at[height] {
+		if b := t.reached[indexes[0]]; b.blocks >= longWalkBlocks {
+			strides = append(strides, b.stride)
+		}
+	}
+	if len(strides) == 0 {
+		return ctx
+	}
+	return archive.Descending(ctx, slices.Min(strides))
 }
 
 // prove reads the bodies of the packs that have hits.

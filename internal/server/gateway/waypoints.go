@@ -24,7 +24,8 @@ type waypoint struct {
 	writer state.Writer
 	before uint64 // 0 if the height is only the caller's word
 	height ledger.Height
-	blocks int // that were read to get here
+	blocks int           // that were read to get here
+	stride ledger.Height // of the last step
 }
 
 // waypoints is what is kept for one hospital's calls, so that no other's can crowd it out.

@@ -21,6 +21,24 @@ func (s *Store) Inventory() Inventory {
 	return Inventory{s.Top.Tip, s.Held, s.Proven}
 }
 
+// BelowHoles returns the last height of each run of committed blocks, durable or not, that has a hole above it.
+func (s *Store) BelowHoles() (heights []ledger.Height) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	runs := Inventory{Held: s.Held, Proven: s.Proven}.Runs()
+	top := s.Top.Tip.Height
+	for _, span := range s.recent.spans[len(s.recent.spans)-s.recent.unsynced:] {
+		runs = runs.With(Range{Low: span.Blocks[0].Height, High: span.Certificate.Tip.Height})
+		top = max(top, span.Certificate.Tip.Height)
+	}
+	for _, run := range runs {
+		if run.High < top {
+			heights = append(heights, run.High)
+		}
+	}
+	return heights
+}
+
 // Unbroken returns the last committed height, durable or not, and those below it down to the first of which
 // this disk has neither block nor evidence. Each of these blocks is the parent of the next.
 // The range is empty if the last block itself is lost.

@@ -47,6 +47,15 @@ func CreateOn(on vfs.FS, dir string, hardState []byte) error {
 	return disk.ReplaceItems(f, catalogFile, &catalog{HardState: hardState})
 }
 
+// HardState returns that of a stopped node's data folder, or nil if it has none.
+func HardState(dir string) ([]byte, error) {
+	saved, err := disk.ReadItem[catalog](disk.Folder{FS: vfs.OS{}, Dir: dir}, catalogFile)
+	if saved == nil {
+		return nil, err
+	}
+	return saved.HardState, err
+}
+
 // Open locks a data folder and returns what it holds. A missing or empty folder
 // is an empty disk. Damage does not stop it, and a folder that it refuses with
 // ErrForeign is left untouched. It fails rather than give up anything that the disk would not read.
@@ -79,6 +88,11 @@ func (s *Store) open(blankBytes int64) (*chain.Disk, error) {
 	}
 	if found.rebuilt {
 		if err := s.findEvidence(); err != nil {
+			return nil, err
+		}
+	}
+	if s.readOnly {
+		if err := s.reclaim(); err != nil {
 			return nil, err
 		}
 	}

@@ -187,6 +187,9 @@ func (s *Store) readPlaces(low ledger.Height, places []*place) (stretch, error) 
 func (s *Store) readCertificate(read *stretch, i int) (*ledger.Certificate, error) {
 	h := read.low + ledger.Height(i)
 	certificate, err := s.certificateAt(read.places[i].Commit, h)
+	if certificate == nil && err == nil && s.readOnly {
+		return s.salvageCertificate(h, read.places[i].Block)
+	}
 	if certificate == nil && disk.UnlessUnreadable(err) == nil {
 		s.suspect(s.heldClaim(), Range{Low: h, High: h})
 		return nil, nil
@@ -224,6 +227,9 @@ func (s *Store) lose(set *Ranges, what string, damaged ...Range) {
 // places returns nil for each that is damaged or cannot be read.
 func (s *Store) places(heights Range) ([]*place, error) {
 	places, err := lookUp(s, s.index, s.unfiled.places, heights)
+	if err == nil && s.readOnly {
+		err = s.salvagePlaces(heights.Low, places)
+	}
 	return places, disk.UnlessUnreadable(err)
 }
 

@@ -156,6 +156,10 @@ type survey struct {
 	rebuilt  bool // the catalog was missing or damaged
 }
 
+func inOrder(sizes map[disk.SegmentID]int64) []disk.SegmentID {
+	return slices.SortedFunc(maps.Keys(sizes), func(a, b disk.SegmentID) int { return cmp.Compare(a.Number, b.Number) })
+}
+
 // load finds the store's contents without changing any file.
 func (s *Store) load() (*survey, error) {
 	saved, err := disk.ReadItem[catalog](s.folder, catalogFile)
@@ -172,7 +176,7 @@ func (s *Store) load() (*survey, error) {
 		return nil, err
 	}
 	found := &survey{before: s.Cursors, rebuilt: saved == nil}
-	found.segments = slices.SortedFunc(maps.Keys(sizes), func(a, b disk.SegmentID) int { return cmp.Compare(a.Number, b.Number) })
+	found.segments = inOrder(sizes)
 	if live := s.Cursors[disk.LiveJournal]; sizes[live.Segment] < int64(live.Offset) {
 		// The journal once went further than this, and nothing says what it held.
 		s.logger.Warn("a segment is missing or cut short", "file", live.Segment.File())

@@ -12,6 +12,7 @@
 //	open.go, replay.go                starting, and judging what a crash or rot has left
 //	read.go, recent.go, evidence.go   reading blocks and evidence
 //	unread.go                         what the disk would not read, which is never taken for damage
+//	salvage.go                        reading around damage, in a folder that may be the last
 //	spacing.go                        how far apart certificates may be
 //	fill.go, retain.go, scrub.go      adding old blocks, dropping them, and finding damage
 package blockstore
@@ -78,6 +79,9 @@ type Store struct {
 
 	unreadHeld, unreadProven Ranges // see unread.go
 
+	rescan   func() (unfiled, error) // see salvage.go
+	salvaged atomic.Bool
+
 	backlog   atomic.Int64
 	unhurried atomic.Bool
 	trigger   disk.Trigger
@@ -118,6 +122,7 @@ func newStore(dir string, o Options) *Store {
 		failure:     disk.NewFailure(dir),
 		closing:     make(chan struct{}),
 	}
+	s.rescan = sync.OnceValues(s.scanJournals)
 	s.close = sync.OnceValue(s.shutDown)
 	return s
 }

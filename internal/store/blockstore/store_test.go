@@ -65,7 +65,7 @@ func TestForeignFolderIsRefusedUntouched(t *testing.T) {
 	data[len("kestrel")]++
 	disk.Seal(data[:disk.LabelBytes-disk.ChecksumBytes], 0, 0)
 	setFile(t, newer, catalogFile, data)
-	refused(newer, r.log.ID, "format version 7")
+	refused(newer, r.log.ID, "format version 8")
 
 	check(t, r.fs.Remove(testDir+"/"+catalogFile))
 	refused(r.fs, ledger.Hash{1}, "belongs to log")
@@ -75,7 +75,7 @@ func TestFormatIsPinned(t *testing.T) {
 	got := disk.AppendRecord(disk.Label(ledger.Hash{0xaa}), disk.Head{
 		Salt: disk.Salt{1, 2}, Before: disk.Tally{Records: 3, HardStates: 4, Blocks: 5, Highest: 6}, Synced: 7, Kind: kindHardState,
 	}, disk.Raw("hi"))
-	const want = "6b65737472656c06" + "aa00000000000000000000000000000000000000000000000000000000000000" + "c28af2a8" +
+	const want = "6b65737472656c07" + "aa00000000000000000000000000000000000000000000000000000000000000" + "98b3d987" +
 		"0102000000000000" + "0000000000000003000000000000000400000000000000050000000000000006" +
 		"0000000000000007" + "01" + "0000000000000002" + "6869" + "b5164f50"
 	if hex.EncodeToString(got) != want {

@@ -16,7 +16,7 @@ var ErrForeign = errors.New("foreign data")
 
 const (
 	magic         = "kestrel"
-	formatVersion = 6
+	formatVersion = 7
 
 	// ChecksumBytes ends every label and record.
 	ChecksumBytes = 4

@@ -28,6 +28,11 @@ type bucket uint64
 
 func bucketOf(last ledger.Height) bucket { return bucket(last / bucketHeights) }
 
+func (b bucket) heights() disk.Range {
+	low := ledger.Height(b) * bucketHeights
+	return disk.Range{Low: low, High: low + bucketHeights - 1}
+}
+
 // listable returns the heights that can list a pack whose last height is in the range.
 func listable(last disk.Range) disk.Range {
 	return disk.Range{Low: max(last.Low, ledger.PackWindow+1) - ledger.PackWindow, High: last.High}
@@ -84,6 +89,9 @@ type segment struct {
 	edits   uint64 // of the index
 	lowered bool   // some Keep has fallen since the segment's was worked out
 	dropped bool
+
+	due     bool        // see MarkDue
+	heights disk.Ranges // that may list its packs, if it is due
 
 	loading sync.Mutex // taken before the store's lock
 }
@@ -283,8 +291,7 @@ func (s *Store) rebuild(g *segment, scanned []scannedBody) {
 func (s *Store) loseBuckets(g *segment) {
 	s.logger.Warn("damage found on the disk", "what", "packs", "file", g.ID.File())
 	for _, b := range g.Buckets {
-		low := ledger.Height(b) * bucketHeights
-		s.doubt(listable(disk.Range{Low: low, High: low + bucketHeights - 1}))
+		s.doubt(listable(b.heights()))
 	}
 	s.edited(g)
 }

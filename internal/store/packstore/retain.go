@@ -121,11 +121,19 @@ func (s *Store) Extents() []disk.Extent {
 // Drop frees each segment, other than those being written, of which every pack was
 // listed below the given height or has its last height below it.
 func (s *Store) Drop(below ledger.Height) error {
+	return s.drop(below, func(*segment) bool { return true })
+}
+
+// DropDue is Drop, for only the segments that [Store.Due] has told of.
+func (s *Store) DropDue(below ledger.Height) error {
+	return s.drop(below, func(g *segment) bool { return g.due })
+}
+
+func (s *Store) drop(below ledger.Height, may func(*segment) bool) error {
 	return s.withFiles(func() error {
 		var largest uint64
 		dropped := s.forgetSegments(func(g *segment) bool {
-			g.settle()
-			if g.Keep < below && g != s.current[g.ID.Journal] {
+			if s.passed(g, below) && may(g) {
 				s.doubt(disk.Range{Low: 1, High: g.Keep})
 				return true
 			}
@@ -145,6 +153,55 @@ func (s *Store) Drop(below ledger.Height) error {
 		}
 		return s.pool.MakeUpFor(largest)
 	})
+}
+
+// passed reports, under the store's lock, whether a segment is finished and has no pack to be kept from a height up.
+func (s *Store) passed(g *segment, below ledger.Height) bool {
+	g.settle()
+	return g.Keep < below && g != s.current[g.ID.Journal]
+}
+
+// MarkDue works out which blocks have bodies in the segments that Drop would free. The outlines cannot tell, since they may be lost.
+func (s *Store) MarkDue(below ledger.Height) {
+	s.mu.Lock()
+	fresh := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return g.due || !s.passed(g, below) })
+	s.mu.Unlock()
+	for _, g := range fresh {
+		var lowest ledger.Height // without the index, only the buckets are known
+		_ = s.withIndex(g, func(index) { lowest = g.lowestListing() })
+		s.mu.Lock()
+		for _, b := range g.Buckets {
+			g.heights = g.heights.With(listable(b.heights()).Overlap(disk.Range{Low: lowest, High: g.Keep}))
+		}
+		g.due = true
+		s.mu.Unlock()
+	}
+}
+
+// lowestListing returns a height below which no block lists a pack of a segment whose index is in memory.
+func (g *segment) lowestListing() ledger.Height {
+	lowest := g.Keep
+	for _, x := range []index{g.index, g.unread} {
+		for _, at := range x {
+			lowest = min(lowest, at.Keep)
+			if slices.Contains(g.Buckets, bucketOf(at.Keep)) { // it may be the pack's last height, and not that of its block
+				lowest = min(lowest, listable(disk.Range{Low: at.Keep, High: at.Keep}).Low)
+			}
+		}
+	}
+	return lowest
+}
+
+// Due returns the blocks that may have a body in the segments that MarkDue has marked.
+func (s *Store) Due() (heights disk.Ranges) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.segments {
+		for _, run := range g.heights {
+			heights = heights.With(run)
+		}
+	}
+	return heights
 }
 
 // forgetSegments takes out of the catalog the segments that drop picks, under the store's lock.

@@ -48,6 +48,7 @@ func Root(name, short string, commands ...*cobra.Command) *cobra.Command {
 	root := Group(name, short, commands...)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetFlagErrorFunc(explainFlag)
+	// Gives output that programs can parse. Off, since people read the default; turn it on in scripts. No gain was measured. No journal entry is about it.
 	root.PersistentFlags().Bool(jsonFlag, false, "print JSON, one object a line")
 	return root
 }

@@ -100,7 +100,7 @@ func (c *Cluster) chooseSeats(nodes []Node, membership *state.Membership, holder
 	return seated, nil
 }
 
-// beginEra applies a plan to every node. If the node that has the history is not seated, one that is copies it first.
+// beginEra applies a plan to every node. A node that is seated first copies any history that it lacks.
 func (c *Cluster) beginEra(restored *setup.Restored, seated []string) error {
 	apply := func(name string, history ...string) error {
 		n, err := config.Load(c.configPath(name))
@@ -110,8 +110,9 @@ func (c *Cluster) beginEra(restored *setup.Restored, seated []string) error {
 		return err
 	}
 	first, err := c.Node(seated[0])
-	if holder := restored.Plan.Holder; err == nil && holder != "" && holder != first.DataDir {
-		err = apply(first.Name, holder)
+	history := restored.Plan.History(restored.Damage)
+	if err == nil && (len(restored.Damage.OnlyIn) > 0 || len(history) > 0 && history[0] != first.DataDir) {
+		err = apply(first.Name, history...)
 	}
 	if err != nil {
 		return err

@@ -156,6 +156,7 @@ func (s *server) decide(o order, history *client.History, hospital string) (_ an
 // A keyIndex finds a patient's entries, as [client.Client] does.
 type keyIndex interface {
 	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
+	End(ctx context.Context, fresh bool) (ledger.Position, error)
 	Hospital() string
 }
 
@@ -164,19 +165,26 @@ type keyIndex interface {
 // It takes the word of the hospital's own node, which could anyway write a message twice or pass its condition.
 func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.History, error) {
 	end := s.end.Load()
+	if end == 0 {
+		position, err := index.End(ctx, false)
+		if err != nil {
+			return nil, err
+		}
+		end = uint64(position)
+	}
 	own := client.LookupOptions{Fresh: true, From: ledger.Position(end - min(end, s.ResendWindow)), Origin: index.Hospital(), OwnWord: true}
 	var covered *client.History
 	if o.since != nil {
 		// This lookup comes first. So if the winner is a copy of the order, the second lookup finds that too.
 		var err error
-		covered, err = index.Lookup(ctx, o.key, client.LookupOptions{Fresh: true, From: o.since.from(), Until: o.since.failedBy, OwnWord: true})
+		covered, err = s.resume(ctx, index, o.key, client.LookupOptions{Fresh: true, From: o.since.from(), Until: o.since.failedBy, OwnWord: true})
 		if err != nil {
 			return nil, err
 		}
 		own.Fresh = false
 		own.From = min(own.From, o.since.from())
 	}
-	history, err := index.Lookup(ctx, o.key, own)
+	history, err := s.resume(ctx, index, o.key, own)
 	if err != nil {
 		return nil, err
 	}

@@ -99,11 +99,49 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 	if answers == nil {
 		answers = settleBatch(orders, func(o order) answer { return s.settle(ctx, o) })
 	}
+	s.findResends(ctx, orders, answers)
 	var acks []string
 	for i, o := range orders {
 		acks = append(acks, s.ack(logger, o.message, answers[i]))
 	}
 	return b.wrap(acks), !slices.ContainsFunc(answers, answer.unsettled)
+}
+
+// findResends accepts the untried messages that are in the log already. If it cannot tell, it turns every refusal
+// into AR: a message that was sent again alone would land without the one that it was refused for.
+func (s *server) findResends(ctx context.Context, orders []order, answers []answer) {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(batchPatientsAtOnce)
+	for i := range orders {
+		if answers[i].untried {
+			lookups.Go(func() error { return s.findResend(ctx, orders[i], &answers[i]) })
+		}
+	}
+	if lookups.Wait() == nil {
+		return
+	}
+	for i := range answers {
+		if answers[i].status == "AE" {
+			answers[i] = sendAgain("a message of the batch is refused, and the log did not say whether it has the others already")
+		}
+	}
+}
+
+func (s *server) findResend(ctx context.Context, o order, refusal *answer) error {
+	if s.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, s.Timeout)
+		defer cancel()
+	}
+	history, err := s.lookup(ctx, s.index, o)
+	if err != nil {
+		return err
+	}
+	a, _, err := s.decide(o, history, s.index.Hospital())
+	if a.status == "AA" {
+		*refusal = a
+	}
+	return err
 }
 
 // checkBatch refuses every message if any is unfit. That one's patient may be unknown, so any other might depend on it.
@@ -126,6 +164,7 @@ func (s *server) checkBatch(b *batch) (_ []order, refusals []answer) {
 		refusal, isUnfit := unfit[i]
 		if !isUnfit {
 			refusal = refuse(codeSegment, "none of the batch was taken, because its message %d is refused", first+1)
+			refusal.untried = true
 		}
 		refusals = append(refusals, refusal)
 	}
@@ -146,6 +185,7 @@ func settleBatch(orders []order, settle func(order) answer) []answer {
 				switch {
 				case refused > 0:
 					answers[i] = refuse(codeSegment, "it was not tried, because message %d of the batch is about the same patient, and is refused", refused)
+					answers[i].untried = true
 					continue
 				case logFailed.Load():
 					answers[i] = sendAgain("it was not tried, because the log did not settle another message of the batch")

@@ -2,11 +2,18 @@ package mllp
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"hash/maphash"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/ledger"
 )
 
 const (
@@ -88,4 +95,50 @@ func TestNoOrderOfABatchPassesOneThatWasNotAccepted(t *testing.T) {
 			t.Errorf("of another patient's orders it tried %q", tried["bob"])
 		}
 	}
+}
+
+// statusesOf returns the answers to a batch's messages, none of which may be appended.
+func statusesOf(t *testing.T, x *fakeIndex, messages ...string) (statuses string) {
+	t.Helper()
+	s := &server{Inbound: Inbound{ResendWindow: DefaultResendWindow, Metrics: NewMetrics()}, index: x, seed: maphash.MakeSeed()}
+	s.appendIf = func(context.Context, order, ledger.Mark) (ledger.Position, error) {
+		t.Error("a message was appended")
+		return 0, nil
+	}
+	for i := range s.slots {
+		s.slots[i].lock = make(chan struct{}, 1)
+	}
+	text, _ := s.answerBatch(t.Context(), slog.New(slog.DiscardHandler), []byte(batchHeader+strings.Join(messages, "")+"BTS\r"))
+	for _, msa := range split(text).segments("MSA") {
+		statuses += piece(msa, "|", 1) + " "
+	}
+	return strings.TrimSpace(statuses)
+}
+
+func numbered(id string) string { return strings.Replace(anOrder, "|17|", "|"+id+"|", 1) }
+
+func TestAResendThatABatchLeavesUntriedIsNotToldThatItFailed(t *testing.T) {
+	for _, refused := range []string{numbered("18") + "MRG|9\r", numbered("18") + "ZKC|0\r"} {
+		x := new(fakeIndex)
+		x.add("north", anOrder)
+		if got := statusesOf(t, x, refused, anOrder, numbered("19")); got != "AE AA AE" {
+			t.Errorf("behind %q the answers are %s", refused, got)
+		}
+	}
+	x := &fakeIndex{archivedTo: 1} // so that no lookup succeeds
+	x.add("north", anOrder)
+	if got := statusesOf(t, x, numbered("18")+"MRG|9\r", anOrder); got != "AR AR" {
+		t.Errorf("while the log cannot be asked, the answers are %s", got)
+	}
+}
+
+// Only an append would keep the earlier copy out, and a refused batch must append nothing.
+func TestKnownBugAnUntriedResendCanLandAfterItsRefusal(t *testing.T) {
+	x := new(fakeIndex)
+	x.afterLookup = func() { x.add("north", anOrder) } // a copy that got AR, and was still on its way
+	var broken error
+	if statusesOf(t, x, anOrder, numbered("18")+"MRG|9\r") == "AE AE" && len(x.entries) > 0 {
+		broken = errors.New("the order got AE, and is in the log")
+	}
+	knownbug.Expect(t, broken, "is in the log")
 }

@@ -2,7 +2,10 @@ package mllp
 
 import (
 	"cmp"
+	"encoding/hex"
+	"regexp"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/client"
 )
@@ -25,10 +28,33 @@ type orderNumber struct{ id, namespace string }
 
 // or returns the number in a field, unless there is one already.
 func (n orderNumber) or(field string) orderNumber {
-	if id := piece(field, "^", 0); n.id == "" && id != `""` {
-		return orderNumber{id, piece(field, "^", 1)}
+	if n.id != "" {
+		return n
 	}
-	return n
+	return orderNumber{component(field, 0), component(field, 1)}
+}
+
+// component returns one component of a field's first repetition, in its plain spelling. A null is empty.
+func component(field string, i int) string {
+	if value := plain(piece(piece(field, "~", 0), "^", i)); value != `""` {
+		return value
+	}
+	return ""
+}
+
+// respelling matches the escapes that only spell a value in another way: bytes in hexadecimal, delimiters, and highlighting.
+var respelling = regexp.MustCompile(`\\(X([[:xdigit:]]{2})+|[FSTREHN])\\`)
+
+// plain returns a value without those, and without padding. A cancellation cannot be refused for its spelling, as a patient's identifier is.
+func plain(value string) string {
+	value = respelling.ReplaceAllStringFunc(strings.TrimRight(value, "& "), func(escape string) string {
+		if i := strings.IndexByte("FSRET", escape[1]); i >= 0 {
+			return delimiters[i : i+1]
+		}
+		decoded, _ := hex.DecodeString(escape[2 : len(escape)-1]) // the pattern has checked the digits
+		return string(decoded)
+	})
+	return strings.TrimSpace(value)
 }
 
 func (n orderNumber) contradicts(other orderNumber) bool {
@@ -53,7 +79,7 @@ func (m message) controls() (controls []control) {
 	for _, segment := range m {
 		name := piece(segment, "|", 0)
 		if name == "ORC" {
-			code := piece(segment, "|", 1)
+			code := component(piece(segment, "|", 1), 0)
 			places := slices.Contains(placingCodes, code) && m.code() != "RDS" // a dispense is a fact, whatever its code
 			controls = append(controls, control{places: places, cancels: slices.Contains(cancellingCodes, code)})
 		} else if name != "OBR" || len(controls) == 0 {

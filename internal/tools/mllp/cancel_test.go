@@ -30,6 +30,11 @@ func TestAnOrderIsRefusedOnceItsCancellationIsInTheLog(t *testing.T) {
 		{[]string{"ORC|CA|7|2"}, "ORC|CH|7|3", "append since 1"},
 		{[]string{"ORC|NW|7^WARD", "ORC|CA|7^ICU"}, "ORC|NW|7^ICU", "AE ZKW|1|2|north"},
 		{[]string{"ORC|CA|7^WARD"}, "ORC|NW|7^ICU", "append since 1"},
+		{[]string{"ORC|CA |7  ^ICU "}, "ORC|NW| 7^ICU", "AE ZKW|0|1|north"},
+		{[]string{`ORC|CA|\H\\X37\\N\&`}, "ORC|NW |7", "AE ZKW|0|1|north"},
+		{[]string{`ORC|CA^Cancel^HL70119|7~`}, "ORC|NW|7", "AE ZKW|0|1|north"},
+		{[]string{`ORC|CA|A\X26\B^""`}, `ORC|NW|A\T\B^ICU`, "AE ZKW|0|1|north"},
+		{[]string{"ORC|CA| "}, "ORC|NW| ", "append since 1"},
 	} {
 		x := new(fakeIndex)
 		for i, segments := range c.log {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -24,6 +25,18 @@ type cursor struct {
 	From    ledger.Position `json:"from,omitempty"`   // since where the listener has been shown all that the filter chooses
 	Filter  string          `json:"filter,omitempty"` // a hash of the flags that choose messages
 	Reached ledger.Position `json:"reached"`          // Next, as the bridge left it
+
+	Began ledger.Position `json:"began,omitempty"` // the lowest that Next has been
+	Last  client.Landmark `json:"last,omitzero"`   // of the last entry that the bridge has passed
+}
+
+// landmarks returns all that is known of the branch on which the cursor at path has moved.
+func (c *cursor) landmarks(path string) []client.Landmark {
+	landmarks := append(readTrail(path), client.Landmark{Next: min(c.Began, c.Next)})
+	if c.Last != (client.Landmark{}) {
+		landmarks = append(landmarks, c.Last)
+	}
+	return landmarks
 }
 
 // goOnWith takes note that the listener has missed messages, if the filter has changed or a person has raised the cursor.
@@ -32,6 +45,7 @@ func (c *cursor) goOnWith(filter string) {
 		c.From = c.Next
 	}
 	c.Filter = filter
+	c.Began = min(c.Began, c.Next)
 }
 
 // filterHash is empty if no filter is set.
@@ -84,7 +98,7 @@ func (d *delivery) enterEra(era uint64, survived ledger.Position) error {
 }
 
 // cursorBytes is the size of every cursor file. It is less than a sector, so a write in place is never torn.
-const cursorBytes = 256
+const cursorBytes = 448
 
 func (c cursor) encode() []byte {
 	c.Reached = c.Next
@@ -123,4 +137,5 @@ func replaceFile(path string, data []byte) error {
 	return syncFolder(filepath.Dir(path))
 }
 
-func syncFolder(path string) error { return vfs.OS{}.SyncDir(path) }
+// syncFolder is a variable so that tests can watch it.
+var syncFolder = vfs.OS{}.SyncDir

@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,7 @@ type server struct {
 	writers chan *client.Writer // idle ones; there is at most one for each order in flight
 	seed    maphash.Seed
 	slots   [patientSlots]slot
+	kept    keptLookups
 }
 
 // Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
@@ -128,7 +130,11 @@ func (s *server) converse(ctx context.Context, conn net.Conn) {
 		}
 		if errors.Is(broken, errFraming) {
 			m, _ := parse(payload)
-			if reply(s.ack(logger, m, refuse(codeSegment, "%v", broken))) {
+			a := refuse(codeSegment, "%v", broken)
+			if errors.Is(broken, os.ErrDeadlineExceeded) { // the network may be at fault, and the message a resend
+				a = sendAgain(broken.Error())
+			}
+			if reply(s.ack(logger, m, a)) {
 				_, _ = r.Discard(maxMessageBytes) // closing with bytes unread would reset the connection, and could lose the answer
 			}
 		}
@@ -186,6 +192,8 @@ func (s *server) settle(ctx context.Context, o order) answer {
 	case errors.Is(err, client.ErrForked), errors.Is(err, client.ErrNewEra), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrClosed):
 		s.stop(err)
 		why = "the bridge has stopped"
+	case errors.Is(err, errPartlyRead):
+		why = errPartlyRead.Error()
 	}
 	return sendAgain(why)
 }

@@ -9,8 +9,10 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"example.com/kestrel/internal/enrol"
@@ -80,5 +82,24 @@ func TestSilentStrangersKeepNoSenderOut(t *testing.T) {
 	sender := tls.Client(listener.dial(), &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // the bridge is not in question
 	if ack, err := ask(sender, "not HL7\r"); !strings.Contains(ack, "\rMSA|AE|") {
 		t.Errorf("the sender got %q, %v", ack, err)
+	}
+}
+
+// A stalledConn gives some text, and then runs out of time.
+type stalledConn struct {
+	net.Conn
+	text io.Reader
+}
+
+func (c stalledConn) Read(p []byte) (int, error) { return c.text.Read(p) }
+
+// It may be a resend of a message that is in the log.
+func TestAFrameThatStallsIsToBeSentAgain(t *testing.T) {
+	s := &server{Inbound: Inbound{Metrics: NewMetrics(), Logger: slog.New(slog.DiscardHandler)}}
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	go s.converse(t.Context(), stalledConn{theirs, io.MultiReader(strings.NewReader("\x0b"+anOrder), iotest.ErrReader(os.ErrDeadlineExceeded))})
+	if ack, err := readFrame(bufio.NewReader(ours), nil); !strings.Contains(string(ack), "\rMSA|AR|17|") {
+		t.Errorf("it is answered %q, %v", ack, err)
 	}
 }

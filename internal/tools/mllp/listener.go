@@ -9,11 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"regexp"
 	"strings"
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/await"
 )
 
 // controlIDLetters is the most that MSH-10 holds before version 2.7.
@@ -70,6 +72,8 @@ func annotate(text, place string) string {
 // errNoConnection is a failure that no message can have caused.
 var errNoConnection = errors.New("no connection")
 
+var errNoAnswer = errors.New("no answer")
+
 // A listenerConn is the connection to the listener, which is made when it is needed.
 type listenerConn struct {
 	dial      func(context.Context) (net.Conn, error)
@@ -79,7 +83,38 @@ type listenerConn struct {
 }
 
 // send returns nil once the listener has accepted the message.
+// The listener may have closed the connection since the last one. That says nothing of this message, so it then goes on a new one.
 func (l *listenerConn) send(ctx context.Context, text string) error {
+	reused := l.conn != nil
+	err := l.sendOnce(ctx, text)
+	if !reused || !errors.Is(err, errNoAnswer) || errors.Is(err, os.ErrDeadlineExceeded) || ctx.Err() != nil {
+		return err
+	}
+	return l.sendOnce(ctx, text)
+}
+
+// redials, one each redialEvery, outlast a listener that shuts its port for a moment after each connection.
+const redials, redialEvery = 20, 100 * time.Millisecond
+
+// resend returns a failure that is either this message's own, or errNoConnection.
+// A used connection that ends says nothing of the message, so a new one then decides. It leaves the listener a moment to clear up the old one.
+func (l *listenerConn) resend(ctx context.Context, text string) error {
+	if l.conn != nil {
+		err := l.sendOnce(ctx, text)
+		if !errors.Is(err, errNoAnswer) || errors.Is(err, os.ErrDeadlineExceeded) || !await.Sleep(ctx, redialEvery) {
+			return err
+		}
+	}
+	for tries := 0; ; tries++ {
+		began := time.Now()
+		err := l.sendOnce(ctx, text)
+		if !errors.Is(err, errNoConnection) || tries == redials || time.Since(began) > redials*redialEvery || !await.Sleep(ctx, redialEvery) {
+			return err
+		}
+	}
+}
+
+func (l *listenerConn) sendOnce(ctx context.Context, text string) error {
 	if l.conn == nil {
 		dialling, cancel := context.WithTimeout(ctx, frameTimeout)
 		defer cancel()
@@ -101,11 +136,12 @@ func (l *listenerConn) exchange(ctx context.Context, text string) (status string
 	conn := l.conn
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(frameTimeout))
-	if err := writeFrame(conn, text); err != nil {
-		return "", err
+	err := writeFrame(conn, text)
+	if err == nil {
+		err = awaitFrame(l.reader)
 	}
-	if err := awaitFrame(l.reader); err != nil {
-		return "", err
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", errNoAnswer, err)
 	}
 	reply, err := readFrame(l.reader, nil)
 	if err != nil {

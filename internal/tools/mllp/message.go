@@ -142,9 +142,15 @@ func (m message) patient(authority string) (string, error) {
 		return "", errors.New("PID-3 has no patient identifier")
 	case len(ids[0]) > ledger.MaxStringBytes || !utf8.ValidString(ids[0]):
 		return "", fmt.Errorf("the identifier in PID-3 must be at most %d bytes of UTF-8", ledger.MaxStringBytes)
+	case !oneSpelling.MatchString(ids[0]):
+		return "", errors.New("the identifier in PID-3 must be of ASCII, with no blank or subcomponent, and no escape but a delimiter's: it would not match the patient's other entries")
 	}
 	return ids[0], nil
 }
+
+// oneSpelling matches a value that HL7 has no other way to write. A key is compared by its bytes, so padding or \X39\ would make a second patient.
+// Beyond ASCII there are characters that do not show, and several ways to write a letter.
+var oneSpelling = regexp.MustCompile(`^([^[:^graph:]\\&]|\\[FSTRE]\\)+$`)
 
 // Error codes, from HL7's table 0357.
 const (
@@ -164,6 +170,7 @@ type answer struct {
 	code    string
 	text    string // never quotes the message
 	segment string // a last segment, if any
+	untried bool   // it is refused for another message of its batch
 }
 
 func (a answer) unsettled() bool { return a.status == "AR" }

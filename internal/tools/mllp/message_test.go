@@ -51,6 +51,19 @@ func TestAMalformedConditionIsNotAPlainOrder(t *testing.T) {
 	}
 }
 
+func TestAPatientHasOnlyOneKey(t *testing.T) {
+	for id, taken := range map[string]bool{
+		"9434765919": true, "AB-12/u": true, `A\T\B`: true,
+		"9434765919 ": false, " 9434765919": false, "943 476 5919": false, "9434765919\u00a0": false, "\ufeff9434765919": false, "9434765919\t": false,
+		`\X39\434765919`: false, `\H\9434765919\N\`: false, `A\B`: false, "9434765919&": false,
+		"9434765919\ufe0f": false, "9434765919\u3164": false, "9434765919\u2800": false, "AB-12/u\u0308": false, "AB-12/ü": false,
+	} {
+		if key, err := (message{"PID|1||" + id + "^^^NHS"}).patient("NHS"); (err == nil) != taken || taken && key != id {
+			t.Errorf("%q has the key %q: %v", id, key, err)
+		}
+	}
+}
+
 func TestATypeChoosesItsMessagesHoweverMuchOfItIsGiven(t *testing.T) {
 	for text, want := range map[string]bool{"RDE": true, "RDE^O11": true, "RDE^O11^RDE_O11": true, "RDE^O25": false, "RDS": false} {
 		d := &delivery{Outbound: Outbound{Types: []string{text}}}

@@ -75,12 +75,13 @@ type delivery struct {
 	Outbound
 	cursor     cursor
 	cursorFile syncedFile
+	trail      *trail
 	retried    chan struct{} // is offered a value after each round of retries
 
-	queue   chan outgoing // wanted messages, from the reader to the sender
-	readTo  atomic.Uint64 // every wanted message before this position has been queued
-	read    await.Signal  // is raised when readTo has moved
-	savedAt time.Time     // when the cursor's file was last written
+	queue   chan outgoing                   // wanted messages, from the reader to the sender
+	readTo  atomic.Pointer[client.Landmark] // every wanted message before this position has been queued
+	read    await.Signal                    // is raised when readTo has moved
+	savedAt time.Time                       // when the cursor's file was last written
 
 	next, end, delivered, notHL7, training atomic.Uint64
 
@@ -96,6 +97,8 @@ type outgoing struct {
 	position ledger.Position
 	name     string // of its file, should it have to wait
 	text     string
+
+	before, after client.Landmark // of the reader
 }
 
 // A failure is what is known against a waiting message. A strike is a failed retry although the listener had
@@ -134,7 +137,7 @@ func (d *delivery) run(ctx context.Context) error {
 	group.Go(func() error { return d.sendQueued(ctx) })
 	group.Go(func() error { return every(ctx, d.RetryEvery, d.retryWaiting) })
 	group.Go(func() error { return every(ctx, lagEvery, d.reportLag) })
-	return errors.Join(group.Wait(), d.cursorFile.Close())
+	return errors.Join(group.Wait(), d.cursorFile.Close(), d.trail.close())
 }
 
 // every does the work now, and again after each pause, until it fails or ctx ends.
@@ -172,7 +175,7 @@ func (d *delivery) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	first := cursor{Log: d.Client.Genesis().ID().String(), Era: head.Proposals[0].Round.Generation.Era(), Next: d.From, From: d.From}
+	first := cursor{Log: d.Client.Genesis().ID().String(), Era: head.Proposals[0].Round.Generation.Era(), Next: d.From, From: d.From, Began: d.From}
 	d.cursor, err = loadCursor(d.CursorFile, first, end)
 	if err != nil {
 		return err
@@ -181,7 +184,11 @@ func (d *delivery) open(ctx context.Context) error {
 		return err
 	}
 	if d.cursor.Era != first.Era {
-		if err := d.enterEra(first.Era, d.Client.Survived(d.cursor.Era)); err != nil {
+		survived, err := d.Client.Survived(ctx, d.cursor.Era, d.cursor.landmarks(d.CursorFile))
+		if err != nil {
+			return err
+		}
+		if err := d.enterEra(first.Era, survived); err != nil {
 			return err
 		}
 	}
@@ -189,28 +196,35 @@ func (d *delivery) open(ctx context.Context) error {
 	if err != nil && d.undelivered.waiting.Load() > 0 {
 		return fmt.Errorf("%s holds messages, and no cursor says of which log or era: settle them, and move them away", d.undelivered.waitingDir)
 	}
+	if err != nil {
+		_ = os.Remove(trailPath(d.CursorFile)) // there is seldom one
+	}
 	d.cursor.goOnWith(d.filterHash())
 	d.next.Store(uint64(d.cursor.Next))
-	d.readTo.Store(uint64(d.cursor.Next))
+	d.readTo.Store(&client.Landmark{Next: d.cursor.Next})
 	d.cursorFile, err = d.cursor.create(d.CursorFile)
+	if err == nil {
+		d.trail, err = openTrail(d.CursorFile)
+	}
 	return err
 }
 
 // follow reads the log, and queues the messages that are wanted.
 func (d *delivery) follow(ctx context.Context) error {
-	for e, err := range d.Client.Read(ctx, client.Query{From: ledger.Position(d.readTo.Load()), Follow: true}) {
+	for e, err := range d.Client.Read(ctx, client.Query{From: d.readTo.Load().Next, Follow: true}) {
 		if err != nil {
 			return err
 		}
+		after := e.Landmark()
 		text, wanted := d.choose(&e)
 		if wanted {
 			select {
-			case d.queue <- outgoing{e.Position, fileName(&e), text}:
+			case d.queue <- outgoing{e.Position, fileName(&e), text, *d.readTo.Load(), after}:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
-		d.readTo.Store(uint64(e.Position + 1))
+		d.readTo.Store(&after)
 		d.read.Raise()
 	}
 	return ctx.Err()
@@ -287,7 +301,7 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 	if err != nil {
 		return false, err
 	}
-	err = d.listeners[0].send(ctx, text)
+	err = d.listeners[0].resend(ctx, text)
 	switch {
 	case err == nil:
 		d.delivered.Add(1)

@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/kestrel/ledger"
+	"example.com/kestrel/client"
 )
 
 // sendQueued delivers the queue in groups, and moves the cursor over the entries that are not wanted.
 func (d *delivery) sendQueued(ctx context.Context) error {
 	for ctx.Err() == nil {
-		readTo := ledger.Position(d.readTo.Load()) // before the queue is looked at, or a message could slip in below it
+		readTo := *d.readTo.Load() // before the queue is looked at, or a message could slip in below it
 		queued := d.takeQueued()
 		for group := range slices.Chunk(queued, d.groupSize()) {
 			err := d.sendGroup(ctx, group)
@@ -59,16 +59,11 @@ func (d *delivery) tooManyWait() bool { return d.undelivered.retrying.Load() >= 
 
 // sendGroup moves the cursor past a group once each of its messages is accepted or waiting.
 func (d *delivery) sendGroup(ctx context.Context, group []outgoing) error {
-	err := d.passOver(group[0].position)
+	err := d.passOver(group[0].before)
 	if err != nil {
 		return err
 	}
-	err = d.deliverByPatient(ctx, group)
-	if err != nil {
-		return err
-	}
-	d.cursor.Next = group[len(group)-1].position + 1
-	err = d.saveCursor()
+	err = d.deliverAndSave(ctx, group)
 	if err != nil || !d.tooManyWait() {
 		return err
 	}
@@ -79,16 +74,30 @@ func (d *delivery) sendGroup(ctx context.Context, group []outgoing) error {
 	return ctx.Err()
 }
 
+// deliverAndSave lets no retry begin until the cursor is saved, or a crash would repeat that message too.
+func (d *delivery) deliverAndSave(ctx context.Context, group []outgoing) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.deliverByPatient(ctx, group); err != nil {
+		return err
+	}
+	last := group[len(group)-1]
+	d.cursor.Next = last.position + 1
+	d.cursor.Last = last.after
+	return d.saveCursor()
+}
+
 // passOver moves the cursor over entries that are not wanted. Reading those again does no harm, so it seldom writes the file.
-func (d *delivery) passOver(next ledger.Position) error {
-	if next <= d.cursor.Next {
+func (d *delivery) passOver(to client.Landmark) error {
+	if to.Next <= d.cursor.Next {
 		return nil
 	}
-	d.cursor.Next = next
+	d.cursor.Next = to.Next
+	d.cursor.Last = to
 	if time.Since(d.savedAt) > passEvery {
 		return d.saveCursor()
 	}
-	d.next.Store(uint64(next))
+	d.next.Store(uint64(to.Next))
 	return nil
 }
 
@@ -101,6 +110,7 @@ func (d *delivery) saveCursor() error {
 	if err := d.cursorFile.Sync(); err != nil {
 		return err
 	}
+	d.trail.add(d.cursor.Last)
 	d.savedAt = time.Now()
 	d.next.Store(uint64(d.cursor.Next))
 	return nil
@@ -108,8 +118,6 @@ func (d *delivery) saveCursor() error {
 
 // deliverByPatient gives all of one patient's messages to one connection, in order.
 func (d *delivery) deliverByPatient(ctx context.Context, group []outgoing) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	if len(group) == 1 { // which needs no goroutine
 		return d.deliver(ctx, &d.listeners[0], group[0])
 	}

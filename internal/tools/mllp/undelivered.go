@@ -22,6 +22,7 @@ type undelivered struct {
 	waitingDir, givenUpDir string
 	patients               map[string]bool   // those with a message in either folder
 	firstGivenUp           map[string]string // its name, by patient
+	synced                 [2][]string       // the names in each folder when both were last synced
 	waiting, givenUp       atomic.Uint64     // how many files each folder has
 	retrying               atomic.Uint64     // how many waiting messages are not behind one that is given up
 }
@@ -32,8 +33,14 @@ func (u *undelivered) open(cursorFile string) error {
 	if err := errors.Join(os.MkdirAll(u.waitingDir, 0o700), os.MkdirAll(u.givenUpDir, 0o700)); err != nil {
 		return err
 	}
-	_, err := u.scan()
-	return err
+	if _, err := u.scan(); err != nil {
+		return err
+	}
+	return u.sync() // a bridge that was killed may have removed a file, and not synced that
+}
+
+func (u *undelivered) sync() error {
+	return errors.Join(syncFolder(u.givenUpDir), syncFolder(u.waitingDir))
 }
 
 // fileName hashes the key, which may hold any character.
@@ -53,6 +60,13 @@ func (u *undelivered) scan() ([]string, error) {
 	givenUp, errAfter := messagesIn(u.givenUpDir)
 	if err := cmp.Or(errBefore, errWaiting, errAfter); err != nil {
 		return nil, err
+	}
+	// Later messages go out on the strength of what a person has moved, so a power cut must not move it back.
+	if !slices.Equal(u.synced[0], waiting) || !slices.Equal(u.synced[1], givenUp) {
+		if err := u.sync(); err != nil {
+			return nil, err
+		}
+		u.synced = [2][]string{waiting, givenUp}
 	}
 	u.patients = map[string]bool{}
 	u.firstGivenUp = map[string]string{}
@@ -130,5 +144,5 @@ func (u *undelivered) giveUp(name string) error {
 	if err := os.Rename(filepath.Join(u.waitingDir, name), filepath.Join(u.givenUpDir, name)); err != nil {
 		return err
 	}
-	return errors.Join(syncFolder(u.givenUpDir), syncFolder(u.waitingDir))
+	return u.sync()
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,18 +18,24 @@ import (
 
 // An Outcome says what applying a plan did to a data folder.
 type Outcome struct {
-	Already  bool   `json:"already"`   // it was in the plan's era, and is untouched
+	Already  bool   `json:"already"`   // it was in the plan's era, and has been given nothing but any history
 	Seated   bool   `json:"seated"`    // the node has its seat in the recovery
 	SetAside string `json:"set_aside"` // where its old contents are, unless they were kept in place
+
+	// Rotten is the blocks that the log must keep, that the folder had, and that are damaged in it and in all that it was given.
+	Rotten blockstore.Ranges `json:"-"`
+	// Uncopied is the blocks that the history has sound, and that nothing in the node's folder links to the base.
+	Uncopied blockstore.Ranges `json:"-"`
 }
 
 // Apply brings a stopped node's data folder to the plan's base. It may be repeated, and must be if it is interrupted.
 //
 // A node may take its seat in the recovery only once, or the seat could forget what it has signed. An erased
 // disk cannot tell, so Apply gives the seat only for its ticket in keyDir (see [DrawSeat]), and leaves a mark there in its place.
-// It copies the kept branch's history from the given other folders too.
+// It copies the kept branch's history from the given folders too, even to a folder that has been recovered already.
 func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir string, history ...string) (Outcome, error) {
-	if _, err := p.Check(genesis); err != nil {
+	membership, err := p.check(ledger.NewLineage(genesis))
+	if err != nil {
 		return Outcome{}, fmt.Errorf("the recovery is damaged, or of another log: %w", err)
 	}
 	dir = filepath.Clean(dir)
@@ -40,7 +47,15 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	if err != nil {
 		return Outcome{}, err
 	}
-	outcome, err := p.apply(genesis.ID(), node, dir, named && free, m, history)
+	needed := blockstore.Range{Low: max(membership.KeepFrom, 1), High: p.Base().Height}
+	if len(history) > 0 {
+		needed.Low = 1
+	}
+	own, err := p.examine(genesis.ID(), dir, needed)
+	if err != nil {
+		return Outcome{}, err
+	}
+	outcome, err := p.apply(genesis.ID(), node, own, named && free, m, history)
 	if err == nil {
 		err = m.finish()
 	}
@@ -92,13 +107,20 @@ func touch(path string) error {
 	return errors.Join(os.WriteFile(path, nil, 0o600), disks.SyncDir(filepath.Dir(path)))
 }
 
-func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, m marks, history []string) (outcome Outcome, err error) {
+func (p *Plan) apply(log ledger.Hash, node ledger.Key, own examined, seated bool, m marks, history []string) (outcome Outcome, err error) {
+	dir := own.dir
+	if own.salvaged { // before it is opened for writing, which would make holes in it
+		if err := setAside(dir, p.Era()); err != nil {
+			return outcome, err
+		}
+	}
 	f, err := openFolder(dir, log)
 	if err != nil {
 		return outcome, err
 	}
 	if f.era >= p.Era() {
-		return Outcome{Already: true}, f.Close()
+		uncopied, err := p.addHistory(log, history, f)
+		return Outcome{Already: true, Uncopied: uncopied}, errors.Join(err, f.Close())
 	}
 	outcome.Seated = seated
 	if !p.extends(f.Inventory()) {
@@ -113,6 +135,10 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, 
 		}
 	}
 	defer f.Close()
+	// A store takes no second copy of what it claims, so it must first find its own rot.
+	if _, err := f.readBack(context.Background(), slices.Concat(p.offered(history), own.rotten)...); err != nil {
+		return outcome, err
+	}
 	if err := p.write(f); err != nil {
 		return outcome, err
 	}
@@ -123,10 +149,14 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, 
 	if len(asides) > 0 {
 		outcome.SetAside = asides[0]
 	}
-	for _, other := range slices.Concat(history, asides) {
-		if err := p.copyHistory(log, other, f); err != nil {
-			return outcome, fmt.Errorf("copying history from %s: %w", other, err)
-		}
+	if err := p.copyHistories(log, slices.Concat(history, asides), f); err != nil {
+		return outcome, err
+	}
+	if outcome.Uncopied, err = p.uncopied(log, withAsides(history, dir, asides), f); err != nil {
+		return outcome, err
+	}
+	if outcome.Rotten, err = f.unsound(own.rotten); err != nil {
+		return outcome, err
 	}
 	// The hard state comes last, so the old seats are given up in the step that takes the new one.
 	if err := f.closePacks(); err != nil {
@@ -138,6 +168,17 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, dir string, seated bool, 
 		}
 	}
 	return outcome, errors.Join(f.sync(chain.Write{HardState: p.Recovery.HardState(node, seated)}), f.Store.Close())
+}
+
+// offered returns the heights that a folder may be given, by the plan or by other folders.
+func (p *Plan) offered(history []string) (heights blockstore.Ranges) {
+	if len(history) > 0 {
+		return blockstore.Ranges{{Low: 1, High: p.Base().Height}}
+	}
+	for _, span := range slices.Concat(p.Earlier, p.Spans) {
+		heights = heights.With(blockstore.Range{Low: span.Blocks[0].Height, High: span.Certificate.Tip.Height})
+	}
+	return heights
 }
 
 // names reports whether the plan has the block, or its child.
@@ -157,6 +198,9 @@ func (p *Plan) extends(disk blockstore.Inventory) bool {
 
 // write adds to a folder what the core would have written on its way to the base, and all the entries that the plan carries.
 func (p *Plan) write(f *folder) error {
+	for _, c := range p.Charters {
+		f.CharterStore().Load(c.Hash()) // so that the store takes again any that has rotted
+	}
 	if err := f.FillCharters(p.Charters...); err != nil {
 		return err
 	}
@@ -187,7 +231,85 @@ func (p *Plan) write(f *folder) error {
 			return err
 		}
 	}
+	if p.Snapshot != nil && p.Snapshot.Height <= top && f.found.Snapshot == nil { // the folder had that block, and has lost its own
+		return f.sync(chain.Write{Snapshot: p.Snapshot})
+	}
 	return nil
+}
+
+// addHistory copies history to a folder that has been recovered already, and returns what it could not.
+func (p *Plan) addHistory(log ledger.Hash, history []string, f *folder) (uncopied blockstore.Ranges, _ error) {
+	if len(history) == 0 {
+		return nil, nil
+	}
+	asides, err := setAsideBefore(f.dir, p.Era())
+	if err != nil {
+		return nil, err
+	}
+	history = withAsides(history, f.dir, asides)
+	if _, err := f.readBack(context.Background(), p.offered(history)...); err != nil {
+		return nil, err
+	}
+	if err := p.copyHistories(log, history, f); err != nil {
+		return nil, err
+	}
+	if uncopied, err = p.uncopied(log, history, f); err != nil {
+		return nil, err
+	}
+	return uncopied, f.closePacks()
+}
+
+// withAsides takes the path of the node's own folder to mean those that were set aside from it.
+func withAsides(history []string, own string, asides []string) (dirs []string) {
+	for _, dir := range history {
+		if sameFolder(dir, own) {
+			dirs = append(dirs, asides...)
+		} else {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
+}
+
+// uncopied returns the heights, up to the base, that other folders have sound and f lacks.
+func (p *Plan) uncopied(log ledger.Hash, dirs []string, f *folder) (heights blockstore.Ranges, _ error) {
+	for _, dir := range dirs {
+		old, err := openExisting(dir, log)
+		if err != nil {
+			return nil, err
+		}
+		sound, err := old.readBack(context.Background(), f.Inventory().Held.Holes(blockstore.Range{Low: 1, High: p.Base().Height})...)
+		if err := cmp.Or(old.Close(), err); err != nil {
+			return nil, err
+		}
+		for _, run := range sound {
+			heights = heights.With(run)
+		}
+	}
+	return heights, nil
+}
+
+// copyHistories goes through the other folders until they give no more, since one may have what links another's blocks to the base.
+func (p *Plan) copyHistories(log ledger.Hash, dirs []string, f *folder) error {
+	dirs = slices.DeleteFunc(slices.Clone(dirs), func(dir string) bool { return sameFolder(dir, f.dir) })
+	for {
+		before := f.Inventory()
+		for _, other := range dirs {
+			if err := p.copyHistory(log, other, f); err != nil {
+				return fmt.Errorf("copying history from %s: %w", other, err)
+			}
+		}
+		after := f.Inventory()
+		if len(dirs) < 2 || len(without(after.Held, before.Held))+len(without(after.Runs(), before.Runs())) == 0 {
+			return nil
+		}
+	}
+}
+
+func sameFolder(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // copyHistory copies from another folder whatever it has of the kept branch, below the plan's blocks.

@@ -14,6 +14,7 @@ const archivedBytes = 8 << 20
 
 // archived is an archive as a survivor.
 type archived struct {
+	place      *archive.Archive
 	reader     *archive.Reader
 	unknownEra error // names an object of an era whose recovery cannot be had, or is nil
 }
@@ -27,19 +28,20 @@ func openArchive(ctx context.Context, address string, lineage *ledger.Lineage) (
 		return nil, err
 	}
 	reader := archive.NewReader(a, lineage)
+	reader.TakesBodiesAlone = true
 	reader.KeepToEras(true) // a gap must not bar the last resort, and a plan has only blocks that lead to its own base
 	_, err = reader.FindEras(ctx)
 	if errors.Is(err, archive.ErrUnknownEra) {
-		return &archived{reader, err}, nil
+		return &archived{a, reader, err}, nil
 	}
-	return &archived{reader: reader}, err
+	return &archived{place: a, reader: reader}, err
 }
 
 // read returns only outlines if the archive has lost the block's bodies, and nothing if it has no sound copy of those either.
 func (a *archived) read(ctx context.Context, from ledger.Height) (*ledger.Span, error) {
-	span, err := a.reader.Read(ctx, from, archivedBytes)
+	span, err := readSpaced(archivedBytes, func(maxBytes int) (*ledger.Span, error) { return a.reader.Read(ctx, from, maxBytes) })
 	if archive.Lacks(err) {
-		span, err = a.reader.Outlines(ctx, from, archivedBytes)
+		span, err = readSpaced(archivedBytes, func(maxBytes int) (*ledger.Span, error) { return a.reader.Outlines(ctx, from, maxBytes) })
 	}
 	if archive.Lacks(err) {
 		return nil, nil

@@ -45,7 +45,7 @@ func TestARestoreKnowsHowMuchAHoleInTheArchiveCosts(t *testing.T) {
 	for _, c := range []struct {
 		kind       archive.Kind
 		high, base ledger.Height
-	}{{archive.Bodies, 4, 2}, {archive.Outlines, 4, 2}, {archive.Evidence, 4, 10}, {archive.Evidence, 10, 10}} {
+	}{{archive.Bodies, 4, 2}, {archive.Outlines, 4, 10}, {archive.Evidence, 4, 10}, {archive.Evidence, 10, 10}} {
 		t.Run(fmt.Sprint(c.kind, " ", c.high), func(t *testing.T) {
 			l, _ := sample()
 			_, address := newArchive(t, l, l.Span(1, 2), l.Span(3, 4), l.Span(5, 10))
@@ -77,6 +77,7 @@ func TestARestoreDoesNotTakeWhatItCannotVerifyForTheEnd(t *testing.T) {
 	path := object(t, address, archive.Evidence, 10)
 	sound, err := os.ReadFile(path)
 	check(t, errors.Join(err, os.WriteFile(path, make([]byte, len(sound)), 0o600), os.Remove(object(t, address, archive.Outlines, 10))))
+	check(t, os.Remove(object(t, address, archive.Bodies, 10)))
 	survivors := openArchived(t, l, address)
 	if _, err := survivors.Draft(t.Context(), false); !errors.Is(err, ErrNoBase) || !strings.Contains(err.Error(), filepath.Base(path)) {
 		t.Errorf("got %v", err)
@@ -128,17 +129,96 @@ func TestARestoreAfterARecoveredForkKeepsTheWholeLog(t *testing.T) {
 	wantWholeLog(t, l, &draft.Plan)
 }
 
-// The state after a lost outline cannot be worked out, and the log makes a checkpoint only now and then. The same follows when outlines expire.
-func TestKnownBugEntriesAfterALostOutlineAreRestoredOnlyFromTheNextCheckpoint(t *testing.T) {
+// newHoledArchive returns an archive of sample's log, from which blocks 7 and 8 have lost some objects. If keep is set, acceptors have first copied their outlines.
+func newHoledArchive(t *testing.T, keep bool, lost ...archive.Kind) (*ledgertest.Log, string) {
 	l, snapshot := sample()
 	a, address := newArchive(t, l, l.Span(1, 6), l.Span(7, 8), l.Span(9, 10))
-	check(t, errors.Join(a.PutSnapshot(t.Context(), marker, 0, snapshot), os.Remove(object(t, address, archive.Outlines, 8))))
+	check(t, a.PutSnapshot(t.Context(), marker, 0, snapshot))
+	if keep {
+		_, err := archive.NewReader(a, l.Lineage.Branch()).KeepOutlines(t.Context(), marker, 7)
+		check(t, err)
+	}
+	for _, kind := range lost {
+		check(t, os.Remove(object(t, address, kind, 8)))
+	}
+	return l, address
+}
+
+func TestARestoreGoesPastALostOutline(t *testing.T) {
+	l, address := newHoledArchive(t, false, archive.Outlines)
+	wantWholeLog(t, l, &draftFrom(t, l, address).Plan)
+}
+
+func TestARestoreTakesASegmentThatHasOnlyItsBodies(t *testing.T) {
+	l, address := newHoledArchive(t, false, archive.Evidence, archive.Outlines)
+	wantWholeLog(t, l, &draftFrom(t, l, address).Plan)
+	check(t, errors.Join(os.Remove(object(t, address, archive.Evidence, 10)), os.Remove(object(t, address, archive.Outlines, 10))))
+	wantWholeLog(t, l, &draftFrom(t, l, address).Plan)
+}
+
+func TestARestoreGoesPastBlocksThatHaveExpired(t *testing.T) {
+	l, address := newHoledArchive(t, true, archive.Outlines, archive.Bodies)
+	draft, err := openArchived(t, l, address).Draft(t.Context(), true)
+	if check(t, err); draft.Base().Height != 10 || draft.Lost != (blockstore.Range{Low: 7, High: 8}) {
+		t.Errorf("the base is block %d, and %v are lost", draft.Base().Height, draft.Lost)
+	}
+}
+
+// The state after an outline of which no copy is left cannot be worked out. The later entries are saved: see TestWhatARestoreGivesUpIsSavedWithItsProofs.
+func TestKnownBugEntriesAfterASegmentThatIsWhollyLostAreSavedButNotRestored(t *testing.T) {
+	l, address := newHoledArchive(t, false, archive.Outlines, archive.Bodies)
 	draft, err := openArchived(t, l, address).Draft(t.Context(), true)
 	check(t, err)
 	if base := draft.Base().Height; base < 10 {
 		err = fmt.Errorf("the archive has blocks 9 and 10 whole, and the restore ends at block %d", base)
 	}
 	knownbug.Expect(t, err, "the restore ends at block 6")
+}
+
+// wantSaved requires that a saved folder gives just the entries of a branch's blocks, each verified from genesis alone.
+func wantSaved(t *testing.T, dir string, l *ledgertest.Log, low, high ledger.Height) {
+	t.Helper()
+	o := &Orphans{lineage: ledger.NewLineage(l.Genesis), found: map[placed]*Orphan{}}
+	check(t, o.AddFolder(dir))
+	var got, want []ledger.Position
+	for at := range o.found {
+		got = append(got, at.position)
+	}
+	for position := l.Block(low).First; position < l.Block(high).End(); position++ {
+		want = append(want, position)
+		if entry := l.Receipt(position).Entry; o.found[placed{ledger.LeafHash(ledger.Marshal(&entry)), position}] == nil {
+			t.Errorf("the entry at position %d is not saved", position)
+		}
+	}
+	if len(got) != len(want) || len(o.Gaps) > 0 {
+		t.Errorf("it has positions %v, and not %v; its gaps are %q", got, want, o.Gaps)
+	}
+}
+
+func TestWhatARestoreGivesUpIsSavedWithItsProofs(t *testing.T) {
+	l, address := newHoledArchive(t, false, archive.Outlines, archive.Bodies)
+	dir := t.TempDir()
+	entries, err := openArchived(t, l, address).SaveGivenUp(t.Context(), 6, dir, false)
+	if check(t, err); entries != 2 {
+		t.Errorf("it has saved %d entries", entries)
+	}
+	wantSaved(t, dir+"/after-the-base", l, 9, 10)
+}
+
+func TestTheArchivesBranchIsSavedIfTheFoldersIsKept(t *testing.T) {
+	l, snapshot := sample()
+	other := l.Fork()
+	l.Append("kept")
+	other.Append("given up")
+	other.Append("given up too")
+	_, address := newArchive(t, other, other.Span(1, 8), other.Span(9, 12))
+	survivors, err := Open(t.Context(), l.Genesis, []string{survivor{top: 11}.write(t, l, snapshot)}, address)
+	check(t, err)
+	defer survivors.Close()
+	dir := t.TempDir()
+	_, err = survivors.SaveGivenUp(t.Context(), 11, dir, false)
+	check(t, err)
+	wantSaved(t, dir+"/other-branch", other, 11, 12)
 }
 
 // trimmed returns a log that has left blocks 1 to 10 to its archive, and a checkpoint after that.
@@ -234,6 +314,9 @@ func TestAWithheldObjectOfAnUnknownEraCanBeDeclaredLost(t *testing.T) {
 	}
 }
 
+// standIns gives, for each kind of object that a reader can do without, another that it then takes. The bodies stand in for both.
+var standIns = map[archive.Kind]archive.Kind{archive.Evidence: archive.Outlines, archive.Outlines: archive.Evidence}
+
 func TestARestoreNamesTheOldBlocksThatNoSurvivorHas(t *testing.T) {
 	for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
 		l, snapshot := trimmed()
@@ -248,9 +331,11 @@ func TestARestoreNamesTheOldBlocksThatNoSurvivorHas(t *testing.T) {
 		}
 		wantMissing(nil)
 		check(t, os.Remove(object(t, address, kind, 4)))
-		if kind == archive.Evidence {
-			wantMissing(nil) // the outlines stand in for it
-			check(t, os.Remove(object(t, address, archive.Outlines, 4)))
+		if other, ok := standIns[kind]; ok {
+			wantMissing(nil)
+			check(t, os.Remove(object(t, address, other, 4)))
+			wantMissing(nil)
+			check(t, os.Remove(object(t, address, archive.Bodies, 4)))
 		}
 		wantMissing(blockstore.Ranges{{Low: 3, High: 4}})
 		dir := survivor{top: 3}.write(t, l, snapshot)
@@ -275,6 +360,14 @@ func TestARestoreNoticesRotInOldBlocks(t *testing.T) {
 			if wantWholeLog(t, l, &draft.Plan); !slices.Equal(draft.Damage.Missing, want) || draft.Damage.Unread.High != 0 {
 				t.Errorf("%s: the damage is %+v, and %v have rotted", kind, draft.Damage, want)
 			}
+		}
+		if other, ok := standIns[kind]; ok {
+			wantMissing(nil)
+			check(t, os.Remove(object(t, address, other, 4)))
+			wantMissing(nil)
+			path = object(t, address, archive.Bodies, 4)
+			sound, err = os.ReadFile(path)
+			check(t, errors.Join(err, os.WriteFile(path, make([]byte, len(sound)), 0o600)))
 		}
 		wantMissing(blockstore.Ranges{{Low: 3, High: 4}})
 		_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(4, 6)})

@@ -108,9 +108,9 @@ func (s *Survivors) unlinked(ctx context.Context, block *ledger.Header) (bool, e
 	return err != nil || *way[len(way)-1] != *block, err
 }
 
-// wholeOnBranch is [folder.whole], without the runs that the folder's node has left behind on another branch.
-func (s *Survivors) wholeOnBranch(ctx context.Context, f *folder, within blockstore.Range) (whole blockstore.Ranges, _ error) {
-	for _, run := range f.whole(within) {
+// onBranch returns some of a folder's runs of blocks, without those that its node has left behind on another branch.
+func (s *Survivors) onBranch(ctx context.Context, f *folder, runs blockstore.Ranges) (kept blockstore.Ranges, _ error) {
+	for _, run := range runs {
 		top, err := f.Header(run.High)
 		if err != nil {
 			continue // it is damaged
@@ -119,10 +119,10 @@ func (s *Survivors) wholeOnBranch(ctx context.Context, f *folder, within blockst
 		if err != nil {
 			return nil, err
 		} else if !apart {
-			whole = append(whole, run)
+			kept = append(kept, run)
 		}
 	}
-	return whole, nil
+	return kept, nil
 }
 
 // link gives the plan the headers that lead from its base to each of its earlier spans.

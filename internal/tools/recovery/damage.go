@@ -3,6 +3,8 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/archive"
@@ -23,18 +25,23 @@ type Damage struct {
 	// Missing is the blocks below KeepFrom whose entries no survivor has.
 	// They may have been discarded, or have expired.
 	Missing blockstore.Ranges
+	// OnlyIn is the folders that have blocks below KeepFrom which the archive lacks. No plan carries those, so a node must be given the folders.
+	OnlyIn []string
 	// Unlisted is the old blocks that there was no time to look for.
 	Unlisted blockstore.Range
 	// Unread is the old blocks that were not all read and verified, so that rot among them may have gone unnoticed. It includes Unlisted.
 	Unread blockstore.Range
 	// Doubt names an object, above the end or of an unknown era, that cannot be verified, and has been declared lost. It may be nil.
 	Doubt error
+	// Unverified names the folders whose last blocks have been declared lost for want of a charter. It may be nil.
+	Unverified error
 }
 
 // damageBelow looks for the blocks that a plan does not need, since the log had left them to its archive.
-func (s *Survivors) damageBelow(ctx context.Context, keepFrom ledger.Height) (Damage, error) {
+// It gives the plan what a node will need to copy them from the folders.
+func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.Height) (Damage, error) {
 	old := blockstore.Range{Low: 1, High: max(keepFrom, 1) - 1}
-	d := Damage{Doubt: s.doubt}
+	d := Damage{Doubt: s.doubt, Unverified: s.unverified}
 	if s.archive == nil {
 		d.Missing = d.Missing.With(old)
 	} else {
@@ -47,14 +54,12 @@ func (s *Survivors) damageBelow(ctx context.Context, keepFrom ledger.Height) (Da
 			break
 		}
 		heights := old.Top(listBlocks)
-		for _, kind := range []archive.Kind{archive.Outlines, archive.Bodies} { // these can be read without their evidence
-			gaps, err := s.archive.reader.Gaps(ctx, kind, heights)
-			if err != nil {
-				return d, err
-			}
-			for _, gap := range gaps {
-				d.Missing = d.Missing.With(gap)
-			}
+		missing, err := s.archive.reader.Gaps(ctx, archive.Bodies, heights) // they hold all that the other two objects do
+		if err != nil {
+			return d, fmt.Errorf("the archive: %w", err)
+		}
+		for _, gap := range missing {
+			d.Missing = d.Missing.With(gap)
 		}
 		old.High = heights.Low - 1
 	}
@@ -64,15 +69,53 @@ func (s *Survivors) damageBelow(ctx context.Context, keepFrom ledger.Height) (Da
 		cancel()
 	}
 	for _, f := range s.folders {
-		whole, err := s.wholeOnBranch(ctx, f, blockstore.Range{Low: 1, High: max(keepFrom, 1) - 1})
+		sound, err := f.readBack(ctx, d.Missing...)
+		if err != nil {
+			return d, fmt.Errorf("%s: %w", f.dir, err)
+		}
+		whole, err := s.onBranch(ctx, f, sound)
 		if err != nil {
 			return d, err
 		}
-		for _, run := range whole {
-			d.Missing = d.Missing.Without(run)
+		if len(whole) > 0 {
+			d.OnlyIn = append(d.OnlyIn, f.dir)
 		}
+		if err := s.linkFolder(ctx, p, f, whole, keepFrom); err != nil {
+			return d, err
+		}
+		d.Missing = without(d.Missing, whole)
 	}
 	return d, ctx.Err()
+}
+
+// linkFolder adds to the plan the top of each of a folder's runs that ends below keepFrom, and has wanted blocks.
+// A node copies only what hashes lead down to, and it has no archive to lead it there.
+func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, wanted blockstore.Ranges, keepFrom ledger.Height) error {
+	for _, held := range f.Inventory().Held {
+		if s.archive == nil || held.High >= keepFrom || !slices.ContainsFunc(wanted, func(r blockstore.Range) bool { return held.Overlap(r).Len() > 0 }) {
+			continue
+		}
+		span, err := f.Read(held.High, 1)
+		if err != nil || s.lineage.JudgeSpan(span) != nil {
+			continue // the node names what it then cannot copy
+		}
+		last := &span.Blocks[len(span.Blocks)-1].Header
+		way, err := s.linker.Descend(ctx, p.Base(), last.Height)
+		if errors.As(err, new(*archive.UnlinkedError)) || err == nil && *way[len(way)-1] != *last {
+			continue
+		} else if err != nil {
+			return err
+		}
+		for i := 1; i < len(way)-1; i++ {
+			p.Links = append(p.Links, *way[i])
+		}
+		top := ledger.Span{Certificate: span.Certificate}
+		for _, b := range span.Blocks {
+			top.Blocks = append(top.Blocks, withBodies(b, f))
+		}
+		p.Earlier = slices.Insert(p.Earlier, 0, top)
+	}
+	return nil
 }
 
 // findRot reads old blocks, since a name cannot tell rot or a false object from the true one. It adds to d.Missing those that are not sound.

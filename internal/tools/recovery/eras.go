@@ -3,6 +3,8 @@ package recovery
 import (
 	"slices"
 
+	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/ledger"
 )
 
@@ -21,6 +23,22 @@ func (s *Survivors) learnEras(earlier []*ledger.Recovery) error {
 		}
 	}
 	return nil
+}
+
+// Latest returns the recovery of the last era that the survivors show, or nil. Until an era has a commit, only the hard states have that.
+func (s *Survivors) Latest() *ledger.Recovery {
+	latest := s.lineage.Recovery(s.lineage.Latest())
+	for _, f := range s.folders {
+		var r chain.Recovery
+		held := safety.Disk{HardState: f.found.HardState}.Recovery()
+		if ledger.Unmarshal(held, &r) != nil || s.lineage.CheckRecovery(&r.Signed) != nil {
+			continue
+		}
+		if latest == nil || r.Signed.Era() > latest.Era() {
+			latest = &r.Signed
+		}
+	}
+	return latest
 }
 
 // Shows reports whether the survivors show that an era has reached some node.
@@ -50,4 +68,16 @@ func (s *Survivors) Ancestors(d *Draft) (hashes []ledger.Hash) {
 		block = parent
 	}
 	return hashes
+}
+
+// underCeiling returns the part of a span that may be kept, or nil. No survivor need have a certificate of just the last such block.
+func (s *Survivors) underCeiling(span *ledger.Span) *ledger.Span {
+	if s.Ceiling == nil || span.Certificate.Tip.Height <= s.Ceiling.Tip.Height {
+		return span
+	}
+	last := slices.IndexFunc(span.Blocks, func(b *ledger.Block) bool { return b.Tip() == s.Ceiling.Tip })
+	if last < 0 {
+		return nil
+	}
+	return &ledger.Span{Blocks: span.Blocks[:last+1], Certificate: *s.Ceiling}
 }

@@ -70,16 +70,49 @@ func (f *folder) Close() error {
 	return err
 }
 
-// teach verifies the folder's charters, and adds them to the lineage. It passes over any that fail.
-func (f *folder) teach(lineage *ledger.Lineage) {
-	_ = f.EachCharter(func(e *blockstore.Evidence) error { // this never fails
-		for _, c := range e.Charters {
-			if !lineage.Has(c.Link()) {
-				_ = lineage.Add(c) // if it matters, a block fails its check
-			}
+// teach verifies the folders' charters, and adds them to the lineage. It passes over any that fail.
+// A charter needs its parent, which one folder may have lost and another, or a journal, may still have.
+func teach(lineage *ledger.Lineage, folders ...*folder) error {
+	var charters []*ledger.Charter
+	for _, f := range folders {
+		_ = f.EachCharter(func(e *blockstore.Evidence) error { // this never fails
+			charters = append(charters, slices.DeleteFunc(e.Charters, func(c *ledger.Charter) bool { return lineage.Has(c.Link()) })...)
+			return nil
+		})
+	}
+	charters = learn(lineage, charters)
+	for _, f := range folders {
+		if !f.lacksCharters(lineage) {
+			continue
 		}
-		return nil
-	})
+		written, err := f.JournalCharters()
+		if err != nil {
+			return fmt.Errorf("%s: %w", f.dir, err)
+		}
+		charters = learn(lineage, slices.Concat(charters, written))
+	}
+	return nil
+}
+
+// learn adds charters to the lineage, parents first, and returns those that fail. If one matters, a block fails its check.
+func learn(lineage *ledger.Lineage, charters []*ledger.Charter) (failed []*ledger.Charter) {
+	slices.SortStableFunc(charters, func(a, b *ledger.Charter) int { return a.Round.Compare(b.Round) })
+	for _, c := range charters {
+		if lineage.Has(c.Link()) {
+			continue
+		}
+		if err := lineage.Add(c); err != nil {
+			failed = append(failed, c)
+		}
+	}
+	return failed
+}
+
+// lacksCharters reports whether the lineage lacks one that the folder has lost, or needs for its last block.
+func (f *folder) lacksCharters(lineage *ledger.Lineage) bool {
+	_, err := f.lastProposal(lineage)
+	return errors.Is(err, ledger.ErrUnknownCharter) ||
+		slices.ContainsFunc(f.CharterStore().Lost(), func(hash ledger.Hash) bool { return !lineage.Has(ledger.Link{Hash: hash}) })
 }
 
 // lastProposal returns that of the highest committed block that has not rotted, or nil if the folder has committed none.
@@ -89,17 +122,38 @@ func (f *folder) lastProposal(lineage *ledger.Lineage) (*ledger.Proposal, error)
 		return nil, nil
 	}
 	for h := top; h > top-min(top, ledger.MaxSpanBlocks); h-- {
-		if p, err := f.Proposal(h); err == nil {
+		if p, err := f.proposal(h); err == nil {
 			return p, lineage.CheckProposal(p)
-		}
-		if b, err := f.ReadBlock(h); err == nil {
-			return &b.Proposal, lineage.CheckProposal(&b.Proposal)
 		}
 	}
 	return nil, cmp.Or(f.view.Err(), blockstore.ErrMissing)
 }
 
-// whole returns the heights of which the folder is known to have the outline and every body.
+// lastVerified returns the highest committed proposal that passes its check, or nil.
+func (f *folder) lastVerified(lineage *ledger.Lineage) *ledger.Proposal {
+	for _, run := range slices.Backward(f.Inventory().Runs()) {
+		for h := run.High; run.Has(h); h-- {
+			if p, err := f.proposal(h); err == nil && lineage.CheckProposal(p) == nil {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+// proposal returns that of a committed block, from the evidence or from the block itself.
+func (f *folder) proposal(h ledger.Height) (*ledger.Proposal, error) {
+	if p, err := f.Proposal(h); err == nil {
+		return p, nil
+	}
+	b, err := f.ReadBlock(h)
+	if err != nil {
+		return nil, err
+	}
+	return &b.Proposal, nil
+}
+
+// whole returns the heights of which the folder claims the outline and every body. Only [folder.readBack] can tell.
 func (f *folder) whole(within blockstore.Range) (whole blockstore.Ranges) {
 	for _, held := range f.Inventory().Held {
 		for _, bodies := range f.packs.Whole() {

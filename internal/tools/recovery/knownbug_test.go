@@ -2,11 +2,18 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
@@ -31,4 +38,52 @@ func TestKnownBugARecoveryNeedsRoomForASecondCopy(t *testing.T) {
 		broken = errors.New("the history is on the disk twice")
 	}
 	knownbug.Expect(t, broken, "on the disk twice")
+}
+
+func TestKnownBugWithheldBodiesStopARestoreThatDeclaresLosses(t *testing.T) {
+	l, _ := sample()
+	backend := s3mem.New()
+	check(t, backend.CreateBucket("orders"))
+	s3 := gofakes3.New(backend).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/bodies/000000/000/000/010-") {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			s3.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	address := "s3://orders/log?region=test&endpoint=" + server.URL
+	a, err := archive.Open(address, l.ID)
+	check(t, errors.Join(err, a.Mark(t.Context(), marker)))
+	for _, span := range []*ledger.Span{l.Span(1, 8), l.Span(9, 10)} {
+		_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*span})
+		check(t, err)
+	}
+	_, err = openArchived(t, l, address).Draft(t.Context(), true)
+	knownbug.Expect(t, err, archive.ErrWithheld.Error())
+}
+
+func TestKnownBugWhatARecoveryWithoutTheArchiveGivesUpIsListedByNoTool(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	a, address := newArchive(t, l, l.Span(1, 8), l.Span(9, 10))
+	dir := survivor{top: 8}.write(t, l, snapshot)
+	plan := planFrom(t, l, dir)
+	check(t, a.PutRecovery(t.Context(), marker, &plan.Recovery.Signed)) // as the new era's nodes do
+
+	reader := archive.NewReader(a, ledger.NewLineage(l.Genesis))
+	reader.KeepToEras(true) // as with --unlinked
+	_, err := reader.FindEras(t.Context())
+	check(t, err)
+	_, readErr := reader.Read(t.Context(), 10, 1)
+	o := &Orphans{lineage: ledger.NewLineage(l.Genesis), found: map[placed]*Orphan{}}
+	_ = o.AddFolder(strings.TrimPrefix(address, "file://")) // it takes no archive
+	var broken error
+	if archive.Lacks(readErr) && len(o.found) == 0 {
+		broken = fmt.Errorf("no tool lists the entries in %s", filepath.Base(object(t, address, archive.Bodies, 10)))
+	}
+	knownbug.Expect(t, broken, "no tool lists")
 }

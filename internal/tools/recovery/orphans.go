@@ -128,65 +128,75 @@ func (o *Orphans) AddFolder(dir string) (err error) {
 		return err
 	}
 	defer func() { err = cmp.Or(f.Close(), err) }()
-	f.teach(o.lineage)
-	s := f.Store
-	packs := f.packs
-	inventory := s.Inventory()
-	for _, run := range inventory.Proven { // one by one, because a node may have skipped from one branch to another
-		abandoned, err := o.abandoned(s, run)
+	if err := teach(o.lineage, f); err != nil {
+		return err
+	}
+	for _, run := range f.Inventory().Runs() { // one by one, because a node may have skipped from one branch to another
+		abandoned, err := o.abandoned(f, run)
 		if err != nil {
 			return err
 		}
 		if abandoned.Low > abandoned.High {
 			continue
 		}
-		first, err := s.Proposal(abandoned.Low)
+		first, err := f.proposal(abandoned.Low)
 		if err == nil {
 			err = o.lineage.CheckProposal(first)
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, blockstore.ErrMissing): // it has rotted, so the branch may part anywhere
+			o.from = 0
+		case err != nil:
 			return err
+		default:
+			o.noteParting(&first.Header)
 		}
-		o.noteParting(&first.Header)
-		for _, hole := range inventory.Held.Holes(abandoned) {
-			o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks the entries of the abandoned %v", dir, hole))
-		}
-		for _, held := range inventory.Held {
-			if err := o.addBlocks(dir, s, packs, blockstore.Range{Low: max(held.Low, abandoned.Low), High: min(held.High, abandoned.High)}); err != nil {
-				return err
-			}
+		if err := o.addBlocks(f, abandoned); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// abandoned returns the part of a run of blocks that lies above the last kept one.
-func (o *Orphans) abandoned(s *blockstore.Store, run blockstore.Range) (blockstore.Range, error) {
+// abandoned returns the part of a run of blocks that lies above the last that is known to be kept.
+func (o *Orphans) abandoned(f *folder, run blockstore.Range) (blockstore.Range, error) {
 	for height := run.High; height >= run.Low; height-- {
-		if p, err := s.Proposal(height); err != nil || o.kept[p.Hash()] {
+		p, err := f.proposal(height)
+		if errors.Is(err, blockstore.ErrMissing) {
+			continue
+		} else if err != nil || o.kept[p.Hash()] {
 			return blockstore.Range{Low: height + 1, High: run.High}, err
 		}
 	}
 	return run, nil
 }
 
-func (o *Orphans) addBlocks(dir string, s *blockstore.Store, packs *packstore.Store, heights blockstore.Range) error {
+// addBlocks takes the entries at some heights. Each block either gives them all, or is named among the gaps.
+func (o *Orphans) addBlocks(f *folder, heights blockstore.Range) error {
+	var lacking blockstore.Ranges
 	for heights.Low <= heights.High {
-		span, err := s.Read(heights.Low, readBytes)
-		if err == nil {
+		span, err := f.Read(heights.Low, readBytes)
+		if errors.Is(err, blockstore.ErrMissing) {
+			lacking = lacking.With(heights.Bottom(1))
+			heights.Low++
+			continue
+		} else if err == nil {
 			err = o.lineage.CheckSpan(span)
 		}
 		if err != nil {
 			return fmt.Errorf("block %d: %w", heights.Low, err)
 		}
 		for _, b := range span.Blocks {
-			if missing, err := o.addBlock(b, packs); err != nil {
+			if missing, err := o.addBlock(b, f.packs); err != nil {
 				return fmt.Errorf("block %d: %w", b.Height, err)
 			} else if missing > 0 {
-				o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks %d entries of the abandoned block %d", dir, missing, b.Height))
+				o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks %d entries of the abandoned block %d", f.dir, missing, b.Height))
 			}
 		}
 		heights.Low = span.Certificate.Tip.Height + 1
+	}
+	for _, hole := range lacking {
+		o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks the entries of the abandoned %v, or their proof", f.dir, hole))
 	}
 	return nil
 }

@@ -24,7 +24,8 @@ func TestWithheldOutlinesBeyondTheEndCanBeDeclaredLost(t *testing.T) {
 	var stray atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		upload := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/evidence/") && stray.Load()
-		if upload || r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/outlines/000000/000/000/010-") {
+		eitherCopy := strings.Contains(r.URL.Path, "/000000/000/000/010-") && !strings.Contains(r.URL.Path, "/evidence/")
+		if upload || r.Method == http.MethodGet && eitherCopy {
 			w.WriteHeader(http.StatusForbidden)
 		} else {
 			s3.ServeHTTP(w, r)

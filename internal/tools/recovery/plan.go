@@ -27,7 +27,7 @@ type Plan struct {
 	Charters []*ledger.Charter
 	Snapshot *state.Snapshot // nil means genesis
 	Spans    []ledger.Span   // from there to the base, with every body that survives
-	Earlier  []ledger.Span   // blocks before those, which the holder lacks
+	Earlier  []ledger.Span   // blocks before those, which the holder lacks, or at which a folder of old history ends
 	Links    []ledger.Header // lead from the base to those
 
 	// Holder is the data folder that has the rest of the history, or empty if only the archive has. It is not encoded.
@@ -55,6 +55,9 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if s.archive != nil && s.archive.unknownEra != nil && !declareLost {
 		return nil, fmt.Errorf("%w: the archive's %w. Restore that era's objects, or else declare it lost", ErrNoBase, s.archive.unknownEra)
 	}
+	if s.unverified != nil && !declareLost {
+		return nil, fmt.Errorf("%w: %w. Add other nodes' folders or the archive, or mend its lineage as the runbook says; or else declare those blocks lost", ErrNoBase, s.unverified)
+	}
 	s.declaring = declareLost
 	s.lost = blockstore.Range{}
 	p, base, err := s.salvage(ctx)
@@ -70,11 +73,19 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if err != nil {
 		return nil, err
 	}
-	damage, err := s.damageBelow(ctx, base.membership.KeepFrom)
+	damage, err := s.damageBelow(ctx, p, base.membership.KeepFrom)
 	if err != nil {
-		return nil, fmt.Errorf("the archive: %w", err)
+		return nil, err
 	}
 	return &Draft{*p, base.membership, s.lost, damage, s.lineage, s.eras, forked}, nil
+}
+
+// History returns the folders that one node of the era must be given, so that it has all that the plan and the archive lack.
+func (p *Plan) History(damage Damage) []string {
+	if p.Holder == "" || slices.Contains(damage.OnlyIn, p.Holder) {
+		return damage.OnlyIn
+	}
+	return append([]string{p.Holder}, damage.OnlyIn...)
 }
 
 // A Choice is what the consortium has decided.
@@ -175,12 +186,23 @@ func (p *Plan) Base() *ledger.Header {
 	return &blocks[len(blocks)-1].Header
 }
 
+// Certificate returns that of the base.
+func (p *Plan) Certificate() ledger.Certificate { return p.Spans[len(p.Spans)-1].Certificate }
+
 // Era returns the era that the plan begins.
 func (p *Plan) Era() uint64 { return p.Recovery.Signed.Era() }
 
 // Check requires a plan from which a node would start in the recovery's era. It returns the plan's lineage.
 func (p *Plan) Check(genesis *ledger.Genesis) (*ledger.Lineage, error) {
 	lineage := ledger.NewLineage(genesis)
+	if _, err := p.check(lineage); err != nil {
+		return nil, err
+	}
+	return lineage, nil
+}
+
+// check returns the membership at the base.
+func (p *Plan) check(lineage *ledger.Lineage) (*state.Membership, error) {
 	if err := errors.Join(lineage.CheckRecovery(&p.Recovery.Signed), lineage.Add(p.Charters...)); err != nil {
 		return nil, err
 	}
@@ -202,7 +224,7 @@ func (p *Plan) Check(genesis *ledger.Genesis) (*ledger.Lineage, error) {
 	if err := p.checkLinks(); err != nil {
 		return nil, err
 	}
-	return lineage, p.checkRecovery(lineage, membership)
+	return membership, p.checkRecovery(lineage, membership)
 }
 
 // checkRecovery requires that the recovery's changes can be made to the base's membership, and seat those whom it names.

@@ -2,17 +2,19 @@ package recovery
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
 
@@ -48,23 +50,33 @@ func (s *Survivors) Members(ctx context.Context, d *Draft) ([]state.Member, erro
 	return members, nil
 }
 
+// ErrUnasked reports running nodes that would not say whether the log can commit.
+var ErrUnasked = errors.New("nodes of the old log are running, and could not be asked")
+
 // Probe does its best to show that the old log can commit nothing, and that none of the named nodes that can be reached
 // holds more than the survivors' top. It returns those that answered. Silence proves nothing: this machine may be cut off.
 func Probe(ctx context.Context, profile *client.Profile, nodes []string, top ledger.Height) (answered []string, _ error) {
 	dial := func(node string) (*client.Client, error) {
 		return client.Dial(ctx, profile, client.Options{Node: node, Timeout: probeTimeout})
 	}
-	if !anyListens(ctx, profile) {
+	listens, running := knock(ctx, profile)
+	if !listens {
 		return nil, ctx.Err()
 	}
 	var mu sync.Mutex
 	var ahead []string
+	refusals := map[string]error{}
 	var committed error
 	var probes sync.WaitGroup
 	for _, node := range nodes {
 		probes.Go(func() {
 			c, err := dial(node)
 			if err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				if running[node] {
+					refusals[node] = err
+				}
 				return
 			}
 			defer c.Close()
@@ -75,11 +87,15 @@ func Probe(ctx context.Context, profile *client.Profile, nodes []string, top led
 			asking.Wait()
 			mu.Lock()
 			defer mu.Unlock()
-			answered = append(answered, node)
+			if err == nil || freshErr == nil { // any node's list is enough to dial it
+				answered = append(answered, node)
+			}
 			if freshErr == nil {
 				committed = fmt.Errorf("%w: it has just committed a block, by way of %s. Replace its dead members instead, or stop every node", ErrAlive, node)
 			} else if err == nil && status.Height > top {
 				ahead = append(ahead, node)
+			} else if denied := errors.Join(err, freshErr); errors.Is(denied, client.ErrDenied) || err != nil && running[node] {
+				refusals[node] = denied
 			}
 		})
 	}
@@ -90,21 +106,47 @@ func Probe(ctx context.Context, profile *client.Profile, nodes []string, top led
 		committed = fmt.Errorf("%w: %s may hold more than block %d. Stop each and add its data folder, or pass over it with --despite",
 			ErrAlive, strings.Join(ahead, ", "), top)
 	}
+	if names := slices.Sorted(maps.Keys(refusals)); committed == nil && len(names) > 0 {
+		committed = fmt.Errorf("%w: %s (%s: %s). Stop each, give a --profile that they accept, or pass over them with --despite",
+			ErrUnasked, strings.Join(names, ", "), names[0], refusals[names[0]].Error())
+	}
 	return answered, errors.Join(committed, ctx.Err())
 }
 
-// anyListens spares the wait when every address refuses a connection, as it does when the nodes are stopped.
-func anyListens(ctx context.Context, profile *client.Profile) bool {
-	var listens atomic.Bool
+// knock reports whether any address takes a connection, and the names of the nodes that show a certificate there.
+// A node does that even for a caller that it turns away.
+func knock(ctx context.Context, profile *client.Profile) (listens bool, running map[string]bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	running = map[string]bool{}
+	var mu sync.Mutex
+	config := &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, //nolint:gosec // the node may be of another era's root; nothing is sent, and its name can only stop a recovery
+		VerifyConnection: func(state tls.ConnectionState) error {
+			id, err := enrol.IdentityOf(state.PeerCertificates[0])
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && id.Node {
+				running[id.Name] = true
+			}
+			return err
+		},
+	}
 	var dials sync.WaitGroup
 	for _, address := range profile.Addresses {
 		dials.Go(func() {
-			if conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address); err == nil {
-				listens.Store(true)
-				_ = conn.Close()
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			if err != nil {
+				return
 			}
+			_ = tls.Client(conn, config).HandshakeContext(ctx) // only the certificate matters
+			_ = conn.Close()
+			mu.Lock()
+			defer mu.Unlock()
+			listens = true
 		})
 	}
 	dials.Wait()
-	return listens.Load()
+	return listens, running
 }

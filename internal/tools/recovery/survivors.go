@@ -30,6 +30,8 @@ type Survivors struct {
 	last    ledger.Header // of the branch to keep
 	doubt   error         // why the archive may go on beyond Top, or nil
 
+	unverified error // names the folders whose last blocks need a charter that no survivor has, or is nil
+
 	passedOver atomic.Bool   // the archive has a segment of another branch
 	withheld   withheldStart // the highest that has been met
 
@@ -37,6 +39,8 @@ type Survivors struct {
 	declaring bool
 	lost      blockstore.Range // from the first such block to the last
 
+	// Ceiling, if it is set before a draft is made, certifies the highest block that may be kept.
+	Ceiling *ledger.Certificate
 	// Top is the highest block that any of them shows to be committed.
 	Top ledger.Header
 	// Rival is the archive's last block if that is on another branch than the folders, and otherwise nil.
@@ -58,7 +62,9 @@ func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveUR
 			return nil, err
 		}
 		s.folders = append(s.folders, f)
-		f.teach(s.lineage)
+	}
+	if err := teach(s.lineage, s.folders...); err != nil {
+		return nil, err
 	}
 	if err := s.learnEras(earlier); err != nil {
 		return nil, err
@@ -66,6 +72,9 @@ func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveUR
 	if archiveURL != "" {
 		if s.archive, err = openArchive(ctx, archiveURL, s.lineage); err != nil {
 			return nil, fmt.Errorf("the archive: %w", err)
+		}
+		if err := teach(s.lineage, s.folders...); err != nil { // the archive may have had a parent that they lack
+			return nil, err
 		}
 	}
 	if err := s.compare(); err != nil {
@@ -94,6 +103,11 @@ func (s *Survivors) compare() error {
 	var usable []*folder
 	for _, f := range s.folders {
 		top, err := f.lastProposal(s.lineage)
+		if errors.Is(err, ledger.ErrUnknownCharter) {
+			s.unverified = errors.Join(s.unverified, fmt.Errorf("%s claims to go on to position %d, and its last block cannot be verified: %w", f.dir, top.End(), err))
+			top = f.lastVerified(s.lineage)
+			err = nil
+		}
 		if err != nil {
 			return fmt.Errorf("%s has committed blocks, and its last cannot be verified: %w. Add other nodes' folders or the archive, or else leave it out", f.dir, err)
 		}
@@ -124,7 +138,7 @@ func (s *Survivors) compare() error {
 // spans calls take with the span from a height that each survivor has, until it returns true.
 func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int, take func(*ledger.Span) bool) (bool, error) {
 	for i, f := range s.sources() {
-		span, err := f.ReadBy(blockstore.AsWhole, from, maxBytes)
+		span, err := readSpaced(maxBytes, func(maxBytes int) (*ledger.Span, error) { return f.ReadBy(blockstore.AsWhole, from, maxBytes) })
 		if errors.Is(err, blockstore.ErrMissing) {
 			continue
 		} else if err != nil {
@@ -160,12 +174,25 @@ func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int,
 	return take(span), nil
 }
 
+// readSpaced reads less and less until one certificate is enough for the span, or the source has none sooner.
+// A read gives only its last certificate, and a store has no evidence of blocks that come with too few.
+func readSpaced(maxBytes int, read func(maxBytes int) (*ledger.Span, error)) (*ledger.Span, error) {
+	for {
+		span, err := read(maxBytes)
+		if err != nil || maxBytes <= 1 || !blockstore.BareSpan(span) {
+			return span, err
+		}
+		maxBytes = min(maxBytes, ledger.Size(span)) / 2
+	}
+}
+
 // next returns a span from a height that passes check and of which every body survives, or nil. If carry
 // is set the span has its bodies, and otherwise they are only known to be there. When losses are being declared, the span may lack some.
 func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, check func(*ledger.Span) error) (next *ledger.Span, err error) {
 	partial := false
 	take := func(span *ledger.Span) bool {
-		if !partial && slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !s.holdBodies(b) }) {
+		span = s.underCeiling(span)
+		if span == nil || !partial && slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !s.holdBodies(b) }) {
 			return false
 		}
 		if carry {
@@ -314,14 +341,15 @@ func (s *Survivors) replay(ctx context.Context, from start) (*base, error) {
 }
 
 // gather reads what a plan carries: every block since the base's checkpoint, and those earlier ones that must be
-// kept and that the best folder lacks.
+// kept and that the best folder lacks, or claims and cannot give.
 func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 	p = &Plan{Snapshot: b.snapshot, Charters: s.lineage.Path(b.Charter, ledger.Round{})}
 	earlier := blockstore.Range{Low: b.membership.KeepFrom, High: b.checkpoint() - 1}
 	var held blockstore.Ranges
+	var holder *folder
 	most := -1
 	for _, f := range s.folders {
-		whole, err := s.wholeOnBranch(ctx, f, earlier)
+		whole, err := s.onBranch(ctx, f, f.whole(earlier))
 		if err != nil {
 			return nil, err
 		}
@@ -332,7 +360,13 @@ func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 		if count > most {
 			held = whole
 			most = count
-			p.Holder = f.dir
+			holder = f
+		}
+	}
+	if holder != nil {
+		p.Holder = holder.dir
+		if held, err = holder.readBack(ctx, held...); err != nil {
+			return nil, fmt.Errorf("%s: %w", holder.dir, err)
 		}
 	}
 	room := maxCarriedBytes

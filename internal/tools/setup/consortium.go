@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
@@ -204,6 +205,7 @@ func (c *Consortium) checkKeyIsNew(id enrol.Identity) error {
 type holder struct {
 	enrol.Identity
 	request *enrol.Request
+	issued  time.Time // its certificate
 }
 
 func (c *Consortium) holder(name string) (holder, error) {
@@ -216,7 +218,7 @@ func (c *Consortium) holder(name string) (holder, error) {
 		return holder{}, err
 	}
 	id, err := enrol.IdentityOf(certificate)
-	return holder{id, request}, err
+	return holder{id, request, certificate.NotBefore}, err
 }
 
 func (c *Consortium) holders() ([]holder, error) {
@@ -268,6 +270,7 @@ func (c *Consortium) profile(id enrol.Identity) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	slices.SortStableFunc(holders, func(a, b holder) int { return b.issued.Compare(a.issued) }) // most of the earlier ones are gone
 	var near, far []string
 	for _, h := range holders {
 		switch {

@@ -26,8 +26,9 @@ const (
 // A signedEra is a recovery, and the branch that it kept. The recovery names only the last block of that.
 type signedEra struct {
 	chain.Recovery
-	base      ledger.Header
-	ancestors []ledger.Hash // see [recovery.Survivors.Ancestors]
+	base        ledger.Header
+	ancestors   []ledger.Hash      // see [recovery.Survivors.Ancestors]
+	certificate ledger.Certificate // of the base; it is verified when it is used
 }
 
 func (r *signedEra) Code(c *ledger.Codec) {
@@ -44,10 +45,11 @@ func (r *signedEra) Code(c *ledger.Codec) {
 	if got != want {
 		c.Reject("its hashes have changed")
 	}
+	r.certificate.Code(c)
 }
 
 func (r *signedEra) check(lineage *ledger.Lineage) error {
-	if r.base.Tip() != r.Signed.Base || state.HashChanges(r.Changes) != r.Signed.Changes {
+	if r.base.Tip() != r.Signed.Base || r.certificate.Tip != r.Signed.Base || state.HashChanges(r.Changes) != r.Signed.Changes {
 		return errors.New("it is not what the recovery key signed")
 	}
 	return lineage.CheckRecovery(&r.Signed)
@@ -149,6 +151,19 @@ func (eras signedEras) addLosses(restored *Restored) {
 	}
 }
 
+// goBack has the survivors keep nothing above the base of an era that they have missed.
+func (eras signedEras) goBack(survivors *recovery.Survivors, era uint64) error {
+	i := slices.IndexFunc(eras, func(r *signedEra) bool { return r.Signed.Era() == era })
+	switch {
+	case i < 0:
+		return inputf("this consortium has no era %d in force", era)
+	case survivors.Top.Round.Generation.Era() >= era:
+		return inputf("the survivors have blocks of era %d or a later one: leave out --back-to", era)
+	}
+	survivors.Ceiling = &eras[i].certificate
+	return nil
+}
+
 // checkEarlierEras refuses a base that an earlier recovery gave up. That era may have put other entries at the same positions, and
 // whoever has learnt of it refuses those blocks for good. Only the operator can know that nobody has.
 func (c *Consortium) checkEarlierEras(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, r Restoration) error {
@@ -156,6 +171,9 @@ func (c *Consortium) checkEarlierEras(genesis *ledger.Genesis, eras signedEras, 
 		if draft.Shows(uint64(era)) {
 			return inputf("era %d is not unused: the survivors have been in it", era)
 		}
+	}
+	if r.BackTo > 0 && draft.Shows(r.BackTo) {
+		return inputf("the survivors have been in era %d: leave out --back-to", r.BackTo)
 	}
 	base := draft.Base()
 	for _, earlier := range eras.inForce(r.Unused) {
@@ -167,13 +185,31 @@ func (c *Consortium) checkEarlierEras(genesis *ledger.Genesis, eras signedEras, 
 			how = fmt.Sprintf("from position %d on", earlier.Signed.End)
 		}
 		return inputf("the survivors end at position %[2]d, on blocks that era %[1]d gave up %[3]s. Give folders that have been in era %[1]d, "+
-			"and list these entries with `kestrel orphans`. Only if that era was never given to any node or client, add --unused %[1]d",
+			"and list these entries with `kestrel orphans`. If none is left, --back-to %[1]d goes on from that era's base. Only if that era was never given to any node or client, add --unused %[1]d",
 			earlier.Signed.Era(), base.End(), how)
 	}
 	lineage := ledger.NewLineage(genesis)
 	_, era, err := enrol.NamedRoot(c.authority.Root, lineage)
 	if named := lineage.Recovery(era); err == nil && named != nil && named.Overrides(base.Tip()) && !r.NewRoot {
 		return inputf("the root certificate carries era %d, which gave up blocks that are now to be kept: add --new-root", era)
+	}
+	return nil
+}
+
+// checkRoot refuses to go on with a root key that an era has replaced, as a folder has that was restored from an old backup.
+// The folder's key may be of a later era than the survivors have seen.
+func (c *Consortium) checkRoot(genesis *ledger.Genesis, latest *ledger.Recovery, r Restoration) error {
+	if r.NewRoot {
+		return nil
+	}
+	const advice = "restore the registrar's folder from a later backup, or add --new-root"
+	held := ledger.KeyOf(c.authority.PrivateKey)
+	certified, heldEra, err := enrol.NamedRoot(c.authority.Root, ledger.NewLineage(genesis))
+	if err == nil && certified != held {
+		return inputf("the root key in %s is not that of its root certificate: %s", c.dir, advice)
+	}
+	if latest != nil && latest.Era() >= heldEra && latest.Root != held {
+		return inputf("the root key in %s is not that of era %d, which the survivors or its own records show: %s", c.dir, latest.Era(), advice)
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
@@ -34,14 +33,14 @@ func (w *world) recovered(l *ledgertest.Log, era uint64, revoke ...ledger.Key) *
 	w.must(err)
 	draft, err := survivors.Draft(w.t.Context(), false)
 	w.must(err)
-	choice := recovery.Choice{Root: l.Genesis.Root, LeastEra: era, Revoke: revoke, Drawn: map[ledger.Key]ledger.Incarnation{}}
+	choice := recovery.Choice{Root: ledger.KeyOf(w.authority.PrivateKey), LeastEra: era, Revoke: revoke, Drawn: map[ledger.Key]ledger.Incarnation{}}
 	for _, m := range draft.Membership.Members {
 		choice.Drawn[m.Key()] = enrol.NewIncarnation()
 		choice.Nodes = append(choice.Nodes, m.NodeInfo)
 	}
 	plan, err := draft.Sign(l.RecoveryKey, choice)
 	w.must(err)
-	return &signedEra{plan.Recovery, *plan.Base(), survivors.Ancestors(draft)}
+	return &signedEra{plan.Recovery, *plan.Base(), survivors.Ancestors(draft), plan.Certificate()}
 }
 
 func (w *world) dryRun(l *ledgertest.Log, unused ...uint) (*Restored, error) {
@@ -128,15 +127,23 @@ func TestTheOldRootKeyStaysIfItCannotBeRenamed(t *testing.T) {
 	}
 }
 
-func TestKnownBugASurvivorThatMissedAnEraIsNotEnoughAlone(t *testing.T) {
+func TestASurvivorThatMissedAnEraIsEnoughAlone(t *testing.T) {
 	w := newWorld(t)
-	missed, stale, _ := forkedLog()
+	missed, stale, abandoned := forkedLog()
 	w.must(w.recordEra(w.recovered(stale, 1))) // that era was used, and all its disks and its plan are gone
-	restored, err := w.dryRun(missed)
-	if err == nil && restored.Base != stale.Head().Header {
-		t.Fatalf("it goes on from %v, and not from the base of era 1", restored.Base.Tip())
+	_, err := w.dryRun(missed)
+	w.refuses(err, "--back-to 1")
+	backTo := func(l *ledgertest.Log, era uint64) (*Restored, error) {
+		return w.Recover(t.Context(), Restoration{Archive: w.archived(l), Profile: new(client.Profile), BackTo: era, DryRun: true})
 	}
-	knownbug.Expect(t, err, "that era 1 gave up from position 2")
+	restored, err := backTo(missed, 1)
+	if w.must(err); restored.Base != stale.Head().Header || restored.Top != missed.Head().Header {
+		t.Errorf("it goes on from %v, and knows of %v", restored.Base.Tip(), restored.Top.Tip())
+	}
+	_, err = backTo(abandoned, 1)
+	w.refuses(err, "that era 1 gave up")
+	_, err = backTo(missed, 2)
+	w.refuses(err, "no era 2")
 }
 
 // The recovery key signs none of those hashes.

@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -92,11 +93,15 @@ func (j *Joiner) Join(ctx context.Context) (*Joined, error) {
 }
 
 func (j *Joiner) makeKey() (*enrol.Request, error) {
-	var err error
-	if j.Invitation.NodeConfig == "" {
+	settings, err := j.nodeSettings()
+	switch {
+	case err != nil:
+	case j.has(keyFile) && !j.has(certificateFile):
+		err = finishInit(j.Dir, j.Invitation.Name, settings)
+	case settings == nil:
 		err = InitClient(j.Dir, j.Invitation.Name)
-	} else {
-		err = j.initNode()
+	default:
+		err = InitNode(j.Dir, j.Invitation.Name, settings)
 	}
 	if err != nil {
 		return nil, err
@@ -104,13 +109,20 @@ func (j *Joiner) makeKey() (*enrol.Request, error) {
 	return ReadRequest(filepath.Join(j.Dir, RequestFile))
 }
 
-func (j *Joiner) initNode() error {
-	settings, err := config.Parse([]byte(j.Invitation.NodeConfig))
-	if err != nil {
-		return inputf("the invitation's settings: %w", err)
+func (j *Joiner) has(name string) bool {
+	_, err := os.Lstat(filepath.Join(j.Dir, name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// nodeSettings returns nil for a client.
+func (j *Joiner) nodeSettings() (settings *config.File, err error) {
+	if j.Invitation.NodeConfig != "" {
+		if settings, err = config.Parse([]byte(j.Invitation.NodeConfig)); err != nil {
+			return nil, inputf("the invitation's settings: %w", err)
+		}
+		settings.DataDir = cmp.Or(j.DataDir, settings.DataDir)
 	}
-	settings.DataDir = cmp.Or(j.DataDir, settings.DataDir)
-	return InitNode(j.Dir, j.Invitation.Name, settings)
+	return settings, nil
 }
 
 func (j *Joiner) awaitFiles(ctx context.Context, request *enrol.Request) (map[string][]byte, error) {

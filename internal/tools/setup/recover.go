@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
@@ -42,6 +43,7 @@ type Restoration struct {
 	NewRoot     bool
 	DeclareLost bool   // see [recovery.Survivors.Draft]
 	Unused      []uint // eras that were signed, and never given to any node or client
+	BackTo      uint64 // an era of which nothing is left, and beyond whose base the survivors go; or 0
 
 	Profile *client.Profile // with which to ask the old log's nodes; nil means that the root key enrols one
 	Despite []string        // nodes that are not asked
@@ -60,6 +62,12 @@ type Restored struct {
 	Answered  []string       // the nodes of the old log that are still running
 	Plan      *recovery.Plan // nil after a dry run
 	File      string
+
+	// GivenUp is a folder with the entries that are given up and that the archive could still give, or is empty if there are none.
+	GivenUp        string
+	GivenUpEntries uint64
+
+	ArchiveLeftOut bool // the log has an archive, which was not looked at
 }
 
 // Recover finds how much of the log survives, does its best to show that the old log is over, and signs a new era.
@@ -81,6 +89,11 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err != nil {
 		return nil, inputError{err}
 	}
+	if r.BackTo > 0 {
+		if err := eras.inForce(r.Unused).goBack(survivors, r.BackTo); err != nil {
+			return nil, errors.Join(err, survivors.Close())
+		}
+	}
 	draft, err := survivors.Draft(ctx, r.DeclareLost)
 	var members []state.Member
 	var ancestors []ledger.Hash
@@ -88,13 +101,23 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		ancestors = survivors.Ancestors(draft)
 		members, err = survivors.Members(ctx, draft)
 	}
+	latest := survivors.Latest()
 	if err = errors.Join(err, survivors.Close()); err != nil {
 		return nil, err
 	}
 	if err := c.checkEarlierEras(genesis, eras, draft, r); err != nil {
 		return nil, err
 	}
+	for _, recorded := range eras.inForce(r.Unused) {
+		if latest == nil || recorded.Signed.Era() > latest.Era() {
+			latest = &recorded.Signed
+		}
+	}
+	if err := c.checkRoot(genesis, latest, r); err != nil {
+		return nil, err
+	}
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
+	restored.ArchiveLeftOut = r.Archive == "" && draft.Membership.HasArchive()
 	eras.inForce(r.Unused).addLosses(restored)
 	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil || r.DryRun {
 		return restored, err
@@ -108,11 +131,37 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 			return nil, err
 		}
 	}
+	if err := c.saveGivenUp(ctx, genesis, eras, restored); err != nil {
+		return nil, fmt.Errorf("nothing is signed, since the entries that would be given up could not be saved: %w", err)
+	}
 	if restored.Plan, err = c.signEra(genesis, eras, draft, ancestors, r); err != nil {
+		if restored.Plan == nil && restored.GivenUp != "" {
+			_ = os.RemoveAll(restored.GivenUp) // the next attempt saves them again
+		}
 		return nil, err
 	}
 	restored.File = filepath.Join(c.dir, fmt.Sprintf(recoveryFile, restored.Plan.Era()))
 	return restored, nil
+}
+
+// saveGivenUp saves what the archive has and the era will not keep. A folder needs no such care, since it is set aside.
+func (c *Consortium) saveGivenUp(ctx context.Context, genesis *ledger.Genesis, eras signedEras, r *Restored) error {
+	if r.Archive == "" || r.Top.End() <= r.Base.End() && r.Rival == nil {
+		return nil
+	}
+	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(c.dir, fmt.Sprintf("given-up-after-block-%d-", r.Base.Height))
+	if err == nil {
+		r.GivenUpEntries, err = survivors.SaveGivenUp(ctx, r.Base.Height, dir, r.DeclareLost)
+	}
+	if err = errors.Join(err, survivors.Close()); err != nil || r.GivenUpEntries == 0 {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	r.GivenUp = dir
+	return vfs.OS{}.SyncDir(c.dir)
 }
 
 func (c *Consortium) requireGenesis() (*ledger.Genesis, error) {
@@ -180,7 +229,7 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *re
 	if err != nil {
 		return nil, inputError{err}
 	}
-	if err := c.recordEra(&signedEra{plan.Recovery, *plan.Base(), ancestors}); err != nil { // first, so that no plan is ever without its record
+	if err := c.recordEra(&signedEra{plan.Recovery, *plan.Base(), ancestors, plan.Certificate()}); err != nil { // first, so that no plan is ever without its record
 		return nil, err
 	}
 	if err := writeFiles(c.dir, file{fmt.Sprintf(recoveryFile, plan.Era()), ledger.Marshal(plan), secret}); err != nil || !r.NewRoot {

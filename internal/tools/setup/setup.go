@@ -91,6 +91,41 @@ func InitClient(dir, name string) error {
 		jsonFile(RequestFile, request))
 }
 
+// finishInit completes a folder in which InitNode or InitClient was killed after it had written the key. A client has no settings.
+func finishInit(dir, name string, settings *config.File) error {
+	key, err := enrol.ReadKey(filepath.Join(dir, keyFile))
+	if err != nil {
+		return err
+	}
+	var files []file
+	twin, err := enrol.ReadP256Key(filepath.Join(dir, enrol.P256KeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		twin = enrol.NewP256Key()
+		files = append(files, file{enrol.P256KeyFile, enrol.EncodeKey(twin), secret})
+	} else if err != nil {
+		return err
+	}
+	var node *enrol.NodeRequest
+	if settings != nil {
+		dataDir := config.Resolve(dir, settings.DataDir)
+		hardState, err := blockstore.HardState(dataDir)
+		if err != nil {
+			return err
+		}
+		incarnation, unused := safety.Disk{HardState: hardState}.Unused()
+		if !unused {
+			return inputf("%s has a key and no request, and %s is not the new data folder that was made with that key: choose another folder", dir, dataDir)
+		}
+		node = &enrol.NodeRequest{Incarnation: incarnation, PeerAddress: settings.Peer.Advertise, ClientAddress: settings.Client.Advertise}
+		files = append(files, file{ConfigFile, settings.Encode(), public})
+	}
+	request, err := enrol.NewRequest(name, key, twin, node)
+	if err != nil {
+		return inputError{err}
+	}
+	return writeFiles(dir, append(files, jsonFile(RequestFile, request))...)
+}
+
 // ReadRequest reads and checks a request.
 func ReadRequest(path string) (*enrol.Request, error) {
 	data, err := os.ReadFile(path)

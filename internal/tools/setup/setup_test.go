@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/enrol"
@@ -93,6 +94,18 @@ func TestWhatIsIssuedBeforeOrAfterGenesisLoads(t *testing.T) {
 	w.must(err)
 	if profile.Enrolment == nil || !slices.Equal(profile.Addresses, []string{"n2:1", "n1:1"}) {
 		t.Errorf("the operator has enrolment %v and addresses %v", profile.Enrolment, profile.Addresses)
+	}
+}
+
+func TestAProfileNamesTheLatestNodesFirst(t *testing.T) {
+	w := newWorld(t)
+	w.node("n1", "mercy")
+	w.must(w.begin("n1"))
+	time.Sleep(time.Second) // a certificate has whole seconds
+	w.node("n2", "mercy")
+	text, err := w.profile(enrol.Identity{Name: "ward", Hospital: "st-luke"})
+	if w.must(err); bytes.Index(text, []byte("n2:1")) > bytes.Index(text, []byte("n1:1")) {
+		t.Errorf("the profile is %s", text)
 	}
 }
 

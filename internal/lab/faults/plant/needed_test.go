@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/lab/faults/plant"
 )
 
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/each-finding.md.
 var withoutFixes = flag.Bool("without-fixes", false, "also run each test without its fix, and require the harm")
 
 // A fix is one for a fault that needs no liar. An attack names its own, in package abuse.
@@ -56,7 +57,7 @@ var fixes = []fix{
 	},
 	{
 		"no-role-without-archive", commands, "TestANodeWithNoAddressForTheArchiveGetsNoRole", "You may switch off n1",
-		edit("internal/consensus/state/membership.go", "return r.HasArchive() && !m.HasArchive", "return false"),
+		edit("internal/consensus/state/membership.go", "return r.expectsArchive() && !m.HasArchive", "return false"),
 	},
 	{
 		"archived-is-not-discarded", commands, "TestAnAcceptorThatLosesTheArchivesAddressCallsNothingDiscarded", "have been discarded",

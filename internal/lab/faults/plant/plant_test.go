@@ -6,6 +6,7 @@ import (
 	"testing"
 )
 
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. No journal entry names it.
 var build = flag.Bool("build", false, "also compile a node with each bug")
 
 func TestEveryBugStillApplies(t *testing.T) {

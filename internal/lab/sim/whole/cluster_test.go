@@ -227,6 +227,10 @@ func (c *cluster) startBucket() {
 
 // dial returns a client on a machine. If only is set, the client uses no other node.
 func (c *cluster) dial(on *Machine, id enrol.Identity, first *member, only string) *client.Client {
+	return c.dialWith(on, id, first, client.Options{Node: only})
+}
+
+func (c *cluster) dialWith(on *Machine, id enrol.Identity, first *member, options client.Options) *client.Client {
 	credentials := enroltest.Credentials(c.t, c.authority, id)
 	profile := &client.Profile{
 		Genesis: c.genesis, Root: credentials.Root, Certificate: credentials.Certificate, Key: credentials.PrivateKey,
@@ -234,7 +238,9 @@ func (c *cluster) dial(on *Machine, id enrol.Identity, first *member, only strin
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, awaitTimeout)
 	defer cancel()
-	cl, err := client.Dial(ctx, profile, client.Options{Node: only, DialContext: dialer(on), Logger: c.logger(id.Name)})
+	options.DialContext = dialer(on)
+	options.Logger = c.logger(id.Name)
+	cl, err := client.Dial(ctx, profile, options)
 	c.must(err)
 	c.tasks.Go(func() {
 		<-c.ctx.Done()

@@ -13,6 +13,8 @@ import (
 )
 
 var (
+	// The boolean flags are off since they only add slow or failing stories, or output: turn one on for that. They have no gain to measure. Mentioned in
+	// journal/readers-and-recovery.md.
 	long     = flag.Bool("long", false, "also tell the long stories, and require each planted bug to be caught")
 	missed   = flag.Bool("missed", false, "also tell the stories whose bounds are targets that Kestrel still misses")
 	seed     = flag.Uint64("seed", 1, "draws the distances, the load, and which machines are short")

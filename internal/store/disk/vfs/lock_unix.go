@@ -22,5 +22,13 @@ func (OS) Lock(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), f.Close())
 	}
-	return f, nil
+	return heldLock{f}, nil
+}
+
+type heldLock struct{ file *os.File }
+
+// Close unlocks first, since a child process that is starting has a copy of the descriptor.
+func (l heldLock) Close() error {
+	_ = syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN) // closing does the same, a moment later
+	return l.file.Close()
 }

@@ -3,15 +3,19 @@
 package noderun
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
@@ -49,8 +53,10 @@ func command(machineFor MachineFor) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			c, err := config.Load(path)
-			if err != nil {
+			c, err := loadInDate(cmd.Context(), path, logger)
+			if errors.Is(err, enrol.ErrOutOfDate) {
+				return nil // it was told to stop
+			} else if err != nil {
 				return cli.Exit(cli.ExitUsage, err)
 			}
 			tuneRuntime()
@@ -70,6 +76,27 @@ func command(machineFor MachineFor) *cobra.Command {
 	cmd.Flags().StringVar(&level, "log-level", "info", "the least that is logged: debug, info, warn or error")
 	cli.Require(cmd, "config")
 	return cmd
+}
+
+const (
+	reloadEvery   = 2 * time.Second
+	complainEvery = 30 // reloads
+)
+
+// loadInDate loads the configuration again and again while the certificate is out of date, until ctx ends. The clock may be what is wrong.
+func loadInDate(ctx context.Context, path string, logger *slog.Logger) (*config.Node, error) {
+	for tries := 0; ; tries++ {
+		c, err := config.Load(path)
+		if !errors.Is(err, enrol.ErrOutOfDate) {
+			return c, err
+		}
+		if tries%complainEvery == 0 {
+			logger.Error("this node cannot start yet", "err", err)
+		}
+		if !await.Sleep(ctx, reloadEvery) {
+			return nil, err
+		}
+	}
 }
 
 const (

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/tools/cli"
+)
+
+func TestOrphansPassesOverNoSourceInSilence(t *testing.T) {
+	d := newDisaster(t, 3, true)
+	gathered := t.TempDir()
+	receipts := filepath.Join(gathered, "receipts")
+	d.run("first\n", "append --receipts "+receipts).exits(cli.ExitDone)
+	check(t, d.Down())
+	d.restore()
+	list := func(source string) outcome {
+		return d.run("", "orphans --out "+filepath.Join(t.TempDir(), "lists")+" "+source)
+	}
+	list(t.TempDir()).exits(cli.ExitUsage, "no data folder and no receipt")
+	list(strings.TrimPrefix(d.options.Archive, "file://")).exits(cli.ExitUsage)
+
+	check(t, os.WriteFile(filepath.Join(gathered, "n2.tar"), nil, 0o600))
+	list(gathered).exits(cli.ExitDone, "passed over", "n2.tar")
+
+	link := filepath.Join(gathered, "linked")
+	check(t, os.Symlink(receipts, link))
+	list(gathered).exits(cli.ExitUsage, "link to a folder")
+	list(link).exits(cli.ExitDone)
+
+	check(t, os.Remove(link))
+	check(t, os.Mkdir(filepath.Join(gathered, "not-mounted"), 0o700))
+	list(gathered).exits(cli.ExitUsage, "not-mounted")
+}
+
+func TestARecoverySaysThatTheArchiveWasLeftOut(t *testing.T) {
+	d := newDisaster(t, 3, true)
+	const warning = "THE LOG HAS AN ARCHIVE"
+	d.run("first\n", "append").exits(cli.ExitDone)
+	await(t, "the entry is archived", func() bool {
+		return kestrel(t, "", "archive", "read", "--genesis", d.GenesisPath(), "--raw", d.options.Archive).stdout != ""
+	})
+	d.run("second\n", "append").exits(cli.ExitDone)
+	d.run("", "read --fresh --node n1").exits(cli.ExitDone)
+	check(t, d.Down())
+	sign := []string{"--nodes", "n1,n2,n3", "--keep", d.node("n1").DataDir, "--dry-run"}
+	if out := d.consortium("recover", sign...).exits(cli.ExitDone).stdout; !strings.Contains(out, warning) {
+		t.Errorf("without the archive: %s", out)
+	}
+	if out := d.consortium("recover", append(sign, "--archive", d.options.Archive)...).exits(cli.ExitDone).stdout; strings.Contains(out, warning) {
+		t.Errorf("with the archive: %s", out)
+	}
+}

@@ -1,0 +1,72 @@
+package archiver
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// stopDuringUpload stops a node just as its store has taken a segment's bodies. The store may then hang. It returns what a reader says of the archive's end.
+func stopDuringUpload(t *testing.T, grace time.Duration, hangs bool) error {
+	c := &cluster{T: t, log: ledgertest.New(1, 3, 0), acceptors: 3, dir: t.TempDir()}
+	c.membership = c.log.State.Membership
+	c.grow(1)
+	running, stop := context.WithCancel(t.Context())
+	defer stop()
+	backend := s3mem.New()
+	c.must(backend.CreateBucket("orders"))
+	s3 := gofakes3.New(backend).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && hangs && running.Err() != nil {
+			<-t.Context().Done()
+			return
+		}
+		s3.ServeHTTP(w, r)
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/bodies/") {
+			stop()
+		}
+	}))
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	a, err := archive.Open("s3://orders/log?region=test&endpoint="+server.URL, c.log.ID)
+	c.must(err)
+	marker := ledger.Hash{1}
+	c.must(a.Mark(t.Context(), marker))
+
+	k := c.keeper(0)
+	k.archive, k.grace = a, grace
+	k.stopping = func() bool { return running.Err() != nil }
+	if _, err := k.upload(running, marker, disk.Range{Low: 1, High: c.top()}); hangs && err == nil {
+		t.Fatal("the upload finished")
+	}
+	reader := archive.NewReader(a, c.log.Lineage.Branch())
+	top, err := reader.Top(t.Context())
+	c.must(err)
+	above, err := reader.Above(t.Context(), top)
+	c.must(err)
+	return above.Err(top)
+}
+
+func TestAStopFinishesTheSegmentThatItHasBegun(t *testing.T) {
+	if err := stopDuringUpload(t, timeout, false); err != nil {
+		t.Error(err)
+	}
+}
+
+// It also shows that a store which hangs does not hold a stop up.
+func TestKnownBugAnUploadThatIsCutOffLooksLikeDamage(t *testing.T) {
+	knownbug.Expect(t, stopDuringUpload(t, stopGrace, true), "damaged or missing")
+}

@@ -1,0 +1,61 @@
+package whole
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/ledger"
+)
+
+// A handshake takes two round trips, and has the same time however often that has proved too short. This network has no limit on
+// connecting, which over TCP fails sooner, at 2 s.
+func TestKnownBugNodesCannotConnectAcrossVeryLongRoundTrips(t *testing.T) {
+	if err := sendAcross(t, 2*time.Second); err != nil {
+		t.Errorf("at a round trip of 2 s: %v", err)
+	}
+	knownbug.Expect(t, sendAcross(t, 3*time.Second), "no frame arrives")
+}
+
+// sendAcross has one node send to another for as long as an append may wait.
+func sendAcross(t *testing.T, roundTrip time.Duration) error {
+	var arrived atomic.Bool
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(idleConnectionsEnd)
+		network, authority := NewNetwork(), enroltest.Authority(t)
+		var nodes []*peer.Network
+		var last ledger.Key
+		for _, name := range []string{"near", "far"} {
+			m := network.Add(name)
+			m.Distance = roundTrip / 4
+			credentials := enroltest.Credentials(t, authority, enrol.Identity{Name: name, Hospital: name, Node: true})
+			n, err := peer.Listen(peer.Config{
+				Listen: name + ":" + peerPort, Credentials: credentials, Logger: slog.New(slog.DiscardHandler), Dial: m.Dial, Bind: m.Listen,
+				Receive: func(ledger.Key, peer.Topic, []byte) error {
+					arrived.Store(true)
+					return nil
+				},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer n.Close()
+			nodes, last = append(nodes, n), credentials.Key
+		}
+		nodes[0].Learn(last, nodes[1].Address())
+		for began := time.Now(); !arrived.Load() && time.Since(began) < 45*time.Second; time.Sleep(pollEvery) {
+			nodes[0].Send(last, peer.Control, []byte("heartbeat"))
+		}
+	})
+	if !arrived.Load() {
+		return errors.New("no frame arrives, though the network loses nothing")
+	}
+	return nil
+}

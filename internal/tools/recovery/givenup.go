@@ -1,0 +1,86 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"sort"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// SaveGivenUp copies the blocks that a new era would give up, and that the archive has whole, with their certificates and charters. Its readers
+// pass over them afterwards. Each branch gets a data folder in dir, for [Orphans]. It returns how many entries it has saved.
+// It fails at a segment that the store withholds, unless losses are being declared.
+func (s *Survivors) SaveGivenUp(ctx context.Context, base ledger.Height, dir string, declareLost bool) (entries uint64, err error) {
+	if s.archive == nil {
+		return 0, nil
+	}
+	s.declaring = declareLost
+	above := blockstore.Range{Low: base + 1, High: max(s.Top.Height, s.last.Height)}
+	if entries, err = s.saveFrom(ctx, s.archive.reader, above, filepath.Join(dir, "after-the-base")); err != nil || s.Rival == nil {
+		return entries, err
+	}
+	rival := archive.NewReader(s.archive.place, s.lineage)
+	rival.TakesBodiesAlone = true
+	rival.KeepToEras(true)
+	linker := &archive.Linker{Reader: rival}
+	linker.KeepTo(s.Rival)
+	shared := sort.Search(int(s.Rival.Height), func(i int) bool { //nolint:gosec // a height
+		way, err := linker.Descend(ctx, s.Rival, ledger.Height(i+1)) //nolint:gosec // not negative
+		if err != nil {
+			return true // where there is doubt, more is saved
+		}
+		unlinked, _ := s.unlinked(ctx, way[len(way)-1])
+		return unlinked
+	})
+	apart := blockstore.Range{Low: ledger.Height(shared + 1), High: s.Rival.Height} //nolint:gosec // not negative
+	more, err := s.saveFrom(ctx, rival, apart, filepath.Join(dir, "other-branch"))
+	return entries + more, err
+}
+
+func (s *Survivors) saveFrom(ctx context.Context, reader *archive.Reader, heights blockstore.Range, dir string) (entries uint64, _ error) {
+	f, err := openFolder(dir, s.lineage.ID())
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	for heights.Len() > 0 {
+		span, err := readSpaced(archivedBytes, func(maxBytes int) (*ledger.Span, error) { return reader.Read(ctx, heights.Low, maxBytes) })
+		if archive.Lacks(err) || archive.Unusable(err) && s.declaring {
+			if heights.Low, err = reader.Resume(ctx, heights.Low, heights.High+1); err == nil {
+				continue
+			}
+		}
+		if err != nil {
+			return 0, fmt.Errorf("the archive: %w", err)
+		} else if err := f.save(s.lineage, span); err != nil {
+			return 0, err
+		}
+		entries += uint64(span.Blocks[len(span.Blocks)-1].End() - span.Blocks[0].First)
+		heights.Low = span.Certificate.Tip.Height + 1
+	}
+	if err := f.closePacks(); err != nil {
+		return 0, err
+	}
+	return entries, f.Store.Close()
+}
+
+// save commits whole blocks, which need not follow those before.
+func (f *folder) save(lineage *ledger.Lineage, span *ledger.Span) error {
+	if err := f.FillCharters(lineage.Path(span.Blocks[len(span.Blocks)-1].Charter, ledger.Round{})...); err != nil {
+		return err
+	}
+	outlines, err := f.keep(span.Blocks)
+	if err != nil {
+		return err
+	}
+	var writes []chain.Write
+	for _, b := range outlines {
+		writes = append(writes, chain.Write{Block: b})
+	}
+	return f.sync(append(writes, chain.Write{Commit: &ledger.Span{Blocks: outlines, Certificate: span.Certificate}})...)
+}

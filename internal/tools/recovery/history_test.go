@@ -1,0 +1,123 @@
+package recovery
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+func TestARecoveryNamesEachFolderThatAloneHasOldEntries(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := trimmed()
+	furthest := survivor{l.Head().Height, []ledger.Height{2, 3}}.write(t, l, snapshot)
+	oldest := survivor{top: 4}.write(t, l, snapshot)
+	draft := draftFrom(t, l, "", furthest, oldest)
+	history := draft.History(draft.Damage)
+	if len(draft.Damage.Missing) > 0 || !slices.Equal(history, []string{furthest, oldest}) {
+		t.Fatalf("it says that %v are missing, and that the history is in %v", draft.Damage.Missing, history)
+	}
+	plan := signed(t, l, draft)
+	dir := filepath.Join(t.TempDir(), "data")
+	for _, dir := range []string{dir, furthest} { // a node may be given its own folder
+		_, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, t.TempDir(), history...)
+		check(t, err)
+		wantServed(t, l, dir)
+	}
+}
+
+// Only the second folder links the first one's blocks to the base.
+func TestHistoryMayBeGivenInAnyOrder(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := trimmed()
+	oldest := survivor{top: 4}.write(t, l, snapshot)
+	furthest := survivor{l.Head().Height, []ledger.Height{2, 3}}.write(t, l, snapshot)
+	dir := filepath.Join(t.TempDir(), "data")
+	_, err := planFrom(t, l, furthest, oldest).Apply(l.Genesis, l.Seat(0).Node, dir, t.TempDir(), oldest, furthest)
+	check(t, err)
+	wantServed(t, l, dir)
+}
+
+func TestHistoryThatIsGivenLateIsCopied(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := trimmed()
+	plan := planFrom(t, l, claimingAll(t, l, snapshot))
+	keys := keysWithTicket(t, plan, l.Seat(0).Node)
+	dir := filepath.Join(keys, "data")
+	for _, history := range [][]string{nil, {plan.Holder}} {
+		_, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, keys, history...)
+		check(t, err)
+	}
+	wantServed(t, l, dir)
+	f, err := openExisting(dir, l.ID)
+	check(t, err)
+	defer f.Close()
+	if !bytes.Equal(f.found.HardState, plan.Recovery.HardState(l.Seat(0).Node, true)) {
+		t.Error("the node has lost its seat")
+	}
+}
+
+// archiveLackingAnOldSegment returns an archive of trimmed's log that has lost the bodies of blocks 3 and 4.
+func archiveLackingAnOldSegment(t *testing.T, l *ledgertest.Log, snapshot *state.Snapshot) string {
+	a, address := newArchive(t, l, l.Span(1, 2), l.Span(3, 4), l.Span(5, l.Head().Height))
+	check(t, a.PutSnapshot(t.Context(), marker, 0, snapshot))
+	check(t, os.Remove(object(t, address, archive.Bodies, 4)))
+	return address
+}
+
+func wantBlocks(t *testing.T, l *ledgertest.Log, dir string, top ledger.Height) {
+	t.Helper()
+	f, err := openExisting(dir, l.ID)
+	check(t, err)
+	defer f.Close()
+	if lacking, err := f.unsound(blockstore.Ranges{{Low: 1, High: top}}); err != nil || len(lacking) > 0 {
+		t.Errorf("the node lacks %v: %v", lacking, err)
+	}
+}
+
+func TestHistoryIsCopiedFromAFolderThatEndsBelowThePlan(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := trimmed()
+	early := survivor{top: 5}.write(t, l, snapshot)
+	draft := draftFrom(t, l, archiveLackingAnOldSegment(t, l, snapshot), early)
+	plan := signed(t, l, draft)
+	for _, dir := range []string{filepath.Join(t.TempDir(), "data"), early} {
+		outcome, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, t.TempDir(), draft.History(draft.Damage)...)
+		if check(t, err); len(outcome.Uncopied) > 0 {
+			t.Errorf("it says that %v were not copied", outcome.Uncopied)
+		}
+		wantBlocks(t, l, dir, 5)
+	}
+}
+
+// The plan is made without the folder, so it has nothing that links it.
+func TestHistoryThatCannotBeLinkedIsNamedAndCanBeCopiedLater(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := trimmed()
+	plan := signed(t, l, draftFrom(t, l, archiveLackingAnOldSegment(t, l, snapshot)))
+	own, keys := survivor{top: 5}.write(t, l, snapshot), t.TempDir()
+	give := func(want blockstore.Ranges, history ...string) {
+		t.Helper()
+		outcome, err := plan.Apply(l.Genesis, l.Seat(0).Node, own, keys, history...)
+		if check(t, err); !slices.Equal(outcome.Uncopied, want) {
+			t.Errorf("it says that %v were not copied, and not %v", outcome.Uncopied, want)
+		}
+	}
+	for range 2 {
+		give(blockstore.Ranges{{Low: 1, High: 5}}, own)
+	}
+	f, err := openFolder(own, l.ID)
+	check(t, err)
+	span := l.Span(6, 10) // as the running node would fetch it
+	check(t, f.fill(&blockstore.Chain{Blocks: span.Blocks, Certificates: []ledger.Certificate{span.Certificate}}))
+	check(t, f.Close())
+	give(nil, own)
+	wantBlocks(t, l, own, 5)
+}

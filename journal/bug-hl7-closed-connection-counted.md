@@ -1,0 +1,20 @@
+# The HL7 bridge gave up an order that the listener would have taken
+
+**How it showed.** An independent tester of the clients used a listener that closes idle connections, and another that closes after each answer. It refused one order for 1.5 s.
+The order was never sent to it again. After 40 s it was given up, and the patient's cancellation waited for a person. That broke promise 56.
+
+**Cause.** A retry went out on the connection that the last delivery had left, which the listener had closed. The end of that connection counted against the message.
+
+**Fix.** If a connection that has been used ends before an answer begins, the message goes out again at once on a new one. Only that try counts, for a first delivery too.
+
+**Test.** `TestAConnectionThatTheListenerHasClosedCostsAMessageNoTry`, which fails without the fix. The tester's script passes too.
+
+**The first fix was broken** by a second tester. If the listener went down on the message, the new connection failed, and that hid the try. The message was never given up, and each round of retries ended at it.
+
+**So was the second,** by a third tester. It let the first failure stand, and that brought the first bug back with a listener that shuts its port for a moment. On a used connection the two cannot be told apart.
+So a retry became one try on a new connection, which is dialled for up to 2 s. `TestARetryCountsOnlyIfItReachesTheListener` has both cases, and replaces the second fix's test.
+
+**And the third,** by a fourth tester. It hung up a sound connection and dialled at once, and a listener that serves one connection at a time closed the new one unread.
+A retry now uses the open connection. Only if that ends with no answer does it wait 100 ms and dial, and then the new connection decides (`TestARetryKeepsASoundConnection`). The tester's script passes. No one else has tried to break this yet.
+
+**Cost.** A listener that hangs up on a message, with no answer, can be sent it once more for each try. The control id is the same. A round of retries can hold new messages up for 2 s while the listener is down.

@@ -1,0 +1,20 @@
+# Thirty minutes on one machine
+
+`outside/run 602 thirty-minutes` ran once, at `7db2580`, on four cores of a machine that was otherwise overloaded. It had five acceptors, two replicas, a folder as the archive, and a retention of 15 s.
+The load was 400 appends a second, with 15 replacements, 15 anchors and 30 kills.
+
+**No answer was wrong, and all 740,202 acknowledged appends were read back. The run failed: promise 55 was broken.**
+
+From the fifth minute on, HL7 messages waited for minutes, and only 693 were taken in all. By then each patient had about 14 archived messages, and the scenario kills the bridge every few seconds.
+That looks like [the long-stay bug](bug-hl7-long-stay.md), which was fixed after this run. But a bridge that is killed forgets what it has read, so the fix may not help here. The cause was not shown, and the run was not repeated.
+
+`outside/growth.py` watched the three nodes that ran throughout. Memory and descriptors are means, and the disk is at the end of each stretch.
+
+| Minutes | Memory, MiB | Descriptors | Disk, MiB | Worst lag, blocks |
+|---|---|---|---|--:|
+| 6 to 12 | 360, 373, 326 | 155, 152, 72 | 421, 420, 422 | 13 |
+| 12 to 18 | 393, 390, 346 | 167, 162, 77 | 435, 435, 436 | 24 |
+| 18 to 24 | 405, 404, 353 | 165, 167, 75 | 444, 445, 446 | 12 |
+| 24 to 30 | 425, 429, 375 | 177, 180, 82 | 466, 478, 460 | 18 |
+
+The lag is the acceptors' alone, and did not grow. **Memory rose by about 3 MiB a minute, and descriptors by about one, and neither was shown to level off.** The disk must grow, with the evidence and the index.
