@@ -37,6 +37,25 @@ type submission struct {
 	voice    *node // whose words say what is waited for
 	trouble  error
 	copies   atomic.Pointer[string] // how far the newcomers have got with history
+	heard    wordings
+}
+
+// wordings holds what a command has been told that it waits for.
+type wordings map[string]bool
+
+// news reports whether the words are progress: they are new, and enough nodes have said them.
+// So neither a trouble that comes and goes nor one talkative node puts the timeout off for ever.
+func (w wordings) news(words string, reports []*api.SubmitResponse, needed int) bool {
+	for _, report := range reports {
+		if report.GetDetail() == words {
+			needed--
+		}
+	}
+	if needed > 0 || w[words] {
+		return false
+	}
+	w[words] = true
+	return true
 }
 
 // needed returns how many nodes must agree. One of them may lie, unless the cluster is too small to tell.
@@ -65,6 +84,7 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	defer cancel()
 	s.reports = map[string]*api.SubmitResponse{}
 	s.refusals = map[string]error{}
+	s.heard = wordings{}
 	seen, err := s.height(ctx)
 	if err != nil {
 		return err
@@ -169,12 +189,16 @@ func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
 	if len(best) < needed {
 		return false
 	}
+	copies := *cmp.Or(s.copies.Load(), new(string))
+	progressed := s.heard.news(res.GetDetail(), best, needed)
+	progressed = s.heard.news(copies, nil, 0) || progressed // only the leader knows of them
 	slices.SortFunc(best, func(a, b *api.SubmitResponse) int { return cmp.Compare(b.GetStage(), a.GetStage()) })
 	best = best[:needed]
 	p := s.progress
 	if stage := min(best[len(best)-1].GetStage(), api.Stage_STAGE_DONE); stage > s.stage {
 		s.stage = stage
 		s.voice = nil
+		progressed = true
 	}
 	if s.stage >= api.Stage_STAGE_SWITCHED && p.Switched == 0 {
 		p.Switched = time.Since(s.began)
@@ -186,16 +210,13 @@ func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
 	}
 	if res.GetStage() == s.stage && cmp.Or(s.voice, n) == n {
 		s.voice = n
-		p.Waiting = res.GetDetail() + *cmp.Or(s.copies.Load(), new(string))
+		p.Waiting = res.GetDetail() + copies
 	}
-	if p == s.progress {
-		return false
-	}
-	s.progress = p
-	if s.report != nil {
+	if p != s.progress && s.report != nil {
 		s.report(p)
 	}
-	return true
+	s.progress = p
+	return progressed
 }
 
 // submitTo submits a request to one node, and passes its reports on until it ends.

@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/ledger"
@@ -24,17 +27,49 @@ func (a fakeAdmin) Actions(context.Context, *api.ActionsRequest) (*api.ActionsRe
 	return new(api.ActionsResponse), nil
 }
 
-func (a fakeAdmin) Submit(_ context.Context, _ *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
+func (a fakeAdmin) Submit(ctx context.Context, _ *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
 	var stage api.Stage
 	var fails bool
+	var words func(int) string
 	a.node.do(func() {
+		words = a.node.words
 		stage, fails, a.node.commanded = a.node.stage, a.node.noReport, true
 		a.node.submits++
 	})
 	if fails {
 		return errors.New("so the test says")
 	}
+	for i := 0; words != nil && await.Sleep(ctx, 10*time.Millisecond); i++ {
+		if err := stream.Send(&api.SubmitResponse{Stage: stage, Detail: words(i)}); err != nil {
+			return err
+		}
+	}
 	return stream.Send(&api.SubmitResponse{Stage: stage, Seconded: true})
+}
+
+func TestACommandThatGetsNowhereEndsThoughTheWordsChange(t *testing.T) {
+	t.Parallel()
+	for name, words := range map[string]func(node, report int) string{
+		"a trouble comes and goes":     func(_, report int) string { return strconv.Itoa(report / 3 % 2) },
+		"each node has ever new words": func(node, report int) string { return fmt.Sprint(node, report) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t, 3)
+			operator := enroltest.Credentials(t, f.authority, enrol.Identity{Name: "ops", Hospital: "hospital-n1", Operator: true})
+			f.profile.Certificate, f.profile.Key, f.profile.Enrolment = operator.Certificate, operator.PrivateKey, operator.Enrolment
+			f.do(func() {
+				for i, n := range f.nodes {
+					n.stage, n.words = api.Stage_STAGE_COMMITTED, func(report int) string { return words(i, report) }
+				}
+			})
+			ctx := deadline(t)
+			_, err := f.dial(client.Options{Timeout: time.Second}).Revoke(ctx, ledger.Key{1})
+			if ctx.Err() != nil || !errors.Is(err, client.ErrUnavailable) {
+				t.Errorf("got %v, want it to end at its own timeout", err)
+			}
+		})
+	}
 }
 
 // The named node says that a revocation is done, and keeps it from the log.
