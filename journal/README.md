@@ -255,6 +255,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [The second copy of the outlines was not taken when it was needed](bug-second-copy-not-taken.md)
 - [A lost outline that had a copy in `replay/` was never mended](bug-kept-outline-hid-a-gap.md)
 - [A cancelled replacement was carried out](bug-cancel-recorded-nothing.md)
+- [Nodes that were behind could call a waiver done](bug-waiver-done-at-stale-nodes.md)
 - [Two programs that could not work together had one protocol version](bug-same-version-other-protocol.md)
 - [One command under sudo could strand a client](bug-members-file-of-another-user.md)
 - [A replica never followed again after released machines got their roles back](bug-replica-shunned-returned-members.md)
@@ -302,6 +303,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [Two valid receipts differed, and the audit said "No fork"](bug-audit-skipped-a-receipt.md)
 - [What two readers kept of a fork gave "No fork"](bug-kept-commits-name-no-one.md)
 - [With `--node`, one node could call an operator's command done, and keep it](bug-named-node-keeps-a-command.md)
+- [An operator's command outlasted its timeout](bug-command-outlasted-its-timeout.md)
 - [With millions of writers, no node could join again](bug-snapshot-outgrows-frame.md)
 - [`Writer.Resume` reported success for a refused order](bug-resume-reports-success.md)
 - [`node recover`, repeated after its disk had filled, left entries behind](bug-repeated-recover-left-entries-behind.md)

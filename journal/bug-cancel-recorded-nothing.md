@@ -13,5 +13,7 @@ Every such command now waits to be in the log (`TestANodeThatCatchesUpTakesNoOld
 
 **Test.** `TestARequestThatFindsNothingToDoOvertakesAnEarlierOne`, whose three cases fail without the fix. In the tester's script the cancellation now exits with 75, and the log records its refusal.
 
-**Cost.** To repeat a command takes a quorum, and adds a line to the actions. A repeated `replace` counts as a decision on its newcomer, so another operator's request that names that node, and is still waiting, is refused as overtaken and must be made again (an independent tester showed this).
+**Cost.** To repeat a command takes a quorum, and adds a line to the actions. A repeated `replace` counts as a decision on its newcomer, so another operator's request that names that node, and is still waiting, is refused as overtaken and must be made again (an independent tester showed this; `TestKnownBugARepeatedCommandHasAWaitingRequestRefused`).
+The refusal said that the node's roles had changed, which was false. It now says that they have changed or been confirmed.
+To confirm no one when a command names a leaver would spare that request. But the repeat could then end with "You may switch off", and an earlier `replace` give the leaver its roles again. So the refusal stays.
 This is a rule of the replicated state, and is part of protocol version 6.

@@ -105,7 +105,9 @@ func (s *server) progress(status *paxos.Status, request *ledger.AdminRequest, be
 
 // mustBeRecorded reports whether an order that finds nothing to do must go in the log all the same, to keep out an earlier one that is still on its way.
 // Nor can a node that is catching up tell whether the change that it sees under way is the one that is asked for.
-func mustBeRecorded(order state.Order) bool { return len(order.Old)+len(order.New) > 0 }
+func mustBeRecorded(order state.Order) bool {
+	return len(order.Old)+len(order.New) > 0 || order.Verb == ledger.VerbWaive
+}
 
 // unadmitted returns the first of an order's newcomers that the membership lacks.
 func unadmitted(membership *state.Membership, order state.Order) (name string, lacking bool) {

@@ -39,3 +39,27 @@ func TestANodeThatCatchesUpTakesNoOldReleaseForANewOne(t *testing.T) {
 	c.onStatus.Store(nil)
 	c.wantRefusal(stream)
 }
+
+// The node last saw n2 released. Since then n2 has been given its roles again, and is leaving once more.
+func TestANodeThatIsBehindTakesNoOldReleaseForAWaiver(t *testing.T) {
+	c := start(t).grpc()
+	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n2=n4")) })
+	c.lead((*gatewaytest.Leader).Reconcile)
+	c.lead(func(l *gatewaytest.Leader) { l.Release(l.State.Membership.Named("n2").Key()) })
+	released := c.Status()
+	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n4=n2")) })
+	c.lead((*gatewaytest.Leader).Reconcile)
+	c.lead(func(l *gatewaytest.Leader) { l.Release(l.State.Membership.Named("n4").Key()) })
+	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n2=n4")) })
+
+	c.onStatus.Store(new(func(s *paxos.Status) { *s = *released }))
+	stream := c.command(ledger.Waiving("n2"))
+	if !stream.Receive() {
+		t.Fatal(stream.Err())
+	}
+	if stream.Msg().GetStage() > api.Stage_STAGE_SUBMITTED {
+		t.Fatalf("it says %v, of a waiver that it has not seen in the log", stream.Msg())
+	}
+	c.onStatus.Store(nil)
+	c.wantRefusal(stream)
+}

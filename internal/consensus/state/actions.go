@@ -139,7 +139,7 @@ var sentences = map[reason]string{
 	malformed:      "the command is malformed, or unknown to this version",
 	noSuchMember:   `no member is named "@"`,
 	namedTwice:     "@ may appear only once in a command",
-	overtaken:      "the roles of @ have changed since this was asked for: look at the status, and ask again",
+	overtaken:      "the roles of @ have changed since this was asked for, or a later command has confirmed them: look at the status, and ask again",
 	noRole:         "@ is neither an acceptor nor a matchmaker",
 	hasRole:        "@ is already an acceptor or a matchmaker",
 	revoked:        "the key of @ is revoked",
