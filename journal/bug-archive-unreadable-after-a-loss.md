@@ -20,8 +20,8 @@ A snapshot was archived every 65,536 blocks, even if a gap or the expiry had mad
 
 **Cost.** A new folder in the archive, which must never expire. One more small read for each segment, and one for each acceptor every two seconds. An older archive is still read, and gains its charters from the acceptors.
 
-**Still open.** A restore needs a checkpoint above the last lost or expired outline, and the log makes one only every 1,024 blocks or 512 MiB, or at a replacement.
-Until then the later entries can be read with `kestrel archive read`, and cannot be restored: `TestKnownBugEntriesAfterALostOutlineAreRestoredOnlyFromTheNextCheckpoint`.
+**What was left.** A restore needed a checkpoint above the last lost or expired outline, and the log makes one only every 1,024 blocks or 512 MiB, or at a replacement.
+Until then the later entries could be read with `kestrel archive read`, and could not be restored.
 [Its own page](bug-lost-outline-stops-a-restore.md) says what has been done since, and why the rest cannot be.
 
 **An independent check** found that a withheld charter hid an era that had no object of its own, so that a reader could take blocks which the era gave up. That is now an error: `TestAWithheldCharterDoesNotHideAnEra`.
