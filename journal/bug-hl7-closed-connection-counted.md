@@ -15,6 +15,13 @@ The order was never sent to it again. After 40 s it was given up, and the patien
 So a retry became one try on a new connection, which is dialled for up to 2 s. `TestARetryCountsOnlyIfItReachesTheListener` has both cases, and replaces the second fix's test.
 
 **And the third,** by a fourth tester. It hung up a sound connection and dialled at once, and a listener that serves one connection at a time closed the new one unread.
-A retry now uses the open connection. Only if that ends with no answer does it wait 100 ms and dial, and then the new connection decides (`TestARetryKeepsASoundConnection`). The tester's script passes. No one else has tried to break this yet.
+A retry now uses the open connection. Only if that ends with no answer does it wait 100 ms and dial, and then the new connection decides (`TestARetryKeepsASoundConnection`). The tester's script passes.
 
-**Cost.** A listener that hangs up on a message, with no answer, can be sent it once more for each try. The control id is the same. A round of retries can hold new messages up for 2 s while the listener is down.
+**And the fourth,** by a fifth tester, in three ways. A message that took the listener down for over 2 s was never given up, and held up every waiting message behind it.
+A message that followed a refusal was dialled for at once, and closed unread. And a stale answer on the open connection counted against the message. The last two gave up orders that the listener would have taken.
+
+**The rule now.** Only three things count against a message: an answer that names it, 30 s of silence, or a failure on a new connection that was dialled after a pause. The pause is 100 ms, and 2 s for the try that could give it up.
+A message whose try said nothing goes straight to such a connection next time. `TestOnlyAMessageThatTheListenerWillNotTakeIsGivenUp` has four cases, which all fail without this. The tester's four scripts pass.
+
+**Cost.** A listener that hangs up on a message, with no answer, can be sent it once more for each try. The control id is the same. A round of retries can hold new messages up for 2 s while the listener is down,
+and for the pause of each message on which the listener hangs up. A message that crashes the listener is given up a round later.

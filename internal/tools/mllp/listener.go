@@ -74,12 +74,18 @@ var errNoConnection = errors.New("no connection")
 
 var errNoAnswer = errors.New("no answer")
 
+// errRefused is an answer that names the message.
+var errRefused = errors.New("it answered")
+
 // A listenerConn is the connection to the listener, which is made when it is needed.
 type listenerConn struct {
 	dial      func(context.Context) (net.Conn, error)
 	reconnect bool
 	conn      net.Conn
 	reader    *bufio.Reader
+	// doubted is the last message to have had a try that said nothing. It gets no more of those:
+	// if it takes the listener down, no connection would ever be left to decide.
+	doubted string
 }
 
 // send returns nil once the listener has accepted the message.
@@ -97,13 +103,21 @@ func (l *listenerConn) send(ctx context.Context, text string) error {
 const redials, redialEvery = 20, 100 * time.Millisecond
 
 // resend returns a failure that is either this message's own, or errNoConnection.
-// A used connection that ends says nothing of the message, so a new one then decides. It leaves the listener a moment to clear up the old one.
-func (l *listenerConn) resend(ctx context.Context, text string) error {
-	if l.conn != nil {
+// A connection that ends, or has another answer on it, may have been stale, or have come too soon after the last one.
+// That says nothing of the message, so a new connection decides, once the listener has had a pause to clear up the old one.
+func (l *listenerConn) resend(ctx context.Context, text string, pause time.Duration) error {
+	if text != l.doubted {
 		err := l.sendOnce(ctx, text)
-		if !errors.Is(err, errNoAnswer) || errors.Is(err, os.ErrDeadlineExceeded) || !await.Sleep(ctx, redialEvery) {
+		if err == nil || errors.Is(err, errRefused) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
+		if !errors.Is(err, errNoConnection) {
+			l.doubted = text
+		}
+	}
+	l.hangUp()
+	if !await.Sleep(ctx, pause) {
+		return ctx.Err()
 	}
 	for tries := 0; ; tries++ {
 		began := time.Now()
@@ -161,7 +175,7 @@ func checkAck(reply []byte, controlID string) (status string, _ error) {
 	case "AA", "CA":
 		return status, nil
 	case "AE", "AR", "CE", "CR":
-		return "", fmt.Errorf("it answered %s", status) // its reason may name the patient
+		return "", fmt.Errorf("%w %s", errRefused, status) // its reason may name the patient
 	}
 	return "", errors.New("its answer has an unknown acknowledgement code")
 }

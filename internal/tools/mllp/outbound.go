@@ -301,7 +301,12 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 	if err != nil {
 		return false, err
 	}
-	err = d.listeners[0].resend(ctx, text)
+	f, known := d.failures[name]
+	pause := redialEvery
+	if f.strikes == maxTries-1 { // the last try outlasts a slower listener
+		pause *= redials
+	}
+	err = d.listeners[0].resend(ctx, text, pause)
 	switch {
 	case err == nil:
 		d.delivered.Add(1)
@@ -309,7 +314,6 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 	case ctx.Err() != nil, errors.Is(err, errNoConnection):
 		return false, err
 	}
-	f, known := d.failures[name]
 	if known && d.delivered.Load() > f.delivered {
 		f.strikes++
 	}
