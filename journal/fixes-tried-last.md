@@ -30,7 +30,7 @@ Each case was run once, unless a number is given. No read was wrong.
 | The helper `replaceRoot`, and the fake index's `End` | Their callers check what they did, by reading |
 | Python's test of a second opinion | It only gained a check |
 
-One new test has a hole. `TestAStopFinishesTheSegmentThatItHasBegun` sets `stopping` itself, so the archiver's tests all pass without the line in `Run` that turns the fix on.
+One new test has a hole. `TestAStopFinishesTheSegmentThatItHasBegun` sets `stopping` itself, so the archiver's tests all pass without the line in `Run` that turns the fix on. `TestAKeeperKnowsThatItsRunHasEnded` now closes that.
 
 ## Not tried
 

@@ -10,7 +10,7 @@ No acknowledged entry was lost, and no read was wrong.
   While cut off, a replica also logged "left a parent" four times a second for each such machine.
 - **A gateway-only node kept a bar that a recovery had given up** (new with `218aad1`). Only the new era's first acceptors were cleared. When two such keys later took seats and the third acceptor died, the gateway took no append in 45 s, in two runs of two.
   A restart did not help, and removing the file `roster` did. The roster's tests passed with the clearing taken out.
-- **`TestAGatewayOnlyNodeThatIsRestartedWhenTheFoundersAreGoneServes` failed once**, on starved cores. Its message was not kept, and 30 later runs passed. The cause is unknown.
+- **`TestAGatewayOnlyNodeThatIsRestartedWhenTheFoundersAreGoneServes` failed once**, on starved cores. Its message was not kept, and 55 later runs passed, 25 of them on two overloaded cores. The cause is unknown.
 
 ## What held
 

@@ -66,6 +66,18 @@ func TestAStopFinishesTheSegmentThatItHasBegun(t *testing.T) {
 	}
 }
 
+// The test above tells the keeper itself that it is stopping.
+func TestAKeeperKnowsThatItsRunHasEnded(t *testing.T) {
+	c := &cluster{T: t, log: ledgertest.New(1, 3, 0), acceptors: 3, dir: t.TempDir()}
+	c.membership = c.log.State.Membership
+	ended, stop := context.WithCancel(t.Context())
+	stop()
+	k := c.keeper(0)
+	if k.Run(ended); !k.stopping() {
+		t.Error("it would cut an upload off at once")
+	}
+}
+
 // It also shows that a store which hangs does not hold a stop up.
 func TestKnownBugAnUploadThatIsCutOffLooksLikeDamage(t *testing.T) {
 	knownbug.Expect(t, stopDuringUpload(t, stopGrace, true), "damaged or missing")
