@@ -10,7 +10,10 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -106,7 +109,7 @@ func (a *appending) resumeFlags(id string) string {
 }
 
 func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
-	ctx, stop := context.WithCancel(cmd.Context())
+	ctx, stop := untilHungUp(cmd.Context())
 	defer stop()
 	if a.receipts != "" {
 		if err := makeFolder(a.receipts); err != nil {
@@ -157,6 +160,18 @@ func (a *appending) run(cmd *cobra.Command, c *client.Client) error {
 		a.failure = errors.Join(a.failure, a.recordRefusal(refused))
 	}
 	return cmp.Or(a.failure, err, a.out.Flush())
+}
+
+// untilHungUp keeps a closed output or a lost terminal from killing the command before it has said how to go on.
+// A write to a closed pipe then fails, as any other write may.
+func untilHungUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	unread := make(chan os.Signal, 1) // it outlasts ctx, since the advice is printed later
+	signal.Notify(unread, syscall.SIGPIPE)
+	if signal.Ignored(syscall.SIGHUP) { // as under nohup
+		return context.WithCancel(ctx)
+	}
+	signal.Notify(unread, syscall.SIGHUP)
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 func (a *appending) writer(ctx context.Context, c *client.Client) (*client.Writer, error) {
