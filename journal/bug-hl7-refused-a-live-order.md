@@ -11,6 +11,42 @@ The prescriber would order it again. That broke promise 55.
 
 **Cost.** A refused batch takes a lookup for each untried message, and a quorum.
 
-**Still open.** By reading, a copy that got `AR` may still be on its way when the lookup is made, and land after the `AE` (`TestKnownBugAnUntriedResendCanLandAfterItsRefusal`, with a faked log).
-Only an entry of that patient would keep it out. Always answering `AR` would let a dispense be sent again without its refused order. Taking the messages before the first unfit one would close it for a sender that keeps its order,
-but the guide promises that such a batch appends nothing. That was not tried.
+## A copy that was still on its way
+
+**How it showed.** By reading, with a faked log, and then on real processes, with one bridge's packets held back. An order got `AR`, and was sent again in a batch with a refused message. The lookup did not find it, so it got `AE`. Its first copy then landed.
+
+**Cause.** Only an entry of the patient keeps such a copy out. Most refusals rest on one: a clash of control ids, a cancellation, or the winner of a condition.
+Two do not: that of a message which a batch leaves untried, and that of a mark which is older than the index. The second needs the index to lose entries between the two tries.
+
+**Fix.**
+
+- A batch's messages before the first unfit one are tried. A sender that keeps its order has its resends there. So no batch gives it a false `AE`, at any bridge.
+- A bridge remembers each append whose outcome it does not know, until it appends again for that patient. Such a message is tried wherever it stands in a batch.
+  If its mark has become too old, the bridge goes on from where the first try had judged it.
+- An untried message first waits for a copy that the bridge is trying for another connection.
+
+The first of these would take half a message, if a line of its note began with `MSH`. So unless BTS-1 gives the count, a message is held back if the unfit part may be its rest.
+
+**Tests.** Those in `stray_test.go`, and `TestNoMessageOfABatchIsTakenWithoutItsRest`. `TestAResendIsNotRefusedForALaterMessageOfItsBatch` is the case that first showed it.
+On real processes the order now gets `AA`, and is in the log once: first in its batch at a second bridge, and behind a merge at the same bridge. Behind a merge at a second bridge it still gets `AE`, and lands.
+
+**Cost.** A batch with an unfit message used to append nothing. Now it may append its first part, so its sender must read every acknowledgement, as it already had to.
+`TestBridgeTakesBatches` was changed to match. The bridge keeps 32 bytes for each unknown append, and at most 16 of those for each of its 65,536 slots.
+
+## What is left
+
+The resend goes to a bridge that does not remember the first copy, while that is still on its way, and one of these holds:
+
+- It is behind a refused message, which the guide forbids, or is held back as above. `TestKnownBugAResendBehindARefusedMessageCanLandAfterItsRefusal` shows it.
+- Its mark has just become too old. Or, by reading, this bridge's window reaches a clash or a cancellation that the first bridge's did not.
+
+That bridge sees the same batch and the same log as for a new message. So each cure would apply to every refused batch, with no fault at all. These were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| Answer `AR` | A sender that repeats a batch until nothing gets `AR` would never go on. One that repeats only those messages would land a replacement without its refused cancellation |
+| Try the message | The same replacement lands at once |
+| Keep the copy out with an entry under the patient's key | It is a new kind of entry in the patient's chart. It fails other writers' conditions, and every delivered mark |
+| Wait until the copy has expired | A paused node or a slow link can hold it for any time |
+
+A batch whose envelope is wrong gets one `AE` that names no message. It says nothing of earlier copies.

@@ -9,7 +9,7 @@ An independent check found that the bridge took no batches or merges, and delive
 | One entry for the batch | An entry has one patient, so lookups and conditions would miss the rest |
 | Each message by itself, whatever becomes of the others | A dispense could land without its order, and the sender has had no chance to hold it back |
 | One after another, as far as the first refusal | Safe, but two trips through the log for each of 1,000 messages outlasts a sender's timeout |
-| **Check all first; then each patient's in turn, and several patients at once** | Built. A malformed message refuses the whole batch, because its patient may be unknown |
+| **Check all first; then each patient's in turn, and several patients at once** | Built. A malformed message refuses all after it, because its patient may be unknown. [Those before it are tried](bug-hl7-refused-a-live-order.md#a-copy-that-was-still-on-its-way) |
 
 ## Merges are refused
 

@@ -37,8 +37,10 @@ func TestBridgeTakesBatches(t *testing.T) {
 	order, other, cancel := hl7("RDE", "m1", "ann", "NTE|order"), hl7("OMP^O09", "m2", "bob"), hl7("RDE", "m3", "ann", "NTE|cancel")
 
 	b.answersBatch(strings.TrimSuffix(hl7Batch(order, other), "BTS|2\r"), "AE ", "none of the batch was taken")
-	b.answersBatch(hl7Batch(order, hl7("RDE", "", "ann"), cancel), "AE m1, AE , AE m3", "its message 2 is refused", "MSH-10")
+	b.answersBatch(hl7Batch(hl7("RDE", "", "ann"), order, cancel), "AE , AE m1, AE m3", "message 1 of the batch is refused", "MSH-10")
 	c.wantMessages(0)
+	b.answersBatch(hl7Batch(order, hl7("RDE", "", "ann"), cancel), "AA m1, AE , AE m3", "message 2 of the batch is refused", "MSH-10")
+	c.wantMessages(1)
 
 	b.answersBatch(hl7Batch(order, other, cancel), "AA m1, AA m2, AA m3", "\x0bBHS|^~\\&|PHARMACY|SOUTH|CPOE|NORTH|", "|night-1\rMSH|", "\rBTS|3\r")
 	// A batch is sent again whole or in part, and so is a message of it.

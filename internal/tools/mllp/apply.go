@@ -22,10 +22,12 @@ type order struct {
 	since   *condition // the sender's, if any
 }
 
-// A slot is shared by the patients whose keys hash to it. It saves work, and safety does not need it.
+// A slot is shared by the patients whose keys hash to it. No message would be applied twice without it.
 type slot struct {
 	lock chan struct{} // keeps one patient's messages from failing each other's appends
 	last *chart        // as of this bridge's last append, if that was the slot's last attempt
+
+	strays []stray // the oldest first
 }
 
 // A chart stands in for a lookup: it has a hash of the id of each of a patient's messages in the window, up to a mark.
@@ -86,18 +88,13 @@ func (s *server) check(payload []byte) (order, *answer) {
 
 // take appends an order, unless it is a resend or its condition fails. After an error, it may or may not be in the log.
 func (s *server) take(ctx context.Context, o order) (answer, error) {
-	if s.Timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, s.Timeout)
-		defer cancel()
+	ctx, cancel := s.timed(ctx)
+	defer cancel()
+	slot, err := s.lockSlot(ctx, o)
+	if err != nil {
+		return answer{}, err
 	}
-	slot := &s.slots[maphash.String(s.seed, o.key)%patientSlots]
-	select {
-	case slot.lock <- struct{}{}:
-		defer func() { <-slot.lock }()
-	case <-ctx.Done():
-		return answer{}, client.ErrUnavailable
-	}
+	defer slot.unlock()
 	for {
 		a, err := s.attempt(ctx, o, slot)
 		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrExpired) {
@@ -105,6 +102,26 @@ func (s *server) take(ctx context.Context, o order) (answer, error) {
 		}
 	}
 }
+
+// timed gives one message its time.
+func (s *server) timed(ctx context.Context) (context.Context, context.CancelFunc) {
+	if s.Timeout > 0 {
+		return context.WithTimeout(ctx, s.Timeout)
+	}
+	return ctx, func() {}
+}
+
+func (s *server) lockSlot(ctx context.Context, o order) (*slot, error) {
+	slot := &s.slots[maphash.String(s.seed, o.key)%patientSlots]
+	select {
+	case slot.lock <- struct{}{}:
+		return slot, nil
+	case <-ctx.Done():
+		return nil, client.ErrUnavailable
+	}
+}
+
+func (s *slot) unlock() { <-s.lock }
 
 // attempt looks for the order among its patient's entries, and appends it only if those are still all that there are.
 // Every copy of a message is appended in this way. So the first copy to take a position fails the condition of each
@@ -119,7 +136,11 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 		if err != nil {
 			return answer{}, err
 		}
-		if a, decided, err := s.decide(o, history, s.index.Hospital()); decided || err != nil {
+		a, decided, err := s.decide(o, history, s.index.Hospital())
+		if a.unjudged && slot.bridgesGap(s.nameOf(o), history) {
+			decided = false
+		}
+		if decided || err != nil {
 			return a, err
 		}
 		known = &chart{key: strings.Clone(o.key), mark: history.AsOf}
@@ -130,8 +151,12 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	}
 	position, err := s.appendIf(ctx, o, known.mark)
 	if err != nil {
+		if !errors.Is(err, client.ErrConditionFailed) {
+			slot.addStray(stray{s.nameOf(o), known.mark})
+		}
 		return answer{}, err
 	}
+	slot.dropStrays(maphash.String(s.seed, o.key))
 	known.add(id, o.message)
 	known.mark.Position = position + 1
 	if len(known.ids) <= maxChartIDs {
@@ -265,14 +290,18 @@ func (o order) judge(history *client.History, hospital string) (_ answer, decide
 		a.segment = placeSegment("ZKW", era, e.Position, e.Origin)
 		return a, true
 	}
+	var a answer
 	switch {
 	case o.since.Position < history.CompleteFrom:
-		return refuse(codeLocked, "the condition failed: ZKC-1 is too old to judge"), true
+		a = refuse(codeLocked, "the condition failed: ZKC-1 is too old to judge")
 	case o.since.from() < history.CompleteFrom:
-		return refuse(codeLocked, "the condition failed: the patient may have entries before position %d that were never delivered: look the patient up",
-			history.CompleteFrom), true
+		a = refuse(codeLocked, "the condition failed: the patient may have entries before position %d that were never delivered: look the patient up",
+			history.CompleteFrom)
+	default:
+		return answer{}, false
 	}
-	return answer{}, false
+	a.unjudged = true
+	return a, true
 }
 
 func accept(how string, era uint64, position ledger.Position, origin string) answer {

@@ -28,6 +28,7 @@ const (
 type batch struct {
 	fileHeader, header message // one segment each; there may be no file header
 	payloads           [][]byte
+	counted            bool // BTS-1 bears out the number of messages
 }
 
 func isBatch(frame []byte) bool {
@@ -81,6 +82,7 @@ func parseBatch(frame []byte) (*batch, error) {
 	case count != "" && !isNumber(count, len(b.payloads)):
 		return nil, fmt.Errorf("it has %d messages, and BTS-1 gives another count", len(b.payloads))
 	}
+	b.counted = count != ""
 	return b, nil
 }
 
@@ -95,10 +97,9 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 	if err != nil {
 		return s.ack(logger, nil, refuse(codeSegment, "none of the batch was taken: %v", err)), true
 	}
-	orders, answers := s.checkBatch(b)
-	if answers == nil {
-		answers = settleBatch(orders, func(o order) answer { return s.settle(ctx, o) })
-	}
+	orders, refusals := s.checkBatch(b)
+	fit := orders[:len(orders)-len(refusals)]
+	answers := append(settleBatch(fit, func(o order) answer { return s.settle(ctx, o) }), refusals...)
 	s.findResends(ctx, orders, answers)
 	var acks []string
 	for i, o := range orders {
@@ -107,17 +108,10 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 	return b.wrap(acks), !slices.ContainsFunc(answers, answer.unsettled)
 }
 
-// findResends accepts the untried messages that are in the log already. If it cannot tell, it turns every refusal
+// findResends gives their own answers to the untried messages that were sent before. If it cannot tell, it turns every refusal
 // into AR: a message that was sent again alone would land without the one that it was refused for.
 func (s *server) findResends(ctx context.Context, orders []order, answers []answer) {
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(batchPatientsAtOnce)
-	for i := range orders {
-		if answers[i].untried {
-			lookups.Go(func() error { return s.findResend(ctx, orders[i], &answers[i]) })
-		}
-	}
-	if lookups.Wait() == nil {
+	if s.settleStrays(ctx, orders, answers) && s.lookUpUntried(ctx, orders, answers) == nil {
 		return
 	}
 	for i := range answers {
@@ -127,12 +121,37 @@ func (s *server) findResends(ctx context.Context, orders []order, answers []answ
 	}
 }
 
-func (s *server) findResend(ctx context.Context, o order, refusal *answer) error {
-	if s.Timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, s.Timeout)
-		defer cancel()
+// settleStrays tries, in order, the untried messages that have a stray copy. Nothing else would keep that copy out.
+func (s *server) settleStrays(ctx context.Context, orders []order, answers []answer) (settled bool) {
+	for i, o := range orders {
+		if !answers[i].untried {
+			continue
+		}
+		strayed, err := s.hasStray(ctx, o)
+		if strayed {
+			answers[i] = s.settle(ctx, o)
+		}
+		if err != nil || answers[i].unsettled() {
+			return false
+		}
 	}
+	return true
+}
+
+func (s *server) lookUpUntried(ctx context.Context, orders []order, answers []answer) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(batchPatientsAtOnce)
+	for i := range orders {
+		if answers[i].untried {
+			lookups.Go(func() error { return s.findResend(ctx, orders[i], &answers[i]) })
+		}
+	}
+	return lookups.Wait()
+}
+
+func (s *server) findResend(ctx context.Context, o order, refusal *answer) error {
+	ctx, cancel := s.timed(ctx)
+	defer cancel()
 	history, err := s.lookup(ctx, s.index, o)
 	if err != nil {
 		return err
@@ -144,8 +163,9 @@ func (s *server) findResend(ctx context.Context, o order, refusal *answer) error
 	return err
 }
 
-// checkBatch refuses every message if any is unfit. That one's patient may be unknown, so any other might depend on it.
-func (s *server) checkBatch(b *batch) (_ []order, refusals []answer) {
+// checkBatch refuses the first unfit message, and all after it: its patient may be unknown, so any of those might depend on it.
+// The messages before it must be tried. One may be a resend, whose first copy would still land after a refusal.
+func (s *server) checkBatch(b *batch) (_ []order, refusalsOfLast []answer) {
 	orders := make([]order, len(b.payloads))
 	unfit := map[int]answer{}
 	first := len(orders)
@@ -160,15 +180,26 @@ func (s *server) checkBatch(b *batch) (_ []order, refusals []answer) {
 	if len(unfit) == 0 {
 		return orders, nil
 	}
-	for i := range orders {
+	from := first
+	for from > 0 && b.mayContinue(from) {
+		from--
+	}
+	for i := from; i < len(orders); i++ {
 		refusal, isUnfit := unfit[i]
 		if !isUnfit {
-			refusal = refuse(codeSegment, "none of the batch was taken, because its message %d is refused", first+1)
+			refusal = refuse(codeSegment, "it was not tried, because message %d of the batch is refused", first+1)
 			refusal.untried = true
 		}
-		refusals = append(refusals, refusal)
+		refusalsOfLast = append(refusalsOfLast, refusal)
 	}
-	return orders, refusals
+	return orders, refusalsOfLast
+}
+
+// mayContinue reports whether what passes for message i may be the rest of the one before, which would then be cut short.
+func (b *batch) mayContinue(i int) bool {
+	before := b.payloads[i-1]
+	inField := bytes.Contains(before, []byte("\r")) && loneFeed.Match(before[len(before)-2:])
+	return !b.counted && (inField || !bytes.HasPrefix(b.payloads[i], []byte("MSH"+delimiters)))
 }
 
 // settleBatch takes each patient's orders in turn, as far as the first that is not accepted: a dispense must not land without its order.

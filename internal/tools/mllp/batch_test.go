@@ -3,7 +3,6 @@ package mllp
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"hash/maphash"
 	"log/slog"
@@ -12,7 +11,6 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -132,13 +130,11 @@ func TestAResendThatABatchLeavesUntriedIsNotToldThatItFailed(t *testing.T) {
 	}
 }
 
-// Only an append would keep the earlier copy out, and a refused batch must append nothing.
-func TestKnownBugAnUntriedResendCanLandAfterItsRefusal(t *testing.T) {
-	x := new(fakeIndex)
-	x.afterLookup = func() { x.add("north", anOrder) } // a copy that got AR, and was still on its way
-	var broken error
-	if statusesOf(t, x, anOrder, numbered("18")+"MRG|9\r") == "AE AE" && len(x.entries) > 0 {
-		broken = errors.New("the order got AE, and is in the log")
+// A line of a note that begins with MSH passes for a second message, which is unfit.
+func TestNoMessageOfABatchIsTakenWithoutItsRest(t *testing.T) {
+	for _, rest := range []string{"NTE|once\nMSH-10 says: a week\r", "NTE|once\rMSH a week\r", "NTE|see\nMSH|^~\\&|CPOE, and give it once a week\r"} {
+		if got := statusesOf(t, new(fakeIndex), anOrder+rest); got != "AE AE" {
+			t.Errorf("with %q the answers are %s", rest, got)
+		}
 	}
-	knownbug.Expect(t, broken, "is in the log")
 }

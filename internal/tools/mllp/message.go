@@ -106,16 +106,18 @@ func (m message) id() [3]string {
 	return [3]string{m.header(mshSendingApplication), m.header(mshSendingFacility), m.header(mshControlID)}
 }
 
-// same ignores MSH-7, because some engines stamp a message again when they resend it.
-func (m message) same(other message) bool {
-	if len(m) != len(other) {
-		return false
+func (m message) same(other message) bool { return slices.Equal(m.unstamped(), other.unstamped()) }
+
+// unstamped empties MSH-7, because some engines stamp a message again when they resend it.
+func (m message) unstamped() message {
+	if len(m) == 0 {
+		return m
 	}
-	a, b := strings.Split(m[0], "|"), strings.Split(other[0], "|")
-	if len(a) >= mshTime && len(b) >= mshTime {
-		a[mshTime-1] = b[mshTime-1]
+	fields := strings.Split(m[0], "|")
+	if len(fields) >= mshTime {
+		fields[mshTime-1] = ""
 	}
-	return slices.Equal(a, b) && slices.Equal(m[1:], other[1:])
+	return append(message{strings.Join(fields, "|")}, m[1:]...)
 }
 
 // patient returns the identifier in PID-3 that the authority assigned, or with no authority the first.
@@ -171,6 +173,8 @@ type answer struct {
 	text    string // never quotes the message
 	segment string // a last segment, if any
 	untried bool   // it is refused for another message of its batch
+
+	unjudged bool // it is refused because the history is too short for its condition, and not for any entry
 }
 
 func (a answer) unsettled() bool { return a.status == "AR" }
