@@ -34,4 +34,13 @@ Such siblings and dispenses were also wrongly refused. `cancel_test.go` has each
 In another, an older order was cancelled and this one is new. With no quorum the first try left no trace, so a second bridge gets the same messages and log in both.
 It would have to refuse the new order, or the cancellation, and either is worse. A change or a hold can come first too. It does not show that its order is unwanted, so the order is taken.
 
+Two cures were then built, and taken out. Both refuse an order behind a cancellation whose numbers neither match nor contradict its own.
+
+| Refuse it | What happened |
+|---|---|
+| Always | The known bug's test no longer showed it. But one such cancellation refused that patient's new orders, even a month later and under any placer's number |
+| If the same sender stamped the order (MSH-7) before the cancellation | It missed an order that was stamped again for its resend, or in the same minute. It refused a new order after the clocks went back, and a replacement that was written before the old order was stopped. That leaves the patient with neither |
+
+So nothing in the two messages or the log says which order such a cancellation means.
+
 A second independent check read the new rule against replacements, a pharmacy's copy of an order, and a number that is placed again. It found no new fault.
