@@ -213,6 +213,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [An HL7 cancellation overtook its order](bug-cancellation-overtakes.md)
 - [An HL7 message waits for the archive (open)](bug-hl7-waits-for-archive.md)
 - [An HL7 patient with many archived messages got `AR` for ever (partly open)](bug-hl7-long-stay.md)
+- [A Python lookup of a slow history began again at each call](bug-python-slow-history.md)
 - [An abandoned request for charters raced with the next](bug-charters-race.md)
 - [An acknowledged cancellation vanished, and no one was named](bug-receipt-passed-on-and-forgotten.md)
 - [An anchor stopped trims, self-healing and replacement](bug-anchor-stops-the-leader.md)

@@ -30,8 +30,7 @@ The tester's two cases, on real processes, now get `AA` in 26 s, at the third tr
 - A bridge must still [read each archived message once](bug-hl7-waits-for-archive.md). At 90 ms each, 500 take 45 s. If a history is over 128 MiB, or those being read together are, resends may make no headway.
   `TestKnownBugAVeryLongArchivedHistoryHoldsAnOrderUp` shows a long history and a large one.
 - An order with a delivered mark makes two lookups. If the log cannot show the patient from position 0, the first is not kept once it ends, so a slow one is read again.
-- Python's `lookup` has one timeout for the whole call, so that no node can hold it longer, and reads the history from two nodes in turn. Another call begins again, but a longer `timeout` gets through.
-  `test_known_bug_a_slow_history_needs_a_longer_timeout` shows it. The console's lookup, by reading, has the same fault at 30 s.
+- The console's lookup, by reading, has the same fault at 30 s. [Python's](bug-python-slow-history.md) is fixed.
 
 ## What a second tester found
 

@@ -9,7 +9,7 @@ import time
 from collections import namedtuple
 
 from .encoding import Invalid, decode, leaf, node as parent_of, require
-from .errors import ConditionFailed, Error, NewEra, Refused
+from .errors import ConditionFailed, Error, NewEra, Refused, Unavailable
 from .files import json_base64, json_mark, json_string, read_file, read_genesis, write_receipt
 from .lineage import Lineage, UnknownCharter
 from .log import Log
@@ -25,10 +25,14 @@ SLOW_PAGE_SECONDS = 10  # and after this much more, if the page is still coming;
 QUIET_PAUSE_SECONDS = 0.05
 PAGE_ENTRIES = 1024
 MAX_PROVED_BLOCKS = 16384
+MAX_UNFINISHED_LOOKUPS = 16
 NEW_LINK = "0" * 16
 
 History = namedtuple("History", "receipts as_of complete_from source second_source", defaults=[None])
 History.__doc__ = """A key's entries from complete_from up to the mark as_of, on the word of the node source, and of second_source unless that is None."""
+
+# One node's account of a key, as far as the position that it has reached. Within an era that cannot change.
+Progress = namedtuple("Progress", "era position receipts complete_from")
 
 
 class Client:
@@ -46,6 +50,8 @@ class Client:
         self._lineage = Lineage(Log(genesis))
         self._lineage_lock = threading.Lock()  # held to add to the lineage, or to go through it
         self._kept = set()  # (era, hash) of earlier eras' blocks that that era is proved to descend from
+        self._unfinished = {}  # by (key, start), oldest first: each node's Progress, by its name, in a lookup that ran out of time
+        self._unfinished_lock = threading.Lock()
 
     def __enter__(self):
         return self
@@ -84,33 +90,50 @@ class Client:
         """Returns the History of a key from a position on. Its mark is proved to be fresh.
 
         It joins the answers of a node of the client's hospital and of another hospital's acceptor, so that neither can leave an entry out.
+        If it raises Unavailable, the next call with the same key and start goes on from what this one has read.
         """
         def attempt(node, seconds):
             head = self._fresh_block(node, seconds)
             as_of = Mark(era_of(head.round), end_of(head))
             self._nodes.require_word(node, seconds)
-            history = self._history(node, key, start, as_of, seconds, deadline, own=True)
+            history = self._history(node, key, start, as_of, progress, seconds, deadline, own=True)
             others = {name for name, hospital in self._acceptors_at(head).items() if hospital != self._profile.hospital}
             if not others or self._nodes.is_trusted(node):
                 return history
             problem = "none is known"
-            for other in self._nodes.named(others):
+            for other in sorted(self._nodes.named(others), key=reached, reverse=True):
                 if time.monotonic() >= deadline:
                     break
                 until = (time.monotonic() + deadline) / 2  # so that one which crawls leaves time for the next
                 try:
                     with self._nodes.until(until):
-                        return joined(history, self._history(other, key, start, as_of, seconds, until, among=others))
+                        return joined(history, self._history(other, key, start, as_of, progress, seconds, until, among=others))
                 except (Refused, *NODE_FAULTS) as fault:
                     problem = self._nodes.back_off(other, fault)
             raise TryAnother(f"no other hospital's acceptor has borne out its lookup ({problem}); to take its word alone, give it as trust_node")
 
-        deadline = time.monotonic() + timeout
-        return self._nodes.retry(attempt, timeout, own=True)
+        def reached(node):
+            return progress[node.name].position if node.name in progress else start
 
-    def _history(self, node, key, start, as_of, seconds, deadline, **who):
-        """Returns one node's account of a key. The last arguments say, as in Nodes.call, who the node must be."""
+        deadline = time.monotonic() + timeout
+        with self._unfinished_lock:
+            progress = self._unfinished.pop((key, start), {})
+        try:
+            return self._nodes.retry(attempt, timeout, own=True)
+        except Unavailable:
+            with self._unfinished_lock:
+                if progress:
+                    self._unfinished[key, start] = progress
+                if len(self._unfinished) > MAX_UNFINISHED_LOOKUPS:
+                    del self._unfinished[next(iter(self._unfinished))]
+            raise
+
+    def _history(self, node, key, start, as_of, progress, seconds, deadline, **who):
+        """Returns one node's account of a key, going on from its progress. The last arguments say, as in Nodes.call, who the node must be."""
         receipts, position, complete_from = [], start, start
+        earlier = progress.get(node.name)
+        if earlier and earlier.era == as_of.era and earlier.position <= as_of.position:
+            _, position, receipts, complete_from = earlier
         while time.monotonic() < deadline:
             request = {"key": key, "from": position, "as_of": str(as_of), "selections": True}
             answer = self._nodes.call(node, "Lookup", request, within(seconds, deadline), **who)
@@ -121,13 +144,16 @@ class Client:
                 require(receipt.entry.key == key and receipt.position >= position,
                         "an entry is of another key, or out of order")
                 position = receipt.position + 1
-            receipts += page
+            receipts = receipts + page  # a new list, since the last progress must not get a page that fails below
             if answer["as_of"]:
                 require(json_mark(answer["as_of"]) == as_of, "it answered as of another mark than the fresh one")
                 require(not receipts or receipts[-1].position < as_of.position, "an entry lies beyond the mark")
+                progress[node.name] = Progress(as_of.era, max(position, as_of.position), receipts, complete_from)
                 return History(receipts, as_of, complete_from, answer["node"] if who.get("own") else node.name)
             require(int(answer["next"]) >= max(position, request["from"] + 1), "a page makes no headway")
             position = int(answer["next"])
+            if position <= as_of.position:
+                progress[node.name] = Progress(as_of.era, position, receipts, complete_from)
         raise TimeoutError("the history has too many pages")
 
     def follow(self, start=0, timeout=math.inf):

@@ -16,8 +16,10 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from unittest import mock
 
 import kestrel
+from kestrel.client import Progress
 from kestrel.nodes import Node, PacedSocket, TryAnother, hang_up
 
 from .cluster import HANG_SECONDS, HOSPITAL, Cluster, needs_cluster, wait_until
@@ -418,19 +420,43 @@ class ClientTest(unittest.TestCase):
             self.client.lookup(self.key, timeout=2)
         self.assertFalse(crawler.outlasted)
 
-    def test_known_bug_a_slow_history_needs_a_longer_timeout(self):
-        """It passes only while the bug shows: no call goes on from where the last ran out of time."""
-        receipts = [self.writer.append(b"order", key=self.key) for _ in range(4)]
+    def slow_down_lookups(self):
+        """Gives each page one entry, which takes 0.3 of HANG_SECONDS by the client's clock."""
+        monotonic, delays = time.monotonic, []
+        self.enterContext(mock.patch("time.monotonic", lambda: monotonic() + sum(delays)))
 
         def from_the_archive(answer, node):
-            time.sleep(0.3 * len(answer["selections"]))
-            return answer
+            selections = answer["selections"]
+            if selections:
+                delays.append(0.3 * HANG_SECONDS)
+            if len(selections) <= 1:
+                return answer
+            second = self.client._receipts(selections[1], node, HANG_SECONDS)[0]
+            return {**answer, "selections": selections[:1], "as_of": "", "next": second.position}
 
-        with kestrel.Client(self.cluster.profile) as client:
-            intercept(client, "Lookup", from_the_archive)
-            for _ in range(3):
-                self.assertRaises(kestrel.Unavailable, client.lookup, self.key, timeout=1)
-            self.assertEqual(facts(client.lookup(self.key, timeout=4 * HANG_SECONDS).receipts), facts(receipts))
+        intercept(self.client, "Lookup", from_the_archive)
+
+    def look_up_until_it_ends(self, entries):
+        for _ in range(2 * entries):  # enough for one page a call, at each of two nodes
+            with suppress(kestrel.Unavailable):
+                return self.client.lookup(self.key, timeout=HANG_SECONDS)
+        return self.fail("no call goes on from where the last ran out of time")
+
+    def test_calls_get_through_a_history_that_is_too_slow_for_one(self):
+        receipts = [self.writer.append(b"order", key=self.key) for _ in range(4)]
+        self.slow_down_lookups()
+        self.assertRaises(kestrel.Unavailable, self.client.lookup, self.key, timeout=HANG_SECONDS)
+        receipts += [self.writer.append(b"meanwhile", key=self.key) for _ in range(4)]
+        history = self.look_up_until_it_ends(len(receipts))
+        self.assertEqual((facts(history.receipts), history.complete_from), (facts(receipts), 0))
+        self.assertIsNotNone(history.second_source)
+        self.assertEqual(self.client._unfinished, {})
+
+    def test_a_lookup_goes_on_from_nothing_of_another_era(self):
+        receipts = [self.writer.append(b"order", key=self.key) for _ in range(2)]
+        empty = Progress(1, receipts[-1].position + 1, [], 0)
+        self.client._unfinished[self.key, 0] = dict.fromkeys(("n1", "n2", "n3"), empty)
+        self.assertEqual(facts(self.client.lookup(self.key, timeout=HANG_SECONDS).receipts), facts(receipts))
 
     def test_a_follower_leaves_a_node_whose_page_keeps_coming_too_slowly(self):
         receipt = self.writer.append(b"order", key=self.key)
