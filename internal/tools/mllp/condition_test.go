@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/kestrel/client"
@@ -17,7 +18,7 @@ type fakeIndex struct {
 	completeFrom ledger.Position
 	archivedTo   ledger.Position // the entries before it are only in an archive that is away
 	alone        bool            // no other hospital has an index that is built
-	given        int
+	given        atomic.Int64    // a batch makes its lookups at once
 	afterLookup  func()
 }
 
@@ -43,7 +44,7 @@ func (x *fakeIndex) Lookup(_ context.Context, _ string, options client.LookupOpt
 				return nil, client.ErrUnavailable
 			}
 			h.Entries = append(h.Entries, e)
-			x.given++
+			x.given.Add(1)
 		}
 		if options.Until != nil && options.Until(e) {
 			h.AsOf.Position = e.Position + 1
@@ -146,8 +147,8 @@ func TestAnotherHospitalCannotBuryAPatient(t *testing.T) {
 	x.wants(t, anOrder, "append since 1000")
 	x.wants(t, anOrder+"ZKC|1000", "append since 1000")
 	x.wants(t, anOrder+"ZKC|0", "AE ZKW|0|1|south")
-	if x.given > 1 {
-		t.Errorf("the bridge read %d of the other hospital's entries", x.given)
+	if x.given.Load() > 1 {
+		t.Errorf("the bridge read %d of the other hospital's entries", x.given.Load())
 	}
 }
 
