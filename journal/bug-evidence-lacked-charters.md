@@ -16,4 +16,4 @@ With `Options.Evidence` it also fetches and saves the charters between its oldes
 **The cost.** A read from before the anchor waits for its charters, as it did before there was a copy. With `--evidence` it also waits for all those from there to the anchor, and the file holds them.
 
 **What is left.** A spare or a gateway-only node may lack the charters between, and a liar may withhold them. The read then goes on, and asks again with each commit.
-Every commit in the file can still be judged, and an audit says which charters it needs to join them.
+Every commit in the file can still be judged, and an audit says which charters it needs to join them. `TestKnownBugAnEvidenceFileLacksTheChartersThatANodeWithholds` shows it.
