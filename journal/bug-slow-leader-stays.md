@@ -35,14 +35,15 @@ With no leader, all sent heartbeats to all, which filled every link faster than 
 On real nodes, on a busy machine, no writer waited over 45 s. The steady writer's longest gap was 9, 19 and 29 s in three runs at 45,000 bytes a second, 5 s at 55,000, and 7 s with the leader killed; without the fix it was 71 s.
 The first tester's three cases still elected another leader, and no append waited over 9 s. With the thin link that took 19 and 23 s, since the leader's link now fills later.
 
-**Cost.** Such a network is still slow, the lead still moves there, and the steady writer's gaps are longer than the 3 s that it had under a leader that never stepped down. Much thinner links can still stop the log.
+**Cost.** Such a network is still slow, the lead still moves there, and the steady writer's gaps are longer than the 3 s that it had under a leader that never stepped down. Much thinner links can still stop the log (`TestKnownBugVeryThinLinksStopTheLog`).
+In the simulator, whose links queue all and drop nothing, the longest append of five acceptors in two minutes was under 1 s at 45,000 bytes a second, 16 s at 20,000, 56 s at 10,000, and over three minutes at 5,000.
 A follower that is not stretched has 100 ms between a stretched leader's heartbeats, so a shorter hitch starts an election. A stretched node's news of its peers is up to 2 s older.
 
 ## A slow leader stayed if it was also cut from a follower
 
 The same tester found that a slow leader of three, cut from one follower, kept the lead, and new writers waited 60 s. It could not hear the report that would have made a majority.
 Acceptors that the leader cannot hear now count towards that majority, if at least one that it hears is quicker. `TestASlowLeaderThatIsCutFromAMinorityMakesWay` fails without that, and in one run on real nodes no append waited over 3 s.
-So one liar's word can move a leader that is over 2 s from a majority, but only if it hears no majority without the liar. A liar can also keep a slow leader, if the quick majority needs that liar.
+So one liar's word can move a leader that is over 2 s from a majority, but only if it hears no majority without the liar. A liar can also keep a slow leader, if the quick majority needs that liar (`TestKnownBugALiarThatTheMajorityNeedsKeepsASlowLeader`).
 
 **That fix was broken** by another tester. With two of five dead, the one quicker node was a leaver, whom no one would elect. The leader stepped down again and again, and nothing committed for 60 s.
 The silent now count only if a quicker node is not leaving, unfit or a suspect. `TestASlowLeaderDoesNotMakeWayForALeaver` and `TestASlowLeaderDoesNotMakeWayForAnUnfitNode` fail without that. In the tester's case on real nodes, no append waited over 15 s. No one else has tried to break it yet.

@@ -13,5 +13,5 @@ As first written, this [moved the lead without end](bug-lead-goes-round.md) for 
 **Tests.** `TestALeaderThatCannotReachARestartedAcceptorMakesWayForOneThatCan`, for a cut in either direction or both, and `TestOneFalseReportOfAStrandedAcceptorMovesNoLeader`, in `internal/lab/sim`.
 `TestTheStatusStopsWaitingForANodeThatCannotBeSeated` cut only the leader's link, and its node is now seated. It now cuts the other follower's too, and asserts what it did.
 
-**Cost.** Heartbeats have one more field. An acceptor that lies, by restarting and then ignoring whoever leads, can cause a hand-over each time that it takes a seat and restarts again, 5 s apart at the least. It could already cause rounds more often than that.
+**Cost.** Heartbeats have one more field. An acceptor that lies, by restarting and then ignoring whoever leads, can cause a hand-over each time that it takes a seat and restarts again, 5 s apart at the least (`TestKnownBugALiarMovesTheLeadEachTimeThatItRestarts`). It could already cause rounds more often than that.
 In a group of three, one follower's false report takes the lead while the third node is away, when the log depends on that follower anyway.
