@@ -29,6 +29,7 @@ The tester's two cases, on real processes, now get `AA` in 26 s, at the third tr
 
 - A bridge must still [read each archived message once](bug-hl7-waits-for-archive.md). At 90 ms each, 500 take 45 s. If a history is over 128 MiB, or those being read together are, resends may make no headway.
   `TestKnownBugAVeryLongArchivedHistoryHoldsAnOrderUp` shows a long history and a large one.
+- A bridge that restarts forgets what it has read, so [one that keeps restarting](thirty-minutes.md#the-hl7-waits-again) may make no headway (`TestKnownBugABridgeThatKeepsRestartingHoldsAnOrderUp`).
 - An order with a delivered mark makes two lookups. If the log cannot show the patient from position 0, the first is not kept once it ends, so a slow one is read again.
 - The console's lookup, by reading, has the same fault at 30 s. [Python's](bug-python-slow-history.md) is fixed.
 

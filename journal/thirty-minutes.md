@@ -6,7 +6,7 @@ The load was 400 appends a second, with 15 replacements, 15 anchors and 30 kills
 **No answer was wrong, and all 740,202 acknowledged appends were read back. The run failed: promise 55 was broken.**
 
 From the fifth minute on, HL7 messages waited for minutes, and only 693 were taken in all. By then each patient had about 14 archived messages, and the scenario kills the bridge every few seconds.
-That looks like [the long-stay bug](bug-hl7-long-stay.md), which was fixed after this run. But a bridge that is killed forgets what it has read, so the fix may not help here. The cause was not shown, and the run was not repeated.
+That looks like [the long-stay bug](bug-hl7-long-stay.md), which was fixed after this run. But a bridge that is killed forgets what it has read, so the fix may not help here. The cause was not shown, and the whole run was not repeated.
 
 `outside/growth.py` watched the three nodes that ran throughout. Memory and descriptors are means, and the disk is at the end of each stretch.
 
@@ -18,3 +18,12 @@ That looks like [the long-stay bug](bug-hl7-long-stay.md), which was fixed after
 | 24 to 30 | 425, 429, 375 | 177, 180, 82 | 466, 478, 460 | 18 |
 
 The lag is the acceptors' alone, and did not grow. **Memory rose by about 3 MiB a minute, and descriptors by about one, and neither was shown to level off.** The disk must grow, with the evidence and the index.
+
+## The HL7 waits again
+
+The first eight minutes were run again, once, at `77c051c`, which has that fix. They had two cores of an overloaded machine. No answer was wrong, and promise 55 was broken again.
+After two minutes the HL7 waits rose to 5 s and then 11 s. The last five messages each waited 47 to 113 s, though their patients had only four to eight earlier ones. All were taken in the end.
+The scenario lets a bridge live for 4 to 12 s. The bridges logged three `AR`, each because the patient's earlier entries were not all read in time.
+
+That fits a bridge that is killed before its lookup ends. `TestKnownBugABridgeThatKeepsRestartingHoldsAnOrderUp` shows that fault, with a slow index in place of starved nodes.
+Why so few entries took so long to read was not shown. Other clients' calls timed out often too, and no run was made with a bridge that stays up.

@@ -165,6 +165,29 @@ func TestKnownBugAVeryLongArchivedHistoryHoldsAnOrderUp(t *testing.T) {
 	})
 }
 
+// What a bridge has read is only in its memory. This history takes 17 s to read, and each bridge lives for 10 s.
+func TestKnownBugABridgeThatKeepsRestartingHoldsAnOrderUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s *server
+		var got string
+		for range 12 {
+			s, _ = longStay("north", 190)
+			if got = resend(t, s, withID(500), 1); strings.Contains(got, "MSA|AA") {
+				break
+			}
+		}
+		var broken error
+		if !strings.Contains(got, "MSA|AA") {
+			broken = fmt.Errorf("after two minutes the answer is %q", got)
+		}
+		knownbug.Expect(t, broken, "not all read in time")
+
+		if got := resend(t, s, withID(500), 1); !strings.Contains(got, "appended at position 190") {
+			t.Errorf("a bridge that lives on answers %q", got)
+		}
+	})
+}
+
 // One order reads from the window's start, and another, which has an old mark, from 0.
 func TestTwoLookupsOfOnePatientKeepEachOthersProgress(t *testing.T) {
 	var kept keptLookups
