@@ -27,3 +27,22 @@ The scenario lets a bridge live for 4 to 12 s. The bridges logged three `AR`, ea
 
 That fits a bridge that is killed before its lookup ends. `TestKnownBugABridgeThatKeepsRestartingHoldsAnOrderUp` shows that fault, with a slow index in place of starved nodes.
 Why so few entries took so long to read was not shown. Other clients' calls timed out often too, and no run was made with a bridge that stays up.
+
+## The whole run again, with profiles
+
+`outside/run 604 thirty-minutes` ran on the same code as those eight minutes, at a load average of about 200 on 32 cores. There were 743,136 appends and 15 changes of members.
+**No answer was wrong. 29 promises held, and 55 was broken again:** of 1,202 HL7 messages, six waited over 45 s, and one 323 s. The median was 0.3 s.
+
+A profile of the bridge's replica, during a lookup, had 82% of its time in fetching archived segments, most of that on their signatures. One entry costs the check of its whole segment, unless that is still cached.
+So a patient whose messages lie in many segments takes seconds of processor time, even from a folder. A bridge that lives on pays that once. It is not cured.
+
+| Minutes | Memory, MiB | Descriptors | Disk, MiB | Worst lag, blocks |
+|---|---|---|---|--:|
+| 6 to 12 | 341, 336, 316 | 146, 144, 64 | 424, 424, 426 | 5 |
+| 12 to 18 | 362, 366, 329 | 165, 159, 75 | 437, 436, 438 | 23 |
+| 18 to 24 | 388, 391, 347 | 149, 143, 63 | 455, 455, 457 | 6 |
+| 24 to 30 | 403, 389, 373 | 151, 144, 65 | 472, 471, 474 | 7 |
+
+Descriptors, goroutines and lag did not grow. Memory rose as before. Between the tenth minute and the last, the live heaps grew by 12, 6 and 35 MB, and resident memory is a multiple of that.
+The one part that grew on all three nodes was the window of recent keys, by 8 to 12 MB. It is bounded at 1.2 million keys, which this load takes 50 minutes to reach. The table of recent packs, also bounded, grew on one.
+So the profiles show no leak. **No run has gone on until the window was full.**
