@@ -271,7 +271,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A crash of the HL7 bridge repeated two messages](bug-crash-repeated-two-messages.md)
 - [One lost segment hid every earlier entry (partly open)](bug-lost-segment-hid-earlier-entries.md)
 - [A survivor that has lost its snapshot (partly open)](bug-survivor-without-a-snapshot.md)
-- [A paged read ends early at a gateway that moves (open)](bug-paged-read-ends-early.md)
+- [A paged read ended early at a gateway that moved](bug-paged-read-ends-early.md)
 - [After a pause, the status advises shutting out an honest spare (open)](bug-pause-blames-a-spare.md)
 - [A folder's lock outlived its closing, in tests](bug-closed-lock-still-held.md)
 - [A test of a lying leader could hang](bug-take-back-test-hung.md)

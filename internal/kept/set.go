@@ -93,6 +93,13 @@ func Last(c *ledger.Commit) *ledger.Commit {
 	return &ledger.Commit{Proposals: slices.Clone(c.Proposals[len(c.Proposals)-1:]), Certificate: c.Certificate}
 }
 
+// Highest returns the commit of the highest block that has been kept, or nil.
+func (k *Set) Highest() *ledger.Commit {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.highest
+}
+
 // Add keeps a verified commit, with the charters that are new.
 func (k *Set) Add(lineage *ledger.Lineage, commit *ledger.Commit) error {
 	k.mu.Lock()

@@ -182,7 +182,7 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 			return err
 		}
 		res, err = forward(ctx, f.upstream, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
-			page, err := f.provedPage(a, ctx, read.ReadRequest)
+			page, err := f.continuedPage(a, ctx, read.ReadRequest)
 			if err != nil {
 				return nil, err
 			}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
@@ -111,6 +112,30 @@ func (s *server) provedPage(from api.LogClient, ctx context.Context, req *api.Re
 		return nil, err
 	}
 	return res, s.takePage(ctx, from, req, res)
+}
+
+// continuedPage is provedPage, but a read that goes on from some position does not end below a block that this node has verified.
+// The read's earlier pages, and the proof that it is fresh, may have come from an acceptor that had more.
+func (s *server) continuedPage(from api.LogClient, ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) { //nolint:revive // as in a method expression
+	highest := s.kept.Highest()
+	page, err := s.provedPage(from, ctx, req)
+	if err != nil || req.From == 0 || req.Fresh || highest == nil || audit.Era(highest) != page.Era {
+		return page, err
+	}
+	end := uint64(lastOf(highest).End())
+	lacking := func() bool { return !req.Follow && page.Next == req.From && req.From < end }
+	if lacking() { // an acceptor is often behind by a moment, and is not left for that
+		waiting := proto.CloneOf(req)
+		waiting.Follow = true
+		page, err = within(ctx, upstreamTimeout, func(ctx context.Context) (*api.ReadResponse, error) { return s.provedPage(from, ctx, waiting) })
+	}
+	if err != nil {
+		return nil, err
+	} else if lacking() {
+		return nil, fmt.Errorf("it has nothing from position %d, and the log has %d entries", req.From, end)
+	}
+	page.End = max(page.End, end)
+	return page, nil
 }
 
 // takePage keeps the commits of a response to [withProofs], and makes the response ready for the client.

@@ -54,7 +54,9 @@ func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor,
 	if min(req.From, 1)+min(req.Last, 1)+min(req.SinceUnixMs, 1) > 1 {
 		return nil, invalid("give only one of from, last and since")
 	}
-	head, err := s.head(ctx, req.Fresh)
+	// A reader that is past this node's end may have come from a node that had more. Only a fresh head can show that it has read all.
+	beyond := !req.Follow && ledger.Position(req.From) > s.gateway.Head().End()
+	head, err := s.head(ctx, req.Fresh || beyond)
 	if err != nil {
 		return nil, err
 	}
