@@ -16,7 +16,8 @@ import (
 // A page is one verified response to a read.
 type page struct {
 	commit  ledger.Commit // has no blocks if the response is only a sign of life
-	entries []Entry       // in order: all that the request asks for of the commit's blocks, unless it has a filter
+	beyond  int           // how many of the commit's last blocks are not delivered, and only lead to its certificate
+	entries []Entry       // in order: all that the request asks for of the other blocks, unless it has a filter
 	bytes   int
 
 	// These are only the node's word.
@@ -26,10 +27,21 @@ type page struct {
 
 // last returns the page's last block, or nil.
 func (p *page) last() *ledger.Header {
-	if n := len(p.commit.Proposals); n > 0 {
+	if n := len(p.commit.Proposals) - p.beyond; n > 0 {
 		return &p.commit.Proposals[n-1].Header
 	}
 	return nil
+}
+
+// blocksBeyond returns how many of a commit's blocks lie beyond a page that says it ends at next.
+// A node stops between two blocks if the later one is discarded. That hides nothing, since the next page must link to the earlier.
+func blocksBeyond(commit *ledger.Commit, asked pageRequest, next ledger.Position) int {
+	for n := len(commit.Proposals); n > 0 && asked.from < next && next < asked.stop; n-- {
+		if commit.Proposals[n-1].End() == next {
+			return len(commit.Proposals) - n
+		}
+	}
+	return 0
 }
 
 // A pageRequest is the part of a read that one node is asked for.
@@ -75,6 +87,7 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	if err := check(ctx, from, &p.commit); err != nil {
 		return nil, err
 	}
+	p.beyond = blocksBeyond(&p.commit, asked, ledger.Position(response.GetNext()))
 	asked.stop = min(asked.stop, p.last().End())
 	asked.from = max(asked.from, p.commit.Proposals[0].First)
 	for _, selected := range selection.GetPacks() {

@@ -10,6 +10,21 @@
 
 **Cost.** A read at a gap fails twice before it says so.
 
-**Still open.** The script still ends in "BUG". A page must end at a certificate, so blocks that share one with a discarded block are still called discarded
-(`TestKnownBugAnEntryThatSharesACertificateWithADiscardedOneIsCalledDiscarded`). In the same run the error named a position that was itself gone, and a second error named the true start.
-A refusal that says "try again" would keep a reader there for good. The cure is a page that may end before its certificate, which both clients would have to learn. That was not tried.
+## Blocks that share a certificate
+
+**How it showed.** The script still ended in "BUG". The error also named a position that was itself gone, and a second error named the true start.
+
+**Causes.** A page had to end at a certificate, so blocks that shared one with a discarded block were called discarded too. Such a block could also be named as the start, or be passed over on a peer.
+And an empty block in a gap is whole wherever its outline is. It was named as the start, though its position is that of the next entry, which was gone.
+
+**Fix.** A page may end before its certificate, at the end of a block. Its `next` says where, and the later blocks come as outlines, to prove the earlier.
+The Go client links the next page to the last block that was delivered, so a liar can hide nothing in this way. The Python client and plain readers needed no change.
+A run of empty blocks is no longer named as the start.
+
+**Tests.** `TestAnEntryThatSharesACertificateWithADiscardedOneIsNotCalledDiscarded`, `TestADiscardedReadNamesALoneBlockThatCanBeRead`, `TestADiscardedReadIsNotSentToAnEmptyBlockInTheGap`,
+`TestAPageEndsBeforeADiscardedBlockThatSharesItsCertificate` and `TestAPageMayEndBeforeItsCertificateButHidesNothing`. Each fails without its part of the fix.
+
+**Cost.** An older Go client takes such a page for a bad proof, and gets a timeout at the gap in place of "discarded". No format has changed.
+
+**Still open.** A block that has lost only some of its packs is called discarded as a whole (`TestKnownBugWhatIsLeftOfAPartlyDiscardedBlockIsCalledDiscarded`).
+The cure is a page that ends inside a block, and a way to ask peers which packs of a gap they have. That was not tried.

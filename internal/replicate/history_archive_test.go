@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/packstore"
@@ -268,21 +269,82 @@ func TestEntriesBelowADiscardedGapAreNotCalledDiscarded(t *testing.T) {
 	})
 }
 
-// Blocks 21 and 22 have one certificate, and only the second has lost its bodies. A page ends at a certificate.
-func TestKnownBugAnEntryThatSharesACertificateWithADiscardedOneIsCalledDiscarded(t *testing.T) {
+// followPair commits two blocks under one certificate, and has the bodies of the first alone.
+func (n *historyNode) followPair(low ledger.Height) *historyNode {
+	span := n.cluster.log.Span(low, low+1)
+	for i := range span.Blocks[0].Packs {
+		n.packs.Put(&span.Blocks[0].Packs[i].Pack, func() {})
+	}
+	span.Blocks = []*ledger.Block{span.Blocks[0].Outline(), span.Blocks[1].Outline()}
+	n.write(chain.Write{Block: span.Blocks[0]}, chain.Write{Block: span.Blocks[1]}, chain.Write{Commit: span})
+	n.packs.Listed(span.Blocks[0])
+	n.packs.MarkWhole(span.Blocks[0])
+	return n
+}
+
+// wantStart requires that a read from a discarded block is sent to the entry of another, and that it can read that.
+func (n *historyNode) wantStart(from, start ledger.Height) {
+	c := n.cluster
+	c.Helper()
+	_, err := n.Read(c.Context(), from, 1<<20)
+	if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(start).First {
+		c.Fatalf("want position %d, and got %v", c.log.Block(start).First, err)
+	}
+	n.wantLog(start, start)
+}
+
+// Blocks 21 and 22 have one certificate, and only the second has lost its bodies. A span ends at a certificate.
+func TestAnEntryThatSharesACertificateWithADiscardedOneIsNotCalledDiscarded(t *testing.T) {
 	simulate(t, 50, func(c *historyCluster) {
 		c.keepFrom.Store(41)
-		n := c.start(0, historyConfig{Discard: true}).followOutlines(1, 20, true)
-		span := c.log.Span(21, 22)
-		for i := range span.Blocks[0].Packs {
-			n.packs.Put(&span.Blocks[0].Packs[i].Pack, func() {})
+		n := c.start(0, historyConfig{Discard: true}).followOutlines(1, 20, true).followPair(21).followOutlines(23, 50, true)
+		for _, maxBytes := range []int{1, 1 << 20} {
+			span, err := n.Read(c.Context(), 21, maxBytes)
+			c.must(err)
+			if c.must(c.log.Lineage.CheckSpan(span)); !span.Blocks[0].Whole() {
+				c.Error("block 21 comes without its bodies")
+			}
 		}
-		span.Blocks = []*ledger.Block{span.Blocks[0].Outline(), span.Blocks[1].Outline()}
-		n.write(chain.Write{Block: span.Blocks[0]}, chain.Write{Block: span.Blocks[1]}, chain.Write{Commit: span})
-		n.followOutlines(23, 50, true)
-		_, err := n.ReadSome(c.Context(), 21, 1, func(_ *ledger.Listing, at ledger.Position) bool { return at < span.Blocks[0].End() })
+		n.wantStart(22, 23)
+	})
+}
+
+// Blocks 11 to 40 are discarded, but for one that shares a certificate with the next.
+func TestADiscardedReadNamesALoneBlockThatCanBeRead(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		c.keepFrom.Store(41)
+		config := historyConfig{Discard: true}
+		holder := c.start(0, config).followOutlines(11, 20, false).followPair(21).followOutlines(23, 40, false).followOutlines(41, 50, true)
+		holder.wantStart(11, 21)
+		c.start(1, config).followOutlines(41, 50, true).wantStart(11, 21)
+	})
+}
+
+// Block 15 has no entry, so it is whole on any node that has its outline.
+func TestADiscardedReadIsNotSentToAnEmptyBlockInTheGap(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		c.keepFrom.Store(41)
+		n := c.start(0, historyConfig{Discard: true}).followOutlines(1, 14, false).followOutlines(15, 15, true)
+		n.followOutlines(16, 30, false).followOutlines(31, 50, true).wantStart(5, 31)
+	})
+}
+
+// Block 51 has two packs, and only the second is lost. A page ends between two blocks.
+func TestKnownBugWhatIsLeftOfAPartlyDiscardedBlockIsCalledDiscarded(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		entry := ledger.Entry{Origin: "north", System: "pharmacy", Writer: "two", Sequence: 1, Payload: []byte(payload(51))}
+		other := entry
+		other.Origin = "south"
+		c.log.Add(state.Controls{}, entry, other)
+		c.log.Append("more")
+		c.keepFrom.Store(52)
+		n := c.start(0, historyConfig{Discard: true})
+		b := c.log.Block(51)
+		n.packs.Put(&b.Packs[0].Pack, func() {})
+		n.followOutlines(51, 51, false).followOutlines(52, 52, true)
+		_, err := n.ReadSome(c.Context(), 51, 1, func(_ *ledger.Listing, at ledger.Position) bool { return at == b.First })
 		c.must(err)
-		_, err = n.Read(c.Context(), 21, 1)
+		_, err = n.Read(c.Context(), 51, 1)
 		knownbug.Expect(c, err, "discarded for good")
 	})
 }

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,27 +34,51 @@ func (h *History) Outlines(ctx context.Context, from ledger.Height, maxBytes int
 	return span, h.explain(ctx, from, err)
 }
 
-// Read is Outlines with every body. The entries count against maxBytes, unpacked.
+// Read is ReadSome with every body needed. The entries count against maxBytes, unpacked.
 func (h *History) Read(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
 	return h.ReadSome(ctx, from, maxBytes, everyPack)
 }
 
-// ReadSome is Read, but gets only the bodies that are needed. It may return others too.
+// ReadSome is Outlines with the bodies that are needed. It may return others too.
+// A span must end at a certificate, so its last blocks may lack theirs if one of those is discarded. Its first never does.
 func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed Choice) (*ledger.Span, error) {
 	span, err := h.readPage(ctx, from, maxBytes, needed)
-	if maxBytes <= 1 || ctx.Err() != nil || !h.seemsDiscarded(from, err) {
+	if ctx.Err() != nil || !h.seemsDiscarded(from, err) {
 		return span, h.explain(ctx, from, err)
 	}
 	// The body that is lacking may be a later block's. A failure can take seconds, so the page grows from the least.
-	span, err = h.readPage(ctx, from, 1, needed)
-	for bytes := leastPageBytes; err == nil && bytes < maxBytes; bytes *= 2 {
-		longer, failed := h.readPage(ctx, from, bytes, needed)
-		if failed != nil {
+	least, unread := h.readAnywhere(ctx, from, 1, nil)
+	if unread != nil || len(least.Blocks) == 1 && maxBytes <= 1 {
+		return nil, h.explain(ctx, from, cmp.Or(unread, err))
+	}
+	for n := 1; n <= len(least.Blocks); n++ {
+		longer, err := h.readPage(ctx, from, 1, among(least.Blocks[:n], needed))
+		if err != nil && n == 1 {
+			return nil, h.explain(ctx, from, err)
+		} else if err != nil {
+			return span, nil
+		}
+		span = longer
+	}
+	for bytes := leastPageBytes; bytes < maxBytes; bytes *= 2 {
+		longer, err := h.readPage(ctx, from, bytes, needed)
+		if err != nil {
 			break
 		}
 		span = longer
 	}
-	return span, h.explain(ctx, from, err)
+	return span, nil
+}
+
+// among narrows a choice to the packs of some blocks.
+func among(blocks []*ledger.Block, needed Choice) Choice {
+	listed := map[ledger.Signature]bool{}
+	for _, b := range blocks {
+		for i := range b.Packs {
+			listed[b.Packs[i].Signature] = true
+		}
+	}
+	return func(l *ledger.Listing, first ledger.Position) bool { return listed[l.Signature] && needed(l, first) }
 }
 
 const leastPageBytes = 1 << 10
@@ -102,15 +127,21 @@ func (h *History) lacksBody(span *ledger.Span, needed Choice) bool {
 	return false
 }
 
-// ReadFromNodes is Read, but never from the archive.
+// ReadFromNodes returns blocks with every body, and never from the archive.
 func (h *History) ReadFromNodes(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
-	span, err := h.readOwn(ctx, blockstore.AsWhole, from, maxBytes)
+	span, err := h.outlinesFromNodes(ctx, from, maxBytes)
 	if err != nil {
-		if span, err = h.askSpan(ctx, blockstore.AsWhole, from, maxBytes); err != nil {
-			return nil, err
-		}
+		return nil, err
 	}
 	return h.withBodies(ctx, span, everyPack)
+}
+
+func (h *History) outlinesFromNodes(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	span, err := h.readOwn(ctx, blockstore.AsWhole, from, maxBytes)
+	if err != nil {
+		return h.askSpan(ctx, blockstore.AsWhole, from, maxBytes)
+	}
+	return span, nil
 }
 
 // withBodies returns a copy of a span that has the bodies which are needed.
@@ -274,15 +305,23 @@ func (h *History) firstAfter(ctx context.Context, lost ledger.Height) (ledger.He
 }
 
 // firstWhole returns the first of the blocks that is whole on this disk, or else the block after them.
+// It passes over a run of empty blocks between two gaps, whose position is that of a discarded entry.
 func (h *History) firstWhole(heights blockstore.Range) ledger.Height {
 	for _, held := range h.store.Inventory().Held {
 		for _, bodies := range h.packs.Whole() {
-			if whole := held.Overlap(bodies).Overlap(heights); whole.Len() > 0 {
+			if whole := held.Overlap(bodies).Overlap(heights); whole.Len() > 0 && !h.allEmpty(whole) {
 				heights.High = whole.Low - 1
 			}
 		}
 	}
 	return heights.High + 1
+}
+
+// allEmpty reports whether this disk shows that no entry is in the blocks.
+func (h *History) allEmpty(heights blockstore.Range) bool {
+	low, lowErr := h.store.Header(heights.Low)
+	high, highErr := h.store.Header(heights.High)
+	return lowErr == nil && highErr == nil && low.First == high.End()
 }
 
 // firstOnPeers is firstWhole for the peers that answer. A peer's word is only a hint, so it reads the block.
@@ -301,7 +340,11 @@ func (h *History) firstOnPeers(ctx context.Context, heights blockstore.Range) le
 	})
 	slices.Sort(hints)
 	for _, hint := range slices.Compact(hints) {
-		if _, err := h.ReadFromNodes(ctx, hint, 1); err == nil {
+		span, err := h.outlinesFromNodes(ctx, hint, 1)
+		if err == nil {
+			_, err = h.withBodies(ctx, span, among(span.Blocks[:1], everyPack))
+		}
+		if err == nil {
 			return hint
 		}
 	}

@@ -40,6 +40,21 @@ func (c choice) needs(l *ledger.Listing, first ledger.Position) bool {
 	return has || err != nil
 }
 
+// wholeBlocks returns how many of a span's blocks, from the first, have the bodies that are needed. The first always has.
+func (c choice) wholeBlocks(span *ledger.Span) int {
+	for n := 1; n < len(span.Blocks); n++ {
+		b := span.Blocks[n]
+		first := b.First
+		for i := range b.Packs {
+			if b.Packs[i].Body == nil && c.needs(&b.Packs[i], first) {
+				return n
+			}
+			first += ledger.Position(b.Packs[i].Taken())
+		}
+	}
+	return len(span.Blocks)
+}
+
 // trimmed returns a copy of a span that has no body but those that are needed.
 func (c choice) trimmed(span *ledger.Span) *ledger.Span {
 	trimmed := &ledger.Span{Certificate: span.Certificate}

@@ -183,18 +183,20 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.join(span); err != nil {
+	whole := want.wholeBlocks(span)
+	if err := c.join(span, whole); err != nil {
 		return nil, err
 	}
 	if err := c.server.checkBranch(ctx); err != nil {
 		return nil, err
 	}
 	res := c.server.emptyPage(c.next)
-	last := span.Blocks[len(span.Blocks)-1]
+	last := span.Blocks[whole-1]
 	c.next = min(last.End(), c.stop)
+	want.stop = c.next
 	c.height = last.Height + 1
 	res.Next = uint64(c.next)
-	res.End = max(res.End, uint64(last.End()))
+	res.End = max(res.End, uint64(span.Blocks[len(span.Blocks)-1].End()))
 	switch {
 	case !c.request.Spans:
 		err = c.server.inTurn(ctx, func() (err error) {
@@ -217,12 +219,12 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 
 // join requires that a span go on from the last that was read. It may not if a snapshot has since moved the node to
 // another branch of a fork. A reader of plain entries could not tell, and the two commits prove the fork.
-func (c *cursor) join(span *ledger.Span) error {
-	if c.previous != nil && span.Blocks[0].Parent != c.previous.Certificate.Tip.Hash {
+func (c *cursor) join(span *ledger.Span, blocksTaken int) error {
+	if c.previous != nil && span.Blocks[0].Parent != c.previous.Proposals[0].Hash() {
 		c.server.raiseAlarm(c.previous, new(span.Commit(0)))
 		return errForked
 	}
-	c.previous = new(span.Commit(len(span.Blocks) - 1))
+	c.previous = new(span.Commit(blocksTaken - 1))
 	return nil
 }
 
