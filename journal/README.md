@@ -272,7 +272,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [One lost segment hid every earlier entry (partly open)](bug-lost-segment-hid-earlier-entries.md)
 - [A survivor that has lost its snapshot (partly open)](bug-survivor-without-a-snapshot.md)
 - [A paged read ended early at a gateway that moved](bug-paged-read-ends-early.md)
-- [After a pause, the status advises shutting out an honest spare (open)](bug-pause-blames-a-spare.md)
+- [After a pause, the status advised shutting out an honest spare](bug-pause-blames-a-spare.md)
 - [A folder's lock outlived its closing, in tests](bug-closed-lock-still-held.md)
 - [A test of a lying leader could hang](bug-take-back-test-hung.md)
 - [A test counted on a recovery's base being next to an entry](bug-backup-test-counted-on-a-near-base.md)

@@ -1,7 +1,12 @@
-# After a pause, the status advises shutting out an honest spare (open)
+# After a pause, the status advised shutting out an honest spare
 
 **How it showed.** One independent tester saw it once, and another repeated it by pausing three acceptors of five for a minute.
 
 **Cause.** The spare's waiting messages are charged when they are read, all at once.
 
-**Test.** `TestKnownBugANodeThatWasPausedAdvisesShuttingOutASpare`. No fix has been tried.
+**Fix.** When a node's frames come again after a silence of over 2 s, it is not named for its messages or its fetches until there has been time to read 100 frames for each silent second.
+By default that is a tenth of the silence, and it is never over 30 s. The key is held to its rates meanwhile, as before.
+
+**Test.** `TestANodeThatWasPausedNamesAFlooderAndNoHonestSpare`, which fails without the fix.
+
+**Cost.** A node that floods just after a silence is named up to 30 s later.

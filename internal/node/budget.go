@@ -46,8 +46,9 @@ const (
 type unseatedBudgets struct {
 	frames, relayFrames, fetchBytes, largeBytes, loopTime *budget.Accounts
 
-	asked *asks
-	left  *sync.Map // when each node lost its seat, as far as this one has seen
+	backlogs *budget.Backlogs
+	asked    *asks
+	left     *sync.Map // when each node lost its seat, as far as this one has seen
 }
 
 // asks is the fetches that this node has sent. It is safe for concurrent use.
@@ -87,8 +88,10 @@ func (a *asks) answer(node ledger.Key) bool {
 }
 
 func newUnseatedBudgets(r budget.Rates) unseatedBudgets {
+	frames := budget.New(cmp.Or(r.NodeMessages, budget.DefaultRates.NodeMessages))
 	return unseatedBudgets{
-		frames:      budget.New(cmp.Or(r.NodeMessages, budget.DefaultRates.NodeMessages)),
+		frames:      frames,
+		backlogs:    budget.NewBacklogs(frames),
 		relayFrames: budget.New(unseatedRelayFramesPerSecond),
 		fetchBytes:  budget.New(cmp.Or(r.NodeFetchBytes, budget.DefaultRates.NodeFetchBytes)),
 		largeBytes:  budget.New(unseatedLargeBytesPerSecond),
@@ -197,6 +200,7 @@ func (n *node) holdBack(from ledger.Key, topic peer.Topic) {
 	if !n.isUnseated(from) {
 		return
 	}
+	n.unseated.backlogs.Heard(from)
 	switch topic { //nolint:exhaustive // the rest may ask for blocks
 	case peer.Asks, peer.Bodies, peer.OldBodies: // the body fetcher has a budget of its own
 	case peer.Relay:
@@ -212,7 +216,7 @@ func (n *node) holdBack(from ledger.Key, topic peer.Topic) {
 func (n *node) chargeFrame(frames *budget.Accounts, from ledger.Key) {
 	frames.Charge(from, 1)
 	if frames.Debt(from) > 0 {
-		if !n.mayHaveSeat(from) {
+		if !n.mayHaveSeat(from) && !n.unseated.backlogs.Has(from) {
 			n.noteNoise(from, "messages a second")
 		}
 		frames.Await(from, n.done)
@@ -245,7 +249,7 @@ func (n *node) noteSeats(old, membership *state.Membership) {
 // overdrawn reports whether an unseated node has asked for so much at once that its next replies are dropped.
 func (n *node) overdrawn(to ledger.Key) bool {
 	over := n.unseated.fetchBytes.Debt(to) > maxUnseatedDebt
-	if over {
+	if over && !n.unseated.backlogs.Has(to) {
 		n.noteNoise(to, "bytes fetched a second")
 	}
 	return over
