@@ -26,5 +26,24 @@ A run of empty blocks is no longer named as the start.
 
 **Cost.** An older Go client takes such a page for a bad proof, and gets a timeout at the gap in place of "discarded". No format has changed.
 
+## Blocks just below the named start
+
+**How it showed.** A check of that fix on real nodes asked for the entry before each named start. It often got it, and hundreds more.
+
+**Cause.** The start was the first block that some one node counted as whole. After a drop a node stops counting more blocks than it has lost, and two nodes may each have a part of a block.
+
+**Fix.** From that block the node searches downwards, by reading, for where the readable run begins.
+
+**Test.** `TestADiscardedReadNamesEntriesThatOnlyTwoNodesTogetherHave`, which fails without the fix. On real nodes, every named start could then be read, and the entry before it could not.
+
+`TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom` had expected the wrong answer: a lone spare that holds blocks 99 and 100 was to name block 100. It now requires block 99, and reads it.
+
+**Cost.** The answer "discarded" takes up to a second longer: about half a second with one node paused.
+
+## What is left
+
+Whether an entry is left is judged by the peers that answer in time, so a silent or slow one can make the named start too late.
+
 **Still open.** A block that has lost only some of its packs is called discarded as a whole (`TestKnownBugWhatIsLeftOfAPartlyDiscardedBlockIsCalledDiscarded`).
+So may be a stray block inside a gap, if no node counts it as whole.
 The cure is a page that ends inside a block, and a way to ask peers which packs of a gap they have. That was not tried.

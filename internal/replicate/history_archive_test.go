@@ -320,6 +320,25 @@ func TestADiscardedReadNamesALoneBlockThatCanBeRead(t *testing.T) {
 	})
 }
 
+// No node has any block below 41 whole. One has their outlines, and another the bodies of the last few. Block 15 is empty.
+func TestADiscardedReadNamesEntriesThatOnlyTwoNodesTogetherHave(t *testing.T) {
+	for _, start := range []ledger.Height{6, 13, 16, 17, 40} {
+		simulate(t, 50, func(c *historyCluster) {
+			c.keepFrom.Store(41)
+			n := c.start(0, historyConfig{Discard: true}).followOutlines(1, 40, false).followOutlines(41, 50, true)
+			other := c.start(1, historyConfig{Discard: true})
+			for _, b := range c.log.Span(start, 40).Blocks {
+				for i := range b.Packs {
+					other.packs.Put(&b.Packs[i].Pack, func() {})
+				}
+			}
+			other.followOutlines(41, 50, true)
+			n.wantStart(5, start)
+			other.wantStart(5, start)
+		})
+	}
+}
+
 // Block 15 has no entry, so it is whole on any node that has its outline.
 func TestADiscardedReadIsNotSentToAnEmptyBlockInTheGap(t *testing.T) {
 	simulate(t, 50, func(c *historyCluster) {

@@ -275,6 +275,7 @@ func (h *History) gone(ctx context.Context, lost ledger.Height) error {
 	if err != nil {
 		return fmt.Errorf("block %d has been discarded, and the next that is left cannot be found now: %w", lost, err)
 	}
+	first = h.lowestReadable(ctx, lost, first)
 	if p, err := h.Proposal(first); err == nil {
 		return &GoneError{p.First}
 	}
@@ -340,15 +341,56 @@ func (h *History) firstOnPeers(ctx context.Context, heights blockstore.Range) le
 	})
 	slices.Sort(hints)
 	for _, hint := range slices.Compact(hints) {
-		span, err := h.outlinesFromNodes(ctx, hint, 1)
-		if err == nil {
-			_, err = h.withBodies(ctx, span, among(span.Blocks[:1], everyPack))
-		}
-		if err == nil {
+		if _, err := h.blockFromNodes(ctx, hint); err == nil {
 			return hint
 		}
 	}
 	return heights.High + 1
+}
+
+// blockFromNodes returns one block with its bodies, whatever has become of those that share its certificate.
+func (h *History) blockFromNodes(ctx context.Context, height ledger.Height) (*ledger.Block, error) {
+	span, err := h.outlinesFromNodes(ctx, height, 1)
+	if err != nil {
+		return nil, err
+	}
+	span, err = h.withBodies(ctx, span, among(span.Blocks[:1], everyPack))
+	if err != nil {
+		return nil, err
+	}
+	return span.Blocks[0], nil
+}
+
+// lowestReadable returns where the run of blocks begins that the nodes can serve, and that leads up to first.
+// A drop leaves blocks that no node counts as whole. One node may also have their outlines, and another their bodies.
+func (h *History) lowestReadable(ctx context.Context, lost, first ledger.Height) ledger.Height {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout/2) // the read that failed has already waited for the silent
+	defer cancel()
+	// The steps double until one fails, and then halve what is left.
+	for step := ledger.Height(1); lost+1 < first && ctx.Err() == nil; step *= 2 {
+		step = min(step, (first-lost)/2)
+		if h.servesFrom(ctx, first-step) {
+			first -= step
+		} else {
+			lost = first - step
+		}
+	}
+	return first
+}
+
+// servesFrom reports whether the nodes have the block that holds the first entry at or above a height.
+func (h *History) servesFrom(ctx context.Context, height ledger.Height) bool {
+	ctx, cancel := context.WithTimeout(ctx, hedgeTime)
+	defer cancel()
+	header, err := h.committed(ctx, height)
+	if err == nil && header.Count == 0 {
+		height, err = h.locateOwn(ctx, header.First)
+		if err != nil {
+			return false
+		}
+	}
+	b, err := h.blockFromNodes(ctx, height)
+	return err == nil && b.Count > 0
 }
 
 // Header returns that of a committed block. The evidence has it even if the block is discarded.

@@ -248,9 +248,11 @@ func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 		wantGone(spare, first) // it serves what its peer has
 		discarding.stop()
 		_, err := spare.Read(c.Context(), 2, 1) // alone, it may lack the evidence to locate a position
-		if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(100).First {
+		if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(99).First {
 			c.Errorf("with no peer, got %v", err)
 		}
+		_, err = spare.Read(c.Context(), 99, 1)
+		c.must(err)
 		if _, err := spare.Locate(c.Context(), 0); !errors.Is(err, errNoPeer) {
 			c.Errorf("with no peer and no evidence, got %v", err)
 		}
