@@ -222,6 +222,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [An audit missed a branch that a liar had archived with no evidence](bug-audit-missed-outlines.md)
 - [An empty mark made a conditional append a plain one](bug-empty-mark.md)
 - [An empty flag passed for one that was left out](bug-empty-flag.md)
+- [A caller with no links was told to stop, though the log had just its own entries](bug-unlinked-after-a-gap.md)
 - [A closed pipe killed `kestrel append` before it said how to go on](bug-append-killed-by-a-pipe.md)
 - [An entry landed behind another than the one that its writer sent](bug-writer-spliced.md)
 - [An erased matchmaker idled until a client called it](bug-matchmaker-idles.md)

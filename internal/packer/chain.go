@@ -29,6 +29,7 @@ type chain struct {
 	open   []uint64 // the sequence numbers of the unanswered entries, in order
 	last   uint64   // the highest number sent since the caller last started again
 	failed uint64   // the lowest of those that ended in an error, or 0
+	early  bool     // that error was only a gap, so another stream's copy may land after all
 
 	// The log is known to have reached this link, with the entry of this number.
 	proven        ledger.WriterLink
@@ -68,7 +69,7 @@ func (s *Stream) trimChains() error {
 }
 
 // settle records an entry's answer.
-func (s *Stream) settle(e *entry, failed bool) {
+func (s *Stream) settle(e *entry, err error) {
 	c := e.chain
 	s.open--
 	at, _ := slices.BinarySearch(c.open, e.sequence)
@@ -77,8 +78,9 @@ func (s *Stream) settle(e *entry, failed bool) {
 	} else {
 		c.open = slices.Delete(c.open, at, at+1)
 	}
-	if failed && (c.failed == 0 || e.sequence < c.failed) {
+	if err != nil && (c.failed == 0 || e.sequence < c.failed) {
 		c.failed = e.sequence
+		_, c.early = errors.AsType[*GapError](err)
 	}
 }
 
@@ -106,11 +108,15 @@ func (w *writer) fill(f *flight, limit int) {
 			break
 		}
 		previous = w.pop()
+		e.behindGap = 0
 		switch c := e.chain; {
 		case continues:
 			e.signedLink = e.link
 		case e.link == 0 && c.failed != 0 && c.failed < e.sequence:
 			e.signedLink = falseLink
+			if c.early {
+				e.behindGap = c.failed
+			}
 		case e.link == c.proven && e.sequence == c.provenThrough+1 && len(w.waiting) == 0:
 			e.signedLink = 0 // the sequence number implies the link, which every node would have to read
 		default:

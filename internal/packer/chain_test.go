@@ -66,6 +66,27 @@ func TestNoEntryLandsBehindAnotherLifeOfItsWriter(t *testing.T) {
 	}
 }
 
+// Entry 2 came early, and was sent again in another call. Only a resend of both can show whether that was the same entry.
+func TestAnEntryBehindOneThatCameEarlyIsToBeSentAgain(t *testing.T) {
+	for second, want := range map[string]error{"morphine": nil, "warfarin": packer.ErrUnlinked} {
+		t.Run(second, func(t *testing.T) {
+			c := newCluster(t, 1)
+			m := c.newPacker()
+			b := c.sendWithNoLinks(m, c.entry("w", 2, "morphine"))
+			c.waitFor("the gap", func() bool { return len(b.stream.Ready()) > 0 })
+			c.sendWithNoLinks(m, c.entry("w", 1, "admit"), c.entry("w", 2, second)).positions()
+			b.add(c.entry("w", 3, "dispense it"))
+			err := b.answers()[1].Err
+			if gap, _ := errors.AsType[*packer.GapError](err); gap == nil || gap.Next != 2 || c.end() != 2 {
+				t.Fatalf("entry 3 got %v, and the log has %d entries", err, c.end())
+			}
+			if err := c.sendWithNoLinks(m, c.entry("w", 2, "morphine"), c.entry("w", 3, "dispense it")).answers()[1].Err; !errors.Is(err, want) {
+				t.Errorf("behind %s, the resend got %v, want %v", second, err, want)
+			}
+		})
+	}
+}
+
 // The last call is the same, byte for byte, as the next one of the life that the log has.
 func TestKnownBugANewCallWithNoLinkLandsBehindAnotherLife(t *testing.T) {
 	c := newCluster(t, 1)

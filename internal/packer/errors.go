@@ -31,9 +31,14 @@ var ErrStopped = errors.New("the node or the client is stopping")
 type GapError struct {
 	Next uint64           // the first sequence number that is missing
 	Era  *ledger.Recovery // that began the present era, or nil
+
+	filled bool // the log has since taken an entry of that number from another stream
 }
 
 func (e *GapError) Error() string {
+	if e.filled {
+		return fmt.Sprintf("the writer's entry %d came too early in this call or stream: send it again, and those after it, in order", e.Next)
+	}
 	text := fmt.Sprintf("the writer's entry %d is missing: send it, and those after it, in order", e.Next)
 	if e.Era != nil {
 		text += fmt.Sprintf("; if it was acknowledged at position %d or later, before era %d began there, that era gave it up", e.Era.End, e.Era.Era())

@@ -47,6 +47,7 @@ type entry struct {
 
 	signings   int
 	signedLink ledger.WriterLink // that its latest pack gives
+	behindGap  uint64            // if that link is false only because this earlier entry was told of a gap
 	gap        uint64            // the sequence number that was missing when a block last skipped the entry for a gap
 	overdue    bool              // and the entry had by then waited for gapHold
 	height     ledger.Height     // where its duplicate lookup starts
@@ -284,7 +285,7 @@ func (m *Packer) answer(e *entry, a Answer) {
 	}
 	a.Index = e.index
 	if e.chain != nil {
-		s.settle(e, a.Err != nil)
+		s.settle(e, a.Err)
 	}
 	m.meter.note(e.arrived, m.now, a.Err)
 	s.staged = append(s.staged, a)
