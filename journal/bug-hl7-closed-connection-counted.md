@@ -23,5 +23,8 @@ A message that followed a refusal was dialled for at once, and closed unread. An
 **The rule now.** Only three things count against a message: an answer that names it, 30 s of silence, or a failure on a new connection that was dialled after a pause. The pause is 100 ms, and 2 s for the try that could give it up.
 A message whose try said nothing goes straight to such a connection next time. `TestOnlyAMessageThatTheListenerWillNotTakeIsGivenUp` has four cases, which all fail without this. The tester's four scripts pass.
 
+**[A sixth tester](fixes-tried-bridge.md)** found two more. A message that had been dropped once never got a sound connection again. It now loses that only if no connection could be made after its try (`TestAMessageThatWasDroppedOnceGetsASoundConnectionAgain`).
+And behind a proxy, one message's crash counted against the next. Of hang-ups in a row in one round, only the first now counts (`TestBehindAProxyACrashCountsOnlyAgainstItsOwnMessage`). So such messages are given up one after another.
+
 **Cost.** A listener that hangs up on a message, with no answer, can be sent it once more for each try. The control id is the same. A round of retries can hold new messages up for 2 s while the listener is down,
 and for the pause of each message on which the listener hangs up. A message that crashes the listener is given up a round later.

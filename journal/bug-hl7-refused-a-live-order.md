@@ -33,6 +33,9 @@ On real processes the order now gets `AA`, and is in the log once: first in its 
 **Cost.** A batch with an unfit message used to append nothing. Now it may append its first part, so its sender must read every acknowledgement, as it already had to.
 `TestBridgeTakesBatches` was changed to match. The bridge keeps 32 bytes for each unknown append, and at most 16 of those for each of its 65,536 slots.
 
+**[An independent tester](fixes-tried-bridge.md)** broke it twice. A note with a blank line before a quoted header was cut short, and got `AA`: any run of line feeds now holds it back.
+And a copy that was still waiting for its turn in another batch was not waited for (`TestARefusalWaitsForACopyThatIsQueuedInABatch`). The check that `TestBridgeTakesBatches` had lost is back.
+
 ## What is left
 
 The resend goes to a bridge that does not remember the first copy, while that is still on its way, and one of these holds:

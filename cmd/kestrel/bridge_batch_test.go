@@ -39,8 +39,6 @@ func TestBridgeTakesBatches(t *testing.T) {
 	b.answersBatch(strings.TrimSuffix(hl7Batch(order, other), "BTS|2\r"), "AE ", "none of the batch was taken")
 	b.answersBatch(hl7Batch(hl7("RDE", "", "ann"), order, cancel), "AE , AE m1, AE m3", "message 1 of the batch is refused", "MSH-10")
 	c.wantMessages(0)
-	b.answersBatch(hl7Batch(order, hl7("RDE", "", "ann"), cancel), "AA m1, AE , AE m3", "message 2 of the batch is refused", "MSH-10")
-	c.wantMessages(1)
 
 	b.answersBatch(hl7Batch(order, other, cancel), "AA m1, AA m2, AA m3", "\x0bBHS|^~\\&|PHARMACY|SOUTH|CPOE|NORTH|", "|night-1\rMSH|", "\rBTS|3\r")
 	// A batch is sent again whole or in part, and so is a message of it.
@@ -65,6 +63,11 @@ func TestBridgeTakesBatches(t *testing.T) {
 	check(t, c.Start(deadline(t), "n3"))
 	wantAck(t, impatient.insist(late), "\rMSA|AA|m7|", "\rZKR|4|", "\rMSA|AA|m8|appended at position 5")
 	c.wantMessages(6)
+
+	// The messages before an unfit one are tried.
+	wantAck(t, b.insist(hl7Batch(hl7("RDE", "m9", "di"), hl7("RDE", "", "di"), hl7("RDS", "m10", "di"))),
+		"\rMSA|AA|m9|", "\rMSA|AE|m10|", "message 2 of the batch is refused", "MSH-10")
+	c.wantMessages(7)
 }
 
 // python-hl7 makes a file of 300 messages, and parses the file that answers it.

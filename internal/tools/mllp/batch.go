@@ -99,7 +99,13 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 	}
 	orders, refusals := s.checkBatch(b)
 	fit := orders[:len(orders)-len(refusals)]
+	var names []messageName
+	for _, o := range fit {
+		names = append(names, s.nameOf(o))
+	}
+	end := s.batches.begin(names)
 	answers := append(settleBatch(fit, func(o order) answer { return s.settle(ctx, o) }), refusals...)
+	end()
 	s.findResends(ctx, orders, answers)
 	var acks []string
 	for i, o := range orders {
@@ -198,7 +204,7 @@ func (s *server) checkBatch(b *batch) (_ []order, refusalsOfLast []answer) {
 // mayContinue reports whether what passes for message i may be the rest of the one before, which would then be cut short.
 func (b *batch) mayContinue(i int) bool {
 	before := b.payloads[i-1]
-	inField := bytes.Contains(before, []byte("\r")) && loneFeed.Match(before[len(before)-2:])
+	inField := bytes.Contains(before, []byte("\r")) && !bytes.HasSuffix(bytes.TrimRight(before, "\n"), []byte("\r"))
 	return !b.counted && (inField || !bytes.HasPrefix(b.payloads[i], []byte("MSH"+delimiters)))
 }
 

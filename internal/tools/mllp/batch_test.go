@@ -132,7 +132,7 @@ func TestAResendThatABatchLeavesUntriedIsNotToldThatItFailed(t *testing.T) {
 
 // A line of a note that begins with MSH passes for a second message, which is unfit.
 func TestNoMessageOfABatchIsTakenWithoutItsRest(t *testing.T) {
-	for _, rest := range []string{"NTE|once\nMSH-10 says: a week\r", "NTE|once\rMSH a week\r", "NTE|see\nMSH|^~\\&|CPOE, and give it once a week\r"} {
+	for _, rest := range []string{"NTE|once\nMSH-10 says: a week\r", "NTE|once\rMSH a week\r", "NTE|see\n\nMSH|^~\\&|CPOE\r", "NTE|see\nMSH|^~\\&|CPOE, and give it once a week\r"} {
 		if got := statusesOf(t, new(fakeIndex), anOrder+rest); got != "AE AE" {
 			t.Errorf("with %q the answers are %s", rest, got)
 		}

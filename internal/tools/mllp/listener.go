@@ -105,7 +105,7 @@ const redials, redialEvery = 20, 100 * time.Millisecond
 // resend returns a failure that is either this message's own, or errNoConnection.
 // A connection that ends, or has another answer on it, may have been stale, or have come too soon after the last one.
 // That says nothing of the message, so a new connection decides, once the listener has had a pause to clear up the old one.
-func (l *listenerConn) resend(ctx context.Context, text string, pause time.Duration) error {
+func (l *listenerConn) resend(ctx context.Context, text string, pause time.Duration) (result error) {
 	if text != l.doubted {
 		err := l.sendOnce(ctx, text)
 		if err == nil || errors.Is(err, errRefused) || errors.Is(err, os.ErrDeadlineExceeded) {
@@ -113,6 +113,11 @@ func (l *listenerConn) resend(ctx context.Context, text string, pause time.Durat
 		}
 		if !errors.Is(err, errNoConnection) {
 			l.doubted = text
+			defer func() {
+				if !errors.Is(result, errNoConnection) { // a new connection has decided, so it did not take the listener down
+					l.doubted = ""
+				}
+			}()
 		}
 	}
 	l.hangUp()

@@ -90,6 +90,7 @@ type delivery struct {
 	groupMu     sync.Mutex     // guards the next two among the connections of one group
 	undelivered undelivered
 	failures    map[string]failure // of waiting messages, by name
+	hungUp      bool               // on the last retry of this round
 }
 
 // An outgoing is a message as it is sent.
@@ -270,6 +271,7 @@ func (d *delivery) retryWaiting(ctx context.Context) error {
 	}
 	failures := map[string]failure{}
 	stuck := map[string]bool{}
+	d.hungUp = false
 	for _, name := range names {
 		if stuck[patientOf(name)] || d.undelivered.behindGivenUp(name) {
 			continue
@@ -307,12 +309,16 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 		pause *= redials
 	}
 	err = d.listeners[0].resend(ctx, text, pause)
+	shaken := d.hungUp
+	d.hungUp = errors.Is(err, errNoAnswer) && !errors.Is(err, os.ErrDeadlineExceeded)
 	switch {
 	case err == nil:
 		d.delivered.Add(1)
 		return true, d.undelivered.remove(name)
 	case ctx.Err() != nil, errors.Is(err, errNoConnection):
 		return false, err
+	case shaken && d.hungUp: // the message before may have taken the listener down, behind a proxy that still takes connections
+		return false, nil
 	}
 	if known && d.delivered.Load() > f.delivered {
 		f.strikes++

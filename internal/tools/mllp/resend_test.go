@@ -20,6 +20,9 @@ type touchyListener struct {
 	restart time.Duration // if set, Ann's order takes it down for so long
 	gap     time.Duration // it closes a connection unread that comes this soon after the last has ended
 	idleNAK bool          // the first answer on a connection that has been idle is to no message
+	proxied bool          // while it is down, connections are taken and closed
+
+	dropsOnce string // it hangs up on the first message that ends so
 
 	mu        sync.Mutex
 	downUntil time.Time
@@ -30,11 +33,12 @@ func (l *touchyListener) dial(context.Context) (net.Conn, error) {
 	synctest.Wait()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Now().Before(l.downUntil) {
+	down := time.Now().Before(l.downUntil)
+	if down && !l.proxied {
 		return nil, errors.New("refused")
 	}
 	ours, theirs := net.Pipe()
-	if time.Since(l.ended) < l.gap {
+	if down || time.Since(l.ended) < l.gap {
 		return ours, theirs.Close()
 	}
 	go func() {
@@ -54,6 +58,9 @@ func (l *touchyListener) serve(conn net.Conn) (crashed bool) {
 		text, _ := readFrame(r, nil)
 		reply := split(string(text)).ack(answer{status: "AA"})
 		switch ann := strings.HasSuffix(string(text), "ann"); {
+		case l.dropsOnce != "" && strings.HasSuffix(string(text), l.dropsOnce):
+			l.dropsOnce = ""
+			return false
 		case l.idleNAK && time.Since(last) > time.Second:
 			reply = "MSH|^~\\&\rMSA|AR|"
 		case ann && l.restart > 0:
@@ -98,4 +105,51 @@ func TestOnlyAMessageThatTheListenerWillNotTakeIsGivenUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// round delivers a third patient's order, and later retries those that wait.
+func round(t *testing.T, d *delivery) {
+	t.Helper()
+	check(t, d.deliverByPatient(t.Context(), []outgoing{{name: "3-cat.hl7", text: anOrder + "cat"}}))
+	time.Sleep(5 * time.Second)
+	check(t, d.retryWaiting(t.Context()))
+	time.Sleep(10 * time.Second)
+}
+
+func waitingFor(t *testing.T, l *touchyListener, files ...string) *delivery {
+	t.Helper()
+	d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: l.dial}}, failures: map[string]failure{}}
+	t.Cleanup(d.listeners[0].hangUp)
+	check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
+	for _, file := range files {
+		check(t, os.WriteFile(filepath.Join(d.undelivered.waitingDir, file+".hl7"), []byte(anOrder+file), 0o600))
+	}
+	return d
+}
+
+// No pause is long enough for this listener, so only a sound connection will do.
+func TestAMessageThatWasDroppedOnceGetsASoundConnectionAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := waitingFor(t, &touchyListener{gap: 3 * time.Second, dropsOnce: "bob"}, "2-bob")
+		for range 3 + maxTries {
+			round(t, d)
+		}
+		if lag := d.lag(); lag.GivenUp != 0 || lag.Waiting != 0 {
+			t.Errorf("the lag is %+v", lag)
+		}
+	})
+}
+
+// Each round tries Bob's order just after Ann's has taken the listener down.
+func TestBehindAProxyACrashCountsOnlyAgainstItsOwnMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := waitingFor(t, &touchyListener{restart: 8 * time.Second, proxied: true}, "1-ann", "2-bob")
+		for range 3 + maxTries {
+			round(t, d)
+		}
+		givenUp, _ := filepath.Glob(filepath.Join(d.undelivered.givenUpDir, "*ann*"))
+		if lag := d.lag(); lag.GivenUp != 1 || len(givenUp) != 1 || lag.Waiting != 0 {
+			t.Errorf("the lag is %+v, and of Ann's %v is given up", lag, givenUp)
+		}
+	})
 }

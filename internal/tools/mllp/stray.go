@@ -3,8 +3,10 @@ package mllp
 import (
 	"context"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
@@ -31,13 +33,57 @@ func (s *server) nameOf(o order) messageName {
 func (s *server) hasStray(ctx context.Context, o order) (bool, error) {
 	ctx, cancel := s.timed(ctx)
 	defer cancel()
+	name := s.nameOf(o)
+	if err := s.batches.await(ctx, name); err != nil {
+		return false, err
+	}
 	slot, err := s.lockSlot(ctx, o)
 	if err != nil {
 		return false, err
 	}
 	defer slot.unlock()
-	name := s.nameOf(o)
 	return slices.ContainsFunc(slot.strays, func(st stray) bool { return st.messageName == name }), nil
+}
+
+// runningBatches holds the messages of the batches that are being settled, by a channel that is closed when each is.
+// A message that waits for its turn in one holds no lock, and has no stray yet.
+type runningBatches struct {
+	mu    sync.Mutex
+	names map[chan struct{}][]messageName
+}
+
+func (r *runningBatches) begin(names []messageName) (end func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.names == nil {
+		r.names = map[chan struct{}][]messageName{}
+	}
+	done := make(chan struct{})
+	r.names[done] = names
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.names, done)
+		close(done)
+	}
+}
+
+// await waits for the batches that have the message.
+func (r *runningBatches) await(ctx context.Context, name messageName) error {
+	r.mu.Lock()
+	running := maps.Clone(r.names)
+	r.mu.Unlock()
+	for done, names := range running {
+		if !slices.Contains(names, name) {
+			continue
+		}
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return client.ErrUnavailable
+		}
+	}
+	return nil
 }
 
 // bridgesGap reports whether a stray found the message's condition to hold as far as where the history begins.

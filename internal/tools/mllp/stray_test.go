@@ -3,9 +3,11 @@ package mllp
 import (
 	"context"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -137,6 +139,35 @@ func TestAStrayThatCannotLandLetsNothingPassARefusal(t *testing.T) {
 	if l.copies(anOrder) != 0 {
 		t.Error("the order got AE, and is in the log")
 	}
+}
+
+// The order is still waiting for its turn in a batch, behind another patient's, when its sender gives up and sends it again.
+func TestARefusalWaitsForACopyThatIsQueuedInABatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(lateLog).bridge()
+		quorum := make(chan struct{})
+		s.appendIf = func(context.Context, order, ledger.Mark) (ledger.Position, error) {
+			<-quorum
+			return 0, nil
+		}
+		var first []string
+		for i := range batchPatientsAtOnce {
+			first = append(first, strings.Replace(anOrder, "ann", fmt.Sprint("patient-", i), 1))
+		}
+		go s.statuses(t, batchOf(append(first, anOrder)...))
+		synctest.Wait()
+		var answered atomic.Bool
+		go func() { answered.Store(s.statuses(t, batchOf(aMerge, anOrder)) != "") }()
+		synctest.Wait()
+		if answered.Load() {
+			t.Error("it is answered while its first copy may still land")
+		}
+		close(quorum)
+		synctest.Wait()
+		if !answered.Load() {
+			t.Error("it is never answered")
+		}
+	})
 }
 
 // The sender's own timeout is the shorter, so it hangs up and sends again.
