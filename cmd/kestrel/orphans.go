@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
@@ -19,7 +20,7 @@ import (
 )
 
 func orphansCommand() *cobra.Command {
-	var out string
+	var out, genesisPath string
 	cmd := &cobra.Command{
 		Use:   "orphans --out DIR SOURCE...",
 		Short: "After a recovery, list by hospital the appends that were left on another branch",
@@ -33,25 +34,42 @@ A SOURCE is a data folder that was set aside or saved, a receipt, or a folder of
 	}
 	cmd.Flags().StringVar(&out, "out", "", "a new folder, `DIR`, for the lists")
 	cli.Require(cmd, "out")
-	return withClient(cmd, func(c *client.Client, args []string) error {
+	cmd.Flags().StringVar(&genesisPath, "genesis", "", "for a log that cannot go on: ask no node, and list every entry that this genesis `FILE` verifies")
+	withLog := withClient(cmd, func(c *client.Client, args []string) error {
 		orphans, err := recovery.NewOrphans(cmd.Context(), c, c.Genesis())
 		if err != nil {
 			return err
 		}
-		for _, source := range args {
-			if err := addOrphans(cmd, orphans, source); err != nil {
-				return cli.Exit(cli.ExitUsage, err)
-			}
+		return listOrphans(cmd, orphans, args, out)
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if genesisPath == "" {
+			return withLog(cmd, args)
 		}
-		list, err := orphans.List(cmd.Context())
+		genesis, err := config.ReadGenesis(genesisPath)
 		if err != nil {
-			return err
+			return cli.Exit(cli.ExitUsage, err)
 		}
-		if err := writeOrphans(cmd, list, out); err != nil || len(orphans.Gaps) == 0 {
-			return err
+		cli.Progress(cmd, "No node is asked, so every entry in these sources is listed, and its fate is unknown.")
+		return listOrphans(cmd, recovery.NewRemains(genesis), args, out)
+	}
+	return cmd
+}
+
+func listOrphans(cmd *cobra.Command, orphans *recovery.Orphans, sources []string, out string) error {
+	for _, source := range sources {
+		if err := addOrphans(cmd, orphans, source); err != nil {
+			return cli.Exit(cli.ExitUsage, err)
 		}
-		return fmt.Errorf("the lists are whole only if another source had what these lack: %q", orphans.Gaps)
-	})
+	}
+	list, err := orphans.List(cmd.Context())
+	if err != nil {
+		return err
+	}
+	if err := writeOrphans(cmd, list, out); err != nil || len(orphans.Gaps) == 0 {
+		return err
+	}
+	return fmt.Errorf("the lists are whole only if another source had what these lack: %q", orphans.Gaps)
 }
 
 // addOrphans adds a data folder, a receipt, or all that a folder of those holds. It follows a link to a folder only if

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/recovery"
 )
 
 func TestOrphansPassesOverNoSourceInSilence(t *testing.T) {
@@ -51,5 +54,24 @@ func TestARecoverySaysThatTheArchiveWasLeftOut(t *testing.T) {
 	}
 	if out := d.consortium("recover", append(sign, "--archive", d.options.Archive)...).exits(cli.ExitDone).stdout; strings.Contains(out, warning) {
 		t.Errorf("with the archive: %s", out)
+	}
+}
+
+func TestOrphansListsWhatIsLeftOfALogThatCannotGoOn(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	d.run("first\n", "append").exits(cli.ExitDone)
+	d.run("", "read --fresh --node n1").exits(cli.ExitDone)
+	check(t, d.Down())
+	lists := filepath.Join(t.TempDir(), "lists")
+	kestrel(t, "", "orphans", "--genesis", d.GenesisPath(), "--out", lists, d.node("n1").DataDir).exits(cli.ExitDone, "No node is asked")
+	wantOneOrphan(t, lists, "first", recovery.Unknown)
+}
+
+func wantOneOrphan(t *testing.T, lists, payload string, fate recovery.Fate) {
+	t.Helper()
+	var orphan recovery.Orphan
+	data, err := os.ReadFile(filepath.Join(lists, "hospital-01.jsonl"))
+	if check(t, errors.Join(err, json.Unmarshal(data, &orphan))); string(orphan.Payload) != payload || orphan.Fate != fate {
+		t.Errorf("the orphans are %s", data)
 	}
 }

@@ -1,8 +1,12 @@
 package blockstore
 
 import (
+	"bytes"
+	"maps"
+	"path"
 	"slices"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -121,4 +125,30 @@ func (s *Store) salvageCertificate(h ledger.Height, block location) (*ledger.Cer
 	defer s.mu.Unlock()
 	s.unfiled.places[h] = &place{Block: block}
 	return nil, nil
+}
+
+// LooseChunks returns every sound chunk in the folder, whatever snapshot it is of. Those that a damaged list still names are in its order.
+func (s *Store) LooseChunks() (chunks []state.Chunk, _ error) {
+	files, err := s.folder.List(chunksDir)
+	if err != nil {
+		return nil, err
+	}
+	list, err := s.folder.Read(snapshotFile, 0, 0, disk.ToEnd)
+	if err != nil {
+		return nil, err
+	}
+	listedAt := map[ledger.Hash]int{}
+	for _, base := range slices.Sorted(maps.Keys(files)) {
+		name := path.Join(chunksDir, base)
+		data, err := s.folder.Read(name, 0, 0, disk.ToEnd)
+		if err != nil {
+			return nil, err
+		}
+		if chunk := state.NewChunk(data); len(data) > 0 && chunkFile(chunk.Hash) == name {
+			chunks = append(chunks, chunk)
+			listedAt[chunk.Hash] = bytes.Index(list, chunk.Hash[:])
+		}
+	}
+	slices.SortStableFunc(chunks, func(a, b state.Chunk) int { return listedAt[a.Hash] - listedAt[b.Hash] })
+	return chunks, nil
 }

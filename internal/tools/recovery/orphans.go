@@ -27,7 +27,7 @@ type Fate string
 const (
 	Lost    Fate = "orphaned" // it is not in the log: review it, and send it again
 	Moved   Fate = "moved"    // it is in the log at another position: do not send it again
-	Unknown Fate = "unknown"  // the entries that would tell have been discarded
+	Unknown Fate = "unknown"  // the entries that would tell have been discarded, or there is no log to ask
 )
 
 // An Orphan is an append whose receipt, if its writer got one, is now void.
@@ -41,7 +41,7 @@ type Orphan struct {
 // Orphans gathers the appends that were committed on the branches that a recovery gave up.
 // It believes only what is certified, so a liar's folder is as good a source as any.
 type Orphans struct {
-	client  *client.Client
+	client  *client.Client // nil if there is no log to ask
 	lineage *ledger.Lineage
 	kept    map[ledger.Hash]bool // the blocks up to the latest recovery's base
 	found   map[placed]*Orphan
@@ -57,9 +57,15 @@ type placed struct {
 	position ledger.Position
 }
 
+// NewRemains is NewOrphans for a log that cannot go on. No block is known to be kept, so every entry is listed, and its fate is unknown.
+func NewRemains(genesis *ledger.Genesis) *Orphans {
+	return &Orphans{lineage: ledger.NewLineage(genesis), kept: map[ledger.Hash]bool{}, found: map[placed]*Orphan{}, from: math.MaxUint64}
+}
+
 // NewOrphans learns from the cluster which blocks were kept.
 func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) (*Orphans, error) {
-	o := &Orphans{client: c, lineage: ledger.NewLineage(genesis), kept: map[ledger.Hash]bool{}, found: map[placed]*Orphan{}, from: math.MaxUint64}
+	o := NewRemains(genesis)
+	o.client = c
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(c.Evidence(ctx, "", w)) }()
@@ -237,18 +243,7 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	if len(o.found) == 0 {
 		return nil, nil
 	}
-	byLeaf := map[ledger.Hash][]*Orphan{}
-	for at, orphan := range o.found {
-		byLeaf[at.leaf] = append(byLeaf[at.leaf], orphan)
-	}
-	err := o.search(ctx, o.from, byLeaf)
-	if gone, ok := errors.AsType[*client.GoneError](err); ok {
-		for _, orphan := range o.found {
-			orphan.Fate = Unknown
-		}
-		err = o.search(ctx, gone.First, byLeaf)
-	}
-	if err != nil {
+	if err := o.findFates(ctx); err != nil {
 		return nil, err
 	}
 	orphans := slices.DeleteFunc(slices.Collect(maps.Values(o.found)), func(o *Orphan) bool { return o.Now != nil && *o.Now == o.Position })
@@ -256,6 +251,28 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Position, b.Position))
 	})
 	return orphans, nil
+}
+
+func (o *Orphans) findFates(ctx context.Context) error {
+	doubtAll := func() {
+		for _, orphan := range o.found {
+			orphan.Fate = Unknown
+		}
+	}
+	if o.client == nil {
+		doubtAll()
+		return nil
+	}
+	byLeaf := map[ledger.Hash][]*Orphan{}
+	for at, orphan := range o.found {
+		byLeaf[at.leaf] = append(byLeaf[at.leaf], orphan)
+	}
+	err := o.search(ctx, o.from, byLeaf)
+	if gone, ok := errors.AsType[*client.GoneError](err); ok {
+		doubtAll()
+		return o.search(ctx, gone.First, byLeaf)
+	}
+	return err
 }
 
 // search reads the log from a position, and marks the orphans that it finds there as moved.

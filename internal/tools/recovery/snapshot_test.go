@@ -1,18 +1,23 @@
 package recovery
 
 import (
+	"bytes"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 
-// The folder has only the blocks from where the log was trimmed, and they are all sound.
-func TestKnownBugATrimmedSurvivorWithNoSnapshotPassesForEmpty(t *testing.T) {
-	l, snapshot := trimmed()
+// trimmedSurvivor returns a folder that has only the blocks from where the log was trimmed, all sound.
+func trimmedSurvivor(t *testing.T, l *ledgertest.Log, snapshot *state.Snapshot) string {
 	dir := filepath.Join(t.TempDir(), "data")
 	f, err := openFolder(dir, l.ID)
 	check(t, err)
@@ -26,16 +31,78 @@ func TestKnownBugATrimmedSurvivorWithNoSnapshotPassesForEmpty(t *testing.T) {
 		}
 	}
 	check(t, f.Close())
-	if base := draftFrom(t, l, "", dir).Base(); *base != l.Head().Header {
-		t.Fatalf("with its snapshot, the base is block %d", base.Height)
-	}
+	return dir
+}
 
-	check(t, os.Remove(filepath.Join(dir, "snapshot")))
+func TestATrimmedSurvivorsSnapshotIsRebuiltFromItsChunks(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := trimmed()
+	lose := func(t *testing.T, dir, name string) string {
+		check(t, os.RemoveAll(filepath.Join(dir, name)))
+		return dir
+	}
+	for name, damage := range map[string]func(t *testing.T, dir string) []string{
+		"the list is lost": func(t *testing.T, dir string) []string { return []string{lose(t, dir, "snapshot")} },
+		"the list has rotted": func(t *testing.T, dir string) []string {
+			path := filepath.Join(dir, "snapshot")
+			data, err := os.ReadFile(path)
+			check(t, err)
+			data[bytes.Index(data, snapshot.Chunks[0].Hash[:])] ^= 1
+			check(t, os.WriteFile(path, data, 0o600))
+			return []string{dir}
+		},
+		"only another folder has the chunks": func(t *testing.T, dir string) []string {
+			return []string{lose(t, dir, "chunks"), lose(t, trimmedSurvivor(t, l, snapshot), "snapshot")}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dirs := damage(t, trimmedSurvivor(t, l, snapshot))
+			plan := planFrom(t, l, dirs...)
+			wantWholeLog(t, l, plan)
+			_, err := plan.Apply(l.Genesis, l.Seat(0).Node, dirs[0], t.TempDir())
+			check(t, err)
+			f, err := openExisting(dirs[0], l.ID)
+			check(t, err)
+			defer f.Close()
+			if f.found.Snapshot == nil || f.found.Snapshot.Hash() != snapshot.Hash() {
+				t.Error("the recovered folder lacks the snapshot")
+			}
+		})
+	}
+}
+
+// draftWithNoState returns a trimmed log's only survivor, which has lost the state itself, and why nothing is drafted from it.
+func draftWithNoState(t *testing.T) (*ledgertest.Log, string, error) {
+	l, snapshot := trimmed()
+	dir := trimmedSurvivor(t, l, snapshot)
+	rot(t, filepath.Join(dir, "chunks"), snapshot.Chunks[0].Data)
+	before := contentsOf(t, dir)
 	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, "")
 	check(t, err)
-	defer survivors.Close()
-	_, broken := survivors.Draft(t.Context(), true)
-	knownbug.Expect(t, broken, "hold no committed block")
+	_, err = survivors.Draft(t.Context(), true)
+	if check(t, survivors.Close()); !maps.Equal(contentsOf(t, dir), before) {
+		t.Error("the survivor has been changed")
+	}
+	return l, dir, err
+}
+
+func TestASurvivorWithNoStateDoesNotPassForEmpty(t *testing.T) {
+	l, dir, err := draftWithNoState(t)
+	if want := fmt.Sprintf("committed blocks up to position %d", l.Block(l.Head().Height).End()); err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("it says: %v", err)
+	}
+	remains := NewRemains(l.Genesis)
+	check(t, remains.AddFolder(dir))
+	list, err := remains.List(t.Context())
+	if check(t, err); len(list) != 2 || string(list[0].Payload) != "more" || string(list[1].Payload) != "last" || list[1].Fate != Unknown {
+		t.Errorf("it lists %+v", list)
+	}
+}
+
+// Only a hash of the state is left.
+func TestKnownBugATrimmedLogWhoseStateIsLostEverywhereCannotGoOn(t *testing.T) {
+	_, _, broken := draftWithNoState(t)
+	knownbug.Expect(t, broken, "neither a sound snapshot nor the log's first block")
 }
 
 // The plan has a snapshot, and the folder has the block that it belongs to already.

@@ -256,7 +256,7 @@ func (s *Survivors) salvage(ctx context.Context) (*Plan, *base, error) {
 		return nil, nil, err
 	}
 	hole := errHole{at: 1 << 62}
-	why := errors.New("the survivors hold no committed block")
+	why := s.noStart()
 	var best *base
 	for _, start := range starts {
 		if start.height >= hole.at {
@@ -294,8 +294,16 @@ type withheldStart struct {
 
 // snapshots lists the starts, newest first. The last is genesis.
 func (s *Survivors) snapshots(ctx context.Context) (starts []start, _ error) {
+	var held []*state.Snapshot
 	for _, f := range s.folders {
-		if snapshot := f.found.Snapshot; snapshot != nil {
+		held = append(held, f.found.Snapshot)
+	}
+	rebuilt, err := s.rebuiltSnapshots()
+	if err != nil {
+		return nil, err
+	}
+	for _, snapshot := range slices.Concat(held, rebuilt) {
+		if snapshot != nil {
 			starts = append(starts, start{snapshot.Height, func() (*state.Snapshot, error) { return snapshot, nil }})
 		}
 	}
