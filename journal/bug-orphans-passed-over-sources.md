@@ -11,4 +11,18 @@ It does not refuse, since the archive may be lost, or hold the other branch of a
 
 **Tests.** `TestOrphansPassesOverNoSourceInSilence` and `TestARecoverySaysThatTheArchiveWasLeftOut`.
 
-**Cost.** An empty folder must be left out of the sources. If an operator goes on despite the warning, no tool lists what only the archive had: `TestKnownBugWhatARecoveryWithoutTheArchiveGivesUpIsListedByNoTool`.
+**Cost.** An empty folder must be left out of the sources.
+
+## What only the archive had
+
+**How it showed.** If an operator went on despite that warning, no tool listed the entries that only the archive had.
+
+**Cause.** They were still there: no node deletes or overwrites a segment, and a new era's have other names. But every reader passes over what a recovery has given up, and `kestrel orphans` took no archive.
+
+**Fix.** It takes the archive's URL. It verifies every segment of the earlier eras, on any branch, and lists the entries of the blocks that do not lead to the base.
+That includes a segment of which only the bodies are left. It names the heights that it could not read, and then exits 1.
+
+**Tests.** `TestWhatARecoveryWithoutTheArchiveGivesUpIsListed`, `TestOrphansAreFoundOnTheArchivesBranchBelowTheBase`, `TestOrphansNamesWhatTheArchiveHasLost` and `TestOrphansSaysThatAGapCutsOffOldBlocks`.
+`TestOrphansListsWhatOnlyTheArchiveHad` does it on real nodes, after the new era has archived blocks of its own.
+
+**Cost.** It reads all the evidence of the earlier eras, which takes long in an old archive. A store that expires objects deletes these too, in their time.

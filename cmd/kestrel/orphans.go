@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,8 @@ func orphansCommand() *cobra.Command {
 same position in the log now. DIR gets HOSPITAL.jsonl for each hospital, with the
 entries and their payloads, so it is patient data.
 
-A SOURCE is a data folder that was set aside or saved, a receipt, or a folder of those.`,
+A SOURCE is a data folder that was set aside or saved, a receipt, or a folder of those.
+It may also be the archive, as file:///PATH or s3://BUCKET/PREFIX.`,
 		Example: "  kestrel orphans --out orphans /var/lib/kestrel.before-recovery-1 receipts/",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -58,7 +60,11 @@ A SOURCE is a data folder that was set aside or saved, a receipt, or a folder of
 
 func listOrphans(cmd *cobra.Command, orphans *recovery.Orphans, sources []string, out string) error {
 	for _, source := range sources {
-		if err := addOrphans(cmd, orphans, source); err != nil {
+		if scheme, _, _ := strings.Cut(source, "://"); scheme != source {
+			if err := orphans.AddArchive(cmd.Context(), source); err != nil {
+				return fmt.Errorf("the archive: %w", err)
+			}
+		} else if err := addOrphans(cmd, orphans, source); err != nil {
 			return cli.Exit(cli.ExitUsage, err)
 		}
 	}
@@ -117,7 +123,7 @@ func addGathered(cmd *cobra.Command, orphans *recovery.Orphans, dir string) erro
 	}
 	if len(others) == len(entries) {
 		return fmt.Errorf("%s holds no data folder and no receipt: see that it is mounted, or leave it out. "+
-			"An archive is no source: give the folder that `kestrel consortium recover --archive` saved", dir)
+			"Give an archive by its URL, such as file:///PATH", dir)
 	}
 	if len(others) > 0 {
 		cli.Progress(cmd, "%s: passed over files that are not named as receipts: %s", dir, someOf(others))

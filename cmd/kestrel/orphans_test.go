@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
 )
@@ -74,4 +75,36 @@ func wantOneOrphan(t *testing.T, lists, payload string, fate recovery.Fate) {
 	if check(t, errors.Join(err, json.Unmarshal(data, &orphan))); string(orphan.Payload) != payload || orphan.Fate != fate {
 		t.Errorf("the orphans are %s", data)
 	}
+}
+
+// The new era archives other blocks at the same heights.
+func TestOrphansListsWhatOnlyTheArchiveHad(t *testing.T) {
+	slowtest.Mark(t)
+	d := newDisaster(t, 3, true)
+	awaitArchived := func(want string) {
+		await(t, "the entries are archived", func() bool {
+			return kestrel(t, "", "archive", "read", "--genesis", d.GenesisPath(), "--raw", d.options.Archive).stdout == want
+		})
+	}
+	d.run("kept\n", "append").exits(cli.ExitDone)
+	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
+	check(t, d.Down())
+	backup := filepath.Join(t.TempDir(), "data")
+	check(t, os.CopyFS(backup, os.DirFS(d.node("n2").DataDir)))
+	d.up()
+	d.run("given up\n", "append").exits(cli.ExitDone)
+	awaitArchived("kept\ngiven up\n")
+	d.strike()
+
+	var r restored
+	d.consortium("recover", "--json", "--keep", backup, "--nodes", "n1,n2,n3").decode(&r)
+	for _, name := range []string{"n1", "n2", "n3", "n4"} {
+		kestrel(t, "", "node", "recover", "--config", d.node(name).Config, "--history", backup, r.Recovery).exits(cli.ExitDone)
+	}
+	d.up()
+	d.run("after\n", "append").exits(cli.ExitDone).prints("1\n")
+	awaitArchived("kept\nafter\n")
+	lists := filepath.Join(t.TempDir(), "lists")
+	d.run("", "orphans --out "+lists+" "+d.options.Archive).exits(cli.ExitDone)
+	wantOneOrphan(t, lists, "given up", recovery.Lost)
 }

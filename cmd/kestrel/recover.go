@@ -123,7 +123,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 			"If the log ever forked, have the hospitals check their receipts.", r.Unlinked)
 	}
 	if r.ArchiveLeftOut {
-		text += "\nTHE LOG HAS AN ARCHIVE, AND IT WAS NOT GIVEN. Any later entries in it are given up and not saved, so `kestrel orphans` cannot list them. " +
+		text += "\nTHE LOG HAS AN ARCHIVE, AND IT WAS NOT GIVEN. Any later entries in it are given up and not saved: give its URL to `kestrel orphans`, which lists them. " +
 			"Unless it holds the other branch of a fork, run this again with --archive before any node is given an era, and with --unused if one was signed."
 	}
 	if r.Rival != nil {

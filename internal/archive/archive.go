@@ -14,6 +14,7 @@
 //	salvage.go   reading a segment whose evidence is lost
 //	replay.go    the other copies of outlines, which a restore cannot do without
 //	audit.go     the evidence of every branch, unverified
+//	abandoned.go the entries that recoveries have given up
 //	end.go       telling damage from the end, and where the archive goes on after a loss
 //	read.go      pages of blocks, with all their packs or only some
 //	cache.go     segments in memory, and reading ahead

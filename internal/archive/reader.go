@@ -46,6 +46,7 @@ type Reader struct {
 	eras      *Linker // see KeepToEras
 	unlinked  bool
 	passed    passedOver
+	anyBranch bool // see [NewAbandoned]
 }
 
 // NewReader returns a reader that adds to the lineage the charters that it needs from the archive.
@@ -143,7 +144,7 @@ func Unusable(err error) bool { return Lacks(err) || errors.Is(err, ErrWithheld)
 
 // givenUp reports whether a later era has given up the object's last block. A new era archives again whatever of it is left.
 func (r *Reader) givenUp(n Name) bool {
-	return slices.ContainsFunc(r.lineage.Recoveries(), func(recovery *ledger.Recovery) bool {
+	return !r.anyBranch && slices.ContainsFunc(r.lineage.Recoveries(), func(recovery *ledger.Recovery) bool {
 		return n.Era < recovery.Era() && n.High > recovery.Base.Height
 	})
 }
@@ -160,7 +161,7 @@ func (r *Reader) Get(ctx context.Context, n Name, depth Depth) (*Segment, error)
 		return nil, err
 	}
 	// Anyone can make endless valid variants of a charter, so the lineage gets none until the segment is known to be certified.
-	if err = p.checkEvidence(r.lineage.Branch()); err == nil {
+	if err = p.checkEvidence(r.lineage.Branch(), r.judge); err == nil {
 		err = r.lineage.Add(p.Evidence.Charters...)
 	}
 	if err != nil {
@@ -179,9 +180,17 @@ func (r *Reader) Get(ctx context.Context, n Name, depth Depth) (*Segment, error)
 	return p, nil
 }
 
+// judge requires a certified commit that the reader may return.
+func (r *Reader) judge(lineage *ledger.Lineage, c *ledger.Commit) error {
+	if r.anyBranch {
+		return lineage.CheckCommit(c)
+	}
+	return lineage.JudgeCommit(c)
+}
+
 // accept also runs when a segment comes from the cache, and so repeats the part of [ledger.Lineage.JudgeCommit] that a new recovery can change.
 func (r *Reader) accept(ctx context.Context, p *Segment) error {
-	if recovery := r.lineage.Overrider(&p.Proposal(p.Name.High).Header); recovery != nil {
+	if recovery := r.lineage.Overrider(&p.Proposal(p.Name.High).Header); recovery != nil && !r.anyBranch {
 		return damaged(Evidence, p.Name, fmt.Errorf("era %d has given it up", recovery.Era()))
 	}
 	if err := r.checkEra(ctx, p); err != nil || r.Accept == nil {

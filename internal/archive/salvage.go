@@ -61,7 +61,7 @@ func (r *Reader) salvageCharters(ctx context.Context, p *Segment) (err error) {
 		one.Evidence.Proposals = e.Proposals[i : i+1]
 		if err = r.learnAncestors(ctx, one); err == nil && last {
 			commit := &ledger.Commit{Proposals: one.Evidence.Proposals, Certificate: e.Certificates[len(e.Certificates)-1]}
-			err = damaged(Outlines, p.Name, r.lineage.JudgeCommit(commit))
+			err = damaged(Outlines, p.Name, r.judge(r.lineage, commit))
 		}
 		if err != nil {
 			return err

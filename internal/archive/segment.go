@@ -224,7 +224,7 @@ func (a *Archive) getEvidence(ctx context.Context, n Name) (*Segment, error) {
 }
 
 // checkEvidence requires a certified chain, and exactly the charters that begin in it. It adds those to the lineage.
-func (p *Segment) checkEvidence(lineage *ledger.Lineage) error {
+func (p *Segment) checkEvidence(lineage *ledger.Lineage, judge func(*ledger.Lineage, *ledger.Commit) error) error {
 	e := &p.Evidence
 	if len(e.Charters) > len(e.Proposals) || len(e.Certificates) == 0 {
 		return errors.New("it has too many charters, or no certificate")
@@ -239,7 +239,7 @@ func (p *Segment) checkEvidence(lineage *ledger.Lineage) error {
 		return err
 	}
 	last := len(e.Certificates) - 1
-	if err := lineage.JudgeCommit(&ledger.Commit{Proposals: e.Proposals, Certificate: e.Certificates[last]}); err != nil {
+	if err := judge(lineage, &ledger.Commit{Proposals: e.Proposals, Certificate: e.Certificates[last]}); err != nil {
 		return err
 	}
 	for i := range e.Certificates[:last] {

@@ -180,6 +180,11 @@ func wantSaved(t *testing.T, dir string, l *ledgertest.Log, low, high ledger.Hei
 	t.Helper()
 	o := &Orphans{lineage: ledger.NewLineage(l.Genesis), found: map[placed]*Orphan{}}
 	check(t, o.AddFolder(dir))
+	wantFound(t, o, l, low, high)
+}
+
+func wantFound(t *testing.T, o *Orphans, l *ledgertest.Log, low, high ledger.Height) {
+	t.Helper()
 	var got, want []ledger.Position
 	for at := range o.found {
 		got = append(got, at.position)

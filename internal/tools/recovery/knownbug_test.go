@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -64,26 +63,4 @@ func TestKnownBugWithheldBodiesStopARestoreThatDeclaresLosses(t *testing.T) {
 	}
 	_, err = openArchived(t, l, address).Draft(t.Context(), true)
 	knownbug.Expect(t, err, archive.ErrWithheld.Error())
-}
-
-func TestKnownBugWhatARecoveryWithoutTheArchiveGivesUpIsListedByNoTool(t *testing.T) {
-	useFaultyDisks(t)
-	l, snapshot := sample()
-	a, address := newArchive(t, l, l.Span(1, 8), l.Span(9, 10))
-	dir := survivor{top: 8}.write(t, l, snapshot)
-	plan := planFrom(t, l, dir)
-	check(t, a.PutRecovery(t.Context(), marker, &plan.Recovery.Signed)) // as the new era's nodes do
-
-	reader := archive.NewReader(a, ledger.NewLineage(l.Genesis))
-	reader.KeepToEras(true) // as with --unlinked
-	_, err := reader.FindEras(t.Context())
-	check(t, err)
-	_, readErr := reader.Read(t.Context(), 10, 1)
-	o := &Orphans{lineage: ledger.NewLineage(l.Genesis), found: map[placed]*Orphan{}}
-	_ = o.AddFolder(strings.TrimPrefix(address, "file://")) // it takes no archive
-	var broken error
-	if archive.Lacks(readErr) && len(o.found) == 0 {
-		broken = fmt.Errorf("no tool lists the entries in %s", filepath.Base(object(t, address, archive.Bodies, 10)))
-	}
-	knownbug.Expect(t, broken, "no tool lists")
 }

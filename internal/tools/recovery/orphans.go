@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/packstore"
@@ -44,10 +45,12 @@ type Orphans struct {
 	client  *client.Client // nil if there is no log to ask
 	lineage *ledger.Lineage
 	kept    map[ledger.Hash]bool // the blocks up to the latest recovery's base
+	era     uint64               // the latest, or 0 if there is no log to ask
+	base    ledger.Header        // of that era
 	found   map[placed]*Orphan
 	from    ledger.Position // at or before where any of their branches parts from the kept one
 
-	// Gaps says, in sentences, where a folder shows abandoned blocks but lacks their entries.
+	// Gaps says, in sentences, where a source shows abandoned blocks but lacks their entries.
 	Gaps []string
 }
 
@@ -74,6 +77,8 @@ func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) 
 	_, err := audit.ReadBundle(r, func(record audit.Record) {
 		if c := record.Charter; c != nil && o.lineage.Add(c) == nil && c.Recovery != nil {
 			latest = c.Recovery // they come in order of round
+			o.base = c.Base.Header
+			o.era = latest.Era()
 		} else if record.Commit != nil {
 			for i := range record.Commit.Proposals {
 				parents[record.Commit.Proposals[i].Hash()] = record.Commit.Proposals[i].Parent
@@ -162,6 +167,62 @@ func (o *Orphans) AddFolder(dir string) (err error) {
 		}
 	}
 	return nil
+}
+
+// AddArchive takes the blocks of earlier eras that the archive at a URL has, and that the log went on without.
+func (o *Orphans) AddArchive(ctx context.Context, address string) error {
+	a, err := archive.Open(address, o.lineage.ID())
+	if err != nil {
+		return err
+	}
+	if _, err := a.Marker(ctx); err != nil { // an empty mount point must not pass for an archive with no orphans
+		return err
+	}
+	abandoned := archive.NewAbandoned(a, o.lineage)
+	taken := map[ledger.Hash]bool{}
+	var cutOff ledger.Height
+	abandoned.Kept = func(block *ledger.Header) (bool, error) {
+		kept, err := o.isKept(ctx, &abandoned.Linker, block)
+		if !errors.As(err, new(*archive.UnlinkedError)) {
+			return kept, err
+		}
+		if heir := o.lineage.Heir(block.Round.Generation.Era()); heir == nil || len(heir.Proof) > 0 || block.Height > heir.Base.Height {
+			return false, nil // List compares its entries with the log's
+		}
+		cutOff = max(cutOff, block.Height) // the log could not be read there either
+		return true, nil
+	}
+	abandoned.Take = func(b *ledger.Block) error {
+		if !taken[b.Parent] {
+			o.noteParting(&b.Header)
+		}
+		taken[b.Hash()] = true
+		_, err := o.addBlock(b, nil) // it is whole
+		return err
+	}
+	lacking, err := abandoned.Read(ctx, cmp.Or(o.era, math.MaxUint64))
+	for _, hole := range lacking {
+		o.Gaps = append(o.Gaps, fmt.Sprintf("the archive does not give the entries of %v, which may be abandoned", hole))
+	}
+	if cutOff > 0 {
+		o.Gaps = append(o.Gaps, fmt.Sprintf("a gap in the archive cuts off blocks up to %d, which were taken to be kept", cutOff))
+	}
+	return err
+}
+
+// isKept goes by the archive's headers too, since the node may still be copying the history. It fails if a gap keeps it from telling.
+func (o *Orphans) isKept(ctx context.Context, linker *archive.Linker, block *ledger.Header) (bool, error) {
+	if o.kept[block.Hash()] || block.Height > o.base.Height {
+		return o.kept[block.Hash()], nil
+	}
+	way, err := linker.Descend(ctx, &o.base, block.Height)
+	if unlinked, ok := errors.AsType[*archive.UnlinkedError](err); ok && unlinked.Height == block.Height {
+		return false, nil // the kept block is another
+	} else if err != nil {
+		return false, err
+	}
+	o.kept[way[len(way)-1].Hash()] = true
+	return o.kept[block.Hash()], nil
 }
 
 // abandoned returns the part of a run of blocks that lies above the last that is known to be kept.

@@ -1,8 +1,12 @@
 package recovery
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/archive"
@@ -73,4 +77,85 @@ func TestOrphansAreFoundOnEitherSideOfRot(t *testing.T) {
 			t.Errorf("it finds %d of the 8 entries, and its gaps are %q", len(o.found), o.Gaps)
 		}
 	})
+}
+
+// orphansAfter returns what NewOrphans would, if the node that it asked had yet to copy the history.
+func orphansAfter(t *testing.T, l *ledgertest.Log, plan *Plan) *Orphans {
+	o := NewRemains(l.Genesis)
+	o.era = plan.Era()
+	o.base = *plan.Base()
+	o.kept[o.base.Hash()] = true
+	check(t, o.lineage.AddRecovery(&plan.Recovery.Signed))
+	return o
+}
+
+func TestWhatARecoveryWithoutTheArchiveGivesUpIsListed(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 7}.write(t, l, snapshot))
+	type kinds = []archive.Kind
+	for _, lost := range []kinds{nil, {archive.Evidence}, {archive.Outlines}, {archive.Evidence, archive.Outlines}} {
+		a, address := newArchive(t, l, l.Span(1, 4), l.Span(5, 8), l.Span(9, 10))
+		check(t, a.PutRecovery(t.Context(), marker, &plan.Recovery.Signed)) // as the new era's nodes do
+		for _, kind := range lost {
+			check(t, os.Remove(object(t, address, kind, 10)))
+		}
+		o := orphansAfter(t, l, plan)
+		check(t, o.AddArchive(t.Context(), address))
+		if wantFound(t, o, l, 8, 10); o.from != l.Block(8).First {
+			t.Errorf("without %v, it would search the log from position %d", lost, o.from)
+		}
+	}
+	if orphansAfter(t, l, plan).AddArchive(t.Context(), "file://"+t.TempDir()) == nil {
+		t.Error("an empty folder passes for an archive")
+	}
+}
+
+func TestOrphansAreFoundOnTheArchivesBranchBelowTheBase(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	other := l.Fork()
+	other.Append("given up")
+	l.Append("kept")
+	l.Append("kept too")
+	_, address := newArchive(t, l, l.Span(1, 8), other.Span(9, 11), l.Span(9, 12))
+	o := orphansAfter(t, l, planFrom(t, l, survivor{top: 12}.write(t, l, snapshot)))
+	check(t, o.AddArchive(t.Context(), address))
+	wantFound(t, o, other, 11, 11)
+}
+
+func TestOrphansNamesWhatTheArchiveHasLost(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 7}.write(t, l, snapshot))
+	all := []archive.Kind{archive.Bodies, archive.Outlines, archive.Evidence}
+	cut := func(path string) error { return os.Truncate(path, 10) }
+	for i, c := range []struct {
+		height ledger.Height
+		kinds  []archive.Kind
+		damage func(string) error
+	}{{9, all[:1], os.Remove}, {9, all, os.Remove}, {10, all[:1], os.Remove}, {10, all, cut}} {
+		_, address := newArchive(t, l, l.Span(1, 8), l.Span(9, 9), l.Span(10, 10))
+		var err error
+		for _, kind := range c.kinds {
+			err = errors.Join(err, c.damage(object(t, address, kind, c.height)))
+		}
+		o := orphansAfter(t, l, plan)
+		check(t, errors.Join(err, o.AddArchive(t.Context(), address)))
+		if want := fmt.Sprint(blockstore.Range{Low: c.height, High: c.height}); len(o.found) != 2 || len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], want) {
+			t.Errorf("case %d: it finds %d entries, and its gaps are %q", i, len(o.found), o.Gaps)
+		}
+	}
+}
+
+// To compare those entries with the log's, it would have to read the log through the gap, and would then list nothing.
+func TestOrphansSaysThatAGapCutsOffOldBlocks(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	_, address := newArchive(t, l, l.Span(1, 5), l.Span(8, 10))
+	o := orphansAfter(t, l, planFrom(t, l, survivor{top: 9}.write(t, l, snapshot)))
+	check(t, o.AddArchive(t.Context(), address))
+	if len(o.found) != 1 || o.from != l.Block(10).First || len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], "up to 5") {
+		t.Errorf("it finds %d entries, from position %d, and its gaps are %q", len(o.found), o.from, o.Gaps)
+	}
 }
