@@ -12,5 +12,23 @@ The search for a position also ended at the first segment that it could not link
 
 **Cost.** A read that cannot be linked may try twice before it fails. A search in a store that is failing makes a few dozen requests, where it made one.
 
-**What is left.** A block whose every way down leads through the lost segment cannot be linked. `kestrel archive read --unlinked` prints it, and the recovery does not count it among what may be lost.
-The same tester reports that a recovery links a surviving folder only by its top block, and so copies nothing from one whose top block is in the lost segment. That is not fixed, and one attempt at a small test did not show it.
+## The recovery did not name what the gap cut off
+
+**How it showed.** The same tester found that the recovery did not count the blocks that no way down reaches, and that `--history` copied nothing from a folder that ended in the lost segment.
+The recovery even took that folder's blocks off its list of losses. A first small test did not show it.
+
+**Cause.** A recovery tried to link only a folder's top block. Inside a gap only a few blocks are named by later headers, so that works only by luck.
+
+**Fix.** It links the highest block of the folder that hashes lead to. The plan carries the way there, and `--history` copies from that block down, even if it has no certificate of its own.
+That also links the archive's blocks below the gap. The recovery names the blocks that survive and that no node could serve (`unlinked_old_heights`).
+
+**Test.** `TestAFolderThatEndsInALostSegmentGivesAllThatCanBeLinked`. It also checks that the blocks named are just those that cannot be served.
+On real nodes under load, a folder ended at block 615, in a lost segment of blocks 563 to 932. The new era served the first 47 entries before the fix, and 1,132 after it: all up to block 511, as the recovery said.
+
+**Cost.** A few dozen reads of the archive for each gap, for a minute at most. The plan's format is the same.
+
+## What is left
+
+A block whose every way down leads through the lost segment cannot be linked, and nor can the rest of its own segment be served: `TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog`.
+If the gap has a height of the form 2^k-1, that is every earlier block. `kestrel archive read --unlinked` prints them.
+A certificate alone does not show that a block is in the log, since a lying leader can have one certified and then leave it out. The recovery key could vouch for such blocks, but that would change what it signs, and was not built.

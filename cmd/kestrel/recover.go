@@ -153,6 +153,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["archive_left_out"] = r.ArchiveLeftOut
 	result["declared_lost_through_height"] = r.Lost.High
 	result["missing_old_heights"] = heightPairs(r.Damage.Missing)
+	result["unlinked_old_heights"] = heightPairs(r.Damage.Unlinked)
 	result["unlisted_through_height"] = r.Damage.Unlisted.High
 	result["unread_through_height"] = r.Damage.Unread.High
 	result["given_up_saved_in"] = r.GivenUp
@@ -193,6 +194,10 @@ func describeDamage(d recovery.Damage) (text string) {
 	for _, run := range d.Missing {
 		text += fmt.Sprintf("\nNO SURVIVOR HAS THE ENTRIES OF BLOCKS %d TO %d. They are lost, unless they were discarded on purpose or are in an archive that was not given.",
 			run.Low, run.High)
+	}
+	for _, run := range d.Unlinked {
+		text += fmt.Sprintf("\nTHE ENTRIES OF BLOCKS %d TO %d MAY BE LOST TO THE LOG. They survive, but a gap hides that they are of the branch that is kept, so no node would serve them. "+
+			"Add a folder that goes beyond the gap. Failing that, `kestrel archive read --unlinked` prints the archive's, and `kestrel orphans --genesis` a folder's.", run.Low, run.High)
 	}
 	if d.Unlisted.High > 0 {
 		text += fmt.Sprintf("\nThere was no time to look for %v in the archive. `kestrel archive read` checks them.", d.Unlisted)

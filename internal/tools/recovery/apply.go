@@ -320,13 +320,14 @@ func (p *Plan) copyHistory(log ledger.Hash, dir string, f *folder) (err error) {
 		return err
 	}
 	defer func() { err = cmp.Or(old.Close(), err) }()
+	linked := p.linked()
 	for rest := (blockstore.Range{Low: 1, High: p.Base().Height}); ; {
 		holes := f.Inventory().Held.Holes(rest)
 		if len(holes) == 0 {
 			return copyBodies(old, f)
 		}
 		hole := holes[len(holes)-1]
-		next, err := copyTop(old, f, hole)
+		next, err := copyTop(old, f, hole, linked)
 		if err != nil {
 			return err
 		}
@@ -353,25 +354,37 @@ func copyBodies(old, f *folder) error {
 	return nil
 }
 
-// copyTop copies the top of a hole, or failing that its evidence. It returns the highest height that is still worth trying.
-func copyTop(old, f *folder, hole blockstore.Range) (ledger.Height, error) {
+// copyTop copies the top of a hole, or failing that its evidence, if the block above or the plan names it.
+// It returns the highest height that is still worth trying.
+func copyTop(old, f *folder, hole blockstore.Range, linked map[ledger.Height]ledger.Hash) (ledger.Height, error) {
+	hash, named := linked[hole.High]
 	if above, err := f.Proposal(hole.High + 1); err == nil {
-		if chain, err := old.ReadChain(hole, above.Parent, readBytes); err == nil {
+		hash = above.Parent
+		named = true
+	}
+	if named {
+		if chain, err := old.ReadChain(hole, hash, readBytes); err == nil {
 			for i, b := range chain.Blocks {
 				chain.Blocks[i] = withBodies(b, old)
 			}
 			return chain.Blocks[0].Height - 1, f.fill(chain)
 		}
-		if err := copyEvidence(old, f, hole, above.Parent); err != nil {
+		if err := copyEvidence(old, f, hole, hash); err != nil {
 			return 0, err
 		}
 	}
-	for _, held := range slices.Backward(old.Inventory().Held) {
-		if held.High < hole.High && held.High >= hole.Low {
-			return held.High, nil
+	next := hole.Low - 1
+	for _, held := range old.Inventory().Held {
+		if held.High < hole.High {
+			next = max(next, held.High)
+		}
+		for h := range linked {
+			if h < hole.High && held.Has(h) {
+				next = max(next, h)
+			}
 		}
 	}
-	return hole.Low - 1, nil
+	return next, nil
 }
 
 // copyEvidence copies the proposals of blocks whose entries are gone, down from the one with the given hash.

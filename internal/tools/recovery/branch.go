@@ -161,22 +161,33 @@ func (s *Survivors) link(ctx context.Context, p *Plan) error {
 
 // checkLinks requires that every block of the plan is its base, or an ancestor of it.
 func (p *Plan) checkLinks() error {
+	linked := p.linked()
+	for _, span := range slices.Concat(p.Earlier, p.Spans) {
+		for _, b := range span.Blocks {
+			if linked[b.Height] != b.Hash() {
+				return fmt.Errorf("its block %d is of another branch", b.Height)
+			}
+		}
+	}
+	return nil
+}
+
+// linked returns the hashes of those of the plan's headers that its base leads to.
+func (p *Plan) linked() map[ledger.Height]ledger.Hash {
 	headers := ledger.Headers{}
 	for i := range p.Links {
 		headers[p.Links[i].Hash()] = &p.Links[i]
 	}
-	var blocks []*ledger.Block
 	for _, span := range slices.Concat(p.Earlier, p.Spans) {
-		blocks = append(blocks, span.Blocks...)
-	}
-	for _, b := range blocks {
-		headers[b.Hash()] = &b.Header
-	}
-	ancestors := headers.Ancestry(p.Recovery.Signed.Base.Hash)
-	for _, b := range blocks {
-		if !ancestors[b.Hash()] {
-			return fmt.Errorf("its block %d is of another branch", b.Height)
+		for _, b := range span.Blocks {
+			headers[b.Hash()] = &b.Header
 		}
 	}
-	return nil
+	linked := map[ledger.Height]ledger.Hash{}
+	for hash := range headers.Ancestry(p.Recovery.Signed.Base.Hash) {
+		if header := headers[hash]; header != nil {
+			linked[header.Height] = hash
+		}
+	}
+	return linked
 }

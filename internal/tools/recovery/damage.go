@@ -25,6 +25,8 @@ type Damage struct {
 	// Missing is the blocks below KeepFrom whose entries no survivor has.
 	// They may have been discarded, or have expired.
 	Missing blockstore.Ranges
+	// Unlinked is the blocks below KeepFrom that survive, and that a gap may keep the nodes from linking to the base, and so from serving.
+	Unlinked blockstore.Ranges
 	// OnlyIn is the folders that have blocks below KeepFrom which the archive lacks. No plan carries those, so a node must be given the folders.
 	OnlyIn []string
 	// Unlisted is the old blocks that there was no time to look for.
@@ -68,6 +70,9 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 		s.archive.findRot(reading, blockstore.Range{Low: 1, High: max(keepFrom, 1) - 1}, &d)
 		cancel()
 	}
+	gaps := d.Missing
+	var given []givenFolder
+	var inFolders blockstore.Ranges
 	for _, f := range s.folders {
 		sound, err := f.readBack(ctx, d.Missing...)
 		if err != nil {
@@ -80,42 +85,30 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 		if len(whole) > 0 {
 			d.OnlyIn = append(d.OnlyIn, f.dir)
 		}
-		if err := s.linkFolder(ctx, p, f, whole, keepFrom); err != nil {
+		if s.archive == nil {
+			d.Missing = without(d.Missing, whole)
+			continue
+		}
+		g, err := s.linkFolder(ctx, p, f, whole, keepFrom)
+		if err != nil {
 			return d, err
 		}
-		d.Missing = without(d.Missing, whole)
+		if len(whole) > 0 || f.dir == p.Holder {
+			given = append(given, g)
+		}
+		inFolders = slices.Concat(inFolders, whole)
+		for _, run := range whole {
+			d.Missing = d.Missing.Without(run.Overlap(blockstore.Range{Low: 1, High: g.served})) // another folder may link the rest
+		}
+	}
+	d.Unlinked = without(d.Missing, without(d.Missing, inFolders))
+	d.Missing = without(d.Missing, inFolders)
+	if s.archive != nil {
+		if err := s.findCutOff(ctx, p.Base(), gaps, given, &d); err != nil {
+			return d, err
+		}
 	}
 	return d, ctx.Err()
-}
-
-// linkFolder adds to the plan the top of each of a folder's runs that ends below keepFrom, and has wanted blocks.
-// A node copies only what hashes lead down to, and it has no archive to lead it there.
-func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, wanted blockstore.Ranges, keepFrom ledger.Height) error {
-	for _, held := range f.Inventory().Held {
-		if s.archive == nil || held.High >= keepFrom || !slices.ContainsFunc(wanted, func(r blockstore.Range) bool { return held.Overlap(r).Len() > 0 }) {
-			continue
-		}
-		span, err := f.Read(held.High, 1)
-		if err != nil || s.lineage.JudgeSpan(span) != nil {
-			continue // the node names what it then cannot copy
-		}
-		last := &span.Blocks[len(span.Blocks)-1].Header
-		way, err := s.linker.Descend(ctx, p.Base(), last.Height)
-		if errors.As(err, new(*archive.UnlinkedError)) || err == nil && *way[len(way)-1] != *last {
-			continue
-		} else if err != nil {
-			return err
-		}
-		for i := 1; i < len(way)-1; i++ {
-			p.Links = append(p.Links, *way[i])
-		}
-		top := ledger.Span{Certificate: span.Certificate}
-		for _, b := range span.Blocks {
-			top.Blocks = append(top.Blocks, withBodies(b, f))
-		}
-		p.Earlier = slices.Insert(p.Earlier, 0, top)
-	}
-	return nil
 }
 
 // findRot reads old blocks, since a name cannot tell rot or a false object from the true one. It adds to d.Missing those that are not sound.

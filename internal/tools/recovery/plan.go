@@ -28,7 +28,7 @@ type Plan struct {
 	Snapshot *state.Snapshot // nil means genesis
 	Spans    []ledger.Span   // from there to the base, with every body that survives
 	Earlier  []ledger.Span   // blocks before those, which the holder lacks, or at which a folder of old history ends
-	Links    []ledger.Header // lead from the base to those
+	Links    []ledger.Header // lead from the base to those, and to the highest block of such a folder that can be linked
 
 	// Holder is the data folder that has the rest of the history, or empty if only the archive has. It is not encoded.
 	Holder string

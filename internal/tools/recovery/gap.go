@@ -1,0 +1,145 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// A node copies and serves only what hashes lead down to. If the headers of some blocks are lost, those lead on
+// only to the blocks that later headers name as their Skip, and to all below these. The blocks in between are cut off.
+
+// highestLinked returns the way from the base to the highest block, at or below a height, that hashes lead to. It is nil if there is none.
+func highestLinked(ctx context.Context, linker *archive.Linker, base *ledger.Header, height ledger.Height) ([]*ledger.Header, error) {
+	for height > 0 {
+		way, err := linker.Descend(ctx, base, height)
+		unlinked, isUnlinked := errors.AsType[*archive.UnlinkedError](err)
+		if !isUnlinked {
+			return way, err
+		}
+		// Every way down goes through the missing header, unless it jumps from one of those before it.
+		height = 0
+		for _, above := range append(ledger.Descent(base.Height, unlinked.Height), base.Height) {
+			if jump := ledger.Jump(above); above > unlinked.Height && jump < unlinked.Height {
+				height = max(height, jump)
+			}
+		}
+	}
+	return nil, nil
+}
+
+// A givenFolder is what a node can get from a folder that it is given as history.
+type givenFolder struct {
+	*folder
+	linked ledger.Height // the last block that it can copy
+	served ledger.Height // the last of those with a certificate
+}
+
+func (g givenFolder) header(h ledger.Height) (*ledger.Header, error) {
+	if h > g.linked {
+		return nil, blockstore.ErrMissing
+	}
+	return g.Header(h)
+}
+
+// linkFolder adds to the plan the way to each of a folder's runs that ends below keepFrom, and has wanted blocks.
+// A node that copies them has no archive to lead it there.
+func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, wanted blockstore.Ranges, keepFrom ledger.Height) (givenFolder, error) {
+	g := givenFolder{folder: f}
+	for _, held := range f.Inventory().Held {
+		if held.High >= keepFrom {
+			return givenFolder{f, held.High, held.High}, nil
+		} else if !slices.ContainsFunc(wanted, func(r blockstore.Range) bool { return held.Overlap(r).Len() > 0 }) {
+			continue
+		}
+		way, err := highestLinked(ctx, &s.linker, p.Base(), held.High)
+		if err != nil {
+			return g, err
+		} else if way == nil {
+			continue
+		}
+		top := way[len(way)-1]
+		if own, err := f.Header(top.Height); err != nil || *own != *top {
+			continue
+		}
+		for _, header := range way[1:] {
+			p.Links = append(p.Links, *header)
+		}
+		g.linked = top.Height
+		span := f.lastSpan(blockstore.Range{Low: held.Low, High: top.Height})
+		if span == nil || s.lineage.JudgeSpan(span) != nil {
+			continue
+		}
+		g.served = span.Certificate.Tip.Height
+		if span.Certificate.Tip == top.Tip() {
+			p.Earlier = slices.Insert(p.Earlier, 0, ledger.Span{Blocks: []*ledger.Block{withBodies(span.Blocks[0], f)}, Certificate: span.Certificate})
+		}
+	}
+	return g, nil
+}
+
+// lastSpan returns the last of some blocks that has a certificate of its own, or nil.
+func (f *folder) lastSpan(heights blockstore.Range) *ledger.Span {
+	for h := heights.High; heights.Has(h); h-- {
+		if span, err := f.Read(h, 1); err == nil && len(span.Blocks) == 1 {
+			return span
+		}
+	}
+	return nil
+}
+
+// findCutOff adds to d.Unlinked the blocks that the archive's gaps cut off, going by the headers that the new era's nodes will have.
+// The log can go on without them, so a failure of the store only ends the search.
+func (s *Survivors) findCutOff(ctx context.Context, base *ledger.Header, gaps blockstore.Ranges, given []givenFolder, d *Damage) error {
+	linker := &archive.Linker{Reader: s.archive.reader}
+	for _, g := range given {
+		linker.Local = append(linker.Local, g.header)
+	}
+	reading, cancel := context.WithTimeout(ctx, listFor)
+	defer cancel()
+	var cut blockstore.Ranges
+	for _, gap := range slices.Backward(gaps) {
+		run, err := s.archive.cutOff(reading, linker, base, gap)
+		if err != nil {
+			d.Unread = blockstore.Range{Low: 1, High: max(d.Unread.High, gap.Low-1)}
+			break
+		}
+		cut = cut.With(run)
+	}
+	for _, g := range given {
+		sound, err := g.readBack(ctx, cut.Without(blockstore.Range{Low: g.served + 1, High: base.Height})...)
+		if err != nil {
+			return fmt.Errorf("%s: %w", g.dir, err)
+		}
+		cut = without(cut, sound)
+	}
+	for _, run := range without(cut, d.Missing) {
+		d.Unlinked = d.Unlinked.With(run)
+	}
+	return nil
+}
+
+// cutOff returns the blocks just below a gap that a node could not take from the archive. It takes a segment only if its last block is linked.
+func (a *archived) cutOff(ctx context.Context, linker *archive.Linker, base *ledger.Header, gap blockstore.Range) (blockstore.Range, error) {
+	cut := blockstore.Range{Low: 1, High: gap.Low - 1}
+	way, err := highestLinked(ctx, linker, base, cut.High)
+	if err != nil || way == nil {
+		return cut, err
+	}
+	cut.Low = way[len(way)-1].Height + 1
+	if cut.Len() == 0 {
+		return cut, nil
+	}
+	p, err := a.reader.Find(ctx, cut.Low, archive.EvidenceOnly)
+	if archive.Unusable(err) {
+		return cut, nil
+	} else if err == nil {
+		cut.Low = p.Name.Low
+	}
+	return cut, err
+}
