@@ -157,11 +157,12 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 	if err := n.begin(durable); err != nil {
 		return err
 	}
+	rest := n.unreplayed(durable)
 	tasks.Go(func() error {
 		defer cancel()
 		return n.run(ctx, stop)
 	})
-	n.startTasks(ctx, tasks, clients)
+	n.startTasks(ctx, tasks, clients, rest)
 	return tasks.Wait()
 }
 
@@ -193,7 +194,7 @@ func (n *node) dataFolder() disk.Folder {
 }
 
 // startTasks starts all that runs beside the loop.
-func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients net.Listener) {
+func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients net.Listener, rest unreplayed) {
 	c, m := n.config, n.machine
 	start := func(task func(context.Context)) {
 		tasks.Go(func() error {
@@ -203,8 +204,7 @@ func (n *node) startTasks(ctx context.Context, tasks *errgroup.Group, clients ne
 	}
 	start(n.barriers.Run)
 	start(n.replicator.Run)
-	top := n.store.Inventory().Top.Height
-	start(func(ctx context.Context) { n.finishReplay(ctx, top) })
+	start(func(ctx context.Context) { n.finishReplay(ctx, rest) })
 	keptDir := ""
 	if !m.Simulated {
 		keptDir = filepath.Join(c.DataDir, kept.NodeFolder)

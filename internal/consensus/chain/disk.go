@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 
 	"example.com/kestrel/internal/consensus/safety"
@@ -103,12 +104,25 @@ func (ch *Chain) replay(disk *Disk) {
 			break
 		}
 	}
-	ch.beginEra()
-	for _, b := range openAll(disk.Pending) {
-		_, _ = ch.add(b)
+	ch.Resume(disk.Pending)
+	ch.out.Writes = nil // it came from the disk
+}
+
+// Resume is the end of a start: it takes back pending blocks that the node's own disk holds, and votes for none.
+// It returns those that lack their parent or charter. The signer's tip may be among them, so they must be offered again.
+func (ch *Chain) Resume(written []*ledger.Block) (early []*ledger.Block) {
+	if ch.founding == nil && len(ch.pending) == 0 {
+		ch.beginEra()
 	}
-	ch.Hold(func(*Pending) bool { return true }, func(*Pending) {}) // their packs were available when they were written
-	ch.out.Writes = nil                                             // it came from the disk
+	own := map[ledger.Hash]bool{}
+	for _, b := range openAll(written) {
+		if _, err := ch.add(b); errors.Is(err, ErrEarly) {
+			early = append(early, b.Block)
+		}
+		own[b.Hash()] = true
+	}
+	ch.Hold(func(l *Pending) bool { return own[l.ID] }, func(*Pending) {}) // their packs were available when they were written
+	return early
 }
 
 // openAll decodes the blocks, and leaves out any that are damaged.

@@ -353,3 +353,8 @@ func (c *Core) Learn(charters []*ledger.Charter, proposals []ledger.Proposal) er
 	}
 	return c.chain.Learn(charters, named...)
 }
+
+// Resume gives the chain the pending blocks of the node's own disk, if the start could not. See [chain.Chain.Resume].
+func (c *Core) Resume(written []*ledger.Block) (early []*ledger.Block) {
+	return c.chain.Resume(written)
+}

@@ -25,6 +25,7 @@ import (
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -184,9 +185,11 @@ func (c *cluster) found(m *member, acceptor bool) {
 	c.must(blockstore.CreateOn(m.FS(), dataDir, safety.NewHardState(incarnation)))
 }
 
-func (c *cluster) run(m *member) {
+func (c *cluster) run(m *member) { c.runOn(m, m.FS()) }
+
+func (c *cluster) runOn(m *member, fs vfs.FS) {
 	machine := node.Machine{
-		FS: m.FS(), Now: time.Now, Dial: m.Dial, ListenPeers: m.Listen, DialArchive: dialer(m.Machine), Simulated: true,
+		FS: fs, Now: time.Now, Dial: m.Dial, ListenPeers: m.Listen, DialArchive: dialer(m.Machine), Simulated: true,
 		Listen: func(_, address string) (net.Listener, error) { return m.Listen(address) },
 	}
 	c.tasks.Go(func() {
