@@ -46,4 +46,9 @@ Acceptors that the leader cannot hear now count towards that majority, if at lea
 So one liar's word can move a leader that is over 2 s from a majority, but only if it hears no majority without the liar. A liar can also keep a slow leader, if the quick majority needs that liar (`TestKnownBugALiarThatTheMajorityNeedsKeepsASlowLeader`).
 
 **That fix was broken** by another tester. With two of five dead, the one quicker node was a leaver, whom no one would elect. The leader stepped down again and again, and nothing committed for 60 s.
-The silent now count only if a quicker node is not leaving, unfit or a suspect. `TestASlowLeaderDoesNotMakeWayForALeaver` and `TestASlowLeaderDoesNotMakeWayForAnUnfitNode` fail without that. In the tester's case on real nodes, no append waited over 15 s. No one else has tried to break it yet.
+The silent now count only if a quicker node is not leaving, unfit or a suspect. `TestASlowLeaderDoesNotMakeWayForALeaver` and `TestASlowLeaderDoesNotMakeWayForAnUnfitNode` fail without that. In the tester's case on real nodes, no append waited over 15 s.
+
+**That was broken in turn** by a tester of the core. A slow leader of three heard only a leaver, and was cut from the third, which could have led. It stayed, and appends waited 86 s, in 3 runs of 3.
+A node that may not lead now counts too, if it reaches a majority in under half of its round trip to the leader. Its majority then lacks the leader, so some of the silent are up.
+`TestASlowLeaderThatHearsOnlyALeaverMakesWayForANodeBeyondIt` fails without that. In the tester's case on real nodes, the third was elected early in the fault.
+By reading, a leader could still make way in vain if all of that majority are leaving or unfit.

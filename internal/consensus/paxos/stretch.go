@@ -77,7 +77,7 @@ func (v *view) answerDue(from ledger.Key, m *Heartbeat) bool {
 // outpaced reports whether this leader is far from the acceptors, while a majority of them each reach a majority in half its time.
 // The fault is then its own link's. Its heartbeats may still go out on time, and its timeouts are stretched, so nothing else would replace it.
 // Those that it cannot hear may be of that majority. So one node's word is enough only where the leader has no majority without that node,
-// and only if that node could be elected.
+// and only if that node could be elected, or has a quick majority without the leader, which shows that some of the silent are up.
 func (v *view) outpaced() bool {
 	if v.quorumTrip <= tolerableTrip {
 		return false
@@ -88,7 +88,9 @@ func (v *view) outpaced() bool {
 			silent++
 		} else if p.QuorumTrip > 0 && p.QuorumTrip < v.quorumTrip/2 {
 			quicker++
-			successor = successor || !p.Unfit && v.trusts(seat.Node) && !v.outgoingFor(seat.Node, 0)
+			timed := v.peers[seat.Node]
+			withoutLeader := timed != nil && v.ran < timed.trip.until && p.QuorumTrip < timed.trip.took/2
+			successor = successor || withoutLeader || !p.Unfit && v.trusts(seat.Node) && !v.outgoingFor(seat.Node, 0)
 		}
 	}
 	majority := v.led.Acceptors.Majority()

@@ -142,6 +142,23 @@ func TestASlowLeaderThatIsCutFromAMinorityMakesWay(t *testing.T) {
 	}
 }
 
+// The one follower that the leader hears may not lead. But it is far from the leader and near a majority, so the silent one is up.
+func TestASlowLeaderThatHearsOnlyALeaverMakesWayForANodeBeyondIt(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	leaver, _ := s.awaitedLeaver()
+	slow := s.Leader()
+	for _, m := range s.followers() {
+		if m != leaver {
+			s.cut[[2]*Machine{slow, m}], s.cut[[2]*Machine{m, slow}] = true, true
+		}
+	}
+	s.slowInto(slow, 12*time.Second, s.Run)
+	if s.Leader() == nil || s.Leader() == slow {
+		t.Fatalf("no other leads\n%s", s.describe())
+	}
+	s.append()
+}
+
 // thin lets each machine take in only so many bytes a second. The rest wait their turn.
 func (s story) thin(bytesPerSecond int) {
 	s.steady = true
