@@ -3,6 +3,7 @@
 Each page gives a problem, the options, what was measured and what only reasoned about, and the wrong guesses.
 A page tells of the time when it was written. For how things are now, start with [the architecture](../docs/architecture.md).
 The pages assume that, and use the words of [the glossary](../docs/glossary.md), or [older names](#old-names) for them.
+Some commit ids in these pages and in `docs/` are not in `git log`. The history from `d66f0af` to `77c051c` was joined into that one commit, and some earlier commits are gone too.
 
 ## Ten pages to read first
 

@@ -2,6 +2,7 @@ package mllp
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/client"
@@ -19,4 +20,16 @@ func TestKnownBugADeliveredMessageHasAnotherControlID(t *testing.T) {
 		broken = errors.New("the message is delivered with another control id")
 	}
 	knownbug.Expect(t, broken, "another control id")
+}
+
+// A listener that does not read MSH-11 would file such a message as a real order.
+func TestKnownBugATrainingMessageIsNotDelivered(t *testing.T) {
+	var entry client.Entry
+	entry.Payload = []byte(strings.Replace(anOrder, "|P|", "|T|", 1))
+	d := new(delivery)
+	var broken error
+	if _, wanted := d.choose(&entry); !wanted && d.training.Load() == 1 {
+		broken = errors.New("an HL7 message of the log is passed over")
+	}
+	knownbug.Expect(t, broken, "is passed over")
 }
