@@ -122,7 +122,7 @@ type LogClient interface {
 	// Lineage returns the charters needed to check a commit. Any right.
 	Lineage(context.Context, *LineageRequest) (*LineageResponse, error)
 	// Evidence streams the charters, headers and certificates on this node's
-	// disk, for an auditor. They hold no patient data. Any node answers, even if it
+	// disk, for an auditor. They hold no patient data. Any node with a log answers, even if it
 	// is idle, released or without a quorum. Any right but monitor.
 	Evidence(context.Context, *EvidenceRequest) (*connect.ServerStreamForClient[EvidenceResponse], error)
 	// Members says where the nodes are. Any node answers at once from what it last
@@ -421,7 +421,7 @@ type LogHandler interface {
 	// Lineage returns the charters needed to check a commit. Any right.
 	Lineage(context.Context, *LineageRequest) (*LineageResponse, error)
 	// Evidence streams the charters, headers and certificates on this node's
-	// disk, for an auditor. They hold no patient data. Any node answers, even if it
+	// disk, for an auditor. They hold no patient data. Any node with a log answers, even if it
 	// is idle, released or without a quorum. Any right but monitor.
 	Evidence(context.Context, *EvidenceRequest, *connect.ServerStream[EvidenceResponse]) error
 	// Members says where the nodes are. Any node answers at once from what it last
