@@ -20,4 +20,8 @@ and again each second for any block that is still early. As at a start, the node
 
 **Test.** `TestTheLogGoesOnAfterEveryNodeStartedWhileReadsFailed`, with a case for each of the four.
 
+**A second cause** was found by the same check, and shown by an independent tester of this fix. One flipped bit in the leader's last committed block still stopped the log, after every node was killed.
+The followers had that block, but not its certificate, so it was mended without one. A read must end at a certificate, and with no leader no later one came.
+The store now writes the certificate that it has for its highest block (`TestATopBlockThatIsMendedWithoutItsCertificateCanBeRead`).
+
 **Cost.** Pending blocks that are taken back late are written a second time. No format or protocol changed.

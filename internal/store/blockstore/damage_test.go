@@ -147,6 +147,22 @@ func TestRotBecomesAHoleThatFillMends(t *testing.T) {
 	r.wantReadable(1, 11)
 }
 
+// The peer that mends it has the block, and never learnt that it was committed.
+func TestATopBlockThatIsMendedWithoutItsCertificateCanBeRead(t *testing.T) {
+	log := newLog(6)
+	r := openRig(t, log, vfs.NewMem())
+	r.commit(1, 6)
+	r = r.reopen()
+	rotBlock(t, r.fs, 6)
+	if _, err := r.Read(6, 1<<20); !errors.Is(err, ErrMissing) {
+		t.Fatalf("reading a rotten block: %v", err)
+	}
+	r.scrubAll()
+	check(t, r.Fill(&Chain{Blocks: log.Span(6, 6).Blocks}))
+	r.wantReadable(1, 6)
+	r.reopen().wantReadable(1, 6)
+}
+
 func TestLostSnapshotLeavesTheTipPending(t *testing.T) {
 	log := newLog(5)
 	snapshot := log.Checkpoint()

@@ -172,7 +172,7 @@ func (s *Store) Fill(chain *Chain) error {
 			return err
 		}
 		var span ledger.Span
-		certificates := chain.Certificates
+		certificates := s.withTop(chain)
 		for i, b := range chain.Blocks {
 			s.fill.addBlock(b)
 			span.Blocks = append(span.Blocks, b)
@@ -192,6 +192,18 @@ func (s *Store) Fill(chain *Chain) error {
 		s.applyFill(events)
 		return nil
 	})
+}
+
+// withTop returns a chain's certificates, and the highest block's if the chain ends there without it. A read must end on
+// a certificate, so a mended top block with none could never be read, and no later block need ever come.
+func (s *Store) withTop(chain *Chain) []ledger.Certificate {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	has := slices.ContainsFunc(chain.Certificates, func(c ledger.Certificate) bool { return c.Tip.Height == s.Top.Tip.Height })
+	if has || len(s.Top.Votes) == 0 || len(chain.Blocks) == 0 || chain.Blocks[len(chain.Blocks)-1].Hash() != s.Top.Tip.Hash {
+		return chain.Certificates
+	}
+	return append(slices.Clip(chain.Certificates), s.Top)
 }
 
 // applyFill lets go of the lock after each commit, so that a vote waits for no more than one.
