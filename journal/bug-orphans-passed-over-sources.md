@@ -25,4 +25,7 @@ That includes a segment of which only the bodies are left. It names the heights 
 **Tests.** `TestWhatARecoveryWithoutTheArchiveGivesUpIsListed`, `TestOrphansAreFoundOnTheArchivesBranchBelowTheBase`, `TestOrphansNamesWhatTheArchiveHasLost` and `TestOrphansSaysThatAGapCutsOffOldBlocks`.
 `TestOrphansListsWhatOnlyTheArchiveHad` does it on real nodes, after the new era has archived blocks of its own.
 
+**An independent tester** found that with `--genesis` a segment lost from the middle of the archive left a hole in the list, with exit code 0. Heights were doubted only above a later era's base.
+They now are from the era's own start, where nothing is known to be kept (`TestAListOfALogThatCannotGoOnNamesALostSegment`).
+
 **Cost.** It reads all the evidence of the earlier eras, which takes long in an old archive. A store that expires objects deletes these too, in their time.

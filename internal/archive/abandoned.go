@@ -16,6 +16,8 @@ type Abandoned struct {
 	Kept   func(*ledger.Header) (bool, error) // reports whether a block is known to be in the log
 	Take   func(*ledger.Block) error          // is given the others, whole and verified, and some more than once
 
+	NoneKept bool // the log cannot go on, so even the blocks below a recovery's base are wanted
+
 	reader *Reader
 	named  map[Name]bool // the objects that have been read, or need not be, as parts of a segment
 	eras   map[uint64]*eraRead
@@ -25,7 +27,7 @@ type Abandoned struct {
 type eraRead struct {
 	kept, taken disk.Ranges
 	bodiless    disk.Ranges // shown to be abandoned
-	doubted     disk.Ranges // claimed by an object that cannot be verified, or below an abandoned block and above the next era's base
+	doubted     disk.Ranges // claimed by an object that cannot be verified, or below an abandoned block and not known to be kept
 }
 
 // NewAbandoned returns one whose Kept and Take are still to be set.
@@ -81,9 +83,7 @@ func (a *Abandoned) readSegment(ctx context.Context, n Name) error {
 	}
 	era.kept = era.kept.With(disk.Range{Low: n.Low, High: left.Low - 1})
 	if left.Len() > 0 {
-		if heir := a.reader.lineage.Heir(n.Era); heir != nil && heir.Base.Round.Generation.Era() == n.Era {
-			era.doubted = era.doubted.With(disk.Range{Low: heir.Base.Height + 1, High: left.High})
-		}
+		era.doubted = era.doubted.With(disk.Range{Low: a.lastKnownKept(n.Era) + 1, High: left.High})
 		if p, err = a.reader.Get(ctx, n, WithBodies); Unusable(err) {
 			era.bodiless = era.bodiless.With(left)
 			return nil
@@ -102,6 +102,17 @@ func (a *Abandoned) readSegment(ctx context.Context, n Name) error {
 		}
 	}
 	return err
+}
+
+// lastKnownKept returns the height above which an era's blocks may be abandoned: where the log left the era, or else where the era began.
+func (a *Abandoned) lastKnownKept(era uint64) ledger.Height {
+	if heir := a.reader.lineage.Heir(era); heir != nil && heir.Base.Round.Generation.Era() == era && !a.NoneKept {
+		return heir.Base.Height
+	}
+	if own := a.reader.lineage.Recovery(era); own != nil {
+		return own.Base.Height
+	}
+	return 0
 }
 
 // leftOut returns the heights of a segment above its last block that is kept.

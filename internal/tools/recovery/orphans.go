@@ -179,6 +179,7 @@ func (o *Orphans) AddArchive(ctx context.Context, address string) error {
 		return err
 	}
 	abandoned := archive.NewAbandoned(a, o.lineage)
+	abandoned.NoneKept = o.era == 0
 	taken := map[ledger.Hash]bool{}
 	var cutOff ledger.Height
 	abandoned.Kept = func(block *ledger.Header) (bool, error) {

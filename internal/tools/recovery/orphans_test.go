@@ -148,6 +148,23 @@ func TestOrphansNamesWhatTheArchiveHasLost(t *testing.T) {
 	}
 }
 
+func TestAListOfALogThatCannotGoOnNamesALostSegment(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 9}.write(t, l, snapshot))
+	for _, recovered := range []bool{false, true} {
+		o := NewRemains(l.Genesis)
+		if recovered {
+			check(t, o.lineage.AddRecovery(&plan.Recovery.Signed))
+		}
+		_, address := newArchive(t, l, l.Span(1, 5), l.Span(8, 10))
+		check(t, o.AddArchive(t.Context(), address))
+		if want := fmt.Sprint(blockstore.Range{Low: 6, High: 7}); len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], want) {
+			t.Errorf("recovered %t: its gaps are %q", recovered, o.Gaps)
+		}
+	}
+}
+
 // To compare those entries with the log's, it would have to read the log through the gap, and would then list nothing.
 func TestOrphansSaysThatAGapCutsOffOldBlocks(t *testing.T) {
 	useFaultyDisks(t)
