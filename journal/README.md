@@ -131,6 +131,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - Independent testers tried the fixes to [forks and evidence](fixes-tried-forks.md), [the archive](fixes-tried-archive.md), [elections](fixes-tried-stall.md) and [keys](fixes-tried-keys.md). Each page is as of `eb71775`; what broke has its own page under [Bugs](#bugs).
 - Others then tried the next fixes: to [the clients and the HL7 bridge](fixes-tried-clients.md), [nodes and requests](fixes-tried-nodes.md), [recoveries](fixes-tried-recovery.md), [their commands](fixes-tried-commands.md), [long stays](fixes-tried-long-stay.md), [leavers and far resends](fixes-tried-waits.md), [the slow leader](fixes-tried-leader.md), [heartbeats](fixes-tried-heartbeats.md) and [the fixes that those led to](fixes-tried-last.md).
 - Another tried the later fixes to [the HL7 bridge and the commands](fixes-tried-bridge.md).
+- [fixes-tried-reads.md](fixes-tried-reads.md): the fixes to paged reads and discarded gaps were tried too; one made lookups time out while a node was down.
 - [the-last-single-words.md](the-last-single-words.md): the answers that still rested on one node, a ghost at the archive's end, and staging an attack once.
 - [a-strangers-reading.md](a-strangers-reading.md): what stopped an independent reader of the documents and the code.
 
