@@ -40,6 +40,12 @@ A run of empty blocks is no longer named as the start.
 
 **Cost.** The answer "discarded" takes up to a second longer: about half a second with one node paused.
 
+## Those fixes made lookups time out
+
+[An independent tester](fixes-tried-reads.md) took one acceptor of three down. A lookup of a key with discarded entries then always failed, where it had answered in about 20 s.
+A call waited for the dead peer twice over, and then searched for a start that a lookup does not use. That took 6 s, and a client allows 5.
+A block that no node has is now asked for once, and lookups and resends skip the search (`TestASilentPeerIsWaitedForOnlyOnceAtADiscardedBlock`).
+
 ## What is left
 
 Whether an entry is left is judged by the peers that answer in time, so a silent or slow one can make the named start too late.

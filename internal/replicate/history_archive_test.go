@@ -309,6 +309,26 @@ func TestAnEntryThatSharesACertificateWithADiscardedOneIsNotCalledDiscarded(t *t
 	})
 }
 
+// A client gives a node five seconds for a call.
+func TestASilentPeerIsWaitedForOnlyOnceAtADiscardedBlock(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		c.keepFrom.Store(41)
+		config := historyConfig{Discard: true}
+		c.start(1, config).followOutlines(41, 50, true).tamperWith(func([]byte) []byte { return nil })
+		n := c.start(0, config).followOutlines(41, 50, true)
+		limit := 5 * time.Second
+		for _, ctx := range []context.Context{c.Context(), WithoutStart(c.Context())} { // the second is quicker still
+			began := time.Now()
+			_, err := n.Read(ctx, 5, 1)
+			took := time.Since(began)
+			if !errors.As(err, new(*GoneError)) || took >= limit {
+				c.Errorf("after %v, with a limit of %v: %v", took, limit, err)
+			}
+			limit = took
+		}
+	})
+}
+
 // Blocks 11 to 40 are discarded, but for one that shares a certificate with the next.
 func TestADiscardedReadNamesALoneBlockThatCanBeRead(t *testing.T) {
 	simulate(t, 50, func(c *historyCluster) {

@@ -42,9 +42,18 @@ func (h *History) Read(ctx context.Context, from ledger.Height, maxBytes int) (*
 // ReadSome is Outlines with the bodies that are needed. It may return others too.
 // A span must end at a certificate, so its last blocks may lack theirs if one of those is discarded. Its first never does.
 func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed Choice) (*ledger.Span, error) {
-	span, err := h.readPage(ctx, from, maxBytes, needed)
+	outlines, err := h.readAnywhere(ctx, from, maxBytes, needed)
+	if err != nil && (h.archive == nil || !h.seemsDiscarded(from, err)) { // no node has the first block, so a shorter page would fare no better
+		return nil, h.explain(ctx, from, err)
+	}
+	var span *ledger.Span
+	if err == nil {
+		span, err = h.fillPage(ctx, outlines, maxBytes, needed)
+	}
 	if ctx.Err() != nil || !h.seemsDiscarded(from, err) {
 		return span, h.explain(ctx, from, err)
+	} else if outlines != nil && !h.lacksBody(&ledger.Span{Blocks: outlines.Blocks[1:]}, needed) && h.archive == nil {
+		return nil, h.explain(ctx, from, err) // only the first block can be to blame
 	}
 	// The body that is lacking may be a later block's. A failure can take seconds, so the page grows from the least.
 	least, unread := h.readAnywhere(ctx, from, 1, nil)
@@ -88,6 +97,11 @@ func (h *History) readPage(ctx context.Context, from ledger.Height, maxBytes int
 	if err != nil {
 		return nil, err
 	}
+	return h.fillPage(ctx, span, maxBytes, needed)
+}
+
+func (h *History) fillPage(ctx context.Context, span *ledger.Span, maxBytes int, needed Choice) (_ *ledger.Span, err error) {
+	from := span.Blocks[0].Height
 	// It takes seconds to learn that no peer has a body, so peers come second for what they are likely to have dropped.
 	archiveFirst := h.archive != nil && uint64(from) < h.peersLackBelow.Load() && h.lacksBody(span, needed)
 	if archiveFirst {
@@ -269,8 +283,18 @@ func (h *History) tooOld(height ledger.Height) bool {
 	return err == nil && a.MayHaveExpired(&p.Header)
 }
 
+type noStartKey struct{}
+
+// WithoutStart returns a context for a reader that has no use for a GoneError's First, which then is 0. The search for it waits for every silent peer.
+func WithoutStart(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noStartKey{}, true)
+}
+
 // gone returns a GoneError, unless the first position that is left after the lost block cannot be found.
 func (h *History) gone(ctx context.Context, lost ledger.Height) error {
+	if ctx.Value(noStartKey{}) != nil {
+		return new(GoneError)
+	}
 	first, err := h.firstAfter(ctx, lost)
 	if err != nil {
 		return fmt.Errorf("block %d has been discarded, and the next that is left cannot be found now: %w", lost, err)

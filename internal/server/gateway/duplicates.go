@@ -78,7 +78,7 @@ func (g *Gateway) Trace(ctx context.Context, sender, hospital string, asked []*a
 func (t *duplicateLookup) walk(ctx context.Context) (unreadable error) {
 	for len(t.at) > 0 && t.bytes < maxLookupBytes && ctx.Err() == nil {
 		height := slices.Max(slices.Collect(maps.Keys(t.at)))
-		switch err := t.search(ctx, height); {
+		switch err := t.search(replicate.WithoutStart(ctx), height); {
 		case err == nil || isGone(err):
 			for _, indexes := range t.at[height] {
 				t.response.Untraceable = append(t.response.Untraceable, indexes...)
