@@ -196,8 +196,22 @@ func (r *Reader) accept(ctx context.Context, p *Segment) error {
 	if err := r.checkEra(ctx, p); err != nil || r.Accept == nil {
 		return err
 	}
-	return r.Accept(ctx, p)
+	err := r.Accept(ctx, p)
+	if err != nil && !Unusable(err) {
+		return &RefusedError{p.Name, p.Proposal(p.Name.High).End(), err}
+	}
+	return err
 }
+
+// A RefusedError reports a certified segment that [Reader.Accept] could show neither to be of the log nor to be of another branch.
+type RefusedError struct {
+	Name Name
+	end  ledger.Position // only a hint
+	err  error
+}
+
+func (e *RefusedError) Error() string { return e.err.Error() }
+func (e *RefusedError) Unwrap() error { return e.err }
 
 // Proposals returns the proposal at heights[0] that has the given hash, and then those at as many of the
 // next heights as its segment has. Nothing is verified but that one hash.
@@ -337,7 +351,12 @@ func (r *Reader) Locate(ctx context.Context, position ledger.Position, top ledge
 			p, err = r.Find(ctx, next, EvidenceOnly)
 		}
 		if err != nil { // as just below a gap, where nothing links a segment to the log, though earlier ones are linked
-			unread, left.High = cmp.Or(unread, err), middle-1
+			if refused, ok := errors.AsType[*RefusedError](err); ok && position >= refused.end {
+				left.Low = max(middle, refused.Name.High) + 1
+			} else {
+				left.High = middle - 1
+			}
+			unread = cmp.Or(unread, err)
 			continue
 		}
 		all := p.Evidence.Proposals

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -84,24 +85,40 @@ func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor,
 func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
-	var earlier ledger.Height // the highest that is known to be
-	for later := top + 1; earlier+1 < later; {
-		middle := earlier + (later-earlier)/2
-		header, err := c.server.blocks.Header(ctx, middle)
-		gone, isGone := errors.AsType[*replicate.GoneError](err)
-		switch {
-		case isGone && middle+1 == later:
-			return gone // that block may be late enough
-		case isGone:
-			earlier = middle
+	// The first is known to be earlier, and the last not to be. The headers of those between could not be read.
+	bounds := []ledger.Height{0, top + 1}
+	failures := map[ledger.Height]error{}
+	for guesses := 0; ctx.Err() == nil; {
+		i, guess := nextStretch(bounds)
+		if guess {
+			guesses++
+		}
+		middle := bounds[i] + (bounds[i+1]-bounds[i])/2
+		if middle == bounds[i] || guess && guesses > maxGuesses {
+			break
+		}
+		switch header, err := c.server.blocks.Header(ctx, middle); {
 		case err != nil:
-			return err
+			bounds = slices.Insert(bounds, i+1, middle)
+			failures[middle] = err
 		case header.Time < c.request.SinceUnixMs:
-			earlier = middle
+			bounds = bounds[i:]
+			bounds[0] = middle
 			c.next = header.End()
 		default:
-			later = middle
+			bounds = append(bounds[:i+1], middle)
 		}
+	}
+	earlier, last := bounds[0], len(bounds)-1
+	for _, h := range bounds[1:last] {
+		if _, gone := errors.AsType[*replicate.GoneError](failures[h]); !gone {
+			return failures[h]
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	} else if last > 1 {
+		return failures[bounds[last-1]] // that block may be late enough
 	}
 	if earlier == 0 {
 		return nil
@@ -111,6 +128,25 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 		c.before = ledger.Marshal(new(span.Commit(0)))
 	}
 	return err
+}
+
+// maxGuesses bounds the search for readable blocks between two that are not.
+const maxGuesses = 8
+
+// nextStretch says after which bound to look next: above the blocks that could not be read, then below them, and then among them.
+func nextStretch(bounds []ledger.Height) (i int, guess bool) {
+	width := func(i int) ledger.Height { return bounds[i+1] - bounds[i] }
+	if top := len(bounds) - 2; width(top) > 1 {
+		return top, false
+	} else if width(0) > 1 {
+		return 0, false
+	}
+	for j := range len(bounds) - 1 {
+		if width(j) > width(i) {
+			i = j
+		}
+	}
+	return i, true
 }
 
 func (c *cursor) done() bool { return c.next >= c.stop }
