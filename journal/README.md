@@ -276,6 +276,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A read was told that entries were discarded which a node had (partly open)](bug-sound-entries-called-discarded.md)
 - [A crash of the HL7 bridge repeated two messages](bug-crash-repeated-two-messages.md)
 - [One lost segment hid every earlier entry (partly open)](bug-lost-segment-hid-earlier-entries.md)
+- [After a restore with a gap, lookups, health and replacements hung for good](bug-gap-without-evidence.md)
 - [A search that met a gap gave up on what was beyond it (partly open)](bug-searches-ended-at-a-gap.md)
 - [A survivor that has lost its snapshot (partly open)](bug-survivor-without-a-snapshot.md)
 - [A paged read ended early at a gateway that moved](bug-paged-read-ends-early.md)

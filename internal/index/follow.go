@@ -238,7 +238,7 @@ func (f *feeder) extend(ctx context.Context, c coverage) error {
 func (f *feeder) backfill(ctx context.Context) {
 	for p := f.progress.Load(); ctx.Err() == nil && p.From > p.lowest; p = f.progress.Load() {
 		began := time.Now()
-		err := f.extendDown(ctx, p.From-min(p.From-p.lowest, backfillPositions), p.From)
+		err := f.extendToGap(ctx, p.From-min(p.From-p.lowest, backfillPositions), p.From)
 		if gone, ok := errors.AsType[*replicate.GoneError](err); ok && gone.First > p.lowest {
 			err = f.write(nil, func(c *coverage) { f.gone = min(gone.First, c.From) })
 		}
@@ -246,6 +246,23 @@ func (f *feeder) backfill(ctx context.Context) {
 			await.Sleep(ctx, min(backfillRest*time.Since(began), pace.SlowestRetry))
 		}
 	}
+}
+
+// extendToGap is extendDown. If a gap that has lost its headers is in the way, it adds what is above that, or says that it is written off.
+func (f *feeder) extendToGap(ctx context.Context, from, until ledger.Position) error {
+	err := f.extendDown(ctx, from, until)
+	if _, gone := errors.AsType[*replicate.GoneError](err); err == nil || gone {
+		return err
+	}
+	asking, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	switch proven, gone := f.config.Log.LastGap(asking); {
+	case gone != nil && from < gone.First:
+		return gone
+	case from < proven && proven < until:
+		return f.extendDown(ctx, proven, until)
+	}
+	return err
 }
 
 // extendDown adds the positions from one up to the start of the coverage.

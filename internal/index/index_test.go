@@ -34,6 +34,8 @@ type fakeLog struct {
 
 	gone ledger.Height // blocks below are discarded
 	held ledger.Height // blocks below cannot be read for now
+
+	headless, writtenOff bool // the block below held has lost its header; and the operators have given it up
 }
 
 func newLog(seed uint64) *fakeLog {
@@ -111,6 +113,17 @@ func (l *fakeLog) Locate(_ context.Context, p ledger.Position) (ledger.Height, e
 	return l.log.Blocks[slices.IndexFunc(l.log.Blocks, func(b *state.Block) bool { return b.End() > p })].Height, nil
 }
 
+func (l *fakeLog) LastGap(context.Context) (ledger.Position, *replicate.GoneError) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held == 0 || !l.headless {
+		return 0, nil
+	} else if first := l.log.Block(l.held).First; l.writtenOff {
+		return first, &replicate.GoneError{First: first}
+	}
+	return l.log.Block(l.held).First, nil
+}
+
 func (l *fakeLog) Holds(height ledger.Height, hash ledger.Hash) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -178,6 +191,25 @@ func TestAnIndexGrowsAtBothEnds(t *testing.T) {
 	if hits, _, err := x.Find(t.Context(), pack.HashKey("a"), 3, ledger.Mark{Position: 8}, 9); err != nil || len(hits) != 3 {
 		t.Errorf("from 3 up to 8, a is at %v (%v); want 3, 4 and 7", hits, err)
 	}
+}
+
+func TestAnIndexReachesDownToAGapThatHasLostItsHeaders(t *testing.T) {
+	l := newLog(1).grow(10)
+	l.held, l.headless = 5, true
+	above := l.log.Block(5).First
+	x := start(t, l, Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if hits, from, err := x.Find(ctx, pack.HashKey("b"), above, l.mark(), 99); err != nil || from != above || len(hits) != 7 {
+		t.Fatalf("above the gap, b is at %v, complete from %d (%v)", hits, from, err)
+	}
+	short, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+	defer cancel()
+	if _, from, err := x.Find(short, pack.HashKey("b"), 0, l.mark(), 99); !errors.Is(err, ErrNotReady) {
+		t.Fatalf("the gap is not written off, and a lookup is complete from %d (%v)", from, err)
+	}
+	l.set(func() { l.writtenOff = true })
+	x.knows("a", above)
 }
 
 func TestAnIndexThatIsBeingBuiltGivesNoShortAnswer(t *testing.T) {

@@ -58,6 +58,7 @@ func (n *node) withArchive(h paxos.Holding) paxos.Holding {
 		h.ArchiveFault = n.Status().Membership.HasArchive()
 	}
 	h.Lacking = n.replicator.History.Lacking(h.ArchiveFault)
+	h.ArchiveFault = h.ArchiveFault || n.replicator.History.CutsOff() // which no copying can mend
 	h.Oldest = n.replicator.History.Oldest()
 	return h
 }

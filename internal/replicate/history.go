@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type Archiver interface {
 	Release(context.Context, blockstore.Range) ledger.Height
 	// Whole reports whether the archive stands in for all the evidence below KeepFrom.
 	Whole() bool
+	// Sound reports whether the archive has all that it was given below KeepFrom, and that is not written off.
+	Sound() bool
 	// Failing reports whether the archive is away, behind, or short of what was left to it.
 	Failing() bool
 }
@@ -73,6 +76,10 @@ type History struct {
 	archiveWon     atomic.Bool   // the archive gave the last answer of peersOrArchive
 	peersLackBelow atomic.Uint64 // the height below which peers have probably dropped their bodies
 	discardable    atomic.Uint64 // the height below which the operator lets entries go
+
+	soughtInVain atomic.Pointer[[]blockstore.Range] // holes in the evidence whose top no peer has, nor the archive
+	cutsOff      atomic.Bool                        // those cut off blocks that are not written off
+	cutOffKnown  atomic.Bool                        // cutsOff has been worked out
 }
 
 // newHistory does no I/O.
@@ -104,11 +111,14 @@ func (h *History) Run(ctx context.Context) {
 		h.check,
 		h.retain,
 		(&lineageFill{History: h}).step,
-		(&backfill{History: h}).step,
+		(&backfill{History: h, searches: map[blockstore.Range]search{}}).step,
 		(&scrub{History: h}).step,
 		(&scrub{History: h, bodies: true}).step,
 	}
 	chores = append(chores, h.takeStock, (&restock{backfill: backfill{History: h}}).step)
+	if len(h.declaredLost()) > 0 {
+		chores = append(chores, h.findCutOff)
+	}
 	for _, c := range chores {
 		tasks.Go(func() { c.repeat(ctx) })
 	}
@@ -171,7 +181,8 @@ func (h *History) Holding() paxos.Holding {
 		// Two hospitals verified the evidence with the entries before KeepFrom passed them.
 		needed.Low = h.keepFrom()
 	}
-	holding.Evidence = len(inventory.Proven.Holes(needed)) == 0 && (h.lineageWhole.Load() || archived || holding.Through == 0)
+	lacking := slices.DeleteFunc(inventory.Proven.Holes(needed), h.forgoes)
+	holding.Evidence = len(lacking) == 0 && (h.lineageWhole.Load() || archived || holding.Through == 0)
 	return holding
 }
 

@@ -22,11 +22,14 @@ import (
 type fakeArchiver struct {
 	below atomic.Uint64
 	whole atomic.Bool
+	sound atomic.Bool
 }
 
 func (*fakeArchiver) Failing() bool { return false }
 
 func (f *fakeArchiver) Whole() bool { return f.whole.Load() }
+
+func (f *fakeArchiver) Sound() bool { return f.sound.Load() }
 
 func (f *fakeArchiver) Release(_ context.Context, heights blockstore.Range) ledger.Height {
 	return min(heights.High+1, ledger.Height(f.below.Load()))

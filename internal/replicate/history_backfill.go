@@ -29,6 +29,7 @@ const (
 type backfill struct {
 	*History
 	stuckSince time.Time
+	searches   map[blockstore.Range]search
 }
 
 // step fills the top of a hole, at the background rate.
@@ -76,10 +77,11 @@ func (b *backfill) fillOne(ctx context.Context) (filled bool, err error) {
 		err = fmt.Errorf("%v are missing here: %w", hole, err)
 	}
 	for _, hole := range slices.Backward(inventory.Proven.Holes(blockstore.Range{Low: 1, High: top})) {
-		if err = b.prove(ctx, hole); err == nil {
+		if filled, failure := b.proveOrForgo(ctx, hole); filled {
 			return true, nil
+		} else if failure != nil {
+			err = fmt.Errorf("the evidence of %v is missing here: %w", hole, failure)
 		}
-		err = fmt.Errorf("the evidence of %v is missing here: %w", hole, err)
 	}
 	return false, err
 }

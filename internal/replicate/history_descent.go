@@ -22,6 +22,7 @@ import (
 var (
 	errOtherBranch = errors.New("it is certified and is not on this node's chain: the log has forked; run an audit")
 	errUnlinked    = errors.New("the headers that would link it to this node's chain cannot be had")
+	errHeadersLost = fmt.Errorf("%w", errUnlinked) // and the archive has answered that it lacks one
 )
 
 // maxRememberedHeaders is about a megabyte. Reads that are near each other share most of their descents.
@@ -108,7 +109,11 @@ func (h *History) descend(to ledger.Height, fetch func(descentStep) (*ledger.Hea
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("block %d: %w: %v", to, errUnlinked, err) //nolint:errorlint // a lack of headers does not show that entries are gone
+		why := errUnlinked
+		if archive.Lacks(err) {
+			why = errHeadersLost
+		}
+		return nil, fmt.Errorf("block %d: %w: %v", to, why, err) //nolint:errorlint // a lack of headers does not show that entries are gone
 	}
 	return header, nil
 }

@@ -177,6 +177,8 @@ func (h *History) explain(ctx context.Context, from ledger.Height, err error) er
 	}
 	if h.seemsDiscarded(from, err) {
 		return h.gone(ctx, from)
+	} else if gone := h.goneWithGap(ctx, from, err); gone != nil {
+		return gone
 	}
 	return fmt.Errorf("block %d cannot be read now: %w", from, err)
 }
@@ -449,6 +451,8 @@ func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height,
 		})
 	if err == nil {
 		return found.height, found.unreadable
+	} else if gone := h.goneAt(ctx, p, err); gone != nil {
+		return 0, gone
 	}
 	return 0, fmt.Errorf("position %d cannot be found now: %w", p, err)
 }

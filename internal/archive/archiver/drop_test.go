@@ -312,3 +312,35 @@ func TestABlockWhoseHeaderANodeLacksDoesNotPassForExpired(t *testing.T) {
 		}
 	})
 }
+
+// No node has the header that would link the archive's first blocks, as just below a gap.
+func TestASegmentThatCannotBeLinkedDoesNotStopTheScrub(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.start()
+		c.grow(6)
+		c.awaitArchived()
+		for _, n := range slices.Clone(c.nodes) {
+			n.stop()
+		}
+		for _, path := range c.bodiesOf(13) {
+			data, err := os.ReadFile(path)
+			c.must(err)
+			c.must(errors.Join(os.Remove(path), os.WriteFile(path, make([]byte, len(data)), 0o600)))
+		}
+		k := c.keeper(0)
+		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
+			if h < 8 {
+				return nil, errMissing
+			}
+			return c.proposal(h)
+		}
+		c.must(k.checkMarker(c.Context(), c.marker(), false))
+		k.scrub.readBegan = time.Now() // so that it begins at the first block
+		for range c.top() {
+			k.readAll(c.Context())
+		}
+		if !k.scrub.gaps.Has(13) || k.scrub.gaps.Has(1) {
+			c.Errorf("block 13 has rotted, and the scrub has found %v", k.scrub.gaps)
+		}
+	})
+}

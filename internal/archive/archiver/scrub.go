@@ -288,12 +288,17 @@ func (k *Keeper) gaps(status *paxos.Status) disk.Ranges {
 
 // Whole reports whether the archive stands in for all the evidence below KeepFrom, as far as this node knows.
 func (k *Keeper) Whole() bool {
-	status, watching := k.watching()
+	fromStart := max(k.config.Status().Membership.ArchivedFrom, k.archive.From) <= 1 && len(k.archive.Lost) == 0
+	return fromStart && k.Sound()
+}
+
+// Sound reports whether the archive has all that it was given below KeepFrom and that is not written off, as far as this node knows.
+func (k *Keeper) Sound() bool {
+	_, watching := k.watching()
 	k.scrub.mu.Lock()
 	defer k.scrub.mu.Unlock()
 	gapless := k.scrub.listed.Load() && len(k.scrub.gaps) == 0
-	fromStart := max(status.Membership.ArchivedFrom, k.archive.From) <= 1 && len(k.archive.Lost) == 0
-	return watching && gapless && fromStart && !k.config.Discard
+	return watching && gapless && !k.config.Discard
 }
 
 // listAll lists the whole archive, over and over. That finds what has been deleted or cut short.
@@ -337,6 +342,10 @@ func (k *Keeper) readAll(ctx context.Context) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	next, bytes, err := k.readAt(ctx, status, max(s.readNext, owed.Low))
+	if refused, ok := errors.AsType[*archive.RefusedError](err); ok && ctx.Err() == nil {
+		// Just below a gap nothing may ever link a segment to the log. That must not hide rot in all the others.
+		next, bytes, err = refused.Name.High+1, segmentBytes, nil
+	}
 	s.readNext = next
 	if err != nil {
 		return disk.LeastScrubPause

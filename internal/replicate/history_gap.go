@@ -1,0 +1,199 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// If the archive loses a segment whose evidence no node has, no node can ever fill its evidence past that gap, since each
+// block is named by the one above. Once the operators have written the gap off, the archive stands in for what is below it.
+
+// forgoneRetry is how often a node looks again for evidence that it does without.
+const forgoneRetry = 10 * time.Second
+
+// declaredLost returns the blocks that the operators have written off with their evidence.
+func (h *History) declaredLost() blockstore.Ranges {
+	a := h.config.Archive
+	if a == nil {
+		return nil
+	}
+	return a.Lost.With(blockstore.Range{Low: 1, High: max(a.From, 1) - 1})
+}
+
+// givenUp reports whether the top of a hole in the evidence is written off, and has been looked for in vain.
+func (h *History) givenUp(hole blockstore.Range) bool {
+	vain := h.soughtInVain.Load()
+	return vain != nil && slices.Contains(*vain, hole) && hole.High < h.keepFrom()
+}
+
+// forgoes reports whether a hole has been given up, and what is not written off of it is in the archive. It is cheap.
+func (h *History) forgoes(hole blockstore.Range) bool {
+	if !h.givenUp(hole) {
+		return false
+	}
+	rest := h.declaredLost().Holes(hole)
+	archived := h.cutOffKnown.Load() && h.config.Archiver != nil && h.config.Archiver.Sound()
+	return len(rest) == 0 || archived && rest[0].Low >= h.config.Status().Membership.ArchivedFrom
+}
+
+// excused reports whether a hole is no fault of this node. Only acceptors watch the archive, and only they are counted on.
+func (h *History) excused(hole blockstore.Range) bool {
+	self := h.self()
+	return h.forgoes(hole) || h.givenUp(hole) && self != nil && !self.Acceptor
+}
+
+// A search is the failures, in a row, to find the top of one hole on any peer or in the archive.
+type search struct{ first, last time.Time }
+
+// proveOrForgo is prove, except that it is no failure to lack what the node does without.
+func (b *backfill) proveOrForgo(ctx context.Context, hole blockstore.Range) (filled bool, err error) {
+	s, sought := b.searches[hole]
+	if b.excused(hole) && time.Since(s.last) < forgoneRetry {
+		return false, nil
+	}
+	err = b.prove(ctx, hole)
+	if !sought {
+		s.first = time.Now()
+	}
+	s.last = time.Now()
+	proven := b.store.Inventory().Proven
+	maps.DeleteFunc(b.searches, func(r blockstore.Range, _ search) bool { return r == hole || proven.Has(r.High) })
+	if archive.Lacks(err) && b.declaredLost().Has(hole.High) {
+		b.searches[hole] = s
+	}
+	var vain []blockstore.Range
+	for r, s := range b.searches {
+		if s.last.Sub(s.first) >= stuckAfter { // the peers may only have been busy
+			vain = append(vain, r)
+		}
+	}
+	b.soughtInVain.Store(&vain)
+	if b.excused(hole) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// findCutOff reports the blocks that are not written off, and that no hash leads to because some that are have lost their headers.
+func (h *History) findCutOff(ctx context.Context) time.Duration {
+	lost := h.declaredLost()
+	// While the archive lacks more, the search could name sound blocks that lie between two gaps.
+	sound := h.config.Archiver != nil && h.config.Archiver.Sound()
+	gapped := false
+	var settings []string
+	for _, hole := range h.store.Inventory().Proven.Holes(blockstore.Range{Low: 1, High: h.keepFrom() - 1}) {
+		if !sound || !lost.Has(hole.High) {
+			continue
+		}
+		gapped = true
+		for _, below := range lost.Holes(hole) {
+			run, err := h.cutOff(ctx, below)
+			if err != nil {
+				return h.unhurried(slowPoll) // nothing has been learnt
+			} else if run.Len() > 0 {
+				settings = append(settings, fmt.Sprintf("lost=%d-%d", run.Low, run.High))
+			}
+		}
+	}
+	var err error
+	if len(settings) > 0 {
+		err = fmt.Errorf("a gap cuts off earlier blocks, which cannot be read from the log; if no backup can mend it, write them off too, with %s",
+			strings.Join(settings, "&"))
+	}
+	h.report(unreachable, err)
+	h.cutsOff.Store(err != nil)
+	h.cutOffKnown.Store(gapped)
+	if gapped {
+		return forgoneRetry
+	}
+	return h.unhurried(slowPoll)
+}
+
+// CutsOff reports whether a gap that is written off keeps earlier blocks, which are not, from being read. It is cheap.
+func (h *History) CutsOff() bool { return h.cutsOff.Load() }
+
+// cutOff returns the top of some archived blocks, as far down as they cannot be linked for lack of headers.
+func (h *History) cutOff(ctx context.Context, heights blockstore.Range) (blockstore.Range, error) {
+	linked, cut := heights.Low-1, heights.High+1
+	for probe := heights.High; linked+1 < cut; probe = linked + (cut-linked)/2 {
+		switch _, err := h.readArchive(ctx, probe, 1, nil); {
+		case errors.Is(err, errHeadersLost):
+			cut = probe
+		case err == nil, archive.Lacks(err): // the archiver reports what is lost
+			linked = probe
+		default:
+			return blockstore.Range{}, err
+		}
+	}
+	return blockstore.Range{Low: cut, High: heights.High}, nil
+}
+
+// LastGap is for one who reads towards the start, and has failed. It returns the position from which this node has all the evidence.
+// It also returns a GoneError for the last gap that is written off, if it finds one.
+// Locate cannot say that of a position whose own block may not be written off.
+func (h *History) LastGap(ctx context.Context) (proven ledger.Position, gone *GoneError) {
+	if header, err := h.store.Header(h.store.Unbroken().Low); err == nil {
+		proven = header.First
+	}
+	for _, run := range slices.Backward(h.declaredLost()) {
+		gone = h.goneIn(ctx, run)
+		if gone != nil {
+			break
+		}
+	}
+	return proven, gone
+}
+
+// goneIn returns the error for the last gap among some blocks that are written off, or nil if it finds none.
+func (h *History) goneIn(ctx context.Context, run blockstore.Range) *GoneError {
+	tops := []ledger.Height{run.High} // but more may be written off than is lost
+	if unproven := h.store.Unbroken().Low - 1; run.Has(unproven) {
+		tops = append(tops, unproven)
+	}
+	if gaps, _ := h.archive.Gaps(ctx, archive.Evidence, run); len(gaps) > 0 { // only a hint
+		tops = append(tops, gaps[len(gaps)-1].High)
+	}
+	for _, top := range slices.Compact(tops) {
+		if _, err := h.readAnywhere(ctx, top, 1, nil); ctx.Err() == nil && h.seemsDiscarded(top, err) {
+			gone, _ := errors.AsType[*GoneError](h.gone(ctx, top))
+			return gone
+		}
+	}
+	return nil
+}
+
+// goneWithGap returns nil unless a block that a gap cuts off is written off together with that gap.
+func (h *History) goneWithGap(ctx context.Context, height ledger.Height, failure error) *GoneError {
+	run, ok := h.declaredLost().Around(height)
+	if !ok || !errors.Is(failure, errHeadersLost) {
+		return nil
+	}
+	return h.goneIn(ctx, blockstore.Range{Low: height, High: run.High})
+}
+
+// goneAt returns nil unless a position that could not be located is shown to be among blocks that are written off, and not above their last gap.
+func (h *History) goneAt(ctx context.Context, p ledger.Position, failure error) *GoneError {
+	if !archive.Lacks(failure) && !errors.Is(failure, errHeadersLost) {
+		return nil
+	}
+	for _, run := range slices.Backward(h.declaredLost()) {
+		if run.Low > 1 {
+			if below, err := h.committed(ctx, run.Low-1); err != nil || p < below.End() {
+				continue
+			}
+		}
+		if gone := h.goneIn(ctx, run); gone != nil && p < gone.First {
+			return gone
+		}
+	}
+	return nil
+}
