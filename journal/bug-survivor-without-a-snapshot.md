@@ -26,6 +26,8 @@ On real nodes, a trimmed log went on from position 160,000, its end, from one fo
 
 **Cost.** If a folder has no snapshot, a recovery reads the chunks and up to 8,192 outlines of each folder. `kestrel orphans` holds all that it lists in memory, which with `--genesis` is all that the sources have.
 
+**[An independent tester](fixes-tried-salvage.md)** gave one folder a stray page of keys, which spoiled the rebuild for all. Each folder's own chunks are now tried too.
+
 ## What is left
 
 If one chunk is rotten or lost on every survivor, and the log's start is gone too, only a hash of the state is left: `TestKnownBugATrimmedLogWhoseStateIsLostEverywhereCannotGoOn`.

@@ -22,12 +22,14 @@ func (s *Survivors) rebuiltSnapshots() (snapshots []*state.Snapshot, _ error) {
 		return nil, nil
 	}
 	var chunks []state.Chunk
-	seen := map[ledger.Hash]bool{} // chunks and checkpoints
+	var eachFolders [][]state.Chunk // one folder's stray page of keys spoils the pool
+	seen := map[ledger.Hash]bool{}  // chunks and checkpoints
 	for _, f := range s.sources() {
 		loose, err := f.LooseChunks()
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", f.dir, err)
 		}
+		eachFolders = append(eachFolders, loose)
 		for _, c := range loose {
 			if !seen[c.Hash] {
 				chunks = append(chunks, c)
@@ -48,7 +50,13 @@ func (s *Survivors) rebuiltSnapshots() (snapshots []*state.Snapshot, _ error) {
 				continue
 			}
 			seen[b.Hash()] = true
-			if snapshot := state.Rebuild(b, chunks); snapshot != nil {
+			snapshot := state.Rebuild(b, chunks)
+			for _, own := range eachFolders {
+				if snapshot == nil && len(own) < len(chunks) {
+					snapshot = state.Rebuild(b, own)
+				}
+			}
+			if snapshot != nil {
 				snapshots = append(snapshots, snapshot)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,6 +51,12 @@ func TestATrimmedSurvivorsSnapshotIsRebuiltFromItsChunks(t *testing.T) {
 			data[bytes.Index(data, snapshot.Chunks[0].Hash[:])] ^= 1
 			check(t, os.WriteFile(path, data, 0o600))
 			return []string{dir}
+		},
+		"another folder has a stray page of keys": func(t *testing.T, dir string) []string {
+			const pageBytes = 1 << 15 * 20 // its keys, and the size of a record
+			padded := *snapshot
+			padded.Chunks = append(slices.Clone(snapshot.Chunks), state.NewChunk(make([]byte, pageBytes)))
+			return []string{lose(t, dir, "snapshot"), lose(t, trimmedSurvivor(t, l, &padded), "snapshot")}
 		},
 		"only another folder has the chunks": func(t *testing.T, dir string) []string {
 			return []string{lose(t, dir, "chunks"), lose(t, trimmedSurvivor(t, l, snapshot), "snapshot")}
