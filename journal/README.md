@@ -132,6 +132,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - Others then tried the next fixes: to [the clients and the HL7 bridge](fixes-tried-clients.md), [nodes and requests](fixes-tried-nodes.md), [recoveries](fixes-tried-recovery.md), [their commands](fixes-tried-commands.md), [long stays](fixes-tried-long-stay.md), [leavers and far resends](fixes-tried-waits.md), [the slow leader](fixes-tried-leader.md), [heartbeats](fixes-tried-heartbeats.md) and [the fixes that those led to](fixes-tried-last.md).
 - Another tried the later fixes to [the HL7 bridge and the commands](fixes-tried-bridge.md).
 - [fixes-tried-reads.md](fixes-tried-reads.md): the fixes to paged reads and discarded gaps were tried too; one made lookups time out while a node was down.
+- Another tried the fixes that [salvage snapshots, orphans and old history](fixes-tried-salvage.md).
 - [the-last-single-words.md](the-last-single-words.md): the answers that still rested on one node, a ghost at the archive's end, and staging an attack once.
 - [a-strangers-reading.md](a-strangers-reading.md): what stopped an independent reader of the documents and the code.
 
