@@ -27,7 +27,8 @@ func orphansCommand() *cobra.Command {
 		Short: "After a recovery, list by hospital the appends that were left on another branch",
 		Long: `List the appends that were committed on an abandoned branch, and are not at the
 same position in the log now. DIR gets HOSPITAL.jsonl for each hospital, with the
-entries and their payloads, so it is patient data.
+entries and their payloads, so it is patient data. Those of blocks that were pending
+are listed as uncertified: they may have been acknowledged just before a crash.
 
 A SOURCE is a data folder that was set aside or saved, a receipt, or a folder of those.
 It may also be the archive, as file:///PATH or s3://BUCKET/PREFIX.`,
@@ -72,10 +73,14 @@ func listOrphans(cmd *cobra.Command, orphans *recovery.Orphans, sources []string
 	if err != nil {
 		return err
 	}
-	if err := writeOrphans(cmd, list, out); err != nil || len(orphans.Gaps) == 0 {
+	if err := writeOrphans(cmd, list, out); err != nil {
 		return err
+	} else if len(orphans.Gaps) > 0 {
+		return fmt.Errorf("the lists are whole only if another source had what these lack: %q", orphans.Gaps)
+	} else if len(list) == 0 {
+		cli.Progress(cmd, "These sources hold no orphans.")
 	}
-	return fmt.Errorf("the lists are whole only if another source had what these lack: %q", orphans.Gaps)
+	return nil
 }
 
 // addOrphans adds a data folder, a receipt, or all that a folder of those holds. It follows a link to a folder only if
@@ -151,9 +156,6 @@ func writeOrphans(cmd *cobra.Command, list []*recovery.Orphan, dir string) error
 	if err := makeFolder(dir); err != nil {
 		return err
 	}
-	if len(list) == 0 {
-		cli.Progress(cmd, "These sources hold no orphans.")
-	}
 	for len(list) > 0 {
 		hospital := list[0].Origin
 		fates := map[recovery.Fate]int{}
@@ -174,8 +176,9 @@ func writeOrphans(cmd *cobra.Command, list []*recovery.Orphan, dir string) error
 		lost := fates[recovery.Lost]
 		moved := fates[recovery.Moved]
 		unknown := fates[recovery.Unknown]
-		err := cli.Print(cmd, map[string]any{"hospital": hospital, "orphaned": lost, "moved": moved, "unknown": unknown, "file": path},
-			"%s: %d orphaned, %d moved to another position, %d unknown. See %s.", name, lost, moved, unknown, path)
+		uncertified := fates[recovery.Uncertified]
+		err := cli.Print(cmd, map[string]any{"hospital": hospital, "orphaned": lost, "moved": moved, "unknown": unknown, "uncertified": uncertified, "file": path},
+			"%s: %d orphaned, %d moved to another position, %d unknown, %d uncertified and not in the log. See %s.", name, lost, moved, unknown, uncertified, path)
 		if err != nil {
 			return err
 		}

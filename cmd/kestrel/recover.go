@@ -263,7 +263,7 @@ evidence and for ` + "`kestrel orphans`" + `. It is safe to repeat.`,
 				Rotten   [][2]ledger.Height `json:"rotten_heights"`
 				Uncopied [][2]ledger.Height `json:"uncopied_heights"`
 			}{outcome, heightPairs(outcome.Rotten), heightPairs(outcome.Uncopied)}
-			return cli.Print(cmd, result, "%s", describeRecovered(c.Name, &plan, outcome, history))
+			return cli.Print(cmd, result, "%s", describeRecovered(c.Name, &plan, outcome, history)+describePending(outcome.Pending))
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")
@@ -292,6 +292,13 @@ func describeRecovered(name string, plan *recovery.Plan, outcome recovery.Outcom
 			run.Low, run.High)
 	}
 	return text + describeUncopied(outcome.Uncopied)
+}
+
+func describePending(dir string) string {
+	if dir == "" {
+		return ""
+	}
+	return fmt.Sprintf("\nIT HELD ENTRIES THAT THE ERA GIVES UP, AND THAT MAY HAVE BEEN ACKNOWLEDGED. They are saved in %s. Give that to `kestrel orphans`.", dir)
 }
 
 func describeUncopied(heights disk.Ranges) (text string) {

@@ -21,6 +21,7 @@ type Outcome struct {
 	Already  bool   `json:"already"`   // it was in the plan's era, and has been given nothing but any history
 	Seated   bool   `json:"seated"`    // the node has its seat in the recovery
 	SetAside string `json:"set_aside"` // where its old contents are, unless they were kept in place
+	Pending  string `json:"pending"`   // where its pending blocks are, if it was kept in place and the era gives up entries in them
 
 	// Rotten is the blocks that the log must keep, that the folder had, and that are damaged in it and in all that it was given.
 	Rotten blockstore.Ranges `json:"-"`
@@ -51,13 +52,16 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	if len(history) > 0 {
 		needed.Low = 1
 	}
-	own, err := p.examine(genesis.ID(), dir, needed)
+	own, err := p.examine(genesis, dir, needed)
 	if err != nil {
 		return Outcome{}, err
 	}
 	outcome, err := p.apply(genesis.ID(), node, own, named && free, m, history)
 	if err == nil {
 		err = m.finish()
+	}
+	if saved, _ := exists(savedPath(dir, p.Era())); saved {
+		outcome.Pending = savedPath(dir, p.Era())
 	}
 	return outcome, err
 }
@@ -132,6 +136,10 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, own examined, seated bool
 		}
 		if err != nil {
 			return outcome, err
+		}
+	} else if !own.salvaged {
+		if err := own.unkept.save(log, savedPath(dir, p.Era())); err != nil {
+			return outcome, errors.Join(err, f.Close())
 		}
 	}
 	defer f.Close()

@@ -25,6 +25,8 @@ type folder struct {
 	found *chain.Disk
 	era   uint64        // the latest that the node has taken part in
 	view  *vfs.ReadOnly // nil if it is open for writing
+
+	pending []*ledger.Block // above its last commit when it was opened, and not verified
 }
 
 // openFolder opens a data folder for writing. It may be missing or empty.
@@ -57,8 +59,10 @@ func openStores(dir string, o disk.Options) (*folder, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	era := found.Era()
+	top := s.Inventory().Top.Height
+	pending := slices.DeleteFunc(found.Pending, func(b *ledger.Block) bool { return b.Height <= top })
 	found.Committed, found.Pending = nil, nil // they can be large, and are read again if wanted
-	return &folder{Store: s, dir: dir, packs: packs, found: found, era: era}, nil
+	return &folder{Store: s, dir: dir, packs: packs, found: found, era: era, pending: pending}, nil
 }
 
 // Close fails if any read of an existing folder did, so that what could not be read never passes for lost.

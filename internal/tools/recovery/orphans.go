@@ -29,6 +29,9 @@ const (
 	Lost    Fate = "orphaned" // it is not in the log: review it, and send it again
 	Moved   Fate = "moved"    // it is in the log at another position: do not send it again
 	Unknown Fate = "unknown"  // the entries that would tell have been discarded, or there is no log to ask
+
+	// Uncertified is not in the log, and no source shows whether it was committed. It may have been acknowledged.
+	Uncertified Fate = "uncertified"
 )
 
 // An Orphan is an append whose receipt, if its writer got one, is now void.
@@ -40,7 +43,7 @@ type Orphan struct {
 }
 
 // Orphans gathers the appends that were committed on the branches that a recovery gave up.
-// It believes only what is certified, so a liar's folder is as good a source as any.
+// It calls an entry lost only if it is certified, so a liar's folder is as good a source as any.
 type Orphans struct {
 	client  *client.Client // nil if there is no log to ask
 	lineage *ledger.Lineage
@@ -49,6 +52,8 @@ type Orphans struct {
 	base    ledger.Header        // of that era
 	found   map[placed]*Orphan
 	from    ledger.Position // at or before where any of their branches parts from the kept one
+	pending []*ledger.Block // the outlines of those taken with no certificate
+	given   map[listed]bool // the packs whose entries have been taken
 
 	// Gaps says, in sentences, where a source shows abandoned blocks but lacks their entries.
 	Gaps []string
@@ -58,6 +63,12 @@ type Orphans struct {
 type placed struct {
 	leaf     ledger.Hash
 	position ledger.Position
+}
+
+// listed is a block's hash, and the index of one of its packs.
+type listed struct {
+	block ledger.Hash
+	index int
 }
 
 // NewRemains is NewOrphans for a log that cannot go on. No block is known to be kept, so every entry is listed, and its fate is unknown.
@@ -104,7 +115,7 @@ func (o *Orphans) AddReceipt(r *ledger.Receipt) error {
 	}
 	if block := &r.Commit.Proposals[0].Header; !o.kept[block.Hash()] {
 		o.noteParting(block)
-		o.add(r.Position, r.Entry)
+		o.add(r.Position, r.Entry, Lost)
 	}
 	return nil
 }
@@ -128,8 +139,10 @@ func (o *Orphans) noteParting(block *ledger.Header) {
 	o.from = min(o.from, block.End())
 }
 
-func (o *Orphans) add(position ledger.Position, e ledger.Entry) {
-	o.found[placed{ledger.LeafHash(ledger.Marshal(&e)), position}] = &Orphan{Position: position, Fate: Lost, Entry: e}
+func (o *Orphans) add(position ledger.Position, e ledger.Entry, fate Fate) {
+	if at := (placed{ledger.LeafHash(ledger.Marshal(&e)), position}); o.found[at] == nil || fate == Lost {
+		o.found[at] = &Orphan{Position: position, Fate: fate, Entry: e}
+	}
 }
 
 // AddFolder takes a data folder that is not in use. It fails with blockstore.ErrNoData for any other folder.
@@ -166,7 +179,8 @@ func (o *Orphans) AddFolder(dir string) (err error) {
 			return err
 		}
 	}
-	return nil
+	o.addPending(f)
+	return o.addSaved(dir)
 }
 
 // AddArchive takes the blocks of earlier eras that the archive at a URL has, and that the log went on without.
@@ -198,7 +212,7 @@ func (o *Orphans) AddArchive(ctx context.Context, address string) error {
 			o.noteParting(&b.Header)
 		}
 		taken[b.Hash()] = true
-		_, err := o.addBlock(b, nil) // it is whole
+		_, err := o.addBlock(b, nil, Lost) // it is whole
 		return err
 	}
 	lacking, err := abandoned.Read(ctx, cmp.Or(o.era, math.MaxUint64))
@@ -255,7 +269,7 @@ func (o *Orphans) addBlocks(f *folder, heights blockstore.Range) error {
 			return fmt.Errorf("block %d: %w", heights.Low, err)
 		}
 		for _, b := range span.Blocks {
-			if missing, err := o.addBlock(b, f.packs); err != nil {
+			if missing, err := o.addBlock(b, f.packs, Lost); err != nil {
 				return fmt.Errorf("block %d: %w", b.Height, err)
 			} else if missing > 0 {
 				o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks %d entries of the abandoned block %d", f.dir, missing, b.Height))
@@ -270,9 +284,13 @@ func (o *Orphans) addBlocks(f *folder, heights blockstore.Range) error {
 }
 
 // addBlock takes the entries of the packs whose bodies a folder has, and counts the others.
-func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store) (missing uint64, err error) {
+func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store, fate Fate) (missing uint64, err error) {
+	if o.given == nil {
+		o.given = map[listed]bool{}
+	}
+	hash := b.Hash()
 	end := b.First
-	for _, l := range b.Packs {
+	for i, l := range b.Packs {
 		first := end
 		end += ledger.Position(l.Taken())
 		if l.Body == nil {
@@ -292,8 +310,9 @@ func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store) (missing uin
 			if err := e.Decode(entries[l.Skips.Index(offset)]); err != nil {
 				return 0, err
 			}
-			o.add(first+ledger.Position(offset), e)
+			o.add(first+ledger.Position(offset), e, fate)
 		}
+		o.given[listed{hash, i}] = true
 	}
 	return missing, nil
 }
@@ -302,6 +321,7 @@ func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store) (missing uin
 // by hospital and position. A liar may have changed one entry of thousands, and
 // to send the others again would double them.
 func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
+	o.notePendingGaps()
 	if len(o.found) == 0 {
 		return nil, nil
 	}

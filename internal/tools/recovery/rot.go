@@ -19,12 +19,13 @@ type examined struct {
 	dir      string
 	rotten   blockstore.Ranges // claimed, and not sound
 	salvaged bool              // it has blocks that its node could not read, and that a copy of it will have
+	unkept   unkept
 }
 
 // examine reads back some heights of a folder that has yet to be recovered, and changes nothing.
-func (p *Plan) examine(log ledger.Hash, dir string, heights blockstore.Range) (own examined, _ error) {
+func (p *Plan) examine(genesis *ledger.Genesis, dir string, heights blockstore.Range) (own examined, _ error) {
 	own.dir = dir
-	f, err := openExisting(dir, log)
+	f, err := openExisting(dir, genesis.ID())
 	if errors.Is(err, blockstore.ErrNoData) {
 		return own, nil
 	} else if err != nil {
@@ -33,6 +34,9 @@ func (p *Plan) examine(log ledger.Hash, dir string, heights blockstore.Range) (o
 	defer f.Close() // what could not be read counts as rotten
 	if f.era >= p.Era() {
 		return own, nil
+	}
+	if own.unkept, err = p.unkept(genesis, f); err != nil {
+		return own, err
 	}
 	claimed := f.whole(heights)
 	sound, err := f.readBack(context.Background(), heights)

@@ -1,0 +1,145 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// An entry is acknowledged before any node has recorded its block's certificate. So after a crash the last acknowledged
+// entries are in pending blocks, which look just like those that were never committed. A recovery gives up both kinds.
+
+// savedPrefix and an era name a small data folder, inside a node's own, with the pending blocks that the era gave up.
+const savedPrefix = "pending-before-era-"
+
+func savedPath(dir string, era uint64) string {
+	return filepath.Join(dir, fmt.Sprint(savedPrefix, era))
+}
+
+// unkept is a folder's pending blocks that a plan does not have, with their bodies and charters.
+type unkept struct {
+	blocks   []*ledger.Block
+	charters []*ledger.Charter
+}
+
+// unkept returns nothing if those blocks have no entries.
+func (p *Plan) unkept(genesis *ledger.Genesis, f *folder) (u unkept, _ error) {
+	linked := p.linked()
+	blocks := slices.DeleteFunc(slices.Clone(f.pending), func(b *ledger.Block) bool { return linked[b.Height] == b.Hash() })
+	if !slices.ContainsFunc(blocks, func(b *ledger.Block) bool { return b.Count > 0 }) {
+		return u, nil
+	}
+	lineage := ledger.NewLineage(genesis)
+	learn(lineage, slices.Clone(p.Charters))
+	if err := teach(lineage, f); err != nil {
+		return u, err
+	}
+	for _, b := range blocks {
+		u.blocks = append(u.blocks, withBodies(b, f))
+		if lineage.Charter(b.Charter) != nil && !slices.ContainsFunc(u.charters, func(c *ledger.Charter) bool { return c.Hash() == b.Charter }) {
+			u.charters = append(u.charters, lineage.Path(b.Charter, ledger.Round{})...)
+		}
+	}
+	return u, nil
+}
+
+// save is for a folder that is not set aside, since that forgets the blocks once the new era commits others at their heights. It may be repeated.
+func (u unkept) save(log ledger.Hash, dir string) error {
+	if len(u.blocks) == 0 {
+		return nil
+	}
+	f, err := openFolder(dir, log)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := f.FillCharters(u.charters...); err != nil {
+		return err
+	}
+	outlines, err := f.keep(u.blocks)
+	if err = cmp.Or(err, f.closePacks()); err != nil {
+		return err
+	}
+	var writes []chain.Write
+	for _, b := range outlines {
+		writes = append(writes, chain.Write{Block: b})
+	}
+	return errors.Join(f.sync(writes...), f.Store.Close(), disks.SyncDir(filepath.Dir(dir)))
+}
+
+// addSaved takes the pending blocks that recoveries have saved in a data folder.
+func (o *Orphans) addSaved(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), savedPrefix) {
+			continue
+		}
+		saved := filepath.Join(dir, entry.Name())
+		if err := o.AddFolder(saved); errors.Is(err, blockstore.ErrNoData) {
+			o.Gaps = append(o.Gaps, saved+" has no blocks")
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addPending takes the entries of a folder's pending blocks. It requires the leader's signature, and no certificate.
+func (o *Orphans) addPending(f *folder) {
+	pending := map[ledger.Hash]*ledger.Block{}
+	for _, b := range f.pending {
+		if !o.kept[b.Hash()] && (o.era == 0 || b.Round.Generation.Era() < o.era) {
+			pending[b.Hash()] = b
+		}
+	}
+	for _, b := range f.pending {
+		if pending[b.Hash()] == nil || b.Count == 0 {
+			continue
+		}
+		err := cmp.Or(o.lineage.CheckProposal(&b.Proposal), b.CheckBody())
+		if err == nil {
+			_, err = o.addBlock(b, f.packs, Uncertified)
+		}
+		if err != nil {
+			o.Gaps = append(o.Gaps, fmt.Sprintf("%s has a pending block %d that cannot be read: %v", f.dir, b.Height, err))
+			continue
+		}
+		o.pending = append(o.pending, b.Outline())
+		first := b
+		for pending[first.Parent] != nil {
+			first = pending[first.Parent]
+		}
+		if first.Parent == f.Inventory().Top.Hash { // if that is abandoned too, its parting has been noted
+			o.from = min(o.from, first.First)
+		} else {
+			o.noteParting(&first.Header)
+		}
+	}
+}
+
+// notePendingGaps names the pending blocks with a pack that no source has given. Each acceptor has only its share.
+func (o *Orphans) notePendingGaps() {
+	for _, b := range o.pending {
+		var missing uint64
+		for i, l := range b.Packs {
+			if !o.given[listed{b.Hash(), i}] {
+				missing += l.Taken()
+			}
+		}
+		gap := fmt.Sprintf("no source has %d entries of the pending block %d, which may have been acknowledged", missing, b.Height)
+		if missing > 0 && !slices.Contains(o.Gaps, gap) {
+			o.Gaps = append(o.Gaps, gap)
+		}
+	}
+}

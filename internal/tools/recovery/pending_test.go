@@ -1,0 +1,111 @@
+package recovery
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
+)
+
+// withPending adds blocks to a folder, and no commit, as a crash leaves them.
+func withPending(t *testing.T, l *ledgertest.Log, dir string, blocks ...*ledger.Block) string {
+	f, err := openFolder(dir, l.ID)
+	check(t, err)
+	outlines, err := f.keep(blocks)
+	check(t, err)
+	for _, b := range outlines {
+		check(t, f.sync(chain.Write{Block: b}))
+	}
+	check(t, f.Close())
+	return dir
+}
+
+func wantFates(t *testing.T, o *Orphans, want ...Fate) {
+	t.Helper()
+	var fates []Fate
+	for _, orphan := range o.found {
+		fates = append(fates, orphan.Fate)
+	}
+	if slices.Sort(fates); !slices.Equal(fates, want) {
+		t.Errorf("the fates are %v, and not %v", fates, want)
+	}
+}
+
+func TestEntriesOfPendingBlocksAreListed(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	dir := withPending(t, l, survivor{top: 7}.write(t, l, snapshot), l.Block(8).Block, l.Block(9).Block, l.Block(10).Block)
+	o := orphansAfter(t, l, planFrom(t, l, survivor{top: 8}.write(t, l, snapshot)))
+	o.kept[l.Block(7).Hash()] = true
+	check(t, o.AddFolder(dir))
+	if wantFound(t, o, l, 9, 10); o.from != l.Block(9).First {
+		t.Errorf("it would search the log from position %d", o.from)
+	}
+	wantFates(t, o, Uncertified, Uncertified)
+
+	check(t, o.AddFolder(survivor{top: 9}.write(t, l, snapshot)))
+	check(t, o.AddFolder(dir))
+	wantFates(t, o, Lost, Uncertified)
+}
+
+func TestAPendingBlockThatGivesNoEntriesIsNamed(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 9}.write(t, l, snapshot))
+	forged := *l.Block(10).Block
+	forged.Time++
+	gaps := func(blocks ...*ledger.Block) string {
+		o := orphansAfter(t, l, plan)
+		for _, b := range blocks {
+			check(t, o.AddFolder(withPending(t, l, survivor{top: 9}.write(t, l, snapshot), b)))
+		}
+		_, err := o.List(t.Context())
+		check(t, err)
+		return strings.Join(o.Gaps, "\n")
+	}
+	for _, b := range []*ledger.Block{l.Block(10).Outline(), &forged} {
+		if said := gaps(b); !strings.Contains(said, "pending block 10") {
+			t.Errorf("its gaps are %q", said)
+		}
+	}
+	if said := gaps(l.Block(10).Outline(), l.Block(10).Block); said != "" {
+		t.Errorf("another folder has the body, and its gaps are %q", said)
+	}
+}
+
+func TestAFolderThatStaysInPlaceSavesItsPendingBlocks(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	next := l.Fork()
+	next.Append("of the new era")
+	l.Append("acknowledged")
+	l.Append("acknowledged too")
+	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
+	apply := func(dir string) Outcome {
+		outcome, err := plan.Apply(l.Genesis, l.Seat(0).Node, dir, t.TempDir())
+		check(t, err)
+		return outcome
+	}
+	if outcome := apply(withPending(t, l, survivor{top: 9}.write(t, l, snapshot), l.Block(10).Block)); outcome.Pending != "" {
+		t.Errorf("the era keeps its pending block, and the outcome is %+v", outcome)
+	}
+
+	dir := withPending(t, l, survivor{top: 9}.write(t, l, snapshot), l.Block(10).Block, l.Block(11).Block, l.Block(12).Block)
+	outcome := apply(dir)
+	if outcome.SetAside != "" || outcome.Pending == "" || apply(dir).Pending != outcome.Pending {
+		t.Fatalf("the outcome is %+v", outcome)
+	}
+	f, err := openFolder(dir, l.ID)
+	check(t, err)
+	check(t, f.save(next.Lineage, next.Span(11, 11))) // so the folder forgets its own block 11
+	check(t, f.Close())
+	for _, source := range []string{outcome.Pending, dir} {
+		o := orphansAfter(t, l, plan)
+		o.kept[next.Block(11).Hash()] = true
+		check(t, o.AddFolder(source))
+		wantFound(t, o, l, 11, 12)
+	}
+}
