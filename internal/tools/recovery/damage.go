@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ type Damage struct {
 	Missing blockstore.Ranges
 	// Unlinked is the blocks below KeepFrom that survive, and that a gap may keep the nodes from linking to the base, and so from serving.
 	Unlinked blockstore.Ranges
-	// OnlyIn is the folders that have blocks below KeepFrom which the archive lacks. No plan carries those, so a node must be given the folders.
+	// OnlyIn is the folders that have blocks below KeepFrom, or packs of them, which the archive lacks. No plan carries those, so a node must be given the folders.
 	OnlyIn []string
 	// Unlisted is the old blocks that there was no time to look for.
 	Unlisted blockstore.Range
@@ -73,8 +74,9 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 	gaps := d.Missing
 	var given []givenFolder
 	var inFolders blockstore.Ranges
+	needed := map[*folder]bool{}
 	for _, f := range s.folders {
-		sound, err := f.readBack(ctx, d.Missing...)
+		sound, lenders, err := s.readShared(ctx, f, d.Missing)
 		if err != nil {
 			return d, fmt.Errorf("%s: %w", f.dir, err)
 		}
@@ -83,7 +85,8 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 			return d, err
 		}
 		if len(whole) > 0 {
-			d.OnlyIn = append(d.OnlyIn, f.dir)
+			needed[f] = true
+			maps.Copy(needed, lenders)
 		}
 		if s.archive == nil {
 			d.Missing = without(d.Missing, whole)
@@ -104,8 +107,13 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 	d.Unlinked = without(d.Missing, without(d.Missing, inFolders))
 	d.Missing = without(d.Missing, inFolders)
 	if s.archive != nil {
-		if err := s.findCutOff(ctx, p.Base(), gaps, given, &d); err != nil {
+		if err := s.findCutOff(ctx, p.Base(), gaps, given, needed, &d); err != nil {
 			return d, err
+		}
+	}
+	for _, f := range s.sources() {
+		if needed[f] {
+			d.OnlyIn = append(d.OnlyIn, f.dir)
 		}
 	}
 	return d, ctx.Err()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/archive"
@@ -94,8 +95,8 @@ func (f *folder) lastSpan(heights blockstore.Range) *ledger.Span {
 }
 
 // findCutOff adds to d.Unlinked the blocks that the archive's gaps cut off, going by the headers that the new era's nodes will have.
-// The log can go on without them, so a failure of the store only ends the search.
-func (s *Survivors) findCutOff(ctx context.Context, base *ledger.Header, gaps blockstore.Ranges, given []givenFolder, d *Damage) error {
+// The log can go on without them, so a failure of the store only ends the search. It adds to needed the folders with packs that fill in.
+func (s *Survivors) findCutOff(ctx context.Context, base *ledger.Header, gaps blockstore.Ranges, given []givenFolder, needed map[*folder]bool, d *Damage) error {
 	linker := &archive.Linker{Reader: s.archive.reader}
 	for _, g := range given {
 		linker.Local = append(linker.Local, g.header)
@@ -112,11 +113,12 @@ func (s *Survivors) findCutOff(ctx context.Context, base *ledger.Header, gaps bl
 		cut = cut.With(run)
 	}
 	for _, g := range given {
-		sound, err := g.readBack(ctx, cut.Without(blockstore.Range{Low: g.served + 1, High: base.Height})...)
+		sound, lenders, err := s.readShared(ctx, g.folder, cut.Without(blockstore.Range{Low: g.served + 1, High: base.Height}))
 		if err != nil {
 			return fmt.Errorf("%s: %w", g.dir, err)
 		}
 		cut = without(cut, sound)
+		maps.Copy(needed, lenders)
 	}
 	for _, run := range without(cut, d.Missing) {
 		d.Unlinked = d.Unlinked.With(run)

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -120,4 +121,40 @@ func TestHistoryThatCannotBeLinkedIsNamedAndCanBeCopiedLater(t *testing.T) {
 	check(t, f.Close())
 	give(nil, own)
 	wantBlocks(t, l, own, 5)
+}
+
+// Each acceptor keeps only its share of the packs.
+func TestOldBlocksWhosePacksAreSplitAmongFoldersAreNotCalledLost(t *testing.T) {
+	useFaultyDisks(t)
+	l := ledgertest.New(1, 3, 0)
+	l.Append("whole")
+	split := l.List(state.Controls{}, l.Pack(ledgertest.Entry(1, "first")), l.Pack(ledgertest.Entry(2, "second")))
+	l.Append("whole too")
+	l.Append("more")
+	l.Append("kept")
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 6, Archive: marker}))
+	snapshot := l.Checkpoint()
+	sharer := func(s survivor, pack int) string {
+		dir := s.write(t, l, snapshot)
+		f, err := openFolder(dir, l.ID)
+		check(t, err)
+		share := split.Outline()
+		share.Packs[pack].Body = split.Packs[pack].Body
+		_, err = f.keep([]*ledger.Block{share})
+		check(t, errors.Join(err, f.closePacks(), f.Store.Close()))
+		return dir
+	}
+	for _, address := range []string{"", archiveLackingAnOldSegment(t, l, snapshot)} {
+		for _, other := range []survivor{{l.Head().Height, []ledger.Height{2, 3, 4, 5}}, {top: 2}} { // the second has the pack, and not its block
+			draft := draftFrom(t, l, address, sharer(survivor{l.Head().Height, []ledger.Height{3}}, 0), sharer(other, 1))
+			history := draft.History(draft.Damage)
+			if len(draft.Damage.Missing)+len(draft.Damage.Unlinked) > 0 || len(history) != 2 {
+				t.Errorf("the damage is %+v, and the history is said to be in %v", draft.Damage, history)
+			}
+			dir := filepath.Join(t.TempDir(), "data")
+			_, err := signed(t, l, draft).Apply(l.Genesis, l.Seat(0).Node, dir, t.TempDir(), history...)
+			check(t, err)
+			wantBlocks(t, l, dir, l.Head().Height)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -60,7 +61,39 @@ func without(heights, others blockstore.Ranges) blockstore.Ranges {
 
 // readBack returns the heights of which the folder has the outline and every body, and if it is open for writing any certificate. A catalog cannot tell
 // rot, so it reads them all. Both stores stop claiming what has rotted, and will then take another copy.
-func (f *folder) readBack(ctx context.Context, heights ...blockstore.Range) (sound blockstore.Ranges, _ error) {
+func (f *folder) readBack(ctx context.Context, heights ...blockstore.Range) (blockstore.Ranges, error) {
+	return f.readBackBy(ctx, func(b *ledger.Block) bool { return withBodies(b, f).Whole() }, heights)
+}
+
+// readShared is readBack for blocks whose bodies may be in any of the survivors, since each acceptor keeps only its share.
+// It also returns the other folders that had to give some.
+func (s *Survivors) readShared(ctx context.Context, f *folder, heights blockstore.Ranges) (blockstore.Ranges, map[*folder]bool, error) {
+	var mu sync.Mutex
+	lenders := map[*folder]bool{}
+	sound, err := f.readBackBy(ctx, func(b *ledger.Block) bool {
+		b = withBodies(b, f)
+		var lent []*folder
+		for _, other := range s.sources() {
+			if other == f || b.Whole() {
+				continue
+			}
+			filled := withBodies(b, other)
+			if !slices.EqualFunc(b.Packs, filled.Packs, func(was, is ledger.Listing) bool { return len(was.Body) == len(is.Body) }) {
+				lent = append(lent, other)
+			}
+			b = filled
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, other := range lent {
+			lenders[other] = true
+		}
+		return b.Whole()
+	}, heights)
+	return sound, lenders, err
+}
+
+func (f *folder) readBackBy(ctx context.Context, whole func(*ledger.Block) bool, heights blockstore.Ranges) (sound blockstore.Ranges, _ error) {
 	var wanted blockstore.Ranges
 	for _, held := range f.Inventory().Held {
 		for _, within := range heights {
@@ -74,7 +107,7 @@ func (f *folder) readBack(ctx context.Context, heights ...blockstore.Range) (sou
 		for ; rest.Len() > 0 && ctx.Err() == nil; rest.Low += readBlocks {
 			part := rest.Bottom(readBlocks)
 			reads.Go(func() error {
-				runs, err := f.readPart(part)
+				runs, err := f.readPart(part, whole)
 				mu.Lock()
 				defer mu.Unlock()
 				for _, run := range runs {
@@ -88,7 +121,7 @@ func (f *folder) readBack(ctx context.Context, heights ...blockstore.Range) (sou
 	return sound, err
 }
 
-func (f *folder) readPart(heights blockstore.Range) (sound blockstore.Ranges, _ error) {
+func (f *folder) readPart(heights blockstore.Range, whole func(*ledger.Block) bool) (sound blockstore.Ranges, _ error) {
 	for h := heights.Low; h <= heights.High; {
 		blocks, err := f.readToCertificate(h)
 		if errors.Is(err, blockstore.ErrMissing) {
@@ -98,7 +131,7 @@ func (f *folder) readPart(heights blockstore.Range) (sound blockstore.Ranges, _ 
 			return nil, err
 		}
 		for _, b := range blocks {
-			if heights.Has(h) && withBodies(b, f).Whole() {
+			if heights.Has(h) && whole(b) {
 				sound = sound.With(blockstore.Range{Low: h, High: h})
 			}
 			h++
