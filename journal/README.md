@@ -281,6 +281,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A search that met a gap gave up on what was beyond it (partly open)](bug-searches-ended-at-a-gap.md)
 - [After a crash and a recovery, the last acknowledged entries were on no list](bug-pending-entries-not-listed.md)
 - [A recovery called blocks lost whose packs were split among the folders](bug-split-packs-called-lost.md)
+- [One receipt from below a gap kept every orphan off the lists](bug-old-receipt-stopped-the-lists.md)
 - [A survivor that has lost its snapshot (partly open)](bug-survivor-without-a-snapshot.md)
 - [A paged read ended early at a gateway that moved](bug-paged-read-ends-early.md)
 - [After a pause, the status advised shutting out an honest spare](bug-pause-blames-a-spare.md)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -45,7 +46,8 @@ type Orphan struct {
 // Orphans gathers the appends that were committed on the branches that a recovery gave up.
 // It calls an entry lost only if it is certified, so a liar's folder is as good a source as any.
 type Orphans struct {
-	client  *client.Client // nil if there is no log to ask
+	read func(context.Context, client.Query) iter.Seq2[client.Entry, error] // nil if there is no log to ask
+
 	lineage *ledger.Lineage
 	kept    map[ledger.Hash]bool // the blocks up to the latest recovery's base
 	era     uint64               // the latest, or 0 if there is no log to ask
@@ -79,7 +81,7 @@ func NewRemains(genesis *ledger.Genesis) *Orphans {
 // NewOrphans learns from the cluster which blocks were kept.
 func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) (*Orphans, error) {
 	o := NewRemains(genesis)
-	o.client = c
+	o.read = c.Read
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(c.Evidence(ctx, "", w)) }()
@@ -341,7 +343,7 @@ func (o *Orphans) findFates(ctx context.Context) error {
 			orphan.Fate = Unknown
 		}
 	}
-	if o.client == nil {
+	if o.read == nil {
 		doubtAll()
 		return nil
 	}
@@ -353,13 +355,22 @@ func (o *Orphans) findFates(ctx context.Context) error {
 	if gone, ok := errors.AsType[*client.GoneError](err); ok {
 		doubtAll()
 		return o.search(ctx, gone.First, byLeaf)
+	} else if err == nil || ctx.Err() != nil || o.from >= o.base.End() {
+		return err
 	}
-	return err
+	// One old source, as from below a gap in the archive, must not keep all the others off the lists.
+	o.Gaps = append(o.Gaps, fmt.Sprintf("the log could not be read from position %d, so fates are unknown; the later sources alone may tell more: %v", o.from, err))
+	for _, orphan := range o.found {
+		if orphan.Now == nil {
+			orphan.Fate = Unknown
+		}
+	}
+	return o.search(ctx, o.base.End(), byLeaf)
 }
 
 // search reads the log from a position, and marks the orphans that it finds there as moved.
 func (o *Orphans) search(ctx context.Context, from ledger.Position, byLeaf map[ledger.Hash][]*Orphan) error {
-	for e, err := range o.client.Read(ctx, client.Query{From: from, Fresh: true}) {
+	for e, err := range o.read(ctx, client.Query{From: from, Fresh: true}) {
 		if err != nil {
 			return err
 		}

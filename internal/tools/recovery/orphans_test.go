@@ -1,14 +1,17 @@
 package recovery
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/store/blockstore"
@@ -175,4 +178,27 @@ func TestOrphansSaysThatAGapCutsOffOldBlocks(t *testing.T) {
 	if len(o.found) != 1 || o.from != l.Block(10).First || len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], "up to 5") {
 		t.Errorf("it finds %d entries, from position %d, and its gaps are %q", len(o.found), o.from, o.Gaps)
 	}
+}
+
+func TestAReceiptFromBelowAGapKeepsNoOrphanOffTheLists(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	o := orphansAfter(t, l, planFrom(t, l, survivor{top: 8}.write(t, l, snapshot)))
+	o.read = func(_ context.Context, q client.Query) iter.Seq2[client.Entry, error] {
+		return func(yield func(client.Entry, error) bool) {
+			if q.From < l.Block(7).First {
+				yield(client.Entry{}, errors.New("no node has it"))
+			} else {
+				yield(client.Entry{Position: 20, Entry: l.Receipt(7).Entry}, nil)
+			}
+		}
+	}
+	for _, position := range []ledger.Position{0, 6, 7} {
+		check(t, o.AddReceipt(l.Receipt(position)))
+	}
+	list, err := o.List(t.Context())
+	if check(t, err); len(list) != 3 || len(o.Gaps) != 1 {
+		t.Errorf("it lists %d entries, and its gaps are %q", len(list), o.Gaps)
+	}
+	wantFates(t, o, Moved, Unknown, Unknown)
 }
