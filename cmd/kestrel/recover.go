@@ -118,6 +118,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	if known > 0 {
 		text += fmt.Sprintf("\nAt least %d are: they were committed, and not all of them survive.", known)
 	}
+	text += "\nAny later revocation or change of members is undone too. Name such keys with --revoke, or revoke them again once the log goes on."
 	if r.Unlinked > 0 {
 		text += fmt.Sprintf("\nThe survivors end too far below the base of era %d to show that they are of the branch that it kept. "+
 			"If the log ever forked, have the hospitals check their receipts.", r.Unlinked)

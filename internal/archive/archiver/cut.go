@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
@@ -31,7 +32,7 @@ type segment struct {
 	number uint64 // its place in the rota
 	closed bool
 
-	time   uint64    // of its first block with entries, as in a header
+	time   uint64    // of its first block with entries or a change of members, as in a header
 	seenAt time.Time // when this node met that block; zero if there is none
 
 	upload  duty
@@ -115,12 +116,21 @@ func (c *cutter) add(b *ledger.Block, now time.Time) {
 	p.High = b.Height
 	c.bytes += blockstore.WholeBytes(b.Outline())
 	c.hasEntries = c.hasEntries || len(b.Packs) > 0
-	if len(b.Packs) > 0 && p.seenAt.IsZero() {
+	if p.seenAt.IsZero() && (len(b.Packs) > 0 || changesMembers(b)) {
 		p.time = b.Time
 		p.seenAt = now
 	}
 	c.last = b.Header
 	c.next = b.Height + 1
+}
+
+// changesMembers reports whether a block has an operator's request, such as a revocation, or a step of a replacement.
+// A restore would undo those, so they are flushed like entries. Archiving them causes no more of them.
+func changesMembers(b *ledger.Block) bool {
+	var controls state.Controls
+	return ledger.Unmarshal(b.Records, &controls) == nil && slices.ContainsFunc(controls.Changes, func(c state.Change) bool {
+		return c.Kind == state.Request || c.Kind == state.Heal || c.Kind == state.Release
+	})
 }
 
 // waiting reports whether there is something to archive. Empty blocks alone are not: archiving

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 
@@ -31,5 +33,27 @@ func TestAFlushChangesNoBlocksPlaceInTheRota(t *testing.T) {
 				t.Fatalf("after a flush at %d, block %d has the number %d, and not %d", stopAt, h, got, want)
 			}
 		}
+	}
+}
+
+// A restore from the archive alone would otherwise undo a revocation, however long ago it was made.
+func TestAnIdleLogArchivesARevocationAndNoTrim(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Append("order")
+	outline := func(h ledger.Height) (*ledger.Block, error) { return l.Block(h).Outline(), nil } //nolint:unparam // as the cutter takes it
+	flushes := func() bool {
+		var c cutter
+		now, top := time.Now(), l.Head().Height
+		c.advance(top, top, outline, now)
+		c.advance(top, top, outline, now.Add(2*flushAfter))
+		return c.waiting() && c.at(top).closed
+	}
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 2, Archive: ledger.Hash{1}}))
+	if flushes() {
+		t.Error("a trim is archived, which makes another")
+	}
+	l.Revoke(l.Enrol(ledger.RoleOperator, "leaver").Enrolment.Key)
+	if !flushes() {
+		t.Error("the revocation is not archived")
 	}
 }
