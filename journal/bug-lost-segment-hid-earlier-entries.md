@@ -8,7 +8,7 @@ The search for a position also ended at the first segment that it could not link
 
 **Fix.** If the short way lacks a header that the way from the last block does not need, the node takes that way. The search for a position goes on below a segment that it cannot use.
 
-**Test.** `TestALostSegmentDoesNotHideTheEntriesBeforeIt`, which fails without either part. The tester's case passed on real nodes, in three runs of three. No one else has tried to break this fix yet.
+**Test.** `TestALostSegmentDoesNotHideTheEntriesBeforeIt`, which fails without either part. The tester's case passed on real nodes, in three runs of three. An independent tester later found [a case with two gaps](bug-searches-ended-at-a-gap.md).
 
 **Cost.** A read that cannot be linked may try twice before it fails. A search in a store that is failing makes a few dozen requests, where it made one.
 
@@ -26,6 +26,11 @@ That also links the archive's blocks below the gap. The recovery names the block
 On real nodes under load, a folder ended at block 615, in a lost segment of blocks 563 to 932. The new era served the first 47 entries before the fix, and 1,132 after it: all up to block 511, as the recovery said.
 
 **Cost.** A few dozen reads of the archive for each gap, for a minute at most. The plan's format is the same.
+
+## A folder that had only the gap's headers
+
+[An independent tester](fixes-tried-salvage.md) gave an old copy of a node that had dropped the gap's blocks, and kept their evidence. The recovery called the earlier blocks cut off, and `--history` copied nothing, though a repeat brought them back.
+Only a folder's whole blocks in a gap had been a reason to link it. Its headers there now are too (`TestAFolderWithOnlyTheHeadersOfALostSegmentLinksWhatIsBeforeIt`).
 
 ## What is left
 

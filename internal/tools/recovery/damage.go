@@ -92,11 +92,15 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 			d.Missing = without(d.Missing, whole)
 			continue
 		}
-		g, err := s.linkFolder(ctx, p, f, whole, keepFrom)
+		bridges := f.runsInto(gaps, keepFrom)
+		g, err := s.linkFolder(ctx, p, f, slices.Concat(whole, bridges), keepFrom)
 		if err != nil {
 			return d, err
 		}
-		if len(whole) > 0 || f.dir == p.Holder {
+		if len(bridges) > 0 && g.linked >= bridges[0].Low {
+			needed[f] = true
+		}
+		if needed[f] || f.dir == p.Holder {
 			given = append(given, g)
 		}
 		inFolders = slices.Concat(inFolders, whole)

@@ -84,6 +84,17 @@ func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, wanted b
 	return g, nil
 }
 
+// runsInto returns the folder's runs that end below keepFrom, and that have headers of blocks in the gaps. Those link what a gap cuts off,
+// even if the folder has dropped the blocks themselves.
+func (f *folder) runsInto(gaps blockstore.Ranges, keepFrom ledger.Height) (runs blockstore.Ranges) {
+	for _, run := range f.Inventory().Runs() {
+		if run.High < keepFrom && slices.ContainsFunc(gaps, func(gap blockstore.Range) bool { return run.Overlap(gap).Len() > 0 }) {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
 // lastSpan returns the last of some blocks that has a certificate of its own, or nil.
 func (f *folder) lastSpan(heights blockstore.Range) *ledger.Span {
 	for h := heights.High; heights.Has(h); h-- {

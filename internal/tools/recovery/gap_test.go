@@ -111,6 +111,32 @@ func TestAFolderThatEndsInALostSegmentGivesAllThatCanBeLinked(t *testing.T) {
 	}
 }
 
+// The archive has lost blocks 13 to 16. An old copy of a node has dropped those too, and has their headers.
+func TestAFolderWithOnlyTheHeadersOfALostSegmentLinksWhatIsBeforeIt(t *testing.T) {
+	useFaultyDisks(t)
+	l := ledgertest.New(1, 3, 0)
+	for l.Head().Height < 28 {
+		l.Append("order")
+	}
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 27, Archive: marker}))
+	snapshot := l.Checkpoint()
+	a, address := newArchive(t, l, l.Span(1, 12), l.Span(17, 20), l.Span(21, 30))
+	check(t, a.PutSnapshot(t.Context(), marker, 0, snapshot))
+
+	dir := filepath.Join(t.TempDir(), "data")
+	f, err := openFolder(dir, l.ID)
+	check(t, err)
+	check(t, f.save(l.Lineage, l.Span(19, 22)))
+	check(t, f.FillEvidence(&blockstore.Evidence{Proposals: l.Commit(1, 18).Proposals}))
+	check(t, f.closePacks())
+	check(t, f.Store.Close())
+
+	damage, lost := restoreAcrossGap(t, l, address, dir)
+	if !slices.Equal(lost, blockstore.Ranges{{Low: 13, High: 16}}) || len(damage.Unlinked) > 0 {
+		t.Errorf("the node cannot serve %v, and the recovery calls %v cut off", lost, damage.Unlinked)
+	}
+}
+
 // No hash that is left names blocks 16 to 20.
 func TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog(t *testing.T) {
 	useFaultyDisks(t)
