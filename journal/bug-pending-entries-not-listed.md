@@ -13,7 +13,13 @@ The command fails, and names the block, if no source has one of its packs. `node
 
 **Cost.** The lists have a fourth fate, and may have entries that were never acknowledged. Nothing in a pending block tells the two apart. A lying leader can put an entry there that no majority saw.
 
+[An independent tester](fixes-tried-pending.md) then had one order listed twice: a leader proposed it and died, and the next committed it elsewhere.
+An uncertified entry is now listed only if it is not certified at another position, and only once (`TestAnEntryThatWasProposedTwiceIsListedOnce`).
+
 ## What is left
+
+The same tester started a node without `node recover`. It followed the new era, and forgot its pending blocks (`TestKnownBugANodeThatIsNotRecoveredForgetsItsPendingEntries`).
+The node itself could save them, or halt, when it first meets an era that gives them up. Neither was tried, for lack of time.
 
 The recovery still gives those entries up, and says from which position. A pending block may never have been committed, and a plan needs a certificate of its base.
 A node that passed the receipt on may have one in `DATA/kept`. Neither the recovery nor `orphans` reads that.

@@ -324,6 +324,7 @@ func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store, fate Fate) (
 // to send the others again would double them.
 func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	o.notePendingGaps()
+	o.dropProposedAgain()
 	if len(o.found) == 0 {
 		return nil, nil
 	}

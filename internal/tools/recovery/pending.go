@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -142,4 +143,18 @@ func (o *Orphans) notePendingGaps() {
 			o.Gaps = append(o.Gaps, gap)
 		}
 	}
+}
+
+// dropProposedAgain leaves out an uncertified entry that was certified at another position, or proposed at a later one.
+// A dead leader's entries are proposed again by the next, and a hospital must not be told to send one twice.
+func (o *Orphans) dropProposedAgain() {
+	certified := map[ledger.Hash]bool{}
+	last := map[ledger.Hash]ledger.Position{}
+	for at, orphan := range o.found {
+		certified[at.leaf] = certified[at.leaf] || orphan.Fate != Uncertified
+		last[at.leaf] = max(last[at.leaf], orphan.Position)
+	}
+	maps.DeleteFunc(o.found, func(at placed, orphan *Orphan) bool {
+		return orphan.Fate == Uncertified && (certified[at.leaf] || orphan.Position < last[at.leaf])
+	})
 }

@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -108,4 +110,47 @@ func TestAFolderThatStaysInPlaceSavesItsPendingBlocks(t *testing.T) {
 		check(t, o.AddFolder(source))
 		wantFound(t, o, l, 11, 12)
 	}
+}
+
+func TestAnEntryThatWasProposedTwiceIsListedOnce(t *testing.T) {
+	l, _ := sample()
+	for _, fates := range [][2]Fate{{Uncertified, Lost}, {Lost, Uncertified}, {Uncertified, Uncertified}} {
+		o := NewRemains(l.Genesis)
+		order := ledger.Entry{Writer: "ward", Sequence: 1, Payload: []byte("warfarin")}
+		o.add(6, order, fates[0])
+		o.add(11, order, fates[1])
+		list, err := o.List(t.Context())
+		if check(t, err); len(list) != 1 || (list[0].Position == 6) != (fates[0] == Lost) {
+			t.Errorf("of %v, it lists %d", fates, len(list))
+		}
+	}
+}
+
+// The node is started without the recovery, and follows the new era. It has no commit that would make it halt.
+func TestKnownBugANodeThatIsNotRecoveredForgetsItsPendingEntries(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	next := l.Fork()
+	next.Append("of the new era")
+	l.Append("acknowledged")
+	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
+	dir := withPending(t, l, survivor{top: 10}.write(t, l, snapshot), l.Block(11).Block)
+	listed := func() int {
+		o := orphansAfter(t, l, plan)
+		o.kept[next.Block(11).Hash()] = true
+		check(t, o.AddFolder(dir))
+		return len(o.found) + len(o.Gaps)
+	}
+	if listed() != 1 {
+		t.Fatal("the entry is not listed even before the start")
+	}
+	f, err := openFolder(dir, l.ID)
+	check(t, err)
+	check(t, f.save(next.Lineage, next.Span(11, 11)))
+	check(t, f.Close())
+	var broken error
+	if listed() == 0 {
+		broken = errors.New("an acknowledged entry is in no list")
+	}
+	knownbug.Expect(t, broken, "in no list")
 }
