@@ -23,5 +23,9 @@ A reading of the code found one more fault. The archive's scrub stayed for good 
 **Cost.** Only the archive has the evidence below such a gap. If the one node that has a written-off gap's evidence is silent, it can be released before that is copied.
 A node reads a few segments every 10 s for as long as it has such a gap. No format has changed.
 
-**What is left.** Nodes do not put a written-off gap's evidence back in the archive, so a later restore lacks it.
-The scrub does not read the bodies of blocks that are cut off.
+## What is left
+
+- Nodes do not put a written-off gap's evidence back in the archive, so a later restore lacks it (`TestKnownBugAWrittenOffGapsEvidenceIsNotPutBackInTheArchive`).
+- The scrub does not read the bodies of blocks that are cut off (`TestKnownBugTheScrubMissesRotInBlocksThatAGapCutsOff`).
+
+No fix was tried for either.
