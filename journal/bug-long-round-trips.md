@@ -34,3 +34,8 @@ A replacement took over 90 s, and appends waited up to 112. It broke 7, 11, 33, 
 The harness's network shares those processors. All through the stall, the nodes logged that their connections to each other timed out: 163 times at the 2 s for connecting, and 9 at the 5 s for a handshake.
 Those limits are fixed, and so is the 4 s after which a connection with no progress is closed (`TestKnownBugNodesCannotConnectAcrossVeryLongRoundTrips`). Whether that is the stall's only cause is not shown, and no run without the fix had the same load.
 No fix was tried. A longer wait to connect would delay a node's return after every cut, so a slow try would have to go on beside new ones.
+
+### A new client cannot connect
+
+A new client's first call takes three round trips. Its search for the members closes its connections and begins again every 3 s (`surveyTimeout`), so from a round trip of 1 s it never ends.
+This was found on whole nodes with a virtual clock (`TestKnownBugANewClientCannotConnectAcrossALongRoundTrip`). It was not run on real processes, and no fix was tried.

@@ -1,13 +1,16 @@
 package whole
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/internal/lab/knownbug"
@@ -58,4 +61,40 @@ func sendAcross(t *testing.T, roundTrip time.Duration) error {
 		return errors.New("no frame arrives, though the network loses nothing")
 	}
 	return nil
+}
+
+// A new client's first call takes three round trips, and its search for the members begins again every 3 s.
+func TestKnownBugANewClientCannotConnectAcrossALongRoundTrip(t *testing.T) {
+	defer takeTurn(t)()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(context.Background())
+		c := &cluster{story: story{layout: layout{link: linkRate, noArchive: true}}, t: t, ctx: ctx, rng: rand.New(rand.NewPCG(1, 0))}
+		defer time.Sleep(idleConnectionsEnd)
+		defer c.tasks.Wait()
+		defer stop()
+		c.start()
+		c.roles()
+		if err := c.connectAcross("near", 500*time.Millisecond); err != nil {
+			t.Errorf("at a round trip of 0.5 s: %v", err)
+		}
+		knownbug.Expect(t, c.connectAcross("far", 1200*time.Millisecond), "no node answered")
+	})
+}
+
+// connectAcross has a new client try to connect for as long as an append may wait.
+func (c *cluster) connectAcross(name string, roundTrip time.Duration) error {
+	ward := c.network.Add(name)
+	ward.Distance = roundTrip / 2
+	credentials := enroltest.Credentials(c.t, c.authority, enrol.Identity{Name: name, Hospital: "at-a1", Writer: true})
+	profile := &client.Profile{
+		Genesis: c.genesis, Root: credentials.Root, Certificate: credentials.Certificate, Key: credentials.PrivateKey,
+		Addresses: []string{c.seats[0].config.ClientAdvertise},
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 45*time.Second)
+	defer cancel()
+	cl, err := client.Dial(ctx, profile, client.Options{DialContext: dialer(ward)})
+	if err == nil {
+		_ = cl.Close() // it has no commit to confirm
+	}
+	return err
 }
