@@ -27,8 +27,23 @@ func TestKnownBugNodesCannotConnectAcrossVeryLongRoundTrips(t *testing.T) {
 	knownbug.Expect(t, sendAcross(t, 3*time.Second), "no frame arrives")
 }
 
+// A reply to a fetch goes stale while its connection opens, and that connection has closed again before the next reply.
+// At this round trip a newcomer's stretched timeout has it fetch every 22 s, and then ever more seldom.
+func TestKnownBugAFarNewcomerGetsNoReplyToItsFetches(t *testing.T) {
+	const pause = 22 * time.Second
+	if err := sendEvery(t, pause, peer.Fetched, 200*time.Millisecond); err != nil {
+		t.Errorf("at a round trip of 0.2 s: %v", err)
+	}
+	knownbug.Expect(t, sendEvery(t, pause, peer.Fetched, 1600*time.Millisecond), "no frame arrives")
+}
+
 // sendAcross has one node send to another for as long as an append may wait.
 func sendAcross(t *testing.T, roundTrip time.Duration) error {
+	return sendEvery(t, pollEvery, peer.Control, roundTrip)
+}
+
+// sendEvery is sendAcross, with a given topic and time between frames.
+func sendEvery(t *testing.T, pause time.Duration, topic peer.Topic, roundTrip time.Duration) error {
 	var arrived atomic.Bool
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(idleConnectionsEnd)
@@ -53,8 +68,8 @@ func sendAcross(t *testing.T, roundTrip time.Duration) error {
 			nodes, last = append(nodes, n), credentials.Key
 		}
 		nodes[0].Learn(last, nodes[1].Address())
-		for began := time.Now(); !arrived.Load() && time.Since(began) < 45*time.Second; time.Sleep(pollEvery) {
-			nodes[0].Send(last, peer.Control, []byte("heartbeat"))
+		for began := time.Now(); !arrived.Load() && time.Since(began) < 45*time.Second; time.Sleep(pause) {
+			nodes[0].Send(last, topic, []byte("heartbeat"))
 		}
 	})
 	if !arrived.Load() {
