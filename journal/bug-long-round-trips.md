@@ -46,3 +46,13 @@ On whole nodes with a virtual clock and round trips of 1.6 s, most replacements 
 A frame is dropped if it has waited 1 s for its connection (`staleAfter` in `internal/peer`), and connecting takes three round trips. So from about 330 ms, the reply that opens a lane is lost.
 That lane closes after 10 to 15 s of rest. The newcomer's stretched timeout has it ask again after 11 s, then 22 and then 44, and mostly another node. So each reply is lost in the same way.
 `TestKnownBugAFarNewcomerGetsNoReplyToItsFetches` shows that between two peers. With real processes, replacements at that distance have ended, in 42 and 71 s.
+
+### Appends can wait over 45 s
+
+An independent check ran `outside/run 709 far-apart` with processors to spare. Of 23,592 appends, 104 waited over 45 s, and the longest 48. One writer got no receipt from second 31 to second 51.
+By their positions, its 203 entries were in the log by second 43. So their answers came late, or were lost, and meanwhile the writer's full window kept later appends waiting.
+
+The cause is not shown. A client hears [only one stream that has timed out](bug-timeout-follows-timeout.md) at a time, for up to 20 s, and closes any other. In the simulator, answers were lost in that way, and a later resend had to fetch them.
+That fits the gap, but the record cannot confirm it. No fix was tried.
+
+No test shows the wait. With that load on whole nodes with a virtual clock, the longest waits of 18 such writers were 10 to 23 s. Those of six writers with no timeout were 6 to 15 s.
