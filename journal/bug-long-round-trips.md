@@ -40,12 +40,15 @@ No fix was tried. A longer wait to connect would delay a node's return after eve
 A new client's first call takes three round trips. Its search for the members closes its connections and begins again every 3 s (`surveyTimeout`), so from a round trip of 1 s it never ends.
 This was found on whole nodes with a virtual clock (`TestKnownBugANewClientCannotConnectAcrossALongRoundTrip`). It was not run on real processes, and no fix was tried.
 
-### A newcomer may never catch up
+### A newcomer could fail to catch up (fixed)
 
 On whole nodes with a virtual clock and round trips of 1.6 s, most replacements had not ended when their runs did, after 60 to 240 s. Where its height was looked at, the newcomer was still at 0.
-A frame is dropped if it has waited 1 s for its connection (`staleAfter` in `internal/peer`), and connecting takes three round trips. So from about 330 ms, the reply that opens a lane is lost.
+A frame was dropped if it had waited 1 s for its connection (`staleAfter` in `internal/peer`), and connecting takes three round trips. So from about 330 ms, the reply that opens a lane is lost.
 That lane closes after 10 to 15 s of rest. The newcomer's stretched timeout has it ask again after 11 s, then 22 and then 44, and mostly another node. So each reply is lost in the same way.
-`TestKnownBugAFarNewcomerGetsNoReplyToItsFetches` shows that between two peers. With real processes, replacements at that distance have ended, in 42 and 71 s.
+With real processes, replacements at that distance had ended, in 42 and 71 s.
+
+The time that a successful try takes to connect now makes no frame stale. `TestAFarNewcomerGetsRepliesToItsFetches` fails without that, and four simulated replacements of four then ended, in about 27 s.
+The cost is that a frame can be delivered some seconds later than before, which the protocol allows.
 
 ### Appends can wait over 45 s
 

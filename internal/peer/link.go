@@ -112,12 +112,16 @@ func (l *link) run() {
 	worked := ""
 	for attempt := 0; ; attempt++ {
 		address := l.remote.address(attempt)
+		judgedAt := time.Now() // the time that it takes to connect makes no frame stale
 		c, err := l.dial(address)
+		if err != nil {
+			judgedAt = time.Now()
+		}
 		l.failed.Store(err != nil)
 		if ended := l.remote.network.config.Ended; ended != nil && l.lane == controlLane && address == worked && errors.Is(err, syscall.ECONNREFUSED) {
 			ended(l.remote.key)
 		}
-		if l.dropStale() && err != nil {
+		if l.dropStale(judgedAt) && err != nil {
 			l.remote.warn("cannot reach a peer", "error", err)
 		}
 		if errors.Is(err, errOtherNode) { // each try costs both ends a handshake
@@ -220,13 +224,13 @@ func (l *link) release(frames []waiting, c *conn) {
 	}
 }
 
-// dropStale drops the frames that have waited longer than staleAfter, and reports whether any of them was expected to arrive.
+// dropStale drops the frames that had waited longer than staleAfter at a given time, and reports whether any of them was expected to arrive.
 // Gossip is not: the fork detector also tries nodes that were rightly switched off long ago.
-func (l *link) dropStale() (expected bool) {
+func (l *link) dropStale(at time.Time) (expected bool) {
 	l.remote.mu.Lock()
 	defer l.remote.mu.Unlock()
 	stale := 0
-	oldest := time.Now().Add(-staleAfter)
+	oldest := at.Add(-staleAfter)
 	for stale < len(l.queue) && l.queue[stale].since.Before(oldest) {
 		expected = expected || l.queue[stale].frame.topic != Gossip
 		stale++

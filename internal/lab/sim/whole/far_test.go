@@ -27,14 +27,16 @@ func TestKnownBugNodesCannotConnectAcrossVeryLongRoundTrips(t *testing.T) {
 	knownbug.Expect(t, sendAcross(t, 3*time.Second), "no frame arrives")
 }
 
-// A reply to a fetch goes stale while its connection opens, and that connection has closed again before the next reply.
+// A reply to a fetch must not go stale while its connection opens, since that has closed again before the next reply.
 // At this round trip a newcomer's stretched timeout has it fetch every 22 s, and then ever more seldom.
-func TestKnownBugAFarNewcomerGetsNoReplyToItsFetches(t *testing.T) {
+func TestAFarNewcomerGetsRepliesToItsFetches(t *testing.T) {
 	const pause = 22 * time.Second
 	if err := sendEvery(t, pause, peer.Fetched, 200*time.Millisecond); err != nil {
 		t.Errorf("at a round trip of 0.2 s: %v", err)
 	}
-	knownbug.Expect(t, sendEvery(t, pause, peer.Fetched, 1600*time.Millisecond), "no frame arrives")
+	if err := sendEvery(t, pause, peer.Fetched, 1600*time.Millisecond); err != nil {
+		t.Errorf("at a round trip of 1.6 s: %v", err)
+	}
 }
 
 // sendAcross has one node send to another for as long as an append may wait.
