@@ -18,9 +18,12 @@ A reading of the code found one more fault. The archive's scrub stayed for good 
 
 **Tests.** `TestANodeDoesWithoutOnlyTheEvidenceThatIsWrittenOff`, `TestAReplicaIsContentWithAGapThatIsWrittenOff`, `TestAnIndexReachesDownToAGapThatHasLostItsHeaders`,
 `TestAReadAtAGapWithoutHeadersIsToldThatOnlyWhatIsWrittenOffIsGone` and `TestASegmentThatCannotBeLinkedDoesNotStopTheScrub` each fail without the fix.
-`TestEvidenceThatIsWrittenOffIsStillCopiedFromAPeerThatHasIt` and `TestTheLastGapIsGoneOnlyIfItIsWrittenOff` guard its limits. No one else has tried to break this fix yet.
+`TestEvidenceThatIsWrittenOffIsStillCopiedFromAPeerThatHasIt` and `TestTheLastGapIsGoneOnlyIfItIsWrittenOff` guard its limits.
 
-**Cost.** Only the archive has the evidence below such a gap. If the one node that has a written-off gap's evidence is silent, it can be released before that is copied.
+**That fix lost data,** as [an independent tester](fixes-tried-gaps.md) showed. All the acceptors were replaced, and fell silent with the gap's last headers. The newcomers took silence for "no", and released them. Once they were erased, every block before the gap was cut off.
+A search now counts as in vain only if every leaver has answered, or has been waived (`TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave`). In the tester's case the leavers are kept until they return.
+
+**Cost.** Only the archive has the evidence below such a gap. While a log has such a gap, replacing a dead member can need `kestrel member waive`.
 A node reads a few segments every 10 s for as long as it has such a gap. No format has changed.
 
 ## What is left

@@ -8,7 +8,7 @@ And `read --since` failed, or said "discarded", for a time that was in neither g
 **Fix.** A segment that is certified but not linked steers the search by its positions. It is only a hint, and is never the answer.
 The search for a time looks above the blocks that it cannot read, then below them, and then among them. It answers only from two neighbouring headers.
 
-**Tests.** `TestTwoLostSegmentsDoNotHideTheEntriesBetweenThem` and `TestATimeIsFoundOnEitherSideOfAGapAndIsNotGuessedInsideIt`, which fail without the fix. No one else has tried to break this fix yet.
+**Tests.** `TestTwoLostSegmentsDoNotHideTheEntriesBetweenThem` and `TestATimeIsFoundOnEitherSideOfAGapAndIsNotGuessedInsideIt`, which fail without the fix. [An independent tester](fixes-tried-gaps.md) then tried it.
 
 **Cost.** A search for a time that is inside a gap tries a few dozen headers before it fails. So may one while the archive is away.
 

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -196,7 +197,11 @@ func (b *backfill) fillEvidence(ctx context.Context, hole blockstore.Range) erro
 	}
 	evidence, err := b.askEvidence(ctx, hole, hash)
 	if err != nil && b.archive != nil {
+		peersErr := err
 		evidence, err = b.archivedEvidence(ctx, hole, hash)
+		if err != nil && errors.Is(peersErr, errLeaverSilent) {
+			err = fmt.Errorf("%w; %w", err, peersErr)
+		}
 	}
 	if err != nil {
 		// The proposals may be whole here, and only a certificate between them lost.

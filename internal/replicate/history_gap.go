@@ -67,7 +67,9 @@ func (b *backfill) proveOrForgo(ctx context.Context, hole blockstore.Range) (fil
 	s.last = time.Now()
 	proven := b.store.Inventory().Proven
 	maps.DeleteFunc(b.searches, func(r blockstore.Range, _ search) bool { return r == hole || proven.Has(r.High) })
-	if archive.Lacks(err) && b.declaredLost().Has(hole.High) {
+	// A silent leaver may have the last headers that lead to the blocks below the gap.
+	asked := !errors.Is(err, errLeaverSilent) || b.givenUp(hole)
+	if asked && archive.Lacks(err) && b.declaredLost().Has(hole.High) {
 		b.searches[hole] = s
 	}
 	var vain []blockstore.Range

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -139,5 +140,34 @@ func TestTwoLostSegmentsDoNotHideTheEntriesBetweenThem(t *testing.T) {
 		n := c.start(3, c.gapped("", 80, 120)).follow(121, 126)
 		n.wantLog(81, 90)
 		n.wantLog(1, 60)
+	})
+}
+
+// Only the leaver has the headers that lead through the gap, to blocks that are not written off.
+func TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave(t *testing.T) {
+	for name, waived := range map[string]bool{"awaited": false, "waived": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 126, func(c *historyCluster) {
+				config := c.gapped("?lost=41-50", 50)
+				leaver := &c.log.State.Membership.Members[1]
+				leaver.Standing = state.Leaving
+				if waived {
+					leaver.WaivedBy = [2]string{"one", "another"}
+				}
+				n := c.start(0, config).follow(121, 126)
+				if time.Sleep(5 * timeout); n.covers(126) != waived {
+					c.Errorf("it holds %+v, and says %q", n.Holding(), n.Problems())
+				}
+			})
+		})
+	}
+}
+
+func TestALeaverThatAnswersWithoutTheEvidenceIsNotWaitedFor(t *testing.T) {
+	simulate(t, 126, func(c *historyCluster) {
+		config := c.gapped("?lost=41-50", 50)
+		c.log.State.Membership.Members[1].Standing = state.Leaving
+		c.start(1, config).follow(121, 126)
+		c.start(0, config).follow(121, 126).awaitCovers(126)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -132,6 +133,8 @@ func askWho[T any, P ledger.CoderOf[T]](ctx context.Context, h *History, kind fr
 		switch {
 		case err != nil:
 			return nil, err
+		case a == nil && last && slices.ContainsFunc(awaited, h.awaitedLeaver):
+			return nil, errLeaverSilent
 		case a == nil && last:
 			return nil, errNoPeer
 		case a == nil:
@@ -157,6 +160,15 @@ func askWho[T any, P ledger.CoderOf[T]](ctx context.Context, h *History, kind fr
 		h.config.Logger.Warn("a peer sent history that does not verify", "peer", h.config.Status().Membership.NameOf(a.from), "err", err)
 	}
 	return nil, errNoPeer
+}
+
+var errLeaverSilent = fmt.Errorf("%w, and a leaver that may have it does not answer (bring it back, or see kestrel member waive)", errNoPeer)
+
+// awaitedLeaver reports whether a node is leaving, and the operators have not given up what only it has.
+func (h *History) awaitedLeaver(node ledger.Key) bool {
+	membership := h.config.Status().Membership
+	m := membership.Member(node)
+	return m != nil && m.IsLeaver() && !membership.Waived(m)
 }
 
 // peersOrArchive returns the first answer of either, so that neither a dead peer nor a hung archive holds up what the other has.
