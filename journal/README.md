@@ -255,6 +255,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [Where round trips were long, no replacement ended, and leaders came and went](bug-long-round-trips.md)
 - [Rot in a block that the next start needed was never mended](bug-rot-after-the-checkpoint.md)
 - [A start that met a hole never took back its pending blocks](bug-start-forgot-pending-blocks.md)
+- [A charter that no running node could read was never read again](bug-unread-charter-forgotten.md)
 - [Rot in a node's kept commits was never mended](bug-rot-in-kept-commits.md)
 - [Sound entries could not be read once their segment's evidence was lost](bug-lost-evidence-hid-sound-entries.md)
 - [Strangers could keep senders out of the HL7 bridge, or write through it](bug-bridge-strangers.md)

@@ -104,10 +104,10 @@ func (l *Lineage) load(e *entry) *Charter {
 	store := l.store
 	l.mu.RUnlock()
 	c := store.Load(e.Hash)
-	if c == nil && !store.Has(e.Link) {
+	if c == nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.entries[e.Hash] == e {
+		if l.entries[e.Hash] == e && !store.Has(e.Link) { // under the lock, so that a Recall of it comes after this
 			delete(l.entries, e.Hash)
 		}
 	}

@@ -47,6 +47,7 @@ type historyNode struct {
 	cluster   *historyCluster
 	key       ledger.Key
 	fs        *vfs.Mem
+	faultyFS  vfs.FS // if set, the block store has this in place of fs
 	committed atomic.Pointer[ledger.Header]
 	stop      func()
 	filled    atomic.Int64 // packs
@@ -95,7 +96,7 @@ func (c *historyCluster) await(what string, done func() bool) {
 func (c *historyCluster) start(i int, config historyConfig) *historyNode {
 	c.Helper()
 	n := c.nodes[i]
-	disk, _, err := blockstore.Open(dataDir, blockstore.Options{Log: c.log.ID, FS: n.fs, SegmentBytes: 16 << 10})
+	disk, _, err := blockstore.Open(dataDir, blockstore.Options{Log: c.log.ID, FS: cmp.Or[vfs.FS](n.faultyFS, n.fs), SegmentBytes: 16 << 10})
 	c.must(err)
 	config.Packs, err = packstore.Open(dataDir, packstore.Options{Log: c.log.ID, FS: n.fs, SegmentBytes: 16 << 10})
 	c.must(err)

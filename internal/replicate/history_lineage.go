@@ -15,6 +15,8 @@ const (
 	// anchorPoll is how often a node asks a peer for a newer anchor. The registrar tells only a few nodes.
 	anchorPoll       = 10 * time.Second
 	charterPageBytes = 512 << 10
+	// maxCharterRereads bounds what one step asks of a disk that is still failing.
+	maxCharterRereads = 16
 )
 
 // A lineageFill keeps the node's lineage whole. A newcomer starts from an anchor, and copies the charters before
@@ -32,12 +34,7 @@ func (f *lineageFill) step(ctx context.Context) time.Duration {
 	if head.Height == 0 {
 		return f.unhurried(busyRest)
 	}
-	for _, hash := range f.store.CharterStore().Lost() {
-		if c := lineage.Charter(hash); c == nil || f.store.FillCharters(c) != nil { // it may still be in memory
-			f.whole = ledger.Round{}
-			f.below = ledger.Hash{}
-		}
-	}
+	f.mendLost()
 	if f.below == (ledger.Hash{}) {
 		f.below = head.Charter
 	}
@@ -61,6 +58,29 @@ func (f *lineageFill) step(ctx context.Context) time.Duration {
 		f.askForAnchor(ctx)
 	}
 	return f.unhurried(slowPoll)
+}
+
+// mendLost gets back the charters that the store has lost, from memory or by reading them again. Those that are left make a gap.
+// The disk must be tried again, since every peer may have failed to read the same charter.
+func (f *lineageFill) mendLost() {
+	lineage, charters := f.config.Lineage, f.store.CharterStore()
+	rereads := 0
+	for _, hash := range charters.Lost() { // in no order, so that a bad sector does not hide the rest for good
+		c := lineage.Charter(hash)
+		if c == nil && rereads < maxCharterRereads {
+			rereads++
+			if charters.Load(hash) != nil {
+				continue
+			}
+		}
+		if c == nil || f.store.FillCharters(c) != nil {
+			f.whole = ledger.Round{}
+			f.below = ledger.Hash{}
+		}
+	}
+	if links := charters.Regained(); len(links) > 0 {
+		lineage.Recall(charters, links...)
+	}
 }
 
 func (f *lineageFill) fill(ctx context.Context, missing ledger.Hash) error {

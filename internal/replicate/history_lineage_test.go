@@ -2,8 +2,14 @@ package replicate
 
 import (
 	"bytes"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
+	"example.com/kestrel/internal/store/charterstore"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -39,6 +45,61 @@ func TestANewcomerCopiesTheLineageBelowItsAnchorAndLearnsOfLaterOnes(t *testing.
 		latest := l.Anchor().Link()
 		c.await("it has the next anchor", func() bool { return newcomer.store.CharterStore().Has(latest) })
 	})
+}
+
+// A shakyFS will not read the charters while it is failing.
+type shakyFS struct {
+	vfs.FS
+	failing atomic.Bool
+}
+
+func (fs *shakyFS) Open(name string, flags vfs.Flags) (vfs.File, error) {
+	if fs.failing.Load() && flags&vfs.Write == 0 && strings.HasSuffix(name, charterstore.BundleFile) {
+		return nil, syscall.EIO
+	}
+	return fs.FS.Open(name, flags)
+}
+
+// After a start the old charters are only on the disk. No peer helps here, as when every node has failed to read the same one.
+func TestACharterThatTheDiskWouldNotReadComesBackWithNoPeer(t *testing.T) {
+	for name, meanwhile := range map[string]func(n *historyNode, fs *shakyFS, lost ledger.Hash){
+		"the node misses it": func(n *historyNode, fs *shakyFS, _ ledger.Hash) {
+			n.cluster.await("it claims no evidence", func() bool { return !n.Holding().Evidence })
+			fs.failing.Store(false)
+		},
+		"a scrub reads it before the node misses it": func(n *historyNode, fs *shakyFS, lost ledger.Hash) {
+			fs.failing.Store(false)
+			n.store.CharterStore().Load(lost)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 2, func(c *historyCluster) {
+				l := c.log
+				for range 4 {
+					l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
+				}
+				top, lineage, fs := l.Head().Height, ledger.NewLineage(l.Genesis), &shakyFS{FS: c.nodes[0].fs}
+				c.keepFrom.Store(uint64(top))
+				c.nodes[0].faultyFS = fs
+				n := c.start(0, historyConfig{Lineage: lineage})
+				c.must(n.store.FillCharters(l.Charters...))
+				lineage.Recall(n.store.CharterStore(), n.store.CharterStore().Links()...)
+				n.follow(1, top)
+				c.await("it is whole", func() bool { return n.lineageWhole.Load() && n.covers(top) })
+				synctest.Wait()
+
+				lost := l.Charters[1].Hash()
+				fs.failing.Store(true)
+				if lineage.Charter(lost) != nil {
+					c.Fatal("the charter was not read from the disk")
+				}
+				meanwhile(n, fs, lost)
+				c.await("it can give a new client the whole lineage", func() bool {
+					return n.Holding().Evidence && len(lineage.Path(l.Head().Charter, ledger.Round{})) == len(l.Charters)
+				})
+			})
+		})
+	}
 }
 
 // hasAsked reports whether the node has had a wrong answer, or none, from a peer.

@@ -72,11 +72,12 @@ type Store struct {
 	mu    sync.Mutex
 	slots map[ledger.Hash]slot
 	lost  map[ledger.Hash]slot
+	found map[ledger.Hash]ledger.Link // see Regained
 }
 
 // Open reads the store in a folder, and changes nothing. Missing files are an empty store.
 func Open(files vfs.FS, dir string, log ledger.Hash) (*Store, error) {
-	s := &Store{fs: files, dir: dir, log: log, slots: map[ledger.Hash]slot{}, lost: map[ledger.Hash]slot{}}
+	s := &Store{fs: files, dir: dir, log: log, slots: map[ledger.Hash]slot{}, lost: map[ledger.Hash]slot{}, found: map[ledger.Hash]ledger.Link{}}
 	return s, s.catchUp()
 }
 
@@ -107,6 +108,14 @@ func (s *Store) Lost() []ledger.Hash {
 	return slices.Collect(maps.Keys(s.lost))
 }
 
+// Regained returns the charters that were lost, and that have been read after all since the last call. A lineage may have forgotten them.
+func (s *Store) Regained() []ledger.Link {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer clear(s.found)
+	return slices.Collect(maps.Values(s.found))
+}
+
 // Load returns a charter, or nil. One that is damaged, or that the disk will not read, is lost until it is put back or can be read.
 func (s *Store) Load(hash ledger.Hash) *ledger.Charter {
 	s.mu.Lock()
@@ -134,6 +143,7 @@ func (s *Store) regain(at slot) {
 	if s.lost[at.Hash] == at {
 		delete(s.lost, at.Hash)
 		s.slots[at.Hash] = at
+		s.found[at.Hash] = at.Link
 	}
 }
 
