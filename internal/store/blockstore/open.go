@@ -202,6 +202,7 @@ func (s *Store) readPending(durable *chain.Disk, next, doubt ledger.Height) erro
 	for i, u := range s.Undecided {
 		if blocks[i] == nil {
 			doubt = max(doubt, u.Proposal.Height)
+			s.lostPending = append(s.lostPending, u.Proposal)
 			continue
 		}
 		readable = append(readable, u)

@@ -152,3 +152,6 @@ func (s *Store) LooseChunks() (chunks []state.Chunk, _ error) {
 	slices.SortStableFunc(chunks, func(a, b state.Chunk) int { return listedAt[a.Hash] - listedAt[b.Hash] })
 	return chunks, nil
 }
+
+// LostPending returns the proposals of the undecided blocks that were found damaged when the store was opened.
+func (s *Store) LostPending() []ledger.Proposal { return s.lostPending }

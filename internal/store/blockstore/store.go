@@ -102,6 +102,8 @@ type Store struct {
 	closing chan struct{}
 	tasks   sync.WaitGroup
 	close   func() error
+
+	lostPending []ledger.Proposal // fixed once it is open
 }
 
 func newStore(dir string, o Options) *Store {

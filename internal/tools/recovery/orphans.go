@@ -57,6 +57,9 @@ type Orphans struct {
 	pending []*ledger.Block // the outlines of those taken with no certificate
 	given   map[listed]bool // the packs whose entries have been taken
 
+	pendingFrom ledger.Position // from, for the blocks that have no certificate
+	lostPending []ledger.Header // of those that a folder names, and cannot read
+
 	// Gaps says, in sentences, where a source shows abandoned blocks but lacks their entries.
 	Gaps []string
 }
@@ -75,7 +78,9 @@ type listed struct {
 
 // NewRemains is NewOrphans for a log that cannot go on. No block is known to be kept, so every entry is listed, and its fate is unknown.
 func NewRemains(genesis *ledger.Genesis) *Orphans {
-	return &Orphans{lineage: ledger.NewLineage(genesis), kept: map[ledger.Hash]bool{}, found: map[placed]*Orphan{}, from: math.MaxUint64}
+	return &Orphans{
+		lineage: ledger.NewLineage(genesis), kept: map[ledger.Hash]bool{}, found: map[placed]*Orphan{}, from: math.MaxUint64, pendingFrom: math.MaxUint64,
+	}
 }
 
 // NewOrphans learns from the cluster which blocks were kept.
@@ -339,28 +344,31 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 }
 
 func (o *Orphans) findFates(ctx context.Context) error {
-	doubtAll := func() {
+	doubt := func(all bool) {
 		for _, orphan := range o.found {
-			orphan.Fate = Unknown
+			if all || orphan.Fate == Uncertified {
+				orphan.Fate = Unknown
+			}
 		}
 	}
 	if o.read == nil {
-		doubtAll()
+		doubt(true)
 		return nil
 	}
 	byLeaf := map[ledger.Hash][]*Orphan{}
 	for at, orphan := range o.found {
 		byLeaf[at.leaf] = append(byLeaf[at.leaf], orphan)
 	}
-	err := o.search(ctx, o.from, byLeaf)
+	from := min(o.from, o.pendingFrom)
+	err := o.search(ctx, from, byLeaf)
 	if gone, ok := errors.AsType[*client.GoneError](err); ok {
-		doubtAll()
+		doubt(gone.First > o.from) // an old pending block casts no doubt on later entries
 		return o.search(ctx, gone.First, byLeaf)
-	} else if err == nil || ctx.Err() != nil || o.from >= o.base.End() {
+	} else if err == nil || ctx.Err() != nil || from >= o.base.End() {
 		return err
 	}
 	// One old source, as from below a gap in the archive, must not keep all the others off the lists.
-	o.Gaps = append(o.Gaps, fmt.Sprintf("the log could not be read from position %d, so fates are unknown; the later sources alone may tell more: %v", o.from, err))
+	o.Gaps = append(o.Gaps, fmt.Sprintf("the log could not be read from position %d, so fates are unknown; the later sources alone may tell more: %v", from, err))
 	for _, orphan := range o.found {
 		if orphan.Now == nil {
 			orphan.Fate = Unknown

@@ -98,9 +98,19 @@ func (o *Orphans) addSaved(dir string) error {
 
 // addPending takes the entries of a folder's pending blocks. It requires the leader's signature, and no certificate.
 func (o *Orphans) addPending(f *folder) {
+	certifiedFrom := o.from
+	defer func() { o.from, o.pendingFrom = certifiedFrom, min(o.pendingFrom, o.from) }()
+	givenUp := func(h *ledger.Header) bool {
+		return !o.kept[h.Hash()] && (o.era == 0 || h.Round.Generation.Era() < o.era)
+	}
+	for _, p := range f.LostPending() {
+		if p.Count > 0 && p.Height > f.Inventory().Top.Height && givenUp(&p.Header) {
+			o.lostPending = append(o.lostPending, p.Header)
+		}
+	}
 	pending := map[ledger.Hash]*ledger.Block{}
 	for _, b := range f.pending {
-		if !o.kept[b.Hash()] && (o.era == 0 || b.Round.Generation.Era() < o.era) {
+		if givenUp(&b.Header) {
 			pending[b.Hash()] = b
 		}
 	}
@@ -131,6 +141,16 @@ func (o *Orphans) addPending(f *folder) {
 
 // notePendingGaps names the pending blocks with a pack that no source has given. Each acceptor has only its share.
 func (o *Orphans) notePendingGaps() {
+	taken := map[ledger.Hash]bool{}
+	for pack := range o.given {
+		taken[pack.block] = true
+	}
+	for _, h := range o.lostPending {
+		gap := fmt.Sprintf("the pending block %d is damaged, and its %d entries may have been acknowledged", h.Height, h.Count)
+		if !taken[h.Hash()] && !slices.Contains(o.Gaps, gap) {
+			o.Gaps = append(o.Gaps, gap)
+		}
+	}
 	for _, b := range o.pending {
 		var missing uint64
 		for i, l := range b.Packs {

@@ -1,14 +1,19 @@
 package recovery
 
 import (
+	"context"
 	"errors"
+	"iter"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -43,8 +48,8 @@ func TestEntriesOfPendingBlocksAreListed(t *testing.T) {
 	o := orphansAfter(t, l, planFrom(t, l, survivor{top: 8}.write(t, l, snapshot)))
 	o.kept[l.Block(7).Hash()] = true
 	check(t, o.AddFolder(dir))
-	if wantFound(t, o, l, 9, 10); o.from != l.Block(9).First {
-		t.Errorf("it would search the log from position %d", o.from)
+	if wantFound(t, o, l, 9, 10); o.pendingFrom != l.Block(9).First {
+		t.Errorf("it would search the log from position %d", o.pendingFrom)
 	}
 	wantFates(t, o, Uncertified, Uncertified)
 
@@ -153,4 +158,46 @@ func TestKnownBugANodeThatIsNotRecoveredForgetsItsPendingEntries(t *testing.T) {
 		broken = errors.New("an acknowledged entry is in no list")
 	}
 	knownbug.Expect(t, broken, "in no list")
+}
+
+func TestAPendingBlockThatHasRottedIsNamed(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	o := orphansAfter(t, l, planFrom(t, l, survivor{top: 9}.write(t, l, snapshot)))
+	o.read = func(context.Context, client.Query) iter.Seq2[client.Entry, error] {
+		return func(func(client.Entry, error) bool) {}
+	}
+	dir := withPending(t, l, survivor{top: 9}.write(t, l, snapshot), l.Block(10).Block)
+	rot(t, filepath.Join(dir, disk.SegmentsDir), l.Block(10).Signature[:])
+	check(t, o.AddFolder(dir))
+	if _, err := o.List(t.Context()); err != nil || len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], "pending block 10 is damaged") {
+		t.Errorf("its gaps are %q: %v", o.Gaps, err)
+	}
+	o.Gaps = nil
+	check(t, o.AddFolder(survivor{top: 10}.write(t, l, snapshot)))
+	if _, err := o.List(t.Context()); err != nil || len(o.Gaps) > 0 {
+		t.Errorf("another folder has the block, and its gaps are %q: %v", o.Gaps, err)
+	}
+}
+
+// The log has discarded the position of an old folder's pending block.
+func TestAnOldPendingBlockCastsNoDoubtOnLaterOrphans(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	o := orphansAfter(t, l, planFrom(t, l, survivor{top: 9}.write(t, l, snapshot)))
+	o.read = func(_ context.Context, q client.Query) iter.Seq2[client.Entry, error] {
+		return func(yield func(client.Entry, error) bool) {
+			if first := l.Block(10).First; q.From < first {
+				yield(client.Entry{}, &client.GoneError{First: first})
+			}
+		}
+	}
+	for h := ledger.Height(1); h <= 7; h++ {
+		o.kept[l.Block(h).Hash()] = true
+	}
+	check(t, o.AddFolder(withPending(t, l, survivor{top: 7}.write(t, l, snapshot), l.Block(8).Block)))
+	check(t, o.AddFolder(survivor{top: 10}.write(t, l, snapshot)))
+	_, err := o.List(t.Context())
+	check(t, err)
+	wantFates(t, o, Lost, Unknown)
 }
