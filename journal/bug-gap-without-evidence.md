@@ -21,7 +21,7 @@ A reading of the code found one more fault. The archive's scrub stayed for good 
 `TestEvidenceThatIsWrittenOffIsStillCopiedFromAPeerThatHasIt` and `TestTheLastGapIsGoneOnlyIfItIsWrittenOff` guard its limits.
 
 **That fix lost data,** as [an independent tester](fixes-tried-gaps.md) showed. All the acceptors were replaced, and fell silent with the gap's last headers. The newcomers took silence for "no", and released them. Once they were erased, every block before the gap was cut off.
-A search now counts as in vain only if every leaver has answered, or has been waived (`TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave`). In the tester's case the leavers are kept until they return.
+A search now counts as in vain only while every leaver has answered it, or has been waived (`TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave`, `TestAMemberThatWasSilentBeforeItLeftIsWaitedFor`). In the tester's case the leavers are kept until they return.
 
 **Cost.** Only the archive has the evidence below such a gap. While a log has such a gap, replacing a dead member can need `kestrel member waive`.
 A node reads a few segments every 10 s for as long as it has such a gap. No format has changed.
@@ -32,3 +32,4 @@ A node reads a few segments every 10 s for as long as it has such a gap. No form
 - The scrub does not read the bodies of blocks that are cut off (`TestKnownBugTheScrubMissesRotInBlocksThatAGapCutsOff`).
 
 No fix was tried for either.
+If such a leaver is waived, the status can stay healthy until a restart, since headers in memory still link the blocks before the gap.

@@ -77,9 +77,9 @@ type History struct {
 	peersLackBelow atomic.Uint64 // the height below which peers have probably dropped their bodies
 	discardable    atomic.Uint64 // the height below which the operator lets entries go
 
-	soughtInVain atomic.Pointer[[]blockstore.Range] // holes in the evidence whose top no peer has, nor the archive
-	cutsOff      atomic.Bool                        // those cut off blocks that are not written off
-	cutOffKnown  atomic.Bool                        // cutsOff has been worked out
+	soughtInVain atomic.Pointer[map[blockstore.Range]search] // holes in the evidence whose top no peer has, nor the archive
+	cutsOff      atomic.Bool                                 // those cut off blocks that are not written off
+	cutOffKnown  atomic.Bool                                 // cutsOff has been worked out
 }
 
 // newHistory does no I/O.

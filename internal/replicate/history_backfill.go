@@ -199,7 +199,7 @@ func (b *backfill) fillEvidence(ctx context.Context, hole blockstore.Range) erro
 	if err != nil && b.archive != nil {
 		peersErr := err
 		evidence, err = b.archivedEvidence(ctx, hole, hash)
-		if err != nil && errors.Is(peersErr, errLeaverSilent) {
+		if err != nil && errors.As(peersErr, new(*silentError)) {
 			err = fmt.Errorf("%w; %w", err, peersErr)
 		}
 	}

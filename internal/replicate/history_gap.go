@@ -30,9 +30,14 @@ func (h *History) declaredLost() blockstore.Ranges {
 }
 
 // givenUp reports whether the top of a hole in the evidence is written off, and has been looked for in vain.
+// A leaver that has never answered may have the last headers that lead to the blocks below the gap, and must not be released.
 func (h *History) givenUp(hole blockstore.Range) bool {
 	vain := h.soughtInVain.Load()
-	return vain != nil && slices.Contains(*vain, hole) && hole.High < h.keepFrom()
+	if vain == nil {
+		return false
+	}
+	s, sought := (*vain)[hole]
+	return sought && hole.High < h.keepFrom() && !slices.ContainsFunc(s.unheard, h.awaitedLeaver)
 }
 
 // forgoes reports whether a hole has been given up, and what is not written off of it is in the archive. It is cheap.
@@ -52,7 +57,10 @@ func (h *History) excused(hole blockstore.Range) bool {
 }
 
 // A search is the failures, in a row, to find the top of one hole on any peer or in the archive.
-type search struct{ first, last time.Time }
+type search struct {
+	first, last time.Time
+	unheard     []ledger.Key // the peers that were silent every time
+}
 
 // proveOrForgo is prove, except that it is no failure to lack what the node does without.
 func (b *backfill) proveOrForgo(ctx context.Context, hole blockstore.Range) (filled bool, err error) {
@@ -61,21 +69,24 @@ func (b *backfill) proveOrForgo(ctx context.Context, hole blockstore.Range) (fil
 		return false, nil
 	}
 	err = b.prove(ctx, hole)
+	var unheard []ledger.Key
+	if silent, ok := errors.AsType[*silentError](err); ok {
+		unheard = slices.DeleteFunc(slices.Clone(silent.peers), func(peer ledger.Key) bool { return sought && !slices.Contains(s.unheard, peer) })
+	}
+	s.unheard = unheard
 	if !sought {
 		s.first = time.Now()
 	}
 	s.last = time.Now()
 	proven := b.store.Inventory().Proven
 	maps.DeleteFunc(b.searches, func(r blockstore.Range, _ search) bool { return r == hole || proven.Has(r.High) })
-	// A silent leaver may have the last headers that lead to the blocks below the gap.
-	asked := !errors.Is(err, errLeaverSilent) || b.givenUp(hole)
-	if asked && archive.Lacks(err) && b.declaredLost().Has(hole.High) {
+	if archive.Lacks(err) && b.declaredLost().Has(hole.High) {
 		b.searches[hole] = s
 	}
-	var vain []blockstore.Range
+	vain := map[blockstore.Range]search{}
 	for r, s := range b.searches {
 		if s.last.Sub(s.first) >= stuckAfter { // the peers may only have been busy
-			vain = append(vain, r)
+			vain[r] = s
 		}
 	}
 	b.soughtInVain.Store(&vain)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
@@ -161,6 +162,18 @@ func TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMemberThatWasSilentBeforeItLeftIsWaitedFor(t *testing.T) {
+	simulate(t, 126, func(c *historyCluster) {
+		n := c.start(0, c.gapped("?lost=41-50", 50)).follow(121, 126)
+		n.awaitCovers(126)
+		synctest.Wait()
+		c.log.State.Membership.Members[1].Standing = state.Leaving
+		if n.covers(126) {
+			c.Error("it would release a member that may have the last headers of the gap")
+		}
+	})
 }
 
 func TestALeaverThatAnswersWithoutTheEvidenceIsNotWaitedFor(t *testing.T) {

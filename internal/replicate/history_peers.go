@@ -134,9 +134,9 @@ func askWho[T any, P ledger.CoderOf[T]](ctx context.Context, h *History, kind fr
 		case err != nil:
 			return nil, err
 		case a == nil && last && slices.ContainsFunc(awaited, h.awaitedLeaver):
-			return nil, errLeaverSilent
+			return nil, &silentError{errLeaverSilent, awaited}
 		case a == nil && last:
-			return nil, errNoPeer
+			return nil, &silentError{errNoPeer, awaited}
 		case a == nil:
 			h.config.Health.backOff(awaited[len(awaited)-1], oldBlocks)
 			continue
@@ -161,6 +161,14 @@ func askWho[T any, P ledger.CoderOf[T]](ctx context.Context, h *History, kind fr
 	}
 	return nil, errNoPeer
 }
+
+// A silentError is a search of the peers that failed, and that some did not answer.
+type silentError struct {
+	error
+	peers []ledger.Key
+}
+
+func (e *silentError) Unwrap() error { return e.error }
 
 var errLeaverSilent = fmt.Errorf("%w, and a leaver that may have it does not answer (bring it back, or see kestrel member waive)", errNoPeer)
 
