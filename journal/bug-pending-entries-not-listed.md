@@ -15,6 +15,7 @@ The command fails, and names the block, if no source has one of its packs. `node
 
 [An independent tester](fixes-tried-pending.md) then had one order listed twice: a leader proposed it and died, and the next committed it elsewhere.
 An uncertified entry is now listed only if it is not certified at another position, and only once (`TestAnEntryThatWasProposedTwiceIsListedOnce`).
+That first kept the higher position, and [another tester](fixes-tried-leavers.md) had two orders swapped by it. The later round now decides (`TestAnEntryThatWasProposedTwiceIsListedWhereTheLaterLeaderPutIt`).
 A pending block that had rotted passed in silence, and is now named (`TestAPendingBlockThatHasRottedIsNamed`).
 An old folder's pending block, at a position that had been discarded, made every fate `unknown`. It now does so only to uncertified entries (`TestAnOldPendingBlockCastsNoDoubtOnLaterOrphans`).
 

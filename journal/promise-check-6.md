@@ -22,6 +22,8 @@ It has two causes. Both are left over from [rot after the checkpoint](bug-rot-af
 The check tried a cure in a copy. Giving the core its pending blocks mended the flipped bits in three runs of three, but `failing-reads` still failed.
 With the top's certificate kept too, four short runs of that episode were healthy within 5 s. The whole scenario then passed, which says little, since its nodes happened to start from a checkpoint at their top.
 
+Both causes are [now fixed](bug-start-forgot-pending-blocks.md). The wait is still a known issue.
+
 ## The wait
 
 The slow links cost an election, and each writer's first burst of receipts came 16 to 24 s after they began. One writer then got none for 20 s, during the replacement. Why was not found.

@@ -41,6 +41,8 @@ type Orphan struct {
 	Fate     Fate             `json:"fate"`
 	Now      *ledger.Position `json:"now,omitempty"` // if it has moved
 	ledger.Entry
+
+	round ledger.Round // the latest that proposed it there, if it is uncertified
 }
 
 // Orphans gathers the appends that were committed on the branches that a recovery gave up.
@@ -122,7 +124,7 @@ func (o *Orphans) AddReceipt(r *ledger.Receipt) error {
 	}
 	if block := &r.Commit.Proposals[0].Header; !o.kept[block.Hash()] {
 		o.noteParting(block)
-		o.add(r.Position, r.Entry, Lost)
+		o.add(r.Position, r.Entry, Lost, block.Round)
 	}
 	return nil
 }
@@ -146,9 +148,13 @@ func (o *Orphans) noteParting(block *ledger.Header) {
 	o.from = min(o.from, block.End())
 }
 
-func (o *Orphans) add(position ledger.Position, e ledger.Entry, fate Fate) {
-	if at := (placed{ledger.LeafHash(ledger.Marshal(&e)), position}); o.found[at] == nil || fate == Lost {
+func (o *Orphans) add(position ledger.Position, e ledger.Entry, fate Fate, round ledger.Round) {
+	at := placed{ledger.LeafHash(ledger.Marshal(&e)), position}
+	if o.found[at] == nil || fate == Lost {
 		o.found[at] = &Orphan{Position: position, Fate: fate, Entry: e}
+	}
+	if orphan := o.found[at]; orphan.Fate == Uncertified && orphan.round.Less(round) {
+		orphan.round = round
 	}
 }
 
@@ -317,7 +323,7 @@ func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store, fate Fate) (
 			if err := e.Decode(entries[l.Skips.Index(offset)]); err != nil {
 				return 0, err
 			}
-			o.add(first+ledger.Position(offset), e, fate)
+			o.add(first+ledger.Position(offset), e, fate, b.Round)
 		}
 		o.given[listed{hash, i}] = true
 	}

@@ -165,16 +165,18 @@ func (o *Orphans) notePendingGaps() {
 	}
 }
 
-// dropProposedAgain leaves out an uncertified entry that was certified at another position, or proposed at a later one.
+// dropProposedAgain leaves out an uncertified entry that was certified at another position, or proposed at another in a later round.
 // A dead leader's entries are proposed again by the next, and a hospital must not be told to send one twice.
 func (o *Orphans) dropProposedAgain() {
 	certified := map[ledger.Hash]bool{}
-	last := map[ledger.Hash]ledger.Position{}
+	last := map[ledger.Hash]*Orphan{}
 	for at, orphan := range o.found {
 		certified[at.leaf] = certified[at.leaf] || orphan.Fate != Uncertified
-		last[at.leaf] = max(last[at.leaf], orphan.Position)
+		if l := last[at.leaf]; l == nil || cmp.Or(orphan.round.Compare(l.round), cmp.Compare(orphan.Position, l.Position)) > 0 {
+			last[at.leaf] = orphan
+		}
 	}
 	maps.DeleteFunc(o.found, func(at placed, orphan *Orphan) bool {
-		return orphan.Fate == Uncertified && (certified[at.leaf] || orphan.Position < last[at.leaf])
+		return orphan.Fate == Uncertified && (certified[at.leaf] || orphan != last[at.leaf])
 	})
 }

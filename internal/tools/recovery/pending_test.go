@@ -122,12 +122,28 @@ func TestAnEntryThatWasProposedTwiceIsListedOnce(t *testing.T) {
 	for _, fates := range [][2]Fate{{Uncertified, Lost}, {Lost, Uncertified}, {Uncertified, Uncertified}} {
 		o := NewRemains(l.Genesis)
 		order := ledger.Entry{Writer: "ward", Sequence: 1, Payload: []byte("warfarin")}
-		o.add(6, order, fates[0])
-		o.add(11, order, fates[1])
+		o.add(6, order, fates[0], ledger.Round{})
+		o.add(11, order, fates[1], ledger.Round{})
 		list, err := o.List(t.Context())
 		if check(t, err); len(list) != 1 || (list[0].Position == 6) != (fates[0] == Lost) {
 			t.Errorf("of %v, it lists %d", fates, len(list))
 		}
+	}
+}
+
+// The next leader may propose it at an earlier position than the dead one did, and acknowledge it there.
+func TestAnEntryThatWasProposedTwiceIsListedWhereTheLaterLeaderPutIt(t *testing.T) {
+	l, _ := sample()
+	o := NewRemains(l.Genesis)
+	order := ledger.Entry{Writer: "ward", Sequence: 1, Payload: []byte("warfarin")}
+	first := l.Head().Round
+	next := first
+	next.Generation++
+	o.add(12, order, Uncertified, first)
+	o.add(8, order, Uncertified, next)
+	list, err := o.List(t.Context())
+	if check(t, err); len(list) != 1 || list[0].Position != 8 {
+		t.Errorf("it lists %d, and not only the one at position 8", len(list))
 	}
 }
 
