@@ -144,7 +144,7 @@ func TestEvidenceIsNotFilledOverAGhost(t *testing.T) {
 		for h := ledger.Height(height); h <= height+20; h++ {
 			c.log.Append(payload(h))
 		}
-		c.replica = true
+		c.replica.Store(true)
 		n := c.start(4, historyConfig{})
 		span := ghost.Span(1, height)
 		for _, b := range span.Blocks {

@@ -72,7 +72,7 @@ func TestAReplicaIsContentWithAGapThatIsWrittenOff(t *testing.T) {
 	simulate(t, 126, func(c *historyCluster) {
 		config := c.gapped("?lost=31-50", 50)
 		config.Archiver.(*fakeArchiver).sound.Store(false) // it does not watch the archive
-		c.replica = true
+		c.replica.Store(true)
 		n := c.start(4, config).follow(121, 126)
 		if time.Sleep(timeout); n.store.Unbroken().Low != 51 || len(n.Problems()) > 0 {
 			c.Errorf("it has the evidence of %v, and says %q", n.store.Unbroken(), n.Problems())

@@ -35,7 +35,7 @@ type historyCluster struct {
 	log      *ledgertest.Log
 	nodes    []*historyNode
 	keepFrom atomic.Uint64
-	replica  bool // the last node is one
+	replica  atomic.Bool // the last node is one
 
 	mu      sync.Mutex
 	running map[ledger.Key]*historyNode
@@ -128,7 +128,7 @@ func (n *historyNode) status() *paxos.Status {
 	membership := *n.cluster.log.State.Membership
 	membership.KeepFrom = ledger.Height(n.cluster.keepFrom.Load())
 	membership.Members = slices.Clone(membership.Members)
-	membership.Members[len(membership.Members)-1].Replica = n.cluster.replica
+	membership.Members[len(membership.Members)-1].Replica = n.cluster.replica.Load()
 	status := &paxos.Status{Following: true, Relayed: membership.Member(n.key).Relayed(), Membership: &membership, Committed: *n.committed.Load()}
 	if membership.HasArchive() { // restocking asks who is seated
 		status.Charter = n.cluster.log.Charter()

@@ -79,7 +79,7 @@ func TestHistoryWithoutCertificatesIsNotCountedAsHeld(t *testing.T) {
 			t.Parallel()
 			simulate(t, longLog, func(c *historyCluster) {
 				c.keepFrom.Store(given.keepFrom)
-				c.replica = given.replica
+				c.replica.Store(given.replica)
 				index := 2
 				if given.replica {
 					index = 4
@@ -120,7 +120,7 @@ func TestCertificatesThatNoOneHasAreDoneWithout(t *testing.T) {
 		for i := range 3 {
 			nodes = append(nodes, c.start(i, historyConfig{}).follow(1, 20).takeAsOneSpan(21, longLog))
 		}
-		c.replica = true
+		c.replica.Store(true)
 		for _, n := range append(nodes, c.start(4, historyConfig{}).follow(longLog, longLog)) {
 			n.awaitCovers(longLog)
 		}

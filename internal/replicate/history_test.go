@@ -44,7 +44,7 @@ func TestNewcomerBackfillsPastALiarAndASilentPeer(t *testing.T) {
 func TestReplicaBackfillsSeveralPiecesAtOncePastALiar(t *testing.T) {
 	const height = 3 * pieceBlocks
 	simulate(t, height, func(c *historyCluster) {
-		c.replica = true
+		c.replica.Store(true)
 		c.start(0, historyConfig{}).follow(1, height).tamperWith(func(frame []byte) []byte {
 			return bytes.Replace(frame, []byte("<order"), []byte("<forgd"), 1)
 		})
