@@ -11,3 +11,8 @@ By default that is a tenth of the silence, and it is never over 30 s. The key is
 On real nodes, three acceptors of five were paused for 65 s. Before the fix each then named both spares, and after it none did.
 
 **Cost.** A node that floods just after a silence is named up to 30 s later.
+
+## What is left
+
+An independent check saw the same advice with no pause, in `outside/run 709 far-apart`, where round trips are 1.6 s. The spare was behind. The nodes' logs name it in the run before this fix too.
+Why it sent so much was not found, no fix was tried, and no test shows it.
