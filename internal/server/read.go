@@ -90,12 +90,19 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 	failures := map[ledger.Height]error{}
 	for guesses := 0; ctx.Err() == nil; {
 		i, guess := nextStretch(bounds)
-		if guess {
-			guesses++
-		}
 		middle := bounds[i] + (bounds[i+1]-bounds[i])/2
-		if middle == bounds[i] || guess && guesses > maxGuesses {
+		if middle == bounds[i] {
 			break
+		}
+		if guess {
+			resumes := c.afterGap(ctx, failures[bounds[1]])
+			above, tried := slices.BinarySearch(bounds, resumes)
+			if !tried && 0 < above && above < len(bounds) {
+				i = above - 1
+				middle = resumes
+			} else if guesses++; guesses > maxGuesses {
+				break
+			}
 		}
 		switch header, err := c.server.blocks.Header(ctx, middle); {
 		case err != nil:
@@ -118,7 +125,7 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	} else if last > 1 {
-		return failures[bounds[last-1]] // that block may be late enough
+		return failures[bounds[1]] // that block may be late enough, and its error names the first entry that is left
 	}
 	if earlier == 0 {
 		return nil
@@ -130,7 +137,20 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 	return err
 }
 
-// maxGuesses bounds the search for readable blocks between two that are not.
+// afterGap returns the block at which the log goes on after a discarded one, or 0 if that is not known.
+func (c *cursor) afterGap(ctx context.Context, failure error) ledger.Height {
+	gone, ok := errors.AsType[*replicate.GoneError](failure)
+	if !ok {
+		return 0
+	}
+	height, err := c.server.blocks.Locate(ctx, gone.First)
+	if err != nil {
+		return 0
+	}
+	return height
+}
+
+// maxGuesses bounds the search for readable blocks between two that are not, where no error says which they are.
 const maxGuesses = 8
 
 // nextStretch says after which bound to look next: above the blocks that could not be read, then below them, and then among them.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/ledger"
@@ -54,24 +53,46 @@ func TestATimeIsFoundOnEitherSideOfAGapAndIsNotGuessedInsideIt(t *testing.T) {
 	}
 }
 
-func TestKnownBugATimeInAShortRunBetweenTwoGapsIsCalledDiscarded(t *testing.T) {
+// A discardingLog has written off some blocks with their headers. Block h has the entry at position h-2.
+type discardingLog struct {
+	server.Log
+	lost func(ledger.Height) bool
+}
+
+func (l discardingLog) Header(ctx context.Context, h ledger.Height) (*ledger.Header, error) {
+	if !l.lost(h) {
+		return l.Log.Header(ctx, h)
+	}
+	for l.lost(h) {
+		h++
+	}
+	return nil, &replicate.GoneError{First: ledger.Position(h - 2)}
+}
+
+func TestATimeIsFoundInAShortRunBetweenTwoLongGaps(t *testing.T) {
 	var run atomic.Uint64 // the second of two blocks that are left
 	headless := func(h ledger.Height) bool {
 		return 5 <= h && h <= 115 && uint64(h) != run.Load() && uint64(h+1) != run.Load()
 	}
-	n := start(t, func(config *server.Config) {
-		config.Log = headlessLog{config.Log, headless, &replicate.GoneError{First: 114}}
-	})
+	n := start(t, func(config *server.Config) { config.Log = discardingLog{config.Log, headless} })
 	n.fill(slices.Repeat([]string{"order"}, 120)...)
 	c := n.grpc()
 	pageFrom(c, &api.ReadRequest{Fresh: true, Last: 1})
-	var err error
-	for h := ledger.Height(10); h <= 110 && err == nil; h++ {
-		run.Store(uint64(h))
+	since := func(h ledger.Height) (*api.ReadResponse, error) {
 		n.leader.Lock()
-		since := n.leader.Block(h).Time
+		at := n.leader.Block(h).Time
 		n.leader.Unlock()
-		_, err = c.log.ReadPage(t.Context(), &api.ReadRequest{SinceUnixMs: since, Limit: 1})
+		return c.log.ReadPage(t.Context(), &api.ReadRequest{SinceUnixMs: at, Limit: 1})
 	}
-	knownbug.Expect(t, err, "discarded")
+	for h := ledger.Height(10); h <= 110; h++ {
+		run.Store(uint64(h))
+		if page, err := since(h); err != nil || page.From != uint64(h-2) {
+			t.Errorf("the time of block %d gives position %d: %v", h, page.GetFrom(), err)
+		}
+		for inGap, resumes := range map[ledger.Height]ledger.Height{h - 3: h - 1, h + 2: 116} {
+			if _, err := since(inGap); api.FailureOf(err).GetFirstPosition() != uint64(resumes-2) {
+				t.Errorf("the time of block %d gives %v, and the log goes on at block %d", inGap, err, resumes)
+			}
+		}
+	}
 }
