@@ -37,6 +37,7 @@ type feed struct {
 	// The rest belongs to the reader.
 	start, stop ledger.Position // stop may be lowered
 	last        *ledger.Header  // the last block taken from the feed
+	cut         bool            // that block's page ended inside it
 	end         ledger.Position // of the log, as the node says
 	leaving     bool
 	tookOver    bool // its node has been given the rest of an earlier feed
@@ -52,7 +53,7 @@ func (c *Client) openFeed(ctx context.Context, n *node, asked pageRequest, waiti
 	go func() {
 		for checked := range f.checking {
 			p := <-checked
-			if p.err == nil && p.value.last() != nil && p.value.last().End() >= asked.stop {
+			if p.err == nil && p.value.last() != nil && p.value.next >= asked.stop {
 				f.took.CompareAndSwap(0, int64(time.Since(f.opened))+1)
 			}
 			select {

@@ -20,6 +20,9 @@ type page struct {
 	entries []Entry       // in order: all that the request asks for of the other blocks, unless it has a filter
 	bytes   int
 
+	// next is the position after the page. That is the end of its last block, unless the rest of that block is discarded.
+	next ledger.Position
+
 	// These are only the node's word.
 	end     ledger.Position
 	leaving bool
@@ -87,9 +90,15 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	if err := check(ctx, from, &p.commit); err != nil {
 		return nil, err
 	}
-	p.beyond = blocksBeyond(&p.commit, asked, ledger.Position(response.GetNext()))
-	asked.stop = min(asked.stop, p.last().End())
+	next := ledger.Position(response.GetNext())
+	p.beyond = blocksBeyond(&p.commit, asked, next)
+	p.next = p.last().End()
 	asked.from = max(asked.from, p.commit.Proposals[0].First)
+	if asked.from < next && next < min(asked.stop, p.commit.Proposals[0].End()) {
+		p.beyond = len(p.commit.Proposals) - 1
+		p.next = next
+	}
+	asked.stop = min(asked.stop, p.next)
 	for _, selected := range selection.GetPacks() {
 		err = cmp.Or(err, p.addSelected(asked, selected))
 	}

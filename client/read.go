@@ -230,8 +230,9 @@ func (r *reader) take(f *feed, p *page) error {
 			return err
 		}
 		f.last = last
+		f.cut = p.next < last.End()
 	}
-	if last == nil || last.Height <= r.height && last.End() <= r.next {
+	if last == nil || last.Height <= r.height && p.next <= r.next {
 		switch {
 		case last != nil && r.anchor != nil && last.Height > max(r.anchor.Height, r.reread):
 			// A new feed begins at the anchor, and an idle log may have days of empty blocks after that. Each counts once more.
@@ -259,7 +260,7 @@ func (r *reader) take(f *feed, p *page) error {
 	r.progress(p)
 	r.height = max(r.height, last.Height)
 	r.reread = 0
-	if next := min(last.End(), f.stop); next > r.next {
+	if next := min(p.next, f.stop); next > r.next {
 		i := slices.IndexFunc(p.commit.Proposals, func(b ledger.Proposal) bool { return b.End() >= next })
 		r.proof = ledger.Commit{Proposals: p.commit.Proposals[i:], Certificate: p.commit.Certificate}
 		r.next = next
@@ -272,7 +273,9 @@ func (r *reader) take(f *feed, p *page) error {
 // first blocks must instead reach back to its start, where they meet the anchor.
 func (r *reader) join(f *feed, commit *ledger.Commit) error {
 	blocks := commit.Proposals
-	if f.last != nil {
+	if f.cut {
+		return fmt.Errorf("it went on without the rest of block %d", f.last.Height)
+	} else if f.last != nil {
 		if err := r.client.verifier.lineage.CheckLink(f.last, &blocks[0].Header); err != nil {
 			return err
 		}

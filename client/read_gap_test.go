@@ -6,6 +6,8 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 
@@ -37,5 +39,46 @@ func TestAPageMayEndBeforeItsCertificateButHidesNothing(t *testing.T) {
 		} else if got, err := read(t, f.dial(client.Options{Timeout: time.Second}), client.Query{}); len(got) > 5 || !client.Retryable(err) {
 			t.Errorf("with block 5 withheld, read %q, %v", got, err)
 		}
+	}
+}
+
+// A block has two packs, with i and j. The page says that it ends between them.
+func TestAPageMayEndInsideABlockButHidesNothing(t *testing.T) {
+	t.Parallel()
+	f := newLetters(t, 1)
+	f.do(func() {
+		i, j := ledgertest.Entry(9, "i"), ledgertest.Entry(1, "j")
+		j.Origin = "south"
+		b := f.log.Add(state.Controls{}, i, j)
+		f.log.Append("k")
+		short := f.log.Span(b.Height, b.Height)
+		short.Blocks = []*ledger.Block{b.Outline()}
+		short.Blocks[0].Packs[0].Body = b.Packs[0].Body
+		f.nodes[0].onSpan = func(*ledger.Span) error { return nil }
+		f.nodes[0].onPage = func(page *api.ReadResponse) {
+			var span ledger.Span
+			if ledger.Unmarshal(page.GetSpan(), &span) == nil && span.Blocks[0].Height == b.Height {
+				page.Span = ledger.Marshal(short)
+				page.Next = uint64(b.First + 1)
+			}
+		}
+	})
+	if got, err := read(t, f.dial(client.Options{}), client.Query{Limit: 9}); got != "abcdefghi" || err != nil {
+		t.Errorf("up to the cut, read %q, %v", got, err)
+	}
+	var got string
+	var err error
+	for e, failure := range f.dial(client.Options{}).Read(deadline(t), client.Query{}) {
+		got, err = got+string(e.Payload), failure
+		if got == "abcdefghi" {
+			break
+		}
+	}
+	if got != "abcdefghi" || err != nil {
+		t.Errorf("a read of more gives %q before the cut, and %v", got, err)
+	}
+	// The node goes on with the next block each time, and that is neither delivered nor taken for progress.
+	if got, err := read(t, f.dial(client.Options{Timeout: time.Second}), client.Query{}); len(got) > 9 || !client.Retryable(err) {
+		t.Errorf("with j withheld, read %q, %v", got, err)
 	}
 }

@@ -62,3 +62,43 @@ func streamed(c *caller) (payloads []string, _ error) {
 	}
 	return payloads, stream.Err()
 }
+
+// A thinnedLog has dropped the packs that begin at some positions. As a node's does, its error names the next whole block.
+type thinnedLog struct {
+	server.Log
+	from, stop ledger.Position
+}
+
+func (l thinnedLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed replicate.Choice) (*ledger.Span, error) {
+	lacking := false
+	span, err := l.Log.ReadSome(ctx, from, maxBytes, func(listing *ledger.Listing, first ledger.Position) bool {
+		dropped := l.from <= first && first < l.stop
+		lacking = lacking || dropped && needed(listing, first)
+		return !dropped && needed(listing, first)
+	})
+	if lacking {
+		return nil, &replicate.GoneError{First: busyPacks * busyPackEntries}
+	}
+	return span, err
+}
+
+func TestWhatIsLeftOfAPartlyDiscardedBlockIsRead(t *testing.T) {
+	n := start(t, func(config *server.Config) { config.Log = thinnedLog{config.Log, 20, 580} })
+	n.fillBusy()
+	n.fill("later")
+	throughGateway, _ := n.front().client("north")
+	for _, c := range []*caller{n.grpc(), throughGateway} {
+		pageFrom(c, &api.ReadRequest{Fresh: true, Last: 1})
+		for _, req := range []*api.ReadRequest{{}, {From: 15}, {Spans: true}, {Spans: true, Selections: true}, {Origin: "hospital-1"}} {
+			if page := pageFrom(c, req); page.Next != 20 && req.Origin == "" || page.Next < 20 {
+				t.Errorf("%v: the page goes to %d", req, page.Next)
+			}
+		}
+		if got, err := streamed(c); len(got) != 20 || api.FailureOf(err).GetFirstPosition() != 580 {
+			t.Errorf("up to the gap, a stream gives %d entries, and %v", len(got), err)
+		}
+		if page := pageFrom(c, &api.ReadRequest{From: 580}); len(page.Entries) < 20 {
+			t.Errorf("the named start gives %d entries", len(page.Entries))
+		}
+	}
+}

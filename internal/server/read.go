@@ -69,7 +69,7 @@ func (s *server) openCursor(ctx context.Context, req *api.ReadRequest) (*cursor,
 		c.next = head.End() - min(head.End(), ledger.Position(req.Last))
 	} else if req.SinceUnixMs > 0 {
 		if err := c.seek(ctx, head.Height); err != nil {
-			return nil, err
+			return nil, c.withTrueStart(ctx, err)
 		}
 	}
 	if req.Follow {
@@ -216,7 +216,7 @@ func (c *cursor) step(ctx context.Context) (*api.ReadResponse, error) {
 	if err != nil {
 		c.pages.release(1)
 	}
-	return res, err
+	return res, c.withTrueStart(ctx, err)
 }
 
 func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
@@ -236,10 +236,17 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 		room = filteredPageBytes
 	}
 	span, err := c.server.blocks.ReadSome(ctx, c.height, int(min(c.stop-c.next, room/typicalEntryBytes))*typicalEntryBytes, needed)
+	if _, gone := errors.AsType[*replicate.GoneError](err); gone {
+		span, want.stop, err = c.beforeGap(ctx, err)
+	}
 	if err != nil {
 		return nil, err
 	}
+	cut := want.stop < c.stop // the page ends inside its first block, and the next begins with that block again
 	whole := want.wholeBlocks(span)
+	if cut {
+		whole = 0
+	}
 	if err := c.join(span, whole); err != nil {
 		return nil, err
 	}
@@ -247,10 +254,12 @@ func (c *cursor) read(ctx context.Context) (_ *api.ReadResponse, err error) {
 		return nil, err
 	}
 	res := c.server.emptyPage(c.next)
-	last := span.Blocks[whole-1]
-	c.next = min(last.End(), c.stop)
-	want.stop = c.next
-	c.height = last.Height + 1
+	if !cut {
+		last := span.Blocks[whole-1]
+		want.stop = min(last.End(), c.stop)
+		c.height = last.Height + 1
+	}
+	c.next = want.stop
 	res.Next = uint64(c.next)
 	res.End = max(res.End, uint64(span.Blocks[len(span.Blocks)-1].End()))
 	switch {
@@ -280,7 +289,9 @@ func (c *cursor) join(span *ledger.Span, blocksTaken int) error {
 		c.server.raiseAlarm(c.previous, new(span.Commit(0)))
 		return errForked
 	}
-	c.previous = new(span.Commit(blocksTaken - 1))
+	if blocksTaken > 0 {
+		c.previous = new(span.Commit(blocksTaken - 1))
+	}
 	return nil
 }
 
