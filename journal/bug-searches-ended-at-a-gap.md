@@ -12,5 +12,13 @@ The search for a time looks above the blocks that it cannot read, then below the
 
 **Cost.** A search for a time that is inside a gap tries a few dozen headers before it fails. So may one while the archive is away.
 
-**What is left.** The search for a time looks at eight places between gaps, and can miss a short run of blocks between two long ones: `TestKnownBugATimeInAShortRunBetweenTwoGapsIsCalledDiscarded`.
-To look at every height would take too long. The cure is to ask the archive where its gaps end, which was not tried.
+## A short run between two long gaps
+
+**How it showed.** By reading: the search for a time looked at only eight places between gaps. It could miss a short run of blocks, and then named the end of the last gap as the first entry that is left.
+
+**Fix.** The error for a discarded block says where the log goes on. The search now looks there, gap by gap, before it guesses. If the time is in a gap, the error names the end of that gap, and not of the last.
+
+**Test.** `TestATimeIsFoundInAShortRunBetweenTwoLongGaps`, which fails without the fix. It replaces an expected failure whose stand-in for the log named one position for every gap, as no node does.
+Two tries to stage the case on real nodes failed, since no hash linked the run between the gaps.
+
+**Cost.** A search among gaps locates one position for each gap. Gaps that are not written off are still searched by guessing, and a miss there is an error that says so.

@@ -46,10 +46,20 @@ A run of empty blocks is no longer named as the start.
 A call waited for the dead peer twice over, and then searched for a start that a lookup does not use. That took 6 s, and a client allows 5.
 A block that no node has is now asked for once, and lookups and resends skip the search (`TestASilentPeerIsWaitedForOnlyOnceAtADiscardedBlock`).
 
+## A block that has lost only some of its packs
+
+**How it showed.** A node drops packs, and not blocks. So a block at the edge of a gap can keep some entries, and it was called discarded as a whole. On starved real nodes, the entry before a named start could be read at two gaps of six.
+
+**Fix.** Below a gap, a page ends inside that block, after the packs that are left. Above a gap, the error names the first of the block's last packs that are left.
+The Go client takes such a page, and takes nothing more from that stream. So a liar cannot go on with the next block, and hide the rest.
+
+**Tests.** `TestWhatIsLeftOfAPartlyDiscardedBlockIsRead` and `TestAPageMayEndInsideABlockButHidesNothing`. Each fails without its part of the fix.
+
+**Cost.** The answer "discarded" takes up to half a second longer. An older Go client takes such a page for a bad proof. No stored format has changed.
+
 ## What is left
 
 Whether an entry is left is judged by the peers that answer in time, so a silent or slow one can make the named start too late.
 
-**Still open.** A block that has lost only some of its packs is called discarded as a whole (`TestKnownBugWhatIsLeftOfAPartlyDiscardedBlockIsCalledDiscarded`).
-So may be a stray block inside a gap, if no node counts it as whole.
-The cure is a page that ends inside a block, and a way to ask peers which packs of a gap they have. That was not tried.
+**Still open.** A stray pack or block inside a gap is called discarded, unless some node counts its block as whole (`TestKnownBugAStrayPackInsideAGapIsCalledDiscarded`). All such entries are beyond every node's retention.
+The cure is a new peer message, which asks what packs of a gap a node has. That was not tried.

@@ -12,7 +12,6 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
@@ -371,8 +370,8 @@ func TestADiscardedReadIsNotSentToAnEmptyBlockInTheGap(t *testing.T) {
 	})
 }
 
-// Block 51 has two packs, and only the second is lost. A page ends between two blocks.
-func TestKnownBugWhatIsLeftOfAPartlyDiscardedBlockIsCalledDiscarded(t *testing.T) {
+// Block 51 has two packs, and only the second is lost. The server reads what is left in this way.
+func TestOnePackOfAPartlyDiscardedBlockCanBeRead(t *testing.T) {
 	simulate(t, 50, func(c *historyCluster) {
 		entry := ledger.Entry{Origin: "north", System: "pharmacy", Writer: "two", Sequence: 1, Payload: []byte(payload(51))}
 		other := entry
@@ -386,8 +385,9 @@ func TestKnownBugWhatIsLeftOfAPartlyDiscardedBlockIsCalledDiscarded(t *testing.T
 		n.followOutlines(51, 51, false).followOutlines(52, 52, true)
 		_, err := n.ReadSome(c.Context(), 51, 1, func(_ *ledger.Listing, at ledger.Position) bool { return at == b.First })
 		c.must(err)
-		_, err = n.Read(c.Context(), 51, 1)
-		knownbug.Expect(c, err, "discarded for good")
+		if _, err = n.Read(c.Context(), 51, 1); !errors.As(err, new(*GoneError)) {
+			c.Errorf("the whole block gives %v", err)
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/ledger"
@@ -66,13 +67,13 @@ func streamed(c *caller) (payloads []string, _ error) {
 // A thinnedLog has dropped the packs that begin at some positions. As a node's does, its error names the next whole block.
 type thinnedLog struct {
 	server.Log
-	from, stop ledger.Position
+	dropped func(first ledger.Position) bool
 }
 
 func (l thinnedLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed replicate.Choice) (*ledger.Span, error) {
 	lacking := false
 	span, err := l.Log.ReadSome(ctx, from, maxBytes, func(listing *ledger.Listing, first ledger.Position) bool {
-		dropped := l.from <= first && first < l.stop
+		dropped := l.dropped(first)
 		lacking = lacking || dropped && needed(listing, first)
 		return !dropped && needed(listing, first)
 	})
@@ -83,7 +84,8 @@ func (l thinnedLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes i
 }
 
 func TestWhatIsLeftOfAPartlyDiscardedBlockIsRead(t *testing.T) {
-	n := start(t, func(config *server.Config) { config.Log = thinnedLog{config.Log, 20, 580} })
+	dropped := func(first ledger.Position) bool { return 20 <= first && first < 580 }
+	n := start(t, func(config *server.Config) { config.Log = thinnedLog{config.Log, dropped} })
 	n.fillBusy()
 	n.fill("later")
 	throughGateway, _ := n.front().client("north")
@@ -101,4 +103,17 @@ func TestWhatIsLeftOfAPartlyDiscardedBlockIsRead(t *testing.T) {
 			t.Errorf("the named start gives %d entries", len(page.Entries))
 		}
 	}
+}
+
+func TestKnownBugAStrayPackInsideAGapIsCalledDiscarded(t *testing.T) {
+	dropped := func(first ledger.Position) bool { return first != 300 && first < 580 }
+	n := start(t, func(config *server.Config) { config.Log = thinnedLog{config.Log, dropped} })
+	n.fillBusy()
+	c := n.grpc()
+	pageFrom(c, &api.ReadRequest{Fresh: true, From: 300, Limit: 1})
+	_, err := c.log.ReadPage(t.Context(), &api.ReadRequest{})
+	if api.FailureOf(err).GetFirstPosition() == 300 {
+		err = nil
+	}
+	knownbug.Expect(t, err, "before position 580 have been discarded")
 }

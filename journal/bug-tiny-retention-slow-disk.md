@@ -1,0 +1,9 @@
+# A tiny retention and a slow disk stopped appends
+
+**How it showed.** We met it while testing reads at gaps. Three real acceptors kept 1 MiB each, and every sync was held for 200 ms. Twelve writers sent about 1 MB a second in all, and got no receipt for over 60 s.
+The status said that the disks were far behind. With a retention of 16 MiB, or none, the same load was carried.
+
+**Cause.** One sync takes at most one segment of bodies, so that a node stays within twice its retention. A segment is a sixteenth of the retention, and at least 256 KiB. So this disk could take 1.3 MB a second at best.
+Why the log then made no progress at all, and did not go on at the disk's pace, was not shown. Writers send their entries again when they get no answer, which may be why.
+
+**Still open.** No fix was tried. `TestKnownBugATinyRetentionLetsASyncTakeLittle` shows the limit on a sync, but not the stall. At a retention of 1 GiB or more, a sync takes 64 MiB.
