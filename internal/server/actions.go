@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
@@ -12,6 +13,9 @@ import (
 
 // maxVouchSearchBytes is how much of the lineage is searched for vouches: about the last 1,500 charters.
 const maxVouchSearchBytes = 8 << 20
+
+// vouchTimesTimeout keeps an archive that is away from holding up the list.
+const vouchTimesTimeout = time.Second
 
 func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.ActionsResponse, error) {
 	res := new(api.ActionsResponse)
@@ -47,10 +51,19 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 			})
 		}
 		// A vouch counts only if a round was opened with it, and is then in that round's charter.
+		// It took effect with the block after that charter's base, which may be a long outage later than the base.
+		ctx, cancel := context.WithTimeout(ctx, vouchTimesTimeout)
+		defer cancel()
+		latest := status.Committed.Time // stands in for a block that cannot be read, so that no vouch is dated too early
 		for _, charter := range s.lineage.Ancestors(status.Committed.Charter, maxVouchSearchBytes) {
+			if len(charter.Vouches) > 0 {
+				if first, err := s.blocks.Header(ctx, charter.Base.Height+1); err == nil {
+					latest = first.Time
+				}
+			}
 			for _, v := range charter.Vouches {
 				add(charter.Base.Height, &api.Action{
-					UnixMs: charter.Base.Time, Operator: v.Operator.Name,
+					UnixMs: latest, Operator: v.Operator.Name,
 					Command: fmt.Sprintf("vouch for the disk of %s, in round %v", membership.NameOf(v.Seat.Node), v.Round),
 				})
 			}

@@ -496,3 +496,19 @@ func TestALeadersFalseTimeNeitherSpoilsNorReordersTheActions(t *testing.T) {
 		t.Errorf("the actions are %q", commands)
 	}
 }
+
+func TestAVouchIsDatedAfterTheOutageThatItEnded(t *testing.T) {
+	n := start(t)
+	var opened uint64
+	n.lead(func(l *gatewaytest.Leader) {
+		c := l.ByPromises(l.Seat(1), l.Group(0, 1, 2))
+		c.Vouches = []ledger.Vouch{l.Vouch(l.Seat(0), c.Round)}
+		opened = l.Open(l.Complete(c)).Time
+		l.Append("later")
+	})
+	res, err := n.grpc().admin.Actions(t.Context(), &api.ActionsRequest{})
+	n.must(err)
+	if got := res.GetActions(); len(got) != 1 || got[0].GetUnixMs() < opened {
+		t.Errorf("the round opened at %d, and the actions are %v", opened, got)
+	}
+}
