@@ -69,6 +69,13 @@ func (l discardingLog) Header(ctx context.Context, h ledger.Height) (*ledger.Hea
 	return nil, &replicate.GoneError{First: ledger.Position(h - 2)}
 }
 
+func (l discardingLog) Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+	if _, err := l.Header(ctx, from); err != nil {
+		return nil, err
+	}
+	return l.Log.Outlines(ctx, from, maxBytes)
+}
+
 func TestATimeIsFoundInAShortRunBetweenTwoLongGaps(t *testing.T) {
 	var run atomic.Uint64 // the second of two blocks that are left
 	headless := func(h ledger.Height) bool {
