@@ -53,7 +53,7 @@ func (c *Client) openFeed(ctx context.Context, n *node, asked pageRequest, waiti
 	go func() {
 		for checked := range f.checking {
 			p := <-checked
-			if p.err == nil && p.value.last() != nil && p.value.next >= asked.stop {
+			if p.err == nil && p.value.last() != nil && p.value.next() >= asked.stop {
 				f.took.CompareAndSwap(0, int64(time.Since(f.opened))+1)
 			}
 			select {

@@ -20,8 +20,8 @@ type page struct {
 	entries []Entry       // in order: all that the request asks for of the other blocks, unless it has a filter
 	bytes   int
 
-	// next is the position after the page. That is the end of its last block, unless the rest of that block is discarded.
-	next ledger.Position
+	// cut is where the page ends inside its last block, the rest of which is discarded. It is 0 if the page ends with that block.
+	cut ledger.Position
 
 	// These are only the node's word.
 	end     ledger.Position
@@ -35,6 +35,9 @@ func (p *page) last() *ledger.Header {
 	}
 	return nil
 }
+
+// next returns the position after a page that has blocks.
+func (p *page) next() ledger.Position { return cmp.Or(p.cut, p.last().End()) }
 
 // blocksBeyond returns how many of a commit's blocks lie beyond a page that says it ends at next.
 // A node stops between two blocks if the later one is discarded. That hides nothing, since the next page must link to the earlier.
@@ -92,13 +95,12 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	}
 	next := ledger.Position(response.GetNext())
 	p.beyond = blocksBeyond(&p.commit, asked, next)
-	p.next = p.last().End()
 	asked.from = max(asked.from, p.commit.Proposals[0].First)
 	if asked.from < next && next < min(asked.stop, p.commit.Proposals[0].End()) {
 		p.beyond = len(p.commit.Proposals) - 1
-		p.next = next
+		p.cut = next
 	}
-	asked.stop = min(asked.stop, p.next)
+	asked.stop = min(asked.stop, p.next())
 	for _, selected := range selection.GetPacks() {
 		err = cmp.Or(err, p.addSelected(asked, selected))
 	}

@@ -230,9 +230,9 @@ func (r *reader) take(f *feed, p *page) error {
 			return err
 		}
 		f.last = last
-		f.cut = p.next < last.End()
+		f.cut = p.cut > 0
 	}
-	if last == nil || last.Height <= r.height && p.next <= r.next {
+	if last == nil || last.Height <= r.height && p.next() <= r.next {
 		switch {
 		case last != nil && r.anchor != nil && last.Height > max(r.anchor.Height, r.reread):
 			// A new feed begins at the anchor, and an idle log may have days of empty blocks after that. Each counts once more.
@@ -260,7 +260,7 @@ func (r *reader) take(f *feed, p *page) error {
 	r.progress(p)
 	r.height = max(r.height, last.Height)
 	r.reread = 0
-	if next := min(p.next, f.stop); next > r.next {
+	if next := min(p.next(), f.stop); next > r.next {
 		i := slices.IndexFunc(p.commit.Proposals, func(b ledger.Proposal) bool { return b.End() >= next })
 		r.proof = ledger.Commit{Proposals: p.commit.Proposals[i:], Certificate: p.commit.Certificate}
 		r.next = next
