@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"example.com/kestrel/internal/store/blockstore"
@@ -97,10 +98,13 @@ func (h *History) serve(ctx context.Context) {
 	for {
 		select {
 		case in := <-h.requests:
-			if body, err := h.lookUp(&in); err != nil {
-				h.config.Send(in.from, ledger.Marshal(&envelope{notFound, in.ID}))
-			} else {
+			switch body, err := h.lookUp(&in); {
+			case err == nil:
 				h.config.Send(in.from, ledger.Append(ledger.Marshal(&envelope{found, in.ID}), body))
+			case in.Kind == askEvidence && !errors.Is(err, blockstore.ErrMissing):
+				// A leaver that says it lacks evidence may be released. One that only cannot read it is waited for, as the silent are.
+			default:
+				h.config.Send(in.from, ledger.Marshal(&envelope{notFound, in.ID}))
 			}
 		case <-ctx.Done():
 			return

@@ -28,6 +28,7 @@ const MaxEvidenceBlocks = 2048
 
 // Evidence returns the longest run of proposals that ends at heights.High, and
 // the certificates that are kept for them. It leaves out the charters.
+// The error is ErrMissing only if that proposal is known not to be here.
 func (s *Store) Evidence(heights Range) (*Evidence, error) {
 	proposals, err := s.readProposals(heights.Top(MaxEvidenceBlocks))
 	if err != nil {
@@ -42,10 +43,20 @@ func (s *Store) Evidence(heights Range) (*Evidence, error) {
 		}
 	}
 	if len(e.Proposals) == 0 {
-		return nil, ErrMissing
+		return nil, s.whyUnproven(heights.High)
 	}
 	e.Certificates, err = s.readCertificates(heightsOf(e.Proposals))
 	return e, err
+}
+
+// whyUnproven returns the error for a height whose proposal a read did not yield.
+func (s *Store) whyUnproven(h ledger.Height) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unreadProven.Has(h) || s.Proven.Has(h) {
+		return &disk.UnreadableError{What: fmt.Sprint("the evidence of block ", h)}
+	}
+	return ErrMissing
 }
 
 // Proposal returns the committed proposal at a height.
