@@ -93,9 +93,14 @@ func (c *Client) receivePages(ctx context.Context, from link, asked pageRequest,
 	call, err := from.Read(ctx, request)
 	if err == nil {
 		defer call.Close() //nolint:errcheck // the stream is over
-		for ctx.Err() == nil && call.Receive() {
+		for first := true; ctx.Err() == nil && call.Receive(); {
 			response := call.Msg()
-			queue(func() (*page, error) { return c.verifier.checkPage(ctx, from, asked, response) })
+			check := c.verifier.checkPage
+			if first && (len(response.GetSpan()) > 0 || response.GetSelection() != nil) {
+				check = c.verifier.checkFirstPage
+				first = false
+			}
+			queue(func() (*page, error) { return check(ctx, from, asked, response) })
 		}
 		err = cmp.Or(call.Err(), errors.New("it ended the read early"))
 	}

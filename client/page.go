@@ -57,6 +57,9 @@ type pageRequest struct {
 
 	// whole has the node send every entry, and the client apply the filter, so that none can be left out.
 	whole bool
+
+	// after is the reader's anchor, if from lies beyond it. The first block that comes must then be shown to descend from it.
+	after *ledger.Commit
 }
 
 func (r pageRequest) selects(e *ledger.Entry) bool {
@@ -66,6 +69,41 @@ func (r pageRequest) selects(e *ledger.Entry) bool {
 // checkPage verifies a response, fetching from its sender whatever that takes.
 func (v *verifier) checkPage(ctx context.Context, from link, asked pageRequest, response *api.ReadResponse) (*page, error) {
 	return v.openPage(ctx, from, asked, response, v.check)
+}
+
+// checkFirstPage is checkPage for a feed's first response that has a block.
+func (v *verifier) checkFirstPage(ctx context.Context, from link, asked pageRequest, response *api.ReadResponse) (*page, error) {
+	p, err := v.checkPage(ctx, from, asked, response)
+	if err != nil || asked.after == nil || p.commit.Proposals[0].First != asked.from { // the reader itself judges any other block
+		return p, err
+	}
+	return p, v.checkDescent(ctx, from, asked.after, &p.commit)
+}
+
+// checkDescent requires that one commit's first block descends from another's. The node gives the headers of any empty blocks between them.
+func (v *verifier) checkDescent(ctx context.Context, from link, earlier, later *ledger.Commit) error {
+	low, high := &earlier.Proposals[0].Header, &later.Proposals[0].Header
+	headers := ledger.Headers{high.Hash(): high}
+	if headers.Ancestry(high.Hash())[low.Hash()] {
+		return nil
+	}
+	res, err := from.Head(ctx, &api.HeadRequest{Seen: [][]byte{ledger.Marshal(low), ledger.Marshal(high)}})
+	if err != nil {
+		return callError(err)
+	} else if len(res.GetExhibit()) > 0 {
+		return v.judge(ctx, from, res.GetExhibit(), []*ledger.Commit{earlier, later})
+	}
+	for _, encoded := range res.GetDescent() {
+		h := new(ledger.Header)
+		if err := ledger.Unmarshal(encoded, h); err != nil {
+			return err
+		}
+		headers[h.Hash()] = h
+	}
+	if !headers.Ancestry(high.Hash())[low.Hash()] {
+		return fmt.Errorf("it does not show that block %d follows block %d", high.Height, low.Height)
+	}
+	return nil
 }
 
 // openPage is checkPage, with the given check of the commit.

@@ -92,6 +92,10 @@ type reader struct {
 	// the same one, so that a read never passes from one branch of a fork to another.
 	anchor *ledger.Header
 	proof  ledger.Commit // that the anchor is committed
+
+	// skipAnchor has the next feed begin after the anchor, whose entry may be discarded, or in an archive that is away.
+	// The two ways take turns while feeds bring nothing.
+	skipAnchor bool
 }
 
 // run fixes the range, and takes pages from the first feed until the read is done.
@@ -211,12 +215,15 @@ func (r *reader) open(ctx context.Context, n *node, from, stop ledger.Position) 
 	if stop < r.stop {
 		waiting = maxWaiting
 	}
-	if r.anchor != nil || from > r.next {
+	var after *ledger.Commit
+	if r.skipAnchor && from == r.next {
+		after = new(r.proof)
+	} else if r.anchor != nil || from > r.next {
 		from-- // to see that this node's chain goes through the anchor
 	}
 	c := r.client
 	q := &r.query
-	return c.openFeed(ctx, n, pageRequest{from, stop, q.Origin, q.Key, q.filtered() && q.Fresh && !q.Follow && c.options.Node == ""}, waiting)
+	return c.openFeed(ctx, n, pageRequest{from, stop, q.Origin, q.Key, q.filtered() && q.Fresh && !q.Follow && c.options.Node == "", after}, waiting)
 }
 
 // take yields the entries of a page that are next. If the caller stops, so does the read.
@@ -258,6 +265,7 @@ func (r *reader) take(f *feed, p *page) error {
 		}
 	}
 	r.progress(p)
+	r.skipAnchor = false
 	r.height = max(r.height, last.Height)
 	r.reread = 0
 	if next := min(p.next(), f.stop); next > r.next {

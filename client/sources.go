@@ -236,10 +236,14 @@ func (r *reader) probe(ctx context.Context, f *feed) {
 func (r *reader) move(ctx context.Context, to *node) {
 	f := r.feeds[0]
 	f.close()
+	r.skipAnchor = r.lackedAnchor(f)
 	r.avoided[f.node], r.feeds[0], r.standby.node = time.Now(), r.open(ctx, to, r.next, f.stop), nil
 	r.watchFirst()
 	r.goal, r.late = r.next, 0 // the node that was left may have made it up
 }
+
+// lackedAnchor reports whether a feed began at the anchor's entry, and has brought none after it.
+func (r *reader) lackedAnchor(f *feed) bool { return r.anchor != nil && f.start+1 == r.next }
 
 // watchFirst starts the clocks of a feed that has become the first.
 func (r *reader) watchFirst() {
@@ -253,7 +257,11 @@ func (r *reader) watchFirst() {
 func (r *reader) failOver(ctx context.Context, failure error) error {
 	f := r.feeds[0]
 	f.close()
-	if gone, ok := errors.AsType[*GoneError](failure); ok && gone.First < r.next {
+	if gone, ok := errors.AsType[*GoneError](failure); ok && gone.First <= r.next {
+		if r.lackedAnchor(f) {
+			r.move(ctx, f.node)
+			return nil
+		}
 		failure = fmt.Errorf("it refused position %d for the want of those before %d", r.next, gone.First)
 	}
 	if hearsayError(failure) {
