@@ -28,8 +28,7 @@ A node reads a few segments every 10 s for as long as it has such a gap. No form
 
 ## What is left
 
-- Nodes do not put a written-off gap's evidence back in the archive, so a later restore lacks it (`TestKnownBugAWrittenOffGapsEvidenceIsNotPutBackInTheArchive`).
 - The scrub does not read the bodies of blocks that are cut off (`TestKnownBugTheScrubMissesRotInBlocksThatAGapCutsOff`).
 
-No fix was tried for either.
+No fix was tried for that.
 If such a leaver is waived, the status can stay healthy until a restart, since headers in memory still link the blocks before the gap.

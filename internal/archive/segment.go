@@ -158,9 +158,39 @@ func (a *Archive) Put(ctx context.Context, marker ledger.Hash, lineage *ledger.L
 	return p.Name, err
 }
 
+// PutEvidence stores a segment of blocks whose outlines and bodies are lost. To a reader it is one that has lost those two objects.
+// The certificates are in order, and the last is for the last proposal.
+func (a *Archive) PutEvidence(ctx context.Context, marker ledger.Hash, lineage *ledger.Lineage, proposals []ledger.Proposal, certificates []ledger.Certificate) (Name, error) {
+	p := &Segment{Evidence: blockstore.Evidence{Proposals: proposals}}
+	for i, c := range certificates {
+		if i == len(certificates)-1 || blockstore.KeepsCertificate(c.Tip, certificates[i+1].Tip) {
+			p.Evidence.Certificates = append(p.Evidence.Certificates, c)
+		}
+	}
+	err := p.describeEvidence(lineage)
+	if err == nil {
+		err = p.checkEvidence(lineage.Branch(), (*ledger.Lineage).JudgeCommit) // no other node checks this upload
+	}
+	if err == nil {
+		err = a.CheckMarker(ctx, marker)
+	}
+	if err == nil {
+		err = a.putLine(ctx, lineage, p.Proposal(p.Name.High).Charter)
+	}
+	if err != nil {
+		return p.Name, err
+	}
+	return a.put(ctx, Evidence, p.Name, p)
+}
+
 // describe works out a segment's heights and evidence from its spans.
 func (p *Segment) describe(lineage *ledger.Lineage) error {
 	p.Evidence = p.Spans.evidence()
+	return p.describeEvidence(lineage)
+}
+
+// describeEvidence works out a segment's heights and charters from its proposals.
+func (p *Segment) describeEvidence(lineage *ledger.Lineage) error {
 	first := &p.Evidence.Proposals[0]
 	last := &p.Evidence.Proposals[len(p.Evidence.Proposals)-1]
 	p.Name = Name{Range: disk.Range{Low: first.Height, High: last.Height}, Era: last.Round.Generation.Era()}

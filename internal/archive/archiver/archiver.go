@@ -14,6 +14,7 @@
 //	ends.go       the certificates that keep segments from overlapping
 //	marker.go     whether the place is the log's archive
 //	scrub.go      looking at the archive before each drop, and for ever after; mending it
+//	evidence.go   putting back the evidence of blocks that are written off
 //	snapshot.go   archiving the replicated state
 //	charters.go   keeping the lineage in the archive
 package archiver
@@ -30,6 +31,7 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -61,6 +63,9 @@ type Config struct {
 	// Held returns the blocks of which this node has the outline, or may have a body that it would drop.
 	Held func() disk.Ranges
 
+	// Evidence returns this node's for the top of some blocks, as far down as it goes with no hole.
+	Evidence func(disk.Range) (*blockstore.Evidence, error)
+
 	// Ancestor returns the header of a block on this node's chain. It may ask other nodes and the archive.
 	Ancestor func(context.Context, ledger.Height) (*ledger.Header, error)
 
@@ -90,6 +95,8 @@ type Keeper struct {
 	kept     kept
 	charters keptCharters
 	reports  reports
+
+	lostEvidence lostEvidence
 
 	mu        sync.Mutex
 	archivers *archivers
@@ -153,7 +160,7 @@ func (k *Keeper) checkSalvaged(ctx context.Context, p *archive.Segment) error {
 // Run does this node's part until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	k.stopping = func() bool { return ctx.Err() != nil }
-	for _, chore := range []func(context.Context) time.Duration{k.findMarker, k.probeStore, k.listAll, k.readAll, k.mend, k.keepSnapshots, k.keepCharters} {
+	for _, chore := range []func(context.Context) time.Duration{k.findMarker, k.probeStore, k.listAll, k.readAll, k.mend, k.keepEvidence, k.keepSnapshots, k.keepCharters} {
 		k.tasks.Go(func() { repeat(ctx, nil, chore) })
 	}
 	repeat(ctx, k.wake, k.tick)

@@ -1,13 +1,16 @@
 package archiver
 
 import (
-	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -23,7 +26,7 @@ func (c *cluster) archiveWithGap() {
 }
 
 // The nodes have the gap's headers, and no longer its bodies. A restore would need those headers to link the blocks before the gap.
-func TestKnownBugAWrittenOffGapsEvidenceIsNotPutBackInTheArchive(t *testing.T) {
+func TestAWrittenOffGapsEvidenceIsPutBackInTheArchive(t *testing.T) {
 	simulate(t, 3, 0, func(c *cluster) {
 		c.settings = "?lost=4-6"
 		c.grow(3)
@@ -32,11 +35,63 @@ func TestKnownBugAWrittenOffGapsEvidenceIsNotPutBackInTheArchive(t *testing.T) {
 		c.start()
 		c.await("a node has listed the archive, and is content", c.nodes[0].Sound)
 		time.Sleep(timeout)
-		_, err := archive.NewReader(c.open(), c.log.Lineage.Branch()).Find(c.Context(), 6, archive.EvidenceOnly)
-		if archive.Lacks(err) {
-			err = errors.New("the archive still lacks evidence that every node has")
+		c.wantEvidence(1, c.top())
+		if c.firstLost(1) != 4 || c.firstLost(7) != 0 || !c.nodes[0].Sound() || c.nodes[0].Failing() {
+			c.Errorf("the evidence has changed what can be read, or the node says %q", c.nodes[0].Problems())
 		}
-		knownbug.Expect(c, err, "still lacks evidence")
+		objects := c.objects(archive.Evidence)
+		if time.Sleep(timeout); !slices.Equal(objects, c.objects(archive.Evidence)) {
+			c.Error("the nodes go on storing it")
+		}
+		for _, path := range objects {
+			if strings.Contains(filepath.Base(path), "-4-0-") {
+				c.flipBit(path)
+			}
+		}
+		time.Sleep(timeout)
+		c.wantEvidence(1, c.top())
+	})
+}
+
+// wantEvidence requires that the archive alone has the log's headers.
+func (c *cluster) wantEvidence(low, high ledger.Height) {
+	c.Helper()
+	reader := archive.NewReader(c.open(), ledger.NewLineage(c.log.Genesis))
+	for h := low; h <= high; h++ {
+		p, err := reader.Find(c.Context(), h, archive.EvidenceOnly)
+		if err != nil || p.Proposal(h).Header != c.log.Block(h).Header {
+			c.Fatalf("the archive lacks the evidence of block %d: %v", h, err)
+		}
+	}
+}
+
+// The gap is longer than a segment, and no node has kept a certificate for its last block or any later one.
+func TestAsMuchOfALongGapsEvidenceAsTheNodesHaveIsPutBack(t *testing.T) {
+	simulate(t, 1, 0, func(c *cluster) {
+		const last = segmentBlocks + 20
+		c.settings = fmt.Sprintf("?lost=4-%d", last)
+		for c.top() < last+3 {
+			c.log.Append()
+		}
+		marker := c.record()
+		for _, span := range []*ledger.Span{c.log.Span(1, 3), c.log.Span(last+1, c.top())} {
+			_, err := c.open().Put(c.Context(), marker, c.log.Lineage, archive.Spans{*span})
+			c.must(err)
+		}
+		c.evidenceFrom = 10
+		k := c.keeper(0)
+		c.must(k.checkMarker(c.Context(), marker, false))
+		for range 10 {
+			k.keepEvidence(c.Context())
+		}
+		if gaps, err := k.reader.Gaps(c.Context(), archive.Evidence, disk.Range{Low: 1, High: c.top()}); !slices.Equal(gaps, disk.Ranges{{Low: 4, High: 9}}) {
+			c.Errorf("the archive lacks the evidence of %v: %v", gaps, err)
+		}
+		if n := len(c.objects(archive.Evidence)); n != 4 {
+			c.Errorf("there are %d objects of evidence, want two more than at first", n)
+		}
+		c.wantEvidence(10, 10)
+		c.wantEvidence(last, last)
 	})
 }
 

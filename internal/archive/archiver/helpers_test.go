@@ -19,6 +19,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -41,6 +42,7 @@ type cluster struct {
 	readTime      func(node int) time.Duration // of one span, if it takes any
 	dropped       ledger.Height                // no node has the blocks below
 	bodiesDropped ledger.Height                // nor the bodies below
+	evidenceFrom  ledger.Height                // nor the evidence below
 	frozen        bool                         // KeepFrom stays
 	// end, if it is set, gives the acceptors a certificate for every block, and may change it.
 	end func(node int, end *ledger.Certificate)
@@ -111,7 +113,7 @@ func (c *cluster) open() *archive.Archive {
 func (c *cluster) keeper(i int) *Keeper {
 	return New(Config{
 		Archive: c.open(), Lineage: c.log.Lineage, Key: c.log.Nodes[i].Private, Logger: slog.New(slog.DiscardHandler),
-		Status: func() *paxos.Status { return c.status(i) }, Outline: c.outline, Proposal: c.proposal,
+		Status: func() *paxos.Status { return c.status(i) }, Outline: c.outline, Proposal: c.proposal, Evidence: c.evidence,
 		Held:        func() disk.Ranges { return disk.Ranges{{Low: 1, High: c.top()}} },
 		Ancestor:    func(context.Context, ledger.Height) (*ledger.Header, error) { return nil, errMissing },
 		Certificate: func(h ledger.Height) *ledger.Certificate { return c.certificate(i, h) },
@@ -176,6 +178,24 @@ func (c *cluster) proposal(h ledger.Height) (*ledger.Proposal, error) {
 		return nil, errMissing
 	}
 	return &c.log.Block(h).Proposal, nil
+}
+
+// evidence has the certificates that a node keeps: in a short log, only the last of each round that has ended.
+func (c *cluster) evidence(heights disk.Range) (*blockstore.Evidence, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := new(blockstore.Evidence)
+	for h := max(heights.Low, c.evidenceFrom); h <= heights.High; h++ {
+		b := c.log.Block(h)
+		e.Proposals = append(e.Proposals, b.Proposal)
+		if h < c.log.Head().Height && blockstore.KeepsCertificate(b.Tip(), c.log.Block(h+1).Tip()) {
+			e.Certificates = append(e.Certificates, c.log.Span(h, h).Certificate)
+		}
+	}
+	if len(e.Proposals) == 0 {
+		return nil, errMissing
+	}
+	return e, nil
 }
 
 func (c *cluster) certificate(node int, h ledger.Height) *ledger.Certificate {

@@ -215,14 +215,22 @@ func (k *Keeper) readAt(ctx context.Context, status *paxos.Status, h ledger.Heig
 	} else if !archive.Unusable(err) {
 		return h, 0, err
 	}
-	// The gap ends where the next segment begins.
+	gap, err := k.gapFrom(ctx, status, h)
+	if err != nil {
+		return h, 0, err
+	}
+	return max(gap.High, h) + 1, segmentBytes, k.noteGaps(ctx, status, gap)
+}
+
+// gapFrom returns the blocks from a lost one up to where the next segment begins.
+func (k *Keeper) gapFrom(ctx context.Context, status *paxos.Status, h ledger.Height) (disk.Range, error) {
 	gap := disk.Range{Low: h, High: status.Membership.KeepFrom - 1}
 	if next, err := k.reader.After(ctx, h); err == nil {
 		gap.High = min(gap.High, next-1)
 	} else if !archive.Lacks(err) {
-		return h, 0, err
+		return gap, err
 	}
-	return max(gap.High, h) + 1, segmentBytes, k.noteGaps(ctx, status, gap)
+	return gap, nil
 }
 
 // find reads as much of a segment as the archive must still have. This node may lack the header that tells, so the segment's own has the last word.
