@@ -28,7 +28,5 @@ A node reads a few segments every 10 s for as long as it has such a gap. No form
 
 ## What is left
 
-- The scrub does not read the bodies of blocks that are cut off (`TestKnownBugTheScrubMissesRotInBlocksThatAGapCutsOff`).
-
-No fix was tried for that.
+Later fixes [put a gap's evidence back in the archive](bug-gap-evidence-not-put-back.md), and [scrub the blocks that it cuts off](bug-scrub-missed-cut-off-blocks.md).
 If such a leaver is waived, the status can stay healthy until a restart, since headers in memory still link the blocks before the gap.

@@ -82,8 +82,10 @@ type Keeper struct {
 	self    ledger.Key
 	archive *archive.Archive
 	reader  *archive.Reader
-	wake    await.Signal
-	tasks   sync.WaitGroup
+	// unlinked takes a certified segment of any branch. It can show that blocks are lost, and never that they are safe to drop.
+	unlinked *archive.Reader
+	wake     await.Signal
+	tasks    sync.WaitGroup
 
 	stopping func() bool   // Run's context has ended
 	grace    time.Duration // stopGrace, except in tests
@@ -125,6 +127,8 @@ func New(config Config) *Keeper {
 	k.reader = archive.NewReader(k.archive, config.Lineage.Branch())
 	k.reader.Accept = k.checkBranch
 	k.reader.NeedsEvidence = true
+	k.unlinked = archive.NewReader(k.archive, config.Lineage.Branch())
+	k.unlinked.NeedsEvidence = true
 	k.stopping = func() bool { return false }
 	k.grace = stopGrace
 	k.reports.logger = config.Logger

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/archive"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -96,7 +95,7 @@ func TestAsMuchOfALongGapsEvidenceAsTheNodesHaveIsPutBack(t *testing.T) {
 }
 
 // Without the gap's headers nothing links the blocks before it. Their bodies are what `kestrel archive read --unlinked` would need.
-func TestKnownBugTheScrubMissesRotInBlocksThatAGapCutsOff(t *testing.T) {
+func TestTheScrubFindsRotInBlocksThatAGapCutsOff(t *testing.T) {
 	simulate(t, 3, 0, func(c *cluster) {
 		const rotten = 3
 		c.settings = "?lost=4-6"
@@ -124,6 +123,46 @@ func TestKnownBugTheScrubMissesRotInBlocksThatAGapCutsOff(t *testing.T) {
 		if err := scrub(1); err != nil {
 			c.Errorf("with every header: %v", err)
 		}
-		knownbug.Expect(c, scrub(7), "has rotted")
+		c.must(scrub(7))
 	})
+}
+
+func TestABackupMendsBlocksThatAGapCutsOffUnlessTheNodeHoldsThem(t *testing.T) {
+	for name, heldFrom := range map[string]ledger.Height{"dropped": 7, "held": 1} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 0, func(c *cluster) {
+				c.settings = "?lost=4-6"
+				c.grow(3)
+				c.archiveWithGap()
+				c.dropped = 7
+				k := c.keeper(0)
+				k.config.Held = func() disk.Ranges { return disk.Ranges{{Low: heldFrom, High: c.top()}} }
+				k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
+					if h < 7 {
+						return nil, errMissing
+					}
+					return c.proposal(h)
+				}
+				c.must(k.checkMarker(c.Context(), c.marker(), false))
+				k.scrub.readBegan = time.Now() // so that it begins at the first block
+				complains := func() bool {
+					for range c.top() {
+						k.readAll(c.Context())
+						k.mend(c.Context())
+					}
+					return len(k.Problems()) > 0
+				}
+				if complains() {
+					c.Fatalf("with no rot, it says %q", k.Problems())
+				}
+				bodies := c.bodiesOf(3)[0]
+				if c.flipBit(bodies); !complains() {
+					c.Fatal("it says nothing of the rot")
+				}
+				if c.flipBit(bodies); complains() != (heldFrom == 1) {
+					c.Errorf("with the backup put back, it says %q", k.Problems())
+				}
+			})
+		})
+	}
 }

@@ -151,7 +151,7 @@ func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, held disk.R
 		}
 		if next == first {
 			var err error
-			if next, _, err = k.readAt(ctx, status, first); err != nil {
+			if next, _, err = k.readAt(ctx, k.reader, status, first); err != nil {
 				return err
 			}
 		}
@@ -208,8 +208,8 @@ func (k *Keeper) list(ctx context.Context, status *paxos.Status, heights disk.Ra
 }
 
 // readAt verifies the segment that has a block, or notes a gap. It returns the next block to read.
-func (k *Keeper) readAt(ctx context.Context, status *paxos.Status, h ledger.Height) (next ledger.Height, bytes int, err error) {
-	p, err := k.find(ctx, status, h)
+func (k *Keeper) readAt(ctx context.Context, reader *archive.Reader, status *paxos.Status, h ledger.Height) (next ledger.Height, bytes int, err error) {
+	p, err := k.find(ctx, reader, status, h)
 	if err == nil {
 		return p.Name.High + 1, int(p.Bytes()), nil //nolint:gosec // bounded
 	} else if !archive.Unusable(err) {
@@ -234,11 +234,11 @@ func (k *Keeper) gapFrom(ctx context.Context, status *paxos.Status, h ledger.Hei
 }
 
 // find reads as much of a segment as the archive must still have. This node may lack the header that tells, so the segment's own has the last word.
-func (k *Keeper) find(ctx context.Context, status *paxos.Status, h ledger.Height) (*archive.Segment, error) {
+func (k *Keeper) find(ctx context.Context, reader *archive.Reader, status *paxos.Status, h ledger.Height) (*archive.Segment, error) {
 	depth := k.depth(status, h)
-	p, err := k.reader.Find(ctx, h, depth)
+	p, err := reader.Find(ctx, h, depth)
 	if err == nil && depth < archive.WithBodies && !k.archive.MayHaveExpired(&p.Proposal(p.Name.High).Header) {
-		return k.reader.Find(ctx, h, archive.WithBodies)
+		return reader.Find(ctx, h, archive.WithBodies)
 	}
 	return p, err
 }
@@ -349,10 +349,11 @@ func (k *Keeper) readAll(ctx context.Context) time.Duration {
 	}
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	next, bytes, err := k.readAt(ctx, status, max(s.readNext, owed.Low))
-	if refused, ok := errors.AsType[*archive.RefusedError](err); ok && ctx.Err() == nil {
-		// Just below a gap nothing may ever link a segment to the log. That must not hide rot in all the others.
-		next, bytes, err = refused.Name.High+1, segmentBytes, nil
+	at := max(s.readNext, owed.Low)
+	next, bytes, err := k.readAt(ctx, k.reader, status, at)
+	if isRefusal(err) && ctx.Err() == nil {
+		// Just below a gap nothing may ever link a segment to the log. That must hide neither its own rot nor that of the others.
+		next, bytes, err = k.readAt(ctx, k.unlinked, status, at)
 	}
 	s.readNext = next
 	if err != nil {
@@ -362,6 +363,11 @@ func (k *Keeper) readAll(ctx context.Context) time.Duration {
 		return min(max(disk.LeastScrubPause, restFactor*time.Since(s.readBegan)), disk.LongestScrubPause)
 	}
 	return max(busyTick, pace.TimeFor(float64(bytes*len(status.Charter.Acceptors)), scrubBytesPerSecond))
+}
+
+// isRefusal reports whether a read has met a certified segment that this node cannot link to its chain.
+func isRefusal(err error) bool {
+	return errors.As(err, new(*archive.RefusedError))
 }
 
 // mend closes each gap that the archive no longer has, and uploads again what the nodes still hold of the others.
@@ -407,7 +413,10 @@ func (k *Keeper) placeToMend() int {
 func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Range) (disk.Range, error) {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	p, err := k.find(ctx, status, gap.High)
+	p, err := k.find(ctx, k.reader, status, gap.High)
+	if isRefusal(err) {
+		p, err = k.findCutOff(ctx, status, gap.High)
+	}
 	if err == nil {
 		k.scrub.gapsSince = time.Now() // another node is at work, so this one waits its turn again
 	} else if archive.Unusable(err) && time.Since(k.scrub.gapsSince) >= time.Duration(k.placeToMend())*choreEvery {
@@ -421,7 +430,7 @@ func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Rang
 			err = k.salvage(ctx, status.Membership.Archive, gap.High)
 		}
 		if err == nil {
-			p, err = k.find(ctx, status, gap.High)
+			p, err = k.find(ctx, k.reader, status, gap.High)
 		}
 	}
 	if err == nil {
@@ -432,6 +441,21 @@ func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Rang
 	}
 	return p.Name.Range, nil
 }
+
+// findCutOff is find for a segment that cannot be linked, as when a backup has put back one that a gap cuts off.
+// It may be of another branch. So it does not stand in for blocks that this node holds, nor where no gap can be the cause.
+func (k *Keeper) findCutOff(ctx context.Context, status *paxos.Status, h ledger.Height) (*archive.Segment, error) {
+	if n := len(k.archive.Lost); n == 0 || k.archive.Lost[n-1].High < h {
+		return nil, errNotLinked
+	}
+	p, err := k.find(ctx, k.unlinked, status, h)
+	if err != nil || len(within(k.config.Held(), p.Name.Range)) > 0 {
+		return nil, errNotLinked
+	}
+	return p, nil
+}
+
+var errNotLinked = errors.New("the archive has no sound copy that this node can link to its chain")
 
 // salvage stores a segment again if its bodies are left.
 func (k *Keeper) salvage(ctx context.Context, marker ledger.Hash, h ledger.Height) error {
