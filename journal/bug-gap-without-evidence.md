@@ -26,7 +26,7 @@ A search now counts as in vain only while every leaver has answered it, or has b
 **Cost.** Only the archive has the evidence below such a gap. While a log has such a gap, replacing a dead member can need `kestrel member waive`. [In one such case](fixes-tried-leavers.md) lookups at the newcomers answered only after 40 s, and not 8; why was not found.
 A node reads a few segments every 10 s for as long as it has such a gap. No format has changed.
 
-## What is left
+## What was left
 
 Later fixes [put a gap's evidence back in the archive](bug-gap-evidence-not-put-back.md), and [scrub the blocks that it cuts off](bug-scrub-missed-cut-off-blocks.md).
-If such a leaver is waived, the status can stay healthy until a restart, since headers in memory still link the blocks before the gap.
+After a waiver the status [no longer counts on headers in memory](bug-healthy-on-headers-in-memory.md).

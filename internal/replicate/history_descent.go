@@ -49,6 +49,21 @@ func (m *headers) add(header ledger.Header) {
 	m.byHash[header.Hash()] = &header
 }
 
+type memoryKey struct{}
+
+// withFreshMemory returns a context whose descents use only the headers that a disk or the archive gives now, as after a restart.
+func withFreshMemory(ctx context.Context) context.Context {
+	return context.WithValue(ctx, memoryKey{}, new(headers))
+}
+
+// memory returns where a caller's descents remember headers.
+func (h *History) memory(ctx context.Context) *headers {
+	if fresh, ok := ctx.Value(memoryKey{}).(*headers); ok {
+		return fresh
+	}
+	return &h.headers
+}
+
 // A descentStep of a descent needs the header with some hash, on the way to a lower one.
 type descentStep struct {
 	height ledger.Height
@@ -63,7 +78,7 @@ func (s descentStep) way() []ledger.Height {
 
 // committed returns the header at a height on this node's chain. It asks others for the headers that it lacks.
 func (h *History) committed(ctx context.Context, height ledger.Height) (*ledger.Header, error) {
-	return h.descend(height, func(s descentStep) (*ledger.Header, error) { return h.fetchHeader(ctx, s) })
+	return h.descend(h.memory(ctx), height, func(s descentStep) (*ledger.Header, error) { return h.fetchHeader(ctx, s) })
 }
 
 // Ancestor is committed, for the node's archiver.
@@ -77,7 +92,7 @@ func (h *History) Proposal(height ledger.Height) (*ledger.Proposal, error) {
 	if err != nil || h.store.Unbroken().Has(height) {
 		return p, err
 	}
-	own, err := h.descend(height, func(descentStep) (*ledger.Header, error) { return nil, blockstore.ErrMissing })
+	own, err := h.descend(&h.headers, height, func(descentStep) (*ledger.Header, error) { return nil, blockstore.ErrMissing })
 	if err != nil {
 		return nil, err
 	} else if *own != p.Header {
@@ -88,16 +103,16 @@ func (h *History) Proposal(height ledger.Height) (*ledger.Proposal, error) {
 
 // Holds reports whether a block is shown to be on this node's chain. It uses this node's disk and memory alone.
 func (h *History) Holds(height ledger.Height, hash ledger.Hash) bool {
-	own, err := h.descend(height, func(descentStep) (*ledger.Header, error) { return nil, blockstore.ErrMissing })
+	own, err := h.descend(&h.headers, height, func(descentStep) (*ledger.Header, error) { return nil, blockstore.ErrMissing })
 	return err == nil && own.Hash() == hash
 }
 
-func (h *History) descend(to ledger.Height, fetch func(descentStep) (*ledger.Header, error)) (*ledger.Header, error) {
+func (h *History) descend(memory *headers, to ledger.Height, fetch func(descentStep) (*ledger.Header, error)) (*ledger.Header, error) {
 	at, err := h.foothold(to)
 	if err != nil {
 		return nil, fmt.Errorf("block %d: %w: %w", to, errUnlinked, err)
 	}
-	header, lacking, err := h.descendFrom(at, to, fetch)
+	header, lacking, err := h.descendFrom(memory, at, to, fetch)
 	if err == nil {
 		return header, nil
 	}
@@ -105,7 +120,7 @@ func (h *History) descend(to ledger.Height, fetch func(descentStep) (*ledger.Hea
 	top := h.store.Unbroken().High
 	if top > at.Height && !slices.Contains(ledger.Descent(top, to), lacking) {
 		if head, unread := h.foothold(top); unread == nil {
-			header, _, err = h.descendFrom(head, to, fetch)
+			header, _, err = h.descendFrom(memory, head, to, fetch)
 		}
 	}
 	if err != nil {
@@ -119,13 +134,13 @@ func (h *History) descend(to ledger.Height, fetch func(descentStep) (*ledger.Hea
 }
 
 // descendFrom returns the header at a height below a committed one, or the height of the first that it could not get.
-func (h *History) descendFrom(at *ledger.Header, to ledger.Height, fetch func(descentStep) (*ledger.Header, error)) (_ *ledger.Header, lacking ledger.Height, err error) {
+func (h *History) descendFrom(memory *headers, at *ledger.Header, to ledger.Height, fetch func(descentStep) (*ledger.Header, error)) (_ *ledger.Header, lacking ledger.Height, err error) {
 	for _, height := range ledger.Descent(at.Height, to) {
 		next := descentStep{height, at.Skip, to}
 		if height == at.Height-1 {
 			next.hash = at.Parent
 		}
-		at = h.knownHeader(next)
+		at = h.knownHeader(memory, next)
 		if at != nil {
 			continue
 		}
@@ -160,15 +175,15 @@ func (h *History) foothold(height ledger.Height) (*ledger.Header, error) {
 }
 
 // knownHeader returns nil unless this node has the header.
-func (h *History) knownHeader(s descentStep) *ledger.Header {
-	if header := h.headers.find(s.hash); header != nil {
+func (h *History) knownHeader(memory *headers, s descentStep) *ledger.Header {
+	if header := memory.find(s.hash); header != nil {
 		return header
 	}
 	header, err := h.store.Header(s.height)
 	if err != nil || header.Hash() != s.hash {
 		return nil
 	}
-	h.headers.add(*header)
+	memory.add(*header)
 	return header
 }
 
@@ -181,7 +196,7 @@ func (h *History) fetchHeader(ctx context.Context, s descentStep) (*ledger.Heade
 		return nil, err
 	}
 	for i := range proposals {
-		h.headers.add(proposals[i].Header)
+		h.memory(ctx).add(proposals[i].Header)
 	}
 	return &proposals[0].Header, nil
 }

@@ -98,6 +98,7 @@ func (b *backfill) proveOrForgo(ctx context.Context, hole blockstore.Range) (fil
 
 // findCutOff reports the blocks that are not written off, and that no hash leads to because some that are have lost their headers.
 func (h *History) findCutOff(ctx context.Context) time.Duration {
+	ctx = withFreshMemory(ctx) // the peer that gave this node a header may be gone
 	lost := h.declaredLost()
 	// While the archive lacks more, the search could name sound blocks that lie between two gaps.
 	sound := h.config.Archiver != nil && h.config.Archiver.Sound()

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -182,5 +183,32 @@ func TestALeaverThatAnswersWithoutTheEvidenceIsNotWaitedFor(t *testing.T) {
 		c.log.State.Membership.Members[1].Standing = state.Leaving
 		c.start(1, config).follow(121, 126)
 		c.start(0, config).follow(121, 126).awaitCovers(126)
+	})
+}
+
+// The leaver has given the headers that lead through the gap, and no evidence. Then no disk has them.
+func TestHeadersInMemoryDoNotHideWhatAGapCutsOff(t *testing.T) {
+	simulate(t, 126, func(c *historyCluster) {
+		config := c.gapped("?lost=41-50", 50)
+		member := &c.log.State.Membership.Members[1]
+		member.Standing = state.Leaving
+		member.WaivedBy = [2]string{"one", "another"}
+		leaver := c.start(1, config).follow(1, 126)
+		leaver.tamperWith(func(frame []byte) []byte {
+			if bytes.Contains(frame, c.log.Block(50).Signature[:]) {
+				return nil
+			}
+			return frame
+		})
+		n := c.start(0, config).follow(121, 126)
+		n.wantLog(1, 40)
+		if time.Sleep(timeout); n.CutsOff() {
+			c.Errorf("while a peer has the headers, it says %q", n.Problems())
+		}
+		leaver.stop()
+		if time.Sleep(timeout); !n.CutsOff() || !n.hasProblem("lost=31-40") {
+			c.Errorf("no disk has the headers that lead to blocks 31 to 40, and it says %q", n.Problems())
+		}
+		n.wantLog(1, 40) // until it restarts
 	})
 }

@@ -1,0 +1,12 @@
+# The status said healthy while only memory linked the blocks before a gap
+
+**How it showed.** [An independent tester](fixes-tried-gaps.md) saw it. Silent leavers went with the last headers of a written-off gap. The status said healthy, and after a restart no block before the gap could be read.
+[A fix](bug-gap-without-evidence.md) kept such leavers, but a waiver still led to the same wrong answer.
+
+**Cause.** A node remembers the headers that it has fetched. The search for blocks that a gap cuts off used those, though no disk had them any more.
+
+**Fix.** Each search begins with an empty memory of its own, so it finds what a restart would. Reads still use the remembered headers, so those entries can be saved until then.
+
+**Test.** `TestHeadersInMemoryDoNotHideWhatAGapCutsOff` fails without the fix.
+
+**Cost.** A node with such a gap fetches a few dozen headers again every 10 s. While the only peer that has them is silent, the status says that the blocks are cut off.
