@@ -110,7 +110,7 @@ func (h *History) Run(ctx context.Context) {
 	chores := []chore{
 		h.check,
 		h.retain,
-		(&lineageFill{History: h}).step,
+		(&lineageFill{History: h, putBack: map[ledger.Hash]putBack{}}).step,
 		(&backfill{History: h, searches: map[blockstore.Range]search{}}).step,
 		(&scrub{History: h}).step,
 		(&scrub{History: h, bodies: true}).step,

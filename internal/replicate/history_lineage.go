@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -17,6 +19,9 @@ const (
 	charterPageBytes = 512 << 10
 	// maxCharterRereads bounds what one step asks of a disk that is still failing.
 	maxCharterRereads = 16
+	// A charter that is lost again waits ever longer to be put back again, or a disk that takes writes and fails reads would fill.
+	firstPutBackWait   = time.Second
+	longestPutBackWait = 5 * time.Minute
 )
 
 // A lineageFill keeps the node's lineage whole. A newcomer starts from an anchor, and copies the charters before
@@ -26,6 +31,35 @@ type lineageFill struct {
 	below   ledger.Hash  // the lowest charter so far, while a gap is being filled
 	whole   ledger.Round // the lineage has no gap up to this round
 	askedAt time.Time    // for an anchor
+	putBack map[ledger.Hash]putBack
+}
+
+// A putBack says when a lost charter may next be written.
+type putBack struct {
+	waits pace.Backoff[time.Duration]
+	next  time.Time
+}
+
+func (f *lineageFill) mayPutBack(hash ledger.Hash) bool {
+	return !time.Now().Before(f.putBack[hash].next)
+}
+
+// put stores verified charters, and notes which of them replace a lost copy.
+func (f *lineageFill) put(lost []ledger.Hash, charters ...*ledger.Charter) error {
+	if err := f.store.FillCharters(charters...); err != nil {
+		return err
+	}
+	for _, c := range charters {
+		if hash := c.Hash(); slices.Contains(lost, hash) {
+			p, again := f.putBack[hash]
+			if !again {
+				p.waits = pace.NewBackoff(firstPutBackWait, longestPutBackWait)
+			}
+			p.next = time.Now().Add(p.waits.Next())
+			f.putBack[hash] = p
+		}
+	}
+	return nil
 }
 
 func (f *lineageFill) step(ctx context.Context) time.Duration {
@@ -67,13 +101,14 @@ func (f *lineageFill) mendLost() {
 	rereads := 0
 	for _, hash := range charters.Lost() { // in no order, so that a bad sector does not hide the rest for good
 		c := lineage.Charter(hash)
-		if c == nil && rereads < maxCharterRereads {
+		waits := !f.mayPutBack(hash)
+		if (c == nil || waits) && rereads < maxCharterRereads {
 			rereads++
 			if charters.Load(hash) != nil {
 				continue
 			}
 		}
-		if c == nil || f.store.FillCharters(c) != nil {
+		if c == nil || !waits && f.put([]ledger.Hash{hash}, c) != nil {
 			f.whole = ledger.Round{}
 			f.below = ledger.Hash{}
 		}
@@ -84,6 +119,9 @@ func (f *lineageFill) mendLost() {
 }
 
 func (f *lineageFill) fill(ctx context.Context, missing ledger.Hash) error {
+	if !f.mayPutBack(missing) {
+		return blockstore.ErrMissing // mendLost reads the last copy again meanwhile
+	}
 	lineage := f.config.Lineage
 	r := request{Heights: blockstore.Range{Low: 1, High: 1}, Hash: missing, MaxBytes: charterPageBytes}
 	page, err := ask(ctx, f.History, askCharters, r, func(page *blockstore.Evidence) error {
@@ -96,7 +134,7 @@ func (f *lineageFill) fill(ctx context.Context, missing ledger.Hash) error {
 		page, err = f.archived(ctx, missing)
 	}
 	if err == nil {
-		err = f.store.FillCharters(page.Charters...)
+		err = f.put(f.store.CharterStore().Lost(), page.Charters...)
 	}
 	if err != nil {
 		return err

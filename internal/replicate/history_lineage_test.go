@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/kestrel/internal/store/charterstore"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -97,6 +98,48 @@ func TestACharterThatTheDiskWouldNotReadComesBackWithNoPeer(t *testing.T) {
 				c.await("it can give a new client the whole lineage", func() bool {
 					return n.Holding().Evidence && len(lineage.Path(l.Head().Charter, ledger.Round{})) == len(l.Charters)
 				})
+			})
+		})
+	}
+}
+
+// The node could write its charters again each time that a read fails.
+func TestTheChartersFileHardlyGrowsWhileItCannotBeRead(t *testing.T) {
+	for name, inMemory := range map[string]bool{"from memory": true, "from a peer": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 2, func(c *historyCluster) {
+				l := c.log
+				for range 4 {
+					l.Open(l.ByYield(l.Seat(0), l.Group(0, 1, 2)))
+				}
+				top, lineage, fs := l.Head().Height, l.Lineage, &shakyFS{FS: c.nodes[0].fs}
+				if !inMemory {
+					lineage = ledger.NewLineage(l.Genesis)
+					c.start(1, historyConfig{}).follow(1, top)
+				}
+				c.nodes[0].faultyFS = fs
+				n := c.start(0, historyConfig{Lineage: lineage})
+				c.must(n.store.FillCharters(l.Charters...))
+				if !inMemory {
+					lineage.Recall(n.store.CharterStore(), n.store.CharterStore().Links()...)
+				}
+				n.follow(1, top).awaitCovers(top)
+				size := func() int64 {
+					sizes, err := n.fs.List(dataDir + "/evidence")
+					c.must(err)
+					return sizes[charterstore.BundleFile]
+				}
+				sound := size()
+				fs.failing.Store(true)
+				time.Sleep(2 * timeout)
+				if size() == sound || size() > 9*sound {
+					c.Errorf("the file has grown from %d bytes to %d", sound, size())
+				}
+				fs.failing.Store(false)
+				time.Sleep(time.Second)
+				if lost := n.store.CharterStore().Lost(); len(lost) > 0 || !n.covers(top) {
+					c.Errorf("the disk reads again, and the node lacks %d charters and holds %+v", len(lost), n.Holding())
+				}
 			})
 		})
 	}
