@@ -290,6 +290,9 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [After a restore with a gap, lookups, health and replacements hung for good](bug-gap-without-evidence.md)
 - [A written-off gap's evidence was not put back in the archive](bug-gap-evidence-not-put-back.md)
 - [The scrub missed rot in blocks that a gap cuts off](bug-scrub-missed-cut-off-blocks.md)
+- [The status said healthy while only memory linked the blocks before a gap](bug-healthy-on-headers-in-memory.md)
+- [Lookups at a newcomer waited 40 s for a dead leaver](bug-lookups-waited-at-a-gap.md)
+- [The charters' file grew while it could not be read](bug-charters-file-grew.md)
 - [A search that met a gap gave up on what was beyond it (partly open)](bug-searches-ended-at-a-gap.md)
 - [After a crash and a recovery, the last acknowledged entries were on no list](bug-pending-entries-not-listed.md)
 - [A recovery called blocks lost whose packs were split among the folders](bug-split-packs-called-lost.md)

@@ -23,7 +23,7 @@ A reading of the code found one more fault. The archive's scrub stayed for good 
 **That fix lost data,** as [an independent tester](fixes-tried-gaps.md) showed. All the acceptors were replaced, and fell silent with the gap's last headers. The newcomers took silence for "no", and released them. Once they were erased, every block before the gap was cut off.
 A search now counts as in vain only while every leaver has answered it, or has been waived (`TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave`, `TestAMemberThatWasSilentBeforeItLeftIsWaitedFor`). In the tester's case the leavers are kept until they return.
 
-**Cost.** Only the archive has the evidence below such a gap. While a log has such a gap, replacing a dead member can need `kestrel member waive`. [In one such case](fixes-tried-leavers.md) lookups at the newcomers answered only after 40 s, and not 8; why was not found.
+**Cost.** Only the archive has the evidence below such a gap. While a log has such a gap, replacing a dead member can need `kestrel member waive`. [In one such case](fixes-tried-leavers.md) lookups at the newcomers answered only after 40 s, and not 8. [That was fixed later](bug-lookups-waited-at-a-gap.md).
 A node reads a few segments every 10 s for as long as it has such a gap. No format has changed.
 
 ## What was left

@@ -28,7 +28,7 @@ On several processors the detector itself crashed in that package, as the Makefi
 
 ## Seen, and left
 
-- While reads of the file fail and writes succeed, charters that are in memory are written again and again. The file grew by 5 to 20 KB a second. It grew before the fix too, by up to 45 KB a second.
+- While reads of the file fail and writes succeed, charters that are in memory are written again and again. The file grew by 5 to 20 KB a second. It grew before the fix too, by up to 45 KB a second. [That was fixed later](bug-charters-file-grew.md).
 - From the code only: no peer is asked for a charter that nothing was built on. If such a one is on a bad sector, it is tried at every step for as long as the node runs.
   The rereads also come before a peer is asked, so a disk that is slow to fail delays that.
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/store/blockstore"
@@ -32,6 +33,32 @@ const maxRememberedHeaders = 4096
 type headers struct {
 	mu     sync.Mutex
 	byHash ledger.Headers
+	missed map[ledger.Hash]miss
+}
+
+// A miss is a search for a header that has waited in vain for silent peers.
+type miss struct {
+	at  time.Time
+	err error
+}
+
+// lateMiss returns why a search for a header has lately failed, or nil.
+func (m *headers) lateMiss(hash ledger.Hash) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if last := m.missed[hash]; time.Since(last.at) < forgoneRetry {
+		return last.err
+	}
+	return nil
+}
+
+func (m *headers) noteMiss(hash ledger.Hash, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.missed == nil || len(m.missed) == maxRememberedHeaders {
+		m.missed = map[ledger.Hash]miss{}
+	}
+	m.missed[hash] = miss{time.Now(), err}
 }
 
 func (m *headers) find(hash ledger.Hash) *ledger.Header {
@@ -189,14 +216,27 @@ func (h *History) knownHeader(memory *headers, s descentStep) *ledger.Header {
 
 // fetchHeader gets a step's header from a peer or the archive, and remembers those of the next steps that come with it.
 func (h *History) fetchHeader(ctx context.Context, s descentStep) (*ledger.Header, error) {
+	memory := h.memory(ctx)
+	if err := memory.lateMiss(s.hash); err != nil {
+		return nil, err
+	}
+	silence := false
 	proposals, err := peersOrArchive(ctx, h,
-		func(ctx context.Context) ([]ledger.Proposal, error) { return h.askHeaders(ctx, s) },
+		func(ctx context.Context) ([]ledger.Proposal, error) {
+			proposals, err := h.askHeaders(ctx, s)
+			silence = errors.As(err, new(*silentError))
+			return proposals, err
+		},
 		func(ctx context.Context) ([]ledger.Proposal, error) { return h.archive.Proposals(ctx, s.hash, s.way()) })
+	if silence && archive.Lacks(err) && h.declaredLost().Has(s.height) {
+		// One search for a position leads into a gap many times, and each time it would wait for a dead peer.
+		memory.noteMiss(s.hash, err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	for i := range proposals {
-		h.memory(ctx).add(proposals[i].Header)
+		memory.add(proposals[i].Header)
 	}
 	return &proposals[0].Header, nil
 }

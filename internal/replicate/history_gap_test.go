@@ -212,3 +212,26 @@ func TestHeadersInMemoryDoNotHideWhatAGapCutsOff(t *testing.T) {
 		n.wantLog(1, 40) // until it restarts
 	})
 }
+
+// Every peer is silent, as a dead leaver is. A new index begins with such a search, and lookups wait for it.
+func TestAHeaderThatIsWrittenOffIsNotWaitedForOverAndOver(t *testing.T) {
+	simulate(t, 126, func(c *historyCluster) {
+		config := c.gapped("?lost=41-50", 50)
+		n := c.start(3, config).follow(121, 126) // a spare fills no holes
+		if _, err := n.Ancestor(c.Context(), 40); !errors.Is(err, errHeadersLost) {
+			c.Fatalf("a block that is cut off: %v", err)
+		}
+		began := time.Now()
+		for h := ledger.Height(32); h <= 40; h++ {
+			if _, err := n.Ancestor(c.Context(), h); !errors.Is(err, errHeadersLost) {
+				c.Fatalf("block %d: %v", h, err)
+			}
+		}
+		if took := time.Since(began); took > 0 {
+			c.Errorf("it has waited another %v for the same header", took)
+		}
+		c.start(1, config).follow(1, 126)
+		time.Sleep(forgoneRetry)
+		n.wantLog(31, 40)
+	})
+}
