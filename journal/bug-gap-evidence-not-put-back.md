@@ -9,6 +9,7 @@ The nodes still have its headers, so every earlier entry can be read. A restore 
 The object runs on to the next block that has a certificate, and is verified before it is stored. To a reader it is a segment that has lost its other two objects, so no format has changed.
 
 **Tests.** `TestAWrittenOffGapsEvidenceIsPutBackInTheArchive` and `TestAsMuchOfALongGapsEvidenceAsTheNodesHaveIsPutBack` fail without the fix.
+On real nodes, a segment that had block 1,023 was written off, and the log was restored from the archive alone. Without the fix no earlier entry that was tried could be read. With it all could, and the log was healthy.
 
 **Cost.** Each acceptor reads that evidence again 10 s after each pass, at the scrub's rate or less. Several acceptors may each store a copy.
 The object overlaps the segment above the gap, so a read there may fetch it in vain.

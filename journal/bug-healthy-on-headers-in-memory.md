@@ -8,5 +8,6 @@
 **Fix.** Each search begins with an empty memory of its own, so it finds what a restart would. Reads still use the remembered headers, so those entries can be saved until then.
 
 **Test.** `TestHeadersInMemoryDoNotHideWhatAGapCutsOff` fails without the fix.
+On real nodes, three leavers were killed and waived before the gap's evidence had been put back in the archive. Without the fix the status said healthy. With it, it named the blocks that were cut off.
 
 **Cost.** A node with such a gap fetches a few dozen headers again every 10 s. While the only peer that has them is silent, the status says that the blocks are cut off.

@@ -8,6 +8,7 @@
 A backup that is put back ends the report, though it cannot be linked either. That holds only below a gap that is written off, and only for blocks that the node does not hold. So a segment that is not linked never lets a node drop anything.
 
 **Tests.** `TestTheScrubFindsRotInBlocksThatAGapCutsOff` and `TestABackupMendsBlocksThatAGapCutsOffUnlessTheNodeHoldsThem` fail without the fix.
+On real nodes such rot was reported after about 7 s, and a backup ended the report in 2 s. In another run it had not been reported after 40 s, when the run ended. The scrub rests for two minutes after a pass over a gap.
 
 **Cost.** The scrub reads those segments whole, at its usual rate. Rot there now holds up a release, as any other loss does, until it is mended or written off.
 
