@@ -43,13 +43,33 @@ The resend goes to a bridge that does not remember the first copy, while that is
 - It is behind a refused message, which the guide forbids, or is held back as above. `TestKnownBugAResendBehindARefusedMessageCanLandAfterItsRefusal` shows it.
 - Its mark has just become too old. Or, by reading, this bridge's window reaches a clash or a cancellation that the first bridge's did not.
 
-That bridge sees the same batch and the same log as for a new message. So each cure would apply to every refused batch, with no fault at all. These were only reasoned about:
+That bridge sees the same batch and the same log as for a new message. So each cure applies to every refused batch, with no fault at all.
 
-| Option | Why not |
-|---|---|
-| Answer `AR` | A sender that repeats a batch until nothing gets `AR` would never go on. One that repeats only those messages would land a replacement without its refused cancellation |
-| Try the message | The same replacement lands at once |
-| Keep the copy out with an entry under the patient's key | It is a new kind of entry in the patient's chart. It fails other writers' conditions, and every delivered mark |
-| Wait until the copy has expired | A paused node or a slow link can hold it for any time |
+### Five cures that were built, and undone
+
+Each was run against the faked log of `stray_test.go`, and not on real processes. Each ended the known case, and each caused a new bug that needs no fault.
+
+| Cure | What it broke | Test that fails |
+|---|---|---|
+| Answer `AR` to each untried message | The sender sends it again, as the guide says. A replacement then lands without its refused cancellation, so the patient has both orders | `TestAMessageBehindARefusedOneIsNotAskedForAgain` |
+| Try the message | The same replacement lands at once | the same |
+| Answer `AR` to the refused message too | The sender never gets past the batch. One lost condition would stop all its orders until a person acts | the same |
+| Keep the copy out with an entry under the patient's key | That entry fails other writers' conditions, and every delivered mark. And a first bridge that is still trying looks again, and lands the order after all | `TestARefusedBatchFailsNobodysCondition` |
+| The same, and every bridge refuses the message that the entry names | The conditions fail as before. And once the batch is corrected, its untried messages are refused for good | that one, and `TestAMessageThatWasNotTriedMayBeSentAgain` |
+
+The first three give no wrong answer. We judged them worse all the same: they double an order or stop a sender after an ordinary refusal.
+The old bug needs a lost answer, another bridge and a refusal together, and mostly a sender that breaks the guide's order too.
+
+### Why no cure keeps the rules for batches
+
+An untried message must end with `AA`, with `AE`, or with neither. `AA` lets it pass the refused message, and neither stops the sender. That leaves `AE`.
+
+`AE` is true only if no earlier copy can land. Waiting does not show that: an entry has no deadline, and a paused process or a slow link can hold it for any time.
+A copy may even be on its way to the first bridge still. That bridge then gets the same bytes, and sees the same log, as when the sender has corrected its batch and sends the message again.
+It must take the second, so it takes the first.
+
+So a whole cure must refuse those bytes for good, as the fifth does. It needs a new kind of entry in patients' charts, which every reader and every condition must know to pass over.
+And senders must give each untried message a new control id. That changes what the log stores and what senders must do, and was not built beyond the trial.
+None of the five was tried on a mark that has just become too old.
 
 A batch whose envelope is wrong gets one `AE` that names no message. It says nothing of earlier copies.

@@ -210,6 +210,42 @@ func TestAMessageWithAStrayCopyIsNotRefusedForItsMarksAge(t *testing.T) {
 	}
 }
 
+// The next three tests have no fault. Each cure for the known bug below has failed at least one of them.
+
+// The sender does as the guide says, and sends again all that has no AA or AE.
+func TestAMessageBehindARefusedOneIsNotAskedForAgain(t *testing.T) {
+	l := new(lateLog)
+	messages := []string{numbered("18") + "ORC|CA|7\rZKC|misspelt\r", anOrder + "ORC|NW|8\r"}
+	for tries := 0; len(messages) > 0; tries++ {
+		if tries == 10 {
+			t.Fatal("the sender never gets past the batch")
+		}
+		var again []string
+		for i, status := range strings.Fields(l.bridge().statuses(t, batchOf(messages...))) {
+			if status == "AR" {
+				again = append(again, messages[i])
+			}
+		}
+		messages = again
+	}
+	if l.copies(anOrder+"ORC|NW|8\r") > 0 {
+		t.Error("the replacement is in the log without its cancellation")
+	}
+}
+
+func TestARefusedBatchFailsNobodysCondition(t *testing.T) {
+	l := new(lateLog)
+	l.add("south", anOrder)
+	l.bridge().statuses(t, batchOf(aMerge, anOrder))
+	l.bridge().wants(t, numbered("19")+"ZKC|H1\r", "AA")
+}
+
+func TestAMessageThatWasNotTriedMayBeSentAgain(t *testing.T) {
+	l := new(lateLog)
+	l.bridge().statuses(t, batchOf(aMerge, anOrder))
+	l.bridge().wants(t, batchOf(anOrder), "AA")
+}
+
 // Nothing tells this bridge that the order was sent before, and a new one must not pass the refused message.
 func TestKnownBugAResendBehindARefusedMessageCanLandAfterItsRefusal(t *testing.T) {
 	l := new(lateLog)
