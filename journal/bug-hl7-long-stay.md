@@ -31,7 +31,8 @@ The tester's two cases, on real processes, now get `AA` in 26 s, at the third tr
   `TestKnownBugAVeryLongArchivedHistoryHoldsAnOrderUp` shows a long history and a large one.
 - A bridge that restarts forgets what it has read, so [one that keeps restarting](thirty-minutes.md#the-hl7-waits-again) may make no headway (`TestKnownBugABridgeThatKeepsRestartingHoldsAnOrderUp`).
 - An order with a delivered mark makes two lookups. If the log cannot show the patient from position 0, the first is not kept once it ends, so a slow one is read again.
-- The console's lookup has the same fault at 30 s (`TestKnownBugTheConsoleGivesUpOnALongSlowHistory`, where a far link stands in for a slow bucket). [Python's](bug-python-slow-history.md) is fixed.
+
+[The console's lookup](bug-console-slow-history.md) and [Python's](bug-python-slow-history.md) had the same fault, and are fixed.
 
 ## What a second tester found
 

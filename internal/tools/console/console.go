@@ -24,6 +24,8 @@ import (
 	"example.com/kestrel/client"
 )
 
+const writeTimeout = time.Minute
+
 //go:embed web
 var files embed.FS
 
@@ -53,7 +55,7 @@ func Start(ctx context.Context, listen string, profile *client.Profile, options 
 		return nil, errors.Join(err, listener.Close())
 	}
 	c.URL = fmt.Sprintf("http://%v/%s/", listener.Addr(), c.secret)
-	c.server = &http.Server{Handler: c.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute}
+	c.server = &http.Server{Handler: c.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: writeTimeout, IdleTimeout: time.Minute}
 	ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
 	c.running.Go(func() { c.watcher.run(ctx) })
 	c.running.Go(func() { _ = c.server.Serve(listener) }) // it ends only at Close

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	lookupTimeout = 30 * time.Second // under the server's limit on an answer
+	lookupTimeout = 30 * time.Second // with no progress
 	shownEntries  = 200              // the latest
 	shownBytes    = 4 << 10          // of each payload
 )
@@ -37,7 +38,11 @@ type shownEntry struct {
 
 // lookup takes the key as the request's body, which keeps it out of the browser's history.
 func (c *Console) lookup(w http.ResponseWriter, r *http.Request) {
+	// The server's limit on an answer begins only when there is one. These calls fail only if the browser has gone.
+	response := http.NewResponseController(w)
+	_ = response.SetWriteDeadline(time.Time{})
 	answer, err := c.find(r.Context(), r.Body)
+	_ = response.SetWriteDeadline(time.Now().Add(writeTimeout))
 	if err != nil {
 		answer.Error = err.Error()
 	}
@@ -50,9 +55,12 @@ func (c *Console) find(ctx context.Context, body io.Reader) (found, error) {
 	if err != nil {
 		return found{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	history, err := c.watcher.client.Lookup(ctx, string(key), client.LookupOptions{Fresh: true})
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(lookupTimeout, func() { cancel(fmt.Errorf("%w: no progress for %v", client.ErrUnavailable, lookupTimeout)) })
+	defer stall.Stop()
+	progress := func(client.History) { stall.Reset(lookupTimeout) }
+	history, err := c.watcher.client.Lookup(ctx, string(key), client.LookupOptions{Fresh: true, Progress: progress})
 	if err != nil {
 		return found{}, err
 	}

@@ -2,9 +2,10 @@ package console
 
 import (
 	"context"
-	"fmt"
+	"encoding/json"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -15,7 +16,6 @@ import (
 	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/sim/whole"
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/node/config"
@@ -24,7 +24,7 @@ import (
 )
 
 // A slow link stands in for a slow bucket. Each page of the history takes 0.8 s, and there are fifty.
-func TestKnownBugTheConsoleGivesUpOnALongSlowHistory(t *testing.T) {
+func TestTheConsoleWaitsForALongSlowHistory(t *testing.T) {
 	const entries = 50 * 256
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Hour) // idle connections end
@@ -53,11 +53,49 @@ func TestKnownBugTheConsoleGivesUpOnALongSlowHistory(t *testing.T) {
 		}
 		c.watcher.client = far
 		began := time.Now()
-		if _, err = c.find(ctx, strings.NewReader("ann")); err != nil {
-			err = fmt.Errorf("the console gives up after %v: %w", time.Since(began), err)
+		if answer := browse(ctx, t, c, "ann"); answer.Error != "" || answer.Total != entries {
+			t.Errorf("after %v the console finds %d entries of %d: %s", time.Since(began), answer.Total, entries, answer.Error)
 		}
-		knownbug.Expect(t, err, "gives up after 30s")
 	})
+}
+
+func TestTheConsoleGivesUpOnALookupThatMakesNoProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // idle connections end
+		var running sync.WaitGroup
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		near := startNode(ctx, t, &running)("near", 0)
+		defer near.Close()
+		stop()
+		running.Wait()
+		began := time.Now()
+		answer := browse(t.Context(), t, &Console{watcher: &watcher{client: near}}, "ann")
+		if took := time.Since(began); !strings.Contains(answer.Error, "no progress for 30s") || took > lookupTimeout+time.Second {
+			t.Errorf("after %v the console says %q", took, answer.Error)
+		}
+	})
+}
+
+// browse looks a key up as a browser does, at a server whose limits are shorter than the lookup.
+func browse(ctx context.Context, t *testing.T, c *Console, key string) (answer found) {
+	const address = "console:80"
+	network := whole.NewNetwork()
+	listener, err := network.Add("console").Listen(address)
+	check(t, err)
+	server := &http.Server{Handler: http.HandlerFunc(c.lookup), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }()
+	desk := network.Add("browser")
+	browser := &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return desk.Dial(ctx, address) }}
+	defer browser.CloseIdleConnections()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address, strings.NewReader(key))
+	check(t, err)
+	response, err := browser.RoundTrip(request)
+	check(t, err)
+	defer response.Body.Close()
+	check(t, json.NewDecoder(response.Body).Decode(&answer))
+	return answer
 }
 
 // startNode runs a log of one acceptor on a simulated network. It returns the way to make a client, on a machine of its own.
