@@ -225,6 +225,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [An HL7 cancellation overtook its order](bug-cancellation-overtakes.md)
 - [An HL7 message waits for the archive (open)](bug-hl7-waits-for-archive.md)
 - [An HL7 patient with many archived messages got `AR` for ever (partly open)](bug-hl7-long-stay.md)
+- [Each lookup verified its archived segments again, and HL7 orders stalled (partly open)](bug-lookups-verify-segments-again.md)
 - [The console gave up on a long, slow history](bug-console-slow-history.md)
 - [A Python lookup of a slow history began again at each call](bug-python-slow-history.md)
 - [An abandoned request for charters raced with the next](bug-charters-race.md)

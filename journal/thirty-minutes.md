@@ -34,7 +34,7 @@ Why so few entries took so long to read was not shown. Other clients' calls time
 **No answer was wrong. 29 promises held, and 55 was broken again:** of 1,202 HL7 messages, six waited over 45 s, and one 323 s. The median was 0.3 s.
 
 A profile of the bridge's replica, during a lookup, had 82% of its time in fetching archived segments, most of that on their signatures. One entry costs the check of its whole segment, unless that is still cached.
-So a patient whose messages lie in many segments takes seconds of processor time, even from a folder. A bridge that lives on pays that once. It is not cured.
+So a patient whose messages lie in many segments takes seconds of processor time, even from a folder. A bridge that lives on pays that once. [A node now checks each segment only once](bug-lookups-verify-segments-again.md).
 
 | Minutes | Memory, MiB | Descriptors | Disk, MiB | Worst lag, blocks |
 |---|---|---|---|--:|

@@ -43,6 +43,7 @@ type Reader struct {
 	downloads *semaphore.Weighted
 	cache     cache
 	suspects  suspects
+	verified  verified
 	eras      *Linker // see KeepToEras
 	unlinked  bool
 	passed    passedOver
@@ -161,7 +162,8 @@ func (r *Reader) Get(ctx context.Context, n Name, depth Depth) (*Segment, error)
 		return nil, err
 	}
 	// Anyone can make endless valid variants of a charter, so the lineage gets none until the segment is known to be certified.
-	if err = p.checkEvidence(r.lineage.Branch(), r.judge); err == nil {
+	err = r.verified.check(n, Evidence, func() error { return p.checkEvidence(r.lineage.Branch(), r.judge) })
+	if err == nil {
 		err = r.lineage.Add(p.Evidence.Charters...)
 	}
 	if err != nil {
@@ -188,7 +190,7 @@ func (r *Reader) judge(lineage *ledger.Lineage, c *ledger.Commit) error {
 	return lineage.JudgeCommit(c)
 }
 
-// accept also runs when a segment comes from the cache, and so repeats the part of [ledger.Lineage.JudgeCommit] that a new recovery can change.
+// accept also runs when a segment comes from the cache or was verified before, and so repeats the part of [ledger.Lineage.JudgeCommit] that a new recovery can change.
 func (r *Reader) accept(ctx context.Context, p *Segment) error {
 	if recovery := r.lineage.Overrider(&p.Proposal(p.Name.High).Header); recovery != nil && !r.anyBranch {
 		return damaged(Evidence, p.Name, fmt.Errorf("era %d has given it up", recovery.Era()))

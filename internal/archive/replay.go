@@ -18,7 +18,7 @@ func (r *Reader) getOutlines(ctx context.Context, p *Segment, depth Depth) error
 	}
 	failure := r.archive.get(ctx, Outlines, p.outlines, outlinesOf{p})
 	if failure == nil {
-		return damaged(Outlines, p.outlines, p.checkOutlines(r.lineage))
+		return damaged(Outlines, p.outlines, r.verified.check(p.Name, Outlines, func() error { return p.checkOutlines(r.lineage) }))
 	} else if !Unusable(failure) {
 		return failure
 	}
