@@ -19,10 +19,19 @@ That first kept the higher position, and [another tester](fixes-tried-leavers.md
 A pending block that had rotted passed in silence, and is now named (`TestAPendingBlockThatHasRottedIsNamed`).
 An old folder's pending block, at a position that had been discarded, made every fate `unknown`. It now does so only to uncertified entries (`TestAnOldPendingBlockCastsNoDoubtOnLaterOrphans`).
 
+## A node that was not recovered
+
+**How it showed.** The same tester started a node without `node recover`. It followed the new era, and forgot its pending blocks. Its folder then held "no orphans".
+
+**Fix.** The store now hands over its undecided blocks of earlier eras before it writes the first commit of a later one (`blockstore/era.go`).
+The node saves them in the same `DATA/pending-before-era-N`, with the code that `node recover` uses (`internal/store/givenup`), and warns in its log. If it cannot, it takes no further write, and says why.
+A change of leader or an anchor begins no era, and saves nothing. Halting was the other choice. It would stop nodes for blocks that were never committed.
+
+**Tests.** `TestANodeThatIsNotRecoveredSavesItsPendingEntries`, `TestNoCrashOnTheWayIntoAnEraLosesAPendingBlock` and `TestANodeSavesNothingWithinAnEraOrThatTheNextEraKeeps`.
+
+**Cost.** A node that has such blocks stops writing while it saves them, once in an era. It does so even if `node recover` has saved them already. No format changed.
+
 ## What is left
 
-The same tester started a node without `node recover`. It followed the new era, and forgot its pending blocks (`TestKnownBugANodeThatIsNotRecoveredForgetsItsPendingEntries`).
-The node itself could save them, or halt, when it first meets an era that gives them up. Neither was tried, for lack of time.
-
-The recovery still gives those entries up, and says from which position. A pending block may never have been committed, and a plan needs a certificate of its base.
-A node that passed the receipt on may have one in `DATA/kept`. Neither the recovery nor `orphans` reads that.
+Within one era, a node still forgets a pending block when another is committed at its height. That is routine after a change of leader.
+The forgotten block can have been acknowledged only if the log has forked. So after a fork, stop every node and copy its folder, and give `orphans` the writers' receipts too.

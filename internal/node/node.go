@@ -38,6 +38,7 @@ import (
 	"example.com/kestrel/internal/server/gateway"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/givenup"
 	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
@@ -183,6 +184,7 @@ func (n *node) openStores() (durable *chain.Disk, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close())
 	}
+	givenup.Guard(n.config.DataDir, o, n.store, n.packs, n.lineage)
 	for _, b := range durable.Pending {
 		n.storeRiders(b) // a crash may have come before the pack store's sync
 	}

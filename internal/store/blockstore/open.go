@@ -264,7 +264,7 @@ func (s *Store) begin(found *survey, next ledger.Height) error {
 		return journal{tally: s.Cursors[j].Tally, synced: s.Cursors[j].Tally.Records}
 	}
 	s.fill = resume(disk.FillJournal)
-	w := &writer{store: s, journal: resume(disk.LiveJournal), hardState: s.HardState, next: next}
+	w := &writer{store: s, journal: resume(disk.LiveJournal), hardState: s.HardState, next: next, era: s.Top.Tip.Round.Generation.Era()}
 	w.journal.Roll(first)
 	w.remind()
 	if err = w.sync(nil); err == nil {

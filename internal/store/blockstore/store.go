@@ -13,6 +13,7 @@
 //	read.go, recent.go, evidence.go   reading blocks and evidence
 //	unread.go                         what the disk would not read, which is never taken for damage
 //	salvage.go                        reading around damage, in a folder that may be the last
+//	era.go                            handing over the pending blocks that a recovery gives up
 //	spacing.go                        how far apart certificates may be
 //	fill.go, retain.go, scrub.go      adding old blocks, dropping them, and finding damage
 package blockstore
@@ -78,6 +79,8 @@ type Store struct {
 	start    ledger.Height   // where the next start would begin, by what is on disk
 
 	unreadHeld, unreadProven Ranges // see unread.go
+
+	beforeEra func(era uint64, pending []*ledger.Block) error // see era.go
 
 	rescan   func() (unfiled, error) // see salvage.go
 	salvaged atomic.Bool

@@ -78,6 +78,7 @@ type writer struct {
 	journal   journal
 	hardState []byte
 	next      ledger.Height // after the core's last commit
+	era       uint64        // of that commit
 	skipped   bool          // since the last snapshot
 }
 
@@ -119,6 +120,9 @@ func (w *writer) write(writes []chain.Write) error {
 		case write.Block != nil:
 			w.journal.addBlock(write.Block)
 		case write.Commit != nil:
+			if err := w.enterEra(write.Commit); err != nil {
+				return err
+			}
 			w.journal.addCommit(write.Commit)
 			w.skipped = w.skipped || write.Commit.Blocks[0].Height > w.next
 			w.next = write.Commit.Certificate.Tip.Height + 1

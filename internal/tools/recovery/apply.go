@@ -12,7 +12,9 @@ import (
 
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/internal/store/givenup"
 	"example.com/kestrel/ledger"
 )
 
@@ -60,8 +62,8 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	if err == nil {
 		err = m.finish()
 	}
-	if saved, _ := exists(savedPath(dir, p.Era())); saved {
-		outcome.Pending = savedPath(dir, p.Era())
+	if saved, _ := exists(givenup.Path(dir, p.Era())); saved {
+		outcome.Pending = givenup.Path(dir, p.Era())
 	}
 	return outcome, err
 }
@@ -138,7 +140,7 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, own examined, seated bool
 			return outcome, err
 		}
 	} else if !own.salvaged {
-		if err := own.unkept.save(log, savedPath(dir, p.Era())); err != nil {
+		if err := own.unkept.Save(givenup.Path(dir, p.Era()), disk.Options{FS: disks, Log: log}); err != nil {
 			return outcome, errors.Join(err, f.Close())
 		}
 	}

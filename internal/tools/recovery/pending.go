@@ -10,80 +10,37 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/givenup"
 	"example.com/kestrel/ledger"
 )
 
 // An entry is acknowledged before any node has recorded its block's certificate. So after a crash the last acknowledged
 // entries are in pending blocks, which look just like those that were never committed. A recovery gives up both kinds.
 
-// savedPrefix and an era name a small data folder, inside a node's own, with the pending blocks that the era gave up.
-const savedPrefix = "pending-before-era-"
-
-func savedPath(dir string, era uint64) string {
-	return filepath.Join(dir, fmt.Sprint(savedPrefix, era))
-}
-
-// unkept is a folder's pending blocks that a plan does not have, with their bodies and charters.
-type unkept struct {
-	blocks   []*ledger.Block
-	charters []*ledger.Charter
-}
-
-// unkept returns nothing if those blocks have no entries.
-func (p *Plan) unkept(genesis *ledger.Genesis, f *folder) (u unkept, _ error) {
+// unkept returns a folder's pending blocks that a plan does not have. A folder that is not set aside must save them.
+func (p *Plan) unkept(genesis *ledger.Genesis, f *folder) (givenup.Blocks, error) {
 	linked := p.linked()
 	blocks := slices.DeleteFunc(slices.Clone(f.pending), func(b *ledger.Block) bool { return linked[b.Height] == b.Hash() })
-	if !slices.ContainsFunc(blocks, func(b *ledger.Block) bool { return b.Count > 0 }) {
-		return u, nil
+	if len(blocks) == 0 {
+		return givenup.Blocks{}, nil
 	}
 	lineage := ledger.NewLineage(genesis)
 	learn(lineage, slices.Clone(p.Charters))
 	if err := teach(lineage, f); err != nil {
-		return u, err
+		return givenup.Blocks{}, err
 	}
-	for _, b := range blocks {
-		u.blocks = append(u.blocks, withBodies(b, f))
-		if lineage.Charter(b.Charter) != nil && !slices.ContainsFunc(u.charters, func(c *ledger.Charter) bool { return c.Hash() == b.Charter }) {
-			u.charters = append(u.charters, lineage.Path(b.Charter, ledger.Round{})...)
-		}
-	}
-	return u, nil
+	return givenup.Gather(blocks, f.packs, lineage)
 }
 
-// save is for a folder that is not set aside, since that forgets the blocks once the new era commits others at their heights. It may be repeated.
-func (u unkept) save(log ledger.Hash, dir string) error {
-	if len(u.blocks) == 0 {
-		return nil
-	}
-	f, err := openFolder(dir, log)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if err := f.FillCharters(u.charters...); err != nil {
-		return err
-	}
-	outlines, err := f.keep(u.blocks)
-	if err = cmp.Or(err, f.closePacks()); err != nil {
-		return err
-	}
-	var writes []chain.Write
-	for _, b := range outlines {
-		writes = append(writes, chain.Write{Block: b})
-	}
-	return errors.Join(f.sync(writes...), f.Store.Close(), disks.SyncDir(filepath.Dir(dir)))
-}
-
-// addSaved takes the pending blocks that recoveries have saved in a data folder.
+// addSaved takes the pending blocks that have been saved in a data folder.
 func (o *Orphans) addSaved(dir string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), savedPrefix) {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), givenup.Prefix) {
 			continue
 		}
 		saved := filepath.Join(dir, entry.Name())

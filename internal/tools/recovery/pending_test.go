@@ -7,13 +7,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/chain"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/givenup"
 	"example.com/kestrel/ledger"
 )
 
@@ -148,32 +149,42 @@ func TestAnEntryThatWasProposedTwiceIsListedWhereTheLaterLeaderPutIt(t *testing.
 }
 
 // The node is started without the recovery, and follows the new era. It has no commit that would make it halt.
-func TestKnownBugANodeThatIsNotRecoveredForgetsItsPendingEntries(t *testing.T) {
-	useFaultyDisks(t)
+func TestANodeThatIsNotRecoveredSavesItsPendingEntries(t *testing.T) {
+	faulty := useFaultyDisks(t)
 	l, snapshot := sample()
 	next := l.Fork()
+	group := next.Group(0, 1, 2)
+	next.Open(next.ByRecovery(nil, next.Seat(1), group, group))
 	next.Append("of the new era")
 	l.Append("acknowledged")
+	l.Append("acknowledged too")
 	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
-	dir := withPending(t, l, survivor{top: 10}.write(t, l, snapshot), l.Block(11).Block)
-	listed := func() int {
+	dir := withPending(t, l, survivor{top: 10}.write(t, l, snapshot), l.Block(11).Block, l.Block(12).Block)
+	saved := givenup.Path(dir, 1)
+	wantListed := func(source string) {
+		t.Helper()
 		o := orphansAfter(t, l, plan)
-		o.kept[next.Block(11).Hash()] = true
-		check(t, o.AddFolder(dir))
-		return len(o.found) + len(o.Gaps)
+		o.kept[next.Block(12).Hash()] = true
+		check(t, o.AddFolder(source))
+		wantFound(t, o, l, 11, 12)
 	}
-	if listed() != 1 {
-		t.Fatal("the entry is not listed even before the start")
+	follow := func() error {
+		f, err := openFolder(dir, l.ID)
+		check(t, err)
+		givenup.Guard(dir, disk.Options{FS: disks, Log: l.ID}, f.Store, f.packs, next.Lineage)
+		return errors.Join(f.save(next.Lineage, next.Span(11, 12)), f.Close())
 	}
-	f, err := openFolder(dir, l.ID)
-	check(t, err)
-	check(t, f.save(next.Lineage, next.Span(11, 11)))
-	check(t, f.Close())
-	var broken error
-	if listed() == 0 {
-		broken = errors.New("an acknowledged entry is in no list")
+	wantListed(dir)
+
+	faulty.only = givenup.Prefix
+	faulty.writesLeft.Store(0)
+	if err := follow(); !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), saved) {
+		t.Fatalf("with no room to save them, it gave %v", err)
 	}
-	knownbug.Expect(t, broken, "in no list")
+	faulty.mend()
+	check(t, follow())
+	wantListed(dir)
+	wantListed(saved)
 }
 
 func TestAPendingBlockThatHasRottedIsNamed(t *testing.T) {

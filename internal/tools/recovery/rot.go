@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/givenup"
 	"example.com/kestrel/ledger"
 )
 
@@ -20,7 +21,7 @@ type examined struct {
 	dir      string
 	rotten   blockstore.Ranges // claimed, and not sound
 	salvaged bool              // it has blocks that its node could not read, and that a copy of it will have
-	unkept   unkept
+	unkept   givenup.Blocks
 }
 
 // examine reads back some heights of a folder that has yet to be recovered, and changes nothing.
