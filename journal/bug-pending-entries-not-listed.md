@@ -31,7 +31,24 @@ A change of leader or an anchor begins no era, and saves nothing. Halting was th
 
 **Cost.** A node that has such blocks stops writing while it saves them, once in an era. It does so even if `node recover` has saved them already. No format changed.
 
+## A certificate that had survived
+
+**How it showed.** The first tester's audit of a folder showed 1,076 committed entries, and the recovery went on from 1,034. A node keeps the commits that it passes on in `DATA/kept`, which only the audit read.
+
+**Fix.** Where no other source goes on, a recovery now takes pending blocks of any folder, up to a certificate from any folder's `kept` or evidence (`recovery/certified.go`).
+It also takes the bodies that ride only in a pending copy. A node that had the block and the certificate would have committed it, so this trusts nothing new. It leaves a block out:
+
+- if hashes do not link it to the branch that is kept, or any certificate in the folders is of a rival. Only an operator may choose a branch;
+- if an earlier era has given it up;
+- if one of its bodies is lost, even with `--declare-lost`, which would make the log give up everything before it.
+
+**Tests.** `TestARecoveryKeepsThePendingBlocksThatASurvivingCertificateCommits`, `TestARecoveryKeepsAPendingCheckpoint` and `TestACertificateBringsBackNothingThatAnEraGaveUp`.
+
+**Cost.** A recovery fails if a folder has pending blocks and a file in `kept` cannot be read. A block that a corrupt leader had certified and then dropped can be kept, if no folder shows its rival. That was already so for a folder's last commit.
+
 ## What is left
+
+A recovery still gives up the pending blocks of which no folder has a certificate, and says from which position. They may never have been committed, and a plan needs a certificate of its base. `orphans` lists them.
 
 Within one era, a node still forgets a pending block when another is committed at its height. That is routine after a change of leader.
 The forgotten block can have been acknowledged only if the log has forked. So after a fork, stop every node and copy its folder, and give `orphans` the writers' receipts too.

@@ -21,6 +21,7 @@ func (s *Survivors) chooseBranch(ctx context.Context) error {
 	for _, f := range s.sources() {
 		s.linker.Local = append(s.linker.Local, f.Header)
 	}
+	s.linker.Local = append(s.linker.Local, s.certified.header)
 	s.last = s.Top
 	if s.archive == nil {
 		return nil

@@ -109,6 +109,7 @@ func (f *folder) lastSpan(heights blockstore.Range) *ledger.Span {
 // The log can go on without them, so a failure of the store only ends the search. It adds to needed the folders with packs that fill in.
 func (s *Survivors) findCutOff(ctx context.Context, base *ledger.Header, gaps blockstore.Ranges, given []givenFolder, needed map[*folder]bool, d *Damage) error {
 	linker := &archive.Linker{Reader: s.archive.reader}
+	linker.Local = append(linker.Local, s.certified.header) // the plan or the folders give those to the nodes
 	for _, g := range given {
 		linker.Local = append(linker.Local, g.header)
 	}

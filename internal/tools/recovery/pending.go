@@ -16,7 +16,8 @@ import (
 )
 
 // An entry is acknowledged before any node has recorded its block's certificate. So after a crash the last acknowledged
-// entries are in pending blocks, which look just like those that were never committed. A recovery gives up both kinds.
+// entries are in pending blocks, which look just like those that were never committed. A recovery gives up both kinds,
+// unless a certificate survives (certified.go).
 
 // unkept returns a folder's pending blocks that a plan does not have. A folder that is not set aside must save them.
 func (p *Plan) unkept(genesis *ledger.Genesis, f *folder) (givenup.Blocks, error) {

@@ -60,6 +60,9 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	}
 	s.declaring = declareLost
 	s.lost = blockstore.Range{}
+	if err := s.findCertified(); err != nil {
+		return nil, err
+	}
 	p, base, err := s.salvage(ctx)
 	if w := s.withheld; w.why != nil && !declareLost && (errors.Is(err, ErrNoBase) || err == nil && base.Height < w.height) {
 		return nil, fmt.Errorf("the log could go on from the checkpoint at block %d, but for %w; or else declare it lost", w.height, w.why)

@@ -30,6 +30,9 @@ type Survivors struct {
 	last    ledger.Header // of the branch to keep
 	doubt   error         // why the archive may go on beyond Top, or nil
 
+	earlier   []*ledger.Recovery // that are known to have been signed
+	certified certified          // found for each draft
+
 	unverified error // names the folders whose last blocks need a charter that no survivor has, or is nil
 
 	passedOver atomic.Bool   // the archive has a segment of another branch
@@ -50,7 +53,7 @@ type Survivors struct {
 // Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
 // Earlier is the recoveries that are known to have been signed.
 func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, earlier ...*ledger.Recovery) (_ *Survivors, err error) {
-	s := &Survivors{lineage: ledger.NewLineage(genesis), dirs: dirs}
+	s := &Survivors{lineage: ledger.NewLineage(genesis), dirs: dirs, earlier: earlier}
 	defer func() {
 		if err != nil {
 			_ = s.Close() // nothing was written
@@ -192,11 +195,17 @@ func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, ch
 	partial := false
 	take := func(span *ledger.Span) bool {
 		span = s.underCeiling(span)
-		if span == nil || !partial && slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !s.holdBodies(b) }) {
+		if span == nil {
+			return false
+		}
+		span = &ledger.Span{Blocks: slices.Clone(span.Blocks), Certificate: span.Certificate}
+		for i, b := range span.Blocks {
+			span.Blocks[i] = s.certified.withRiders(b)
+		}
+		if !partial && slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !s.holdBodies(b) }) {
 			return false
 		}
 		if carry {
-			span = &ledger.Span{Blocks: slices.Clone(span.Blocks), Certificate: span.Certificate}
 			for i, b := range span.Blocks {
 				span.Blocks[i] = withBodies(b, s.sources()...)
 			}
@@ -211,6 +220,10 @@ func (s *Survivors) next(ctx context.Context, from ledger.Height, carry bool, ch
 		if found, err := s.spans(ctx, from, maxBytes, take); found || err != nil {
 			return next, err
 		}
+	}
+	pending, err := s.pendingSpan(ctx, from)
+	if err != nil || pending != nil && take(pending) {
+		return next, err
 	}
 	partial = s.declaring
 	if partial {

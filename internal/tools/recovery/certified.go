@@ -1,0 +1,241 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/kept"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// A block may be pending in every folder that has it, while its certificate survives elsewhere: among the commits that a node
+// has passed on, or in the evidence of a folder that has lost the block. A node that had both would have committed it,
+// so a recovery keeps it too. It does so only where no other source goes on, only if the block is whole,
+// and not if any certificate disputes it. What is left out is still listed by [Orphans].
+
+// certified is the survivors' pending blocks, and what is known to commit them.
+type certified struct {
+	blocks       map[ledger.Hash]*ledger.Block    // signed by their leaders, with the bodies that ride in any copy
+	certificates []ledger.Certificate             // of some of those, verified, lowest first
+	line         map[ledger.Height]*ledger.Header // those that go on from the last committed block, with no rival
+}
+
+// findCertified fills s.certified.
+func (s *Survivors) findCertified() error {
+	c := &s.certified
+	*c = certified{blocks: map[ledger.Hash]*ledger.Block{}, line: map[ledger.Height]*ledger.Header{}}
+	for _, f := range s.sources() {
+		for _, b := range f.pending {
+			if s.lineage.CheckProposal(&b.Proposal) == nil && b.CheckBody() == nil {
+				c.blocks[b.Hash()] = c.withRiders(b)
+			}
+		}
+	}
+	if len(c.blocks) == 0 || s.last.Height == 0 {
+		return nil
+	}
+	lineage := s.lineage.Branch() // the kept charters only judge, and must not change what the folders show
+	commits, err := s.keptCommits(lineage)
+	if err != nil {
+		return err
+	}
+	for _, certificate := range s.certificatesOfPending(commits) {
+		b := c.blocks[certificate.Tip.Hash]
+		if b == nil {
+			continue
+		}
+		commit := &ledger.Commit{Proposals: []ledger.Proposal{b.Proposal}, Certificate: certificate}
+		if lineage.JudgeCommit(commit) == nil && !s.wasGivenUp(b.Tip()) {
+			c.certificates = append(c.certificates, certificate)
+			commits = append(commits, commit)
+		}
+	}
+	slices.SortStableFunc(c.certificates, func(a, b ledger.Certificate) int { return cmp.Compare(a.Tip.Height, b.Tip.Height) })
+	c.certificates = slices.CompactFunc(c.certificates, func(a, b ledger.Certificate) bool { return a.Tip == b.Tip })
+	s.drawLine(lineage, commits)
+	return nil
+}
+
+// keptCommits returns the valid commits that the folders' nodes had passed on, and that are as high as some pending block. It teaches the lineage their charters.
+func (s *Survivors) keptCommits(lineage *ledger.Lineage) (commits []*ledger.Commit, _ error) {
+	lowest := s.last.Height + 1
+	for _, b := range s.certified.blocks {
+		lowest = min(lowest, b.Height)
+	}
+	var charters []*ledger.Charter
+	for _, f := range s.sources() {
+		err := f.eachKept(func(r audit.Record) {
+			if r.Charter != nil {
+				charters = append(charters, r.Charter)
+			} else if kept.IsWhole(r.Commit) && r.Commit.Certificate.Tip.Height >= lowest {
+				commits = append(commits, r.Commit)
+			}
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s could not all be read: %w. Try again. If that lasts, give a copy of it, with zeros for what cannot be read", f.dir, err)
+		}
+	}
+	learn(lineage, charters)
+	return slices.DeleteFunc(commits, func(c *ledger.Commit) bool { return lineage.JudgeCommit(c) != nil }), nil
+}
+
+// eachKept passes over damage, and fails at what it cannot read.
+func (f *folder) eachKept(each func(audit.Record)) error {
+	dir := filepath.Join(f.dir, kept.NodeFolder)
+	if info, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) || err == nil && !info.IsDir() {
+		return nil
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() || !strings.HasSuffix(entry.Name(), audit.BundleSuffix) {
+			continue
+		}
+		bundle, err := os.ReadFile(filepath.Join(dir, entry.Name()))
+		if err != nil {
+			return err
+		}
+		_, _ = audit.ReadBundle(bytes.NewReader(bundle), each) // only junk fails it
+	}
+	return nil
+}
+
+// certificatesOfPending returns those that may be of a pending block. It verifies none.
+func (s *Survivors) certificatesOfPending(commits []*ledger.Commit) (certificates []ledger.Certificate) {
+	for _, commit := range commits {
+		certificates = append(certificates, commit.Certificate)
+	}
+	if s.Ceiling != nil {
+		certificates = append(certificates, *s.Ceiling)
+	}
+	for _, f := range s.sources() {
+		for _, b := range s.certified.blocks {
+			if b.Height > f.Inventory().Top.Height {
+				continue
+			}
+			if e, err := f.Evidence(blockstore.Range{Low: b.Height, High: b.Height}); err == nil { // a failed read fails Close
+				certificates = append(certificates, e.Certificates...)
+			}
+		}
+	}
+	return certificates
+}
+
+// wasGivenUp reports whether an era has been signed, or entered, that may have gone on without a block.
+func (s *Survivors) wasGivenUp(block ledger.Tip) bool {
+	entered := block.Height > s.last.Height && slices.ContainsFunc(s.eras, func(era uint64) bool { return era > block.Round.Generation.Era() })
+	return entered || slices.ContainsFunc(s.earlier, func(r *ledger.Recovery) bool { return r.Overrides(block) })
+}
+
+// drawLine finds the certified blocks above the last committed one. It ends below any that one of the commits disputes, since only an operator may choose a branch.
+func (s *Survivors) drawLine(lineage *ledger.Lineage, commits []*ledger.Commit) {
+	c := &s.certified
+	committed := ledger.Headers{}
+	if s.Rival == nil && s.Top.Height > s.last.Height {
+		committed[s.Top.Hash()] = new(s.Top)
+	}
+	for _, commit := range commits {
+		for i := range commit.Proposals {
+			h := &commit.Proposals[i].Header
+			for h.Height > s.last.Height && committed[h.Hash()] == nil {
+				committed[h.Hash()] = h
+				if parent := c.blocks[h.Parent]; parent != nil {
+					h = &parent.Header
+				}
+			}
+		}
+	}
+	rivals := slices.Collect(maps.Values(committed))
+	for _, certificate := range c.certificates {
+		path := c.path(s.last.Height+1, certificate.Tip)
+		if len(path) == 0 || path[0].Parent != s.last.Hash() {
+			continue
+		}
+		for _, b := range path {
+			if c.line[b.Height] != nil {
+				continue
+			}
+			if slices.ContainsFunc(rivals, func(h *ledger.Header) bool { return lineage.Diverge(&b.Header, h) }) {
+				return
+			}
+			c.line[b.Height] = &b.Header
+		}
+	}
+}
+
+// path returns the pending blocks from a height up to a tip, or nil if any is missing.
+func (c *certified) path(from ledger.Height, to ledger.Tip) (path []*ledger.Block) {
+	for height, hash := to.Height, to.Hash; height >= from; height-- {
+		b := c.blocks[hash]
+		if b == nil || b.Height != height {
+			return nil
+		}
+		path = append(path, b)
+		hash = b.Parent
+	}
+	slices.Reverse(path)
+	return path
+}
+
+// header returns that of a block of the line.
+func (c *certified) header(h ledger.Height) (*ledger.Header, error) {
+	if c.line[h] == nil {
+		return nil, blockstore.ErrMissing
+	}
+	return c.line[h], nil
+}
+
+// withRiders returns a block with the bodies that ride in its pending copies. A crash may have kept those from the pack store.
+func (c *certified) withRiders(b *ledger.Block) *ledger.Block {
+	pending := c.blocks[b.Hash()]
+	if pending == nil || len(pending.Packs) != len(b.Packs) {
+		return b
+	}
+	filled := &ledger.Block{Proposal: b.Proposal, Packs: slices.Clone(b.Packs), Records: b.Records}
+	for i := range filled.Packs {
+		if l := &filled.Packs[i]; l.Body == nil && l.BodyHash == pending.Packs[i].BodyHash {
+			l.Body = pending.Packs[i].Body
+		}
+	}
+	return filled
+}
+
+// pendingSpan returns whole pending blocks of the branch to keep, from a height to the nearest certificate, or nil.
+func (s *Survivors) pendingSpan(ctx context.Context, from ledger.Height) (*ledger.Span, error) {
+	for _, certificate := range s.certified.certificates {
+		span := &ledger.Span{Blocks: s.certified.path(from, certificate.Tip), Certificate: certificate}
+		if len(span.Blocks) == 0 || blockstore.BareSpan(span) {
+			continue
+		}
+		tip := &span.Blocks[len(span.Blocks)-1].Header
+		if inLine := s.certified.line[tip.Height]; inLine == nil || *inLine != *tip {
+			unlinked, err := s.unlinked(ctx, tip)
+			if err != nil {
+				return nil, fmt.Errorf("the archive: %w", err)
+			} else if unlinked {
+				continue
+			}
+		}
+		for i, b := range span.Blocks {
+			span.Blocks[i] = withBodies(b, s.sources()...)
+			if !span.Blocks[i].Whole() {
+				return nil, nil
+			}
+		}
+		return span, nil
+	}
+	return nil, nil
+}
