@@ -46,6 +46,10 @@ It also takes the bodies that ride only in a pending copy. A node that had the b
 
 **Cost.** A recovery fails if a folder has pending blocks and a file in `kept` cannot be read. A block that a corrupt leader had certified and then dropped can be kept, if no folder shows its rival. That was already so for a folder's last commit.
 
+## `dev restore` did not name the folders
+
+It dropped what each node's recovery reported. It now names the folders that were saved or set aside (`TestDevRestoreNamesTheFoldersThatNodesSaved`).
+
 ## What is left
 
 A recovery still gives up the pending blocks of which no folder has a certificate, and says from which position. They may never have been committed, and a plan needs a certificate of its base. `orphans` lists them.

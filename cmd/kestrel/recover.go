@@ -139,6 +139,9 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += fmt.Sprintf("\n%d entries that are given up could still be read from the archive, and are saved with their proofs in %s, which holds patient data. "+
 			"Give it to `kestrel orphans`.", r.GivenUpEntries, r.GivenUp)
 	}
+	if len(r.Saved) > 0 {
+		text += fmt.Sprintf("\nNODES MAY HAVE HELD ACKNOWLEDGED ENTRIES THAT THE ERA GIVES UP. Give these folders to `kestrel orphans`: %s", strings.Join(r.Saved, " "))
+	}
 	text += describeDamage(r.Damage)
 	if len(r.Answered) == 0 {
 		text += "\nNo node of the old log answered. That is as it should be if they are stopped, and proves nothing if this machine is cut off."
@@ -158,6 +161,9 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["unlisted_through_height"] = r.Damage.Unlisted.High
 	result["unread_through_height"] = r.Damage.Unread.High
 	result["given_up_saved_in"] = r.GivenUp
+	if len(r.Saved) > 0 {
+		result["nodes_saved_in"] = r.Saved
+	}
 	result["end_in_doubt"] = r.Damage.Doubt != nil || r.Damage.Unverified != nil
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()

@@ -14,8 +14,12 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/givenup"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/recovery"
@@ -390,5 +394,25 @@ func TestEntriesBeyondALostSegmentAreListedAfterARestore(t *testing.T) {
 	data, err := os.ReadFile(filepath.Join(orphans, kept[2].Entry.Origin+".jsonl"))
 	if check(t, errors.Join(err, json.Unmarshal(data, &orphan))); string(orphan.Payload) != "saved" || orphan.Fate != recovery.Lost {
 		t.Errorf("the orphans are %s", data)
+	}
+}
+
+func TestDevRestoreNamesTheFoldersThatNodesSaved(t *testing.T) {
+	d := newDisaster(t, 1, false)
+	d.run("kept\n", "append").exits(cli.ExitDone)
+	check(t, d.Down())
+	genesis, err := config.ReadGenesis(d.GenesisPath())
+	check(t, err)
+	dir := d.node("n1").DataDir
+	store, _, err := blockstore.Open(dir, blockstore.Options{Log: genesis.ID(), SegmentBytes: 1 << 20})
+	check(t, err)
+	pending := new(ledger.Block) // as a crash leaves one
+	pending.Height = store.Inventory().Top.Height + 1
+	pending.Count = 1
+	store.Write([]chain.Write{{Block: pending}}, nil)
+	check(t, store.Close())
+	said := kestrel(t, "", "dev", "restore", "--dir", d.options.Dir).exits(cli.ExitDone).stdout
+	if !strings.Contains(said, givenup.Path(dir, 1)) {
+		t.Errorf("it says:\n%s", said)
 	}
 }

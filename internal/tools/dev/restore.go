@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,11 +103,21 @@ func (c *Cluster) chooseSeats(nodes []Node, membership *state.Membership, holder
 
 // beginEra applies a plan to every node. A node that is seated first copies any history that it lacks.
 func (c *Cluster) beginEra(restored *setup.Restored, seated []string) error {
+	var mu sync.Mutex // guards restored.Saved
 	apply := func(name string, history ...string) error {
 		n, err := config.Load(c.configPath(name))
-		if err == nil {
-			_, err = restored.Plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, filepath.Dir(c.configPath(name)), history...)
+		if err != nil {
+			return err
 		}
+		outcome, err := restored.Plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, filepath.Dir(c.configPath(name)), history...)
+		mu.Lock()
+		defer mu.Unlock()
+		for _, dir := range []string{outcome.SetAside, outcome.Pending} {
+			if dir != "" && !slices.Contains(restored.Saved, dir) {
+				restored.Saved = append(restored.Saved, dir)
+			}
+		}
+		slices.Sort(restored.Saved)
 		return err
 	}
 	first, err := c.Node(seated[0])

@@ -68,6 +68,9 @@ type Restored struct {
 	GivenUpEntries uint64
 
 	ArchiveLeftOut bool // the log has an archive, which was not looked at
+
+	// Saved is the folders in which nodes have set aside or saved what the era gives up. Only a caller that applies the plan can fill it.
+	Saved []string
 }
 
 // Recover finds how much of the log survives, does its best to show that the old log is over, and signs a new era.
