@@ -31,3 +31,5 @@ Parts of the code were taken out in eight ways. The recovery package's tests fai
 - `Reader.judge` checks no signature for a reader of abandoned blocks.
 - `linkFolder` does not compare the folder's header with the linked one.
 - `LooseChunks` ignores the order in a damaged list.
+
+Each now fails a test: `TestAForgedAbandonedSegmentGivesNoOrphans`, `TestAFolderOfAnotherBranchLinksNothingAcrossAGap` and `TestLooseChunksAreInTheOrderOfADamagedList`.

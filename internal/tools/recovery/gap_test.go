@@ -111,6 +111,27 @@ func TestAFolderThatEndsInALostSegmentGivesAllThatCanBeLinked(t *testing.T) {
 	}
 }
 
+// The gap hides that the folder has left the log at block 14. Block 15 is the last that hashes lead to, and the folder's is another.
+func TestAFolderOfAnotherBranchLinksNothingAcrossAGap(t *testing.T) {
+	useFaultyDisks(t)
+	l, address := gapped(t)
+	other := ledgertest.New(1, 3, 0)
+	for other.Head().Height < 13 {
+		other.Append("order")
+	}
+	for other.Head().Height < 24 {
+		other.Append("rival")
+	}
+	damage, lost := restoreAcrossGap(t, l, address, sharing(t, other, 10, 15, 24))
+	said := damage.Missing
+	for _, run := range damage.Unlinked {
+		said = said.With(run)
+	}
+	if want := (blockstore.Ranges{{Low: 13, High: 26}}); !slices.Equal(lost, want) || !slices.Equal(said, want) {
+		t.Errorf("the node cannot serve %v, and the recovery names %v", lost, said)
+	}
+}
+
 // The archive has lost blocks 13 to 16. An old copy of a node has dropped those too, and has their headers.
 func TestAFolderWithOnlyTheHeadersOfALostSegmentLinksWhatIsBeforeIt(t *testing.T) {
 	useFaultyDisks(t)

@@ -202,3 +202,29 @@ func TestAReceiptFromBelowAGapKeepsNoOrphanOffTheLists(t *testing.T) {
 	}
 	wantFates(t, o, Moved, Unknown, Unknown)
 }
+
+// Any node can write to the archive.
+func TestAForgedAbandonedSegmentGivesNoOrphans(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 10}.write(t, l, snapshot))
+	other := l.Fork()
+	other.Append("never certified")
+	l.Append("certified")
+	l.Append("certified too")
+	for name, forge := range map[string]func(*ledger.Span){
+		"too few have voted":           func(s *ledger.Span) { s.Certificate.Votes = s.Certificate.Votes[:1] },
+		"the leader has not signed":    func(s *ledger.Span) { s.Blocks[0].Signature[0] ^= 1 },
+		"a block is of another branch": func(s *ledger.Span) { s.Blocks[0] = other.Block(11).Block },
+	} {
+		forged := l.Span(11, 12)
+		forged.Blocks[0] = new(*forged.Blocks[0])
+		forge(forged)
+		_, address := newArchive(t, l, l.Span(1, 10), forged)
+		o := orphansAfter(t, l, plan)
+		check(t, o.AddArchive(t.Context(), address))
+		if len(o.found) > 0 || len(o.Gaps) == 0 {
+			t.Errorf("%s: it has found %d entries, and its gaps are %q", name, len(o.found), o.Gaps)
+		}
+	}
+}

@@ -130,3 +130,29 @@ func TestARecoveryGivesItsSnapshotToASurvivorThatHasLostIt(t *testing.T) {
 		t.Error("the recovered folder has no snapshot")
 	}
 }
+
+// A rebuild cannot try every order of many chunks of one size.
+func TestLooseChunksAreInTheOrderOfADamagedList(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := trimmed()
+	padded := *snapshot
+	padded.Chunks = slices.Clone(snapshot.Chunks)
+	for i := range byte(12) {
+		padded.Chunks = append(padded.Chunks, state.NewChunk([]byte{i}))
+	}
+	dir := trimmedSurvivor(t, l, &padded)
+	path := filepath.Join(dir, "snapshot")
+	data, err := os.ReadFile(path)
+	check(t, err)
+	data[bytes.Index(data, snapshot.Chunks[0].Hash[:])] ^= 1
+	check(t, os.WriteFile(path, data, 0o600))
+
+	f, err := openExisting(dir, l.ID)
+	check(t, err)
+	defer f.Close()
+	loose, err := f.LooseChunks()
+	check(t, err)
+	if !slices.EqualFunc(loose, padded.Chunks, func(a, b state.Chunk) bool { return a.Hash == b.Hash }) {
+		t.Errorf("its %d chunks are not the list's %d, in order", len(loose), len(padded.Chunks))
+	}
+}
