@@ -60,11 +60,18 @@ func pickAddresses(reserved map[string][]int, clusterDir string, count int) ([]s
 	for port, high := outgoingPorts(); port <= high; port++ {
 		taken[port] = true
 	}
-	// The random start keeps apart clusters that do not share the list.
+	// The random start keeps apart clusters that do not share the list. It is among the ports that can be given,
+	// or every start within the outgoing range would lead to the same one.
+	var ports []int
+	for port := firstPort; port < firstPort+portCount; port++ {
+		if !taken[port] {
+			ports = append(ports, port)
+		}
+	}
 	var addresses []string
-	for i, start := 0, rand.IntN(portCount); i < portCount && len(addresses) < count; i++ {
-		port := firstPort + (start+i)%portCount
-		if address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port)); !taken[port] && free(address) {
+	for i, start := 0, rand.IntN(max(len(ports), 1)); i < len(ports) && len(addresses) < count; i++ {
+		port := ports[(start+i)%len(ports)]
+		if address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port)); free(address) {
 			addresses = append(addresses, address)
 			reserved[clusterDir] = append(reserved[clusterDir], port)
 		}
