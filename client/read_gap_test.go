@@ -87,60 +87,59 @@ func TestAPageMayEndInsideABlockButHidesNothing(t *testing.T) {
 
 // The reader has had i. The next node cannot read that entry's block, and has empty blocks after it.
 func TestAFollowerGoesOnThoughItsLastEntryCannotBeRead(t *testing.T) {
-	for name, story := range map[string]struct {
-		gone, forked, secretive bool
-	}{
-		"discarded":                     {gone: true},
-		"in an archive that is away":    {},
-		"on another branch":             {gone: true, forked: true},
-		"on a branch that a liar hides": {gone: true, forked: true, secretive: true},
+	for name, story := range map[string]struct{ gone, lies bool }{
+		"discarded":                  {gone: true},
+		"in an archive that is away": {},
+		"a liar then sends a page of another branch": {gone: true, lies: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newLetters(t, 2)
 			undo := f.silenceOthers()
-			var rest *ledgertest.Log
+			var other *ledgertest.Log
 			f.do(func() {
-				rest = f.log.Fork()
-				f.log.Append("i")
-				if rest.Append("X"); !story.forked {
-					rest = f.log.Fork()
+				other = f.log.Fork()
+				other.Append("X")
+				for range 30 {
+					other.Add(state.Controls{})
 				}
-				f.nodes[1].view = rest
+				rival := other.Append("Y").Height
+				f.log.Append("i")
+				n := f.nodes[1]
+				n.saysGone(9)
+				gone := n.onSpan
+				n.onSpan = func(s *ledger.Span) error {
+					switch {
+					case s.Blocks[0].First < 9 && story.gone:
+						return gone(s)
+					case s.Blocks[0].First < 9:
+						return errors.New("the archive is away")
+					case story.lies:
+						*s = *other.Span(rival, rival)
+					}
+					return nil
+				}
 			})
-			var got string
-			var err error
 			ctx, cancel := context.WithCancel(deadline(t))
 			defer cancel()
+			var got string
+			var err error
 			for e, failure := range f.dial(client.Options{}).Read(ctx, client.Query{From: 8, Limit: 2, Follow: true}) {
 				if got, err = got+string(e.Payload), failure; got != "i" || err != nil {
 					break
 				}
 				f.nodes[0].kill()
-				undo()
-				if story.secretive { // no node will ever show that the read may go on
-					time.AfterFunc(3*time.Second, cancel)
-				}
 				f.do(func() {
 					for range 5 {
-						rest.Add(state.Controls{})
+						f.log.Add(state.Controls{})
 					}
-					rest.Append("j")
-					n := f.nodes[1]
-					n.secretive = story.secretive
-					n.saysGone(9)
-					gone := n.onSpan
-					n.onSpan = func(s *ledger.Span) error {
-						if s.Blocks[0].First >= 9 {
-							return nil
-						} else if story.gone {
-							return gone(s)
-						}
-						return errors.New("the archive is away")
-					}
+					f.log.Append("j")
 				})
+				if undo(); story.lies { // no node will ever show that the read may go on
+					time.AfterFunc(3*time.Second, cancel)
+				}
 			}
-			if story.forked && (got != "i" || err == nil) || !story.forked && (got != "ij" || err != nil) {
+			if story.lies && (got != "i" || err == nil) || !story.lies && (got != "ij" || err != nil) {
 				t.Errorf("read %q, %v", got, err)
 			}
 		})
