@@ -114,10 +114,11 @@ func TestAFollowerGoesOnThoughItsLastEntryCannotBeRead(t *testing.T) {
 						return gone(s)
 					case s.Blocks[0].First < 9:
 						return errors.New("the archive is away")
-					case story.lies:
-						*s = *other.Span(rival, rival)
 					}
 					return nil
+				}
+				if forged := ledger.Marshal(other.Span(rival, rival)); story.lies {
+					n.onPage = func(page *api.ReadResponse) { page.Span = forged } // in place of a sign of life
 				}
 			})
 			ctx, cancel := context.WithCancel(deadline(t))
@@ -133,7 +134,9 @@ func TestAFollowerGoesOnThoughItsLastEntryCannotBeRead(t *testing.T) {
 					for range 5 {
 						f.log.Add(state.Controls{})
 					}
-					f.log.Append("j")
+					if !story.lies { // j and Y would show the fork by themselves
+						f.log.Append("j")
+					}
 				})
 				if undo(); story.lies { // no node will ever show that the read may go on
 					time.AfterFunc(3*time.Second, cancel)
