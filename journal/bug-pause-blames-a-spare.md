@@ -14,5 +14,4 @@ On real nodes, three acceptors of five were paused for 65 s. Before the fix each
 
 ## What is left
 
-An independent check saw the same advice with no pause, in `outside/run 709 far-apart`, where round trips are 1.6 s. The spare was behind. The nodes' logs name it in the run before this fix too.
-Why it sent so much was not found, no fix was tried, and no test shows it.
+An independent check saw the same advice with no pause, where round trips are 1.6 s. [That is fixed too](bug-bunches-blame-a-spare.md).

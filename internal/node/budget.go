@@ -47,6 +47,7 @@ type unseatedBudgets struct {
 	frames, relayFrames, fetchBytes, largeBytes, loopTime *budget.Accounts
 
 	backlogs *budget.Backlogs
+	bunches  *budget.Bunches
 	asked    *asks
 	left     *sync.Map // when each node lost its seat, as far as this one has seen
 }
@@ -92,6 +93,7 @@ func newUnseatedBudgets(r budget.Rates) unseatedBudgets {
 	return unseatedBudgets{
 		frames:      frames,
 		backlogs:    budget.NewBacklogs(frames),
+		bunches:     budget.NewBunches(frames),
 		relayFrames: budget.New(unseatedRelayFramesPerSecond),
 		fetchBytes:  budget.New(cmp.Or(r.NodeFetchBytes, budget.DefaultRates.NodeFetchBytes)),
 		largeBytes:  budget.New(unseatedLargeBytesPerSecond),
@@ -215,8 +217,10 @@ func (n *node) holdBack(from ledger.Key, topic peer.Topic) {
 
 func (n *node) chargeFrame(frames *budget.Accounts, from ledger.Key) {
 	frames.Charge(from, 1)
-	if frames.Debt(from) > 0 {
-		if !n.mayHaveSeat(from) && !n.unseated.backlogs.Has(from) {
+	debt := frames.Debt(from)
+	bunched := frames == n.unseated.frames && n.unseated.bunches.Count(from, debt)
+	if debt > 0 {
+		if !bunched && !n.mayHaveSeat(from) && !n.unseated.backlogs.Has(from) {
 			n.noteNoise(from, "messages a second")
 		}
 		frames.Await(from, n.done)

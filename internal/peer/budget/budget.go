@@ -1,6 +1,6 @@
 // Package budget keeps an account for each node's key, so that what one key asks for is bounded
 // and is paid for by no other. Work is charged when its cost is known, which may be afterwards.
-// It also remembers which keys have gone over a limit (noisy.go), which only seem to (backlog.go), and which are shut out (shutout.go).
+// It also remembers which keys have gone over a limit (noisy.go), which only seem to (backlog.go, bunches.go), and which are shut out (shutout.go).
 package budget
 
 import (
