@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/ledger"
 )
 
 // tickEvery is how often an appender looks at its timeouts: several times within the shortest.
@@ -37,10 +38,13 @@ type appender struct {
 	closed error
 	route  Route
 
+	underWay map[ledger.Hash]bool // see noteUnderWay
+
 	// Only run uses the rest.
 	move          *move
-	cutShort      *stream // was given up on, though the wait for its fresh head had taken part of the time
-	late          lateStream
+	cutShort      *stream       // was given up on, though the wait for its fresh head had taken part of the time
+	late          []*lateStream // oldest first
+	slow          slowPacker
 	ready         []*pending // results to hand over
 	timeout       pace.Backoff[time.Duration]
 	returnBackoff pace.Backoff[time.Duration]
@@ -102,7 +106,7 @@ func (a *appender) run() {
 	a.closed = err
 	a.mu.Unlock()
 	a.endMove()
-	a.late.close()
+	a.closeLate()
 	a.giveUp(err)
 }
 
@@ -121,15 +125,12 @@ func (a *appender) serve() error {
 			a.seek(nil, true)
 		}
 		var found <-chan answer[*stream]
-		var replies, late <-chan reply
+		var replies <-chan reply
 		if a.move != nil {
 			found = a.move.found
 		}
 		if a.stream != nil {
 			replies = a.stream.replies
-		}
-		if a.late.stream != nil {
-			late = a.late.stream.replies
 		}
 		var err error
 		select {
@@ -139,8 +140,6 @@ func (a *appender) serve() error {
 			err = a.onFound(next)
 		case r := <-replies:
 			err = a.onReply(r)
-		case r := <-late:
-			a.late.hear(r)
 		case <-a.reconsider:
 			a.onMembers()
 		case <-ticker.C:
@@ -157,7 +156,7 @@ func (a *appender) use(s *stream) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, old := range []*stream{a.stream, a.next} {
-		if old != nil && old != s && old != a.late.stream {
+		if old != nil && old != s && !a.isLate(old) {
 			old.close()
 		}
 	}
@@ -320,6 +319,7 @@ func (a *appender) onTick() error {
 		return err
 	}
 	a.useLate()
+	a.noteUnderWay()
 	a.mu.Lock()
 	idle := len(a.sent)+len(a.unsent) == 0
 	a.mu.Unlock()
@@ -337,6 +337,7 @@ func (a *appender) onTick() error {
 		if s := a.stream; s != nil { // otherwise the search for one goes on, for the caller's next try
 			a.endMove()
 			a.keepLate()
+			a.noteUnderWay()
 			if s.proved && s.since.After(a.progressAt) {
 				a.cutShort = s
 			}

@@ -15,7 +15,7 @@ import (
 //
 // A new stream opens only once the cluster has committed something, so nothing is resent while the cluster as a whole is
 // stalled. And the old stream is first given time to answer what it has, so a move resends only what a silent node holds.
-// needsProof has the two exceptions.
+// needsProof has the three exceptions.
 
 const (
 	// A node sends a sign of life every 25 ms while entries wait. After the timeout with none, the appender looks for another
@@ -81,8 +81,9 @@ func (a *appender) seek(cause error, orSign bool) {
 	found := make(chan answer[*stream], 2)
 	cutShort := a.cutShort
 	a.cutShort = nil
+	slow := a.slow
 	open := func(ctx context.Context, n *node) (*stream, error) {
-		return c.openStream(ctx, n, c.needsProof(n, cutShort))
+		return c.openStream(ctx, n, c.needsProof(n, cutShort, slow))
 	}
 	go func() { found <- pick(atNode, c.nodes, anyOwn, open) }()
 	go func() {
@@ -90,7 +91,7 @@ func (a *appender) seek(cause error, orSign bool) {
 			continue
 		}
 		if orSign && signing.Err() == nil {
-			found <- c.openOwnStream(signing, other, c.needsProof(nil, cutShort))
+			found <- c.openOwnStream(signing, other, c.needsProof(nil, cutShort, slow))
 		}
 	}()
 	go func() {
@@ -108,8 +109,9 @@ func (a *appender) seek(cause error, orSign bool) {
 //
 // A client that is tied to a node has no choice to make, and that node may get packs listed though it hears no leader.
 // And a packer whose stream was cut short has just given its proof. If each try spent its time on another, a slow log would time them all out.
-func (c *Client) needsProof(n *node, cutShort *stream) bool {
-	return c.options.Node == "" && (cutShort == nil || cutShort.node != n)
+// A late answer is such a proof too.
+func (c *Client) needsProof(n *node, cutShort *stream, slow slowPacker) bool {
+	return c.options.Node == "" && (cutShort == nil || cutShort.node != n) && !slow.is(n)
 }
 
 func (a *appender) endMove() {

@@ -99,10 +99,15 @@ func (a *appender) take(s *stream, batch *api.AppendStreamRequest) {
 	batch.Links = batch.Links[:0]
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	var passed []*pending
 	for size, now := 0, time.Now(); a.stream == s && a.next == nil && len(a.unsent) > 0 && size < batchBytes; {
 		p := a.unsent[0]
 		a.unsent[0], a.unsent = nil, a.unsent[1:]
-		if !p.answered { // or its writer has stopped
+		switch {
+		case p.answered: // its writer has stopped
+		case s.node == nil && a.underWay[p.writer.first.leaf]:
+			passed = append(passed, p)
+		default:
 			a.route.Resent += uint64(min(p.sends, 1))
 			p.sends++
 			p.sentAt = now
@@ -111,6 +116,9 @@ func (a *appender) take(s *stream, batch *api.AppendStreamRequest) {
 			batch.Links = append(batch.Links, uint64(p.link))
 			size += len(p.encoded)
 		}
+	}
+	if len(passed) > 0 {
+		a.unsent = append(passed, a.unsent...)
 	}
 }
 

@@ -20,7 +20,7 @@ With real processes, clients 800 ms from the cluster and one pause of 2.5 s, not
 `outside/run 403 races` was run once with both fixes, on four cores that other heavy work shared. The longest time with no receipt was 4.7 s. **It still broke 7, 33 and 43:** a replacement took over 90 s, and 19 appends waited just over 45.
 It also broke 46, by reading at that replacement's leavers, which had left by then. Nothing was lost.
 
-**Cost.** A client may have one more stream, with a hash and a proof for each of its entries. The packer keeps that stream's entries for up to 20 s, where it used to drop those that it had not signed.
+**Cost.** A client may have one more stream ([now four](bug-far-writers-fall-behind.md)), with a hash and a proof for each of its entries. The packer keeps that stream's entries for up to 20 s, where it used to drop those that it had not signed.
 So more of the entries whose outcome is unknown reach the log.
 
 **An independent check** found a new bug. With no link, if a resend failed as untraceable after its late receipt, the writer's next entry was falsely refused as unlinked. The client now leaves such a stream (`TestAResendThatFailsAfterItsLateReceiptDoesNotStopTheWriter`).
