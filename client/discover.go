@@ -24,6 +24,9 @@ const (
 	surveyGrace   = 300 * time.Millisecond // to wait for better lists once there is one
 	surveyPause   = 100 * time.Millisecond // between waves of a survey, and between surveys: over a round trip
 
+	// A first call takes three round trips. So when a new client's survey has run out of time, its next has twice as long.
+	maxSurveyTimeout = 4 * surveyTimeout
+
 	// A survey asks surveyWidth nodes at once, and as many more after each surveyPause.
 	surveyWidth = 16
 	maxSurveyed = 256
@@ -38,8 +41,9 @@ func (c *Client) discover(ctx context.Context) error {
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
 	var last error
-	for {
-		err := c.survey(ctx)
+	for timeout := surveyTimeout; ; {
+		began := time.Now()
+		err := c.survey(ctx, timeout)
 		if err == nil {
 			break
 		}
@@ -48,6 +52,9 @@ func (c *Client) discover(ctx context.Context) error {
 		}
 		if ctx.Err() == nil || last == nil {
 			last = err
+		}
+		if time.Since(began) >= timeout {
+			timeout = min(2*timeout, maxSurveyTimeout)
 		}
 		if !await.Sleep(ctx, surveyPause) {
 			return ended(ctx, last)
@@ -79,8 +86,8 @@ type surveyed struct {
 	err     error
 }
 
-func (c *Client) survey(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+func (c *Client) survey(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s := &survey{Client: c, answers: make(chan surveyed, maxSurveyed), asked: map[string]bool{}, waiting: map[string]bool{}}
 	from := int(c.nodes.seedsFrom.Load())
@@ -258,7 +265,7 @@ func (c *Client) keepUp() {
 			c.running.Go(func() { c.refresh(doubted[turn%len(doubted)]) })
 		}
 		if !c.refresh(c.nodes.inTurn(turn, c.ownNodeInDoubt())) && c.options.Node == "" {
-			_ = c.survey(c.ctx) // calls report the cluster's absence; here it is only waited out
+			_ = c.survey(c.ctx, surveyTimeout) // calls report the cluster's absence; here it is only waited out
 		}
 		c.nodes.save()
 	}

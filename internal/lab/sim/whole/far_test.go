@@ -3,8 +3,8 @@ package whole
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -80,38 +80,36 @@ func sendEvery(t *testing.T, pause time.Duration, topic peer.Topic, roundTrip ti
 	return nil
 }
 
-// A new client's first call takes three round trips, and its search for the members begins again every 3 s.
-func TestKnownBugANewClientCannotConnectAcrossALongRoundTrip(t *testing.T) {
-	defer takeTurn(t)()
-	synctest.Test(t, func(t *testing.T) {
-		ctx, stop := context.WithCancel(context.Background())
-		c := &cluster{story: story{layout: layout{link: linkRate, noArchive: true}}, t: t, ctx: ctx, rng: rand.New(rand.NewPCG(1, 0))}
-		defer time.Sleep(idleConnectionsEnd)
-		defer c.tasks.Wait()
-		defer stop()
-		c.start()
-		c.roles()
-		if err := c.connectAcross("near", 500*time.Millisecond); err != nil {
-			t.Errorf("at a round trip of 0.5 s: %v", err)
+// A new client's first call takes three round trips, which its search for the members must outlast.
+func TestANewClientConnectsAcrossALongRoundTrip(t *testing.T) {
+	withCluster(t, func(c *cluster) {
+		for _, roundTrip := range []time.Duration{500 * time.Millisecond, 1200 * time.Millisecond} {
+			if err := c.connectAcross(fmt.Sprint("ward-", roundTrip.Milliseconds()), roundTrip); err != nil {
+				c.t.Errorf("at a round trip of %v: %v", roundTrip, err)
+			}
 		}
-		knownbug.Expect(t, c.connectAcross("far", 1200*time.Millisecond), "no node answered")
 	})
 }
 
-// connectAcross has a new client try to connect for as long as an append may wait.
+// connectAcross has a new client try to connect and append for as long as an append may wait.
 func (c *cluster) connectAcross(name string, roundTrip time.Duration) error {
 	ward := c.network.Add(name)
 	ward.Distance = roundTrip / 2
 	credentials := enroltest.Credentials(c.t, c.authority, enrol.Identity{Name: name, Hospital: "at-a1", Writer: true})
 	profile := &client.Profile{
 		Genesis: c.genesis, Root: credentials.Root, Certificate: credentials.Certificate, Key: credentials.PrivateKey,
-		Addresses: []string{c.seats[0].config.ClientAdvertise},
+		Enrolment: credentials.Enrolment, Addresses: []string{c.seats[0].config.ClientAdvertise},
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, 45*time.Second)
 	defer cancel()
 	cl, err := client.Dial(ctx, profile, client.Options{DialContext: dialer(ward)})
+	if err != nil {
+		return err
+	}
+	defer cl.Close()
+	w, err := cl.NewWriter(ctx)
 	if err == nil {
-		_ = cl.Close() // it has no commit to confirm
+		_, err = w.Append(ctx, "", []byte("order"))
 	}
 	return err
 }
