@@ -261,6 +261,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [One writer, with 0.6 MB, stopped every other hospital](bug-one-writer-fills-every-acceptor.md)
 - [Replacements left the archive as the only copy](bug-archive-as-only-copy.md)
 - [Where round trips were long, no replacement ended, and leaders came and went](bug-long-round-trips.md)
+- [Where every try timed out, appends waited over 45 s](bug-far-writers-fall-behind.md)
 - [Rot in a block that the next start needed was never mended](bug-rot-after-the-checkpoint.md)
 - [A start that met a hole never took back its pending blocks](bug-start-forgot-pending-blocks.md)
 - [A charter that no running node could read was never read again](bug-unread-charter-forgotten.md)
@@ -305,6 +306,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A survivor that has lost its snapshot (partly open)](bug-survivor-without-a-snapshot.md)
 - [A paged read ended early at a gateway that moved](bug-paged-read-ends-early.md)
 - [After a pause, the status advised shutting out an honest spare](bug-pause-blames-a-spare.md)
+- [Across long round trips, the status advised shutting out an honest spare](bug-bunches-blame-a-spare.md)
 - [A folder's lock outlived its closing, in tests](bug-closed-lock-still-held.md)
 - [A test of a lying leader could hang](bug-take-back-test-hung.md)
 - [A test counted on a recovery's base being next to an entry](bug-backup-test-counted-on-a-near-base.md)

@@ -35,10 +35,12 @@ The harness's network shares those processors. All through the stall, the nodes 
 Those limits are fixed, and so is the 4 s after which a connection with no progress is closed (`TestKnownBugNodesCannotConnectAcrossVeryLongRoundTrips`). Whether that is the stall's only cause is not shown, and no run without the fix had the same load.
 No fix was tried. A longer wait to connect would delay a node's return after every cut, so a slow try would have to go on beside new ones.
 
-### A new client cannot connect
+### A new client could not connect (fixed)
 
-A new client's first call takes three round trips. Its search for the members closes its connections and begins again every 3 s (`surveyTimeout`), so from a round trip of 1 s it never ends.
-This was found on whole nodes with a virtual clock (`TestKnownBugANewClientCannotConnectAcrossALongRoundTrip`). It was not run on real processes, and no fix was tried.
+A new client's first call takes three round trips. Its search for the members closed its connections and began again every 3 s (`surveyTimeout`), so from a round trip of 1 s it never ended.
+This was found on whole nodes with a virtual clock. A search that has run out of time is now followed by one of 6 s, and then of 12.
+`TestANewClientConnectsAcrossALongRoundTrip` fails without that, and with it connects and appends at a round trip of 1.2 s. It did so at 2.4 s too, in 36 s. It was not run on real processes.
+The cost is that, while some address hangs, a new client can take up to 12 s to notice that another node is back, where it took 3.
 
 ### A newcomer could fail to catch up (fixed)
 
@@ -52,10 +54,4 @@ The cost is that a frame can be delivered some seconds later than before, which 
 
 ### Appends can wait over 45 s
 
-An independent check ran `outside/run 709 far-apart` with processors to spare. Of 23,592 appends, 104 waited over 45 s, and the longest 48. One writer got no receipt from second 31 to second 51.
-By their positions, its 203 entries were in the log by second 43. So their answers came late, or were lost, and meanwhile the writer's full window kept later appends waiting.
-
-The cause is not shown. A client hears [only one stream that has timed out](bug-timeout-follows-timeout.md) at a time, for up to 20 s, and closes any other. In the simulator, answers were lost in that way, and a later resend had to fetch them.
-That fits the gap, but the record cannot confirm it. No fix was tried.
-
-No test shows the wait. With that load on whole nodes with a virtual clock, the longest waits of 18 such writers were 10 to 23 s. Those of six writers with no timeout were 6 to 15 s.
+An independent check saw that in `outside/run 709 far-apart`. [The causes were in the client](bug-far-writers-fall-behind.md), and are fixed.
