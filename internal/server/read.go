@@ -100,8 +100,10 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 			if !tried && 0 < above && above < len(bounds) {
 				i = above - 1
 				middle = resumes
-			} else if guesses++; guesses > maxGuesses {
+			} else if guesses == maxGuesses {
 				break
+			} else {
+				guesses++
 			}
 		}
 		switch header, err := c.server.blocks.Header(ctx, middle); {
