@@ -287,6 +287,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [After many replacements a new client could not start](bug-profiles-full-of-dead-addresses.md)
 - [A read was told that entries were discarded which a node had (partly open)](bug-sound-entries-called-discarded.md)
 - [A tiny retention and a slow disk stopped appends (open)](bug-tiny-retention-slow-disk.md)
+- [A node advised shutting out its own key](bug-node-named-its-own-key.md)
 - [A follower that had every entry was told that entries were discarded](bug-follower-needed-its-last-entry.md)
 - [A leaver that could not read its evidence said that it had none](bug-unread-evidence-passed-for-none.md)
 - [A vouch was dated before the outage that it ended](bug-vouch-dated-too-early.md)

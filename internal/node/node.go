@@ -109,7 +109,7 @@ func live(stop context.Context, m Machine, c *config.Node, log *slog.Logger) err
 		machine: m, clock: server.Clock{Now: m.Now}, config: c, log: log, lineage: ledger.NewLineage(c.Genesis), kept: kept.New(),
 		seat: ledger.Seat{Node: c.Credentials.Key, Incarnation: enrol.NewIncarnation()},
 		link: budget.NewLink(c.LinkBytes, c.BackgroundBytes),
-		loop: newLoop(), unseated: newUnseatedBudgets(c.Rates), noisy: budget.Noisy{Logger: log}, started: make(chan struct{}), done: ctx.Done(),
+		loop: newLoop(), unseated: newUnseatedBudgets(c.Rates), noisy: budget.Noisy{Logger: log, Self: c.Credentials.Key}, started: make(chan struct{}), done: ctx.Done(),
 	}
 
 	if err := c.Credentials.Teach(n.lineage); err != nil {

@@ -24,6 +24,7 @@ const (
 // It is safe for concurrent use. The zero value is ready, and logs nothing.
 type Noisy struct {
 	Logger *slog.Logger
+	Self   ledger.Key // is never named: a node may call itself, and cannot be shut out of itself
 
 	mu   sync.Mutex
 	keys map[ledger.Key]*noise
@@ -37,6 +38,9 @@ type noise struct {
 
 // Note records that a key has gone over its limit on something. Only the root key can add to the keys that there are.
 func (n *Noisy) Note(key ledger.Key, who, limit string) {
+	if key == n.Self {
+		return
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.keys == nil {
