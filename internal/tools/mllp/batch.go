@@ -28,7 +28,8 @@ const (
 type batch struct {
 	fileHeader, header message // one segment each; there may be no file header
 	payloads           [][]byte
-	counted            bool // BTS-1 bears out the number of messages
+	afterFeed          []bool // for each message: no carriage return ends the line before it, so it may be the text of a field
+	counted            bool   // BTS-1 bears out the number of messages
 }
 
 func isBatch(frame []byte) bool {
@@ -56,6 +57,7 @@ func parseBatch(frame []byte) (*batch, error) {
 		shape += name
 		if name == "MSH" {
 			b.payloads = append(b.payloads, part)
+			b.afterFeed = append(b.afterFeed, !bytes.HasSuffix(bytes.TrimRight(frame[:start[2]], "\n"), []byte("\r")))
 			continue
 		}
 		segment := split(string(part))
@@ -170,6 +172,7 @@ func (s *server) findResend(ctx context.Context, o order, refusal *answer) error
 }
 
 // checkBatch refuses the first unfit message, and all after it: its patient may be unknown, so any of those might depend on it.
+// It does the same from a message that may be cut short, or be part of another.
 // The messages before it must be tried. One may be a resend, whose first copy would still land after a refusal.
 func (s *server) checkBatch(b *batch) (_ []order, refusalsOfLast []answer) {
 	orders := make([]order, len(b.payloads))
@@ -183,17 +186,20 @@ func (s *server) checkBatch(b *batch) (_ []order, refusalsOfLast []answer) {
 			first = min(first, i)
 		}
 	}
-	if len(unfit) == 0 {
-		return orders, nil
-	}
 	from := first
-	for from > 0 && b.mayContinue(from) {
-		from--
+	why := fmt.Sprintf("message %d of the batch is refused", first+1)
+	for i := range min(first+1, len(orders)) {
+		if b.mayContinue(i) {
+			from = max(i-1, 0)
+			why = fmt.Sprintf("message %d of the batch may be the text of a field: "+
+				"give the count in BTS-1, or end segments with carriage returns and escape the line ends in fields", i+1)
+			break
+		}
 	}
 	for i := from; i < len(orders); i++ {
 		refusal, isUnfit := unfit[i]
 		if !isUnfit {
-			refusal = refuse(codeSegment, "it was not tried, because message %d of the batch is refused", first+1)
+			refusal = refuse(codeSegment, "it was not tried, because %s", why)
 			refusal.untried = true
 		}
 		refusalsOfLast = append(refusalsOfLast, refusal)
@@ -201,11 +207,9 @@ func (s *server) checkBatch(b *batch) (_ []order, refusalsOfLast []answer) {
 	return orders, refusalsOfLast
 }
 
-// mayContinue reports whether what passes for message i may be the rest of the one before, which would then be cut short.
+// mayContinue reports whether what passes for message i may be the rest of the part before, which would then be cut short.
 func (b *batch) mayContinue(i int) bool {
-	before := b.payloads[i-1]
-	inField := bytes.Contains(before, []byte("\r")) && !bytes.HasSuffix(bytes.TrimRight(before, "\n"), []byte("\r"))
-	return !b.counted && (inField || !bytes.HasPrefix(b.payloads[i], []byte("MSH"+delimiters)))
+	return !b.counted && (b.afterFeed[i] || !bytes.HasPrefix(b.payloads[i], []byte("MSH"+delimiters)))
 }
 
 // settleBatch takes each patient's orders in turn, as far as the first that is not accepted: a dispense must not land without its order.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"example.com/kestrel/ledger"
 )
@@ -136,5 +137,52 @@ func TestNoMessageOfABatchIsTakenWithoutItsRest(t *testing.T) {
 		if got := statusesOf(t, new(fakeIndex), anOrder+rest); got != "AE AE" {
 			t.Errorf("with %q the answers are %s", rest, got)
 		}
+	}
+}
+
+// With no count, a line of a note that quotes a whole order passes for a second message, which is fit.
+func TestAnOrderThatANoteQuotesIsNotTakenForAMessage(t *testing.T) {
+	feeds := strings.NewReplacer("\r", "\n").Replace
+	quoting := numbered("1") + "NTE|replaces:\n" + feeds(numbered("2"))
+	for _, c := range []struct {
+		frame, want string
+		inLog       []string
+	}{
+		{batchOf(quoting + "\rRXE||apixaban\r"), "AE AE", nil},
+		{batchOf(strings.TrimSuffix(quoting, "\n") + "\r"), "AE AE", nil},
+		{batchOf(feeds(quoting)), "AE AE", nil},
+		{batchOf(numbered("3"), quoting, numbered("4")), "AA AE AE AE", []string{numbered("3")}},
+		{batchOf(quoting+"\r", numbered("3")+"MRG|9\r"), "AE AE AE", nil},
+		{"BHS|^~\\&|||||||replaces:\n" + feeds(numbered("2")) + "\rBTS\r", "AE", nil},
+		{batchOf(numbered("1")+"\n", numbered("2")), "AA AA", []string{numbered("1") + "\n", numbered("2")}},
+		{batchOf(numbered("1") + "NTE|a\nb\r"), "AA", []string{numbered("1") + "NTE|a\nb\r"}},
+		{feeds(batchHeader + numbered("1") + numbered("2") + "BTS|2\r"), "AA AA", []string{feeds(numbered("1")), feeds(numbered("2"))}},
+		{batchHeader + quoting + "\rBTS|1\r", "AE", nil},
+		{batchOf(numbered("1") + "NTE|see\nBTS|1\r"), "AE", nil},
+		{batchOf(numbered("1") + "NTE|see\nBHS|^~\\&\r"), "AE", nil},
+		{quoting, "AE", nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, x := longStay("north", 0)
+			var statuses, inLog []string
+			for _, msa := range split(resend(t, s, c.frame, 1)).segments("MSA") {
+				statuses = append(statuses, piece(msa, "|", 1))
+			}
+			for _, e := range x.entries {
+				inLog = append(inLog, string(e.Payload))
+			}
+			if strings.Join(statuses, " ") != c.want || !slices.Equal(inLog, c.inLog) {
+				t.Errorf("%q gets %v, want %s, and the log has %q", c.frame, statuses, c.want, inLog)
+			}
+		})
+	}
+}
+
+func TestAResendBehindALineFeedIsNotToldThatItFailed(t *testing.T) {
+	x := new(fakeIndex)
+	x.add("north", numbered("1"))
+	x.add("north", numbered("2"))
+	if got := statusesOf(t, x, strings.ReplaceAll(numbered("1")+numbered("2")+numbered("3"), "\r", "\n")); got != "AA AA AE" {
+		t.Errorf("the answers are %s", got)
 	}
 }
