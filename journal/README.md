@@ -292,6 +292,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A leaver that could not read its evidence said that it had none](bug-unread-evidence-passed-for-none.md)
 - [A vouch was dated before the outage that it ended](bug-vouch-dated-too-early.md)
 - [A crash of the HL7 bridge repeated two messages](bug-crash-repeated-two-messages.md)
+- [The HL7 bridge left its cursor among entries that it had passed over](bug-cursor-left-behind.md)
 - [One lost segment hid every earlier entry (partly open)](bug-lost-segment-hid-earlier-entries.md)
 - [After a restore with a gap, lookups, health and replacements hung for good](bug-gap-without-evidence.md)
 - [A written-off gap's evidence was not put back in the archive](bug-gap-evidence-not-put-back.md)

@@ -78,10 +78,13 @@ type delivery struct {
 	trail      *trail
 	retried    chan struct{} // is offered a value after each round of retries
 
-	queue   chan outgoing                   // wanted messages, from the reader to the sender
-	readTo  atomic.Pointer[client.Landmark] // every wanted message before this position has been queued
-	read    await.Signal                    // is raised when readTo has moved
-	savedAt time.Time                       // when the cursor's file was last written
+	queue  chan outgoing                   // wanted messages, from the reader to the sender
+	readTo atomic.Pointer[client.Landmark] // every wanted message before this position has been queued
+	read   await.Signal                    // is raised when readTo has moved
+
+	cursorMu sync.Mutex // held to move or save the cursor, and guards the next two
+	savedAt  time.Time  // when the cursor's file was last written
+	unsaved  bool       // entries have been passed over since then
 
 	next, end, delivered, notHL7, training atomic.Uint64
 

@@ -12,8 +12,21 @@ import (
 	"example.com/kestrel/client"
 )
 
-// sendQueued delivers the queue in groups, and moves the cursor over the entries that are not wanted.
+// sendQueued delivers the queue, and does not leave the cursor's file behind entries that were passed over.
+// They may be discarded, and a cursor among them would stop the next bridge.
 func (d *delivery) sendQueued(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.sendGroups(ctx) })
+	group.Go(func() error { return every(ctx, passEvery, func(context.Context) error { return d.savePassed() }) })
+	err := group.Wait()
+	if unsaved := d.savePassed(); unsaved != nil {
+		d.Logger.Warn("the cursor was not saved over the last entries that were passed over", "error", unsaved)
+	}
+	return err
+}
+
+// sendGroups delivers the queue in groups, and moves the cursor over the entries that are not wanted.
+func (d *delivery) sendGroups(ctx context.Context) error {
 	for ctx.Err() == nil {
 		readTo := *d.readTo.Load() // before the queue is looked at, or a message could slip in below it
 		queued := d.takeQueued()
@@ -82,6 +95,8 @@ func (d *delivery) deliverAndSave(ctx context.Context, group []outgoing) error {
 		return err
 	}
 	last := group[len(group)-1]
+	d.cursorMu.Lock()
+	defer d.cursorMu.Unlock()
 	d.cursor.Next = last.position + 1
 	d.cursor.Last = last.after
 	return d.saveCursor()
@@ -89,6 +104,8 @@ func (d *delivery) deliverAndSave(ctx context.Context, group []outgoing) error {
 
 // passOver moves the cursor over entries that are not wanted. Reading those again does no harm, so it seldom writes the file.
 func (d *delivery) passOver(to client.Landmark) error {
+	d.cursorMu.Lock()
+	defer d.cursorMu.Unlock()
 	if to.Next <= d.cursor.Next {
 		return nil
 	}
@@ -97,8 +114,19 @@ func (d *delivery) passOver(to client.Landmark) error {
 	if time.Since(d.savedAt) > passEvery {
 		return d.saveCursor()
 	}
+	d.unsaved = true
 	d.next.Store(uint64(to.Next))
 	return nil
+}
+
+// savePassed writes the file if passOver has left it behind.
+func (d *delivery) savePassed() error {
+	d.cursorMu.Lock()
+	defer d.cursorMu.Unlock()
+	if !d.unsaved {
+		return nil
+	}
+	return d.saveCursor()
 }
 
 // saveCursor syncs the cursor, so that a power loss repeats no more than a crash does.
@@ -112,6 +140,7 @@ func (d *delivery) saveCursor() error {
 	}
 	d.trail.add(d.cursor.Last)
 	d.savedAt = time.Now()
+	d.unsaved = false
 	d.next.Store(uint64(d.cursor.Next))
 	return nil
 }

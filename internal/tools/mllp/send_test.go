@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/ledger"
 )
 
@@ -93,5 +95,38 @@ func acceptSlowly(conn net.Conn) {
 		text, _ := readFrame(r, nil)
 		time.Sleep(time.Second)
 		_ = writeFrame(conn, split(string(text)).ack(answer{status: "AA"}))
+	}
+}
+
+// Entries that were passed over may be discarded, and a cursor that is left among them would stop the next bridge.
+func TestTheCursorIsSavedOverTheLastEntriesThatWerePassedOver(t *testing.T) {
+	for _, then := range []string{"the log is quiet", "the listener is away", "the bridge is stopped"} {
+		synctest.Test(t, func(t *testing.T) {
+			dial := func(context.Context) (net.Conn, error) { return nil, net.ErrClosed }
+			file := new(volatileFile)
+			d := &delivery{
+				Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, cursorFile: file,
+				queue: make(chan outgoing, 1), read: await.NewSignal(), savedAt: time.Now(),
+			}
+			passed := client.Landmark{Next: 2}
+			d.readTo.Store(&passed)
+			if then == "the listener is away" {
+				d.queue <- outgoing{position: 2, name: "2-a", text: anOrder, before: passed}
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			go func() { _ = d.sendQueued(ctx) }()
+			synctest.Wait()
+			if then == "the bridge is stopped" {
+				stop()
+			} else {
+				time.Sleep(passEvery)
+			}
+			synctest.Wait()
+			var saved cursor
+			if err := json.Unmarshal(file.durable, &saved); err != nil || saved.Next != passed.Next {
+				t.Errorf("when %s, the cursor is left at %d: %v", then, saved.Next, err)
+			}
+		})
 	}
 }
