@@ -17,3 +17,6 @@ So a new bridge must wait in both, or be wrong in one. A fix must keep something
 | Before each message, append a marker whose key is the control id. A message that wins its marker is new, and needs no history | It looks sound, but doubles the entries that the bridge writes, and every reader sees the markers |
 
 Meanwhile, set `--resend-window` to fewer entries than the nodes' disks hold.
+
+**The reason that the `AR` gave is fixed.** An independent tester saw it blame the quorum, which was well. A lookup that is not answered does not show why,
+so the `AR` now says that it was the lookup, and that this needs the archive as well as a quorum. `TestAnOrderThatWaitsForTheArchiveDoesNotBlameTheQuorumAlone` fails without that.

@@ -14,6 +14,9 @@ import (
 
 var inboundTypes = []string{"RDE", "RDS", "ORM", "OMP"}
 
+// errUnread names both causes, since a lookup that is not answered does not show which it is.
+var errUnread = errors.New("the patient's earlier entries could not be looked up in time, which needs a quorum, and the archive if any of them is only there: see kestrel status")
+
 // An order is a message that is fit for the log.
 type order struct {
 	message
@@ -133,8 +136,10 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.places())
 	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
 		history, err := s.lookup(ctx, s.index, o)
-		if err != nil {
+		if errors.Is(err, client.ErrIncomplete) { // its text is the answer
 			return answer{}, err
+		} else if err != nil {
+			return answer{}, fmt.Errorf("%w: %w", errUnread, err)
 		}
 		a, decided, err := s.decide(o, history, s.index.Hospital())
 		if a.unjudged && slot.bridgesGap(s.nameOf(o), history) {

@@ -195,6 +195,8 @@ func (s *server) settle(ctx context.Context, o order) answer {
 		why = "the bridge has stopped"
 	case errors.Is(err, errPartlyRead):
 		why = errPartlyRead.Error()
+	case errors.Is(err, errUnread):
+		why = errUnread.Error()
 	}
 	return sendAgain(why)
 }

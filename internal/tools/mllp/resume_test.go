@@ -232,3 +232,18 @@ func TestAKeptLookupAnswersOnlyForWhatItCovers(t *testing.T) {
 		t.Errorf("a history with a gap is %+v, %v", h, err)
 	}
 }
+
+func TestAnOrderThatWaitsForTheArchiveDoesNotBlameTheQuorumAlone(t *testing.T) {
+	s, _ := longStay("north", 0)
+	x := &fakeIndex{archivedTo: 1}
+	x.add("north", anOrder)
+	s.index = x
+	if got := resend(t, s, withID(500), 1); !strings.Contains(got, "MSA|AR") || !strings.Contains(got, "the archive") {
+		t.Errorf("while the archive is away, the answer is %q", got)
+	}
+	x.archivedTo = 0
+	s.appendIf = func(context.Context, order, ledger.Mark) (ledger.Position, error) { return 0, client.ErrUnavailable }
+	if got := resend(t, s, withID(500), 1); !strings.Contains(got, "quorum") || strings.Contains(got, "archive") {
+		t.Errorf("when the append is not answered, the answer is %q", got)
+	}
+}
