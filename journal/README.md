@@ -301,6 +301,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [Lookups at a newcomer waited 40 s for a dead leaver](bug-lookups-waited-at-a-gap.md)
 - [The charters' file grew while it could not be read](bug-charters-file-grew.md)
 - [A search that met a gap gave up on what was beyond it (partly open)](bug-searches-ended-at-a-gap.md)
+- [A read since a time called entries discarded that were all there](bug-since-a-discarded-block.md)
 - [After a crash and a recovery, the last acknowledged entries were on no list](bug-pending-entries-not-listed.md)
 - [A recovery called blocks lost whose packs were split among the folders](bug-split-packs-called-lost.md)
 - [One receipt from below a gap kept every orphan off the lists](bug-old-receipt-stopped-the-lists.md)

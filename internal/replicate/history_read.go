@@ -431,6 +431,27 @@ func (h *History) Header(ctx context.Context, height ledger.Height) (*ledger.Hea
 	return &span.Blocks[0].Header, nil
 }
 
+// CommitFrom returns a commit that begins with a block. If the block cannot be read, as when it is discarded, this disk's evidence may have one.
+func (h *History) CommitFrom(ctx context.Context, height ledger.Height) (*ledger.Commit, error) {
+	span, unread := h.Outlines(ctx, height, 1)
+	if unread == nil {
+		return new(span.Commit(0)), nil
+	}
+	run, ok := h.store.Inventory().Proven.Around(height)
+	if !ok {
+		return nil, unread
+	}
+	e, err := h.store.Evidence(blockstore.Range{Low: height, High: run.High}.Bottom(blockstore.MaxEvidenceBlocks))
+	if err != nil || e.Proposals[0].Height != height || len(e.Certificates) == 0 {
+		return nil, unread
+	}
+	tip := e.Certificates[0].Tip
+	if !h.Holds(tip.Height, tip.Hash) {
+		return nil, unread
+	}
+	return &ledger.Commit{Proposals: e.Proposals[:tip.Height-height+1], Certificate: e.Certificates[0]}, nil
+}
+
 // Locate returns the height of the committed block that has an entry at p.
 func (h *History) Locate(ctx context.Context, p ledger.Position) (ledger.Height, error) {
 	height, err := h.locateOwn(ctx, p)

@@ -36,6 +36,7 @@ type Log interface {
 	ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed replicate.Choice) (*ledger.Span, error)
 	Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)
 	Header(ctx context.Context, height ledger.Height) (*ledger.Header, error)
+	CommitFrom(ctx context.Context, height ledger.Height) (*ledger.Commit, error)
 	Locate(ctx context.Context, position ledger.Position) (ledger.Height, error)
 }
 
@@ -129,12 +130,12 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 	} else if last > 1 {
 		return failures[bounds[1]] // that block may be late enough, and its error names the first entry that is left
 	}
-	if earlier == 0 {
+	if earlier == 0 || !c.request.Spans {
 		return nil
 	}
-	span, err := c.server.blocks.Outlines(ctx, earlier, 1)
-	if err == nil && c.request.Spans {
-		c.before = ledger.Marshal(new(span.Commit(0)))
+	commit, err := c.server.blocks.CommitFrom(ctx, earlier)
+	if err == nil {
+		c.before = ledger.Marshal(commit)
 	}
 	return err
 }

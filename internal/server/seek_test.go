@@ -103,3 +103,28 @@ func TestATimeIsFoundInAShortRunBetweenTwoLongGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadSinceATimeDoesNotNeedTheBlockBeforeIt(t *testing.T) {
+	n := start(t)
+	n.fill("a", "b", "c", "d")
+	c := n.grpc()
+	pageFrom(c, &api.ReadRequest{Fresh: true, Last: 1})
+	n.leader.Lock()
+	n.leader.Discarded = 3
+	gone, left := n.leader.Block(3).Header, n.leader.Block(4).Header
+	n.leader.Unlock()
+	for _, spans := range []bool{false, true} {
+		page, err := c.log.ReadPage(t.Context(), &api.ReadRequest{SinceUnixMs: left.Time, Spans: spans})
+		if err != nil || page.From != uint64(left.First) {
+			t.Fatalf("with spans %v, the read begins at %d: %v", spans, page.GetFrom(), err)
+		}
+		var before ledger.Commit
+		if spans && (ledger.Unmarshal(page.Before, &before) != nil || before.Proposals[0].Header != gone) {
+			t.Error("the page does not prove where it begins")
+		}
+		_, err = c.log.ReadPage(t.Context(), &api.ReadRequest{SinceUnixMs: gone.Time, Spans: spans})
+		if api.FailureOf(err).GetFirstPosition() != uint64(left.First) {
+			t.Errorf("with spans %v, the time of a discarded entry gives %v", spans, err)
+		}
+	}
+}

@@ -121,6 +121,13 @@ func (l *Leader) Header(_ context.Context, height ledger.Height) (*ledger.Header
 	return &l.Block(height).Header, nil
 }
 
+// CommitFrom returns a commit of the block at a height, even if it is discarded.
+func (l *Leader) CommitFrom(_ context.Context, height ledger.Height) (*ledger.Commit, error) {
+	l.Lock()
+	defer l.Unlock()
+	return new(l.Span(height, min(height+1, l.Head().Height)).Commit(0)), nil
+}
+
 // Locate returns the height of the block that holds position.
 func (l *Leader) Locate(_ context.Context, position ledger.Position) (ledger.Height, error) {
 	l.Lock()

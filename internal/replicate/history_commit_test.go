@@ -1,0 +1,29 @@
+package replicate
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/kestrel/ledger"
+)
+
+func TestTheEvidenceProvesABlockThatIsDiscarded(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		c.keepFrom.Store(41)
+		peer := c.start(1, historyConfig{}).follow(1, 50)
+		n := c.start(0, historyConfig{Discard: true}).follow(41, 50)
+		c.await("it has all the evidence", func() bool { return n.store.Inventory().Proven.Has(1) })
+		peer.stop()
+		if _, err := n.Outlines(c.Context(), 20, 1); !errors.As(err, new(*GoneError)) {
+			c.Fatalf("the outline is not discarded: %v", err)
+		}
+		for _, height := range []ledger.Height{1, 14, 15, 20, 40, 41, 50} {
+			commit, err := n.CommitFrom(c.Context(), height)
+			c.must(err)
+			c.must(c.log.Lineage.JudgeCommit(commit))
+			if commit.Proposals[0].Header != c.log.Block(height).Header {
+				c.Errorf("the commit of block %d begins at %d", height, commit.Proposals[0].Height)
+			}
+		}
+	})
+}
