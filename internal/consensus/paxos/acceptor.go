@@ -51,7 +51,7 @@ func (a *acceptor) onPreVote(from ledger.Key, m *PreVote) {
 		a.view.sendHeartbeat(from) // one of the two is behind, and learns so
 	case self == nil || self.Standing == state.Released:
 	case a.farAhead(m.Clock): // its blocks would be refused
-	case !m.Planned && from != a.seat.Node && a.view.spokenFor():
+	case !m.Planned && from != a.seat.Node && a.view.spokenFor(from):
 	default:
 		// Only once, for a candidate that cannot hear the answer would ask for ever.
 		if !m.Planned && from != a.seat.Node && a.view.madeWayFor.Less(m.Round) {

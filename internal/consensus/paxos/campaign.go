@@ -111,7 +111,7 @@ func (c *candidate) pursue() *ledger.Charter {
 	}
 	outranked := b.round.Less(c.rounds.highest)
 	outdated := b.certified != c.chain.Committed().Charter || b.round.Generation != c.membership().Generation
-	needless := b.book == nil && !b.planned() && (c.view.spokenFor() || c.view.skew != inStep) // its clock may have gone wrong since it stood
+	needless := b.book == nil && !b.planned() && (c.view.spokenFor(c.seat.Node) || c.view.skew != inStep) // its clock may have gone wrong since it stood
 	late := b.planned() && c.now > max(b.startedAt, b.answerAt)+planTimeout
 	unwanted := b.charter == nil && !c.membership().Allows(b.nodes, c.chain.Charter().Acceptors, state.IsAcceptor) // no matchmaker would book it
 	if late && b.book == nil && c.view.leads() && slices.Equal(b.nodes, c.chain.Charter().Acceptors.Nodes()) {
@@ -164,6 +164,7 @@ func (c *candidate) preVoted() bool {
 		c.view.noteMissed(&b.preVote, acceptors)
 	} else {
 		c.view.backoff.Grow() // as the others do on hearing of it; or this node would be the first to tire of the next candidate
+		c.view.noteTurn(c.seat.Node)
 	}
 	b.book = &Book{Round: b.round, Acceptors: acceptors, Ready: slices.Clone(b.ready)}
 	b.askAt = 0
@@ -209,7 +210,7 @@ func (c *candidate) booked() bool {
 func (c *candidate) runForLeader() {
 	nodes := c.chain.Charter().Acceptors.Nodes()
 	fit := !c.view.unfit() && !c.view.dismissed() && slices.Contains(nodes, c.seat.Node)
-	if fit && c.campaign == nil && c.now >= c.view.electAt && !c.view.spokenFor() {
+	if fit && c.campaign == nil && c.now >= c.view.electAt && !c.view.spokenFor(c.seat.Node) {
 		c.startCampaign(nodes, ledger.Seat{})
 	}
 }

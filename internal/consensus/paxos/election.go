@@ -19,11 +19,28 @@ const (
 	// In a long outage it is left alone for the time so far divided by this. Each candidate
 	// leaves a booking behind, and days of them would make the lists too long to send.
 	outageShares = 16
+
+	// turnGap is time for a node to stand and be heard, whatever its rank, before one that has had a later turn may.
+	turnGap = time.Second
 )
 
-// spokenFor reports whether a leader or a candidate should be left to its work.
-func (v *view) spokenFor() bool {
-	return v.trustedLeaderAlive() || v.now < min(v.candidateUntil, v.backoffUntil) && !v.suspects(v.candidate.Leader.Node)
+// spokenFor reports whether a rival should leave a leader or a candidate to its work. A rival that has had a turn
+// leaves a stuck candidate alone for longer, and the later its turn the longer, so that every other node stands first.
+// Those that it asks hold it to that, for it may not hear the candidate.
+func (v *view) spokenFor(rival ledger.Key) bool {
+	until := v.backoffUntil + time.Duration(slices.Index(v.turns, rival)+1)*turnGap
+	return v.trustedLeaderAlive() || v.now < min(v.candidateUntil, until) && !v.suspects(v.candidate.Leader.Node)
+}
+
+// noteTurn puts a node that has begun to book a round behind all the others.
+func (v *view) noteTurn(node ledger.Key) {
+	v.turns = append(slices.DeleteFunc(v.turns, func(other ledger.Key) bool { return other == node }), node)
+}
+
+// forgetCandidates is for when there is a leader again.
+func (v *view) forgetCandidates() {
+	v.backoff.Reset()
+	v.turns = nil
 }
 
 // postponeElection puts this node's next campaign off, and further by its rank among the acceptors.
@@ -60,6 +77,7 @@ func (v *view) hearCandidate(round ledger.Round) {
 	}
 	if round != v.candidate {
 		v.candidate = round
+		v.noteTurn(round.Leader.Node)
 		v.backoffUntil = v.now + max(v.backoff.Next(), v.outage()/outageShares)
 	}
 	v.candidateUntil = v.now + aliveFor

@@ -72,7 +72,7 @@ func (l *leader) open(charter *ledger.Charter) bool {
 	}
 	if !l.view.leads() {
 		l.term = term{}
-		l.view.backoff.Reset()
+		l.view.forgetCandidates()
 	}
 	l.view.led = charter
 	l.hash = charter.Hash()

@@ -46,6 +46,7 @@ type view struct {
 	candidateUntil time.Duration               // it is taken to be alive until then
 	backoffUntil   time.Duration               // and is left alone until then
 	backoff        pace.Backoff[time.Duration] // how long the next candidate will be left alone
+	turns          []ledger.Key                // the candidates since the last leader, the latest last
 
 	madeWayFor  ledger.Round  // the highest pre-vote for which this node has put off its own campaign
 	electAt     time.Duration // when this node may campaign
@@ -160,7 +161,7 @@ func (v *view) hearLeader(round ledger.Round, isLearner bool) bool {
 		v.wake()
 	}
 	if !v.suspects(round.Leader.Node) {
-		v.backoff.Reset()
+		v.forgetCandidates()
 		v.postponeElection(electionTimeout)
 	}
 	return true
