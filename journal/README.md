@@ -342,6 +342,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [The registrar could not sign an anchor once every node had moved](bug-no-anchor-after-moves.md)
 - [Two stuck candidates took turns for ever](bug-candidates-take-turns.md)
 - [A follower that could not hear the candidate took every turn](bug-cut-follower-took-the-turn.md)
+- [The status did not see a cut link between two followers](bug-status-missed-a-cut-between-followers.md)
 - [Two valid receipts differed, and the audit said "No fork"](bug-audit-skipped-a-receipt.md)
 - [What two readers kept of a fork gave "No fork"](bug-kept-commits-name-no-one.md)
 - [With `--node`, one node could call an operator's command done, and keep it](bug-named-node-keeps-a-command.md)

@@ -111,6 +111,7 @@ func (n *node) checkSelf(ctx context.Context) {
 	ticker := time.NewTicker(checkEvery)
 	defer ticker.Stop()
 	var logged, told []string
+	var unanswered []ledger.Key
 	for {
 		own := n.machineProblems()
 		for _, problem := range own {
@@ -125,6 +126,10 @@ func (n *node) checkSelf(ctx context.Context) {
 			told = all
 			n.problems.Store(int64(len(all)))
 			n.wait(ctx, func() { n.core.Complain(all, len(ofArchive) > 0) })
+		}
+		if nodes := n.replicator.BodyFetcher.Unanswered(paxos.CutAfter); !slices.Equal(nodes, unanswered) {
+			unanswered = nodes
+			n.wait(ctx, func() { n.core.ObserveUnanswered(nodes) })
 		}
 		select {
 		case <-ticker.C:

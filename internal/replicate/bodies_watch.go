@@ -28,6 +28,8 @@ type watcher struct {
 	mu    sync.Mutex
 	seats map[ledger.Key]*watched
 	reach time.Duration
+
+	unanswered map[ledger.Key]time.Duration // like unheard, but of the matchmakers too, which hold no bodies
 }
 
 type watched struct {
@@ -40,23 +42,36 @@ func newWatcher(g *BodyFetcher) *watcher { return &watcher{BodyFetcher: g, start
 func (w *watcher) run(ctx context.Context) {
 	for rest := time.Duration(0); await.Sleep(ctx, rest); {
 		view := w.config.View()
-		var nodes []ledger.Key
+		var nodes, pinged []ledger.Key
 		rest = idleRest
-		if w.currentPlan(view).acceptor {
+		acceptor := w.currentPlan(view).acceptor
+		if acceptor {
 			nodes = slices.DeleteFunc(view.Charter.Acceptors.Nodes(), func(node ledger.Key) bool { return node == w.config.Self })
+		}
+		if _, seated := view.Charter.Acceptors.SeatOf(w.config.Self); acceptor || seated { // a leaver's links count while it has a seat
+			for _, seat := range slices.Concat(view.Charter.Acceptors, view.Charter.Matchmakers()) {
+				if seat.Node != w.config.Self && !slices.Contains(pinged, seat.Node) {
+					pinged = append(pinged, seat.Node)
+				}
+			}
 			rest = watchEvery
 		}
-		w.notePings(nodes)
+		w.notePings(nodes, pinged)
 		frame := encodeBodyFrame(&ping{Stamp: uint64(time.Since(w.start)) + 1}) //nolint:gosec // not negative
-		for _, node := range nodes {
+		for _, node := range pinged {
 			w.config.Send(node, peer.Asks, frame)
 		}
 	}
 }
 
-func (w *watcher) notePings(nodes []ledger.Key) {
+func (w *watcher) notePings(nodes, pinged []ledger.Key) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	unanswered := map[ledger.Key]time.Duration{}
+	for _, node := range pinged {
+		unanswered[node] = w.unanswered[node] + watchEvery
+	}
+	w.unanswered = unanswered
 	seats := map[ledger.Key]*watched{}
 	var distances []time.Duration
 	for _, node := range nodes {
@@ -91,6 +106,7 @@ func (w *watcher) onEcho(from ledger.Key, m *ping) {
 	trip := time.Since(w.start) - time.Duration(m.Stamp-1) //nolint:gosec // a wild stamp spoils only its sender's distance
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	delete(w.unanswered, from)
 	seat := w.seats[from]
 	if seat == nil || m.Stamp == 0 || trip < 0 {
 		return
@@ -104,6 +120,19 @@ func (g *BodyFetcher) Reach() time.Duration {
 	g.watcher.mu.Lock()
 	defer g.watcher.mu.Unlock()
 	return g.watcher.reach
+}
+
+// Unanswered lists the seated members that have answered none of this acceptor's pings for so long.
+func (g *BodyFetcher) Unanswered(d time.Duration) (nodes []ledger.Key) {
+	g.watcher.mu.Lock()
+	defer g.watcher.mu.Unlock()
+	for node, unanswered := range g.watcher.unanswered {
+		if unanswered > d {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.SortFunc(nodes, ledger.Key.Compare)
+	return nodes
 }
 
 // owesEcho reports whether an acceptor has yet to answer the last ping.

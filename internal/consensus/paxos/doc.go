@@ -65,6 +65,7 @@
 //	            heal.go, release.go            releases and trims
 //	requests    requests.go                    seeing that operators' requests are decided
 //	reviewer    review.go, status.go           what a node tells its operators
+//	            links.go
 //
 // nodeinfo.go keeps the node's own addresses in the log.
 // packs.go joins the core to package mempool, which puts payloads on a majority before a block lists them.

@@ -35,6 +35,7 @@ type env struct {
 	hung       bool // the disk has been at one sync for seconds
 	retiring   bool // the process is stopping
 	complaints []string
+	unanswered string // see links.go
 	// complainsOfArchive may outlast holding.ArchiveFault, since the complaints are renewed less often.
 	complainsOfArchive bool
 }

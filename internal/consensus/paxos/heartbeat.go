@@ -155,6 +155,9 @@ func (v *view) hear(from ledger.Key, m *Heartbeat) bool {
 		if m.Reply || m.Leader == v.seat.Node || !v.leads() || v.now >= p.aliveUntil+deafAfter || p.Heartbeat == nil || p.Incarnation != m.Incarnation {
 			p.hearsAt = v.now
 		}
+		if p.Heartbeat == nil || p.Incarnation != m.Incarnation || v.now > p.heardAt+CutAfter/2 {
+			p.heardSince = v.now
+		}
 		v.noteTrip(p, m)
 		p.heardAt = v.now
 		p.aliveUntil = v.now + lasts

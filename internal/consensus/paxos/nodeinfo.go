@@ -58,9 +58,15 @@ func (e *env) keepNodeInfo() {
 
 // ownProblems is what the node tells the leader of its troubles.
 func (e *env) ownProblems() []string {
-	if e.now >= e.claim.cloneUntil {
+	var first []string
+	if e.unanswered != "" {
+		first = append(first, unansweredBy+e.unanswered)
+	}
+	if e.now < e.claim.cloneUntil {
+		first = append(first, "another process has lately run with its key: find that machine and switch it off, or revoke the key")
+	}
+	if first == nil {
 		return e.complaints
 	}
-	const clone = "another process has lately run with its key: find that machine and switch it off, or revoke the key"
-	return append([]string{clone}, e.complaints[:min(len(e.complaints), maxOwnProblems-1)]...)
+	return append(first, e.complaints[:min(len(e.complaints), maxOwnProblems-len(first))]...)
 }

@@ -51,7 +51,8 @@ func (rv *reviewer) review() {
 		return m.Standing != state.Released && !m.Relayed() || m.Key() == rv.seat.Node
 	}) {
 		if p := rv.view.peer(node); p != nil {
-			r.peers[node] = PeerStatus{Alive: true, Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding, Problems: p.Problems,
+			_, problems := splitProblems(p.Problems)
+			r.peers[node] = PeerStatus{Alive: true, Seat: p.Seat(), Committed: p.Committed, Holding: p.Holding, Problems: problems,
 				OutOfStep: rv.view.peerSkew(node) != inStep, Unfit: p.Unfit || rv.view.deaf(node)}
 		} else if p := rv.view.peers[node]; p != nil && (rv.view.leads() || !rv.view.leaderAlive() && rv.seated(node)) {
 			// Under a leader the others do not speak to each other, so their silence says nothing.
@@ -125,7 +126,7 @@ func (rv *reviewer) reviewMembers(r *report) {
 		case rv.view.deaf(m.Key()):
 			r.say("%s cannot be counted on: it is heard, but does not hear the leader", m.Name())
 			r.markStuck(m.Key())
-		case len(p.Problems) > 0 && rv.Lineage.CheckNode(&p.NodeInfo.Enrolment) != nil: // it complains of that, which spares checking the others
+		case len(r.peers[m.Key()].Problems) > 0 && rv.Lineage.CheckNode(&p.NodeInfo.Enrolment) != nil: // it complains of that, which spares checking the others
 			r.say("%s is not enrolled under this era's root key", m.Name())
 		case membership.HasArchive() && !p.NodeInfo.HasArchive:
 			r.say("%s has no address for the log's archive", m.Name())
@@ -152,6 +153,7 @@ func (rv *reviewer) reviewMembers(r *report) {
 		}
 	}
 	rv.reviewClocks(r)
+	rv.reviewLinks(r)
 	if rv.view.mostBehind() {
 		r.say("appends are being slowed, since most acceptors are seconds behind in copying them: see to their links and disks, or to the archive")
 	}

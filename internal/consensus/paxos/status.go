@@ -53,6 +53,8 @@ type PeerStatus struct {
 	OutOfStep bool     // its clock is over a day from this node's, so it cannot be counted on
 	Unfit     bool     // it says that its disk lags or hangs, that its clock is wrong or that it is stopping; or it does not hear the leader
 	Stuck     bool     // the leader has seen it make no headway with catching up or copying history, or its disk has failed it
+
+	CutFrom []ledger.Key // the seated members that it says it cannot reach, though the leader can
 }
 
 // Synced is the height through which the member counts towards [Status.HealthyThrough].
@@ -97,18 +99,34 @@ func (s *Status) Current(node ledger.Key) bool {
 	return p.Alive
 }
 
-// Tolerates is how many more members may fail before a group lacks a majority of seats that could vote now.
-func (s *Status) Tolerates() int {
+// Tolerates is how many more members may fail before a group lacks a majority of seats that could vote now, and that reach each other.
+func (s *Status) Tolerates() int { return s.toleratesWithout(nil) }
+
+// toleratesWithout leaves out one end of each cut link, whichever costs less. So all that one member says of its links costs at most its own seats.
+func (s *Status) toleratesWithout(out []ledger.Key) int {
+	var counted []ledger.Key
 	slack := func(group ledger.Group) int {
-		current := 0
+		before := len(counted)
 		for _, seat := range group {
-			if p := s.Peers[seat.Node]; p.Alive && p.Seat == seat && !p.OutOfStep && !p.Unfit {
-				current++
+			if p := s.Peers[seat.Node]; p.Alive && p.Seat == seat && !p.OutOfStep && !p.Unfit && !slices.Contains(out, seat.Node) {
+				counted = append(counted, seat.Node)
 			}
 		}
-		return max(0, current-group.Majority())
+		return len(counted) - before - group.Majority()
 	}
-	return min(slack(s.Charter.Acceptors), slack(s.Charter.Matchmakers()))
+	most := min(slack(s.Charter.Acceptors), slack(s.Charter.Matchmakers()))
+	if most <= 0 {
+		return 0
+	}
+	for _, from := range counted {
+		for _, to := range s.Peers[from].CutFrom {
+			if slices.Contains(counted, to) {
+				out = slices.Clip(out)
+				return max(s.toleratesWithout(append(out, from)), s.toleratesWithout(append(out, to)))
+			}
+		}
+	}
+	return most
 }
 
 // Whole reports whether a member is alive, and holds all the history that it should.

@@ -63,6 +63,7 @@ type view struct {
 type peer struct {
 	*Heartbeat
 	heardAt    time.Duration
+	heardSince time.Duration // its present process has been heard since then, with no long silence
 	hearsAt    time.Duration // when it last showed that it hears this leader, or had no chance to
 	aliveUntil time.Duration
 	askAt      time.Duration // when askRival may next fetch from it
