@@ -351,6 +351,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [`Writer.Resume` reported success for a refused order](bug-resume-reports-success.md)
 - [`node recover`, repeated after its disk had filled, left entries behind](bug-repeated-recover-left-entries-behind.md)
 - [`kestrel orphans` listed few of the entries that a restore had saved](bug-orphans-passed-over-held-blocks.md)
+- [After a fork, a recovery stated too late a position for what may be lost](bug-recovery-after-a-fork-stated-too-late-a-position.md)
 - [`revoke --node` skipped its guard, and ended the log](bug-revoke-without-its-guard.md)
 - [`verify --era` said that a receipt of the abandoned branch stands](bug-verify-passed-abandoned-receipt.md)
 

@@ -109,7 +109,7 @@ func findVerdict(path string, folders []string) (all ledger.Verdict, unreadable 
 func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	named := audit.Findings(r.Verdict)
 	atRisk := r.Base.End()
-	if r.Unlinked > 0 {
+	if r.Unlinked > 0 || r.Forked {
 		atRisk = 0
 	}
 	text := fmt.Sprintf("The log is to go on from position %d, after block %d. ENTRIES FROM POSITION %d ON MAY BE LOST, though they were acknowledged.",
@@ -117,6 +117,9 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	known := max(r.Top.End(), r.Base.End()) - r.Base.End() // a higher block of another branch may have fewer entries
 	if known > 0 {
 		text += fmt.Sprintf("\nAt least %d are: they were committed, and not all of them survive.", known)
+	}
+	if r.Forked {
+		text += "\nThe log has had a second branch. Entries that only that has are lost, at whatever position: `kestrel orphans` lists them."
 	}
 	text += "\nAny later revocation or change of members is undone too. Name such keys with --revoke, or revoke them again once the log goes on."
 	if r.Unlinked > 0 {

@@ -40,9 +40,9 @@ type Draft struct {
 	Membership *state.Membership // at the base
 	Lost       blockstore.Range  // from the first block that is declared lost to the last, or zero
 	Damage     Damage
+	Forked     bool // the survivors show a second branch
 	lineage    *ledger.Lineage
 	eras       []uint64 // that the folders have been in
-	forked     bool     // the survivors show a second branch
 }
 
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
@@ -80,7 +80,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{*p, base.membership, s.lost, damage, s.lineage, s.eras, forked}, nil
+	return &Draft{*p, base.membership, s.lost, damage, forked, s.lineage, s.eras}, nil
 }
 
 // History returns the folders that one node of the era must be given, so that it has all that the plan and the archive lack.
@@ -125,7 +125,7 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Proof == nil && (d.forked || len(choice.Verdict) > 0) {
+	if r.Proof == nil && (d.Forked || len(choice.Verdict) > 0) {
 		r.Proof = []byte(unprovedFork)
 	}
 	if d.Lost.High >= d.Membership.KeepFrom {

@@ -160,3 +160,28 @@ func TestRotInAnErasRecordMakesNoStaleDiskPassForAnotherBranch(t *testing.T) {
 	_, err = w.dryRun(stale)
 	w.refuses(err, "is damaged")
 }
+
+func TestARecoveryTellsItsCallerOfAFork(t *testing.T) {
+	w := newWorld(t)
+	kept, _, abandoned := forkedLog()
+	w.recovered(kept, 1)
+	both := w.archived(kept)
+	a, err := archive.Open(both, kept.ID)
+	w.must(err)
+	_, err = a.Put(t.Context(), ledger.Hash{1}, kept.Lineage, archive.Spans{*abandoned.Span(1, abandoned.Head().Height)})
+	w.must(err)
+	for name, c := range map[string]struct {
+		Restoration
+		forked bool
+	}{
+		"one branch":    {Restoration{Archive: w.archived(kept)}, false},
+		"a proof":       {Restoration{Archive: w.archived(kept), Verdict: make(ledger.Verdict, 1)}, true},
+		"both branches": {Restoration{Archive: both}, true},
+	} {
+		c.Profile, c.DryRun = new(client.Profile), true
+		restored, err := w.Recover(t.Context(), c.Restoration)
+		if w.must(err); restored.Forked != c.forked {
+			t.Errorf("%s: it says that the log forked: %v", name, restored.Forked)
+		}
+	}
+}

@@ -56,6 +56,7 @@ type Restored struct {
 	Restoration
 	Base, Top ledger.Header  // the last block kept, and the highest known to have been committed
 	Rival     *ledger.Header // the archive's last block, if it is on another branch than the folders
+	Forked    bool           // a proof or the survivors show a second branch, which may part anywhere below the base
 	Lost      disk.Range     // the blocks among which entries are declared lost, or zero
 	Unlinked  uint64         // an earlier era that may have kept another branch than the base's, or 0
 	Damage    recovery.Damage
@@ -120,6 +121,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, err
 	}
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
+	restored.Forked = draft.Forked || len(r.Verdict) > 0
 	restored.ArchiveLeftOut = r.Archive == "" && draft.Membership.HasArchive()
 	eras.inForce(r.Unused).addLosses(restored)
 	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil || r.DryRun {
