@@ -352,6 +352,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [`node recover`, repeated after its disk had filled, left entries behind](bug-repeated-recover-left-entries-behind.md)
 - [`kestrel orphans` listed few of the entries that a restore had saved](bug-orphans-passed-over-held-blocks.md)
 - [After a fork, a recovery stated too late a position for what may be lost](bug-recovery-after-a-fork-stated-too-late-a-position.md)
+- [A recovery called old blocks lost that a set-aside folder had](bug-set-aside-folder-passed-over.md)
 - [`revoke --node` skipped its guard, and ended the log](bug-revoke-without-its-guard.md)
 - [`verify --era` said that a receipt of the abandoned branch stands](bug-verify-passed-abandoned-receipt.md)
 

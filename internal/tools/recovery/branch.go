@@ -126,6 +126,45 @@ func (s *Survivors) onBranch(ctx context.Context, f *folder, runs blockstore.Ran
 	return kept, nil
 }
 
+// keptRuns cuts each run of a folder that ends on given-up blocks at the last block to which hashes lead from the base.
+func (s *Survivors) keptRuns(ctx context.Context, f *folder, base *ledger.Header) (kept blockstore.Ranges, _ error) {
+	for _, run := range f.Inventory().Runs() {
+		last := run.Low - 1
+		for low, high := run.Low, min(run.High, base.Height); low <= high; {
+			middle := low + (high-low)/2
+			linked, own, err := s.lastComparable(ctx, f, base, blockstore.Range{Low: low, High: middle})
+			switch {
+			case err != nil:
+				return nil, err
+			case linked == nil:
+				low = middle + 1
+			case *linked == *own:
+				last, low = own.Height, middle+1
+			default:
+				high = own.Height - 1
+			}
+		}
+		kept = kept.With(blockstore.Range{Low: run.Low, High: last})
+	}
+	return kept, nil
+}
+
+// lastComparable returns the kept branch's header and the folder's, at the last of some heights at which both are known, or nil.
+func (s *Survivors) lastComparable(ctx context.Context, f *folder, base *ledger.Header, heights blockstore.Range) (linked, own *ledger.Header, _ error) {
+	for heights.Len() > 0 {
+		way, err := highestLinked(ctx, &s.linker, base, heights.High)
+		if err != nil || way == nil {
+			return nil, nil, err
+		}
+		linked = way[len(way)-1]
+		if own, err := f.Header(linked.Height); err == nil && heights.Has(linked.Height) {
+			return linked, own, nil
+		}
+		heights.High = linked.Height - 1
+	}
+	return nil, nil, nil
+}
+
 // link gives the plan the headers that lead from its base to each of its earlier spans.
 func (s *Survivors) link(ctx context.Context, p *Plan) error {
 	above := p.Base()

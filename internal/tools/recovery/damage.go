@@ -75,8 +75,18 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 	var given []givenFolder
 	var inFolders blockstore.Ranges
 	needed := map[*folder]bool{}
-	for _, f := range s.folders {
-		sound, lenders, err := s.readShared(ctx, f, d.Missing)
+	for _, f := range s.sources() {
+		usable := f.Inventory().Runs()
+		givenUp := slices.Contains(s.givenUp, f)
+		if givenUp && len(gaps) == 0 {
+			continue
+		} else if givenUp {
+			var err error
+			if usable, err = s.keptRuns(ctx, f, p.Base()); err != nil {
+				return d, err
+			}
+		}
+		sound, lenders, err := s.readShared(ctx, f, within(d.Missing, usable))
 		if err != nil {
 			return d, fmt.Errorf("%s: %w", f.dir, err)
 		}
@@ -88,12 +98,18 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 			needed[f] = true
 			maps.Copy(needed, lenders)
 		}
+		held := within(f.Inventory().Held, usable)
 		if s.archive == nil {
 			d.Missing = without(d.Missing, whole)
+			if givenUp { // a node can tell where its kept blocks end only from the plan
+				if _, err := s.linkFolder(ctx, p, f, held, whole, keepFrom); err != nil {
+					return d, err
+				}
+			}
 			continue
 		}
-		bridges := f.runsInto(gaps, keepFrom)
-		g, err := s.linkFolder(ctx, p, f, slices.Concat(whole, bridges), keepFrom)
+		bridges := runsInto(usable, gaps, keepFrom)
+		g, err := s.linkFolder(ctx, p, f, held, slices.Concat(whole, bridges), keepFrom)
 		if err != nil {
 			return d, err
 		}

@@ -50,9 +50,9 @@ func (g givenFolder) header(h ledger.Height) (*ledger.Header, error) {
 
 // linkFolder adds to the plan the way to each of a folder's runs that ends below keepFrom, and has wanted blocks.
 // A node that copies them has no archive to lead it there.
-func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, wanted blockstore.Ranges, keepFrom ledger.Height) (givenFolder, error) {
+func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, runs, wanted blockstore.Ranges, keepFrom ledger.Height) (givenFolder, error) {
 	g := givenFolder{folder: f}
-	for _, held := range f.Inventory().Held {
+	for _, held := range runs {
 		if held.High >= keepFrom {
 			return givenFolder{f, held.High, held.High}, nil
 		} else if !slices.ContainsFunc(wanted, func(r blockstore.Range) bool { return held.Overlap(r).Len() > 0 }) {
@@ -84,10 +84,10 @@ func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, wanted b
 	return g, nil
 }
 
-// runsInto returns the folder's runs that end below keepFrom, and that have headers of blocks in the gaps. Those link what a gap cuts off,
+// runsInto returns those of a folder's runs that end below keepFrom, and that have headers of blocks in the gaps. Those link what a gap cuts off,
 // even if the folder has dropped the blocks themselves.
-func (f *folder) runsInto(gaps blockstore.Ranges, keepFrom ledger.Height) (runs blockstore.Ranges) {
-	for _, run := range f.Inventory().Runs() {
+func runsInto(all, gaps blockstore.Ranges, keepFrom ledger.Height) (runs blockstore.Ranges) {
+	for _, run := range all {
 		if run.High < keepFrom && slices.ContainsFunc(gaps, func(gap blockstore.Range) bool { return run.Overlap(gap).Len() > 0 }) {
 			runs = append(runs, run)
 		}

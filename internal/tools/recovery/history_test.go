@@ -158,3 +158,52 @@ func TestOldBlocksWhosePacksAreSplitAmongFoldersAreNotCalledLost(t *testing.T) {
 		}
 	}
 }
+
+// Era 1 went on from block 5, and set aside a folder that has two blocks more.
+func TestOldBlocksOfAFolderThatEndsOnGivenUpOnesAreNotCalledLost(t *testing.T) {
+	useFaultyDisks(t)
+	l := ledgertest.New(1, 3, 0)
+	for range 4 {
+		l.Append("kept")
+	}
+	old := l.Fork()
+	old.Append("given up")
+	old.Append("given up too")
+	for i := range l.Nodes {
+		l.Nodes[i].Seat.Incarnation++
+	}
+	charter := l.ByRecovery(nil, l.Seat(0), l.Group(0, 1, 2), l.Group(0, 1, 2))
+	l.Open(charter)
+	for l.Head().Height < 11 {
+		l.Append("of era 1")
+	}
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 11, Archive: marker}))
+	snapshot := l.Checkpoint()
+	for _, lost := range []blockstore.Ranges{nil, {{Low: 6, High: 7}}} {
+		a, address := newArchive(t, l, l.Span(1, 2), l.Span(3, 5), l.Span(6, 7), l.Span(8, l.Head().Height))
+		check(t, errors.Join(a.PutRecovery(t.Context(), marker, charter.Recovery), a.PutSnapshot(t.Context(), marker, 1, snapshot)))
+		check(t, os.Remove(object(t, address, archive.Bodies, 5)))
+		if lost != nil { // the folder has other blocks at those heights
+			check(t, os.Remove(object(t, address, archive.Bodies, 7)))
+		}
+		aside := survivor{top: 7}.write(t, old, snapshot)
+		draft := draftFrom(t, l, address, aside)
+		history := draft.History(draft.Damage)
+		if !slices.Equal(draft.Damage.Missing, lost) || len(draft.Damage.Unlinked) > 0 || !slices.Equal(history, []string{aside}) {
+			t.Fatalf("the damage is %+v, and the history is said to be in %v", draft.Damage, history)
+		}
+		dir := filepath.Join(t.TempDir(), "data")
+		_, err := signed(t, l, draft).Apply(l.Genesis, l.Seat(0).Node, dir, t.TempDir(), history...)
+		check(t, err)
+		wantBlocks(t, l, dir, 5)
+	}
+
+	draft := draftFrom(t, l, "", survivor{l.Head().Height, []ledger.Height{3, 7}}.write(t, l, snapshot), survivor{top: 7}.write(t, old, snapshot))
+	if !slices.Equal(draft.Damage.Missing, blockstore.Ranges{{Low: 7, High: 7}}) {
+		t.Errorf("with no archive, it says that %v are missing", draft.Damage.Missing)
+	}
+	dir := filepath.Join(t.TempDir(), "data")
+	_, err := signed(t, l, draft).Apply(l.Genesis, l.Seat(0).Node, dir, t.TempDir(), draft.History(draft.Damage)...)
+	check(t, err)
+	wantBlocks(t, l, dir, 6)
+}

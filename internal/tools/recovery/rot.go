@@ -60,6 +60,10 @@ func without(heights, others blockstore.Ranges) blockstore.Ranges {
 	return heights
 }
 
+func within(heights, others blockstore.Ranges) blockstore.Ranges {
+	return without(heights, without(heights, others))
+}
+
 // readBack returns the heights of which the folder has the outline and every body, and if it is open for writing any certificate. A catalog cannot tell
 // rot, so it reads them all. Both stores stop claiming what has rotted, and will then take another copy.
 func (f *folder) readBack(ctx context.Context, heights ...blockstore.Range) (blockstore.Ranges, error) {

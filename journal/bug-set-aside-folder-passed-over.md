@@ -1,0 +1,12 @@
+# A recovery called old blocks lost that a set-aside folder had
+
+**How it showed.** After one recovery, an independent tester lost an old object of the archive and every disk, and gave the next recovery a folder that the first had set aside.
+It said that no survivor had those blocks, and advised no `--history`. The folder had them all. That broke promises 42 and 59.
+
+**Cause.** A folder that ends on blocks which an earlier era gave up was left out of the search for old blocks.
+
+**Fix.** It is searched too. Each of its runs is first cut at the last block to which hashes lead from the base, and the plan carries the way there.
+
+**Test.** `TestOldBlocksOfAFolderThatEndsOnGivenUpOnesAreNotCalledLost`. In the tester's script the command now advises `--history`, and every entry can be read.
+
+**Cost.** Some more reads, and only if old blocks are missing.
