@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -72,6 +73,9 @@ func listOrphans(cmd *cobra.Command, orphans *recovery.Orphans, sources []string
 	list, err := orphans.List(cmd.Context())
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(list, func(o *recovery.Orphan) bool { return o.Earlier }) {
+		cli.Progress(cmd, `Entries marked "earlier" were given up by an earlier recovery. They may have been sent again since, under another writer.`)
 	}
 	if err := writeOrphans(cmd, list, out); err != nil {
 		return err

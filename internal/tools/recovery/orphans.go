@@ -40,9 +40,12 @@ type Orphan struct {
 	Position ledger.Position  `json:"position"` // on the abandoned branch
 	Fate     Fate             `json:"fate"`
 	Now      *ledger.Position `json:"now,omitempty"` // if it has moved
+	Era      uint64           `json:"era"`           // the latest in which a source has it
+	// Earlier is set if a recovery before the latest gave it up. It may have been listed then, and sent again under another writer.
+	Earlier bool `json:"earlier,omitempty"`
 	ledger.Entry
 
-	round ledger.Round // the latest that proposed it there, if it is uncertified
+	round ledger.Round // the latest that proposed it there
 }
 
 // Orphans gathers the appends that were committed on the branches that a recovery gave up.
@@ -150,11 +153,33 @@ func (o *Orphans) noteParting(block *ledger.Header) {
 
 func (o *Orphans) add(position ledger.Position, e ledger.Entry, fate Fate, round ledger.Round) {
 	at := placed{ledger.LeafHash(ledger.Marshal(&e)), position}
-	if o.found[at] == nil || fate == Lost {
+	if o.found[at] == nil {
 		o.found[at] = &Orphan{Position: position, Fate: fate, Entry: e}
 	}
-	if orphan := o.found[at]; orphan.Fate == Uncertified && orphan.round.Less(round) {
-		orphan.round = round
+	orphan := o.found[at]
+	orphan.round = ledger.MaxRound(orphan.round, round)
+	if fate == Lost {
+		orphan.Fate = Lost
+	}
+}
+
+// lastCopies returns, for each entry, its copy of the latest round.
+func (o *Orphans) lastCopies() map[ledger.Hash]*Orphan {
+	last := map[ledger.Hash]*Orphan{}
+	for at, orphan := range o.found {
+		if l := last[at.leaf]; l == nil || cmp.Or(orphan.round.Compare(l.round), cmp.Compare(orphan.Position, l.Position)) > 0 {
+			last[at.leaf] = orphan
+		}
+	}
+	return last
+}
+
+// noteEras goes by an entry's last copy, since one that was sent again and given up again has yet to be dealt with.
+func (o *Orphans) noteEras() {
+	last := o.lastCopies()
+	for at, orphan := range o.found {
+		orphan.Era = last[at.leaf].round.Generation.Era()
+		orphan.Earlier = orphan.Era < o.base.Round.Generation.Era()
 	}
 }
 
@@ -335,6 +360,7 @@ func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store, fate Fate) (
 // to send the others again would double them.
 func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	o.notePendingGaps()
+	o.noteEras()
 	o.dropProposedAgain()
 	if len(o.found) == 0 {
 		return nil, nil
@@ -342,6 +368,8 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	if err := o.findFates(ctx); err != nil {
 		return nil, err
 	}
+	last := o.lastCopies() // an entry that was given up twice must be sent again only once
+	maps.DeleteFunc(o.found, func(at placed, orphan *Orphan) bool { return orphan.Now == nil && orphan != last[at.leaf] })
 	orphans := slices.DeleteFunc(slices.Collect(maps.Values(o.found)), func(o *Orphan) bool { return o.Now != nil && *o.Now == o.Position })
 	slices.SortFunc(orphans, func(a, b *Orphan) int {
 		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Position, b.Position))

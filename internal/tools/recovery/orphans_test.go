@@ -228,3 +228,28 @@ func TestAForgedAbandonedSegmentGivesNoOrphans(t *testing.T) {
 		}
 	}
 }
+
+// Era 1 gave up both orders. The hospital sent the second again as it was, and era 2 gave it up too.
+func TestASecondRecoveryListsAnOrphanOnceAndMarksThoseOfTheFirst(t *testing.T) {
+	l, _ := sample()
+	first, second := l.Head().Round, l.Head().Round
+	second.Generation = second.Generation.NextEra()
+	for _, again := range []Fate{Lost, Uncertified} {
+		o := NewRemains(l.Genesis)
+		o.base.Round = second
+		o.read = func(context.Context, client.Query) iter.Seq2[client.Entry, error] {
+			return func(func(client.Entry, error) bool) {}
+		}
+		order := ledger.Entry{Writer: "ward", Sequence: 1, Payload: []byte("warfarin")}
+		o.add(1, ledger.Entry{Writer: "clinic", Sequence: 1}, Lost, first)
+		o.add(2, order, Lost, first)
+		o.add(3, order, again, second)
+		list, err := o.List(t.Context())
+		if check(t, err); len(list) != 2 {
+			t.Fatalf("it lists %d entries", len(list))
+		}
+		if !list[0].Earlier || list[0].Era != 0 || list[1].Earlier || list[1].Era != 1 || list[1].Fate != Lost {
+			t.Errorf("it lists %+v and %+v", *list[0], *list[1])
+		}
+	}
+}

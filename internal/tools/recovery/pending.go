@@ -127,12 +127,9 @@ func (o *Orphans) notePendingGaps() {
 // A dead leader's entries are proposed again by the next, and a hospital must not be told to send one twice.
 func (o *Orphans) dropProposedAgain() {
 	certified := map[ledger.Hash]bool{}
-	last := map[ledger.Hash]*Orphan{}
+	last := o.lastCopies()
 	for at, orphan := range o.found {
 		certified[at.leaf] = certified[at.leaf] || orphan.Fate != Uncertified
-		if l := last[at.leaf]; l == nil || cmp.Or(orphan.round.Compare(l.round), cmp.Compare(orphan.Position, l.Position)) > 0 {
-			last[at.leaf] = orphan
-		}
 	}
 	maps.DeleteFunc(o.found, func(at placed, orphan *Orphan) bool {
 		return orphan.Fate == Uncertified && (certified[at.leaf] || orphan != last[at.leaf])
