@@ -87,16 +87,7 @@ func (c *Consortium) Anchor(ctx context.Context, options client.Options, address
 	}
 	defer conn.Close()
 	head := &commit.Proposals[0].Header
-	err = conn.Charters(ctx, head.Charter, last.Round, func(charters []*ledger.Charter) error {
-		for _, charter := range charters {
-			charter.Anchor = nil // only those that this folder records count here
-		}
-		if err := lineage.Add(charters...); err != nil {
-			return err
-		}
-		added += len(charters)
-		return published.Put(charters...)
-	})
+	added, err = publishLine(ctx, conn, lineage, published, head)
 	if err = errors.Join(err, checkAnchorable(lineage, commit, last)); err != nil {
 		return nil, 0, err
 	}
@@ -108,6 +99,33 @@ func (c *Consortium) Anchor(ctx context.Context, options client.Options, address
 		return nil, 0, err
 	}
 	return anchored, added, conn.Anchor(ctx, anchored)
+}
+
+// A charterSource is a client.
+type charterSource interface {
+	Charters(ctx context.Context, to ledger.Hash, after ledger.Round, each func([]*ledger.Charter) error) error
+}
+
+// publishLine verifies and publishes the charters of a block's line since the last anchor, and counts them.
+func publishLine(ctx context.Context, source charterSource, lineage *ledger.Lineage, published *charterstore.Store, head *ledger.Header) (added int, _ error) {
+	anchored := lineage.LatestAnchor().Round
+	after := anchored
+	if anchored.Generation.Era() < head.Round.Generation.Era() { // the era may have kept another branch, with other charters below the anchor's round
+		after = ledger.Round{}
+	}
+	err := source.Charters(ctx, head.Charter, after, func(charters []*ledger.Charter) error {
+		for _, charter := range charters {
+			charter.Anchor = nil // only those that this folder records count here
+			if anchored.Less(charter.Round) || !published.Has(charter.Link()) {
+				added++
+			}
+		}
+		if err := lineage.Add(charters...); err != nil {
+			return err
+		}
+		return published.Put(charters...)
+	})
+	return added, err
 }
 
 // confirmedHead returns a new commit, which nodes of two hospitals have said is on their disks.
