@@ -355,6 +355,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A recovery called old blocks lost that a set-aside folder had](bug-set-aside-folder-passed-over.md)
 - [After a second recovery, an orphan was listed twice, among those of the first](bug-orphan-of-two-eras-listed-twice.md)
 - [An anchor on a branch that was given up stopped every later one](bug-anchor-on-an-abandoned-branch.md)
+- [`kestrel actions` left out old vouches and did not say so](bug-actions-left-out-vouches.md)
 - [`revoke --node` skipped its guard, and ended the log](bug-revoke-without-its-guard.md)
 - [`verify --era` said that a receipt of the abandoned branch stands](bug-verify-passed-abandoned-receipt.md)
 

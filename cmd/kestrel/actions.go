@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -20,6 +21,10 @@ func actionsCommand() *cobra.Command {
 	}
 	return withClient(cmd, func(c *client.Client, _ []string) error {
 		actions, forgotten, err := c.Actions(cmd.Context())
+		if partial, ok := errors.AsType[*client.VouchesError](err); ok {
+			cli.Progress(cmd, "warning: %v", partial)
+			err = nil
+		}
 		if forgotten > 0 {
 			cli.Progress(cmd, "%d earlier actions are only in the log's blocks.", forgotten)
 		}

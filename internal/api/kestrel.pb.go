@@ -4202,7 +4202,10 @@ type ActionsResponse struct {
 	// How many earlier ones are only in the log's blocks, not counting trims.
 	Forgotten uint64 `protobuf:"varint,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// The height that the answer is true of.
-	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// If not 0, vouches that took effect at or below this height may be left out. The
+	// node lacks those charters, or they are too far back. The published lineage has them.
+	VouchesAfter  uint64 `protobuf:"varint,4,opt,name=vouches_after,json=vouchesAfter,proto3" json:"vouches_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4254,6 +4257,13 @@ func (x *ActionsResponse) GetForgotten() uint64 {
 func (x *ActionsResponse) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *ActionsResponse) GetVouchesAfter() uint64 {
+	if x != nil {
+		return x.VouchesAfter
 	}
 	return 0
 }
@@ -4643,11 +4653,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"1\n" +
 	"\x0eActionsRequest\x12\x1f\n" +
 	"\vonly_height\x18\x01 \x01(\bR\n" +
-	"onlyHeight\"u\n" +
+	"onlyHeight\"\x9a\x01\n" +
 	"\x0fActionsResponse\x12,\n" +
 	"\aactions\x18\x01 \x03(\v2\x12.kestrel.v1.ActionR\aactions\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"\x8f\x01\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12#\n" +
+	"\rvouches_after\x18\x04 \x01(\x04R\fvouchesAfter\"\x8f\x01\n" +
 	"\x06Action\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +

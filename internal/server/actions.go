@@ -55,7 +55,9 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 		ctx, cancel := context.WithTimeout(ctx, vouchTimesTimeout)
 		defer cancel()
 		latest := status.Committed.Time // stands in for a block that cannot be read, so that no vouch is dated too early
+		unsearched := &status.Committed // the last block of the rounds whose charters have not been read
 		for _, charter := range s.lineage.Ancestors(status.Committed.Charter, maxVouchSearchBytes) {
+			unsearched = &charter.Base.Header
 			if len(charter.Vouches) > 0 {
 				if first, err := s.blocks.Header(ctx, charter.Base.Height+1); err == nil {
 					latest = first.Time
@@ -67,6 +69,9 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 					Command: fmt.Sprintf("vouch for the disk of %s, in round %v", membership.NameOf(v.Seat.Node), v.Round),
 				})
 			}
+		}
+		if unsearched.Charter != s.lineage.ID() {
+			res.VouchesAfter = uint64(unsearched.Height)
 		}
 		slices.SortStableFunc(res.Actions, func(a, b *api.Action) int { return cmp.Compare(heights[a], heights[b]) })
 		return nil

@@ -512,3 +512,34 @@ func TestAVouchIsDatedAfterTheOutageThatItEnded(t *testing.T) {
 		t.Errorf("the round opened at %d, and the actions are %v", opened, got)
 	}
 }
+
+func TestANodeThatBeganAtAnAnchorSaysThatItLeavesVouchesOut(t *testing.T) {
+	for name, whole := range map[string]bool{"from genesis": true, "from an anchor": false} {
+		t.Run(name, func(t *testing.T) {
+			var lineage *ledger.Lineage
+			n := start(t, func(c *server.Config) {
+				lineage = ledger.NewLineage(c.Lineage.Genesis())
+				c.Lineage = lineage
+			})
+			var want uint64
+			n.lead(func(l *gatewaytest.Leader) {
+				c := l.ByPromises(l.Seat(1), l.Group(0, 1, 2))
+				c.Vouches = []ledger.Vouch{l.Vouch(l.Seat(0), c.Round)}
+				l.Open(l.Complete(c))
+				l.Open(l.ByYield(l.Seat(1), l.Group(0, 1, 2)))
+				if whole {
+					n.must(lineage.Add(l.Charters...))
+					return
+				}
+				anchored := l.Anchor()
+				n.must(lineage.Add(anchored))
+				want = uint64(anchored.Base.Height)
+			})
+			res, err := n.grpc().admin.Actions(t.Context(), &api.ActionsRequest{})
+			n.must(err)
+			if res.GetVouchesAfter() != want || (len(res.GetActions()) == 1) != whole {
+				t.Errorf("it says that vouches are listed above block %d, not %d: %v", res.GetVouchesAfter(), want, res.GetActions())
+			}
+		})
+	}
+}
