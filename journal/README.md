@@ -290,6 +290,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [A node advised shutting out its own key](bug-node-named-its-own-key.md)
 - [A follower that had every entry was told that entries were discarded](bug-follower-needed-its-last-entry.md)
 - [A leaver that could not read its evidence said that it had none](bug-unread-evidence-passed-for-none.md)
+- [Headers without certificates ended the wait for every leaver](bug-bare-offer-released-leavers.md)
 - [A vouch was dated before the outage that it ended](bug-vouch-dated-too-early.md)
 - [A crash of the HL7 bridge repeated two messages](bug-crash-repeated-two-messages.md)
 - [The HL7 bridge left its cursor among entries that it had passed over](bug-cursor-left-behind.md)

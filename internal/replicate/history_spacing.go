@@ -114,26 +114,45 @@ func (b *backfill) certifyBlocks(ctx context.Context, run blockstore.Range) erro
 func (b *backfill) askEvidence(ctx context.Context, hole blockstore.Range, hash ledger.Hash) (*blockstore.Evidence, error) {
 	var o offers
 	var proposals []ledger.Proposal
+	var passedOver []ledger.Key
 	e, err := askWho(ctx, b.History, askEvidence, request{Heights: hole}, func(from ledger.Key, e *blockstore.Evidence) error {
-		if err := b.checkEvidence(e, hole, hash); err != nil || !b.store.BareEvidence(e) {
-			return err
+		err := b.checkEvidence(e, hole, hash)
+		if err == nil && b.store.BareEvidence(e) {
+			o.add(b.hospitalOf(from), e)
+			proposals = e.Proposals
+			err = errBare
 		}
-		o.add(b.hospitalOf(from), e)
-		proposals = e.Proposals
-		return errBare
+		if errors.Is(err, errBare) || errors.Is(err, ledger.ErrUnknownCharter) {
+			passedOver = append(passedOver, from)
+		}
+		return err
 	})
-	if err == nil || proposals == nil {
-		return e, err
+	if err == nil {
+		return e, nil
+	} else if proposals == nil {
+		return nil, undenied(err, err, passedOver)
 	}
 	for _, run := range b.store.UncertifiedEvidence(blockstore.Range{Low: o.low, High: hole.High}) {
 		if b.certifyEvidence(ctx, run) == nil {
 			return b.askEvidence(ctx, hole, hash)
 		}
 	}
-	if err := b.verdict(&o, err); err != nil {
-		return nil, err
+	if why := b.verdict(&o, err); why != nil {
+		return nil, undenied(why, err, passedOver)
 	}
 	return &blockstore.Evidence{Proposals: proposals[o.low-proposals[0].Height:], Certificates: o.all()}, nil
+}
+
+// undenied adds to why a search has failed the peers that have not said no: those that were silent
+// when asked, and those whose copy was passed over. A leaver among them must not be released.
+func undenied(why, asked error, passedOver []ledger.Key) error {
+	if len(passedOver) == 0 {
+		return why
+	}
+	if silent, ok := errors.AsType[*silentError](asked); ok {
+		passedOver = slices.Concat(passedOver, silent.peers)
+	}
+	return &silentError{why, passedOver}
 }
 
 // certifyEvidence is certifyBlocks for evidence.
