@@ -148,3 +148,35 @@ func TestAFollowerGoesOnThoughItsLastEntryCannotBeRead(t *testing.T) {
 		})
 	}
 }
+
+// The liar sends one entry of each stream, and then says that all before the next is discarded.
+func TestALiarCannotKeepAReadBySendingOneEntryAtATime(t *testing.T) {
+	t.Parallel()
+	f := newLetters(t, 2)
+	undo := f.silenceOthers()
+	var sent int
+	f.do(func() {
+		for letter := 'i'; letter <= 'z'; letter++ {
+			f.log.Append(string(letter))
+		}
+		n := f.nodes[0]
+		n.saysGone(9)
+		gone := n.onSpan
+		refused := ledger.Position(0)
+		n.onSpan = func(s *ledger.Span) error {
+			if first := s.Blocks[0].First; first > 8 && first > refused {
+				refused = first
+				undo()
+				return gone(s)
+			}
+			sent++
+			return nil
+		}
+	})
+	got, err := read(t, f.dial(client.Options{}), client.Query{From: 8})
+	f.do(func() {
+		if len(got) != 18 || err != nil || sent > 9 {
+			t.Errorf("read %q, %v, and %d blocks came from the liar", got, err, sent)
+		}
+	})
+}

@@ -258,7 +258,7 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 	f := r.feeds[0]
 	f.close()
 	if gone, ok := errors.AsType[*GoneError](failure); ok && gone.First <= r.next {
-		if r.lackedAnchor(f) {
+		if f.last == nil && r.lackedAnchor(f) { // or a liar could keep the read by sending one entry each time
 			r.move(ctx, f.node)
 			return nil
 		}
