@@ -12,4 +12,4 @@ They are still looked up, so a resend gets `AA`. A quoted trailer or batch heade
 
 **Cost.** A sender that ends its segments with line feeds must now give the count.
 
-**Limit.** A note that quotes an order after a carriage return that is not escaped, in a batch with no count, has the very bytes of a valid batch of two messages. It is taken as that.
+**Limit.** A note that quotes an order after a carriage return that is not escaped, in a batch with no count, has the very bytes of a valid batch of two messages. It is taken as that (`TestKnownBugAnOrderQuotedAfterACarriageReturnLands`).

@@ -52,7 +52,8 @@ It dropped what each node's recovery reported. It now names the folders that wer
 
 ## What is left
 
-A recovery still gives up the pending blocks of which no folder has a certificate, and says from which position. They may never have been committed, and a plan needs a certificate of its base. `orphans` lists them.
+A recovery still gives up the pending blocks of which no folder has a certificate, and says from which position. They may never have been committed, and a plan needs a certificate of its base. `orphans` lists them (`TestKnownBugARecoveryGivesUpAPendingBlockWithNoCertificate`).
 
 Within one era, a node still forgets a pending block when another is committed at its height. That is routine after a change of leader.
-The forgotten block can have been acknowledged only if the log has forked. So after a fork, stop every node and copy its folder, and give `orphans` the writers' receipts too.
+The forgotten block can have been acknowledged only if the log has forked. So after a fork, stop every node and copy its folder, and give `orphans` the writers' receipts too (`TestKnownBugAForkMakesANodeForgetAPendingBlock`).
+No cure was tried: a node cannot tell that block from the many that were never committed, and would have to keep them all.

@@ -9,4 +9,4 @@ though every entry from that time on was there. That breaks promise 54.
 
 **Tests.** `TestAReadSinceATimeDoesNotNeedTheBlockBeforeIt` and `TestTheEvidenceProvesABlockThatIsDiscarded`. Each fails without its half of the fix.
 
-**Cost.** Such a proof can have some hundreds of headers. A node that has not copied the evidence yet still answers as before.
+**Cost.** Such a proof can have some hundreds of headers. A node that has not copied the evidence yet still answers as before (`TestKnownBugANodeThatLacksTheEvidenceCallsATimeDiscarded`).

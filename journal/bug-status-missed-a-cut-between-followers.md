@@ -15,4 +15,4 @@ No message has a new field, and nothing but the status acts on the list. A leade
 While a member is silent, each acceptor has room for three problems of its own, and not four. A matchmaker that is no acceptor answers four pings a second from each acceptor.
 
 **Limits.** A cut shows after about 7 s. It is hidden again for 6 s after a change of leader, or after either end restarts, and for longer where long round trips stretch the timeouts.
-The list holds about 225 bytes of names. Links beyond that are not counted, and nor is one whose end lies or runs an older build.
+The list holds about 225 bytes of names. Links beyond that are not counted, and nor is one whose end lies or runs an older build (`TestKnownBugALiarHidesACutLinkOfItsOwn`).

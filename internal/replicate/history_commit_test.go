@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -25,5 +26,15 @@ func TestTheEvidenceProvesABlockThatIsDiscarded(t *testing.T) {
 				c.Errorf("the commit of block %d begins at %d", height, commit.Proposals[0].Height)
 			}
 		}
+	})
+}
+
+// A read since a time needs this commit of the block before that time.
+func TestKnownBugANodeThatLacksTheEvidenceCallsATimeDiscarded(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		c.keepFrom.Store(41)
+		n := c.start(0, historyConfig{Discard: true}).follow(41, 50)
+		_, err := n.CommitFrom(c.Context(), 40)
+		knownbug.Expect(c, err, "discarded for good")
 	})
 }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -117,4 +119,18 @@ func TestACutLinkToAMatchmakerCounts(t *testing.T) {
 	if status := leader.Status(); before != 1 || status.Tolerates() != 0 || status.HealthyThrough > 0 {
 		t.Errorf("it tolerated %d, and now %d, with the problems %q", before, status.Tolerates(), status.Problems)
 	}
+}
+
+// One end's word is not taken, or a liar could have any link called cut.
+func TestKnownBugALiarHidesACutLinkOfItsOwn(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	liar, honest := s.followers()[0], s.followers()[1]
+	s.Run(paxos.CutAfter)
+	honest.unanswered(liar)
+	s.Run(time.Second)
+	var broken error
+	if s.Leader().Status().Tolerates() == 1 {
+		broken = errors.New("it can still take one failure")
+	}
+	knownbug.Expect(t, broken, "one failure")
 }
