@@ -136,7 +136,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [fixes-tried-reads.md](fixes-tried-reads.md): the fixes to paged reads and discarded gaps were tried too; one made lookups time out while a node was down.
 - Another tried the fixes that [salvage snapshots, orphans and old history](fixes-tried-salvage.md).
 - Another tried the fixes to [a start that met a hole, an entry behind a gap, and the bridge](fixes-tried-start.md).
-- Another tried those for [pending blocks, split packs and an idle archive](fixes-tried-pending.md).
+- Another tried those for [pending blocks, split packs and an idle archive](fixes-tried-pending.md). The same page has a second check, of the later fixes for pending blocks.
 - [fixes-tried-gaps.md](fixes-tried-gaps.md): so were the fixes to gaps that are written off; one released silent leavers that had the last way to earlier entries.
 - Another tried the fixes to [a silent leaver, stale frames, an entry listed twice and a folder of headers](fixes-tried-leavers.md).
 - Another tried the fix to [charters that no node could read](fixes-tried-charters.md).

@@ -26,3 +26,24 @@ Each was repeated, and passed with its trigger left out.
 ## Not tried
 
 A lying leader's pending block, a fork, a power cut, a bucket, self-healing with an archive, and full load.
+
+## A second check: a node that saves, and a certificate that survived
+
+Another independent tester tried [the later fixes](bug-pending-entries-not-listed.md#a-node-that-was-not-recovered) on real nodes, under light load. Nothing new broke.
+
+- 25 recoveries followed a kill of every node, several to a log, from some or all folders. Some had slow disks, a dead leader, or an archive.
+  In 5 the era kept pending blocks. In 6 a node that was not recovered saved its own. Every acknowledged entry was at its position or listed, and no audit named a node.
+  A folder that a later era set aside still gave an earlier era's orphans again. That is older than these fixes.
+- 20 images of a crash were taken with slow disks, during and after a replacement and an anchor. `dev restore` kept 2 to 11 blocks more than the program before the fix, and named every saved folder.
+- Bytes were flipped, or files removed, in 350 copies of one crashed log. No recovery failed, or kept less than before the fix. `node recover` took each of the 264 plans that kept more.
+- A node was killed, or refused room, at 20 points while it saved. A restart gave the same list each time. With a disk that was really full, it said why, and rejoined by itself once there was room.
+- Each file of a saved folder was damaged or removed before the node saved again. The node always joined. A rotten body in that folder is not mended, and `orphans` names its block.
+- A node that was not recovered, and came back over 3,000 blocks later to a log with a small retention, saved all its pending entries.
+
+**The tests.** Each new test fails with its fix taken out, or with the condition that it guards. All passed 20 times, and 3 times with the race detector.
+`TestANodeThatIsNotRecoveredSavesItsPendingEntries` is stricter than the expected failure that it replaces: a named gap no longer passes for the entries.
+It sets up the saving itself, so only `TestNoCrashOnTheWayIntoAnEraLosesAPendingBlock` shows that a node does.
+
+**Only reasoned.** A folder may end where a fork parts, with a certified pending block of the branch that an era gave up. A later recovery from only that folder would now be refused, even with `--back-to`. A copy without `kept` should do.
+
+**Not tried.** A fork, a lying leader, a power cut, a bucket, and full load.
