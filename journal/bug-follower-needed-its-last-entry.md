@@ -10,4 +10,7 @@ With an archive that was away, the follower got no new entry. That broke promise
 
 **Test.** `TestAFollowerGoesOnThoughItsLastEntryCannotBeRead`. Two of its cases fail without the fix, and the third without the check of descent. In the tester's script the follower and the bridge now go on.
 
+**The fix let a liar keep a reader.** [An independent tester](fixes-tried-pages.md) had a node send one entry and then say "discarded", over and over. The reader stayed, at six entries a second.
+The same node is now asked again only if it has sent no block (`TestALiarCannotKeepAReadBySendingOneEntryAtATime`, which fails without that).
+
 **Cost.** One more call after such a move, if empty blocks lie between the two entries.

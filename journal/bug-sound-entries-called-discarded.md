@@ -57,6 +57,18 @@ The Go client takes such a page, and takes nothing more from that stream. So a l
 
 **Cost.** The answer "discarded" takes up to half a second longer. An older Go client takes such a page for a bad proof. No stored format has changed.
 
+## Sound blocks behind a damaged pack
+
+**How it showed.** [An independent tester](fixes-tried-pages.md) damaged five packs on the only node that kept them. "Discarded" then passed over 210 entries that could be read.
+
+**Cause.** One damaged pack takes up to 4,096 blocks out of those that a node counts as whole.
+
+**Fix.** The node first tries the block after the lost one. On real nodes all five named starts were then true.
+
+**Test.** `TestADiscardedReadNamesTheSoundBlockAfterADamagedOne`, which fails without the fix.
+
+**Cost.** The answer takes up to a quarter of a second longer. It does not help a read that begins in a longer gap before the damage.
+
 ## What is left
 
 Whether an entry is left is judged by the peers that answer in time, so a silent or slow one can make the named start too late.

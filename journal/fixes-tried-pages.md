@@ -1,6 +1,6 @@
 # The fixes to cut pages and to followers, tried
 
-An independent tester tried the fixes to [partly discarded blocks](bug-sound-entries-called-discarded.md) and to [a follower's last entry](bug-follower-needed-its-last-entry.md) on real processes, as of `c72e78a`. No reader skipped, repeated or invented an entry.
+An independent tester tried the fixes to [partly discarded blocks](bug-sound-entries-called-discarded.md) and to [a follower's last entry](bug-follower-needed-its-last-entry.md) on real processes. No reader skipped, repeated or invented an entry.
 
 ## What broke
 
@@ -17,8 +17,8 @@ An independent tester tried the fixes to [partly discarded blocks](bug-sound-ent
 
 The new tests passed 20 times, and 3 times with the race detector, on starved processors. Of twelve changes that each took out a part of a fix, they caught nine.
 
-- Two took out the check of descent. The test was mended in `45afe97`, and then failed without that check.
-- The third dated every vouch by the log's last block. That test had no upper bound.
+- Two took out the check of descent. The test was mended, and then failed without that check.
+- The third dated every vouch by the log's last block. That test had no upper bound, and now has.
 
 ## Not tried
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -36,5 +37,16 @@ func TestKnownBugANodeThatLacksTheEvidenceCallsATimeDiscarded(t *testing.T) {
 		n := c.start(0, historyConfig{Discard: true}).follow(41, 50)
 		_, err := n.CommitFrom(c.Context(), 40)
 		knownbug.Expect(c, err, "discarded for good")
+	})
+}
+
+// Damage to blocks 11 and 38 has left no block around them that the node counts as whole.
+func TestADiscardedReadNamesTheSoundBlockAfterADamagedOne(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		c.keepFrom.Store(41)
+		n := c.start(0, historyConfig{}).followOutlines(1, 10, true).followOutlines(11, 11, false).followOutlines(12, 37, true)
+		n.followOutlines(38, 38, false).followOutlines(39, 50, true)
+		n.packs.Doubt(blockstore.Range{Low: 1, High: 40})
+		n.wantStart(11, 12)
 	})
 }

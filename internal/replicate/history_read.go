@@ -301,6 +301,9 @@ func (h *History) gone(ctx context.Context, lost ledger.Height) error {
 	if err != nil {
 		return fmt.Errorf("block %d has been discarded, and the next that is left cannot be found now: %w", lost, err)
 	}
+	if lost+1 < first && h.servesFrom(ctx, lost+1) { // damage to one pack leaves many sound blocks that no node counts as whole
+		first = lost + 1
+	}
 	first = h.lowestReadable(ctx, lost, first)
 	if p, err := h.Proposal(first); err == nil {
 		return &GoneError{p.First}

@@ -508,7 +508,7 @@ func TestAVouchIsDatedAfterTheOutageThatItEnded(t *testing.T) {
 	})
 	res, err := n.grpc().admin.Actions(t.Context(), &api.ActionsRequest{})
 	n.must(err)
-	if got := res.GetActions(); len(got) != 1 || got[0].GetUnixMs() < opened {
+	if got := res.GetActions(); len(got) != 1 || got[0].GetUnixMs() != opened {
 		t.Errorf("the round opened at %d, and the actions are %v", opened, got)
 	}
 }
