@@ -303,6 +303,9 @@ func (a *appender) oldestWait() (sent, accepted time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.sent) == 0 {
+		if len(a.unsent) > 0 && a.underWay != nil && a.stream != nil && a.stream.node == nil { // it is held back, which must not hide that it waits
+			return 0, time.Since(a.unsent[0].acceptedAt)
+		}
 		return 0, 0
 	}
 	return max(1, time.Since(a.sent[0].sentAt)), time.Since(a.sent[0].acceptedAt)

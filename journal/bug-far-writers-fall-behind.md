@@ -22,3 +22,8 @@ That scenario broke the promise only in some runs before, so a pass proves littl
 **Cost.** A client may have three more streams, whose entries their packers keep for up to 20 s. If a node fails just after a late proof, the client may go back to it for up to 20 s.
 
 **Still slow.** A writer with no link has one run of entries on its way at a time. So it can take two appends' time over each window, with or without a timeout. On such a network, give writers their links and a longer timeout.
+
+## The fix hid a wait
+
+[An independent tester](fixes-tried-late-streams.md) found that a client did not see a held-back entry wait. So it sat out one more timeout, though its hospital's node had come back.
+Such an entry now counts (`TestAnEntryThatIsHeldBackIsSeenToWait`, which fails without that). In the tester's script the first receipt came after 5 s, and not 14.

@@ -1,6 +1,6 @@
 # An independent tester tried the fixes for long round trips
 
-The fixes are those for [far writers](bug-far-writers-fall-behind.md), [a new client](bug-long-round-trips.md) and [bunches of frames](bug-bunches-blame-a-spare.md), as of `4c90c9a`.
+The fixes are those for [far writers](bug-far-writers-fall-behind.md), [a new client](bug-long-round-trips.md) and [bunches of frames](bug-bunches-blame-a-spare.md).
 
 **One regression, with nothing lost.** An entry that the client holds back is not among those sent, so the client does not see that it waits, and looks for no other packer.
 A client that signed for itself lost the acceptors and timed out. Then its hospital's node came back. With a timeout of 15 s, five clients of five timed out once more, and had a receipt after 14 s.
