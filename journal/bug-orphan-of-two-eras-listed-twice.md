@@ -11,3 +11,9 @@ An entry that was sent again as it was, and given up again, is not marked.
 **Test.** `TestASecondRecoveryListsAnOrphanOnceAndMarksThoseOfTheFirst`. The tester's script now lists the one order once, and marks the other.
 
 **Cost.** Two more fields in the lists. Only the hospital can know that it sent an entry again under another writer, so earlier orphans are still listed.
+
+## A recovery that went back behind the earlier one
+
+An independent check began era 2 from the backup that era 1 had begun from. No line was then marked, since the mark went by the era of the latest base.
+Now an entry is marked too if any earlier recovery that the sources show gave it up. Any source of that recovery's era shows it.
+The test is `TestOrphansOfAnEraThatARecoveryWentBackBehindAreMarked`. If the latest recovery goes back further, an entry below the earlier one's end is not marked, even if a fork had lost it.

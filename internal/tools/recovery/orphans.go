@@ -177,10 +177,18 @@ func (o *Orphans) lastCopies() map[ledger.Hash]*Orphan {
 // noteEras goes by an entry's last copy, since one that was sent again and given up again has yet to be dealt with.
 func (o *Orphans) noteEras() {
 	last := o.lastCopies()
+	recoveries := o.lineage.Recoveries()
 	for at, orphan := range o.found {
 		orphan.Era = last[at.leaf].round.Generation.Era()
-		orphan.Earlier = orphan.Era < o.base.Round.Generation.Era()
+		orphan.Earlier = o.givenUpEarlier(recoveries, orphan.Era, last[at.leaf].Position)
 	}
+}
+
+// givenUpEarlier reports whether a recovery before the latest gave up an orphan. The latest may have gone back behind that one's era.
+func (o *Orphans) givenUpEarlier(recoveries []*ledger.Recovery, era uint64, position ledger.Position) bool {
+	return era < o.base.Round.Generation.Era() || slices.ContainsFunc(recoveries, func(r *ledger.Recovery) bool {
+		return era < r.Era() && r.Era() < o.era && (position >= r.End || r.Base == o.base.Tip())
+	})
 }
 
 // AddFolder takes a data folder that is not in use. It fails with blockstore.ErrNoData for any other folder.

@@ -253,3 +253,30 @@ func TestASecondRecoveryListsAnOrphanOnceAndMarksThoseOfTheFirst(t *testing.T) {
 		}
 	}
 }
+
+// Nothing of era 1 was left, so era 2 too went on from a block of era 0.
+func TestOrphansOfAnEraThatARecoveryWentBackBehindAreMarked(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 7}.write(t, l, snapshot))
+	first, second := l.Head().Round, l.Head().Round
+	second.Generation = second.Generation.NextEra()
+	end := plan.Base().End()
+	for _, base := range []ledger.Height{7, 5} {
+		o := orphansAfter(t, l, plan)
+		o.era, o.base = 2, l.Block(base).Header
+		o.add(end-1, ledger.Entry{Writer: "below"}, Lost, first) // of another branch, unless era 2 goes back further
+		o.add(end, ledger.Entry{Writer: "above"}, Lost, first)
+		o.add(end, ledger.Entry{Writer: "again"}, Lost, second)
+		list, err := o.List(t.Context())
+		if check(t, err); len(list) != 3 {
+			t.Fatalf("it lists %d entries", len(list))
+		}
+		want := map[string]bool{"below": base == 7, "above": true}
+		for _, orphan := range list {
+			if orphan.Earlier != want[orphan.Writer] {
+				t.Errorf("from block %d, it lists %+v", base, *orphan)
+			}
+		}
+	}
+}
