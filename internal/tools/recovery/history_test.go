@@ -207,3 +207,31 @@ func TestOldBlocksOfAFolderThatEndsOnGivenUpOnesAreNotCalledLost(t *testing.T) {
 	check(t, err)
 	wantBlocks(t, l, dir, 6)
 }
+
+// The archive has lost all of blocks 1 to 8, so no hash leads to those of the folder that era 1 set aside.
+func TestCutOffBlocksOfAFolderThatEndsOnGivenUpOnesAreSaidToSurvive(t *testing.T) {
+	useFaultyDisks(t)
+	l := ledgertest.New(1, 3, 0)
+	for range 4 {
+		l.Append("kept")
+	}
+	old := l.Fork()
+	old.Append("given up")
+	old.Append("given up too")
+	for i := range l.Nodes {
+		l.Nodes[i].Seat.Incarnation++
+	}
+	charter := l.ByRecovery(nil, l.Seat(0), l.Group(0, 1, 2), l.Group(0, 1, 2))
+	l.Open(charter)
+	for l.Head().Height < 11 {
+		l.Append("of era 1")
+	}
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 11, Archive: marker}))
+	snapshot := l.Checkpoint()
+	a, address := newArchive(t, l, l.Span(9, l.Head().Height))
+	check(t, errors.Join(a.PutRecovery(t.Context(), marker, charter.Recovery), a.PutSnapshot(t.Context(), marker, 1, snapshot)))
+	damage := draftFrom(t, l, address, survivor{top: 7}.write(t, old, snapshot)).Damage
+	if !slices.Equal(damage.Unlinked, blockstore.Ranges{{Low: 1, High: 5}}) || !slices.Equal(damage.Missing, blockstore.Ranges{{Low: 6, High: 8}}) {
+		t.Errorf("the damage is %+v", damage)
+	}
+}
