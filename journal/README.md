@@ -322,6 +322,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [The HL7 bridge judged conditions on too little, and looked up too much](bug-hl7-conditions.md)
 - [The HL7 bridge misread a line feed, a misspelt condition and a full message type](bug-hl7-text.md)
 - [The HL7 bridge took an order that a note quoted for a message](bug-hl7-quoted-order.md)
+- [The HL7 bridge refused a whole batch for one line of a note](bug-hl7-prose-spoilt-a-batch.md)
 - [One HL7 patient had several keys](bug-hl7-one-patient-two-keys.md)
 - [The HL7 bridge gave up an order that the listener would have taken](bug-hl7-closed-connection-counted.md)
 - [The Python client never used a new node at a revoked one's address](bug-python-address-reused.md)

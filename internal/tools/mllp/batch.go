@@ -36,8 +36,31 @@ func isBatch(frame []byte) bool {
 	return bytes.HasPrefix(frame, []byte("FHS")) || bytes.HasPrefix(frame, []byte("BHS"))
 }
 
-// partStart finds each segment that begins a message, or belongs to the envelope.
-var partStart = regexp.MustCompile(`(?:^|[\r\n])(FHS|BHS|MSH|BTS|FTS)\b`)
+// partName matches a segment that begins a message, or belongs to the envelope.
+var partName = regexp.MustCompile(`^(FHS|BHS|MSH|BTS|FTS)\b`)
+
+// prose matches a line that begins with such a name, and does not go on as that segment would.
+var prose = regexp.MustCompile(`^(MSH |(FHS|BHS|BTS|FTS)[^|\r\n])`)
+
+// partStarts returns where the first parts of a batch begin.
+func partStarts(frame []byte, most int) (starts []int) {
+	for at := 0; len(starts) < most; {
+		head := frame[at:min(at+len("MSH|"), len(frame))]
+		if partName.Match(head) && (!prose.Match(head) || !endsInLoneFeed(frame[:at])) {
+			starts = append(starts, at)
+		}
+		length := bytes.IndexAny(frame[at:], "\r\n")
+		if length < 0 {
+			break
+		}
+		at += length + 1
+	}
+	return starts
+}
+
+func endsInLoneFeed(text []byte) bool {
+	return len(text) > 0 && !bytes.HasSuffix(bytes.TrimRight(text, "\n"), []byte("\r"))
+}
 
 // batchShape matches the names of a whole batch's parts.
 var batchShape = regexp.MustCompile(`^(BHS(MSH)*BTS|FHSBHS(MSH)*BTSFTS)$`)
@@ -45,19 +68,19 @@ var batchShape = regexp.MustCompile(`^(BHS(MSH)*BTS|FHSBHS(MSH)*BTSFTS)$`)
 // parseBatch requires the trailers, because only they show that the batch was not cut short. Its errors quote nothing.
 func parseBatch(frame []byte) (*batch, error) {
 	const envelopeSegments = 4
-	starts := partStart.FindAllSubmatchIndex(frame, maxBatchMessages+envelopeSegments+1)
+	starts := partStarts(frame, maxBatchMessages+envelopeSegments+1)
 	b := new(batch)
 	var shape, count string
 	for i, start := range starts {
-		name := string(frame[start[2]:start[3]])
-		part := frame[start[2]:]
+		name := string(frame[start : start+len("MSH")])
+		part := frame[start:]
 		if i+1 < len(starts) {
-			part = frame[start[2]:starts[i+1][2]]
+			part = frame[start:starts[i+1]]
 		}
 		shape += name
 		if name == "MSH" {
 			b.payloads = append(b.payloads, part)
-			b.afterFeed = append(b.afterFeed, !bytes.HasSuffix(bytes.TrimRight(frame[:start[2]], "\n"), []byte("\r")))
+			b.afterFeed = append(b.afterFeed, endsInLoneFeed(frame[:start]))
 			continue
 		}
 		segment := split(string(part))
@@ -77,7 +100,7 @@ func parseBatch(frame []byte) (*batch, error) {
 		return nil, errors.New("it holds an MLLP framing byte (0x0B or 0x1C): remove or escape it")
 	case len(b.payloads) > maxBatchMessages:
 		return nil, fmt.Errorf("batches may have at most %d messages", maxBatchMessages)
-	case !batchShape.MatchString(shape) || starts[0][2] != 0:
+	case !batchShape.MatchString(shape) || starts[0] != 0:
 		return nil, errors.New("batches must come one to a frame, as BHS, the messages and BTS, with or without FHS and FTS around them")
 	case !bytes.HasPrefix(frame[len("BHS"):], []byte(delimiters)):
 		return nil, errors.New("it must have the standard delimiters")

@@ -186,3 +186,19 @@ func TestAResendBehindALineFeedIsNotToldThatItFailed(t *testing.T) {
 		t.Errorf("the answers are %s", got)
 	}
 }
+
+// FHS are also the fetal heart sounds, and BTS writes guidelines.
+func TestALineOfProseInANoteDoesNotSpoilItsBatch(t *testing.T) {
+	for _, line := range []string{"FHS 140 bpm", "\nFHS: heard", "BTS/SIGN step 2", "BHS grown", "FTS normal", "MSH is low"} {
+		noted := numbered("1") + "NTE|seen today\n" + line + "\rRXE||labetalol\r"
+		for _, trailer := range []string{"BTS|2\r", "BTS\r"} {
+			b, err := parseBatch([]byte(batchHeader + noted + anOrder + trailer))
+			if err != nil || len(b.payloads) != 2 || string(b.payloads[0]) != noted || b.mayContinue(1) {
+				t.Errorf("with %q and %q the batch is %v, %v", line, trailer, b, err)
+			}
+		}
+	}
+	if _, err := parseBatch([]byte(batchHeader + anOrder + "NTE|see\nBTS guideline")); err == nil {
+		t.Error("a line of a note passes for the trailer")
+	}
+}
