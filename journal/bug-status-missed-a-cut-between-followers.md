@@ -16,3 +16,11 @@ While a member is silent, each acceptor has room for three problems of its own, 
 
 **Limits.** A cut shows after about 7 s. It is hidden again for 6 s after a change of leader, or after either end restarts, and for longer where long round trips stretch the timeouts.
 The list holds about 225 bytes of names. Links beyond that are not counted, and nor is one whose end lies or runs an older build (`TestKnownBugALiarHidesACutLinkOfItsOwn`).
+
+## The count took exponential time
+
+An independent check found that the leader tried both ends of every cut link. With 31 acceptors whose followers were cut in two halves, one count took 2 s on a busy machine.
+With 31 matchmakers apart that no follower reached, it had not ended after 150 s. Each status and each scrape of the metrics starts one. Groups of seven took under 0.1 ms. This was shown on the function, and not on real processes.
+
+It now makes 1,000 choices, and then leaves out the first end of each link. In groups of over 13 with many cuts, the count may therefore be lower than it need be, and never higher.
+`TestManyCutLinksAreCountedQuickly` in `internal/consensus/paxos` runs out of time without that.

@@ -100,10 +100,13 @@ func (s *Status) Current(node ledger.Key) bool {
 }
 
 // Tolerates is how many more members may fail before a group lacks a majority of seats that could vote now, and that reach each other.
-func (s *Status) Tolerates() int { return s.toleratesWithout(nil) }
+func (s *Status) Tolerates() int { return s.toleratesWithout(nil, new(maxCutChoices)) }
+
+// maxCutChoices is enough to try every choice in groups of 13. After that many only the first end is left out, so the count may be too low.
+const maxCutChoices = 1000
 
 // toleratesWithout leaves out one end of each cut link, whichever costs less. So all that one member says of its links costs at most its own seats.
-func (s *Status) toleratesWithout(out []ledger.Key) int {
+func (s *Status) toleratesWithout(out []ledger.Key, choices *int) int {
 	var counted []ledger.Key
 	slack := func(group ledger.Group) int {
 		before := len(counted)
@@ -122,7 +125,11 @@ func (s *Status) toleratesWithout(out []ledger.Key) int {
 		for _, to := range s.Peers[from].CutFrom {
 			if slices.Contains(counted, to) {
 				out = slices.Clip(out)
-				return max(s.toleratesWithout(append(out, from)), s.toleratesWithout(append(out, to)))
+				best := s.toleratesWithout(append(out, from), choices)
+				if *choices--; *choices < 0 {
+					return best
+				}
+				return max(best, s.toleratesWithout(append(out, to), choices))
 			}
 		}
 	}

@@ -49,3 +49,22 @@ func TestANewcomerIsStuckOnlyWhileWhatItLacksDoesNotFall(t *testing.T) {
 		}
 	}
 }
+
+// The groups are as large as they may be, and no follower reaches any matchmaker. There are 155 million ways to leave seats out.
+func TestManyCutLinksAreCountedQuickly(t *testing.T) {
+	s := &Status{Charter: new(ledger.Charter), Peers: map[ledger.Key]PeerStatus{}}
+	for i := range byte(ledger.MaxGroupSeats) {
+		seat := ledger.Seat{Node: ledger.Key{1, i}, Incarnation: 1}
+		s.Charter.Matches.Of, s.Peers[seat.Node] = append(s.Charter.Matches.Of, seat), PeerStatus{Alive: true, Seat: seat}
+	}
+	for i := range byte(ledger.MaxGroupSeats) {
+		seat := ledger.Seat{Node: ledger.Key{2, i}, Incarnation: 1}
+		s.Charter.Acceptors, s.Peers[seat.Node] = append(s.Charter.Acceptors, seat), PeerStatus{Alive: true, Seat: seat}
+	}
+	for cut, seat := range s.Charter.Acceptors[1:] {
+		if got, want := s.Tolerates(), max(0, ledger.MaxGroupSeats/2-cut); got != want {
+			t.Errorf("with %d followers cut off, it tolerates %d, want %d", cut, got, want)
+		}
+		s.Peers[seat.Node] = PeerStatus{Alive: true, Seat: seat, CutFrom: s.Charter.Matches.Of.Nodes()}
+	}
+}
