@@ -2,6 +2,7 @@ package mllp
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -19,4 +20,16 @@ func TestKnownBugAnOrderQuotedAfterACarriageReturnLands(t *testing.T) {
 		}
 		knownbug.Expect(t, broken, "has landed")
 	})
+}
+
+// The first of two messages quotes an order that is in the log, and the batch has no count.
+func TestKnownBugAQuotedOrderGetsAnAcknowledgementOfItsOwn(t *testing.T) {
+	x := new(fakeIndex)
+	x.add("north", strings.ReplaceAll(numbered("2"), "\r", "\n"))
+	quoting := numbered("1") + "NTE|replaces:\n" + strings.ReplaceAll(numbered("2"), "\r", "\n")
+	var broken error
+	if got := statusesOf(t, x, quoting+numbered("3")); got != "AE AE" {
+		broken = errors.New("two messages get " + got)
+	}
+	knownbug.Expect(t, broken, "AE AA AE")
 }
