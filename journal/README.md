@@ -139,6 +139,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - Another tried those for [pending blocks, split packs and an idle archive](fixes-tried-pending.md). The same page has a second check, of the later fixes for pending blocks.
 - [fixes-tried-gaps.md](fixes-tried-gaps.md): so were the fixes to gaps that are written off; one released silent leavers that had the last way to earlier entries.
 - Another tried the fixes to [a silent leaver, stale frames, an entry listed twice and a folder of headers](fixes-tried-leavers.md).
+- Another tried the fixes to [candidates' turns and cut links in the status](fixes-tried-turns.md).
 - Another tried the fix to [charters that no node could read](fixes-tried-charters.md).
 - Another tried the fixes for [long round trips](fixes-tried-late-streams.md); one can cost a writer one more timeout.
 - [fixes-tried-evidence.md](fixes-tried-evidence.md): so were the later fixes to a gap's evidence; one still let leavers go with its last headers.
