@@ -145,6 +145,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [fixes-tried-evidence.md](fixes-tried-evidence.md): so were the later fixes to a gap's evidence; one still let leavers go with its last headers.
 - Another tried the fixes to [cut pages and to followers](fixes-tried-pages.md).
 - [fixes-tried-quotes.md](fixes-tried-quotes.md): so were those to quoted HL7 orders, the cursor and reads since a time; they held.
+- Another tried the fixes for [second recoveries, anchors and vouches](fixes-tried-eras.md).
 - [the-last-single-words.md](the-last-single-words.md): the answers that still rested on one node, a ghost at the archive's end, and staging an attack once.
 - [a-strangers-reading.md](a-strangers-reading.md): what stopped an independent reader of the documents and the code.
 
