@@ -126,7 +126,8 @@ func (s *Status) toleratesWithout(out []ledger.Key, choices *int) int {
 			if slices.Contains(counted, to) {
 				out = slices.Clip(out)
 				best := s.toleratesWithout(append(out, from), choices)
-				if *choices--; *choices < 0 {
+				*choices--
+				if *choices < 0 {
 					return best
 				}
 				return max(best, s.toleratesWithout(append(out, to), choices))
