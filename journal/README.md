@@ -121,7 +121,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [promise-check-7.md](promise-check-7.md): a seventh time; nothing broke, but the status advised shutting out an honest spare.
 - [promise-check-8.md](promise-check-8.md): an eighth time, with the first reproductions, old marks and the growth of disks; no scenario broke a promise, and an HL7 message still waits for the archive.
 - [changed-checks-of-recovery-and-expiry.md](changed-checks-of-recovery-and-expiry.md): why a live folder may show a recovered fork, and why `expiries` has longer certificates.
-- [thirty-minutes.md](thirty-minutes.md): half an hour of load, with replacements, anchors and restarts. HL7 orders stalled, and memory was not shown to level off.
+- [thirty-minutes.md](thirty-minutes.md): half an hour of load, with replacements, anchors and restarts. HL7 orders stalled. In a run of eighty minutes, memory levelled off.
 - [leads-tried.md](leads-tried.md): six suspicions that testers had left, tried on real nodes; five were bugs.
 - [liars.md](liars.md): corrupt nodes with two faces, and two ways that they could frame an honest one.
 - [review-of-safety-and-blame.md](review-of-safety-and-blame.md): what an independent review of the protocol found, fixed and left.

@@ -7,3 +7,7 @@ The status said that the disks were far behind. With a retention of 16 MiB, or n
 Why the log then made no progress at all, and did not go on at the disk's pace, was not shown. Writers send their entries again when they get no answer, which may be why.
 
 **Still open.** No fix was tried. `TestKnownBugATinyRetentionLetsASyncTakeLittle` shows the limit on a sync, but not the stall. At a retention of 1 GiB or more, a sync takes 64 MiB.
+
+## Very slow syncs on every acceptor
+
+In one run with no retention, a tracer held every sync of all three acceptors for 3 s, on a busy machine. Leaders came and went, and writers got no receipt for over 40 s. Those that still waited were answered when the tracer let go. This has no test, and its cause was not looked for.

@@ -63,3 +63,15 @@ An independent check found seven more in `client`, with `-race -cpu 1 -parallel 
 
 None of these failed once it ran alone. But two such runs of the whole package did not pass: on a share of one processor, five of the tests that still run together ran out of their minute.
 They were `TestALongReadKeepsLittle`, `TestOneNodeCannotMakeALookupCrawl`, `TestANamedNodeCannotMakeAFreshReadStale` and the two `TestALiarCannotHoldUpAStatus…`. They are unchanged.
+
+## Clusters that were given the same ports
+
+**How it showed.** In another hunt, four tests failed with "address already in use", all on ports just above 61000.
+
+**Cause.** `kestrel dev` begins its search for ports at a random one. Half of those lay in the system's range for outgoing connections, and so all led to the first port above it. Clusters that share no list of ports then clashed.
+
+**Fix.** The start is drawn from the ports that can be given. `TestClustersThatShareNoListSeldomGetTheSamePorts` fails without that. It costs nothing.
+
+**The rest of that hunt.** It ran at `386c6f9`, at load averages of 220 to 350 on 32 cores. In ten minutes and 14,620 runs of packages, four more tests failed. Under the race detector, 26 failed in 56 runs; that hunt was stopped before `internal/replicate` ended.
+Those were in `client`, on one processor; in `internal/lab/e2e`, on two; and the runbook's and the console's. The ones that were read had run out of time, or had a client turn away from a starved fake node. Not all were traced, and none was changed.
+A run of CI beside that hunt failed in the same way. The same tests passed when the load had fallen.

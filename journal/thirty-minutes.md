@@ -45,4 +45,20 @@ So a patient whose messages lie in many segments takes seconds of processor time
 
 Descriptors, goroutines and lag did not grow. Memory rose as before. Between the tenth minute and the last, the live heaps grew by 12, 6 and 35 MB, and resident memory is a multiple of that.
 The one part that grew on all three nodes was the window of recent keys, by 8 to 12 MB. It is bounded at 1.2 million keys, which this load takes 50 minutes to reach. The table of recent packs, also bounded, grew on one.
-So the profiles show no leak. **No run has gone on until the window was full.**
+So the profiles show no leak.
+
+## Eighty minutes, until the window was full
+
+The same load and faults then ran for eighty minutes, with seed 606, at `386c6f9`. That is before a node came to remember the segments that it has verified. The machine's load average was often 200 to 500.
+There were 1,976,166 appends, 40 replacements, 40 anchors and 80 kills. **No answer was wrong, and every acknowledged append was read back. 28 promises held, and 55 was broken again:** HL7 messages waited over 45 s, and only 1,170 were taken in all.
+
+| Minutes | Memory, MiB | Descriptors | Disk, MiB | Worst lag, blocks |
+|---|---|---|---|--:|
+| 10 to 20 | 383, 386, 346 | 159, 154, 69 | 442, 442, 444 | 7 |
+| 30 to 40 | 436, 444, 394 | 158, 153, 70 | 498, 500, 504 | 5 |
+| 50 to 60 | 481, 480, 430 | 155, 151, 66 | 540, 541, 548 | 5 |
+| 60 to 70 | 495, 495, 432 | 164, 160, 76 | 568, 569, 570 | 14 |
+| 70 to 80 | 485, 493, 427 | 153, 146, 68 | 586, 586, 588 | 5 |
+
+**Memory stopped rising after about an hour**, as the window of keys foretold. The disk grows by 2.4 MiB a minute, with the evidence and the index.
+No whole run has been made since the fix to archived lookups, so promise 55 has not been seen to hold in this scenario.
