@@ -312,6 +312,7 @@ One page for each bug: how it showed, its cause, its fix and what that cost, and
 - [After a crash and a recovery, the last acknowledged entries were on no list](bug-pending-entries-not-listed.md)
 - [A recovery called blocks lost whose packs were split among the folders](bug-split-packs-called-lost.md)
 - [One receipt from below a gap kept every orphan off the lists](bug-old-receipt-stopped-the-lists.md)
+- [Two discarded gaps kept every orphan off the lists](bug-two-gaps-stopped-the-lists.md)
 - [A restore of an idle log undid a revocation](bug-idle-log-kept-a-revocation-back.md)
 - [A survivor that has lost its snapshot (partly open)](bug-survivor-without-a-snapshot.md)
 - [A paged read ended early at a gateway that moved](bug-paged-read-ends-early.md)

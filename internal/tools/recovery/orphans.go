@@ -388,7 +388,7 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 func (o *Orphans) findFates(ctx context.Context) error {
 	doubt := func(all bool) {
 		for _, orphan := range o.found {
-			if all || orphan.Fate == Uncertified {
+			if all && orphan.Now == nil || orphan.Fate == Uncertified {
 				orphan.Fate = Unknown
 			}
 		}
@@ -403,19 +403,17 @@ func (o *Orphans) findFates(ctx context.Context) error {
 	}
 	from := min(o.from, o.pendingFrom)
 	err := o.search(ctx, from, byLeaf)
-	if gone, ok := errors.AsType[*client.GoneError](err); ok {
+	for gone := new(client.GoneError); errors.As(err, &gone) && gone.First > from; {
 		doubt(gone.First > o.from) // an old pending block casts no doubt on later entries
-		return o.search(ctx, gone.First, byLeaf)
-	} else if err == nil || ctx.Err() != nil || from >= o.base.End() {
+		from = gone.First
+		err = o.search(ctx, from, byLeaf)
+	}
+	if err == nil || ctx.Err() != nil || from >= o.base.End() {
 		return err
 	}
 	// One old source, as from below a gap in the archive, must not keep all the others off the lists.
 	o.Gaps = append(o.Gaps, fmt.Sprintf("the log could not be read from position %d, so fates are unknown; the later sources alone may tell more: %v", from, err))
-	for _, orphan := range o.found {
-		if orphan.Now == nil {
-			orphan.Fate = Unknown
-		}
-	}
+	doubt(true)
 	return o.search(ctx, o.base.End(), byLeaf)
 }
 

@@ -280,3 +280,32 @@ func TestOrphansOfAnEraThatARecoveryWentBackBehindAreMarked(t *testing.T) {
 		}
 	}
 }
+
+// The log has discarded positions 20 to 29 and 40 to 49. One orphan was sent again between the gaps, and one after them.
+func TestOrphansAreListedAcrossSeveralGaps(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	o := orphansAfter(t, l, planFrom(t, l, survivor{top: 9}.write(t, l, snapshot)))
+	resent := map[ledger.Position]string{35: "between", 55: "after"}
+	o.read = func(_ context.Context, q client.Query) iter.Seq2[client.Entry, error] {
+		return func(yield func(client.Entry, error) bool) {
+			for p := q.From; p < 60; p++ {
+				if tens := p / 10; tens == 2 || tens == 4 {
+					yield(client.Entry{}, &client.GoneError{First: (tens + 1) * 10})
+					return
+				} else if !yield(client.Entry{Position: p, Entry: ledger.Entry{Writer: resent[p]}}, nil) {
+					return
+				}
+			}
+		}
+	}
+	o.from = 10
+	for i, writer := range []string{"between", "after", "nowhere"} {
+		o.add(o.from+ledger.Position(i), ledger.Entry{Writer: writer}, Lost, l.Head().Round)
+	}
+	list, err := o.List(t.Context())
+	check(t, err)
+	if len(list) != 3 || list[0].Fate != Moved || list[1].Fate != Moved || list[2].Fate != Unknown {
+		t.Errorf("it lists %+v", list)
+	}
+}
