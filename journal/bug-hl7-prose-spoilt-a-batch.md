@@ -5,8 +5,14 @@ The whole batch got one `AE`, though the guide allows it and the order is taken 
 
 **Cause.** A batch was split at every line that begins with one of five names, whatever followed the name.
 
-**Fix.** After a lone line feed, a name of the envelope counts only if `|` or the end of the line follows it. `MSH` does not count if a blank follows it.
+**Fix.** After a lone line feed, a name of the envelope counts only if `|` or the end of the line follows it. `MSH` does not count if blanks and a word follow it.
 
-**Test.** `TestALineOfProseInANoteDoesNotSpoilItsBatch`, which fails without the fix. The tester wrote the fix, and nobody else has tried it.
+**Test.** `TestALineOfProseInANoteDoesNotSpoilItsBatch`, which fails without the fix. The tester wrote the fix.
 
 **Cost.** None is known. A line that is only `BTS`, or that begins with `MSH-10`, is still refused.
+
+## The fix took a padded header for prose
+
+[Another tester](fixes-tried-follow-ups.md) sent two messages about one patient, with line feeds and no count. The second began with a blank between `MSH` and its delimiters.
+Both were stored as one entry, under one `AA`. Now a line is prose only if a word follows the blanks, so both get `AE` again.
+The test is `TestAPaddedHeaderIsNotTakenForProse`, which fails without that.

@@ -40,12 +40,13 @@ func isBatch(frame []byte) bool {
 var partName = regexp.MustCompile(`^(FHS|BHS|MSH|BTS|FTS)\b`)
 
 // prose matches a line that begins with such a name, and does not go on as that segment would.
-var prose = regexp.MustCompile(`^(MSH |(FHS|BHS|BTS|FTS)[^|\r\n])`)
+var prose = regexp.MustCompile(`^(MSH +[^ |]|(FHS|BHS|BTS|FTS)[^|\r\n])`)
 
 // partStarts returns where the first parts of a batch begin.
 func partStarts(frame []byte, most int) (starts []int) {
+	const lineHead = 16 // bytes that are looked at
 	for at := 0; len(starts) < most; {
-		head := frame[at:min(at+len("MSH|"), len(frame))]
+		head := frame[at:min(at+lineHead, len(frame))]
 		if partName.Match(head) && (!prose.Match(head) || !endsInLoneFeed(frame[:at])) {
 			starts = append(starts, at)
 		}

@@ -202,3 +202,12 @@ func TestALineOfProseInANoteDoesNotSpoilItsBatch(t *testing.T) {
 		t.Error("a line of a note passes for the trailer")
 	}
 }
+
+func TestAPaddedHeaderIsNotTakenForProse(t *testing.T) {
+	for _, name := range []string{"MSH |", "MSH   |"} {
+		two := strings.ReplaceAll(numbered("1")+strings.Replace(numbered("2"), "MSH|", name, 1), "\r", "\n")
+		if b, err := parseBatch([]byte(batchHeader + two + "BTS\r")); err != nil || len(b.payloads) != 2 || !b.mayContinue(1) {
+			t.Errorf("with %q the batch is %v, %v", name, b, err)
+		}
+	}
+}
