@@ -146,6 +146,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - Another tried the fixes to [cut pages and to followers](fixes-tried-pages.md).
 - [fixes-tried-quotes.md](fixes-tried-quotes.md): so were those to quoted HL7 orders, the cursor and reads since a time; they held.
 - Another tried the fixes for [second recoveries, anchors and vouches](fixes-tried-eras.md).
+- Another tried [six small follow-up fixes](fixes-tried-follow-ups.md); two had side effects, which are mended.
 - [the-last-single-words.md](the-last-single-words.md): the answers that still rested on one node, a ghost at the archive's end, and staging an attack once.
 - [a-strangers-reading.md](a-strangers-reading.md): what stopped an independent reader of the documents and the code.
 
