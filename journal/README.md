@@ -120,6 +120,7 @@ Every page is listed below. Those about designs that are gone come last, under [
 - [promise-check-6.md](promise-check-6.md): a sixth time; a stop after every acceptor starts with a hole, and a wait across long round trips.
 - [promise-check-7.md](promise-check-7.md): a seventh time; nothing broke, but the status advised shutting out an honest spare.
 - [promise-check-8.md](promise-check-8.md): an eighth time, with the first reproductions, old marks and the growth of disks; no scenario broke a promise, and an HL7 message still waits for the archive.
+- [promise-check-9.md](promise-check-9.md): a ninth time, with recoveries; nothing broke, but across long round trips the status found no quorum while there was one.
 - [changed-checks-of-recovery-and-expiry.md](changed-checks-of-recovery-and-expiry.md): why a live folder may show a recovered fork, and why `expiries` has longer certificates.
 - [thirty-minutes.md](thirty-minutes.md): half an hour of load, with replacements, anchors and restarts. HL7 orders stalled. In a run of eighty minutes, memory levelled off.
 - [leads-tried.md](leads-tried.md): six suspicions that testers had left, tried on real nodes; five were bugs.
