@@ -16,3 +16,7 @@ The whole batch got one `AE`, though the guide allows it and the order is taken 
 [Another tester](fixes-tried-follow-ups.md) sent two messages about one patient, with line feeds and no count. The second began with a blank between `MSH` and its delimiters.
 Both were stored as one entry, under one `AA`. Now a line is prose only if a word follows the blanks, so both get `AE` again.
 The test is `TestAPaddedHeaderIsNotTakenForProse`, which fails without that.
+
+[A third tester](fixes-tried-follow-ups.md) got the same single `AA` with a blank and then a tab, a blank and another separator, or a blank as the separator.
+Now a line that holds `^~\&` is never prose. The whole line is looked at, so prose with 13 blanks or more after `MSH` no longer spoils its batch.
+The tests are `TestALineWithTheEncodingCharactersIsNotTakenForProse` and `TestProseMayHaveAnyNumberOfBlanks`, which fail without that. The tester wrote the fix, and nobody else has tried it.

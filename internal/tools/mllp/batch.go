@@ -42,19 +42,22 @@ var partName = regexp.MustCompile(`^(FHS|BHS|MSH|BTS|FTS)\b`)
 // prose matches a line that begins with such a name, and does not go on as that segment would.
 var prose = regexp.MustCompile(`^(MSH +[^ |]|(FHS|BHS|BTS|FTS)[^|\r\n])`)
 
+// isProse reports whether a line reads as text. One with a header's encoding characters does not, whatever comes before them.
+func isProse(line []byte) bool {
+	return prose.Match(line) && !bytes.Contains(line, []byte(delimiters[len("|"):]))
+}
+
 // partStarts returns where the first parts of a batch begin.
 func partStarts(frame []byte, most int) (starts []int) {
-	const lineHead = 16 // bytes that are looked at
-	for at := 0; len(starts) < most; {
-		head := frame[at:min(at+lineHead, len(frame))]
-		if partName.Match(head) && (!prose.Match(head) || !endsInLoneFeed(frame[:at])) {
+	for at := 0; at < len(frame) && len(starts) < most; {
+		line := frame[at:]
+		if end := bytes.IndexAny(line, "\r\n"); end >= 0 {
+			line = line[:end+1]
+		}
+		if partName.Match(line) && (!isProse(line) || !endsInLoneFeed(frame[:at])) {
 			starts = append(starts, at)
 		}
-		length := bytes.IndexAny(frame[at:], "\r\n")
-		if length < 0 {
-			break
-		}
-		at += length + 1
+		at += len(line)
 	}
 	return starts
 }

@@ -211,3 +211,19 @@ func TestAPaddedHeaderIsNotTakenForProse(t *testing.T) {
 		}
 	}
 }
+
+func TestALineWithTheEncodingCharactersIsNotTakenForProse(t *testing.T) {
+	for _, name := range []string{"MSH ", "MSH #", "MSH \t|", "MSH \u00a0|", "MSH \x00|"} {
+		two := strings.ReplaceAll(numbered("1")+strings.Replace(numbered("2"), "MSH|", name, 1), "\r", "\n")
+		if b, err := parseBatch([]byte(batchHeader + two + "BTS\r")); err != nil || len(b.payloads) != 2 || !b.mayContinue(1) {
+			t.Errorf("with %q the batch is %v, %v", name, b, err)
+		}
+	}
+}
+
+func TestProseMayHaveAnyNumberOfBlanks(t *testing.T) {
+	noted := numbered("1") + "NTE|seen today\nMSH" + strings.Repeat(" ", 40) + "low\r"
+	if b, err := parseBatch([]byte(batchHeader + noted + "BTS|1\r")); err != nil || string(b.payloads[0]) != noted {
+		t.Errorf("the batch is %v, %v", b, err)
+	}
+}
