@@ -27,3 +27,9 @@ A trailer that is `BTS` and a blank, after a lone line feed, is now taken for pr
 ## Not tried
 
 Recoveries after a fork, cut links on real processes, and the client's fix under random faults.
+
+## The last two fixes
+
+Another independent tester ran `kestrel orphans` on real nodes with nine damaged entries, and then with orders sent again before, inside, between and after three damaged packs: every fate was right.
+Of twelve forms of a second HL7 header in a batch with line feeds and no count, six that begin with `MSH` and a blank were [still stored inside the message before](bug-hl7-prose-spoilt-a-batch.md).
+A header with a blank before `MSH` is stored so too, as a note's indented line would be; with the count in BTS-1, that batch is refused.
