@@ -33,3 +33,16 @@ func TestKnownBugAQuotedOrderGetsAnAcknowledgementOfItsOwn(t *testing.T) {
 	}
 	knownbug.Expect(t, broken, "AE AA AE")
 }
+
+// A line that begins with a blank looks like the rest of a note.
+func TestKnownBugAnIndentedHeaderIsStoredInTheMessageBefore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, x := longStay("north", 0)
+		resend(t, s, batchOf(strings.ReplaceAll(numbered("1")+" "+numbered("2"), "\r", "\n")), 1)
+		var broken error
+		if len(x.entries) == 1 && strings.Count(string(x.entries[0].Payload), "MSH|") == 2 {
+			broken = errors.New("two messages are one entry")
+		}
+		knownbug.Expect(t, broken, "one entry")
+	})
+}
