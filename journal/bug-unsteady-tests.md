@@ -75,3 +75,11 @@ They were `TestALongReadKeepsLittle`, `TestOneNodeCannotMakeALookupCrawl`, `Test
 **The rest of that hunt.** It ran at `386c6f9`, at load averages of 220 to 350 on 32 cores. In ten minutes and 14,620 runs of packages, four more tests failed. Under the race detector, 26 failed in 56 runs; that hunt was stopped before `internal/replicate` ended.
 Those were in `client`, on one processor; in `internal/lab/e2e`, on two; and the runbook's and the console's. The ones that were read had run out of time, or had a client turn away from a starved fake node. Not all were traced, and none was changed.
 A run of CI beside that hunt failed in the same way. The same tests passed when the load had fallen.
+
+## A folder that was written to as it was removed
+
+**How it showed.** A story passed, and then failed to remove its cluster: "directory not empty". What was left was a client's list of members, written during the removal.
+
+**Cause.** A story that ends before its load did not wait for the load's clients to close.
+
+**Fix.** Removing a throwaway cluster first ends its loads, and waits for them. That also serves the demo and the attacks. `TestRemovingAClusterEndsItsLoadFirst` fails without it. No story's limit or workload changed.

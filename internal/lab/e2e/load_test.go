@@ -36,3 +36,13 @@ func TestALoadDoesNotBlameTheClusterForASlowEnrolment(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A load's clients write beside their profiles, and once did so while the folder was being removed.
+func TestRemovingAClusterEndsItsLoadFirst(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 3}, 100)
+	s.must(s.cluster.Remove())
+	began := time.Now()
+	if s.load.Wait(); s.ctx.Err() != nil {
+		t.Errorf("the load went on for %v", time.Since(began))
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/kestrel/client"
@@ -29,6 +30,9 @@ type Cluster struct {
 
 	dir string
 	cpu map[int]time.Duration // of every node process that was ever sampled
+
+	mu       sync.Mutex
+	endLoads []func()
 }
 
 // Start returns a healthy cluster. Its nodes die with this process, however that ends.
@@ -81,8 +85,13 @@ func (c *Cluster) dial(ctx context.Context) error {
 	return err
 }
 
-// Remove kills the nodes and deletes all their files.
+// Remove ends any load, kills the nodes and deletes all their files.
 func (c *Cluster) Remove() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, end := range c.endLoads {
+		end() // its clients write beside their profiles until they are closed
+	}
 	var errs []error
 	if c.Operator != nil {
 		if err := c.Operator.Close(); !errors.Is(err, client.ErrForked) { // which is no fault in cleaning up
@@ -112,7 +121,19 @@ func (c *Cluster) Profile(hospital string) (*client.Profile, error) {
 // Load starts load in which each client has its own hospital's credentials.
 func (c *Cluster) Load(ctx context.Context, config bench.Config) (*bench.Load, error) {
 	config.Profile = c.Profile
-	return bench.Start(ctx, config)
+	ctx, cancel := context.WithCancel(ctx)
+	load, err := bench.Start(ctx, config)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.endLoads = append(c.endLoads, func() {
+		cancel()
+		load.Wait()
+	})
+	return load, nil
 }
 
 // LeaderAndAnother returns the swaps that give the leader's roles, and then another acceptor's, to spares.
