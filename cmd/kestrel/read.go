@@ -17,14 +17,14 @@ import (
 
 func readCommand() *cobra.Command {
 	var query client.Query
-	var raw bool
+	var raw, nodeless bool
 	var receipts, since string
 	cmd := &cobra.Command{
 		Use:   "read",
 		Short: "Print verified entries, in order and with no gaps",
 		Long: "Print verified entries, in order and with no gaps.\n\n" +
-			"With --hospital or --key, the node picks the entries. Each is still proved to hold its position, but nothing\n" +
-			"proves that the node left none out. To be sure that there are no others, read without them.",
+			"With --hospital or --key, the command fetches the whole range and picks the entries itself, so none is left out.\n" +
+			"With --node too, that node picks them, which is quicker and rests on its word.",
 		Example: "  kestrel read --fresh --last 10\n  kestrel read --key patient-17 --receipts proofs\n  kestrel read --from 5000 --follow --raw",
 		Args:    cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
@@ -47,19 +47,22 @@ func readCommand() *cobra.Command {
 	flags.Uint64Var(&query.Last, "last", 0, "start `N` entries before the end")
 	flags.StringVar(&since, "since", "", "start at a `TIME`, such as 2027-01-04T08:00:00Z, or this long ago, such as 90m or 30d")
 	flags.Uint64Var(&query.Limit, "limit", 0, "stop after `N` entries; 0 is no limit")
-	// Includes every acknowledged append. Off, since it needs a quorum and a wait for a commit; turn it on before acting on the answer. No gain was
-	// measured. See "Fresh reads" in journal/believing-no-node.md.
 	flags.BoolVar(&query.Fresh, "fresh", false, "include every append acknowledged before now")
-	// Gives new entries as they commit. Off, so that a read ends; turn it on to feed another program. No gain was measured. No journal entry names it.
 	flags.BoolVar(&query.Follow, "follow", false, "wait for new entries, until interrupted")
 	flags.StringVar(&query.Origin, "hospital", "", "only the entries from this hospital")
+	addNodelessFlag(cmd, &nodeless)
 	flags.StringVar(&query.Key, "key", "", "only the entries with this key")
 	flags.StringVar(&receipts, "receipts", "", "with --hospital or --key, save each entry's proof as `DIR`/POSITION.json")
-	// Gives bare payloads, for a pipe. Off, since it drops positions and keys; turn it on when only the payloads matter. No gain was measured. No journal
-	// entry names it.
 	flags.BoolVar(&raw, "raw", false, "print only payloads, one a line")
 	cmd.MarkFlagsMutuallyExclusive("from", "last", "since")
-	return withClient(cmd, func(c *client.Client, _ []string) error { return read(cmd, c, query, raw, receipts) })
+	return withClient(cmd, func(c *client.Client, _ []string) error {
+		if !nodeless {
+			if err := checkHospital(cmd.Context(), c, query.Origin); err != nil {
+				return err
+			}
+		}
+		return read(cmd, c, query, raw, receipts)
+	})
 }
 
 func parseSince(text string) (time.Time, error) {
