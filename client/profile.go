@@ -14,6 +14,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -67,8 +68,12 @@ type profileFile struct {
 // Its CacheFile is path with ".members" added. Unless it sets kept, its KeptDir is path with ".kept" added.
 // Its LineageDir is inside its KeptDir, so that an audit of that one folder has every charter that the commits need.
 func LoadProfile(path string) (*Profile, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, fmt.Errorf("profile %s: %w", path, err)
+	}
 	var f profileFile
-	meta, err := toml.DecodeFile(path, &f)
+	meta, err := toml.Decode(string(text), &f)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("profile %s: %w", path, err)
@@ -95,7 +100,7 @@ func (f *profileFile) load(dir string) (*Profile, error) {
 		}
 		return filepath.Join(dir, name)
 	}
-	data, err := os.ReadFile(in(f.Genesis))
+	data, err := textfile.Read(in(f.Genesis))
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,8 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"fmt"
-	"os"
 
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -96,7 +96,7 @@ func ReadCertificate(path string) (*x509.Certificate, error) {
 
 // ReadEnrolment reads the JSON form of an enrolment, and does not verify it.
 func ReadEnrolment(path string) (*ledger.Enrolment, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func ReadEnrolment(path string) (*ledger.Enrolment, error) {
 }
 
 func readPEM[T any](path, kind string, parse func([]byte) (T, error)) (value T, err error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return value, err
 	}
