@@ -9,17 +9,19 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
 )
 
 func benchCommand() *cobra.Command {
 	config := bench.Defaults()
 	var flags clientFlags
 	var history string
+	var testLog bool
 	cmd := &cobra.Command{
 		Use:   "bench --rate N --duration 30s",
 		Short: "Offer a cluster synthetic hospital traffic, measure the waits, and check every answer",
 		Long: "Offer a cluster synthetic hospital traffic, measure the waits, and check every answer.\n" +
-			"The entries stay in the log for good, so do not aim it at one that holds real orders.",
+			"The entries stay in the log for good, so any log but a `kestrel dev` cluster's needs --test-log.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			config.Node = flags.options.Node
@@ -30,6 +32,9 @@ func benchCommand() *cobra.Command {
 			profile, err := flags.profile()
 			if err != nil {
 				return err
+			}
+			if name := profile.Root.Subject.CommonName; !testLog && name != dev.ConsortiumName {
+				return cli.Usagef("the log of %q may hold real orders, and made-up ones would stay in it for good; nothing was sent. If it is only for tests, add --test-log", name)
 			}
 			config.Profile = func(string) (*client.Profile, error) { return profile, nil }
 			if history != "" {
@@ -47,6 +52,7 @@ func benchCommand() *cobra.Command {
 	cmd.Flag("timeout").Usage = "how long to wait for the cluster before the load, and for the last answers after it"
 	config.AddFlags(cmd.Flags())
 	cmd.Flags().StringVar(&history, "history", "", "record in `FILE` all that was sent and got back")
+	cmd.Flags().BoolVar(&testLog, "test-log", false, "confirm that the log is only for tests, so that made-up orders may stay in it")
 	return cmd
 }
 

@@ -2,11 +2,9 @@
 package main
 
 import (
-	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -32,17 +30,8 @@ func rootCommand() *cobra.Command {
 		versionCommand(),
 	)
 	root.PersistentPreRunE = refuseEmptyFlags
+	refuseSecondNames(root)
 	root.Version = describeVersion()
 	root.SetVersionTemplate("kestrel {{.Version}}\n")
 	return root
-}
-
-// refuseEmptyFlags keeps a script's unset variable from passing for a flag that was left out, which may mean "every patient", or "no archive".
-func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
-	cmd.Flags().Visit(func(f *pflag.Flag) {
-		if list, ok := f.Value.(pflag.SliceValue); ok && len(list.GetSlice()) == 0 || f.Value.String() == "" {
-			err = fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name)
-		}
-	})
-	return err
 }
