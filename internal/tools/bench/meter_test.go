@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 )
@@ -103,7 +104,7 @@ func TestIdleTimeIsNoGap(t *testing.T) {
 	if got.LongestGapMS != 7.25 {
 		t.Errorf("the longest gap is %v ms, want 7.25", got.LongestGapMS)
 	}
-	if series[1] != (Second{Second: 1}) || series[2] != (Second{2, 1, 1, 7.25, 7.25, 7.25, 0}) {
+	if series[1] != (Second{Second: 1}) || series[2] != (Second{2, 1, 1, 7.25, 7.25, 7.25, 0, 0}) {
 		t.Errorf("series: %+v", series)
 	}
 }
@@ -116,5 +117,19 @@ func TestBucketsRoundUpByUnderOnePercent(t *testing.T) {
 	}
 	if n := bucketOf(math.MaxInt64 / 2); n > 1<<13 {
 		t.Errorf("a histogram may need %d buckets", n)
+	}
+}
+
+func TestARowSaysThatItsWaitsAreNotOver(t *testing.T) {
+	var m meter
+	m.offer(0)
+	m.offer(time.Millisecond)
+	m.ack(0, 10*time.Millisecond)
+	if s, _ := m.second(0, 1500*time.Millisecond); !strings.HasSuffix(s.String(), "1499.0 or more: 1 still waiting") {
+		t.Errorf("in a stall, the row is %q", s)
+	}
+	m.ack(time.Millisecond, 14001*time.Millisecond)
+	if s, _ := m.second(0, 15*time.Second); !strings.HasSuffix(s.String(), "14000.0") {
+		t.Errorf("after the stall, the row is %q", s)
 	}
 }

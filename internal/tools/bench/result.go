@@ -68,7 +68,11 @@ func (r *Result) String() string {
 const SecondsHeading = "  second   offered     acked   median ms     p99 ms"
 
 func (s Second) String() string {
-	return fmt.Sprintf("  %6d %9s %9s %11.1f %10.1f", s.Second+1, Count(s.Offered), Count(s.Acked), s.P50MS, s.P99MS)
+	row := fmt.Sprintf("  %6d %9s %9s %11.1f %10.1f", s.Second+1, Count(s.Offered), Count(s.Acked), s.P50MS, s.P99MS)
+	if s.Waiting > 0 {
+		row += fmt.Sprintf(" or more: %s still waiting", Count(s.Waiting))
+	}
+	return row
 }
 
 // Count writes a number with commas between its thousands.
