@@ -74,21 +74,30 @@ function showMembers(s) {
   $("members").replaceChildren(table(["Site", "Node", "Roles", "Version", "Lag"], rows));
 }
 
+function bar(s, className, from, through) {
+  const element = h("div", className), percent = (blocks) => `${(100 * Math.max(0, blocks)) / Math.max(1, s.height)}%`;
+  element.style.left = percent(from - 1);
+  element.style.width = percent(through - from + 1);
+  return element;
+}
+
 function showCopies(s) {
   const keepers = s.members.filter((m) => s.acceptors.includes(m.name) || m.standing === "leaving");
   const known = s.node === s.leader;
   const rows = keepers.map(({ name, heartbeat: p }) => {
     const [tone, word] = !known ? ["", "unknown"] : !p?.alive ? ["bad", "down"] : p.whole ? ["good", "whole"] : ["warn", "copying"];
-    const bar = h("div", tone), percent = (blocks) => `${(100 * Math.max(0, blocks)) / Math.max(1, s.height)}%`;
-    bar.style.marginLeft = percent(known && p ? p.holds_from - 1 : 0);
-    bar.style.width = percent(known && p ? p.holds_through - p.holds_from + 1 : 0);
-    return h("tr", "", h("td", `name ${tone}`, name), h("td", "span", h("div", "track", bar)), h("td", tone, word));
+    // A whole acceptor has its share of the newest blocks, which its range of complete blocks leaves out.
+    const bars = known && p ? [bar(s, tone, p.holds_from, p.whole ? s.height : p.holds_through)] : [];
+    if (s.archive) bars.unshift(bar(s, `${tone} archived`, 1, s.archive.keep_from - 1));
+    return h("tr", "", h("td", `name ${tone}`, name), h("td", "span", h("div", "track", bars)), h("td", tone, word));
   });
   const whole = keepers.filter((m) => s.acceptors.includes(m.name) && m.heartbeat?.whole).length;
   const summary = known
     ? `${whole} of ${s.acceptors.length} acceptors hold all the history that they should. A member is released only when a majority does.`
     : "Only a leader hears what every acceptor holds.";
-  $("copies").replaceChildren(h("p", "faint", summary), table(["Node", `Blocks on its disk, of 1 to ${count(s.height)}`, "Copy"], rows));
+  const heading = `Blocks 1 to ${count(s.height)}: on its disk${s.archive ? ", or in the archive (pale)" : ""}`;
+  $("copies").replaceChildren(h("p", "faint", summary), table(["Node", heading, "Copy"], rows),
+    ...(s.archive?.caveats ?? []).map((caveat) => h("p", "warn note", `Note: ${caveat}.`)));
 }
 
 function showFork(fork) {
