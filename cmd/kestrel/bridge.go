@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,8 @@ import (
 type bridgeFlags struct {
 	listen, deliver, metrics string
 	certificate, key, ca     string
-	insecure                 bool
+	order                    string
+	insecure, nodeless       bool
 	in                       mllp.Inbound
 	out                      mllp.Outbound
 }
@@ -35,7 +37,8 @@ func mllpCommand() *cobra.Command {
 		Long: `With --listen, take RDE, RDS, ORM and OMP messages, alone or in batches, as the profile's hospital.
 Each is appended once, and acknowledged only when it is proved to be in the log.
 With --deliver, send the log's messages to an MLLP listener, in order. A message that the listener does not
-take is kept in a folder beside the cursor, and tried again. docs/hl7.md has the fields and the acknowledgements.`,
+take is kept in a folder beside the cursor, and tried again while later ones wait.
+docs/hl7.md has the fields and the acknowledgements.`,
 		Example: "  kestrel bridge mllp --listen 127.0.0.1:2575 --authority NHS\n  kestrel bridge mllp --deliver 127.0.0.1:2576 --cursor pharmacy.cursor --type RDE",
 		Args:    cobra.NoArgs,
 	}
@@ -43,10 +46,10 @@ take is kept in a folder beside the cursor, and tried again. docs/hl7.md has the
 	flags.StringVar(&f.listen, "listen", "", "take messages at this `HOST:PORT`")
 	flags.StringVar(&f.in.Authority, "authority", "",
 		"key messages by the PID-3 identifier from this assigning authority `NAME` or OID (default: the first identifier)")
+	flags.StringVar(&f.in.IdentifierType, "identifier-type", "", "take only a PID-3 identifier with this type `CODE`, such as NI, for the key (default: any type)")
 	flags.Uint64Var(&f.in.ResendWindow, "resend-window", mllp.DefaultResendWindow, "recognise a resend until the log has grown by this many `ENTRIES`")
-	// Tells a stray 0x1C from a frame's end, where the bridge otherwise waits 50 ms for more. Off, since some senders leave the carriage return out; turn it
-	// on if all of yours send it. No other gain was measured. See journal/hl7-delivery.md.
-	flags.BoolVar(&f.in.RequireFinalCR, "require-final-cr", false, "refuse a message whose last segment does not end with a carriage return")
+	flags.BoolVar(&f.in.RequireFinalCR, "require-final-cr", true,
+		"refuse a message whose last segment has no carriage return, since it may be cut short; give =false for a sender that cannot add one")
 	// Lets training messages through. Off, since they would be stored as real orders; turn it on only for a test log. No gain was measured.
 	// journal/hl7-delivery.md says why they are refused.
 	flags.BoolVar(&f.in.AllowTraining, "allow-training", false, "take and deliver training and test messages too (MSH-11 T or D)")
@@ -54,15 +57,19 @@ take is kept in a folder beside the cursor, and tried again. docs/hl7.md has the
 	flags.StringVar(&f.out.CursorFile, "cursor", "", "the `FILE` that records how far the listener has acknowledged")
 	flags.Uint64Var((*uint64)(&f.out.From), "from", 0, "with no cursor file yet, deliver from this `POSITION`")
 	flags.StringVar(&f.out.Origin, "hospital", "", "deliver only the messages from the hospital with this `NAME`")
+	addNodelessFlag(cmd, &f.nodeless)
 	flags.StringVar(&f.out.Key, "key", "", "deliver only the messages with this `KEY`")
 	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
-	// Gives the listener each message's position, mark and first control id. Off, since it adds a segment to the message; turn it on if the listener needs
-	// those. No gain was measured. See journal/bug-delivered-control-id.md.
-	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark, hospital and first control id")
+	flags.BoolVar(&f.out.Annotate, "annotate", true,
+		"end each delivered message with a ZKR segment: its position, mark, hospital and first control id; give =false to leave it out")
+	// "patient" keeps one refused message from stopping every patient's. It is not the default, since other patients' messages then pass
+	// that one; choose it if the listener needs only each patient's order, as a pharmacy does. See journal/hl7-safe-defaults.md.
+	flags.StringVar(&f.order, "order", "log",
+		"the `ORDER` to keep: log, in which all messages wait behind a refused one, or patient, in which only its patient's do")
 	// Suits a listener that takes one message on a connection. Off, since each message then costs a connection; turn it on for such a listener. No gain was
 	// measured. No journal entry names it.
 	flags.BoolVar(&f.out.Reconnect, "reconnect", false, "deliver each message on a new connection")
-	flags.IntVar(&f.out.Connections, "connections", 1, "deliver on this many connections at once; with more than one, only each patient's messages stay in order")
+	flags.IntVar(&f.out.Connections, "connections", 1, "deliver on this many connections at once; more than one implies --order patient")
 	flags.DurationVar(&f.out.RetryEvery, "retry-every", mllp.DefaultRetryEvery, "how often to try the messages that the listener has not taken")
 	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
 	flags.StringVar(&f.certificate, "tls-cert", "", "use TLS, with the certificate in this PEM `FILE`")
@@ -84,6 +91,12 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		return cli.Usagef("--resend-window must not be 0")
 	case f.out.Connections < 1 || f.out.Connections > mllp.MaxDeliveryConnections:
 		return cli.Usagef("--connections must be from 1 to %d", mllp.MaxDeliveryConnections)
+	case f.order != "log" && f.order != "patient":
+		return cli.Usagef("--order must be log or patient")
+	case f.order == "log" && cmd.Flags().Changed("order") && f.out.Connections > 1:
+		return cli.Usagef("only one connection can keep the log's order: leave out --connections, or give --order patient")
+	case strings.Contains(f.out.Origin, ","):
+		return cli.Usagef("--hospital takes one name: run a bridge for each hospital, with a cursor of its own")
 	case f.out.RetryEvery <= 0:
 		return cli.Usagef("--retry-every must be more than 0")
 	case slices.ContainsFunc(f.out.Types, func(text string) bool { return !mllp.ValidType(text) }):
@@ -134,6 +147,10 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		f.out.Metrics = metrics
 		f.out.OnLag = showLag(cmd)
 		f.out.AllowTraining = f.in.AllowTraining
+		f.out.ByPatient = f.order == "patient" || f.out.Connections > 1
+		if !f.nodeless {
+			f.out.CheckOrigin = func(ctx context.Context) error { return checkHospital(ctx, c, f.out.Origin) }
+		}
 		f.out.Dial = func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", f.deliver) }
 		group.Go(func() error { return f.out.Run(ctx) })
 	}

@@ -1,7 +1,7 @@
 // Package mllp bridges HL7v2 over MLLP, which hospitals' integration engines speak, and the log.
 //
 // [Inbound] appends each message once, and acknowledges it only when it holds a verified proof that the message is in the log.
-// It keeps nothing on disk. [Outbound] delivers the log's messages to a listener, at least once, and each patient's in order.
+// It keeps nothing on disk. [Outbound] delivers the log's messages to a listener, at least once, in the log's order or in each patient's.
 // No log line or error holds any part of a message. docs/hl7.md specifies the fields and the acknowledgements.
 //
 // An MLLP frame is the byte 0x0B, one message or batch, and the bytes 0x1C 0x0D.
@@ -15,6 +15,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"time"
 
 	"example.com/kestrel/ledger"
@@ -33,30 +34,55 @@ const (
 	quietAfterSegment, quietInSegment = time.Millisecond, 50 * time.Millisecond
 )
 
-var errFraming = errors.New("bad MLLP frame")
+// MLLP release 2 confirms or refuses each frame with a frame of one byte.
+const commitAck, commitNak = "\x06", "\x15"
 
-// awaitFrame reads through the start of the next frame. It skips only line ends,
-// or a web page could have a browser post an order to a bridge on loopback.
-func awaitFrame(r *bufio.Reader) error {
+var (
+	errFraming  = errors.New("bad MLLP frame")
+	errNoStart  = fmt.Errorf("%w: it must begin with the byte 0x0B", errFraming)
+	errTooLarge = fmt.Errorf("%w: a message may have at most %d bytes", errFraming, maxMessageBytes)
+)
+
+// isPadding reports whether a byte between frames means nothing: a blank, a control character, or part of a byte order mark.
+func isPadding(b byte) bool {
+	return b <= ' ' && b != startByte || b == 0x7f || strings.IndexByte(byteOrderMark, b) >= 0
+}
+
+// skipPadding returns the first byte that is not padding, and leaves it unread.
+func skipPadding(r *bufio.Reader) (byte, error) {
 	for {
-		switch b, err := r.ReadByte(); {
-		case err != nil || b == startByte:
-			return err
-		case b != '\r' && b != '\n':
-			return fmt.Errorf("%w: it must begin with the byte 0x0B", errFraming)
+		b, err := r.ReadByte()
+		if err != nil {
+			return 0, err
+		}
+		if !isPadding(b) {
+			return b, r.UnreadByte()
 		}
 	}
 }
 
+// awaitFrame reads through the start of the next frame. It skips no text,
+// or a web page could have a browser post an order to a bridge on loopback.
+func awaitFrame(r *bufio.Reader) error {
+	next, err := skipPadding(r)
+	if err != nil {
+		return err
+	}
+	if next != startByte {
+		return errNoStart
+	}
+	_, err = r.Discard(1)
+	return err
+}
+
 // readFrame adds to a frame's text, through the next 0x1C 0x0D. With an error, it returns what it has read.
+// With errTooLarge, the frame's end is still to be read. A frame that it has read to its end may be a little too large as well.
 func readFrame(r *bufio.Reader, text []byte) ([]byte, error) {
-	for {
+	for len(text) < maxMessageBytes+len(frameEnd) {
 		part, err := r.ReadSlice('\r')
 		text = append(text, part...)
 		message, ended := bytes.CutSuffix(text, []byte(frameEnd))
 		switch {
-		case len(message) > maxMessageBytes:
-			return message, fmt.Errorf("%w: a message may have at most %d bytes", errFraming, maxMessageBytes)
 		case ended:
 			return message, nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
@@ -65,10 +91,14 @@ func readFrame(r *bufio.Reader, text []byte) ([]byte, error) {
 			return message, err
 		}
 	}
+	if text[len(text)-1] == endByte {
+		_ = r.UnreadByte() // the last call was a read
+	}
+	return text, errTooLarge
 }
 
 // readMessage reads the rest of a sender's frame. It reads on past an end that more text follows, so the
-// message that it returns is all that was sent, stray bytes included.
+// message that it returns has the stray bytes, and is refused.
 func readMessage(conn net.Conn, r *bufio.Reader) ([]byte, error) {
 	deadline := time.Now().Add(frameTimeout)
 	var text []byte
@@ -89,24 +119,20 @@ func readMessage(conn net.Conn, r *bufio.Reader) ([]byte, error) {
 	}
 }
 
-// terminated reports whether a message's last segment has its line end.
-func terminated(message []byte) bool {
-	return bytes.HasSuffix(message, []byte("\r")) || bytes.HasSuffix(message, []byte("\n"))
-}
-
-// textFollows reports whether anything but line ends or another frame arrives within the given time.
-func textFollows(conn net.Conn, r *bufio.Reader, quiet time.Duration) bool {
-	_ = conn.SetReadDeadline(time.Now().Add(quiet))
-	for n := 1; n <= r.Size(); n++ {
-		next, err := r.Peek(n)
-		if err != nil {
-			return false
-		}
-		if b := next[n-1]; b != '\r' && b != '\n' {
-			return b != startByte
+// skipMessage reads to the end of a frame that is too large, however long that is.
+func skipMessage(conn net.Conn, r *bufio.Reader) error {
+	for {
+		if _, err := readMessage(conn, r); !errors.Is(err, errTooLarge) {
+			return err
 		}
 	}
-	return true
+}
+
+// textFollows reports whether anything but padding or another frame arrives within the given time.
+func textFollows(conn net.Conn, r *bufio.Reader, quiet time.Duration) bool {
+	_ = conn.SetReadDeadline(time.Now().Add(quiet))
+	next, err := skipPadding(r)
+	return err == nil && next != startByte
 }
 
 func writeFrame(w io.Writer, message string) error {

@@ -29,7 +29,7 @@ func deliveryID(e *client.Entry) string {
 	return fmt.Sprintf("%d-%s", e.Position, base32.StdEncoding.EncodeToString(hash[:]))[:controlIDLetters]
 }
 
-// forDelivery returns an entry's message with the bridge's own control id. It empties the other fields of MSH that
+// forDelivery returns an entry's message with the bridge's own control id and standard line ends. It empties the other fields of MSH that
 // govern the exchange and not the order, so that no sender can tell the listener not to answer.
 func forDelivery(m message, e *client.Entry) string {
 	fields := strings.Split(m[0], "|")
@@ -42,13 +42,13 @@ func forDelivery(m message, e *client.Entry) string {
 			fields[field-1] = ""
 		}
 	}
-	return strings.Join(fields, "|") + string(e.Payload[len(m[0]):])
+	body := bytes.TrimPrefix(e.Payload, []byte(byteOrderMark))[len(unmask(m[0])):]
+	return strings.TrimSuffix(withCarriageReturns(unmask(strings.Join(fields, "|"))+string(body)), "\r") + "\r"
 }
 
 var (
 	// forgedPlace takes a line feed for the end of a segment too, as some listeners do.
 	forgedPlace = regexp.MustCompile(`[\r\n]+ZKR\b[^\r\n]*`)
-	lastLineEnd = regexp.MustCompile(`(\r[\r\n]*|\n+)$`)
 	loneFeed    = regexp.MustCompile(`[^\r\n]\n`)
 )
 
@@ -60,13 +60,13 @@ func placeInDoubt(payload []byte) bool {
 	return forgedPlace.Match(payload) && loneFeed.Match(payload)
 }
 
-// annotate ends a message with the given ZKR segment, and removes any that its sender wrote.
+// annotate ends the text that forDelivery returns with the given ZKR segment, and removes any that its sender wrote.
 // If that might cut a field, it writes the Z as an escape: a field's text stays the same, and no segment has that name.
 func annotate(text, place string) string {
 	if placeInDoubt([]byte(text)) {
 		text = forgedPlace.ReplaceAllStringFunc(text, func(line string) string { return strings.Replace(line, "Z", `\X5A\`, 1) })
 	}
-	return lastLineEnd.ReplaceAllString(forgedPlace.ReplaceAllString(text, ""), "") + "\r" + place + "\r"
+	return forgedPlace.ReplaceAllString(text, "") + place + "\r"
 }
 
 // errNoConnection is a failure that no message can have caused.
@@ -83,6 +83,7 @@ type listenerConn struct {
 	reconnect bool
 	conn      net.Conn
 	reader    *bufio.Reader
+	accepted  string // the control id of the last message that the listener took
 	// doubted is the last message to have had a try that said nothing. It gets no more of those:
 	// if it takes the listener down, no connection would ever be left to decide.
 	doubted string
@@ -151,33 +152,21 @@ func (l *listenerConn) sendOnce(ctx context.Context, text string) error {
 	return err
 }
 
-func (l *listenerConn) exchange(ctx context.Context, text string) (status string, _ error) {
+func (l *listenerConn) exchange(ctx context.Context, text string) (string, error) {
 	conn := l.conn
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(frameTimeout))
-	err := writeFrame(conn, text)
-	if err == nil {
-		err = awaitFrame(l.reader)
-	}
-	if err != nil {
+	if err := writeFrame(conn, text); err != nil {
 		return "", fmt.Errorf("%w: %w", errNoAnswer, err)
 	}
-	reply, err := readFrame(l.reader, nil)
+	controlID := split(text).header(mshControlID)
+	status, err := l.awaitAck(controlID)
 	if err != nil {
 		return "", err
 	}
-	return checkAck(reply, split(text).header(mshControlID))
-}
-
-func checkAck(reply []byte, controlID string) (status string, _ error) {
-	ack, _ := parse(reply)
-	msa := ack.segments("MSA")
-	if len(msa) != 1 || piece(msa[0], "|", 2) != controlID {
-		return "", errors.New("its answer is not an acknowledgement of this message")
-	}
-	status = piece(msa[0], "|", 1)
 	switch status {
 	case "AA", "CA":
+		l.accepted = controlID
 		return status, nil
 	case "AE", "AR", "CE", "CR":
 		return "", fmt.Errorf("%w %s", errRefused, status) // its reason may name the patient

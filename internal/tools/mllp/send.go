@@ -60,7 +60,7 @@ func (d *delivery) takeQueued() []outgoing {
 	return queued
 }
 
-// groupSize is one for one connection, so that the log's order is kept.
+// groupSize is one for one connection, so that a crash repeats at most one message.
 func (d *delivery) groupSize() int {
 	if len(d.listeners) == 1 || d.tooManyWait() {
 		return 1
@@ -76,6 +76,9 @@ func (d *delivery) sendGroup(ctx context.Context, group []outgoing) error {
 	if err != nil {
 		return err
 	}
+	if err := d.awaitTurn(ctx); err != nil {
+		return err
+	}
 	err = d.deliverAndSave(ctx, group)
 	if err != nil || !d.tooManyWait() {
 		return err
@@ -85,6 +88,30 @@ func (d *delivery) sendGroup(ctx context.Context, group []outgoing) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// awaitTurn keeps the log's order: it returns once every earlier message is delivered, or a person has moved it away.
+func (d *delivery) awaitTurn(ctx context.Context) error {
+	if d.ByPatient || d.noneUndelivered() {
+		return nil
+	}
+	d.Logger.Error("delivery waits for messages that the listener has not taken: mend the listener, or settle them and move them out of these folders. "+
+		"With --order patient, only their own patients would wait", "waiting", d.undelivered.waitingDir, "given_up", d.undelivered.givenUpDir)
+	for !d.noneUndelivered() {
+		select {
+		case <-d.rescanned:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// noneUndelivered takes the lock, since a scan changes the two counts one after the other.
+func (d *delivery) noneUndelivered() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.undelivered.waiting.Load()+d.undelivered.givenUp.Load() == 0
 }
 
 // deliverAndSave lets no retry begin until the cursor is saved, or a crash would repeat that message too.
@@ -194,7 +221,7 @@ func (d *delivery) deliver(ctx context.Context, listener *listenerConn, m outgoi
 	case ctx.Err() != nil:
 		return ctx.Err()
 	}
-	d.Logger.Warn("a message waits, and its patient's later ones will wait behind it",
+	d.Logger.Warn("a message waits, and will be tried again",
 		"position", uint64(m.position), "error", err, "folder", d.undelivered.waitingDir)
 	d.groupMu.Lock()
 	defer d.groupMu.Unlock()

@@ -127,9 +127,10 @@ func (u *undelivered) add(name, text string) error {
 	return replaceFile(filepath.Join(u.waitingDir, name), []byte(text))
 }
 
+// read mends the line ends and the byte order mark that a person's editor may have given a file.
 func (u *undelivered) read(name string) (string, error) {
 	text, err := os.ReadFile(filepath.Join(u.waitingDir, name)) //nolint:gosec // the name is from that folder
-	return string(text), err
+	return withCarriageReturns(strings.TrimPrefix(string(text), byteOrderMark)), err
 }
 
 func (u *undelivered) remove(name string) error {
