@@ -60,8 +60,9 @@ docs/hl7.md has the fields and the acknowledgements.`,
 	addNodelessFlag(cmd, &f.nodeless)
 	flags.StringVar(&f.out.Key, "key", "", "deliver only the messages with this `KEY`")
 	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
-	flags.BoolVar(&f.out.Annotate, "annotate", true,
-		"end each delivered message with a ZKR segment: its position, mark, hospital and first control id; give =false to leave it out")
+	// Gives the listener each message's position, mark and first control id. Off, since a delivered message is promised to have no segment
+	// that its sender did not write; turn it on if the listener needs those. See journal/hl7-safe-defaults.md.
+	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark, hospital and first control id")
 	// "patient" keeps one refused message from stopping every patient's. It is not the default, since other patients' messages then pass
 	// that one; choose it if the listener needs only each patient's order, as a pharmacy does. See journal/hl7-safe-defaults.md.
 	flags.StringVar(&f.order, "order", "log",
