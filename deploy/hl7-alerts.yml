@@ -6,15 +6,15 @@ groups:
         expr: kestrel_hl7_given_up > 0
         labels: {severity: page}
         annotations:
-          summary: "The listener of {{ $labels.instance }} will not take a message, and has not got it. That patient's later messages wait."
+          summary: "The listener of {{ $labels.instance }} will not take a message, and has not got it. Later messages wait behind it."
           action: Settle each message in the given-up folder beside the cursor, and move it away.
       - alert: KestrelHL7Waiting
         expr: kestrel_hl7_waiting > 0
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "The listener of {{ $labels.instance }} is failing some patients' messages."
-          action: Read the listener's log. The bridge goes on trying.
+          summary: "The listener of {{ $labels.instance }} is failing a message. All later ones wait behind it, or with --order patient that patient's."
+          action: Read the listener's log. The bridge goes on trying. To go on without the message, settle it, and move it out of the waiting folder beside the cursor.
       - alert: KestrelHL7Stalled
         expr: kestrel_hl7_lag_entries > 0 and changes(kestrel_hl7_next_position[1m]) == 0
         for: 1m
@@ -28,7 +28,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is asking senders to send their messages again."
-          action: Run kestrel status, and read the bridge's log.
+          action: Run kestrel status, and read the bridge's log. A sender may be repeating a batch that has a refused message, or a mark that is too old.
       - alert: KestrelHL7MergeRefused
         expr: increase(kestrel_hl7_merges_refused_total[1h]) > 0
         labels: {severity: page}

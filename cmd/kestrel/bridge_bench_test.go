@@ -111,7 +111,7 @@ func benchmarkDelivery(b *testing.B, takes time.Duration, connections int) {
 		return "AA"
 	})
 	out := mllp.Outbound{
-		Client: log, CursorFile: filepath.Join(b.TempDir(), "cursor"), RetryEvery: mllp.DefaultRetryEvery, Connections: connections,
+		Client: log, CursorFile: filepath.Join(b.TempDir(), "cursor"), RetryEvery: mllp.DefaultRetryEvery, Connections: connections, ByPatient: connections > 1,
 		Dial:  func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) },
 		OnLag: func(mllp.Lag) {}, Metrics: mllp.NewMetrics(), Logger: slog.Default(),
 	}

@@ -124,10 +124,11 @@ func TestBridgeNeverTakesPartOfAnOrder(t *testing.T) {
 		b.answers(message, "\rMSA|AE|", why)
 	}
 	unterminated := strings.TrimSuffix(whole, "\r")
-	c.inbound(c.ProfilePath(), "--require-final-cr").answers(unterminated, "\rMSA|AE|m1|", "carriage return")
+	b.answers(unterminated, "\rMSA|AE|m1|", "carriage return", "--require-final-cr=false")
+	b.answers(unterminated+"\n", "\rMSA|AE|m1|", "carriage return") // the line feed may be a field's
 	c.wantMessages(0)
 
-	b.answers(unterminated, "\rMSA|AA|m1|")
+	c.inbound(c.ProfilePath(), "--require-final-cr=false").answers(unterminated, "\rMSA|AA|m1|")
 	b.answers(hl7("OMP^O09^OMP_O09", "m2", "ann"), "\rMSA|AA|m2|")
 	// A sender may send its next frame without waiting, and may go on after a refusal.
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", b.address)
@@ -176,7 +177,7 @@ func TestBridgeNeverLetsOneMessageBlockTheRest(t *testing.T) {
 	}
 	var d dispensary
 	cursor := filepath.Join(t.TempDir(), "cursor")
-	to := []string{"--deliver", listen(t, d.handle), "--cursor", cursor, "--retry-every", "20ms"}
+	to := []string{"--deliver", listen(t, d.handle), "--cursor", cursor, "--retry-every", "20ms", "--order", "patient"}
 
 	// A listener that fails everything gets it all later, even if the bridge crashes meanwhile.
 	d.refuse(func(string) (string, bool) { return "AE", true })

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"encoding/json"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -37,6 +35,7 @@ func TestADeliveredMarkCoversNothingThatTheCursorPassedOver(t *testing.T) {
 	order("RDE", "warfarin", "ann")
 	order("RDS", "dispensed", "bob")
 	deliverOne("--type", "RDS")
+	editCursor(t, cursor, "from", sent) // to go on under another filter
 	order("RDE", "ibuprofen", "ann")
 	wantAck(t, in.insist(hl7("RDE", "heparin", "ann", "ZKC|"+deliverOne())), "\rMSA|AE|", "\rZKW|0|")
 
@@ -47,14 +46,7 @@ func TestADeliveredMarkCoversNothingThatTheCursorPassedOver(t *testing.T) {
 	}
 	order("RDE", "warfarin", "cy", "ZKC|H4-2")
 
-	var fields map[string]any
-	saved, err := os.ReadFile(cursor)
-	check(t, err)
-	check(t, json.Unmarshal(saved, &fields))
-	fields["next_position"] = sent
-	saved, err = json.Marshal(fields)
-	check(t, err)
-	check(t, os.WriteFile(cursor, saved, 0o600))
+	editCursor(t, cursor, "next_position", sent)
 	order("RDE", "ibuprofen", "cy")
 	wantAck(t, in.insist(hl7("RDE", "heparin", "cy", "ZKC|"+deliverOne())), "\rMSA|AE|", "never delivered")
 }

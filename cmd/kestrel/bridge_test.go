@@ -57,7 +57,10 @@ func (c cluster) bridge(profile string, args ...string) *bridge {
 
 func (c cluster) inbound(profile string, args ...string) *bridge {
 	c.t.Helper()
-	b := c.bridge(profile, append([]string{"--listen", ":0", "--authority", "NHS"}, args...)...)
+	if !slices.Contains(args, "--listen") {
+		args = append(args, "--listen", ":0")
+	}
+	b := c.bridge(profile, append(args, "--authority", "NHS")...)
 	var started struct{ Listen string }
 	check(c.t, b.lines.Decode(&started))
 	if b.address = started.Listen; !strings.HasPrefix(b.address, "127.0.0.1:") {
@@ -365,7 +368,7 @@ func TestBridgeWithNodeHL7(t *testing.T) {
 	c := startCluster(t, 3, 2)
 	south, err := c.ProfileFor("south")
 	check(t, err)
-	_, bridgePort, err := net.SplitHostPort(c.inbound(c.ProfilePath()).address)
+	_, bridgePort, err := net.SplitHostPort(c.inbound(c.ProfilePath(), "--require-final-cr=false").address) // the library strips it
 	check(t, err)
 	cmd := exec.CommandContext(deadline(t), "node", "testdata/hl7_peer.cjs", bridgePort)
 	cmd.Stderr = os.Stderr

@@ -38,7 +38,7 @@ func TestNoRetryBeginsWhileTheCursorIsBeingSaved(t *testing.T) {
 		return ours, nil
 	}
 	file := new(slowFile)
-	d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, cursorFile: file}
+	d := &delivery{Outbound: Outbound{ByPatient: true, Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, cursorFile: file}
 	defer d.listeners[0].hangUp()
 	check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
 	check(t, d.undelivered.add("0-bob.hl7", anOrder))

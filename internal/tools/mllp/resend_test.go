@@ -86,7 +86,7 @@ func TestOnlyAMessageThatTheListenerWillNotTakeIsGivenUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: c.listener.dial}}, failures: map[string]failure{}}
+				d := &delivery{Outbound: Outbound{ByPatient: true, Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: c.listener.dial}}, failures: map[string]failure{}}
 				defer d.listeners[0].hangUp()
 				check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
 				for _, file := range []string{"2-bob", "1-ann"}[:1+c.ann] {
@@ -118,7 +118,7 @@ func round(t *testing.T, d *delivery) {
 
 func waitingFor(t *testing.T, l *touchyListener, files ...string) *delivery {
 	t.Helper()
-	d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: l.dial}}, failures: map[string]failure{}}
+	d := &delivery{Outbound: Outbound{ByPatient: true, Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: l.dial}}, failures: map[string]failure{}}
 	t.Cleanup(d.listeners[0].hangUp)
 	check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
 	for _, file := range files {

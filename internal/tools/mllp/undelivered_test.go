@@ -12,8 +12,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-
-	"example.com/kestrel/internal/lab/knownbug"
 )
 
 func check(t *testing.T, err error) {
@@ -45,7 +43,7 @@ func TestACancellationWaitsBehindAnOrderThatIsGivenUp(t *testing.T) {
 		go converse(theirs)
 		return ours, nil
 	}
-	d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
+	d := &delivery{Outbound: Outbound{ByPatient: true, Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
 	defer d.listeners[0].hangUp()
 	check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
 	deliver := func(name, note string) {
@@ -72,38 +70,6 @@ func TestACancellationWaitsBehindAnOrderThatIsGivenUp(t *testing.T) {
 	if want := []string{"other", "other", "other", "order", "cancel", "later"}; !slices.Equal(filed, want) {
 		t.Errorf("the listener has %q, want %q", filed, want)
 	}
-}
-
-// The listener refuses one order until it has accepted something else.
-func TestKnownBugOtherPatientsPassARefusedMessage(t *testing.T) {
-	filed := make(chan string, 2)
-	converse := func(conn net.Conn) {
-		for r := bufio.NewReader(conn); awaitFrame(r) == nil; {
-			text, _ := readFrame(r, nil)
-			note, status := strings.TrimPrefix(string(text), anOrder), "AE"
-			if note != "first" || len(filed) > 0 {
-				status = "AA"
-				filed <- note
-			}
-			_ = writeFrame(conn, split(string(text)).ack(answer{status: status}))
-		}
-	}
-	dial := func(context.Context) (net.Conn, error) {
-		ours, theirs := net.Pipe()
-		go converse(theirs)
-		return ours, nil
-	}
-	d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
-	defer d.listeners[0].hangUp()
-	check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
-	check(t, d.deliverByPatient(t.Context(), []outgoing{{name: "1-ann.hl7", text: anOrder + "first"}}))
-	check(t, d.deliverByPatient(t.Context(), []outgoing{{name: "2-bob.hl7", text: anOrder + "second"}}))
-	check(t, d.retryWaiting(t.Context()))
-	var broken error
-	if len(filed) == 2 && <-filed == "second" {
-		broken = errors.New("the listener got the messages out of the log's order")
-	}
-	knownbug.Expect(t, broken, "out of the log's order")
 }
 
 // A power cut would otherwise bring back a settled message, which would then be sent after its patient's later ones.
@@ -160,7 +126,7 @@ func TestAConnectionThatTheListenerHasClosedCostsAMessageNoTry(t *testing.T) {
 		go answerOnce(theirs)
 		return ours, nil
 	}
-	d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
+	d := &delivery{Outbound: Outbound{ByPatient: true, Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
 	defer d.listeners[0].hangUp()
 	check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
 	deliver := func(name, note string) {
@@ -201,7 +167,7 @@ func TestARetryCountsOnlyIfItReachesTheListener(t *testing.T) {
 		return ours, nil
 	}
 	for patient, givenUp := range map[string]uint64{"ann": 1, "bob": 0} {
-		d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
+		d := &delivery{Outbound: Outbound{ByPatient: true, Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
 		check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
 		check(t, os.WriteFile(filepath.Join(d.undelivered.waitingDir, "1-"+patient+".hl7"), []byte(anOrder+patient), 0o600))
 		for range 1 + maxTries {
@@ -233,7 +199,7 @@ func TestARetryKeepsASoundConnection(t *testing.T) {
 		}()
 		return ours, nil
 	}
-	d := &delivery{Outbound: Outbound{Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
+	d := &delivery{Outbound: Outbound{ByPatient: true, Logger: slog.New(slog.DiscardHandler)}, listeners: []listenerConn{{dial: dial}}, failures: map[string]failure{}}
 	defer d.listeners[0].hangUp()
 	check(t, d.undelivered.open(filepath.Join(t.TempDir(), "cursor")))
 	check(t, os.WriteFile(filepath.Join(d.undelivered.waitingDir, "1-ann.hl7"), []byte(anOrder+"ann"), 0o600))

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/mllp"
+)
+
+// editCursor sets a field of a cursor, as an operator would.
+func editCursor(t *testing.T, cursor, field string, position uint64) {
+	t.Helper()
+	var fields map[string]any
+	saved, err := os.ReadFile(cursor)
+	check(t, err)
+	check(t, json.Unmarshal(saved, &fields))
+	fields[field] = position
+	saved, err = json.Marshal(fields)
+	check(t, err)
+	check(t, os.WriteFile(cursor, saved, 0o600))
+}
+
+func TestBridgeLosesNothingToAWrongFilterOrASecondBridge(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	wantAck(t, c.inbound(c.ProfilePath()).insist(hl7("RDE", "m1", "ann", "NTE|warfarin")), "\rMSA|AA|")
+	var d dispensary
+	cursor := filepath.Join(t.TempDir(), "cursor")
+	to := []string{"--deliver", listen(t, d.handle), "--cursor", cursor}
+	command := "bridge mllp " + strings.Join(to, " ")
+
+	c.run("", command+" --hospital mercey").exits(cli.ExitUsage, "not a hospital of this log")
+	c.run("", command+" --hospital-has-no-node --hospital mercy,westfield").exits(cli.ExitUsage, "takes one name")
+	c.run("", command+" --order log --connections 2").exits(cli.ExitUsage, "only one connection")
+	if _, err := os.Stat(cursor); err == nil {
+		t.Fatal("a command that was refused has made a cursor")
+	}
+
+	out := c.bridge(c.ProfilePath(), append(to, "--key", "SECRET-anne")...)
+	out.reaches(mllp.Lag{Next: 1})
+	c.run("", command+" --key SECRET-anne").exits(cli.ExitFailed, "another bridge is delivering")
+	out.kill()
+
+	for _, corrected := range []string{"", " --key SECRET-ann"} {
+		c.run("", command+corrected).exits(cli.ExitFailed, `set "next_position" to 0`, `"from" to 1`)
+	}
+	editCursor(t, cursor, "next_position", 0)
+	c.bridge(c.ProfilePath(), append(to, "--key", "SECRET-ann")...).reaches(mllp.Lag{Next: 1, Delivered: 1})
+	d.has(t, "warfarin")
+}
+
+func TestBridgeKeepsTheLogsOrderByDefault(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	in := c.inbound(c.ProfilePath())
+	for _, patient := range []string{"ann", "bob"} {
+		wantAck(t, in.insist(hl7("RDE", "m1", patient, "NTE|"+patient)), "\rMSA|AA|")
+	}
+	var d dispensary
+	d.refuse(func(note string) (string, bool) { return "AE", note == "ann" })
+	to := []string{"--deliver", listen(t, d.handle), "--cursor", filepath.Join(t.TempDir(), "cursor"), "--retry-every", "20ms"}
+	for range 2 {
+		out := c.bridge(c.ProfilePath(), to...)
+		out.reaches(mllp.Lag{Next: 1, Entries: 1, Waiting: 1})
+		out.kill()
+	}
+	d.has(t)
+	d.refuse(nil)
+	c.bridge(c.ProfilePath(), to...).reaches(mllp.Lag{Next: 2, Delivered: 2})
+	d.has(t, "ann", "bob")
+}
