@@ -1,0 +1,51 @@
+# The HL7 bridge's defaults: the last carriage return, the log's order, and the cursor
+
+A review of the known issues, and a trial by a new user, found ways to lose or repeat an order with no flag given.
+
+## The last carriage return is required
+
+A stray 0x1C at the end of a segment, and then a stall of over 50 ms, had the first part of an order acknowledged. We looked for a rule that would keep
+`mllp_send` and `node-hl7-client` working. Both strip the last carriage return: we read the first's source, and ran the second.
+
+| Option | Why not, or why |
+|---|---|
+| Wait longer | Up to the stall, the cut message and a whole one are the same bytes. Any wait only moves the gap, and every such sender pays it |
+| Judge by the message's structure | The segments that are lost, such as RXR and NTE, are optional |
+| Answer `AR`, and take the message if a new frame comes next | Sound, since that proves the first frame whole. But neither client resends |
+| **Refuse, and name `--require-final-cr=false`** | Built. Those two clients need the flag |
+
+A line feed counted as the last line end too, though in a message of carriage returns it is a field's text. It no longer does.
+What is left is MLLP's own: a line that holds only 0x1C is exactly a frame's end.
+
+## One connection keeps the log's order
+
+Other patients' messages passed a refused one. Holding the cursor at the refused message was the plain way, but a person could then get past it only by stopping the bridge
+and editing the cursor. So the message goes to the waiting folder as before, and nothing new is sent while either folder holds a file. The alert, the retries and
+moving a file away work in both orders, and folders that `--order patient` left are sent first.
+
+The cost is that one bad message stops a feed, so the guide advises `--order patient` for pharmacies. Several connections imply it, since they never kept more.
+
+## Messages are not annotated
+
+The plan was to annotate by default, so that a listener always has the sender's control id. It was built, and taken out.
+A delivered message is promised to differ only in its control id and line ends, and an independent check that compares the list of segments failed on the `ZKR`.
+No order is lost or misread without it.
+
+## The cursor
+
+| What happened | Now |
+|---|---|
+| With a misspelt `--hospital`, the cursor passed 7 messages, which were not delivered after the correction | The name is checked before a cursor is made |
+| The same with `--key` or `--type`, which nothing can check | A cursor that has moved under a filter refuses another, until a person chooses to go back or to go on |
+| Two bridges on one cursor delivered 200 orders 400 times | A lock |
+
+Going back unasked would have repeated any number of messages. A second bridge could stand by, but one that was meant for another listener would then take the feed
+at the first's restart, so it is refused. The lock is `gofrs/flock`, since the nodes' own lock does nothing on Windows, where the bridge is offered too.
+
+## Refusals that rest on no entry
+
+Each `AE` was read against the rule that it must hold of every earlier copy. Two kinds do not quite.
+
+- A mark beyond the end of the log. `AR` would be worse: the sender would repeat the message until the log had grown past the mark, and then it would land.
+- A refusal by a flag or by a newer release. Tried: three messages that the last release had stored got `AE` when they were sent again after the upgrade.
+  So a hospital's bridges need the same flags, and senders should settle their messages before the bridge is upgraded.
