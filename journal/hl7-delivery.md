@@ -13,7 +13,7 @@ The wrong guess behind the middle two was that a bridge should pass a message on
 Telling listeners to go by a Z segment would have kept the bytes, but engines go by MSH-10 whatever a guide says, and a corrupt hospital could have used up another's ids in advance.
 
 MLLP has no length, so a stray 0x1C at the end of a segment is a valid end of frame. Requiring the last segment's carriage return settles that,
-but `mllp_send --loose` leaves it out. So it is a setting, and without it the bridge waits 50 ms after such a frame to see whether more comes.
+but `mllp_send --loose` leaves it out. So it is a setting, [now on by default](hl7-safe-defaults.md), and without it the bridge waits 50 ms after such a frame to see whether more comes.
 
 ## A message that the listener will not take
 
