@@ -44,6 +44,15 @@ func TestALongLineageIsFetchedOnceAndMendedIfItRots(t *testing.T) {
 	data[len(data)/2] ^= 1
 	check(t, os.WriteFile(path, data, 0o600))
 	pages()
+
+	// Rot in many places is found one charter at a time.
+	data, err = os.ReadFile(path)
+	check(t, err)
+	for i := range 20 {
+		data[(2*i+1)*len(data)/40] ^= 2
+	}
+	check(t, os.WriteFile(path, data, 0o600))
+	pages()
 }
 
 // A writer whose id is given needs no head, so its first append is what waits for the lineage.
