@@ -49,6 +49,7 @@ type block struct {
 	checked     bool                // its signature has been verified
 	forged      bool                // meaningful once checked
 	committed   bool                // set by terms
+	linked      bool                // set by breaks
 }
 
 func (b *block) tip() ledger.Tip { return ledger.Tip{Round: b.Round, Height: b.Height, Hash: b.hash} }

@@ -15,6 +15,7 @@
 //	auditor.go               taking evidence in
 //	report.go, finding.go    what comes out, and the same in words
 //	fork.go                  what is committed, and where it parts
+//	undecided.go             what the evidence leaves open
 //	blame.go, lost.go        the search for statements that contradict each other
 //	bundle.go                evidence as a file
 //	exhibit.go, conflict.go  how running nodes and clients show each other a fork

@@ -67,24 +67,6 @@ func (a *Auditor) terms() []*term {
 	return terms
 }
 
-// unjudged returns, in order, the blocks whose certificates cannot be checked for want of a valid charter.
-func (a *Auditor) unjudged() (tips []ledger.Tip) {
-	listed := map[*block]bool{}
-	for _, c := range a.certificates {
-		b := a.byHash[c.Tip.Hash]
-		if b != nil && !b.committed && !listed[b] && !a.carried[c] && a.lacks(b.Charter) {
-			listed[b] = true
-			tips = append(tips, b.tip())
-		}
-	}
-	return tips
-}
-
-// lacks reports whether a charter is missing, or waits for an earlier one. One that was found invalid is neither.
-func (a *Auditor) lacks(charter ledger.Hash) bool {
-	return !a.lineage.Has(ledger.Link{Hash: charter}) && !a.invalid[charter]
-}
-
 // commit marks b as committed, and its ancestors for as long as they pass the checks that a reader makes.
 func (a *Auditor) commit(b *block) {
 	for ; b != nil && !b.committed && a.lineage.CheckPlace(&b.Header) == nil; b = a.parent(b) {

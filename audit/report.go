@@ -9,7 +9,9 @@ type Report struct {
 	Fork *Fork // nil if all that is shown to be committed can be one history: see Decided
 	// Gaps may hide a fork, or who caused one. A report with any is not a clean one.
 	Gaps []Gap
-	// Unjudged is the blocks that come with votes, and whose charter is missing or lacks its lineage. Any may be
+	// Breaks may each hide a fork within one round. A report with any is not a clean one.
+	Breaks []Break
+	// Unjudged is the blocks that come with votes, and whose header is missing, or whose charter is missing or lacks its lineage. Any may be
 	// committed, and on another branch. A report with any is not a clean one.
 	Unjudged []ledger.Tip
 	// Verdict holds a proof for each culprit and offence. A lie that did not get
@@ -26,13 +28,15 @@ type Report struct {
 }
 
 // Decided reports whether the evidence shows a fork, or else shows that there is none among its blocks.
-func (r *Report) Decided() bool { return r.Fork != nil || len(r.Gaps)+len(r.Unjudged) == 0 }
+func (r *Report) Decided() bool {
+	return r.Fork != nil || len(r.Gaps)+len(r.Breaks)+len(r.Unjudged) == 0
+}
 
 // Report judges the evidence so far. More may be added afterwards.
 func (a *Auditor) Report() *Report {
 	a.sort()
 	terms := a.terms()
-	r := &Report{Unjudged: a.unjudged(), Verdict: a.blame(), Rejected: a.rejected}
+	r := &Report{Breaks: a.breaks(), Unjudged: a.unjudged(), Verdict: a.blame(), Rejected: a.rejected}
 	r.Fork, r.Gaps = a.fork(terms)
 	for _, t := range terms {
 		r.Head = t.top().Header

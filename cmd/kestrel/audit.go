@@ -26,7 +26,8 @@ func auditCommand() *cobra.Command {
 		Use:   "audit --genesis FILE --out PROOF SOURCE...",
 		Short: "Look for a fork in evidence, and prove who caused it",
 		Long: "Look for a fork in evidence, and prove who caused it. No source has to be trusted.\n" +
-			"The exit code is 3 if there is a fork or a proven lie.\n\n" + sourcesHelp,
+			"The exit code is 3 if there is a fork or a proven lie. It is 1 if the evidence leaves that open, and the audit\n" +
+			"then says what to add. With a profile, it fetches the charters that it lacks from the cluster.\n\n" + sourcesHelp,
 		Example: "  kestrel audit --genesis genesis.json --out proof.json north/17.json south/17.json\n" +
 			"  kestrel audit --genesis genesis.json --out proof.json ward.evidence /var/lib/kestrel node:n3",
 		Args: cobra.MinimumNArgs(1),
@@ -44,8 +45,13 @@ func auditCommand() *cobra.Command {
 				auditor.AddRecord(r)
 			}
 			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), each: each, proofs: auditor.AddProofs, bound: &bound}
-			from.read(args)
-			return conclude(cmd, auditor.Report(), out, cmp.Or(from.failed, from.damaged))
+			from.read(liveLast(args))
+			report := auditor.Report()
+			if len(report.Gaps) > 0 && len(report.Verdict) == 0 && from.fetchCharters(report.Gaps) {
+				report = auditor.Report()
+			}
+			report.Breaks = blocks.within(report.Breaks)
+			return conclude(cmd, report, out, cmp.Or(from.failed, from.damaged))
 		},
 	}
 	cmd.Flags().StringVar(&genesisPath, "genesis", "", "the log's genesis `FILE`")
@@ -74,13 +80,18 @@ func (h heights) cut(r audit.Record) audit.Record {
 	return r
 }
 
+// within leaves out the break that the cut has made: that below a charter's base which is above the heights.
+func (h heights) within(breaks []audit.Break) []audit.Break {
+	return slices.DeleteFunc(breaks, func(b audit.Break) bool { return h.to > 0 && b.High.Height > h.to })
+}
+
 // conclude prints the report, saves any proof, and picks the exit code. A fork outranks a
 // source that could not be read, but with such a source the audit is never clean.
 func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) error {
 	named := audit.Findings(r.Verdict)
 	decided := r.Fork != nil || r.Decided() && unread == nil && r.Committed > 0
 	result := map[string]any{
-		"fork": nil, "unjudged": len(r.Unjudged), "named": named, "recoveries": len(r.Recoveries),
+		"fork": nil, "unjudged": len(r.Unjudged), "breaks": len(r.Breaks), "named": named, "recoveries": len(r.Recoveries),
 		"blocks": r.Committed, "next_position": r.Head.End(), "unproven": r.Unproven, "orphans": r.Orphans, "rejected": r.Rejected, "gaps": len(r.Gaps),
 	}
 	if decided { // null otherwise, since false would say that there is none
@@ -106,8 +117,10 @@ func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) err
 		return cli.Exit(cli.ExitFork, errors.New("there is proof of an offence, though this evidence shows no fork"))
 	case unread == nil && r.Committed == 0:
 		return cli.Usagef("the sources show no committed block of this log: are they and the genesis the right ones?")
-	case !r.Decided():
-		return errors.New("the evidence lacks charters, so it cannot show that there is no fork")
+	case len(r.Gaps)+len(r.Unjudged) > 0:
+		return errors.New("the evidence lacks charters or headers, so it cannot show that there is no fork")
+	case len(r.Breaks) > 0:
+		return errors.New("the evidence lacks headers, so it cannot show that there is no fork: add a node, its data folder or the archive")
 	}
 	return unread
 }
@@ -118,6 +131,8 @@ func describeReport(r *audit.Report, named []audit.Finding, decided bool) string
 	switch {
 	case r.Fork == nil && len(r.Gaps) > 0:
 		say("NOT DECIDED: the evidence lacks charters that would join its %d committed blocks.", r.Committed)
+	case r.Fork == nil && len(r.Breaks) > 0:
+		say("NOT DECIDED: the evidence lacks headers that would join its %d committed blocks.", r.Committed)
 	case !decided:
 		say("NOT DECIDED: %d committed blocks fit one history, but some evidence could not be read or judged, or there is none.", r.Committed)
 	case r.Fork == nil:
@@ -136,8 +151,15 @@ func describeReport(r *audit.Report, named []audit.Finding, decided bool) string
 		say("\nMissing: the charters after round %v, through round %v (%v). Add the published lineage, the archive or a node.",
 			gap.After, gap.Through, gap.Charter)
 	}
+	if n := len(r.Breaks); n > 0 && len(named) == 0 {
+		say("\nMissing: the headers between blocks %d and %d", r.Breaks[0].Low.Height, r.Breaks[0].High.Height)
+		if n > 1 {
+			say(", and in %d more places up to block %d", n-1, r.Breaks[n-1].High.Height)
+		}
+		say(". Add a node, its data folder or the archive.")
+	}
 	if n := len(r.Unjudged); n > 0 {
-		say("\nMissing: the lineage of %d commits, from %v to %v. Add the published lineage, the archive or a node.", n, r.Unjudged[0], r.Unjudged[n-1])
+		say("\nMissing: the lineage or the header of %d commits, from %v to %v. Add the published lineage, the archive or a node.", n, r.Unjudged[0], r.Unjudged[n-1])
 	}
 	for _, c := range r.Recoveries {
 		say("\nThe recovery key began era %d at position %d, and gave up whatever else was committed from there.", c.Recovery.Era(), c.Base.End())

@@ -14,6 +14,7 @@ import (
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 
@@ -111,6 +112,53 @@ func TestAnAuditThatLeftACommitAsideNeverSaysThatThereIsNoFork(t *testing.T) {
 		if o := kestrel(t, "", "audit", "--json", "--genesis", genesis, left, path); !strings.Contains(o.stdout, `"fork":null`) {
 			t.Errorf("a %s commit gives %s", name, o.stdout)
 		}
+	}
+}
+
+func TestAnAuditThatLacksHeadersIsUndecidedAndSaysWhatToAdd(t *testing.T) {
+	l, dir := ledgertest.New(1, 3, 2), t.TempDir()
+	lost := l.Fork()
+	lost.Append("lost")
+	l.Append("kept")
+	receipts := map[*ledger.Receipt]int{l.Receipt(0): cli.ExitDone, lost.Receipt(0): cli.ExitFork}
+	for range 9 {
+		l.Append("kept")
+	}
+	l.Open(l.ByYield(l.Seat(1), l.Charter().Acceptors))
+	l.Append("kept")
+	genesis, last := saveJSON(t, dir+"/genesis.json", l.Genesis), saveJSON(t, dir+"/last.json", l.Receipt(10))
+	whole := dir + "/whole" + audit.BundleSuffix
+	check(t, os.WriteFile(whole, audit.Exhibit(l.Lineage, l.Commit(1, 5), l.Commit(6, l.Head().Height)), 0o600))
+	run := func(args ...string) outcome {
+		return kestrel(t, "", append([]string{"audit", "--genesis", genesis}, args...)...)
+	}
+	for receipt, code := range receipts {
+		first := saveJSON(t, dir+"/first.json", receipt)
+		if o := run(first, last).exits(cli.ExitFailed, "lacks headers"); !strings.HasPrefix(o.stdout, "NOT DECIDED") || !strings.Contains(o.stdout, "and 11. Add a node") {
+			t.Errorf("printed %q", o.stdout)
+		}
+		if o := run("--json", first, last); !strings.Contains(o.stdout, `"fork":null`) || !strings.Contains(o.stdout, `"breaks":1`) {
+			t.Errorf("printed %s", o.stdout)
+		}
+		run(first, last, whole).exits(code)
+		run("--to-block", "5", first, last, whole).exits(code)
+	}
+}
+
+func TestAnAuditWithAProfileFetchesTheChartersBeforeAnAnchor(t *testing.T) {
+	home, dir := t.TempDir(), t.TempDir()
+	c := startClusterWith(t, dev.Options{Dir: home, Acceptors: 3, Spares: 2, DieWithParent: true})
+	c.run("a\n", "append --receipts "+dir).exits(cli.ExitDone)
+	c.run("", "member replace n1=n4").exits(cli.ExitDone)
+	c.run("", "member replace n2=n5").exits(cli.ExitDone)
+	kestrel(t, "", "consortium", "anchor", "--dir", filepath.Join(home, "consortium")).exits(cli.ExitDone)
+	c.run("b\n", "append --receipts "+dir).exits(cli.ExitDone)
+	args := "audit --json --genesis " + c.GenesisPath() + " " + dir
+	if o := kestrel(t, "", strings.Fields(args)...); !strings.Contains(o.stdout, `"gaps":1`) {
+		t.Fatalf("with no profile, it printed %s", o.stdout)
+	}
+	if o := c.run("", args); !strings.Contains(o.stdout, `"gaps":0`) {
+		t.Errorf("with a profile, it printed %s", o.stdout)
 	}
 }
 
