@@ -106,19 +106,22 @@ func TestOnlyAWholeArchiveStandsInForEvidence(t *testing.T) {
 	})
 }
 
-// A reader is told to go on from the position that the error names, and so would skip whatever is left before that.
-func TestADiscardedReadNamesTheFirstEntryThatIsLeft(t *testing.T) {
+// A reader is told to go on from the position that the error names. The log must keep the entry there.
+func TestADiscardedReadNamesTheEndOfTheDeclaredGap(t *testing.T) {
 	for name, story := range map[string]struct {
 		setting string
 		lost    []string
 		want    ledger.Height
 	}{
-		"written off":                        {"?from=11", []string{"010"}, 11},
-		"a range is written off":             {"?lost=3-20", []string{"010", "020", "030"}, 21},
-		"expired":                            {"?expire=1h", []string{"010", "020"}, 21},
-		"more is written off than is lost":   {"?from=31", []string{"010", "030"}, 11},
-		"more is lost than is written off":   {"?from=11", []string{"010", "020"}, 11},
-		"all that the archive had, and more": {"?expire=1h", []string{"010", "020", "030", "040"}, 41},
+		"written off":                      {"?from=11", []string{"010"}, 11},
+		"a range is written off":           {"?lost=3-20", []string{"010", "020", "030"}, 21},
+		"more is written off than is lost": {"?from=31", []string{"010", "030"}, 31},
+		"more is lost than is written off": {"?from=11", []string{"010", "020"}, 11},
+		"an empty block parts two gaps":    {"?lost=1-14&lost=16-30", []string{"010", "020", "030"}, 31},
+		"an entry parts two gaps":          {"?lost=1-10&lost=12-30", []string{"010", "030"}, 11},
+		"what the nodes must keep":         {"?lost=1-45", []string{"010"}, 41},
+		"some may have expired":            {"?expire=1h", []string{"010", "020"}, 41},
+		"all has expired":                  {"?expire=1h", []string{"010", "020", "030", "040"}, 41},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 50, func(c *historyCluster) {
@@ -149,38 +152,6 @@ func TestANewcomerCopiesTheLineageFromTheArchiveIfNoPeerHasIt(t *testing.T) {
 		c.keepFrom.Store(21)
 		n := c.start(0, config).follow(21, 30)
 		c.await("the first charter is on its disk", func() bool { return n.store.CharterStore().Has(c.log.Charters[0].Link()) })
-	})
-}
-
-// Each node has a retention of its own, and serves a read from its peers' disks too.
-func TestADiscardedReadNamesTheFirstEntryThatAPeerHas(t *testing.T) {
-	simulate(t, 50, func(c *historyCluster) {
-		c.keepFrom.Store(41)
-		config := historyConfig{Discard: true}
-		n := c.start(0, config).followOutlines(41, 50, true)
-		c.start(1, config).followOutlines(31, 50, true)
-		c.start(2, config).followOutlines(21, 50, true)
-		wantFirst := func(height ledger.Height) {
-			c.Helper()
-			_, err := n.Read(c.Context(), 5, 1)
-			if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(height).First {
-				c.Errorf("want position %d, and got %v", c.log.Block(height).First, err)
-			}
-			_, err = n.Read(c.Context(), height, 1)
-			c.must(err)
-		}
-		wantFirst(21)
-
-		// A peer that claims more than it has would send the reader on by one block at a time.
-		c.start(3, config).followOutlines(41, 50, true).tamperWith(func(frame []byte) []byte {
-			var e envelope
-			c.must(ledger.Unmarshal(frame[:envelopeBytes], &e))
-			if e.Kind != found && e.Kind != notFound {
-				return frame
-			}
-			return ledger.Append(ledger.Marshal(&envelope{found, e.ID}), &blockstore.Range{Low: 6, High: 6})
-		})
-		wantFirst(21)
 	})
 }
 
@@ -307,7 +278,7 @@ func TestAnEntryThatSharesACertificateWithADiscardedOneIsNotCalledDiscarded(t *t
 				c.Error("block 21 comes without its bodies")
 			}
 		}
-		n.wantStart(22, 23)
+		n.wantStart(22, 41)
 	})
 }
 
@@ -318,59 +289,15 @@ func TestASilentPeerIsWaitedForOnlyOnceAtADiscardedBlock(t *testing.T) {
 		config := historyConfig{Discard: true}
 		c.start(1, config).followOutlines(41, 50, true).tamperWith(func([]byte) []byte { return nil })
 		n := c.start(0, config).followOutlines(41, 50, true)
-		limit := 5 * time.Second
-		for _, ctx := range []context.Context{c.Context(), WithoutStart(c.Context())} { // the second is quicker still
-			began := time.Now()
-			_, err := n.Read(ctx, 5, 1)
-			took := time.Since(began)
-			if !errors.As(err, new(*GoneError)) || took >= limit {
-				c.Errorf("after %v, with a limit of %v: %v", took, limit, err)
-			}
-			limit = took
+		began := time.Now()
+		_, err := n.Read(c.Context(), 5, 1)
+		if took := time.Since(began); !errors.As(err, new(*GoneError)) || took > answerTimeout+4*hedgeTime {
+			c.Errorf("after %v: %v", took, err)
 		}
 	})
 }
 
-// Blocks 11 to 40 are discarded, but for one that shares a certificate with the next.
-func TestADiscardedReadNamesALoneBlockThatCanBeRead(t *testing.T) {
-	simulate(t, 50, func(c *historyCluster) {
-		c.keepFrom.Store(41)
-		config := historyConfig{Discard: true}
-		holder := c.start(0, config).followOutlines(11, 20, false).followPair(21).followOutlines(23, 40, false).followOutlines(41, 50, true)
-		holder.wantStart(11, 21)
-		c.start(1, config).followOutlines(41, 50, true).wantStart(11, 21)
-	})
-}
-
-// No node has any block below 41 whole. One has their outlines, and another the bodies of the last few. Block 15 is empty.
-func TestADiscardedReadNamesEntriesThatOnlyTwoNodesTogetherHave(t *testing.T) {
-	for _, start := range []ledger.Height{6, 13, 16, 17, 40} {
-		simulate(t, 50, func(c *historyCluster) {
-			c.keepFrom.Store(41)
-			n := c.start(0, historyConfig{Discard: true}).followOutlines(1, 40, false).followOutlines(41, 50, true)
-			other := c.start(1, historyConfig{Discard: true})
-			for _, b := range c.log.Span(start, 40).Blocks {
-				for i := range b.Packs {
-					other.packs.Put(&b.Packs[i].Pack, func() {})
-				}
-			}
-			other.followOutlines(41, 50, true)
-			n.wantStart(5, start)
-			other.wantStart(5, start)
-		})
-	}
-}
-
-// Block 15 has no entry, so it is whole on any node that has its outline.
-func TestADiscardedReadIsNotSentToAnEmptyBlockInTheGap(t *testing.T) {
-	simulate(t, 50, func(c *historyCluster) {
-		c.keepFrom.Store(41)
-		n := c.start(0, historyConfig{Discard: true}).followOutlines(1, 14, false).followOutlines(15, 15, true)
-		n.followOutlines(16, 30, false).followOutlines(31, 50, true).wantStart(5, 31)
-	})
-}
-
-// Block 51 has two packs, and only the second is lost. The server reads what is left in this way.
+// Block 51 has two packs, and only the second is lost. A lookup or a receipt needs only the first.
 func TestOnePackOfAPartlyDiscardedBlockCanBeRead(t *testing.T) {
 	simulate(t, 50, func(c *historyCluster) {
 		entry := ledger.Entry{Origin: "north", System: "pharmacy", Writer: "two", Sequence: 1, Payload: []byte(payload(51))}

@@ -20,15 +20,6 @@ import (
 // forgoneRetry is how often a node looks again for evidence that it does without.
 const forgoneRetry = 10 * time.Second
 
-// declaredLost returns the blocks that the operators have written off with their evidence.
-func (h *History) declaredLost() blockstore.Ranges {
-	a := h.config.Archive
-	if a == nil {
-		return nil
-	}
-	return a.Lost.With(blockstore.Range{Low: 1, High: max(a.From, 1) - 1})
-}
-
 // givenUp reports whether the top of a hole in the evidence is written off, and has been looked for in vain.
 // A leaver that has never answered may have the last headers that lead to the blocks below the gap, and must not be released.
 func (h *History) givenUp(hole blockstore.Range) bool {
@@ -105,7 +96,7 @@ func (h *History) findCutOff(ctx context.Context) time.Duration {
 	gapped := false
 	var settings []string
 	for _, hole := range h.store.Inventory().Proven.Holes(blockstore.Range{Low: 1, High: h.keepFrom() - 1}) {
-		if !sound || !lost.Has(hole.High) {
+		if !sound || !lost.Has(hole.High) || !h.givenUp(hole) { // until then a leaver may yet give the headers
 			continue
 		}
 		gapped = true
@@ -149,65 +140,4 @@ func (h *History) cutOff(ctx context.Context, heights blockstore.Range) (blockst
 		}
 	}
 	return blockstore.Range{Low: cut, High: heights.High}, nil
-}
-
-// LastGap is for one who reads towards the start, and has failed. It returns the position from which this node has all the evidence.
-// It also returns a GoneError for the last gap that is written off, if it finds one.
-// Locate cannot say that of a position whose own block may not be written off.
-func (h *History) LastGap(ctx context.Context) (proven ledger.Position, gone *GoneError) {
-	if header, err := h.store.Header(h.store.Unbroken().Low); err == nil {
-		proven = header.First
-	}
-	for _, run := range slices.Backward(h.declaredLost()) {
-		gone = h.goneIn(ctx, run)
-		if gone != nil {
-			break
-		}
-	}
-	return proven, gone
-}
-
-// goneIn returns the error for the last gap among some blocks that are written off, or nil if it finds none.
-func (h *History) goneIn(ctx context.Context, run blockstore.Range) *GoneError {
-	tops := []ledger.Height{run.High} // but more may be written off than is lost
-	if unproven := h.store.Unbroken().Low - 1; run.Has(unproven) {
-		tops = append(tops, unproven)
-	}
-	if gaps, _ := h.archive.Gaps(ctx, archive.Evidence, run); len(gaps) > 0 { // only a hint
-		tops = append(tops, gaps[len(gaps)-1].High)
-	}
-	for _, top := range slices.Compact(tops) {
-		if _, err := h.readAnywhere(ctx, top, 1, nil); ctx.Err() == nil && h.seemsDiscarded(top, err) {
-			gone, _ := errors.AsType[*GoneError](h.gone(ctx, top))
-			return gone
-		}
-	}
-	return nil
-}
-
-// goneWithGap returns nil unless a block that a gap cuts off is written off together with that gap.
-func (h *History) goneWithGap(ctx context.Context, height ledger.Height, failure error) *GoneError {
-	run, ok := h.declaredLost().Around(height)
-	if !ok || !errors.Is(failure, errHeadersLost) {
-		return nil
-	}
-	return h.goneIn(ctx, blockstore.Range{Low: height, High: run.High})
-}
-
-// goneAt returns nil unless a position that could not be located is shown to be among blocks that are written off, and not above their last gap.
-func (h *History) goneAt(ctx context.Context, p ledger.Position, failure error) *GoneError {
-	if !archive.Lacks(failure) && !errors.Is(failure, errHeadersLost) {
-		return nil
-	}
-	for _, run := range slices.Backward(h.declaredLost()) {
-		if run.Low > 1 {
-			if below, err := h.committed(ctx, run.Low-1); err != nil || p < below.End() {
-				continue
-			}
-		}
-		if gone := h.goneIn(ctx, run); gone != nil && p < gone.First {
-			return gone
-		}
-	}
-	return nil
 }

@@ -99,7 +99,7 @@ func TestEvidenceThatIsWrittenOffIsStillCopiedFromAPeerThatHasIt(t *testing.T) {
 }
 
 func TestTheLastGapIsGoneOnlyIfItIsWrittenOff(t *testing.T) {
-	for settings, want := range map[string]bool{"": false, "?lost=11-20": false, "?lost=41-50": true, "?lost=25-65": true, "?from=51": true} {
+	for settings, resumes := range map[string]ledger.Height{"": 0, "?lost=11-20": 21, "?lost=41-50": 51, "?lost=25-65": 66, "?from=51": 51} {
 		simulate(t, 126, func(c *historyCluster) {
 			config := c.gapped(settings, 50)
 			above := c.log.Block(51).First
@@ -109,7 +109,7 @@ func TestTheLastGapIsGoneOnlyIfItIsWrittenOff(t *testing.T) {
 				c.Errorf("with %q, the evidence begins at position %d, want %d", settings, proven, above)
 			}
 			for _, n := range []*historyNode{acceptor, c.start(3, config).follow(121, 126)} { // a spare fills no holes
-				if _, gone := n.LastGap(c.Context()); (gone != nil) != want || want && gone.First != above {
+				if _, gone := n.LastGap(c.Context()); (gone != nil) != (resumes > 0) || gone != nil && gone.First != c.log.Block(resumes).First {
 					c.Errorf("with %q, the last gap is %v", settings, gone)
 				}
 			}
@@ -118,7 +118,7 @@ func TestTheLastGapIsGoneOnlyIfItIsWrittenOff(t *testing.T) {
 }
 
 func TestAReadAtAGapWithoutHeadersIsToldThatOnlyWhatIsWrittenOffIsGone(t *testing.T) {
-	for settings, want := range map[string]bool{"": false, "?lost=41-50": false, "?lost=31-40": false, "?lost=31-50": true, "?lost=25-65": true, "?from=51": true} {
+	for settings, resumes := range map[string]ledger.Height{"": 0, "?lost=41-50": 0, "?lost=31-40": 0, "?lost=31-50": 51, "?lost=25-65": 66, "?from=51": 51} {
 		simulate(t, 126, func(c *historyCluster) {
 			n := c.start(0, c.gapped(settings, 50)).follow(121, 126)
 			time.Sleep(timeout)
@@ -126,7 +126,7 @@ func TestAReadAtAGapWithoutHeadersIsToldThatOnlyWhatIsWrittenOffIsGone(t *testin
 			_, cutErr := n.Locate(c.Context(), c.log.Block(35).First)
 			_, lostErr := n.Locate(c.Context(), c.log.Block(45).First)
 			for _, err := range []error{readErr, cutErr, lostErr} {
-				if gone, ok := errors.AsType[*GoneError](err); err == nil || ok != want || ok && gone.First != c.log.Block(51).First {
+				if gone, ok := errors.AsType[*GoneError](err); err == nil || ok != (resumes > 0) || ok && gone.First != c.log.Block(resumes).First {
 					c.Errorf("with %q, a reader is told: %v", settings, err)
 				}
 			}
@@ -159,6 +159,9 @@ func TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave(t *testing.T) {
 				n := c.start(0, config).follow(121, 126)
 				if time.Sleep(5 * timeout); n.covers(126) != waived {
 					c.Errorf("it holds %+v, and says %q", n.Holding(), n.Problems())
+				}
+				if n.hasProblem("write them off") != waived || n.hasProblem("a leaver that may have it") == waived {
+					c.Errorf("it advises %q", n.Problems())
 				}
 			})
 		})

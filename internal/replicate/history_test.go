@@ -229,31 +229,24 @@ func TestEntriesGoOnlyBeyondBothRetentionAndKeepFrom(t *testing.T) {
 		discarding.wantLog(first, 100)
 
 		spare := c.start(3, historyConfig{Discard: true}).follow(99, 100)
-		wantGone := func(n *historyNode, want ledger.Height) {
+		wantGone := func(n *historyNode) {
 			c.Helper()
-			_, readErr := n.Read(c.Context(), 2, 1)
-			_, locateErr := n.Locate(c.Context(), 0)
-			for _, err := range []error{readErr, locateErr} {
-				if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(want).First {
-					c.Errorf("got %v, want the first position of block %d", err, want)
-				}
+			_, err := n.Read(c.Context(), 2, 1)
+			if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(100).First {
+				c.Errorf("got %v, want the first position that must be kept", err)
 			}
+			n.wantLog(99, 100)
 		}
-		kept, _ := careful.packs.Whole().Around(100)
-		lowest := min(first, max(careful.Holding().From, kept.Low))
-		wantGone(discarding, lowest)
-		wantGone(spare, lowest)
+		wantGone(discarding)
+		wantGone(spare)
 		careful.stop()
-		wantGone(discarding, first)
-		wantGone(spare, first) // it serves what its peer has
+		wantGone(discarding)
+		wantGone(spare)
+		spare.wantLog(first, 100) // it serves what its peer has
 		discarding.stop()
-		_, err := spare.Read(c.Context(), 2, 1) // alone, it may lack the evidence to locate a position
-		if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(99).First {
-			c.Errorf("with no peer, got %v", err)
-		}
-		_, err = spare.Read(c.Context(), 99, 1)
-		c.must(err)
-		if _, err := spare.Locate(c.Context(), 0); !errors.Is(err, errNoPeer) {
+		wantGone(spare)
+		_, err := spare.Locate(c.Context(), 0)
+		if gone, ok := errors.AsType[*GoneError](err); !ok || gone.First != c.log.Block(100).First {
 			c.Errorf("with no peer and no evidence, got %v", err)
 		}
 	})

@@ -20,7 +20,7 @@ const (
 	found       frameKind = 5
 	notFound    frameKind = 6
 	askHeaders  frameKind = 7  // a blockstore.Evidence of the unsigned headers at Heights.High, and on the descent from there to Heights.Low
-	askWhole    frameKind = 8  // a blockstore.Range of the first block among Heights that is whole on the disk
+	askWhole    frameKind = 8  // always notFound; nodes of the first release ask it for a hint, and would take an unknown kind for a fault
 	askCharters frameKind = 16 // a blockstore.Evidence of the charter whose hash is Hash and those before it, newest first
 	askAnchor   frameKind = 17 // a blockstore.Evidence of the latest anchored charter, or of none if its hash is Hash
 )
@@ -137,11 +137,7 @@ func (h *History) lookUp(in *incoming) (ledger.Coder, error) {
 	case askHeaders:
 		return h.descent(in.Heights)
 	case askWhole:
-		first := h.firstWhole(in.Heights)
-		if !in.Heights.Has(first) {
-			return nil, blockstore.ErrMissing
-		}
-		return &blockstore.Range{Low: first, High: first}, nil
+		return nil, blockstore.ErrMissing
 	case askEvidence:
 		return h.store.Evidence(in.Heights)
 	default:

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/ledger"
@@ -62,58 +61,4 @@ func streamed(c *caller) (payloads []string, _ error) {
 		}
 	}
 	return payloads, stream.Err()
-}
-
-// A thinnedLog has dropped the packs that begin at some positions. As a node's does, its error names the next whole block.
-type thinnedLog struct {
-	server.Log
-	dropped func(first ledger.Position) bool
-}
-
-func (l thinnedLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed replicate.Choice) (*ledger.Span, error) {
-	lacking := false
-	span, err := l.Log.ReadSome(ctx, from, maxBytes, func(listing *ledger.Listing, first ledger.Position) bool {
-		dropped := l.dropped(first)
-		lacking = lacking || dropped && needed(listing, first)
-		return !dropped && needed(listing, first)
-	})
-	if lacking {
-		return nil, &replicate.GoneError{First: busyPacks * busyPackEntries}
-	}
-	return span, err
-}
-
-func TestWhatIsLeftOfAPartlyDiscardedBlockIsRead(t *testing.T) {
-	dropped := func(first ledger.Position) bool { return 20 <= first && first < 580 }
-	n := start(t, func(config *server.Config) { config.Log = thinnedLog{config.Log, dropped} })
-	n.fillBusy()
-	n.fill("later")
-	throughGateway, _ := n.front().client("north")
-	for _, c := range []*caller{n.grpc(), throughGateway} {
-		pageFrom(c, &api.ReadRequest{Fresh: true, Last: 1})
-		for _, req := range []*api.ReadRequest{{}, {From: 15}, {Spans: true}, {Spans: true, Selections: true}, {Origin: "hospital-1"}} {
-			if page := pageFrom(c, req); page.Next != 20 && req.Origin == "" || page.Next < 20 {
-				t.Errorf("%v: the page goes to %d", req, page.Next)
-			}
-		}
-		if got, err := streamed(c); len(got) != 20 || api.FailureOf(err).GetFirstPosition() != 580 {
-			t.Errorf("up to the gap, a stream gives %d entries, and %v", len(got), err)
-		}
-		if page := pageFrom(c, &api.ReadRequest{From: 580}); len(page.Entries) < 20 {
-			t.Errorf("the named start gives %d entries", len(page.Entries))
-		}
-	}
-}
-
-func TestKnownBugAStrayPackInsideAGapIsCalledDiscarded(t *testing.T) {
-	dropped := func(first ledger.Position) bool { return first != 300 && first < 580 }
-	n := start(t, func(config *server.Config) { config.Log = thinnedLog{config.Log, dropped} })
-	n.fillBusy()
-	c := n.grpc()
-	pageFrom(c, &api.ReadRequest{Fresh: true, From: 300, Limit: 1})
-	_, err := c.log.ReadPage(t.Context(), &api.ReadRequest{})
-	if api.FailureOf(err).GetFirstPosition() == 300 {
-		err = nil
-	}
-	knownbug.Expect(t, err, "before position 580 have been discarded")
 }

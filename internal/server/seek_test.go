@@ -7,49 +7,43 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
-// A headlessLog has lost some headers.
+// A headlessLog cannot get some headers, which nobody has written off.
 type headlessLog struct {
 	server.Log
-	lost    func(ledger.Height) bool
-	failure error
+	lost func(ledger.Height) bool
 }
 
 func (l headlessLog) Header(ctx context.Context, h ledger.Height) (*ledger.Header, error) {
 	if l.lost(h) {
-		return nil, l.failure
+		return nil, errors.New("it cannot be linked")
 	}
 	return l.Log.Header(ctx, h)
 }
 
-func TestATimeIsFoundOnEitherSideOfAGapAndIsNotGuessedInsideIt(t *testing.T) {
+func TestATimeIsNeverGuessedNorCalledGoneAtAGapThatIsNotDeclared(t *testing.T) {
 	headless := func(h ledger.Height) bool { return 12 <= h && h <= 22 || 30 <= h && h <= 34 }
-	for name, failure := range map[string]error{"lost": errors.New("it cannot be linked"), "written off": &replicate.GoneError{First: 33}} {
-		t.Run(name, func(t *testing.T) {
-			n := start(t, func(config *server.Config) { config.Log = headlessLog{config.Log, headless, failure} })
-			n.fill(slices.Repeat([]string{"order"}, 40)...)
-			c := n.grpc()
-			pageFrom(c, &api.ReadRequest{Fresh: true, Last: 1})
-			for h := ledger.Height(2); h <= 41; h++ {
-				n.leader.Lock()
-				want := n.leader.Block(h).Header
-				n.leader.Unlock()
-				page, err := c.log.ReadPage(t.Context(), &api.ReadRequest{SinceUnixMs: want.Time, Limit: 1})
-				_, gone := errors.AsType[*replicate.GoneError](failure)
-				if headless(h) || headless(h-1) {
-					if err == nil || gone != (api.FailureOf(err).GetFirstPosition() > 0) {
-						t.Errorf("%v: the time of block %d gives %v, and %v", failure, h, page, err)
-					}
-				} else if err != nil || page.From != uint64(want.First) {
-					t.Errorf("%v: the time of block %d gives position %d, want %d: %v", failure, h, page.GetFrom(), want.First, err)
-				}
-			}
-		})
+	n := start(t, func(config *server.Config) { config.Log = headlessLog{config.Log, headless} })
+	n.fill(slices.Repeat([]string{"order"}, 40)...)
+	c := n.grpc()
+	pageFrom(c, &api.ReadRequest{Fresh: true, Last: 1})
+	for h := ledger.Height(2); h <= 41; h++ {
+		n.leader.Lock()
+		want := n.leader.Block(h).Header
+		n.leader.Unlock()
+		page, err := c.log.ReadPage(t.Context(), &api.ReadRequest{SinceUnixMs: want.Time, Limit: 1})
+		found := err == nil && page.From == uint64(want.First) && !headless(h) && !headless(h-1)
+		if waits := connect.CodeOf(err) == connect.CodeUnavailable && h <= 35; !found && !waits {
+			t.Errorf("the time of block %d gives position %d, want %d: %v", h, page.GetFrom(), want.First, err)
+		}
 	}
 }
 
@@ -63,10 +57,14 @@ func (l discardingLog) Header(ctx context.Context, h ledger.Height) (*ledger.Hea
 	if !l.lost(h) {
 		return l.Log.Header(ctx, h)
 	}
-	for l.lost(h) {
-		h++
+	gap := blockstore.Range{Low: h, High: h}
+	for l.lost(gap.Low - 1) {
+		gap.Low--
 	}
-	return nil, &replicate.GoneError{First: ledger.Position(h - 2)}
+	for l.lost(gap.High + 1) {
+		gap.High++
+	}
+	return nil, &replicate.GoneError{First: ledger.Position(gap.High - 1), Blocks: gap}
 }
 
 func (l discardingLog) Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
@@ -74,6 +72,27 @@ func (l discardingLog) Outlines(ctx context.Context, from ledger.Height, maxByte
 		return nil, err
 	}
 	return l.Log.Outlines(ctx, from, maxBytes)
+}
+
+func TestATimeIsFoundOnEitherSideOfADeclaredGapAndIsNotGuessedInsideIt(t *testing.T) {
+	headless := func(h ledger.Height) bool { return 12 <= h && h <= 22 || 30 <= h && h <= 34 }
+	n := start(t, func(config *server.Config) { config.Log = discardingLog{config.Log, headless} })
+	n.fill(slices.Repeat([]string{"order"}, 40)...)
+	c := n.grpc()
+	pageFrom(c, &api.ReadRequest{Fresh: true, Last: 1})
+	for h := ledger.Height(2); h <= 41; h++ {
+		n.leader.Lock()
+		want := n.leader.Block(h).Header
+		n.leader.Unlock()
+		page, err := c.log.ReadPage(t.Context(), &api.ReadRequest{SinceUnixMs: want.Time, Limit: 1})
+		if headless(h) || headless(h-1) {
+			if api.FailureOf(err).GetFirstPosition() < uint64(want.First) {
+				t.Errorf("the time of block %d gives %v, and %v", h, page, err)
+			}
+		} else if err != nil || page.From != uint64(want.First) {
+			t.Errorf("the time of block %d gives position %d, want %d: %v", h, page.GetFrom(), want.First, err)
+		}
+	}
 }
 
 func TestATimeIsFoundInAShortRunBetweenTwoLongGaps(t *testing.T) {
