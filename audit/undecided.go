@@ -10,7 +10,7 @@ import (
 // The round's leader may have signed two chains, with one block on each. The headers between the two settle that,
 // and those at the heights of [ledger.Descent] are enough. A node and the archive have them.
 type Break struct {
-	Low, High ledger.Tip
+	Low, High ledger.Header
 }
 
 // breaks returns them in order. It needs the marks that terms leaves. A committed block is linked if it is
@@ -23,7 +23,7 @@ func (a *Auditor) breaks() (breaks []Break) {
 	for _, b := range slices.Backward(a.blocks) {
 		if b.committed {
 			if !b.linked && above != nil && above.Charter == b.Charter && !excludes(b, above) {
-				breaks = append(breaks, Break{b.tip(), above.tip()})
+				breaks = append(breaks, Break{b.Header, above.Header})
 			}
 			b.linked = true // what lies below it is not reported again
 			above = b

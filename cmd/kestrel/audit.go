@@ -27,7 +27,7 @@ func auditCommand() *cobra.Command {
 		Short: "Look for a fork in evidence, and prove who caused it",
 		Long: "Look for a fork in evidence, and prove who caused it. No source has to be trusted.\n" +
 			"The exit code is 3 if there is a fork or a proven lie. It is 1 if the evidence leaves that open, and the audit\n" +
-			"then says what to add. With a profile, it fetches the charters that it lacks from the cluster.\n\n" + sourcesHelp,
+			"then says what to add. With a profile, it first asks the cluster for the charters and headers that it lacks.\n\n" + sourcesHelp,
 		Example: "  kestrel audit --genesis genesis.json --out proof.json north/17.json south/17.json\n" +
 			"  kestrel audit --genesis genesis.json --out proof.json ward.evidence /var/lib/kestrel node:n3",
 		Args: cobra.MinimumNArgs(1),
@@ -46,12 +46,12 @@ func auditCommand() *cobra.Command {
 			}
 			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), each: each, proofs: auditor.AddProofs, bound: &bound}
 			from.read(liveLast(args))
-			report := auditor.Report()
-			if len(report.Gaps) > 0 && len(report.Verdict) == 0 && from.fetchCharters(report.Gaps) {
-				report = auditor.Report()
+			judge := func() *audit.Report {
+				r := auditor.Report()
+				r.Breaks = blocks.within(r.Breaks)
+				return r
 			}
-			report.Breaks = blocks.within(report.Breaks)
-			return conclude(cmd, report, out, cmp.Or(from.failed, from.damaged))
+			return conclude(cmd, from.complete(judge), out, cmp.Or(from.failed, from.damaged))
 		},
 	}
 	cmd.Flags().StringVar(&genesisPath, "genesis", "", "the log's genesis `FILE`")

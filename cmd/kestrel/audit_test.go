@@ -145,10 +145,13 @@ func TestAnAuditThatLacksHeadersIsUndecidedAndSaysWhatToAdd(t *testing.T) {
 	}
 }
 
-func TestAnAuditWithAProfileFetchesTheChartersBeforeAnAnchor(t *testing.T) {
+func TestAnAuditWithAProfileFetchesTheChartersAndHeadersThatItLacks(t *testing.T) {
 	home, dir := t.TempDir(), t.TempDir()
 	c := startClusterWith(t, dev.Options{Dir: home, Acceptors: 3, Spares: 2, DieWithParent: true})
 	c.run("a\n", "append --receipts "+dir).exits(cli.ExitDone)
+	for range 5 { // blocks of which the audit has no receipt
+		c.run("other\n", "append").exits(cli.ExitDone)
+	}
 	c.run("", "member replace n1=n4").exits(cli.ExitDone)
 	c.run("", "member replace n2=n5").exits(cli.ExitDone)
 	kestrel(t, "", "consortium", "anchor", "--dir", filepath.Join(home, "consortium")).exits(cli.ExitDone)
@@ -157,9 +160,16 @@ func TestAnAuditWithAProfileFetchesTheChartersBeforeAnAnchor(t *testing.T) {
 	if o := kestrel(t, "", strings.Fields(args)...); !strings.Contains(o.stdout, `"gaps":1`) {
 		t.Fatalf("with no profile, it printed %s", o.stdout)
 	}
-	if o := c.run("", args); !strings.Contains(o.stdout, `"gaps":0`) {
-		t.Errorf("with a profile, it printed %s", o.stdout)
+	c.run("", args).exits(cli.ExitDone)
+}
+
+func TestTheEvidenceOfAReadFarBelowTheHeadIsDecided(t *testing.T) {
+	c, evidence := startCluster(t, 3, 0), t.TempDir()+"/reader.evidence"
+	for range 8 {
+		c.run("order\n", "append").exits(cli.ExitDone)
 	}
+	c.run("", "read --fresh --limit 1 --evidence "+evidence).exits(cli.ExitDone)
+	kestrel(t, "", "audit", "--genesis", c.GenesisPath(), evidence).exits(cli.ExitDone)
 }
 
 func TestAuditReadsWhatANodeHasKept(t *testing.T) {
