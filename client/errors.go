@@ -73,13 +73,14 @@ func isAny(err error, targets ...error) bool {
 	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
-// A GoneError reports a read of entries that have been discarded for good.
+// A GoneError reports a read that failed inside a range which the log has declared that it need not keep.
+// Anywhere else, entries that cannot be had are [ErrUnavailable].
 type GoneError struct {
-	First ledger.Position // the first that can still be read
+	First ledger.Position // the first after that range; a node may still serve some before it
 }
 
 func (e *GoneError) Error() string {
-	return fmt.Sprintf("the entries before position %d have been discarded: read from there on", e.First)
+	return fmt.Sprintf("the entries before position %d have been discarded: read from there on, or try a later start below it, since a node may still have some", e.First)
 }
 
 var reasons = map[api.Reason]error{
