@@ -88,9 +88,6 @@ func (h *History) explain(ctx context.Context, from ledger.Height, err error) er
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	if h.archive == nil && h.config.Status().Membership.HasArchive() {
-		return fmt.Errorf("block %d cannot be read here, since this node has no address for the log's archive: %w", from, err)
-	}
 	if h.noCopy(err) {
 		gaps := h.declaredGaps(ctx)
 		if gap, ok := gaps.Around(from); ok {
@@ -100,6 +97,9 @@ func (h *History) explain(ctx context.Context, from ledger.Height, err error) er
 			}
 			return gone
 		}
+	}
+	if h.archive == nil && h.config.Status().Membership.HasArchive() {
+		return fmt.Errorf("block %d cannot be read here, since this node has no address for the log's archive: %w", from, err)
 	}
 	return fmt.Errorf("block %d cannot be read now: %w", from, err)
 }
