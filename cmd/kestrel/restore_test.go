@@ -301,7 +301,11 @@ func TestANewEraReplacesAStolenRoot(t *testing.T) {
 	}
 	audit := []string{"audit", "--genesis", d.GenesisPath(), filepath.Join(receipts, "0.json"), filepath.Join(receipts, "2.json")}
 	kestrel(t, "", audit...).exits(cli.ExitFailed, "lacks charters")
-	kestrel(t, "", append(audit, d.Consortium().LineagePath())...).exits(cli.ExitDone)
+	audit = append(audit, d.Consortium().LineagePath())
+	if out := kestrel(t, "", append(audit, "--json")...).stdout; !strings.Contains(out, `"gaps":0`) || !strings.Contains(out, `"unjudged":0`) {
+		t.Errorf("with the published lineage, the audit still lacks charters: %s", out)
+	}
+	kestrel(t, "", append(audit, d.node("n3").DataDir)...).exits(cli.ExitDone) // it has the headers after the first receipt
 	var last ledger.Receipt
 	data, err := os.ReadFile(filepath.Join(receipts, "2.json"))
 	if check(t, errors.Join(err, json.Unmarshal(data, &last))); last.Lineage[0].Anchor == nil || last.Lineage[0].Round.Generation.Era() != 1 {

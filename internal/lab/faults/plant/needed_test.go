@@ -61,7 +61,7 @@ var fixes = []fix{
 	},
 	{
 		"archived-is-not-discarded", commands, "TestAnAcceptorThatLosesTheArchivesAddressCallsNothingDiscarded", "have been discarded",
-		edit(replicate+"history_read.go", "if h.archive == nil && h.config.Status().Membership.HasArchive() {", "if false {"),
+		edit(replicate+"history_gone.go", "case h.archive == nil && membership.HasArchive():", "case false:"),
 	},
 	{
 		"whole-frames", commands, "TestBridgeNeverTakesPartOfAnOrder", "MSA|AA|m1",
