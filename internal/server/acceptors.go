@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/internal/replicate"
@@ -27,7 +28,7 @@ func (s *server) newPacker(config *Config) *packer.Packer {
 	c.Acceptors = s.acceptors
 	c.Dial = func(ctx context.Context, to packer.Contact) packer.Conn {
 		if to.Local {
-			return s.gateway.Local(s.passBarrier, s.credentials.Hospital)
+			return ownAcceptor{s.gateway.Local(s.passBarrier, s.credentials.Hospital), s}
 		}
 		return s.dialAcceptor(ctx, config, to)
 	}
@@ -85,6 +86,16 @@ func (s *server) dialAcceptor(ctx context.Context, config *Config, to packer.Con
 	client := api.NewLogClient(&http.Client{Transport: transport}, "https://"+address,
 		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes), api.WithWeighedAnswers())
 	return remoteAcceptor{s, client, hospital, transport, address}
+}
+
+// An ownAcceptor is the node's own gateway, whose commits are true but may not be synced yet.
+type ownAcceptor struct {
+	packer.Conn
+	server *server
+}
+
+func (a ownAcceptor) Check(_ context.Context, commit *ledger.Commit) error {
+	return a.server.holdJudged(kept.Last(commit)) // see [packer.Config.Sync]
 }
 
 type remoteAcceptor struct {

@@ -19,6 +19,9 @@ import (
 // So every commit that the node has from another passes through keep, before the node acts on it or passes it on. The
 // node then holds the commit, as the Go client does, until its own chain or those of two hospitals have the block.
 // If they have another, the log has forked: the node saves both commits and raises the alarm.
+//
+// An acceptor's own chain is no exception. It tells the node's packer of a commit before it has synced the certificate, and after
+// a crash that would leave a recovery no proof of what was acknowledged. So the packer's commits are held too (acceptors.go).
 
 // settleEvery is how often the kept commits are compared with the node's own chain.
 // It is short enough that other nodes seldom have to be asked about them.
@@ -88,6 +91,11 @@ func (s *server) hold(commit *ledger.Commit) error {
 		return err
 	}
 	s.roster.seat(lastOf(commit))
+	return s.holdJudged(commit)
+}
+
+// holdJudged is hold for a commit that needs no check.
+func (s *server) holdJudged(commit *ledger.Commit) error {
 	if s.contradicts(kept.Last(commit)) {
 		return errNotInLog
 	}
