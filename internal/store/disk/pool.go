@@ -155,9 +155,10 @@ func (p *Pool) Read(id SegmentID, offset, length int) ([]byte, error) {
 }
 
 // Release keeps a dropped segment's file for reuse, or deletes it. One that ran
-// well over its size is deleted, for a reused file never shrinks.
+// well over its size is deleted, for a reused file never shrinks. So is one that
+// a recovery has shared with a folder that it set aside.
 func (p *Pool) Release(id SegmentID, bytes uint64) error {
-	if int(bytes) <= p.SegmentBytes+p.SegmentBytes/8 {
+	if int(bytes) <= p.SegmentBytes+p.SegmentBytes/8 && !vfs.Shared(p.folder.Path(id.File())) {
 		select {
 		case p.free <- id:
 			return nil
