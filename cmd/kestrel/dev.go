@@ -32,7 +32,7 @@ func devCommand() *cobra.Command {
 		f.command("start NAME", "Start one node", 1, devStart),
 		f.command("stop NAME", "Stop one node", 1, devStop),
 		f.command("add", "Enrol and start one new, empty spare", 0, devAdd),
-		f.command("restore", "The last resort: begin a new era from whatever disks and archive a stopped cluster has left", 0, devRestore),
+		f.restoreCommand(),
 		f.command("down", "Stop every node, and keep the folder", 0, devDown),
 	)
 	for _, child := range cmd.Commands() {
@@ -154,12 +154,4 @@ func devDown(_ context.Context, cmd *cobra.Command, cluster *dev.Cluster, _ []st
 		return err
 	}
 	return cli.Print(cmd, map[string]bool{"stopped": true}, "Every node is stopped.")
-}
-
-func devRestore(ctx context.Context, cmd *cobra.Command, cluster *dev.Cluster, _ []string) error {
-	restored, err := cluster.Restore(ctx)
-	if err != nil {
-		return err
-	}
-	return printRestored(cmd, restored, "Every node has it: run `kestrel dev up`.")
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,12 +26,14 @@ import (
 func signRecoveryCommand(dir *string) *cobra.Command {
 	var r setup.Restoration
 	var proof, profile string
+	var losses *lossFlags
 	cmd := &cobra.Command{
-		Use:   "recover --dir DIR --key FILE [--keep DATA,...] [--archive URL] --nodes NAME=SEAT,...",
+		Use:   "recover --dir DIR --key FILE [--keep DATA,...] [--archive URL] [--evidence SOURCE,...] --nodes NAME=SEAT,...",
 		Short: "The last resort: sign that the log goes on in a new era, from what is left of it",
 		Long: `Sign that the log goes on from the last block that survives whole in some nodes'
 data folders and the archive, with the named nodes as its acceptors and
-matchmakers. Acknowledged entries after that block are given up. It is for a
+matchmakers. Acknowledged entries after that block are given up, so it refuses if
+any source shows that there are some, until you choose what to lose. It is for a
 fork, or the loss of a majority's disks. Stop every node first.
 See "The last resort" in docs/runbook.md.`,
 		Args: cobra.NoArgs,
@@ -41,6 +44,11 @@ See "The last resort" in docs/runbook.md.`,
 			}
 			if r.Verdict, err = findVerdict(proof, r.Folders); err != nil {
 				return err
+			}
+			if genesis, err := c.Genesis(); err == nil && genesis != nil { // or else Recover says what is wrong
+				if err := losses.readEvidence(cmd, genesis.ID()); err != nil {
+					return err
+				}
 			}
 			if profile != "" {
 				if r.Profile, err = client.LoadProfile(profile); err != nil {
@@ -66,10 +74,10 @@ See "The last resort" in docs/runbook.md.`,
 	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
 	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
 	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes that cannot be asked, or whose claim to hold more is not believed")
-	flags.DurationVar(&r.GiveUp, "give-up", setup.DefaultGiveUp, "refuse if the survivors show that more than this much of the log would be given up")
-	// Keeps what follows a hole. Off, since the log then answers for nothing before the hole; turn it on when no survivor can fill it. No gain was measured.
-	// See journal/last-resort.md.
-	flags.BoolVar(&r.DeclareLost, "declare-lost", false, "go on from the last block known, and declare lost the entries before it that do not survive")
+	losses = addLossFlags(cmd, &r, 0)
+	// Lets an era begin where a plain start is stuck. Off, since that start keeps entries which a recovery gives up; turn it on once the start has failed.
+	// See journal/kept-or-listed.md.
+	flags.BoolVar(&r.GiveUpPending, "give-up-pending", false, "give up pending entries that have no certificate, though the folders are those of most acceptors")
 	flags.UintSliceVar(&r.Unused, "unused", nil, "the `ERA`s that were signed and never given to any node or client, so that what they gave up may be kept")
 	flags.Uint64Var(&r.BackTo, "back-to", 0, "go on from the base of this `ERA`, if nothing of it is left and the survivors go beyond that base")
 	// Shows what would be lost before anything is signed. Off, since the command is for signing; turn it on for a first look. No gain was measured.
@@ -114,9 +122,13 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	}
 	text := fmt.Sprintf("The log is to go on from position %d, after block %d. ENTRIES FROM POSITION %d ON MAY BE LOST, though they were acknowledged.",
 		r.Base.End(), r.Base.Height, atRisk)
+	text += fmt.Sprintf("\nThat block is of %s. If the log ran later than that, what was given is stale or incomplete.", r.BaseTime().Format(time.RFC3339))
 	known := max(r.Top.End(), r.Base.End()) - r.Base.End() // a higher block of another branch may have fewer entries
 	if known > 0 {
-		text += fmt.Sprintf("\nAt least %d are: they were committed, and not all of them survive.", known)
+		text += fmt.Sprintf("\nAt least %d entries are lost: they were committed, and not all of them survive.", known)
+	}
+	if r.Startable {
+		text += "\nMost acceptors' folders were given, and hold pending entries that a recovery gives up. A plain start of those nodes would commit them."
 	}
 	if r.Forked {
 		text += "\nThe log has had a second branch. Entries that only that has are lost, at whatever position: `kestrel orphans` lists them."
@@ -156,6 +168,8 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	}
 	result := map[string]any{"next_position": r.Base.End(), "height": r.Base.Height, "known_lost": known, "named": named}
 	result["may_be_lost_from"] = atRisk
+	result["last_block_time"] = r.BaseTime()
+	result["start_would_keep_more"] = r.Startable
 	result["archive_on_other_branch"] = r.Rival != nil
 	result["archive_left_out"] = r.ArchiveLeftOut
 	result["declared_lost_through_height"] = r.Lost.High
@@ -206,7 +220,7 @@ func describeDamage(d recovery.Damage) (text string) {
 			run.Low, run.High)
 	}
 	for _, run := range d.Unlinked {
-		text += fmt.Sprintf("\nTHE ENTRIES OF BLOCKS %d TO %d MAY BE LOST TO THE LOG. They survive, but a gap hides that they are of the branch that is kept, so no node would serve them. "+
+		text += fmt.Sprintf("\nTHE ENTRIES OF BLOCKS %d TO %d MAY BE LOST TO THE LOG. They survive, unlinked: a gap hides whether they are of the branch that is kept, so no node would serve them. "+
 			"Add a folder that goes beyond the gap. Failing that, `kestrel archive read --unlinked` prints the archive's, and `kestrel orphans --genesis` a folder's.", run.Low, run.High)
 	}
 	if d.Unlisted.High > 0 {
@@ -284,9 +298,9 @@ evidence and for ` + "`kestrel orphans`" + `. It is safe to repeat.`,
 
 func describeRecovered(name string, plan *recovery.Plan, outcome recovery.Outcome, history []string) string {
 	if outcome.Already && len(outcome.Uncopied) > 0 {
-		return name + " has been recovered already." + describeUncopied(outcome.Uncopied)
+		return name + " has been recovered already." + describeUncopied(outcome)
 	} else if outcome.Already && len(history) > 0 {
-		return fmt.Sprintf("%s has been recovered already. It now has the history in %s too.", name, strings.Join(history, ", "))
+		return fmt.Sprintf("%s has been recovered already. It now has the kept branch's history in %s too.", name, strings.Join(history, ", "))
 	} else if outcome.Already {
 		return name + " has been recovered already. Nothing was changed."
 	}
@@ -301,7 +315,7 @@ func describeRecovered(name string, plan *recovery.Plan, outcome recovery.Outcom
 		text += fmt.Sprintf("\nBLOCKS %d TO %d HAVE ROTTED IN ITS FOLDER. Unless another node has them, repeat this with --history and the folder that the recovery was made from.",
 			run.Low, run.High)
 	}
-	return text + describeUncopied(outcome.Uncopied)
+	return text + describeUncopied(outcome)
 }
 
 func describePending(dir string) string {
@@ -311,10 +325,14 @@ func describePending(dir string) string {
 	return fmt.Sprintf("\nIT HELD ENTRIES THAT THE ERA GIVES UP, AND THAT MAY HAVE BEEN ACKNOWLEDGED. They are saved in %s. Give that to `kestrel orphans`.", dir)
 }
 
-func describeUncopied(heights disk.Ranges) (text string) {
-	for _, run := range heights {
-		text += fmt.Sprintf("\nBLOCKS %d TO %d OF THE HISTORY WERE NOT COPIED: nothing in this node's folder shows that they are of the branch that is kept. "+
-			"Keep those folders. Let the node run until it has the evidence, then stop it and repeat this.", run.Low, run.High)
+func describeUncopied(outcome recovery.Outcome) (text string) {
+	advice := "If another node or the archive has the headers above them, let the node run until it has those, then stop it and repeat this once."
+	if outcome.HasRun {
+		advice = "The node has run in this era, and has found no headers that would. If the log was healthy then, they stay unlinked, and `kestrel orphans --genesis` lists their entries."
+	}
+	for _, run := range outcome.Uncopied {
+		text += fmt.Sprintf("\nBLOCKS %d TO %d OF THE HISTORY WERE NOT COPIED: nothing in this node's folder shows whether they are of the branch that is kept. "+
+			"Keep those folders. %s", run.Low, run.High, advice)
 	}
 	return text
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,12 +18,20 @@ import (
 	"example.com/kestrel/internal/tools/setup"
 )
 
+// DefaultGiveUp is how much of a throwaway cluster's log a restore gives up unasked. It is more than an archive usually lags.
+const DefaultGiveUp = 10 * time.Minute
+
 // Consortium returns the cluster's registrar.
 func (c *Cluster) Consortium() *setup.Consortium { return c.consortium }
 
 // Restore begins a new era from whatever disks and archive a stopped cluster has left, and brings every node into it.
 // Spares, and then new nodes, take the places of acceptors whose keys are gone.
 func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
+	return c.RestoreWith(ctx, setup.Restoration{GiveUp: DefaultGiveUp})
+}
+
+// RestoreWith is Restore with the caller's evidence, and its choice of what may be lost. It fills in the rest.
+func (c *Cluster) RestoreWith(ctx context.Context, r setup.Restoration) (*setup.Restored, error) {
 	genesis, err := config.ReadGenesis(c.GenesisPath())
 	if err != nil {
 		return nil, err
@@ -32,7 +41,8 @@ func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
 		return nil, err
 	}
 	var seated []string
-	r := setup.Restoration{Archive: c.settings.Archive, GiveUp: setup.DefaultGiveUp}
+	r.Archive = c.settings.Archive
+	r.GiveUpPending = true // they are saved, and the caller is told where
 	r.Choose = func(membership *state.Membership, holder string) (_ []string, err error) {
 		seated, err = c.chooseSeats(nodes, membership, holder)
 		if err != nil {
@@ -53,8 +63,8 @@ func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
 		}
 	}
 	restored, err := c.consortium.Recover(ctx, r)
-	r.DeclareLost = errors.Is(err, recovery.ErrNoBase)
-	if r.DeclareLost {
+	if errors.Is(err, recovery.ErrNoBase) && !r.DeclareLost {
+		r.DeclareLost = true
 		restored, err = c.consortium.Recover(ctx, r)
 	}
 	if err != nil {

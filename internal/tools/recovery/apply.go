@@ -28,7 +28,10 @@ type Outcome struct {
 	// Rotten is the blocks that the log must keep, that the folder had, and that are damaged in it and in all that it was given.
 	Rotten blockstore.Ranges `json:"-"`
 	// Uncopied is the blocks that the history has sound, and that nothing in the node's folder links to the base.
+	// It leaves out those that are shown to be of an abandoned branch, which are never copied.
 	Uncopied blockstore.Ranges `json:"-"`
+	// HasRun is set if the node has followed the era, and so has had its chance to fetch what would link them.
+	HasRun bool `json:"-"`
 }
 
 // Apply brings a stopped node's data folder to the plan's base. It may be repeated, and must be if it is interrupted.
@@ -58,7 +61,7 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	if err != nil {
 		return Outcome{}, err
 	}
-	outcome, err := p.apply(genesis.ID(), node, own, named && free, m, history)
+	outcome, err := p.apply(genesis, node, own, named && free, m, history)
 	if err == nil {
 		err = m.finish()
 	}
@@ -113,10 +116,10 @@ func touch(path string) error {
 	return errors.Join(os.WriteFile(path, nil, 0o600), disks.SyncDir(filepath.Dir(path)))
 }
 
-func (p *Plan) apply(log ledger.Hash, node ledger.Key, own examined, seated bool, m marks, history []string) (outcome Outcome, err error) {
-	dir := own.dir
+func (p *Plan) apply(genesis *ledger.Genesis, node ledger.Key, own examined, seated bool, m marks, history []string) (outcome Outcome, err error) {
+	dir, log := own.dir, genesis.ID()
 	if own.salvaged { // before it is opened for writing, which would make holes in it
-		if err := setAside(dir, p.Era()); err != nil {
+		if err := setAside(dir, p.Era(), log); err != nil {
 			return outcome, err
 		}
 	}
@@ -125,15 +128,16 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, own examined, seated bool
 		return outcome, err
 	}
 	if f.era >= p.Era() {
-		uncopied, err := p.addHistory(log, history, f)
-		return Outcome{Already: true, Uncopied: uncopied}, errors.Join(err, f.Close())
+		uncopied, err := p.addHistory(genesis, history, f)
+		hasRun := f.Inventory().Top.Round.Generation.Era() >= p.Era()
+		return Outcome{Already: true, Uncopied: uncopied, HasRun: hasRun}, errors.Join(err, f.Close())
 	}
 	outcome.Seated = seated
 	if !p.extends(f.Inventory()) {
 		if err := f.Close(); err != nil {
 			return outcome, err
 		}
-		if err = setAside(dir, p.Era()); err == nil {
+		if err = setAside(dir, p.Era(), log); err == nil {
 			f, err = openFolder(dir, log)
 		}
 		if err != nil {
@@ -162,7 +166,7 @@ func (p *Plan) apply(log ledger.Hash, node ledger.Key, own examined, seated bool
 	if err := p.copyHistories(log, slices.Concat(history, asides), f); err != nil {
 		return outcome, err
 	}
-	if outcome.Uncopied, err = p.uncopied(log, withAsides(history, dir, asides), f); err != nil {
+	if outcome.Uncopied, err = p.uncopied(genesis, withAsides(history, dir, asides), f); err != nil {
 		return outcome, err
 	}
 	if outcome.Rotten, err = f.unsound(own.rotten); err != nil {
@@ -248,7 +252,7 @@ func (p *Plan) write(f *folder) error {
 }
 
 // addHistory copies history to a folder that has been recovered already, and returns what it could not.
-func (p *Plan) addHistory(log ledger.Hash, history []string, f *folder) (uncopied blockstore.Ranges, _ error) {
+func (p *Plan) addHistory(genesis *ledger.Genesis, history []string, f *folder) (uncopied blockstore.Ranges, _ error) {
 	if len(history) == 0 {
 		return nil, nil
 	}
@@ -260,10 +264,10 @@ func (p *Plan) addHistory(log ledger.Hash, history []string, f *folder) (uncopie
 	if _, err := f.readBack(context.Background(), p.offered(history)...); err != nil {
 		return nil, err
 	}
-	if err := p.copyHistories(log, history, f); err != nil {
+	if err := p.copyHistories(genesis.ID(), history, f); err != nil {
 		return nil, err
 	}
-	if uncopied, err = p.uncopied(log, history, f); err != nil {
+	if uncopied, err = p.uncopied(genesis, history, f); err != nil {
 		return nil, err
 	}
 	return uncopied, f.closePacks()
@@ -281,22 +285,47 @@ func withAsides(history []string, own string, asides []string) (dirs []string) {
 	return dirs
 }
 
-// uncopied returns the heights, up to the base, that other folders have sound and f lacks.
-func (p *Plan) uncopied(log ledger.Hash, dirs []string, f *folder) (heights blockstore.Ranges, _ error) {
+// uncopied returns the heights, up to the base, that other folders have sound and f lacks, but for those of an abandoned branch.
+func (p *Plan) uncopied(genesis *ledger.Genesis, dirs []string, f *folder) (heights blockstore.Ranges, _ error) {
+	if len(dirs) == 0 {
+		return nil, nil
+	}
+	lineage, err := p.Check(genesis)
+	if err != nil {
+		return nil, err
+	}
+	linked := p.linked()
+	abandoned := func(block *ledger.Header) bool {
+		if hash, named := keptHash(f, linked, block.Height); named {
+			return hash != block.Hash()
+		}
+		return lineage.Overrider(block) != nil
+	}
 	for _, dir := range dirs {
-		old, err := openExisting(dir, log)
+		old, err := openExisting(dir, genesis.ID())
 		if err != nil {
 			return nil, err
 		}
-		sound, err := old.readBack(context.Background(), f.Inventory().Held.Holes(blockstore.Range{Low: 1, High: p.Base().Height})...)
-		if err := cmp.Or(old.Close(), err); err != nil {
-			return nil, err
-		}
+		err = teach(lineage, old)
+		sound, readErr := old.readBack(context.Background(), f.Inventory().Held.Holes(blockstore.Range{Low: 1, High: p.Base().Height})...)
 		for _, run := range sound {
+			run = old.cutAt(run, abandoned)
 			heights = heights.With(run)
+		}
+		if err := cmp.Or(old.Close(), err, readErr); err != nil {
+			return nil, err
 		}
 	}
 	return heights, nil
+}
+
+// keptHash returns the hash of the kept branch's block at a height, if the block above in f or the plan names it.
+func keptHash(f *folder, linked map[ledger.Height]ledger.Hash, h ledger.Height) (hash ledger.Hash, named bool) {
+	if above, err := f.Proposal(h + 1); err == nil {
+		return above.Parent, true
+	}
+	hash, named = linked[h]
+	return hash, named
 }
 
 // copyHistories goes through the other folders until they give no more, since one may have what links another's blocks to the base.
@@ -367,12 +396,7 @@ func copyBodies(old, f *folder) error {
 // copyTop copies the top of a hole, or failing that its evidence, if the block above or the plan names it.
 // It returns the highest height that is still worth trying.
 func copyTop(old, f *folder, hole blockstore.Range, linked map[ledger.Height]ledger.Hash) (ledger.Height, error) {
-	hash, named := linked[hole.High]
-	if above, err := f.Proposal(hole.High + 1); err == nil {
-		hash = above.Parent
-		named = true
-	}
-	if named {
+	if hash, named := keptHash(f, linked, hole.High); named {
 		if chain, err := old.ReadChain(hole, hash, readBytes); err == nil {
 			for i, b := range chain.Blocks {
 				chain.Blocks[i] = withBodies(b, old)
@@ -394,7 +418,20 @@ func copyTop(old, f *folder, hole blockstore.Range, linked map[ledger.Height]led
 			}
 		}
 	}
-	return next, nil
+	return max(next, lastShared(old, f, blockstore.Range{Low: next + 1, High: hole.High - 1})), nil
+}
+
+// lastShared returns the highest of some heights at which f's evidence names the other folder's block, or 0. Above it the two have forked.
+func lastShared(old, f *folder, heights blockstore.Range) ledger.Height {
+	for _, run := range slices.Backward(within(old.Inventory().Held, within(f.Inventory().Proven, blockstore.Ranges{heights}))) {
+		for h := run.High; run.Has(h); h-- {
+			hash, named := keptHash(f, nil, h)
+			if theirs, err := old.Header(h); named && err == nil && theirs.Hash() == hash {
+				return h
+			}
+		}
+	}
+	return 0
 }
 
 // copyEvidence copies the proposals of blocks whose entries are gone, down from the one with the given hash.
@@ -431,16 +468,20 @@ func setAsideBefore(dir string, era uint64) (asides []string, _ error) {
 	}
 }
 
-// setAside renames a data folder, durably, to a name that nothing has.
-func setAside(dir string, era uint64) error {
+// setAside renames a data folder, durably, to a name that nothing has. The new folder begins with its bodies.
+func setAside(dir string, era uint64, log ledger.Hash) error {
 	earlier, err := setAsideBefore(dir, era)
 	if err != nil {
 		return err
 	}
-	if err := os.Rename(dir, asideName(dir, era, len(earlier)+1)); err != nil {
+	aside := asideName(dir, era, len(earlier)+1)
+	if err := os.Rename(dir, aside); err != nil {
 		return fmt.Errorf("setting the data folder aside: %w; if it is a mount point, move its files to a folder inside it, and point data_dir there", err)
 	}
-	return vfs.OS{}.SyncDir(filepath.Dir(dir))
+	if err := (vfs.OS{}).SyncDir(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	return shareBodies(aside, dir, log)
 }
 
 // exists fails if it cannot tell.

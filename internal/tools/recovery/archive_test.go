@@ -178,7 +178,7 @@ func TestKnownBugEntriesAfterASegmentThatIsWhollyLostAreSavedButNotRestored(t *t
 // wantSaved requires that a saved folder gives just the entries of a branch's blocks, each verified from genesis alone.
 func wantSaved(t *testing.T, dir string, l *ledgertest.Log, low, high ledger.Height) {
 	t.Helper()
-	o := &Orphans{lineage: ledger.NewLineage(l.Genesis), found: map[placed]*Orphan{}}
+	o := NewRemains(l.Genesis)
 	check(t, o.AddFolder(dir))
 	wantFound(t, o, l, low, high)
 }

@@ -1,26 +1,19 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 
-	"example.com/kestrel/audit"
-	"example.com/kestrel/internal/kept"
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
-// A block may be pending in every folder that has it, while its certificate survives elsewhere: among the commits that a node
-// has passed on, or in the evidence of a folder that has lost the block. A node that had both would have committed it,
+// A block may be pending in every folder that has it, while its certificate survives elsewhere: in the [Evidence],
+// or in a folder that has lost the block. A node that had both would have committed it,
 // so a recovery keeps it too. It does so only where no other source goes on, only if the block is whole,
 // and not if any certificate disputes it. What is left out is still listed by [Orphans].
 
@@ -32,7 +25,7 @@ type certified struct {
 }
 
 // findCertified fills s.certified.
-func (s *Survivors) findCertified() error {
+func (s *Survivors) findCertified() {
 	c := &s.certified
 	*c = certified{blocks: map[ledger.Hash]*ledger.Block{}, line: map[ledger.Height]*ledger.Header{}}
 	for _, f := range s.sources() {
@@ -43,74 +36,34 @@ func (s *Survivors) findCertified() error {
 		}
 	}
 	if len(c.blocks) == 0 || s.last.Height == 0 {
-		return nil
+		return
 	}
-	lineage := s.lineage.Branch() // the kept charters only judge, and must not change what the folders show
-	commits, err := s.keptCommits(lineage)
-	if err != nil {
-		return err
-	}
+	commits := s.commitsOfPending()
 	for _, certificate := range s.certificatesOfPending(commits) {
 		b := c.blocks[certificate.Tip.Hash]
 		if b == nil {
 			continue
 		}
 		commit := &ledger.Commit{Proposals: []ledger.Proposal{b.Proposal}, Certificate: certificate}
-		if lineage.JudgeCommit(commit) == nil && !s.wasGivenUp(b.Tip()) {
+		if s.judge.JudgeCommit(commit) == nil && !s.wasGivenUp(b.Tip()) {
 			c.certificates = append(c.certificates, certificate)
 			commits = append(commits, commit)
 		}
 	}
 	slices.SortStableFunc(c.certificates, func(a, b ledger.Certificate) int { return cmp.Compare(a.Tip.Height, b.Tip.Height) })
 	c.certificates = slices.CompactFunc(c.certificates, func(a, b ledger.Certificate) bool { return a.Tip == b.Tip })
-	s.drawLine(lineage, commits)
-	return nil
+	s.drawLine(commits)
 }
 
-// keptCommits returns the valid commits that the folders' nodes had passed on, and that are as high as some pending block. It teaches the lineage their charters.
-func (s *Survivors) keptCommits(lineage *ledger.Lineage) (commits []*ledger.Commit, _ error) {
+// commitsOfPending returns the valid commits of the evidence that are as high as some pending block.
+func (s *Survivors) commitsOfPending() []*ledger.Commit {
 	lowest := s.last.Height + 1
 	for _, b := range s.certified.blocks {
 		lowest = min(lowest, b.Height)
 	}
-	var charters []*ledger.Charter
-	for _, f := range s.sources() {
-		err := f.eachKept(func(r audit.Record) {
-			if r.Charter != nil {
-				charters = append(charters, r.Charter)
-			} else if kept.IsWhole(r.Commit) && r.Commit.Certificate.Tip.Height >= lowest {
-				commits = append(commits, r.Commit)
-			}
-		})
-		if err != nil {
-			return nil, fmt.Errorf("%s could not all be read: %w. Try again. If that lasts, give a copy of it, with zeros for what cannot be read", f.dir, err)
-		}
-	}
-	learn(lineage, charters)
-	return slices.DeleteFunc(commits, func(c *ledger.Commit) bool { return lineage.JudgeCommit(c) != nil }), nil
-}
-
-// eachKept passes over damage, and fails at what it cannot read.
-func (f *folder) eachKept(each func(audit.Record)) error {
-	dir := filepath.Join(f.dir, kept.NodeFolder)
-	if info, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) || err == nil && !info.IsDir() {
-		return nil
-	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		if !entry.Type().IsRegular() || !strings.HasSuffix(entry.Name(), audit.BundleSuffix) {
-			continue
-		}
-		bundle, err := os.ReadFile(filepath.Join(dir, entry.Name()))
-		if err != nil {
-			return err
-		}
-		_, _ = audit.ReadBundle(bytes.NewReader(bundle), each) // only junk fails it
-	}
-	return nil
+	return slices.DeleteFunc(slices.Concat(s.held.sorted(), s.Given.sorted()), func(c *ledger.Commit) bool {
+		return c.Certificate.Tip.Height < lowest || s.judge.JudgeCommit(c) != nil
+	})
 }
 
 // certificatesOfPending returns those that may be of a pending block. It verifies none.
@@ -141,7 +94,7 @@ func (s *Survivors) wasGivenUp(block ledger.Tip) bool {
 }
 
 // drawLine finds the certified blocks above the last committed one. It ends below any that one of the commits disputes, since only an operator may choose a branch.
-func (s *Survivors) drawLine(lineage *ledger.Lineage, commits []*ledger.Commit) {
+func (s *Survivors) drawLine(commits []*ledger.Commit) {
 	c := &s.certified
 	committed := ledger.Headers{}
 	if s.Rival == nil && s.Top.Height > s.last.Height {
@@ -168,7 +121,7 @@ func (s *Survivors) drawLine(lineage *ledger.Lineage, commits []*ledger.Commit) 
 			if c.line[b.Height] != nil {
 				continue
 			}
-			if slices.ContainsFunc(rivals, func(h *ledger.Header) bool { return lineage.Diverge(&b.Header, h) }) {
+			if slices.ContainsFunc(rivals, func(h *ledger.Header) bool { return s.judge.Diverge(&b.Header, h) }) {
 				return
 			}
 			c.line[b.Height] = &b.Header
@@ -188,6 +141,27 @@ func (c *certified) path(from ledger.Height, to ledger.Tip) (path []*ledger.Bloc
 	}
 	slices.Reverse(path)
 	return path
+}
+
+// startWouldDecide reports whether pending blocks with entries follow the base, and the folders are those of most of their acceptors.
+// A plain start then commits any of those blocks that was acknowledged, with no need of its certificate.
+func (s *Survivors) startWouldDecide(base *ledger.Header) bool {
+	var incarnations []ledger.Incarnation
+	for _, f := range s.folders {
+		incarnations = append(incarnations, safety.Disk{HardState: f.found.HardState}.Incarnations()...)
+	}
+	for _, b := range s.certified.blocks {
+		path := s.certified.path(base.Height+1, b.Tip())
+		if b.Count == 0 || len(path) == 0 || path[0].Parent != base.Hash() || s.wasGivenUp(b.Tip()) {
+			continue
+		}
+		acceptors := s.lineage.Charter(b.Charter).Acceptors
+		here := slices.DeleteFunc(slices.Clone(acceptors), func(seat ledger.Seat) bool { return !slices.Contains(incarnations, seat.Incarnation) })
+		if len(here) >= acceptors.Majority() {
+			return true
+		}
+	}
+	return false
 }
 
 // header returns that of a block of the line.

@@ -126,7 +126,7 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 	}
 	d.Unlinked = without(d.Missing, without(d.Missing, inFolders))
 	d.Missing = without(d.Missing, inFolders)
-	if err := s.findSetAside(ctx, p, &d); err != nil {
+	if err := s.findSetAside(ctx, &d); err != nil {
 		return d, err
 	}
 	if s.archive != nil {
@@ -142,36 +142,37 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 	return d, ctx.Err()
 }
 
-// findSetAside moves from d.Missing to d.Unlinked the kept blocks that only a folder which ends on given-up ones has, and that a gap cuts off.
-func (s *Survivors) findSetAside(ctx context.Context, p *Plan, d *Damage) error {
+// findSetAside moves from d.Missing to d.Unlinked the blocks that only a folder which ends on given-up ones has, and that a gap cuts off.
+// After a fork nothing may show which of them were kept, so only those that are known to have been given up stay missing.
+func (s *Survivors) findSetAside(ctx context.Context, d *Damage) error {
 	for _, f := range s.givenUp {
 		if len(d.Missing) == 0 {
 			break
 		}
-		sound, _, err := s.readShared(ctx, f, within(d.Missing, f.belowBases(p.Charters)))
+		sound, _, err := s.readShared(ctx, f, d.Missing)
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.dir, err)
 		}
 		for _, run := range sound {
+			run = f.cutAt(run, func(block *ledger.Header) bool {
+				apart, _ := s.apart(ctx, block) // a failure of the store shows nothing
+				return apart || s.lineage.Overrider(block) != nil
+			})
 			d.Missing, d.Unlinked = d.Missing.Without(run), d.Unlinked.With(run)
 		}
 	}
 	return nil
 }
 
-// belowBases cuts each of a folder's runs at the last block that is the base of one of a line of charters.
-func (f *folder) belowBases(line []*ledger.Charter) (kept blockstore.Ranges) {
-	for _, run := range f.Inventory().Runs() {
-		for _, c := range slices.Backward(line) {
-			if !run.Has(c.Base.Height) {
-				continue
-			} else if own, err := f.Header(c.Base.Height); err == nil && *own == c.Base.Header {
-				kept = kept.With(blockstore.Range{Low: run.Low, High: own.Height})
-				break
-			}
+// cutAt ends a run of a folder's blocks before the first that is abandoned. All that follow it are too.
+func (f *folder) cutAt(run blockstore.Range, abandoned func(*ledger.Header) bool) blockstore.Range {
+	h := run.Low
+	for ; run.Has(h); h++ {
+		if block, err := f.Header(h); err == nil && abandoned(block) {
+			break
 		}
 	}
-	return kept
+	return blockstore.Range{Low: run.Low, High: h - 1}
 }
 
 // findRot reads old blocks, since a name cannot tell rot or a false object from the true one. It adds to d.Missing those that are not sound.

@@ -41,7 +41,7 @@ type Orphan struct {
 	Fate     Fate             `json:"fate"`
 	Now      *ledger.Position `json:"now,omitempty"` // if it has moved
 	Era      uint64           `json:"era"`           // the latest in which a source has it
-	// Earlier is set if a recovery before the latest gave it up. It may have been listed then, and sent again under another writer.
+	// Earlier is set if it is on an earlier list, or a recovery before the latest may have given it up. It may have been sent again under another writer.
 	Earlier bool `json:"earlier,omitempty"`
 	ledger.Entry
 
@@ -59,8 +59,14 @@ type Orphans struct {
 	base    ledger.Header        // of that era
 	found   map[placed]*Orphan
 	from    ledger.Position // at or before where any of their branches parts from the kept one
-	pending []*ledger.Block // the outlines of those taken with no certificate
-	given   map[listed]bool // the packs whose entries have been taken
+	pending []ledger.Header // of the blocks taken with no certificate
+
+	keptFrom           ledger.Height                            // from here to the base, every kept block is known
+	taken              map[ledger.Hash]bool                     // the committed blocks that have been read
+	positions          map[ledger.Hash]map[ledger.Position]bool // of each block's entries that have been found
+	dirs               []string                                 // the data folders
+	evidence, receipts Evidence
+	listed             map[ledger.Hash]uint64 // the eras of the entries of earlier lists, by leaf; nil if no list was given
 
 	pendingFrom ledger.Position // from, for the blocks that have no certificate
 	lostPending []ledger.Header // of those that a folder names, and cannot read
@@ -75,16 +81,11 @@ type placed struct {
 	position ledger.Position
 }
 
-// listed is a block's hash, and the index of one of its packs.
-type listed struct {
-	block ledger.Hash
-	index int
-}
-
 // NewRemains is NewOrphans for a log that cannot go on. No block is known to be kept, so every entry is listed, and its fate is unknown.
 func NewRemains(genesis *ledger.Genesis) *Orphans {
 	return &Orphans{
 		lineage: ledger.NewLineage(genesis), kept: map[ledger.Hash]bool{}, found: map[placed]*Orphan{}, from: math.MaxUint64, pendingFrom: math.MaxUint64,
+		taken: map[ledger.Hash]bool{}, positions: map[ledger.Hash]map[ledger.Position]bool{},
 	}
 }
 
@@ -114,8 +115,10 @@ func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) 
 		return nil, errors.New("the log has not gone on from a recovery, so no branch is abandoned")
 	}
 	// The walk stops early if the node is still copying history. That only makes List compare more entries.
+	o.keptFrom = latest.Base.Height + 1
 	for hash, ok := latest.Base.Hash, true; ok; hash, ok = parents[hash] {
 		o.kept[hash] = true
+		o.keptFrom -= min(o.keptFrom, 1)
 	}
 	return o, nil
 }
@@ -127,7 +130,8 @@ func (o *Orphans) AddReceipt(r *ledger.Receipt) error {
 	}
 	if block := &r.Commit.Proposals[0].Header; !o.kept[block.Hash()] {
 		o.noteParting(block)
-		o.add(r.Position, r.Entry, Lost, block.Round)
+		o.addOf(block.Hash(), r.Position, r.Entry, Lost, block.Round)
+		o.receipts.Add(audit.Record{Commit: &r.Commit})
 	}
 	return nil
 }
@@ -151,6 +155,15 @@ func (o *Orphans) noteParting(block *ledger.Header) {
 	o.from = min(o.from, block.End())
 }
 
+// addOf adds an entry, and notes that its block has given it.
+func (o *Orphans) addOf(block ledger.Hash, position ledger.Position, e ledger.Entry, fate Fate, round ledger.Round) {
+	if o.positions[block] == nil {
+		o.positions[block] = map[ledger.Position]bool{}
+	}
+	o.positions[block][position] = true
+	o.add(position, e, fate, round)
+}
+
 func (o *Orphans) add(position ledger.Position, e ledger.Entry, fate Fate, round ledger.Round) {
 	at := placed{ledger.LeafHash(ledger.Marshal(&e)), position}
 	if o.found[at] == nil {
@@ -172,23 +185,6 @@ func (o *Orphans) lastCopies() map[ledger.Hash]*Orphan {
 		}
 	}
 	return last
-}
-
-// noteEras goes by an entry's last copy, since one that was sent again and given up again has yet to be dealt with.
-func (o *Orphans) noteEras() {
-	last := o.lastCopies()
-	recoveries := o.lineage.Recoveries()
-	for at, orphan := range o.found {
-		orphan.Era = last[at.leaf].round.Generation.Era()
-		orphan.Earlier = o.givenUpEarlier(recoveries, orphan.Era, last[at.leaf].Position)
-	}
-}
-
-// givenUpEarlier reports whether a recovery before the latest gave up an orphan. The latest may have gone back behind that one's era.
-func (o *Orphans) givenUpEarlier(recoveries []*ledger.Recovery, era uint64, position ledger.Position) bool {
-	return era < o.base.Round.Generation.Era() || slices.ContainsFunc(recoveries, func(r *ledger.Recovery) bool {
-		return era < r.Era() && r.Era() < o.era && (position >= r.End || r.Base == o.base.Tip())
-	})
 }
 
 // AddFolder takes a data folder that is not in use. It fails with blockstore.ErrNoData for any other folder.
@@ -226,6 +222,10 @@ func (o *Orphans) AddFolder(dir string) (err error) {
 		}
 	}
 	o.addPending(f)
+	o.dirs = append(o.dirs, dir)
+	if err := o.evidence.addFolder(dir); err != nil {
+		return err
+	}
 	return o.addSaved(dir)
 }
 
@@ -240,7 +240,6 @@ func (o *Orphans) AddArchive(ctx context.Context, address string) error {
 	}
 	abandoned := archive.NewAbandoned(a, o.lineage)
 	abandoned.NoneKept = o.era == 0
-	taken := map[ledger.Hash]bool{}
 	var cutOff ledger.Height
 	abandoned.Kept = func(block *ledger.Header) (bool, error) {
 		kept, err := o.isKept(ctx, &abandoned.Linker, block)
@@ -254,10 +253,9 @@ func (o *Orphans) AddArchive(ctx context.Context, address string) error {
 		return true, nil
 	}
 	abandoned.Take = func(b *ledger.Block) error {
-		if !taken[b.Parent] {
+		if !o.taken[b.Parent] {
 			o.noteParting(&b.Header)
 		}
-		taken[b.Hash()] = true
 		_, err := o.addBlock(b, nil, Lost) // it is whole
 		return err
 	}
@@ -331,12 +329,12 @@ func (o *Orphans) addBlocks(f *folder, heights blockstore.Range) error {
 
 // addBlock takes the entries of the packs whose bodies a folder has, and counts the others.
 func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store, fate Fate) (missing uint64, err error) {
-	if o.given == nil {
-		o.given = map[listed]bool{}
-	}
 	hash := b.Hash()
+	if fate == Lost {
+		o.taken[hash] = true
+	}
 	end := b.First
-	for i, l := range b.Packs {
+	for _, l := range b.Packs {
 		first := end
 		end += ledger.Position(l.Taken())
 		if l.Body == nil {
@@ -356,9 +354,8 @@ func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store, fate Fate) (
 			if err := e.Decode(entries[l.Skips.Index(offset)]); err != nil {
 				return 0, err
 			}
-			o.add(first+ledger.Position(offset), e, fate, b.Round)
+			o.addOf(hash, first+ledger.Position(offset), e, fate, b.Round)
 		}
-		o.given[listed{hash, i}] = true
 	}
 	return missing, nil
 }
@@ -367,6 +364,9 @@ func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store, fate Fate) (
 // by hospital and position. A liar may have changed one entry of thousands, and
 // to send the others again would double them.
 func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
+	if err := o.addProved(); err != nil {
+		return nil, err
+	}
 	o.notePendingGaps()
 	o.noteEras()
 	o.dropProposedAgain()

@@ -74,7 +74,7 @@ func TestOrphansAreFoundInBlocksWithTooFewCertificates(t *testing.T) {
 func TestOrphansAreFoundOnEitherSideOfRot(t *testing.T) {
 	l, snapshot := sample()
 	eachRot(t, l, snapshot, func(t *testing.T, rotten func() string) {
-		o := &Orphans{lineage: ledger.NewLineage(l.Genesis), found: map[placed]*Orphan{}}
+		o := NewRemains(l.Genesis)
 		check(t, o.AddFolder(rotten()))
 		if len(o.found) < 7 || len(o.found)+len(o.Gaps) != 8 {
 			t.Errorf("it finds %d of the 8 entries, and its gaps are %q", len(o.found), o.Gaps)

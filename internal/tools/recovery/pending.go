@@ -15,14 +15,19 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// An entry is acknowledged before any node has recorded its block's certificate. So after a crash the last acknowledged
+// An entry is acknowledged before any node's chain has its block's certificate. So after a crash the last acknowledged
 // entries are in pending blocks, which look just like those that were never committed. A recovery gives up both kinds,
 // unless a certificate survives (certified.go).
 
-// unkept returns a folder's pending blocks that a plan does not have. A folder that is not set aside must save them.
+// unkept returns a folder's pending blocks that a plan does not have, and any that a fork has made it forget.
+// A folder that is not set aside must save them.
 func (p *Plan) unkept(genesis *ledger.Genesis, f *folder) (givenup.Blocks, error) {
+	forgotten, err := f.forgotten()
+	if err != nil {
+		return givenup.Blocks{}, err
+	}
 	linked := p.linked()
-	blocks := slices.DeleteFunc(slices.Clone(f.pending), func(b *ledger.Block) bool { return linked[b.Height] == b.Hash() })
+	blocks := slices.DeleteFunc(slices.Concat(forgotten, f.pending), func(b *ledger.Block) bool { return linked[b.Height] == b.Hash() })
 	if len(blocks) == 0 {
 		return givenup.Blocks{}, nil
 	}
@@ -84,7 +89,7 @@ func (o *Orphans) addPending(f *folder) {
 			o.Gaps = append(o.Gaps, fmt.Sprintf("%s has a pending block %d that cannot be read: %v", f.dir, b.Height, err))
 			continue
 		}
-		o.pending = append(o.pending, b.Outline())
+		o.pending = append(o.pending, b.Header)
 		first := b
 		for pending[first.Parent] != nil {
 			first = pending[first.Parent]
@@ -99,26 +104,14 @@ func (o *Orphans) addPending(f *folder) {
 
 // notePendingGaps names the pending blocks with a pack that no source has given. Each acceptor has only its share.
 func (o *Orphans) notePendingGaps() {
-	taken := map[ledger.Hash]bool{}
-	for pack := range o.given {
-		taken[pack.block] = true
-	}
 	for _, h := range o.lostPending {
-		gap := fmt.Sprintf("the pending block %d is damaged, and its %d entries may have been acknowledged", h.Height, h.Count)
-		if !taken[h.Hash()] && !slices.Contains(o.Gaps, gap) {
-			o.Gaps = append(o.Gaps, gap)
+		if len(o.positions[h.Hash()]) == 0 {
+			o.noteGap("the pending block %d is damaged, and its %d entries may have been acknowledged", h.Height, h.Count)
 		}
 	}
-	for _, b := range o.pending {
-		var missing uint64
-		for i, l := range b.Packs {
-			if !o.given[listed{b.Hash(), i}] {
-				missing += l.Taken()
-			}
-		}
-		gap := fmt.Sprintf("no source has %d entries of the pending block %d, which may have been acknowledged", missing, b.Height)
-		if missing > 0 && !slices.Contains(o.Gaps, gap) {
-			o.Gaps = append(o.Gaps, gap)
+	for _, h := range o.pending {
+		if missing := o.unlisted(&h); missing > 0 && !o.taken[h.Hash()] {
+			o.noteGap("no source has %d entries of the pending block %d, which may have been acknowledged", missing, h.Height)
 		}
 	}
 }

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/setup"
+	"example.com/kestrel/ledger"
+)
+
+// lossFlags are those by which the operator says what a recovery must keep, and what it may give up.
+type lossFlags struct {
+	r        *setup.Restoration
+	evidence []string
+}
+
+func addLossFlags(cmd *cobra.Command, r *setup.Restoration, giveUp time.Duration) *lossFlags {
+	f := &lossFlags{r: r}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.evidence, "evidence", nil, "`SOURCE`s that prove blocks committed: receipts, clients' PROFILE.kept folders, evidence bundles, or folders of those")
+	flags.DurationVar(&r.GiveUp, "give-up", giveUp, "give up at most this much of the log that is known to have been committed")
+	// Keeps what follows a hole. Off, since the log then answers for nothing before the hole; turn it on when no survivor can fill it. No gain was measured.
+	// See journal/last-resort.md.
+	flags.BoolVar(&r.DeclareLost, "declare-lost", false, "go on from the last block known, and declare lost the entries before it that do not survive")
+	return f
+}
+
+// readEvidence fills in the restoration's evidence. A torn bundle is what a crash leaves, so it is no error.
+func (f *lossFlags) readEvidence(cmd *cobra.Command, log ledger.Hash) error {
+	if f.r.GiveUp < 0 {
+		return cli.Usagef("--give-up must not be negative")
+	}
+	for _, name := range f.evidence {
+		records := 0
+		s := &sources{cmd: cmd, flags: new(clientFlags), log: log, each: func(r audit.Record) {
+			records++
+			f.r.Evidence.Add(r)
+		}}
+		s.read([]string{name})
+		if s.failed != nil {
+			return s.failed
+		} else if records == 0 {
+			return cli.Usagef("%s holds no evidence: see that it is mounted, or leave it out", name)
+		}
+	}
+	return nil
+}
+
+func (f *devFlags) restoreCommand() *cobra.Command {
+	var r setup.Restoration
+	var losses *lossFlags
+	cmd := f.command("restore", "The last resort: begin a new era from whatever disks and archive a stopped cluster has left", 0,
+		func(ctx context.Context, cmd *cobra.Command, cluster *dev.Cluster, _ []string) error {
+			genesis, err := config.ReadGenesis(cluster.GenesisPath())
+			if err != nil {
+				return err
+			}
+			if err := losses.readEvidence(cmd, genesis.ID()); err != nil {
+				return err
+			}
+			if len(losses.evidence) > 0 && !cmd.Flags().Changed("give-up") {
+				r.GiveUp = 0
+			}
+			restored, err := cluster.RestoreWith(ctx, r)
+			if err != nil {
+				return err
+			}
+			return printRestored(cmd, restored, "Every node has it: run `kestrel dev up`.")
+		})
+	losses = addLossFlags(cmd, &r, dev.DefaultGiveUp)
+	cmd.Flags().Lookup("give-up").Usage += "; with --evidence, the default is none"
+	return cmd
+}

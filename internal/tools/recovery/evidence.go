@@ -1,0 +1,157 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/internal/kept"
+	"example.com/kestrel/ledger"
+)
+
+// Whoever acknowledges an entry has synced its block's certificate first, in a client's or a node's kept folder.
+// So the proof that a block was committed may be anywhere but beside the block. What any source proves committed,
+// a recovery keeps, or gives up only by the operator's choice. [Orphans] then lists it.
+
+// Evidence is commits and charters from receipts, kept folders and alarms. None has been verified. The zero value is empty.
+type Evidence struct {
+	// These go by the hash of all their bytes, so that a false copy displaces no true one.
+	charters map[ledger.Hash]*ledger.Charter
+	commits  map[ledger.Hash]*ledger.Commit
+}
+
+// Add takes one record.
+func (e *Evidence) Add(r audit.Record) {
+	if e.commits == nil {
+		e.charters = map[ledger.Hash]*ledger.Charter{}
+		e.commits = map[ledger.Hash]*ledger.Commit{}
+	}
+	if r.Charter != nil {
+		e.charters[sha256.Sum256(ledger.Marshal(r.Charter))] = r.Charter
+	} else if kept.IsWhole(r.Commit) {
+		e.commits[sha256.Sum256(ledger.Marshal(r.Commit))] = r.Commit
+	}
+}
+
+// addFolder takes the commits that a data folder's node had passed on, and those of its alarms.
+// It passes over damage, and fails at what it cannot read.
+func (e *Evidence) addFolder(dir string) error {
+	for _, name := range []string{kept.NodeFolder, forkdetector.Folder} {
+		if err := e.addBundles(filepath.Join(dir, name)); err != nil {
+			return fmt.Errorf("%s could not all be read: %w. Try again. If that lasts, give a copy of it, with zeros for what cannot be read", dir, err)
+		}
+	}
+	return nil
+}
+
+func (e *Evidence) addBundles(dir string) error {
+	if info, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) || err == nil && !info.IsDir() {
+		return nil
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() || !strings.HasSuffix(entry.Name(), audit.BundleSuffix) {
+			continue
+		}
+		bundle, err := os.ReadFile(filepath.Join(dir, entry.Name()))
+		if err != nil {
+			return err
+		}
+		_, _ = audit.ReadBundle(bytes.NewReader(bundle), e.Add) // only junk fails it
+	}
+	return nil
+}
+
+// teachEvidence adds to a lineage the charters of some evidence that pass its check.
+func teachEvidence(lineage *ledger.Lineage, all ...*Evidence) {
+	var charters []*ledger.Charter
+	for _, e := range all {
+		charters = slices.AppendSeq(charters, maps.Values(e.charters))
+	}
+	learn(lineage, charters)
+}
+
+// sorted returns the commits, lowest first.
+func (e *Evidence) sorted() []*ledger.Commit {
+	return slices.SortedFunc(maps.Values(e.commits), func(a, b *ledger.Commit) int {
+		return cmp.Compare(a.Certificate.Tip.Height, b.Certificate.Tip.Height)
+	})
+}
+
+func lastOf(c *ledger.Commit) *ledger.Header { return &c.Proposals[len(c.Proposals)-1].Header }
+
+// gatherEvidence reads the folders' own evidence, and makes the lineage that judges both that and what was given.
+func (s *Survivors) gatherEvidence() error {
+	for _, f := range s.sources() {
+		if err := s.held.addFolder(f.dir); err != nil {
+			return err
+		}
+	}
+	s.judge = s.lineage.Branch() // the evidence's charters must not change what the folders show
+	teachEvidence(s.judge, &s.held, &s.Given)
+	return nil
+}
+
+// weighEvidence finds how far the evidence shows the log to have gone, and whether it shows a second branch.
+// It verifies only the commits that would change either.
+func (s *Survivors) weighEvidence(ctx context.Context, d *Draft) error {
+	base := d.Base()
+	d.Proved = *base
+	for _, e := range []*Evidence{&s.held, &s.Given} {
+		for _, commit := range slices.Backward(e.sorted()) {
+			block := lastOf(commit)
+			if block.Round.Generation.Era() < base.Round.Generation.Era() || s.wasGivenUp(block.Tip()) {
+				continue // an earlier recovery has dealt with it
+			}
+			beyond := block.End() > d.Proved.End()
+			rival := false
+			if !d.Forked {
+				var err error
+				if rival, err = s.isRival(ctx, block, base); err != nil {
+					return err
+				}
+			}
+			if !beyond && !rival {
+				continue
+			}
+			err := s.judge.JudgeCommit(commit)
+			switch {
+			case err == nil && rival:
+				d.Forked = true
+			case err == nil:
+				d.Proved = *block
+			case beyond && e == &s.Given && !errors.Is(err, ledger.ErrOverridden):
+				return fmt.Errorf("the evidence claims that the log went on to position %d, and cannot be verified: %w. "+
+					"Add the published lineage. If that source is damaged or of another log, leave it out", block.End(), err)
+			}
+		}
+	}
+	if d.Forked { // a block that goes further may be of the branch that the operator has chosen against
+		d.Proved = *base
+	}
+	return nil
+}
+
+// isRival reports whether a block is shown not to be in one log with the base.
+func (s *Survivors) isRival(ctx context.Context, block, base *ledger.Header) (bool, error) {
+	if *block == *base || s.judge.Charter(block.Charter) == nil {
+		return false, nil
+	} else if block.Height > s.last.Height {
+		return s.judge.Diverge(block, base), nil
+	}
+	return s.apart(ctx, block)
+}

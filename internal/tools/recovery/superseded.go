@@ -1,0 +1,178 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// A block that was acknowledged may be committed in no folder. After a crash it is pending. After a fork it may have been
+// superseded by its rival, and is then only in the journal. A certificate from anywhere names it, and its ancestors, by hash.
+
+// uncommitted returns the blocks, from about a height up, that a folder holds and has not committed. None is verified.
+func (f *folder) uncommitted(from ledger.Height) ([]*ledger.Block, error) {
+	superseded, err := f.Superseded(from - min(from, ledger.MaxSpanBlocks)) // so as to have that block's ancestors too
+	return slices.Concat(superseded, f.pending), err
+}
+
+// forgotten returns the superseded blocks that a folder has from where its own evidence first differs from its chain.
+func (f *folder) forgotten() (blocks []*ledger.Block, _ error) {
+	var e Evidence
+	if err := e.addFolder(f.dir); err != nil {
+		return nil, err
+	}
+	from := ledger.Height(math.MaxUint64)
+	for _, commit := range e.commits {
+		for _, p := range commit.Proposals {
+			if own, err := f.Header(p.Height); err == nil && *own != p.Header && p.Round.Generation.Era() == f.era {
+				from = min(from, p.Height)
+			}
+		}
+	}
+	return f.Superseded(from - min(from, ledger.MaxSpanBlocks))
+}
+
+// AddRecord takes one record of a client's kept folder, of an alarm, or of any other evidence bundle.
+func (o *Orphans) AddRecord(r audit.Record) { o.evidence.Add(r) }
+
+// proved returns the blocks of earlier eras that some evidence proves committed, and that are neither kept nor taken already.
+func (o *Orphans) proved(e *Evidence) (blocks []*ledger.Header) {
+	open := func(p ledger.Proposal) bool {
+		return !o.kept[p.Hash()] && !o.taken[p.Hash()] && (o.era == 0 || p.Round.Generation.Era() < o.era)
+	}
+	for _, commit := range e.sorted() {
+		if !slices.ContainsFunc(commit.Proposals, open) {
+			continue
+		}
+		if err := o.lineage.CheckCommit(commit); errors.Is(err, ledger.ErrUnknownCharter) && o.isAbandoned(lastOf(commit)) {
+			o.noteGap("the commit of block %d cannot be verified without the published lineage", lastOf(commit).Height)
+		} else if err == nil {
+			for i, p := range commit.Proposals {
+				if open(p) {
+					blocks = append(blocks, &commit.Proposals[i].Header)
+				}
+			}
+		}
+	}
+	return blocks
+}
+
+// isAbandoned reports whether a block is known to be off the kept branch. Below what the node has linked, it cannot tell.
+func (o *Orphans) isAbandoned(block *ledger.Header) bool {
+	return !o.kept[block.Hash()] && (block.Height >= o.keptFrom || o.lineage.Overrider(block) != nil)
+}
+
+// addProved takes the entries of the blocks that only the evidence proves committed, from whichever folders hold them.
+func (o *Orphans) addProved() error {
+	teachEvidence(o.lineage, &o.evidence)
+	shown := o.proved(&o.evidence)
+	wanted := slices.Concat(shown, o.proved(&o.receipts))
+	if len(wanted) == 0 {
+		return nil
+	}
+	lowest := slices.MinFunc(wanted, func(a, b *ledger.Header) int { return cmp.Compare(a.Height, b.Height) }).Height
+	held := &certified{blocks: map[ledger.Hash]*ledger.Block{}}
+	err := o.eachFolder(func(f *folder) error {
+		blocks, err := f.uncommitted(lowest)
+		for _, b := range blocks {
+			if b.CheckBody() == nil {
+				held.blocks[b.Hash()] = held.withRiders(b)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var found []*ledger.Block
+	for _, block := range wanted {
+		var first *ledger.Block
+		for hash := block.Hash(); held.blocks[hash] != nil && !o.kept[hash] && !o.taken[hash]; hash = first.Parent {
+			first = held.blocks[hash]
+			o.taken[hash] = true
+			found = append(found, first)
+		}
+		if first != nil && !o.taken[first.Parent] {
+			o.noteParting(&first.Header)
+		}
+	}
+	if len(found) > 0 {
+		err = o.eachFolder(func(f *folder) error { // each acceptor has only its share of the bodies
+			for _, b := range found {
+				if _, err := o.addBlock(b, f.packs, Lost); err != nil {
+					return fmt.Errorf("block %d: %w", b.Height, err)
+				}
+			}
+			return nil
+		})
+	}
+	for _, b := range found {
+		shown = append(shown, &b.Header)
+	}
+	o.noteUnlisted(shown)
+	return err
+}
+
+// noteUnlisted names the abandoned blocks that are proved committed, and of which no source has given all the entries.
+// A receipt alone is no such proof here: a hospital that lists its own receipts does not ask about other entries.
+func (o *Orphans) noteUnlisted(proved []*ledger.Header) {
+	listed := map[ledger.Position]bool{}
+	for at := range o.found {
+		listed[at.position] = true
+	}
+	known := map[ledger.Hash]bool{}
+	for _, block := range proved {
+		known[block.Hash()] = true
+	}
+	var lacking, below blockstore.Ranges
+	for _, block := range proved {
+		if !o.isAbandoned(block) {
+			continue
+		}
+		if o.unlisted(block) > 0 {
+			lacking = lacking.With(blockstore.Range{Low: block.Height, High: block.Height})
+		}
+		parentSeen := known[block.Parent] || o.taken[block.Parent] || o.kept[block.Parent]
+		if !parentSeen && block.First > o.base.End() && !listed[block.First-1] {
+			below = below.With(blockstore.Range{Low: block.Height - 1, High: block.Height - 1})
+		}
+	}
+	for _, run := range lacking {
+		o.noteGap("no source has all the entries of the abandoned %v, which were committed", run)
+	}
+	for _, run := range below {
+		o.noteGap("no source has the abandoned %v, which were committed, and earlier ones may be missing too", run)
+	}
+}
+
+// unlisted returns how many of a block's entries no source has given.
+func (o *Orphans) unlisted(block *ledger.Header) int {
+	return int(block.End()-block.First) - len(o.positions[block.Hash()]) //nolint:gosec // of one block
+}
+
+func (o *Orphans) noteGap(format string, args ...any) {
+	if gap := fmt.Sprintf(format, args...); !slices.Contains(o.Gaps, gap) {
+		o.Gaps = append(o.Gaps, gap)
+	}
+}
+
+// eachFolder opens the data folders again, one at a time.
+func (o *Orphans) eachFolder(visit func(*folder) error) error {
+	for _, dir := range o.dirs {
+		f, err := openExisting(dir, o.lineage.ID())
+		if err == nil {
+			err = visit(f)
+			err = cmp.Or(f.Close(), err)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", dir, err)
+		}
+	}
+	return nil
+}
