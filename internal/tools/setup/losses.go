@@ -17,14 +17,14 @@ func (r *Restored) weigh(draft *recovery.Draft) {
 }
 
 // checkLosses refuses to give up what a plain start would keep, or what is known to have been committed, unless the operator has chosen to.
-func (r *Restored) checkLosses() error {
+func (r *Restored) checkLosses(draft *recovery.Draft) error {
 	if r.Startable && !r.GiveUpPending {
 		return errors.New("these are the folders of most acceptors, and they hold pending entries that may have been acknowledged. " +
 			"A plain start commits those, and a recovery would give them up: start the nodes, as in \"A lost quorum\" in the runbook. " +
 			"If the log cannot go on that way, or the folders are old backups, add --give-up-pending")
 	}
 	lost := time.Duration(r.Top.Time-r.Base.Time) * time.Millisecond
-	if r.Top.End() <= r.Base.End() || r.GiveUp > 0 && lost <= r.GiveUp {
+	if r.Top.End() <= r.Base.End() || draft.AtCeiling || r.GiveUp > 0 && lost <= r.GiveUp {
 		return nil
 	}
 	advice := "or keep what survives beyond the hole with --declare-lost"
