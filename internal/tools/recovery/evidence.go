@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/ledger"
@@ -153,5 +154,9 @@ func (s *Survivors) isRival(ctx context.Context, block, base *ledger.Header) (bo
 	} else if block.Height > s.last.Height {
 		return s.judge.Diverge(block, base), nil
 	}
-	return s.apart(ctx, block)
+	apart, err := s.apart(ctx, block)
+	if archive.Unusable(err) { // headers that the store withholds show nothing
+		return false, nil
+	}
+	return apart, err
 }
