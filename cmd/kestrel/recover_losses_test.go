@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
@@ -240,5 +241,25 @@ func TestACharterThatIsRottenEverywhereIsMendedFromAClientsLineage(t *testing.T)
 			d.run("second\n", "append").exits(cli.ExitDone)
 			d.run("", "read --fresh --raw").exits(cli.ExitDone).prints("first\nsecond\n")
 		})
+	}
+}
+
+func TestOrphansTakesAnEarlierListToMarkEntries(t *testing.T) {
+	d, receipts, lists := newDisaster(t, 1, false), t.TempDir(), t.TempDir()
+	d.run("first\n", "append --receipts "+receipts).exits(cli.ExitDone)
+	first, second := filepath.Join(lists, "first"), filepath.Join(lists, "second")
+	kestrel(t, "", "orphans", "--genesis", d.GenesisPath(), "--out", first, receipts).exits(cli.ExitDone)
+	kestrel(t, "", "orphans", "--genesis", d.GenesisPath(), "--out", second, receipts, first).exits(cli.ExitDone)
+	if was, is := readOrphans(t, first), readOrphans(t, second); len(was) != 1 || len(is) != 1 || was[0].Earlier || !is[0].Earlier {
+		t.Errorf("the first list is %+v, and the second %+v", was, is)
+	}
+}
+
+func TestANodeThatHasRunIsNotToldToCopyUnlinkedHistoryAgain(t *testing.T) {
+	for _, hasRun := range []bool{false, true} {
+		said := describeUncopied(recovery.Outcome{Uncopied: disk.Ranges{{Low: 1, High: 5}}, HasRun: hasRun})
+		if !strings.Contains(said, "1 TO 5") || strings.Contains(said, "repeat") == hasRun {
+			t.Errorf("of a node that has run (%v), it says: %s", hasRun, said)
+		}
 	}
 }
