@@ -123,7 +123,8 @@ def era(number, survivor, members, spare, before):
     if survivor != "archive":
         sources += ["--keep", dev / keeper / "data"]
     seats = [run("node", "draw-seat", "--config", dev / name / "node.toml").stdout.strip() for name in members]
-    plan = lines(run("consortium", "recover", "--json", "--dir", consortium, "--nodes", ",".join(seats), "--revoke", leaver, *sources).stdout)[-1]
+    plan = lines(run("consortium", "recover", "--json", "--dir", consortium, "--nodes", ",".join(seats), "--revoke", leaver,
+                     "--give-up", "10m", *sources).stdout)[-1]
     say(f"era {number} from the {survivor}:", plan)
     era_starts.append(plan["next_position"])
     acknowledged = dict(enumerate(before))
