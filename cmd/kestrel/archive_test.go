@@ -78,7 +78,7 @@ func TestAnArchiveIsReadWithNoClusterAndNeverPastDamage(t *testing.T) {
 	_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*broken})
 	check(t, err)
 	check(t, os.Remove(objects("evidence", "006")[0]))
-	run("read", "--raw").exits(cli.ExitFailed, "the evidence of blocks 5 to 6 is damaged or missing").prints("a\nb\nc\nd\ne\n")
+	run("read", "--raw").exits(cli.ExitFailed, "the upload of blocks 5 to 6 is unfinished or damaged").prints("a\nb\nc\nd\ne\n")
 	check(t, os.Rename(dir+"/outlines", outlines))
 	check(t, os.WriteFile(last, sound, 0o600))
 

@@ -12,6 +12,7 @@ contents:
   - {src: deploy/kestrel.service, dst: /usr/lib/systemd/system/kestrel.service}
   - {src: deploy/package/sysusers.conf, dst: /usr/lib/sysusers.d/kestrel.conf}
   - {src: deploy/*alerts.yml, dst: /usr/share/kestrel/}
+  - {src: deploy/archive-policy.json, dst: /usr/share/kestrel/archive-policy.json}
   - {src: deploy/consortium.toml, dst: /usr/share/kestrel/consortium.toml}
   - {src: deploy/dashboard.json, dst: /usr/share/kestrel/dashboard.json}
   - {src: docs/*.md, dst: /usr/share/doc/kestrel/}

@@ -8,9 +8,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
@@ -74,8 +74,16 @@ func newSample(t *testing.T, address string) *sample {
 	var err error
 	s.Archive, err = Open(address, s.log.ID)
 	check(t, err)
+	hurry(s.Archive)
 	check(t, s.Mark(t.Context(), marker))
 	return s
+}
+
+// hurry keeps an archive's tries, and cuts the pauses between them short.
+func hurry(a *Archive) {
+	if b, ok := a.bucket.(*s3); ok {
+		b.firstPause = time.Microsecond
+	}
 }
 
 // fill archives the blocks up to a height in segments of five.
@@ -213,8 +221,8 @@ func TestAStoreIsProtectedOnlyIfItRefusesBothOverwriteAndDelete(t *testing.T) {
 			return refuse
 		})).fill(5)
 		for range 2 {
-			if got, err := s.Protected(t.Context(), marker); err != nil || got != (!c.overwrite && !c.remove) {
-				t.Errorf("a store that allows %+v: protected is %v, %v", c, got, err)
+			if err := s.Probe(t.Context()); errors.Is(err, ErrDeletable) != (c.overwrite || c.remove) || err != nil && !errors.Is(err, ErrDeletable) {
+				t.Errorf("a store that allows %+v: %v", c, err)
 			}
 		}
 	}
@@ -304,17 +312,5 @@ func TestANewEraHidesWhatItGaveUp(t *testing.T) {
 	}
 	if gaps, err := r.Gaps(t.Context(), Bodies, disk.Range{Low: 1, High: 50}); !slices.Equal(gaps, disk.Ranges{{Low: 47, High: 50}}) {
 		t.Errorf("the gaps are %v: %v", gaps, err)
-	}
-}
-
-func TestBadAddressesAreRefused(t *testing.T) {
-	for _, address := range []string{
-		"", "/path", "file://relative/path", "s3://", "s3://b?endpoint=host:9000", "ftp://x", "s3://me:hunter2@b",
-		"s3://b?sse=yes", "s3://b?kms_key=k", "s3://b?see=s3", "file:///a?sse=s3", "file:///a?expire=30d", "file:///a?from=x",
-		"file:///a?lost=5", "file:///a?lost=9-5", "file:///a?lost=1-2,4-5",
-	} {
-		if _, err := Open(address, ledger.Hash{}); err == nil || strings.Contains(err.Error(), "hunter2") {
-			t.Errorf("%q: %v", address, err)
-		}
 	}
 }

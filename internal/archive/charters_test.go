@@ -113,7 +113,7 @@ func TestDamageAboveTheLastSoundBlockIsNotTheEnd(t *testing.T) {
 			s.lose(Outlines, last.outlines)
 			_, err := s.put(s.Context(), Outlines, last.Name, outlinesOf{&Segment{Spans: Spans{*s.log.Span(20, 20)}.outlines()}})
 			check(s.T, err)
-		}, "the evidence of blocks 16 to 20 is damaged or missing"},
+		}, "the upload of blocks 16 to 20 is unfinished or damaged"},
 		"the evidence is rotten, and the outlines are lost": {func(s *sample, last *Segment) {
 			s.lose(Outlines, last.outlines)
 			check(s.T, os.WriteFile(s.file(last.Name.path(Evidence)), make([]byte, last.Name.Bytes), 0o600))
@@ -226,9 +226,8 @@ func TestAnArchiveOfTheFirstLayoutIsRefusedUntouched(t *testing.T) {
 	check(t, os.WriteFile(s.file(markerName), fmt.Appendf(nil, "%x\n", marker[:]), 0o600))
 	_, findErr := s.reader().FindEras(t.Context())
 	_, putErr := s.Put(t.Context(), marker, s.log.Lineage, Spans{*s.log.Span(1, 5)})
-	_, probeErr := s.Protected(t.Context(), marker)
 	check(t, s.Mark(t.Context(), marker))
-	for _, err := range []error{ReadEvidence(t.Context(), s.address, s.log.ID, nil), findErr, putErr, probeErr, s.CheckMarker(t.Context(), marker)} {
+	for _, err := range []error{ReadEvidence(t.Context(), s.address, s.log.ID, nil), findErr, putErr, s.CheckMarker(t.Context(), marker)} {
 		if !errors.Is(err, ErrOldLayout) {
 			t.Errorf("got %v", err)
 		}

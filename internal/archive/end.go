@@ -24,8 +24,19 @@ func (o Overhang) Err(top ledger.Height) error {
 	if o.Committed == nil {
 		return o.Doubt
 	}
-	return fmt.Errorf("the evidence of %v is %w, and the log goes on at least to position %d; an upload that was cut off looks the same, and a running node repeats it",
-		disk.Range{Low: top + 1, High: o.Committed.Height}, ErrDamaged, o.Committed.End())
+	return unfinishedError{disk.Range{Low: top + 1, High: o.Committed.Height}, o.Committed.End()}
+}
+
+// An unfinishedError reports blocks whose evidence, which is stored last, is not there. It counts as ErrDamaged.
+type unfinishedError struct {
+	blocks disk.Range
+	end    ledger.Position
+}
+
+func (unfinishedError) Unwrap() error { return ErrDamaged }
+
+func (e unfinishedError) Error() string {
+	return fmt.Sprintf("the upload of %v is unfinished or damaged, and the log goes on at least to position %d; a running node that holds those blocks repeats it", e.blocks, e.end)
 }
 
 // Above looks for signs that the log goes on above a height, so that damage does not pass for the end.

@@ -105,8 +105,8 @@ func TestAPutThatIsAnsweredWithAnErrorHasFailed(t *testing.T) {
 func TestAnOutageDoesNotPassForProtection(t *testing.T) {
 	for _, status := range []int{http.StatusServiceUnavailable, http.StatusInternalServerError, http.StatusTooManyRequests} {
 		s := newFaulty(t, func(r *http.Request) bool { return changes(r) && r.Header.Get("If-None-Match") == "" }, status, "")
-		if protected, err := s.Protected(t.Context(), marker); protected || err == nil {
-			t.Errorf("given %d, protected is %v: %v", status, protected, err)
+		if err := s.Probe(t.Context()); err == nil || errors.Is(err, ErrDeletable) {
+			t.Errorf("given %d, a probe gives %v", status, err)
 		}
 	}
 }
@@ -151,14 +151,21 @@ func TestAnObjectOfAnotherVersionIsRefusedAsSuch(t *testing.T) {
 }
 
 // Each first acceptor puts a marker of its own, on condition that there is none.
-func TestKnownBugALateMarkerReplacesTheRecordedOneIfTheStoreIgnoresConditions(t *testing.T) {
+func TestALateMarkerDoesNotReplaceTheRecordedOneIfTheStoreIgnoresConditions(t *testing.T) {
+	var ignoring atomic.Bool
 	s := newSample(t, serveS3(t, func(_ http.ResponseWriter, r *http.Request) bool {
-		r.Header.Del("If-None-Match")
+		if ignoring.Load() {
+			r.Header.Del("If-None-Match")
+		}
 		return false
 	}))
-	check(t, s.Mark(t.Context(), ledger.Hash{}))
-	knownbug.Expect(t, s.CheckMarker(t.Context(), marker), "it is another archive")
-	check(t, errors.Join(s.Mark(t.Context(), marker), s.CheckMarker(t.Context(), marker))) // the cure
+	ignoring.Store(true)
+	for _, err := range []error{s.Mark(t.Context(), ledger.Hash{}), s.Probe(t.Context())} {
+		if !errors.Is(err, ErrIgnoresConditions) {
+			t.Errorf("got %v", err)
+		}
+	}
+	check(t, s.CheckMarker(t.Context(), marker))
 }
 
 func TestWithheldOutlinesAreTakenFromTheBodies(t *testing.T) {

@@ -14,6 +14,8 @@ const (
 	maxListed   = 1000
 )
 
+var errOutOfOrder = errors.New("the archive lists its objects out of order")
+
 // afterDigits sorts after every height, and before eraWord.
 const afterDigits = ":"
 
@@ -64,7 +66,7 @@ func (c *cursor) next(ctx context.Context) (bool, error) {
 		}
 		object := c.page[0]
 		if object.name <= c.after {
-			return false, errors.New("the archive lists its objects out of order")
+			return false, errOutOfOrder
 		} else if c.before != "" && object.name >= c.before {
 			break
 		}
@@ -72,8 +74,9 @@ func (c *cursor) next(ctx context.Context) (bool, error) {
 		c.after = object.name
 		if n, ok := parseName(c.kind, object.name); ok {
 			c.name = n
-			c.bytes = object.bytes
-			return true, nil
+			var err error
+			c.bytes, err = storedBytes(ctx, c.bucket, object, n)
+			return err == nil, err
 		}
 	}
 	return false, nil

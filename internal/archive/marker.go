@@ -20,23 +20,47 @@ var ErrOldLayout = errors.New("it has an earlier layout, which this version neit
 const (
 	layoutWords    = "layout 2 " // begin the marker's object; the first layout had none
 	markerName     = "marker"
-	probeName      = "probe"
 	maxMarkerBytes = 256
 )
 
 // Marker returns the random id that tells this archive from any other place. The log records it once.
-func (a *Archive) Marker(ctx context.Context) (marker ledger.Hash, err error) {
-	data, err := a.bucket.get(ctx, markerName, maxMarkerBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return marker, ErrNoMarker
-	} else if err != nil {
-		return marker, fmt.Errorf("its marker: %w", err)
+func (a *Archive) Marker(ctx context.Context) (ledger.Hash, error) {
+	return a.FindMarker(ctx, ledger.Hash{})
+}
+
+// FindMarker is Marker, but returns the wanted one if an overwrite only hides that. The zero marker stands for any.
+func (a *Archive) FindMarker(ctx context.Context, want ledger.Hash) (marker ledger.Hash, err error) {
+	err = a.getSound(ctx, markerName, maxMarkerBytes, func(data []byte) (err error) {
+		found, err := parseMarker(data)
+		if err != nil {
+			return err
+		} else if found == want || marker == (ledger.Hash{}) {
+			marker = found
+		}
+		if want != (ledger.Hash{}) && found != want {
+			return errOtherMarker
+		}
+		return nil
+	})
+	switch {
+	case err == nil, errors.Is(err, errOtherMarker):
+		return marker, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return ledger.Hash{}, ErrNoMarker
+	case errors.Is(err, ErrOldLayout):
+		return ledger.Hash{}, err
 	}
+	return ledger.Hash{}, fmt.Errorf("its marker: %w", err)
+}
+
+var errOtherMarker = errors.New("it is another marker")
+
+func parseMarker(data []byte) (marker ledger.Hash, err error) {
 	digits, present := bytes.CutPrefix(bytes.TrimSpace(data), []byte(layoutWords))
 	if marker.UnmarshalText(digits) != nil || marker == (ledger.Hash{}) {
-		return ledger.Hash{}, fmt.Errorf("its marker: %w", ErrDamaged)
+		return marker, ErrDamaged
 	} else if !present {
-		return ledger.Hash{}, ErrOldLayout
+		return marker, ErrOldLayout
 	}
 	return marker, nil
 }
@@ -55,6 +79,10 @@ func (a *Archive) Mark(ctx context.Context, marker ledger.Hash) error {
 	if marker == (ledger.Hash{}) {
 		rand.Read(marker[:])
 	}
+	// Each first acceptor puts a marker of its own, and only the store can keep a late one out.
+	if err := a.bucket.checkConditions(ctx); err != nil {
+		return err
+	}
 	err := a.bucket.put(ctx, markerName, fmt.Appendf(nil, "%s%x\n", layoutWords, marker[:]), false)
 	if errors.Is(err, fs.ErrExist) {
 		return nil
@@ -64,35 +92,9 @@ func (a *Archive) Mark(ctx context.Context, marker ledger.Hash) error {
 
 // CheckMarker requires that this is the archive with the given marker.
 func (a *Archive) CheckMarker(ctx context.Context, want ledger.Hash) error {
-	marker, err := a.Marker(ctx)
+	marker, err := a.FindMarker(ctx, want)
 	if err == nil && marker != want {
 		return fmt.Errorf("it is another archive: its marker is %v, and not %v", marker, want)
 	}
 	return err
-}
-
-// Protected reports whether the store kept an object that this node tried to overwrite and to delete.
-// If it did not, any node's credentials can destroy the archive.
-func (a *Archive) Protected(ctx context.Context, marker ledger.Hash) (bool, error) {
-	if err := a.CheckMarker(ctx, marker); err != nil {
-		return false, err
-	}
-	kept := []byte("This object shows whether the store refuses overwrites and deletes.\n")
-	if err := a.bucket.put(ctx, probeName, kept, false); err != nil && !errors.Is(err, fs.ErrExist) {
-		return false, err
-	}
-	overwriteErr := a.bucket.put(ctx, probeName, []byte("It does not.\n"), true)
-	removeErr := a.bucket.remove(ctx, probeName)
-	switch {
-	case overwriteErr == nil, removeErr == nil:
-		return false, nil
-	case isOutage(overwriteErr), isOutage(removeErr):
-		return false, errors.Join(overwriteErr, removeErr)
-	}
-	// A change may have been made in spite of its error, so the object itself is the answer.
-	data, err := a.bucket.get(ctx, probeName, maxMarkerBytes)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
-		return false, nil
-	}
-	return bytes.Equal(data, kept), err
 }

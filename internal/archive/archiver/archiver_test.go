@@ -43,7 +43,7 @@ func TestReplicasOfDifferentHospitalsArchiveEachSegmentOnce(t *testing.T) {
 				}
 			}
 		})
-		if c.await("it says what the store lacks", func() bool { return c.nodes[0].says("does not refuse overwrites") }); len(c.nodes[0].Problems()) > 0 {
+		if c.await("it says what the store lacks", func() bool { return c.nodes[0].says("allows deletes") }); len(c.nodes[0].Problems()) > 0 {
 			c.Errorf("problems: %v", c.nodes[0].Problems())
 		}
 	})

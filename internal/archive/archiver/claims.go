@@ -124,7 +124,7 @@ func (k *Keeper) colleague(node ledger.Key) *colleague {
 
 // Receive takes a frame from another node's Keeper.
 func (k *Keeper) Receive(from ledger.Key, frame []byte) error {
-	keepFrom := k.config.Status().Membership.KeepFrom
+	keepFrom := k.workFrom(k.config.Status())
 	now := time.Now()
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -193,12 +193,12 @@ func (k *Keeper) add(attestation ledger.Attestation, s signature, now time.Time)
 }
 
 // review drops the claims that can no longer count, and returns the blocks that pairs on this node's own chain cover.
-func (k *Keeper) review(status *paxos.Status) (covered disk.Ranges) {
+func (k *Keeper) review(status *paxos.Status, keepFrom ledger.Height) (covered disk.Ranges) {
 	maps.DeleteFunc(k.colleagues, func(node ledger.Key, c *colleague) bool { return !k.archivers.has(node) && c.checks == 0 })
 	for attestation, c := range k.table {
 		paired := !c.pairedAt.IsZero()
 		tip := attestation.Tip
-		stale := tip.Height < status.Membership.KeepFrom || !paired && !c.onChain && time.Since(c.seenAt) > archive.ReadTimeout ||
+		stale := tip.Height < keepFrom || !paired && !c.onChain && time.Since(c.seenAt) > archive.ReadTimeout ||
 			paired && !k.archivers.pairs(c.uploader(), c.Signatures[len(c.Signatures)-1].By) || attestation.Era < status.Committed.Round.Generation.Era() && k.givenUp(&attestation)
 		// A segment may run on past its tip. Until this node has committed that far, the segment may end in a block that is left out.
 		if !stale && !c.onChain && max(tip.Height, attestation.Through) <= status.Committed.Height {

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"example.com/kestrel/internal/archive"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
@@ -79,6 +79,9 @@ func TestAKeeperKnowsThatItsRunHasEnded(t *testing.T) {
 }
 
 // It also shows that a store which hangs does not hold a stop up.
-func TestKnownBugAnUploadThatIsCutOffLooksLikeDamage(t *testing.T) {
-	knownbug.Expect(t, stopDuringUpload(t, stopGrace, true), "damaged or missing")
+func TestAnUploadThatIsCutOffIsCalledUnfinishedOrDamaged(t *testing.T) {
+	err := stopDuringUpload(t, stopGrace, true)
+	if !errors.Is(err, archive.ErrDamaged) || !strings.Contains(err.Error(), "unfinished or damaged") {
+		t.Errorf("a reader says: %v", err)
+	}
 }

@@ -151,7 +151,7 @@ func TestTheExampleConsortiumJoinsAllAtOnce(t *testing.T) {
 	acceptors, matchmakers := spare.Genesis.Groups()
 	got := fmt.Sprintln(len(acceptors), len(matchmakers), spare.Credentials.Seat, spare.RetainBytes, spare.PeerListen, len(spare.Seeds),
 		replica.Replica, replica.Credentials.Seat, replica.RetainBytes, replica.Archive, gateway.GatewayOnly)
-	if want := "7 7 true 4000000000000 :7401 10 true false 1000000000000 s3://meridian-log/orders true\n"; got != want {
+	if want := "7 7 true 4000000000000 :7401 10 true false 1000000000000 s3://meridian-log/orders?endpoint=https://archive.example true\n"; got != want {
 		t.Errorf("got  %swant %s", got, want)
 	}
 }

@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/encrypt"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+var (
+	commonSettings = []string{"expire", "from", "lost"}
+	s3Settings     = []string{"endpoint", "region", "sse", "kms_key"}
+)
+
+// An Address says where an archive is: file:///PATH or s3://BUCKET/PREFIX, with the settings of docs/storage.md as its query.
+type Address struct {
+	bucket string // empty for a folder
+	path   string
+
+	endpoint   *url.URL // nil if the address names none
+	region     string
+	encryption encrypt.ServerSide // may be nil
+
+	expire time.Duration
+	from   ledger.Height
+	lost   disk.Ranges
+}
+
+// IsFolder reports whether the archive is in a file system.
+func (a *Address) IsFolder() bool { return a.bucket == "" }
+
+// ParseAddress checks all of an address, and does no I/O. Its errors repeat no value, since a mistaken one may be a secret.
+func ParseAddress(text string) (*Address, error) {
+	u, err := url.Parse(text)
+	isFolder := err == nil && u.Scheme == "file" && u.Host == "" && strings.HasPrefix(u.Path, "/")
+	isBucket := err == nil && u.Scheme == "s3" && u.Host != ""
+	switch {
+	case !isFolder && !isBucket, u.User != nil:
+		return nil, errors.New("it must be file:///PATH or s3://BUCKET/PREFIX, with no password in it")
+	case strings.Contains(text, "#"):
+		return nil, errors.New("what follows its # would be ignored: take that out, or write # as %23")
+	case strings.Contains(u.EscapedPath(), "&"):
+		return nil, errors.New("its settings must begin with ?, not with &: write an & of the path as %26")
+	}
+	a := &Address{bucket: u.Host, path: u.Path}
+	known := commonSettings
+	if isBucket {
+		known = slices.Concat(commonSettings, s3Settings)
+	}
+	query, err := parseSettings(u.RawQuery, known)
+	if err == nil {
+		err = a.setCommon(query)
+	}
+	if err == nil && isBucket {
+		err = a.setS3(query)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// parseSettings refuses a setting that it does not know, since a mistyped one might have asked for encryption.
+func parseSettings(rawQuery string, known []string) (url.Values, error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, err
+	}
+	for setting, values := range query {
+		switch {
+		case !slices.Contains(known, setting):
+			return nil, fmt.Errorf("it has no setting %q: there are %s", setting, strings.Join(known, ", "))
+		case len(values) > 1 && setting != "lost":
+			return nil, fmt.Errorf("it has %s more than once: keep one", setting)
+		case strings.ContainsAny(values[0], "? "):
+			return nil, fmt.Errorf("its %s has a ? or a space: put & between settings", setting)
+		}
+	}
+	return query, nil
+}
+
+func (a *Address) setCommon(query url.Values) (err error) {
+	if query.Has("expire") {
+		if a.expire, err = time.ParseDuration(query.Get("expire")); err != nil || a.expire <= 0 {
+			return errors.New("expire must be a length of time, such as 720h")
+		}
+	}
+	if query.Has("from") {
+		from, err := strconv.ParseUint(query.Get("from"), 10, 64)
+		if err != nil || from > maxHeight {
+			return errors.New("from must be the height of a block, in digits alone, such as 12000")
+		}
+		a.from = ledger.Height(from)
+	}
+	for _, text := range query["lost"] {
+		var lost disk.Range
+		_, _ = fmt.Sscanf(text, "%d-%d", &lost.Low, &lost.High) // what does not parse does not print the same
+		if text != fmt.Sprintf("%d-%d", lost.Low, lost.High) || lost.High > maxHeight || lost.Len() == 0 {
+			return errors.New("lost must be the heights of the first block and the last, such as 1200-1350")
+		}
+		a.lost = a.lost.With(lost)
+	}
+	return nil
+}
+
+func (a *Address) setS3(query url.Values) (err error) {
+	a.region = query.Get("region")
+	if query.Has("endpoint") {
+		if a.endpoint, err = parseEndpoint(query.Get("endpoint")); err != nil {
+			return fmt.Errorf("its endpoint %w", err)
+		}
+	}
+	switch sse, key := query.Get("sse"), query.Get("kms_key"); {
+	case sse == "kms":
+		a.encryption, err = encrypt.NewSSEKMS(key, nil)
+	case sse == "s3" && key == "":
+		a.encryption = encrypt.NewSSE()
+	case query.Has("sse") || key != "":
+		err = errors.New("ask for encryption with sse=s3, or with sse=kms and perhaps kms_key=ID")
+	}
+	if err == nil && (s3utils.CheckValidBucketName(a.bucket) != nil || strings.Contains(a.bucket, ":")) {
+		return errors.New("s3:// must be followed by a bucket's name, of 3 to 63 characters: give the store's host as endpoint=URL")
+	}
+	return err
+}
+
+func parseEndpoint(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Hostname() == "" {
+		return nil, errors.New("must be an https or http URL")
+	}
+	if strings.TrimSuffix(text[len(u.Scheme+"://"):], "/") != u.Host {
+		return nil, errors.New("may have only a host and a port: take out the rest")
+	}
+	if port, err := strconv.ParseUint(u.Port(), 10, 16); u.Port() != "" && (err != nil || port == 0) {
+		return nil, errors.New("must have a port from 1 to 65535")
+	}
+	return u, nil
+}
+
+// Open is for a command, which waits out a store's passing errors for some seconds. It does not touch the archive, which may be down.
+func Open(address string, log ledger.Hash) (*Archive, error) {
+	return open(nil, commandTries, address, log)
+}
+
+// A Dial makes a connection to an S3 store.
+type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// OpenThrough is Open for a node, which soon reports a failure and tries again by itself. Unless dial is nil, it stands in for TCP.
+func OpenThrough(dial Dial, address string, log ledger.Hash) (*Archive, error) {
+	return open(dial, nodeTries, address, log)
+}
+
+func open(dial Dial, tries int, text string, log ledger.Hash) (*Archive, error) {
+	address, err := ParseAddress(text)
+	if err != nil {
+		return nil, fmt.Errorf("the archive's address: %w", err)
+	}
+	a := &Archive{Expire: address.expire, From: address.from, Lost: address.lost, log: log}
+	dir := fmt.Sprintf("%x", log[:])
+	if address.IsFolder() {
+		a.bucket = newFolder(address.path + "/" + dir)
+	} else if a.bucket, err = openS3(address, dir, dial, tries); err != nil {
+		return nil, fmt.Errorf("the archive's address: %w", err)
+	}
+	return a, nil
+}

@@ -1,0 +1,119 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// An entry leaves the disks only for a store that refuses deletes, unless the operator accepts another.
+//
+// A store that allows them is only a backup. The log is still copied to it, but this node agrees to no trim and drops nothing.
+// KeepFrom then stands still, so the archivers learn from the store's listing how far they have got. No entry rests on that listing.
+
+// probeEvery bounds how long a node relies on a store whose policy has been loosened.
+const probeEvery = time.Minute
+
+var errOnlyBackup = errors.New("the archive is only a backup")
+
+// protection is what a Keeper knows of its store's.
+type protection struct {
+	found atomic.Pointer[finding]
+
+	// These count only while the store is a backup.
+	copiedBelow atomic.Uint64 // a height: the listing has no gap from KeepFrom up to it
+	caughtUp    atomic.Bool   // the listing has reached a gap, or the end of the log
+}
+
+// A finding is the outcome of a probe.
+type finding struct {
+	flaw  error // nil if the store is protected
+	until time.Time
+}
+
+// onlyBackup reports whether the store was last found to allow deletes, and the operator has not accepted that.
+func (k *Keeper) onlyBackup() bool {
+	found := k.protection.found.Load()
+	return found != nil && found.flaw != nil && !k.config.Deletable
+}
+
+// checkProtection probes the store if that is due, and reports what is known of it. It fails if it has to know, and cannot tell.
+func (k *Keeper) checkProtection(ctx context.Context, recorded bool) error {
+	found := k.protection.found.Load()
+	if found == nil || time.Now().After(found.until) {
+		err := k.archive.Probe(ctx)
+		flawed := errors.Is(err, archive.ErrDeletable) || errors.Is(err, archive.ErrIgnoresConditions)
+		switch {
+		case err != nil && !flawed && !k.config.Deletable:
+			return fmt.Errorf("its probe: %w", err)
+		case err != nil && !flawed:
+			found = &finding{nil, time.Now().Add(probeEvery)}
+		case k.config.Deletable: // nothing rests on the answer, and in a versioned bucket each delete leaves a marker
+			found = &finding{err, time.Now().Add(disk.LongestScrubPause)}
+		default:
+			found = &finding{err, time.Now().Add(probeEvery)}
+		}
+		if before := k.protection.found.Swap(found); k.onlyBackup() && (before == nil || before.flaw == nil) {
+			k.reports.logger.Warn("no entry will leave this disk: give the store the runbook's policy, or set history.deletable_archive", "why", err)
+		}
+	}
+	k.reportProtection(found.flaw, recorded)
+	return nil
+}
+
+// reportProtection makes a flaw a problem once the log has trimmed to the store, which may then have an entry's only copy.
+func (k *Keeper) reportProtection(flaw error, recorded bool) {
+	const cure = "so no disk is freed: apply the runbook's policy, or set history.deletable_archive"
+	var problem, caveat error
+	switch {
+	case flaw == nil:
+	case k.config.Deletable:
+		caveat = fmt.Errorf("%w, so any one node's credentials can destroy it", flaw)
+	case recorded:
+		problem = fmt.Errorf("%w, %s", flaw, cure)
+	default:
+		caveat = fmt.Errorf("%w, %s", flaw, cure)
+	}
+	k.report(exposed, problem)
+	k.report(unprotected, caveat)
+}
+
+// workFrom returns the first block that is yet to be archived.
+func (k *Keeper) workFrom(status *paxos.Status) ledger.Height {
+	if !k.onlyBackup() {
+		return status.Membership.KeepFrom
+	}
+	return max(status.Membership.KeepFrom, ledger.Height(k.protection.copiedBelow.Load()))
+}
+
+// followBackup finds how far a backup has got. A store that becomes protected is given everything again, and has it checked.
+func (k *Keeper) followBackup(ctx context.Context) time.Duration {
+	status := k.config.Status()
+	if !k.onlyBackup() || k.foundMarker(status) == (ledger.Hash{}) || !k.isArchiver(status) {
+		return max(k.rest(status), choreEvery/4)
+	}
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	heights := disk.Range{Low: k.workFrom(status), High: status.Committed.Height}.Bottom(listBlocks)
+	gaps, err := k.reader.Gaps(ctx, archive.Evidence, heights)
+	if k.report(unlisted, err); err != nil {
+		return choreEvery
+	}
+	below := max(heights.Low, heights.High+1)
+	if len(gaps) > 0 {
+		below = gaps[0].Low
+	}
+	k.protection.copiedBelow.Store(uint64(below))
+	if len(gaps) == 0 && below <= status.Committed.Height {
+		return busyTick
+	}
+	k.protection.caughtUp.Store(true)
+	return choreEvery
+}
