@@ -14,6 +14,7 @@ import (
 
 func nodeInitCommand() *cobra.Command {
 	var dir, name, dataDir string
+	var deletable bool
 	f := config.Defaults()
 	cmd := &cobra.Command{
 		Use:   "init --dir DIR --name NAME --peer HOST:PORT --client HOST:PORT",
@@ -25,6 +26,12 @@ func nodeInitCommand() *cobra.Command {
 				if f.DataDir, err = filepath.Abs(dataDir); err != nil {
 					return err
 				}
+			}
+			if deletable {
+				f.History.DeletableArchive = &deletable
+			}
+			if setup.HasUnacceptedFolder(f) {
+				return cli.Usagef("the archive is a folder, which any one node can destroy: use a bucket with the runbook's policy, or accept that with --deletable-archive")
 			}
 			if err := setup.InitNode(dir, name, f); err != nil {
 				return setupError(err)
@@ -48,6 +55,8 @@ func nodeInitCommand() *cobra.Command {
 	flags.Var(&f.History.RetainBytes, "retain", "how much of the log to keep on this disk, such as 2TB (default all)")
 	flags.Var(&f.History.RetainAge, "retain-age", "for how long to keep entries on this disk, such as 30d (default for ever)")
 	flags.StringVar(&f.History.Archive, "archive", "", "where older entries go: file:///PATH or s3://BUCKET/PREFIX; the same on every node")
+	// Off, since any one node could then destroy the only copy: see DeletableArchive in [config.File].
+	flags.BoolVar(&deletable, "deletable-archive", false, "let entries leave the disk for an archive whose store allows deletes, as every folder does")
 	// Off, since entries are lost for good: see Discard in [config.File].
 	flags.BoolVar(&f.History.Discard, "discard", false, "let older entries be lost for good, if a majority of the acceptors do")
 	flags.StringVar(&f.Access.File, "access-record", "", "record who reads, writes and is denied in this `FILE`, relative to --dir (default: no record)")

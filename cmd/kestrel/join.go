@@ -43,6 +43,13 @@ func invite(cmd *cobra.Command, dir, listen, path string, names []string) error 
 	if err != nil {
 		return err
 	}
+	err = c.CheckArchives(cmd.Context(), description, func(err error) {
+		cli.Progress(cmd, "warning: this machine cannot tell whether the archive's store refuses deletes: %v\n"+
+			"Each node will try for itself, and free no disk unless it does.", err)
+	})
+	if err != nil {
+		return err
+	}
 	// Listening comes first, so that an invitation can be used as soon as it is there.
 	listener, err := new(net.ListenConfig).Listen(cmd.Context(), "tcp", cmp.Or(listen, setup.EveryInterface(description.Registrar)))
 	if err != nil {

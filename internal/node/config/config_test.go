@@ -21,6 +21,7 @@ func TestEverySettingSurvivesTheFile(t *testing.T) {
 	f.Peer.Seeds, f.Metrics.Listen = []string{"a:1", "[::1]:2"}, "127.0.0.1:7402"
 	f.History.RetainBytes, f.History.RetainAge = 3<<30+1, Age(72*time.Hour)
 	f.History.Archive, f.History.Discard = "s3://bucket/log", true
+	f.History.DeletableArchive = new(false)
 	f.Limits.NodeMessages = 7
 	f.Limits.NodeFetchBytes = 1 << 20
 	if got, err := Parse(f.Encode()); err != nil || !reflect.DeepEqual(got, f) {
@@ -41,12 +42,27 @@ func TestAMistakeIsNamedWithItsCure(t *testing.T) {
 		{`retain_age = "0s"`, `retain_age = "30 days"`, "as in 30d"},
 		{`retain_bytes = "0"`, `retain_bytes = "lots"`, "such as 256MiB"},
 		{`archive = ""`, `archive = "/mnt/archive"`, "file:///PATH"},
+		{`archive = ""`, `archive = "s3://orders/log?regoin=north"`, `no setting "regoin"`},
+		{`"280MiB"`, `"2.5Gb"`, "capital B"},
+		{`"280MiB"`, `"2.5G"`, "capital B"},
+		{`"280MiB"`, `"300mb"`, "capital B"},
+		{`retain_bytes = "0"`, `retain_bytes = "4Tb"`, "in bits"},
+		{`retain_entries = 20000000000`, `retain_entries = -1`, "retain_entries"},
+		{`listen = ""`, `listen = "127.0.0.1:7400"`, "a port of its own"},
+		{`":7400"`, `"10.0.0.1:7401"`, "a port of its own"},
 		{`discard = false`, `discard = true`, "set retain_bytes"},
 	} {
 		_, err := Parse([]byte(strings.Replace(string(sample().Encode()), c.old, c.mistake, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.says) {
 			t.Errorf("%s: got %v, want %q", c.mistake, err, c.says)
 		}
+	}
+}
+
+// The release before that setting refuses a file that has it, and a node must be able to go back to that release.
+func TestAFileLeavesOutDeletableArchiveUnlessItIsSet(t *testing.T) {
+	if strings.Contains(string(sample().Encode()), "\ndeletable_archive") {
+		t.Error("it has the setting")
 	}
 }
 

@@ -26,6 +26,9 @@ var units = []struct {
 func (s *Size) Set(text string) error {
 	digits := strings.TrimRightFunc(text, unicode.IsLetter)
 	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
+	if unit := text[len(digits):]; err == nil && strings.HasSuffix(unit, "b") && unit != strings.ToLower(unit) {
+		return fmt.Errorf("%q is in bits: give it in bytes, with a capital B, as in 256MiB or 1GB", text)
+	}
 	for _, unit := range units {
 		bytes := math.Round(number * float64(unit.bytes))
 		if err == nil && strings.EqualFold(text[len(digits):], unit.name) && bytes >= 0 && bytes < math.MaxInt64 {
@@ -50,3 +53,16 @@ func (*Size) Type() string { return "size" }
 
 // UnmarshalText parses a size in a file.
 func (s *Size) UnmarshalText(text []byte) error { return s.Set(string(text)) }
+
+// A Rate is a link's bytes a second. Links are sold in bits, so its unit must leave no doubt.
+type Rate Size
+
+func (r Rate) String() string { return Size(r).String() }
+
+// UnmarshalText parses a rate in a file.
+func (r *Rate) UnmarshalText(text []byte) error {
+	if unit := strings.TrimLeftFunc(string(text), func(c rune) bool { return !unicode.IsLetter(c) }); unit != "" && !strings.HasSuffix(unit, "B") {
+		return fmt.Errorf(`%q may be in bits: give bytes a second, with a capital B, as in "280MiB" for 2.5 Gbit/s`, text)
+	}
+	return (*Size)(r).Set(string(text))
+}
