@@ -72,11 +72,13 @@ func archiveMarkCommand() *cobra.Command {
 func archiveReadCommand() *cobra.Command {
 	var r archiveRead
 	var raw bool
+	var receipts []string
 	cmd := &cobra.Command{
 		Use:   "read --genesis FILE URL",
 		Short: "Print the verified entries of an archive, in order and with no gaps",
 		Long: "Print the verified entries of an archive, in order and with no gaps. It needs no node, and trusts only genesis.\n" +
-			"It fails at a gap, and says where the archive goes on. Nothing proves that the log ends where the archive does.",
+			"It fails at a gap, and says where the archive goes on.\n" +
+			"A stale copy of an archive looks like a whole one. So it prints the last block's time, and with --receipt fails unless the archive reaches that entry.",
 		Example: "  kestrel archive read --genesis genesis.json file:///mnt/archive --from 5000 --raw",
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
 			if raw && cli.JSON(cmd) {
@@ -93,17 +95,27 @@ func archiveReadCommand() *cobra.Command {
 	// Reaches entries that a gap cuts off. Off, since they may be of an abandoned branch; turn it on to salvage a damaged archive. No gain was measured. See
 	// journal/bug-archive-gave-abandoned-branch.md.
 	cmd.Flags().BoolVar(&r.unlinked, "unlinked", false, "also print entries that a gap cuts off from a later recovery, unless that knew of a fork, and go on past objects of an unknown era; they may be of a branch that it gave up")
+	cmd.Flags().StringArrayVar(&receipts, "receipt", nil, "a receipt's `FILE`, the newer the better: fail if the archive ends before it; may be repeated")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long the archive may take over one answer")
 	return withArchive(cmd, func(a *archive.Archive, lineage *ledger.Lineage) error {
+		known, err := readKnownEntries(lineage.Branch(), receipts)
+		if err != nil {
+			return cli.Exit(cli.ExitUsage, err)
+		}
 		out := newPromptWriter(cmd.OutOrStdout())
 		show := shower(cmd, raw)
 		r.reader, r.lineage, r.show = archive.NewReader(a, lineage), lineage, func(e *client.Entry) error { return show(out, e) }
 		r.warn = func(err error) { cli.Progress(cmd, "these entries may not be the log's: %v", err) }
-		err := r.run(cmd.Context())
+		err = r.run(cmd.Context())
 		if err != nil && !r.unlinked && lineage.Latest() > 0 {
 			err = fmt.Errorf("%w\nIf a gap cuts off entries from before a recovery, see --unlinked", err)
 		}
-		return cmp.Or(err, out.Flush())
+		err = cmp.Or(err, out.Flush())
+		if r.top == nil {
+			return err
+		}
+		cli.Progress(cmd, "%s", describeEnd(r.top))
+		return errors.Join(err, checkReach(r.top, known))
 	})
 }
 
