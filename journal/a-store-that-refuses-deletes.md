@@ -37,6 +37,9 @@ In a versioned bucket a delete succeeds by adding a marker, and an overwrite by 
 **A wrong guess:** that versioning and a denial of both kinds of delete protect a MinIO bucket. With that policy, on MinIO 2025-01-20, a put with `?versionId=` replaced each version in place, and the archive could no longer be read.
 The bucket with Object Lock survived. The policy now denies a put that names a version, and the probe tries one. SeaweedFS 4.18 was tried only with that statement.
 
+**A second wrong guess:** that a store which refuses `DELETE` refuses deletes. SeaweedFS judges `POST ?delete` by the bucket's name alone, so a denial for its objects let a batch through, with Object Lock too.
+The policy now denies deletes on the bucket as well, and the probe tries a batch.
+
 The probe asks whether versioning is on instead of overwriting, or each node would add a version a minute for good.
 SeaweedFS denied everything to an identity whose policy was in its static configuration, so there the statements are the bucket's policy.
 

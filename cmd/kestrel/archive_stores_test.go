@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -39,6 +40,9 @@ func TestALogIsArchivedReadAuditedAndRestoredInRealStores(t *testing.T) {
 		if name == "MinIO" {
 			s.applyPolicy(strings.Replace(nodePolicy(t), "?*", "no version", 1))
 			s.wantProbe(t, "versioned", "a put replaced a version")
+		} else {
+			s.applyPolicy(`{"Version": "2012-10-17", "Statement": [{"Effect": "Deny", "Action": ["s3:DeleteObject"], "Resource": ["arn:aws:s3:::*/*"]}]}`)
+			s.wantProbe(t, "versioned", "a delete in a batch succeeded")
 		}
 		s.applyPolicy(nodePolicy(t))
 		s.wantProbe(t, "plain", "overwrite succeeded")
@@ -114,12 +118,22 @@ func (s realStore) doTheWorst(t *testing.T, bucket string) {
 	if node.SuspendVersioning(ctx, bucket) == nil || node.SetBucketLifecycle(ctx, bucket, expiry) == nil || node.SetBucketPolicy(ctx, bucket, "") == nil {
 		t.Error("a node can change the bucket's versioning, lifecycle or policy")
 	}
+	if node.RemoveBucketWithOptions(ctx, bucket, minio.RemoveBucketOptions{ForceDelete: true}) == nil {
+		t.Fatal("a node can delete the bucket")
+	}
 	for i, object := range s.objects(t, bucket, "") {
 		stored, err := s.admin.StatObject(ctx, bucket, object.Key, minio.StatObjectOptions{})
 		check(t, err)
 		for _, id := range []string{"", stored.VersionID} {
 			if node.RemoveObject(ctx, bucket, object.Key, minio.RemoveObjectOptions{VersionID: id}) == nil {
 				t.Fatalf("a node can delete version %q of %s", id, object.Key)
+			}
+			results, err := node.RemoveObjectsWithIter(ctx, bucket, slices.Values([]minio.ObjectInfo{{Key: object.Key, VersionID: id}}), minio.RemoveObjectsOptions{})
+			check(t, err)
+			for result := range results {
+				if result.Err == nil {
+					t.Fatalf("a node can delete version %q of %s in a batch", id, object.Key)
+				}
 			}
 		}
 		junk := strings.Repeat("x", int(object.Size)+i%3-1)

@@ -214,7 +214,7 @@ func TestNothingIsWrittenWhereTheMarkerIsNot(t *testing.T) {
 func TestAStoreIsProtectedOnlyIfItRefusesBothOverwriteAndDelete(t *testing.T) {
 	for _, c := range []struct{ overwrite, remove bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		s := newSample(t, serveS3(t, func(w http.ResponseWriter, r *http.Request) bool {
-			refuse := r.Method == http.MethodDelete && !c.remove || r.Method == http.MethodPut && r.Header.Get("If-None-Match") != "*" && !c.overwrite
+			refuse := (r.Method == http.MethodDelete || r.Method == http.MethodPost) && !c.remove || r.Method == http.MethodPut && r.Header.Get("If-None-Match") != "*" && !c.overwrite
 			if refuse {
 				w.WriteHeader(http.StatusForbidden)
 			}

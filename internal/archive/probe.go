@@ -2,11 +2,14 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
+	"slices"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -51,7 +54,7 @@ func (b *s3) probe(ctx context.Context) error {
 	if err := b.checkConditions(ctx); err != nil {
 		return err
 	}
-	if err := mustRefuse("a delete", b.remove(ctx, probeName)); err != nil {
+	if err := b.probeRemovals(ctx, "a delete", ""); err != nil {
 		return err
 	}
 	versioned, err := b.keepsVersions(ctx)
@@ -60,17 +63,23 @@ func (b *s3) probe(ctx context.Context) error {
 	} else if versioned {
 		return b.probeVersions(ctx)
 	}
-	if err := mustRefuse("an unversioned overwrite", b.put(ctx, probeName, probeText, true)); err != nil {
-		return err
+	return b.probeUnversioned(ctx)
+}
+
+func (b *s3) probeUnversioned(ctx context.Context) error {
+	before, err := b.get(ctx, probeName, maxMarkerBytes)
+	if err == nil {
+		err = mustRefuse("an unversioned overwrite", b.put(ctx, probeName, []byte(rand.Text()), true))
 	}
-	// A bucket may have had versioning once, and even one that never had it takes this name for an object's only version.
-	if err := b.probeRemovals(ctx, "null"); err != nil {
-		return err
+	if err == nil { // "null" is the id of an object's only version
+		err = b.probeRemovals(ctx, "a delete of a version", "null")
 	}
-	// A change may have been made in spite of its error.
-	_, err = b.get(ctx, probeName, maxMarkerBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return deletable("an object went, though its delete was refused")
+	var after []byte
+	if err == nil {
+		after, err = b.get(ctx, probeName, maxMarkerBytes)
+	}
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(after, before) {
+		return deletable("a change was made in spite of its refusal")
 	}
 	return err
 }
@@ -107,7 +116,7 @@ func (b *s3) probeVersions(ctx context.Context) error {
 		return err
 	}
 	oldest := all[0].id
-	if err := b.probeRemovals(ctx, oldest); err != nil {
+	if err := b.probeRemovals(ctx, "a delete of a version", oldest); err != nil {
 		return err
 	}
 	before, err := b.getVersion(ctx, probeName, oldest, maxMarkerBytes)
@@ -136,13 +145,36 @@ func (b *s3) probeReplacement(ctx context.Context, id string, before []byte) err
 	return err
 }
 
-// probeRemovals tries both ways, since a store may refuse the right to bypass a lock where there is no lock.
-func (b *s3) probeRemovals(ctx context.Context, id string) error {
+// probeRemovals tries each form of a delete. A store may refuse the right to bypass a lock where there
+// is no lock, and SeaweedFS judges a batch by other rules than a single delete.
+func (b *s3) probeRemovals(ctx context.Context, attempt, id string) error {
 	for _, bypass := range []bool{false, true} {
 		options := minio.RemoveObjectOptions{VersionID: id, GovernanceBypass: bypass}
-		if err := mustRefuse("a delete of a version", b.removeWith(ctx, probeName, options)); err != nil {
+		if err := mustRefuse(attempt, b.removeWith(ctx, probeName, options)); err != nil {
+			return err
+		}
+		if err := mustRefuse(attempt+" in a batch", b.retry(ctx, func() error { return b.removeInBatch(ctx, options) })); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeInBatch returns nil only if the store says that it has deleted the probe.
+func (b *s3) removeInBatch(ctx context.Context, options minio.RemoveObjectOptions) error {
+	batch := slices.Values([]minio.ObjectInfo{{Key: b.prefix + probeName, VersionID: options.VersionID}})
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.bucket, batch, minio.RemoveObjectsOptions{GovernanceBypass: options.GovernanceBypass})
+	if err != nil {
+		return err
+	}
+	// An error within a batch's answer has only a code. The client leaves out those of a version that the store does not know.
+	refusal := minio.ErrorResponse{StatusCode: http.StatusForbidden}
+	for result := range results {
+		answer := answerOf(result.Err)
+		if answer.Code == "" || answer.StatusCode != 0 {
+			return result.Err
+		}
+		refusal.Code = answer.Code
+	}
+	return cmp.Or[error](ctx.Err(), refusal)
 }

@@ -149,3 +149,12 @@ func TestAListingThatIsOutOfOrderIsAnError(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAStoreThatDeletesOnlyInBatchesIsNotProtected(t *testing.T) {
+	s := newFaulty(t, func(r *http.Request) bool {
+		return r.Method == http.MethodDelete || r.Method == http.MethodPut && r.Header.Get("If-None-Match") == ""
+	}, http.StatusForbidden, "")
+	if err := s.Probe(t.Context()); !errors.Is(err, ErrDeletable) {
+		t.Errorf("a probe gives %v", err)
+	}
+}

@@ -103,7 +103,7 @@ func inBucket(t *testing.T, refusal func(*http.Request) string) (*cluster, *Keep
 }
 
 func refuseChanges(r *http.Request) string {
-	if r.Method == http.MethodDelete || r.Method == http.MethodPut && r.Header.Get("If-None-Match") != "*" {
+	if r.Method != http.MethodGet && r.Header.Get("If-None-Match") != "*" {
 		return "AccessDenied"
 	}
 	return ""
