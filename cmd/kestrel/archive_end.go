@@ -3,9 +3,9 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"time"
 
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -21,7 +21,7 @@ type knownEntry struct {
 // readKnownEntries adds the receipts' charters to the lineage.
 func readKnownEntries(lineage *ledger.Lineage, paths []string) (known []knownEntry, _ error) {
 	for _, path := range paths {
-		data, err := os.ReadFile(path)
+		data, err := textfile.Read(path)
 		if err != nil {
 			return nil, err
 		}

@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
+	nodeconfig "example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 func benchCommand() *cobra.Command {
@@ -33,7 +33,7 @@ func benchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if name := profile.Root.Subject.CommonName; !testLog && name != dev.ConsortiumName {
+			if name := profile.Root.Subject.CommonName; !testLog && name != nodeconfig.DevConsortium {
 				return cli.Usagef("the log of %q may hold real orders, and made-up ones would stay in it for good; nothing was sent. If it is only for tests, add --test-log", name)
 			}
 			config.Profile = func(string) (*client.Profile, error) { return profile, nil }

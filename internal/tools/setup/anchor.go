@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/store/charterstore"
 	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -24,7 +24,7 @@ const addressesFile = "addresses.members"
 
 // lastAddresses returns those of addressesFile. They are only hints: a node is known by its certificate.
 func (c *Consortium) lastAddresses() []string {
-	text, _ := os.ReadFile(filepath.Join(c.dir, addressesFile)) // there is none before the first anchor
+	text, _ := textfile.Read(filepath.Join(c.dir, addressesFile)) // there is none before the first anchor
 	return strings.Fields(string(text))
 }
 

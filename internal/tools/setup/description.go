@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"os"
 	"slices"
 
 	"github.com/BurntSushi/toml"
 
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/textfile"
 )
 
 // The roles of a node in a description.
@@ -59,7 +59,7 @@ type nodeEntry struct {
 
 // ReadDescription reads a description, and reports all that is wrong with it.
 func ReadDescription(path string) (*Description, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -98,7 +98,7 @@ func (c *Consortium) newGenesis(founders Founders) (*ledger.Genesis, error) {
 
 // recoveryKey returns the public half of the recovery key.
 func (c *Consortium) recoveryKey() (key ledger.Key, _ error) {
-	data, err := os.ReadFile(filepath.Join(c.dir, recoveryPublicFile))
+	data, err := textfile.Read(filepath.Join(c.dir, recoveryPublicFile))
 	if err != nil {
 		return key, err
 	}

@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -38,7 +38,7 @@ type Invitation struct {
 
 // ReadInvitation reads an invitation's file.
 func ReadInvitation(path string) (*Invitation, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

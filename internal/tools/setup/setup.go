@@ -19,6 +19,7 @@ import (
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/textfile"
 )
 
 // The files of a node's or a client's folder.
@@ -128,7 +129,7 @@ func finishInit(dir, name string, settings *config.File) error {
 
 // ReadRequest reads and checks a request.
 func ReadRequest(path string) (*enrol.Request, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
