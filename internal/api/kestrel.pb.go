@@ -50,6 +50,9 @@ const (
 	// Final. The writer's earlier entries in the log are not those that the link stands for, or not
 	// those that were sent before this one in its call or stream. It added nothing. (already_exists, 409)
 	Reason_REASON_UNLINKED Reason = 20
+	// Final. The log no longer has the block that a read goes on from, so entries that the caller has read may
+	// be lost. Go on from an earlier page, or from position 0. (failed_precondition, 400)
+	Reason_REASON_ABANDONED Reason = 21
 	// Retry, with the earlier entries first. The log lacks some. (aborted, 409)
 	Reason_REASON_GAP Reason = 6
 	// Retry after a pause. The node did not take this request. (resource_exhausted, 429)
@@ -78,6 +81,7 @@ var (
 		5:  "REASON_GONE",
 		12: "REASON_CONDITION_FAILED",
 		20: "REASON_UNLINKED",
+		21: "REASON_ABANDONED",
 		6:  "REASON_GAP",
 		7:  "REASON_BUSY",
 		8:  "REASON_OUTCOME_UNKNOWN",
@@ -94,6 +98,7 @@ var (
 		"REASON_GONE":             5,
 		"REASON_CONDITION_FAILED": 12,
 		"REASON_UNLINKED":         20,
+		"REASON_ABANDONED":        21,
 		"REASON_GAP":              6,
 		"REASON_BUSY":             7,
 		"REASON_OUTCOME_UNKNOWN":  8,
@@ -319,7 +324,9 @@ type Failure struct {
 	ConflictPosition *uint64 `protobuf:"varint,5,opt,name=conflict_position,json=conflictPosition,proto3,oneof" json:"conflict_position,omitempty"`
 	// With REASON_CONDITION_FAILED: the JSON document that `kestrel verify` reads. A gRPC call's error leaves out
 	// one that would not fit in its trailers. To get it, send the entry again with AppendBatch.
-	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// With REASON_CONDITION_FAILED: the link to give with the writer's next entry, as in AppendResponse.
+	Link          string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +403,13 @@ func (x *Failure) GetRefusal() string {
 	return ""
 }
 
+func (x *Failure) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
 // The entry's origin and system are the hospital and the name in the client's certificate.
 type AppendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -416,8 +430,9 @@ type AppendRequest struct {
 	// Off, since the lineage can be large. Set it for a checker that has only genesis. No gain was measured. No journal entry
 	// names it.
 	WithLineage bool `protobuf:"varint,6,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
-	// Optional. The link of the writer's entries before this one, as sixteen hexadecimal digits: see docs/api.md.
-	// The entry is appended only behind those. With none, only entries of the same call are checked.
+	// The link from the answer to the writer's entry before this one, or from LastSequence. The entry is appended only behind
+	// the entries that it stands for. Leave it out for sequence 1, or if the same batch has the entry before. Any other entry
+	// with no link is never appended: it gets its first answer if it is a resend, and otherwise REASON_INVALID.
 	Link          string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -506,7 +521,9 @@ type AppendResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The JSON document that `kestrel verify` reads.
-	Receipt       string `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt string `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The link to give with the writer's next entry. It is empty for a resend that had no link.
+	Link          string `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +568,13 @@ func (x *AppendResponse) GetPosition() uint64 {
 func (x *AppendResponse) GetReceipt() string {
 	if x != nil {
 		return x.Receipt
+	}
+	return ""
+}
+
+func (x *AppendResponse) GetLink() string {
+	if x != nil {
+		return x.Link
 	}
 	return ""
 }
@@ -669,10 +693,12 @@ func (x *AppendBatchResponse) GetOutcomes() []*Outcome {
 
 // An Outcome has either a position or a failure.
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *uint64                `protobuf:"varint,1,opt,name=position,proto3,oneof" json:"position,omitempty"`
-	Receipt       string                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *uint64                `protobuf:"varint,1,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	Receipt  string                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Failure  *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// As in AppendResponse, if the entry has a position or its condition failed.
+	Link          string `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +754,13 @@ func (x *Outcome) GetFailure() *Failure {
 	return nil
 }
 
+func (x *Outcome) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
 // A request is at most 4 MiB. A stream's entries are numbered from 0 in the
 // order sent, across requests, and answers name them by that index.
 type AppendStreamRequest struct {
@@ -735,8 +768,8 @@ type AppendStreamRequest struct {
 	// Each is an encoded ledger.Entry whose origin and system are the hospital and the
 	// name in the client's certificate. Send each writer's entries in order.
 	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Empty, or for each entry the link of its writer's entries before it, or 0. An entry with no link is appended only behind
-	// the writer's earlier entries on this stream, and may have to wait for their answers.
+	// Empty, or for each entry the link of its writer's entries before it, or 0. The node fills in the link of an entry that
+	// follows its writer's latest on this stream. A stream forgets its idle writers once it has 4,096. Otherwise as in AppendRequest.
 	Links         []uint64 `protobuf:"fixed64,2,rep,packed,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -792,7 +825,9 @@ type AppendStreamResponse struct {
 	Refusals         []*Refusal             `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// Sent once if this node is being replaced. It goes on serving until it is
 	// released, so there is time to connect to another first.
-	Leaving       bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// For each acknowledged entry, in order, the link to give with its writer's next. It is 0 for a resend that had no link.
+	Links         []uint64 `protobuf:"fixed64,4,rep,packed,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +881,13 @@ func (x *AppendStreamResponse) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *AppendStreamResponse) GetLinks() []uint64 {
+	if x != nil {
+		return x.Links
+	}
+	return nil
 }
 
 // An Acknowledgement proves where a block lists some entries of one pack. Each has a position,
@@ -1691,7 +1733,10 @@ type ReadRequest struct {
 	// With spans, send selections even with no filter. That costs less for a few entries.
 	// Off, since each entry then comes with a proof. Set it for a short read, or a verifier that knows only receipts. No gain
 	// was measured. See journal/python.md.
-	Selections    bool `protobuf:"varint,10,opt,name=selections,proto3" json:"selections,omitempty"`
+	Selections bool `protobuf:"varint,10,opt,name=selections,proto3" json:"selections,omitempty"`
+	// The last_block of the page that this read goes on from. If the log no longer has that block, as after a
+	// recovery, the read fails with REASON_ABANDONED.
+	AfterBlock    string `protobuf:"bytes,11,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1796,6 +1841,13 @@ func (x *ReadRequest) GetSelections() bool {
 	return false
 }
 
+func (x *ReadRequest) GetAfterBlock() string {
+	if x != nil {
+		return x.AfterBlock
+	}
+	return ""
+}
+
 // A ReadResponse delivers the positions from `from` up to, but not, `next`.
 // Each response of a stream starts where the one before it stopped.
 type ReadResponse struct {
@@ -1817,11 +1869,11 @@ type ReadResponse struct {
 	Before []byte `protobuf:"bytes,7,opt,name=before,proto3" json:"before,omitempty"`
 	// This node is being replaced. It goes on serving until it is released, so there is time to move.
 	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// The log's era. A follower that finds it one higher than on its last page drops this page, and goes on from
-	// the lower of its own position and era_from. If it is higher still, it goes on from 0.
+	// The log's era. Each recovery begins a new one.
 	Era uint64 `protobuf:"varint,9,opt,name=era,proto3" json:"era,omitempty"`
-	// What the era before had from this position on may be lost. It is 0 if that may be anything, as after a fork.
-	EraFrom       uint64 `protobuf:"varint,10,opt,name=era_from,json=eraFrom,proto3" json:"era_from,omitempty"`
+	// Names the last block that the read has covered, by its hash. Send it as after_block when you go on from next.
+	// It may be empty until the read has covered a position.
+	LastBlock     string `protobuf:"bytes,11,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,11 +1971,11 @@ func (x *ReadResponse) GetEra() uint64 {
 	return 0
 }
 
-func (x *ReadResponse) GetEraFrom() uint64 {
+func (x *ReadResponse) GetLastBlock() string {
 	if x != nil {
-		return x.EraFrom
+		return x.LastBlock
 	}
-	return 0
+	return ""
 }
 
 // A Selection is the entries of a span that were picked, in order, each with its proof.
@@ -4354,14 +4406,15 @@ var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
 const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/kestrel.proto\x12\n" +
-	"kestrel.v1\"\xfd\x01\n" +
+	"kestrel.v1\"\x91\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12%\n" +
 	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x120\n" +
 	"\x11conflict_position\x18\x05 \x01(\x04H\x00R\x10conflictPosition\x88\x01\x01\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusalB\x14\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x12\n" +
+	"\x04link\x18\a \x01(\tR\x04linkB\x14\n" +
 	"\x12_conflict_position\"\xe8\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x1a\n" +
@@ -4371,28 +4424,31 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0funchanged_since\x18\x05 \x01(\tH\x00R\x0eunchangedSince\x88\x01\x01\x12!\n" +
 	"\fwith_lineage\x18\x06 \x01(\bR\vwithLineage\x12\x12\n" +
 	"\x04link\x18\a \x01(\tR\x04linkB\x12\n" +
-	"\x10_unchanged_since\"F\n" +
+	"\x10_unchanged_since\"Z\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
-	"\areceipt\x18\x02 \x01(\tR\areceipt\"\x97\x01\n" +
+	"\areceipt\x18\x02 \x01(\tR\areceipt\x12\x12\n" +
+	"\x04link\x18\x03 \x01(\tR\x04link\"\x97\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.kestrel.v1.AppendRequestR\aentries\x12#\n" +
 	"\rwith_receipts\x18\x02 \x01(\bR\fwithReceipts\x12'\n" +
 	"\x0fpast_conditions\x18\x03 \x01(\bR\x0epastConditions\"F\n" +
 	"\x13AppendBatchResponse\x12/\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\x80\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\x94\x01\n" +
 	"\aOutcome\x12\x1f\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x88\x01\x01\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x12-\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailureB\v\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x12\n" +
+	"\x04link\x18\x04 \x01(\tR\x04linkB\v\n" +
 	"\t_position\"E\n" +
 	"\x13AppendStreamRequest\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x14\n" +
-	"\x05links\x18\x02 \x03(\x06R\x05links\"\xaa\x01\n" +
+	"\x05links\x18\x02 \x03(\x06R\x05links\"\xc0\x01\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
-	"\aleaving\x18\x03 \x01(\bR\aleaving\"\xb2\x01\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\x12\x14\n" +
+	"\x05links\x18\x04 \x03(\x06R\x05links\"\xb2\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\fR\tplacement\x12\x18\n" +
@@ -4455,7 +4511,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vuntraceable\x18\x03 \x03(\x04R\vuntraceable\x1a9\n" +
 	"\vOthersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfd\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9e\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -4469,7 +4525,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"selections\x18\n" +
 	" \x01(\bR\n" +
-	"selections\"\x9d\x02\n" +
+	"selections\x12\x1f\n" +
+	"\vafter_block\x18\v \x01(\tR\n" +
+	"afterBlock\"\xb1\x02\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
@@ -4479,9 +4537,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tselection\x18\x06 \x01(\v2\x15.kestrel.v1.SelectionR\tselection\x12\x16\n" +
 	"\x06before\x18\a \x01(\fR\x06before\x12\x18\n" +
 	"\aleaving\x18\b \x01(\bR\aleaving\x12\x10\n" +
-	"\x03era\x18\t \x01(\x04R\x03era\x12\x19\n" +
-	"\bera_from\x18\n" +
-	" \x01(\x04R\aeraFrom\"S\n" +
+	"\x03era\x18\t \x01(\x04R\x03era\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\v \x01(\tR\tlastBlockJ\x04\b\n" +
+	"\x10\vR\bera_from\"S\n" +
 	"\tSelection\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12.\n" +
 	"\x05packs\x18\x02 \x03(\v2\x18.kestrel.v1.SelectedPackR\x05packs\"\x8c\x01\n" +
@@ -4664,7 +4723,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1c\n" +
-	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xb8\x02\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xce\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +
@@ -4673,7 +4732,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0eREASON_EXPIRED\x10\x04\x12\x0f\n" +
 	"\vREASON_GONE\x10\x05\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\f\x12\x13\n" +
-	"\x0fREASON_UNLINKED\x10\x14\x12\x0e\n" +
+	"\x0fREASON_UNLINKED\x10\x14\x12\x14\n" +
+	"\x10REASON_ABANDONED\x10\x15\x12\x0e\n" +
 	"\n" +
 	"REASON_GAP\x10\x06\x12\x0f\n" +
 	"\vREASON_BUSY\x10\a\x12\x1a\n" +

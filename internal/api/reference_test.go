@@ -76,7 +76,7 @@ func reference(t *testing.T, schema string) string {
 			text += fmt.Sprintf("| `%s` | %s |\n", field[2], comment)
 		case field != nil:
 			text += fmt.Sprintf("| `%s` | %s | %s |\n", field[2], linked(field[1]), comment)
-		case name != "" && line != "" && line != "}":
+		case name != "" && line != "" && line != "}" && !strings.HasPrefix(line, "reserved "):
 			t.Errorf("the reference would leave out: %s", line)
 		}
 		comment = ""

@@ -159,7 +159,14 @@ func (m *Packer) ask(t lookupTarget, entries []*entry) (map[uint64]Answer, error
 	if err != nil {
 		return nil, err
 	}
-	return m.readLookup(ctx, t.conn, request, response)
+	answers, err := m.readLookup(ctx, t.conn, request, response)
+	for i, a := range answers {
+		if a.Err == nil {
+			a.Link = entries[i].after(ledger.Hash(request.Entries[i].Leaf)).link
+			answers[i] = a
+		}
+	}
+	return answers, err
 }
 
 // readLookup checks a response, and returns the answers by their indexes in the request.

@@ -33,6 +33,7 @@ var codes = map[api.Reason]connect.Code{
 	api.Reason_REASON_UNTRACEABLE:      connect.CodeFailedPrecondition,
 	api.Reason_REASON_EXPIRED:          connect.CodeFailedPrecondition,
 	api.Reason_REASON_CONDITION_FAILED: connect.CodeFailedPrecondition,
+	api.Reason_REASON_ABANDONED:        connect.CodeFailedPrecondition,
 	api.Reason_REASON_GONE:             connect.CodeNotFound,
 	api.Reason_REASON_GAP:              connect.CodeAborted,
 	api.Reason_REASON_BUSY:             connect.CodeResourceExhausted,
@@ -55,6 +56,8 @@ func classify(err error) *api.Failure {
 		f.FirstPosition = uint64(gone.First)
 	case errors.Is(err, errBusy), errors.Is(err, errReadsWait), errors.Is(err, barrier.ErrFull):
 		f.Reason = api.Reason_REASON_BUSY
+	case errors.Is(err, errAbandoned):
+		f.Reason = api.Reason_REASON_ABANDONED
 	case errors.Is(err, errForked):
 		f.Reason = api.Reason_REASON_FORKED
 	case errors.Is(err, errReleased):

@@ -186,7 +186,7 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 			if err != nil {
 				return nil, err
 			}
-			return page, read.checkPage(page)
+			return page, cmp.Or(read.checkPage(page), f.bearOutAfter(ctx, a, read.ReadRequest))
 		})
 		cutPage(res)
 		return err
@@ -227,12 +227,20 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, client *connec
 	first := call.Msg().From
 	rest := proto.CloneOf(read.ReadRequest) // what the next page must answer
 	var sentAt time.Time
+	var era uint64 // in which the read's after_block is borne out
 	for more := true; more; more = call.Receive() {
 		page := call.Msg()
 		if err := f.takePage(ctx, from, rest, page); err != nil {
 			return reject(err)
 		}
+		if latest := f.keptEra(); latest > era {
+			if err := f.bearOutAfter(ctx, from, read.ReadRequest); err != nil {
+				return reject(err)
+			}
+			era = latest
+		}
 		rest.From = page.Next
+		rest.AfterBlock = page.LastBlock
 		rest.Last = 0
 		rest.SinceUnixMs = 0
 		if !read.Spans && page.From == page.Next && time.Since(sentAt) < api.Heartbeat-spansHeartbeat {
@@ -258,7 +266,7 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, client *connec
 		return err
 	}
 	_, err = confirm(ctx, f.upstream, from, err, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
-		return a.ReadPage(ctx, &api.ReadRequest{From: rest.From, Limit: 1})
+		return a.ReadPage(ctx, &api.ReadRequest{From: rest.From, Limit: 1, AfterBlock: read.AfterBlock})
 	})
 	return cmp.Or(err, errUnconfirmed)
 }

@@ -143,7 +143,7 @@ func (s *server) takePage(ctx context.Context, from api.LogClient, req *api.Read
 	if res.From != req.From && req.Last == 0 && req.SinceUnixMs == 0 || res.Next < res.From {
 		return fmt.Errorf("it sent positions %d up to %d, and was asked for those from %d", res.From, res.Next, req.From)
 	}
-	if err := cmp.Or(checkSince(req, res), s.keepAll(ctx, from, res)); err != nil {
+	if err := cmp.Or(checkSince(req, res), s.keepAll(ctx, from, res), namePassedBlock(req, res)); err != nil {
 		return err
 	}
 	return asAsked(req, res)
